@@ -1,0 +1,1 @@
+//! The HTTP API and live page of a Lattice validator.

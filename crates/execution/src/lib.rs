@@ -1,0 +1,1 @@
+//! Executing and timing Lattice blocks on one lane.

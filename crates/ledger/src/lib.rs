@@ -1,0 +1,1 @@
+//! The deterministic ledger that turns Lattice's log into verdicts.

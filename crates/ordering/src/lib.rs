@@ -1,0 +1,1 @@
+//! BFT ordering of Lattice's log over an authenticated overlay.

@@ -1,0 +1,106 @@
+//! BLS12-381 signatures in G1 (the proof-of-possession scheme) and certificates made of them.
+
+use crate::{HexBytes, ValidatorId};
+use blst::{
+    BLST_ERROR::BLST_SUCCESS,
+    min_sig::{AggregateSignature, PublicKey, Signature},
+};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use utoipa::ToSchema;
+
+pub(crate) const SIGNING_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+pub(crate) const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// A compressed signature.
+pub type BlsSignature = HexBytes<48>;
+/// An uncompressed signature: a collector adds 600 of these four times as fast.
+pub type VoteSignature = HexBytes<96>;
+
+pub(crate) fn verify(signature: &[u8], domain: &[u8], message: &[u8], key: &PublicKey) -> bool {
+    Signature::from_bytes(signature)
+        .is_ok_and(|point| point.verify(true, message, domain, &[], key, false) == BLST_SUCCESS)
+}
+
+/// A set of validators. Validator `v` is bit `v % 8` of byte `v / 8`; hexadecimal in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, ToSchema)]
+#[schema(value_type = String)]
+pub struct Signers(Vec<u8>);
+
+impl Signers {
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self(bytes)
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Returns whether the validator is new to the set.
+    pub fn insert(&mut self, validator: ValidatorId) -> bool {
+        let (is_new, byte) = (!self.contains(validator), usize::from(validator / 8));
+        self.0.resize(self.0.len().max(byte + 1), 0);
+        self.0[byte] |= 1 << (validator % 8);
+        is_new
+    }
+
+    pub fn contains(&self, validator: ValidatorId) -> bool {
+        self.0.get(usize::from(validator / 8)).is_some_and(|byte| byte >> (validator % 8) & 1 == 1)
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = ValidatorId> + '_ {
+        (0..=ValidatorId::MAX).take(self.0.len() * 8).filter(|&validator| self.contains(validator))
+    }
+}
+
+impl FromIterator<ValidatorId> for Signers {
+    fn from_iter<I: IntoIterator<Item = ValidatorId>>(validators: I) -> Self {
+        let mut signers = Self::default();
+        validators.into_iter().for_each(|validator| _ = signers.insert(validator));
+        signers
+    }
+}
+
+impl Serialize for Signers {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_str(&hex::encode(&self.0))
+        } else {
+            serializer.serialize_bytes(&self.0)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Signers {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            let text = Cow::<str>::deserialize(deserializer)?;
+            return hex::decode(&*text).map(Self).map_err(serde::de::Error::custom);
+        }
+        Ok(Self(<&[u8]>::deserialize(deserializer)?.to_vec()))
+    }
+}
+
+/// Many validators' signatures on one message, added together.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Certificate {
+    pub signers: Signers,
+    #[schema(value_type = String)]
+    pub signature: BlsSignature,
+}
+
+impl Certificate {
+    /// Adds votes without checking them. `None` if there are none, or one is not a curve point.
+    pub fn aggregate(votes: &[(ValidatorId, VoteSignature)]) -> Option<Self> {
+        let points: Vec<&[u8]> = votes.iter().map(|(_, signature)| &signature.0[..]).collect();
+        let sum = AggregateSignature::aggregate_serialized(&points, false).ok()?;
+        Some(Self {
+            signers: votes.iter().map(|&(validator, _)| validator).collect(),
+            signature: HexBytes(sum.to_signature().compress()),
+        })
+    }
+}

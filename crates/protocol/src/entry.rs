@@ -1,0 +1,193 @@
+//! The signed statements that make up the log.
+
+use crate::{Digest, HexBytes, Signature, ValidatorId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Something signed with Ed25519. The signature covers the network's id and [`Self::to_bytes`].
+pub trait Statement {
+    /// Keeps a signature on one kind of statement from passing for another.
+    const NAMESPACE: &'static [u8];
+    fn to_bytes(&self) -> Vec<u8>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Signed<T> {
+    pub message: T,
+    #[schema(value_type = String)]
+    pub signature: Signature,
+}
+
+/// A shard block: a computation and its claimed result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Block {
+    pub shard: u16,
+    pub slot: u32,
+    /// How much work executing it is.
+    pub units: u64,
+    #[schema(value_type = String)]
+    pub salt: HexBytes<32>,
+    #[schema(value_type = String)]
+    pub result: HexBytes<32>,
+}
+
+impl Block {
+    pub fn reference(&self) -> BlockRef {
+        BlockRef { shard: self.shard, slot: self.slot, digest: Digest::of(&[&self.to_bytes()]) }
+    }
+}
+
+impl Statement for Block {
+    const NAMESPACE: &'static [u8] = b"lattice-block";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let (shard, slot) = (self.shard.to_be_bytes(), self.slot.to_be_bytes());
+        [&shard[..], &slot, &self.units.to_be_bytes(), &self.salt.0, &self.result.0].concat()
+    }
+}
+
+/// Names a block by its content too, so that a producer who signs two blocks for one slot cannot
+/// have an honest report on one counted for the other.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct BlockRef {
+    pub shard: u16,
+    pub slot: u32,
+    #[schema(value_type = String)]
+    pub digest: Digest,
+}
+
+impl BlockRef {
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
+        [&self.shard.to_be_bytes()[..], &self.slot.to_be_bytes(), &self.digest.0].concat()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Finding {
+    /// The block ran to its end and gave the claimed result.
+    Valid = 0,
+    /// Re-execution in a dispute stopped before the end.
+    Unfinished = 1,
+    /// The block was still running at `check_limit`.
+    Timeout = 2,
+    /// The block gave another result than it claims.
+    Invalid = 3,
+}
+
+impl Finding {
+    pub fn is_objection(self) -> bool {
+        matches!(self, Self::Timeout | Self::Invalid)
+    }
+}
+
+/// What one execution showed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reading {
+    pub finding: Finding,
+    /// How long the reporter's machine ran the block.
+    pub time_us: u64,
+    /// The machine's slowness against the median checker, in millionths.
+    pub ratio_ppm: u32,
+    /// The machine's time for the probe workload.
+    pub probe_ns: u32,
+}
+
+impl Reading {
+    /// Time ÷ ratio, rounded down. A zero ratio, which the ledger refuses, gives `u64::MAX`.
+    pub fn estimate_us(&self) -> u64 {
+        let estimate = (u128::from(self.time_us) * 1_000_000).checked_div(self.ratio_ppm.into());
+        estimate.and_then(|us| us.try_into().ok()).unwrap_or(u64::MAX)
+    }
+
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
+        let (ratio, probe) = (self.ratio_ppm.to_be_bytes(), self.probe_ns.to_be_bytes());
+        [&[self.finding as u8][..], &self.time_us.to_be_bytes(), &ratio, &probe].concat()
+    }
+}
+
+/// A validator's one word on a block. The ledger, not the reporter, says in which role it counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Report {
+    pub validator: ValidatorId,
+    pub block: BlockRef,
+    pub reading: Reading,
+}
+
+impl Statement for Report {
+    const NAMESPACE: &'static [u8] = b"lattice-report";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let validator = self.validator.to_be_bytes();
+        [&validator[..], &self.block.to_bytes(), &self.reading.to_bytes()].concat()
+    }
+}
+
+/// A drawn backer declines to vouch, so that it can be replaced at once. Not a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    pub validator: ValidatorId,
+    pub block: BlockRef,
+}
+
+impl Statement for Pass {
+    const NAMESPACE: &'static [u8] = b"lattice-pass";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        [&self.validator.to_be_bytes()[..], &self.block.to_bytes()].concat()
+    }
+}
+
+/// A validator says that it is present, and how fast its machine is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub validator: ValidatorId,
+    /// The log time that the validator had seen, so that an old hello cannot be replayed.
+    pub seen_us: u64,
+    pub probe_ns: u32,
+}
+
+impl Statement for Hello {
+    const NAMESPACE: &'static [u8] = b"lattice-hello";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let (validator, seen) = (self.validator.to_be_bytes(), self.seen_us.to_be_bytes());
+        [&validator[..], &seen, &self.probe_ns.to_be_bytes()].concat()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Block(Signed<Block>),
+    Report(Signed<Report>),
+    Pass(Signed<Pass>),
+    Hello(Signed<Hello>),
+}
+
+impl Entry {
+    pub fn signature(&self) -> &Signature {
+        match self {
+            Self::Block(signed) => &signed.signature,
+            Self::Report(signed) => &signed.signature,
+            Self::Pass(signed) => &signed.signature,
+            Self::Hello(signed) => &signed.signature,
+        }
+    }
+
+    /// The validator that signs this entry. A block is signed by its shard's producer.
+    pub fn validator(&self) -> Option<ValidatorId> {
+        match self {
+            Self::Block(_) => None,
+            Self::Report(signed) => Some(signed.message.validator),
+            Self::Pass(signed) => Some(signed.message.validator),
+            Self::Hello(signed) => Some(signed.message.validator),
+        }
+    }
+}

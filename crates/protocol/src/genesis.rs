@@ -1,0 +1,320 @@
+//! The genesis file, and the committee that checks signatures against it.
+
+use crate::{
+    Certificate, Digest, Entry, HexBytes, Identity, PROTOCOL_VERSION, Rules, RulesError, Secret,
+    Signature, Signed, Signers, Statement, ValidatorId, VoteSignature, bls, keys::signed_bytes,
+};
+use blst::{MultiPoint, blst_p2_affine, min_sig};
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{BatchEntry, BatchVerifier, Verifier, ed25519};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// `host:port` of the validator's UDP socket. Not part of the network's id, so it can change.
+    pub address: String,
+    pub identity: Identity,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// The protocol version.
+    pub version: u16,
+    pub name: String,
+    /// Whether the secrets behind these keys are derived from a scenario's seed, and so public.
+    pub testnet: bool,
+    pub rules: Rules,
+    pub validators: Vec<Member>,
+    /// Each shard's producer's Ed25519 key.
+    #[schema(value_type = Vec<String>)]
+    pub producers: Vec<HexBytes<32>>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("it is for protocol version {0}, and this build speaks version {PROTOCOL_VERSION}")]
+    Version(u16),
+    #[error("bad rules: {0}")]
+    Rules(#[from] RulesError),
+    #[error("the rules say {stated} {what}, but {listed} are listed")]
+    Count { what: &'static str, stated: u16, listed: usize },
+    #[error("the key of {0} {1} is not a valid public key")]
+    Key(&'static str, usize),
+    #[error("validators {0} and {1} have the same key")]
+    SharedKey(usize, usize),
+    #[error("the proof of possession of validator {0} is wrong")]
+    Possession(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SignatureError {
+    #[error("there is no shard {0} in this network")]
+    UnknownShard(u16),
+    #[error("there is no validator {0} in this network")]
+    UnknownValidator(ValidatorId),
+    #[error("the signature is not that of shard {0}'s producer on this block and network")]
+    NotProducer(u16),
+    #[error("the signature is not that of validator {0} on this message and network")]
+    NotValidator(ValidatorId),
+}
+
+impl Genesis {
+    /// A test network's genesis, with keys derived from `seed`.
+    pub fn for_test(seed: u64, rules: Rules, address: impl Fn(ValidatorId) -> String) -> Self {
+        let member = |validator| Member {
+            address: address(validator),
+            identity: Secret::test_validator(seed, validator).identity(),
+        };
+        let producer = |shard| Secret::test_producer(seed, shard).signing_key();
+        Self {
+            version: PROTOCOL_VERSION,
+            name: format!("test-{seed}"),
+            testnet: true,
+            validators: (0..rules.validators).map(member).collect(),
+            producers: (0..rules.shards).map(producer).collect(),
+            rules,
+        }
+    }
+
+    /// The network's id, which every signature covers.
+    pub fn id(&self) -> Digest {
+        let keys = self.validators.iter().flat_map(|member| member.identity.keys());
+        let keys: Vec<u8> = keys.chain(self.producers.iter().flat_map(|key| key.0)).collect();
+        Digest::of(&[
+            b"lattice-genesis",
+            &self.version.to_be_bytes(),
+            &[self.testnet.into()],
+            &self.rules.to_bytes(),
+            &keys,
+            self.name.as_bytes(),
+        ])
+    }
+
+    /// Checks every proof of possession, at about a millisecond each. A certificate means nothing
+    /// under a genesis that has not passed this.
+    pub fn check_possession(&self) -> Result<(), GenesisError> {
+        let wrong = self.validators.iter().position(|member| !member.identity.proves_possession());
+        wrong.map_or(Ok(()), |index| Err(GenesisError::Possession(index)))
+    }
+
+    fn validate(&self) -> Result<(), GenesisError> {
+        if self.version != PROTOCOL_VERSION {
+            return Err(GenesisError::Version(self.version));
+        }
+        self.rules.validate()?;
+        for (what, stated, listed) in [
+            ("validators", self.rules.validators, self.validators.len()),
+            ("shards", self.rules.shards, self.producers.len()),
+        ] {
+            if usize::from(stated) != listed {
+                return Err(GenesisError::Count { what, stated, listed });
+            }
+        }
+        let mut owners = HashMap::new();
+        for (index, Member { identity, .. }) in self.validators.iter().enumerate() {
+            for key in [&identity.signing_key.0[..], &identity.voting_key.0, &identity.link_key.0] {
+                if let Some(first) = owners.insert(key, index) {
+                    return Err(GenesisError::SharedKey(first, index));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A genesis with its keys decoded.
+#[derive(Debug)]
+pub struct Committee {
+    genesis: Genesis,
+    id: Digest,
+    signing_keys: Vec<ed25519::PublicKey>,
+    producer_keys: Vec<ed25519::PublicKey>,
+    voting_keys: Vec<min_sig::PublicKey>,
+    voting_key_sum: min_sig::AggregatePublicKey,
+}
+
+/// An entry's signature, what it should cover, and the error if it does not.
+struct Claim<'a> {
+    key: &'a ed25519::PublicKey,
+    namespace: &'static [u8],
+    message: Vec<u8>,
+    signature: ed25519::Signature,
+    error: SignatureError,
+}
+
+impl Claim<'_> {
+    fn verify(self) -> Result<(), SignatureError> {
+        let is_valid = self.key.verify(self.namespace, &self.message, &self.signature);
+        is_valid.then_some(()).ok_or(self.error)
+    }
+}
+
+fn decode_signature(signature: &Signature) -> ed25519::Signature {
+    ed25519::Signature::decode(signature.0.to_vec()).expect("any 64 bytes decode")
+}
+
+fn sum(keys: impl Iterator<Item = min_sig::PublicKey>) -> Option<min_sig::AggregatePublicKey> {
+    let points: Vec<blst_p2_affine> = keys.map(Into::into).collect();
+    (!points.is_empty()).then(|| points.add().into())
+}
+
+impl Committee {
+    /// Checks all but the proofs of possession: see [`Genesis::check_possession`].
+    pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
+        genesis.validate()?;
+        let decode = |owner, (index, key): (usize, &HexBytes<32>)| {
+            ed25519::PublicKey::decode(key.0.to_vec()).map_err(|_| GenesisError::Key(owner, index))
+        };
+        let identities = || genesis.validators.iter().map(|member| &member.identity);
+        let signing_keys = identities().map(|identity| &identity.signing_key).enumerate();
+        let producer_keys = genesis.producers.iter().enumerate().map(|key| decode("shard", key));
+        let voting_keys = identities().enumerate().map(|(index, identity)| {
+            min_sig::PublicKey::uncompress(&identity.voting_key.0)
+                .map_err(|_| GenesisError::Key("validator", index))
+        });
+        let voting_keys: Vec<_> = voting_keys.collect::<Result<_, _>>()?;
+        Ok(Self {
+            id: genesis.id(),
+            signing_keys: signing_keys
+                .map(|key| decode("validator", key))
+                .collect::<Result<_, _>>()?,
+            producer_keys: producer_keys.collect::<Result<_, _>>()?,
+            voting_key_sum: sum(voting_keys.iter().copied()).expect("at least four validators"),
+            voting_keys,
+            genesis,
+        })
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.genesis.rules
+    }
+
+    pub fn id(&self) -> &Digest {
+        &self.id
+    }
+
+    pub fn signing_keys(&self) -> &[ed25519::PublicKey] {
+        &self.signing_keys
+    }
+
+    /// The validator that holds `secret`.
+    pub fn validator_of(&self, secret: &Secret) -> Option<ValidatorId> {
+        let identity = secret.identity();
+        let index = self.genesis.validators.iter().position(|member| member.identity == identity);
+        index.map(|index| index as ValidatorId)
+    }
+
+    fn claim<'a, T: Statement>(
+        &self,
+        key: &'a ed25519::PublicKey,
+        signed: &Signed<T>,
+        error: SignatureError,
+    ) -> Claim<'a> {
+        let message = signed_bytes(&self.id, &signed.message);
+        let signature = decode_signature(&signed.signature);
+        Claim { key, namespace: T::NAMESPACE, message, signature, error }
+    }
+
+    fn validator_claim<T: Statement>(
+        &self,
+        validator: ValidatorId,
+        signed: &Signed<T>,
+    ) -> Result<Claim<'_>, SignatureError> {
+        let key = self.signing_keys.get(usize::from(validator));
+        let key = key.ok_or(SignatureError::UnknownValidator(validator))?;
+        Ok(self.claim(key, signed, SignatureError::NotValidator(validator)))
+    }
+
+    fn entry_claim(&self, entry: &Entry) -> Result<Claim<'_>, SignatureError> {
+        match entry {
+            Entry::Block(block) => {
+                let shard = block.message.shard;
+                let key = self.producer_keys.get(usize::from(shard));
+                let key = key.ok_or(SignatureError::UnknownShard(shard))?;
+                Ok(self.claim(key, block, SignatureError::NotProducer(shard)))
+            }
+            Entry::Report(signed) => self.validator_claim(signed.message.validator, signed),
+            Entry::Pass(signed) => self.validator_claim(signed.message.validator, signed),
+            Entry::Hello(signed) => self.validator_claim(signed.message.validator, signed),
+        }
+    }
+
+    pub fn verify_statement<T: Statement>(
+        &self,
+        validator: ValidatorId,
+        signed: &Signed<T>,
+    ) -> Result<(), SignatureError> {
+        self.validator_claim(validator, signed)?.verify()
+    }
+
+    pub fn verify_entry(&self, entry: &Entry) -> Result<(), SignatureError> {
+        self.entry_claim(entry)?.verify()
+    }
+
+    /// Whether every entry is rightly signed. It agrees with [`Self::verify_entry`] on all inputs
+    /// (ZIP 215) at a third of the cost.
+    pub fn verify_entries(&self, entries: &[Entry]) -> bool {
+        let claims: Result<Vec<_>, _> =
+            entries.iter().map(|entry| self.entry_claim(entry)).collect();
+        let Ok(claims) = claims else { return false };
+        claims.is_empty()
+            || ed25519::PublicKey::verify_batch(
+                &mut rand::rng(),
+                &claims,
+                |_, claim| BatchEntry {
+                    namespace: claim.namespace,
+                    message: &claim.message,
+                    public_key: claim.key,
+                    signature: &claim.signature,
+                },
+                &commonware_parallel::Sequential,
+            )
+    }
+
+    pub fn verify_vote(&self, voter: ValidatorId, message: &[u8], vote: &VoteSignature) -> bool {
+        let key = self.voting_keys.get(usize::from(voter));
+        key.is_some_and(|key| bls::verify(&vote.0, bls::SIGNING_DOMAIN, message, key))
+    }
+
+    /// Whether the signers, however few, signed `message`.
+    pub fn verify_aggregate(&self, message: &[u8], certificate: &Certificate) -> bool {
+        self.aggregate_key(&certificate.signers).is_some_and(|key| {
+            bls::verify(&certificate.signature.0, bls::SIGNING_DOMAIN, message, &key)
+        })
+    }
+
+    /// Whether a quorum signed `message`.
+    pub fn verify_certificate(&self, message: &[u8], certificate: &Certificate) -> bool {
+        certificate.signers.count() >= self.rules().quorum()
+            && self.verify_aggregate(message, certificate)
+    }
+
+    /// Sums whichever is fewer: the signers' keys, or the others' keys to take from the total.
+    fn aggregate_key(&self, signers: &Signers) -> Option<min_sig::PublicKey> {
+        let keys = |signed| {
+            let indexed = self.voting_keys.iter().zip(0..);
+            indexed
+                .filter(move |&(_, index)| signers.contains(index) == signed)
+                .map(|(key, _)| *key)
+        };
+        if keys(true).count() != signers.count() {
+            return None;
+        }
+        if signers.count() * 2 <= self.voting_keys.len() {
+            return Some(sum(keys(true))?.to_public_key());
+        }
+        let mut key = self.voting_key_sum;
+        if let Some(others) = sum(keys(false)) {
+            key.sub_aggregate(&others);
+        }
+        Some(key.to_public_key())
+    }
+}

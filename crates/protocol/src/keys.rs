@@ -1,0 +1,131 @@
+//! One 32-byte secret gives a validator its three keys; a shard's producer uses only the first.
+
+use crate::{BlsSignature, Digest, HexBytes, Signed, Statement, VoteSignature, bls};
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{Signer, ed25519};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use utoipa::ToSchema;
+
+const TEST_MARK: &[u8; 21] = b"lattice-test-network:";
+
+/// The public half of a [`Secret`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Identity {
+    /// Ed25519: signs blocks, reports and proposals.
+    #[schema(value_type = String)]
+    pub signing_key: HexBytes<32>,
+    /// BLS12-381 in G2: signs votes.
+    #[schema(value_type = String)]
+    pub voting_key: HexBytes<96>,
+    /// X25519: authenticates datagrams.
+    #[schema(value_type = String)]
+    pub link_key: HexBytes<32>,
+    /// The voting key's signature on all three keys. Without it, a key made from other people's
+    /// keys could forge a certificate.
+    #[schema(value_type = String)]
+    pub possession: BlsSignature,
+}
+
+impl Identity {
+    pub(crate) fn keys(&self) -> Vec<u8> {
+        [&self.signing_key.0[..], &self.voting_key.0, &self.link_key.0].concat()
+    }
+
+    pub fn proves_possession(&self) -> bool {
+        blst::min_sig::PublicKey::key_validate(&self.voting_key.0).is_ok_and(|key| {
+            bls::verify(&self.possession.0, bls::POSSESSION_DOMAIN, &self.keys(), &key)
+        })
+    }
+}
+
+#[derive(Clone)]
+pub struct Secret {
+    seed: HexBytes<32>,
+    signing: ed25519::PrivateKey,
+    voting: blst::min_sig::SecretKey,
+    link: x25519_dalek::StaticSecret,
+}
+
+impl Secret {
+    pub fn generate() -> Self {
+        Self::from_seed(HexBytes(rand::random()))
+    }
+
+    pub fn from_seed(seed: HexBytes<32>) -> Self {
+        let derive = |purpose: &[u8]| Digest::of(&[purpose, &seed.0]).0;
+        let signing = ed25519::PrivateKey::decode(derive(b"lattice-signing-key").to_vec());
+        let voting = blst::min_sig::SecretKey::key_gen(&derive(b"lattice-voting-key"), &[]);
+        Self {
+            seed,
+            signing: signing.expect("any 32 bytes are an Ed25519 secret"),
+            voting: voting.expect("32 bytes are enough key material"),
+            link: derive(b"lattice-link-key").into(),
+        }
+    }
+
+    /// A test network's validator key, which anyone who knows the scenario's seed can derive.
+    pub fn test_validator(scenario_seed: u64, validator: u16) -> Self {
+        Self::for_test(b'v', scenario_seed, validator)
+    }
+
+    /// A test network's producer key for a shard.
+    pub fn test_producer(scenario_seed: u64, shard: u16) -> Self {
+        Self::for_test(b's', scenario_seed, shard)
+    }
+
+    fn for_test(role: u8, scenario_seed: u64, index: u16) -> Self {
+        let parts = [&TEST_MARK[..], &[role], &scenario_seed.to_be_bytes(), &index.to_be_bytes()];
+        Self::from_seed(HexBytes(parts.concat().try_into().expect("21 + 1 + 8 + 2 bytes")))
+    }
+
+    pub fn is_for_tests(&self) -> bool {
+        self.seed.0.starts_with(TEST_MARK)
+    }
+
+    pub fn seed(&self) -> HexBytes<32> {
+        self.seed
+    }
+
+    pub fn signing_key(&self) -> HexBytes<32> {
+        HexBytes(self.signing.public_key().as_ref().try_into().expect("32 bytes"))
+    }
+
+    pub fn identity(&self) -> Identity {
+        let mut identity = Identity {
+            signing_key: self.signing_key(),
+            voting_key: HexBytes(self.voting.sk_to_pk().compress()),
+            link_key: HexBytes(x25519_dalek::PublicKey::from(&self.link).to_bytes()),
+            possession: BlsSignature::default(),
+        };
+        let proof = self.voting.sign(&identity.keys(), bls::POSSESSION_DOMAIN, &[]);
+        identity.possession = HexBytes(proof.compress());
+        identity
+    }
+
+    /// Signs for the network with this id.
+    pub fn sign<T: Statement>(&self, network: &Digest, message: T) -> Signed<T> {
+        let signature = self.signing.sign(T::NAMESPACE, &signed_bytes(network, &message));
+        Signed { message, signature: HexBytes(signature.as_ref().try_into().expect("64 bytes")) }
+    }
+
+    pub fn vote(&self, message: &[u8]) -> VoteSignature {
+        HexBytes(self.voting.sign(message, bls::SIGNING_DOMAIN, &[]).serialize())
+    }
+
+    /// The X25519 secret shared with the holder of `link_key`.
+    pub fn shared_with(&self, link_key: &HexBytes<32>) -> [u8; 32] {
+        self.link.diffie_hellman(&link_key.0.into()).to_bytes()
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Secret of {}", self.signing_key())
+    }
+}
+
+pub(crate) fn signed_bytes(network: &Digest, message: &impl Statement) -> Vec<u8> {
+    [&network.0[..], &message.to_bytes()].concat()
+}

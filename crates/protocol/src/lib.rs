@@ -1,0 +1,27 @@
+//! What validators, producers and clients must agree on: messages, keys, the genesis file and
+//! proofs. Everything that is signed or hashed has a fixed big-endian layout (`docs/formats.md`).
+
+mod bls;
+mod entry;
+mod genesis;
+mod hex_bytes;
+mod keys;
+pub mod merkle;
+mod proof;
+mod rules;
+mod verdict;
+
+pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
+pub use entry::{Block, BlockRef, Entry, Finding, Hello, Pass, Reading, Report, Signed, Statement};
+pub use genesis::{Committee, Genesis, GenesisError, Member, SignatureError};
+pub use hex_bytes::{Digest, HexBytes, Signature};
+pub use keys::{Identity, Secret};
+pub use proof::{Finality, Header, Proof, ProofError, VoteKind};
+pub use rules::{Factor, Rules, RulesError};
+pub use verdict::{Alarm, Decision, Evidence, Role, Verdict};
+
+/// A validator's position in the genesis file.
+pub type ValidatorId = u16;
+
+/// Changes whenever nodes of two builds could not work together.
+pub const PROTOCOL_VERSION: u16 = 1;

@@ -1,0 +1,117 @@
+//! What validators sign at each height, and how it proves a verdict to a client.
+
+use crate::{Certificate, Committee, Digest, Verdict, merkle};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum VoteKind {
+    Notarize = 0,
+    Nullify = 1,
+    Finalize = 2,
+}
+
+impl VoteKind {
+    /// The bytes that such a vote signs. A nullify vote has a zero `parent_view` and `header`.
+    pub fn message(
+        self,
+        network: &Digest,
+        view: u64,
+        parent_view: u64,
+        header: &Digest,
+    ) -> Vec<u8> {
+        let (view, parent_view) = (view.to_be_bytes(), parent_view.to_be_bytes());
+        [&b"lattice-vote"[..], &network.0, &[self as u8], &view, &parent_view, &header.0].concat()
+    }
+}
+
+/// One height of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Header {
+    pub height: u64,
+    /// The consensus view in which it was proposed.
+    pub view: u64,
+    /// Log time.
+    pub time_us: u64,
+    /// The digest of the header before.
+    #[schema(value_type = String)]
+    pub parent: Digest,
+    /// The digest of this height's entries.
+    #[schema(value_type = String)]
+    pub body: Digest,
+    /// The digest of the latest snapshot of the ledger.
+    #[schema(value_type = String)]
+    pub snapshot: Digest,
+    /// How many verdicts there are, up to and including this height.
+    pub verdict_count: u64,
+    /// The root of their Merkle tree.
+    #[schema(value_type = String)]
+    pub verdict_root: Digest,
+}
+
+impl Header {
+    pub fn digest(&self) -> Digest {
+        Digest::of(&[
+            b"lattice-header",
+            &self.height.to_be_bytes(),
+            &self.view.to_be_bytes(),
+            &self.time_us.to_be_bytes(),
+            &self.parent.0,
+            &self.body.0,
+            &self.snapshot.0,
+            &self.verdict_count.to_be_bytes(),
+            &self.verdict_root.0,
+        ])
+    }
+}
+
+/// A header and a quorum's finalize votes on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Finality {
+    pub header: Header,
+    /// The view of the header before.
+    pub parent_view: u64,
+    pub certificate: Certificate,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("only {signers} validators signed, and a quorum is {quorum}")]
+    TooFewSigners { signers: usize, quorum: usize },
+    #[error("the certificate is not these validators' signature on this header in this network")]
+    Signature,
+    #[error("the verdict is not in the tree that the header commits to")]
+    NotIncluded,
+}
+
+impl Finality {
+    pub fn verify(&self, committee: &Committee) -> Result<(), ProofError> {
+        let Self { header, parent_view, certificate } = self;
+        let (signers, quorum) = (certificate.signers.count(), committee.rules().quorum());
+        if signers < quorum {
+            return Err(ProofError::TooFewSigners { signers, quorum });
+        }
+        let message =
+            VoteKind::Finalize.message(committee.id(), header.view, *parent_view, &header.digest());
+        committee.verify_aggregate(&message, certificate).then_some(()).ok_or(ProofError::Signature)
+    }
+}
+
+/// Proves a verdict to a client that has only the genesis file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Proof {
+    pub finality: Finality,
+    /// The verdict's audit path, from its leaf upward.
+    #[schema(value_type = Vec<String>)]
+    pub path: Vec<Digest>,
+}
+
+impl Proof {
+    pub fn verify(&self, committee: &Committee, verdict: &Verdict) -> Result<(), ProofError> {
+        self.finality.verify(committee)?;
+        let Header { verdict_count, verdict_root, .. } = self.finality.header;
+        let root =
+            merkle::root_from_path(verdict.leaf(), verdict.sequence, verdict_count, &self.path);
+        (root == Some(verdict_root)).then_some(()).ok_or(ProofError::NotIncluded)
+    }
+}

@@ -1,0 +1,147 @@
+//! The parameters fixed at genesis. All times are median-checker time, in microseconds.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A multiplier held in thousandths, so that no rule needs floating point. A decimal in files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "f64", into = "f64")]
+#[schema(value_type = f64)]
+pub struct Factor(u32);
+
+impl Factor {
+    pub const fn from_thousandths(thousandths: u32) -> Self {
+        Self(thousandths)
+    }
+
+    pub const fn thousandths(self) -> u32 {
+        self.0
+    }
+}
+
+impl TryFrom<f64> for Factor {
+    type Error = String;
+
+    fn try_from(value: f64) -> Result<Self, String> {
+        let thousandths = (value * 1000.0).round();
+        if (1.0..=1000.0).contains(&value) && (value * 1000.0 - thousandths).abs() < 1e-6 {
+            return Ok(Self(thousandths as u32));
+        }
+        Err(format!("a factor is from 1 to 1000 with at most three decimals, not {value}"))
+    }
+}
+
+impl From<Factor> for f64 {
+    fn from(factor: Factor) -> f64 {
+        f64::from(factor.0) / 1000.0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rules {
+    pub validators: u16,
+    pub shards: u16,
+    /// Vouchers that make a block backed.
+    pub backers: u16,
+    /// The margin by which approvals must outnumber the other checkers.
+    pub checkers: u16,
+    /// How far outside the quantiles an estimate may lie.
+    pub slash_factor: Factor,
+    /// Backers vouch only at or below this estimate.
+    pub back_limit_us: u64,
+    /// Checkers report a timeout here.
+    pub check_limit_us: u64,
+    /// More than `checkers / 2` approvals above this open a dispute.
+    pub overrun_us: u64,
+    /// Where re-execution may stop in a dispute.
+    pub depth_us: u64,
+    /// Smaller estimates count as this.
+    pub floor_us: u64,
+    /// How long a dispute collects reports.
+    pub window_us: u64,
+    /// Percent of stake lost for too low an estimate.
+    pub low_penalty_percent: u8,
+    /// Percent of stake lost for too high an estimate.
+    pub high_penalty_percent: u8,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self {
+            validators: 900,
+            shards: 40,
+            backers: 3,
+            checkers: 30,
+            slash_factor: Factor(2000),
+            back_limit_us: 1_000_000,
+            check_limit_us: 12_000_000,
+            overrun_us: 3_000_000,
+            depth_us: 2_500_000,
+            floor_us: 100_000,
+            window_us: 35_000_000,
+            low_penalty_percent: 100,
+            high_penalty_percent: 10,
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct RulesError(pub &'static str);
+
+impl Rules {
+    /// `ceil(2n/3)`: 600 of 900.
+    pub fn quorum(&self) -> usize {
+        (2 * usize::from(self.validators)).div_ceil(3)
+    }
+
+    /// Whether a network can run on these rules.
+    pub fn validate(&self) -> Result<(), RulesError> {
+        let seats = u32::from(self.backers) + u32::from(self.checkers);
+        let factor = u128::from(self.slash_factor.0);
+        let refuting_us = u128::from(self.back_limit_us) * factor / 1000;
+        let requirements = [
+            ((4..=2000).contains(&self.validators), "validators must be from 4 to 2000"),
+            ((1..=256).contains(&self.shards), "shards must be from 1 to 256"),
+            (self.backers >= 1 && self.checkers >= 1, "backers and checkers must be at least 1"),
+            (seats <= self.validators.into(), "backers + checkers must not exceed validators"),
+            (factor > 1000, "slash_factor must be above 1"),
+            (self.floor_us >= 1, "floor must be above zero"),
+            (self.floor_us <= self.back_limit_us, "floor must not exceed back_limit"),
+            (
+                u128::from(self.depth_us) > refuting_us,
+                "depth must exceed slash_factor × back_limit, or it refutes no backer",
+            ),
+            (self.depth_us <= self.check_limit_us, "depth must not exceed check_limit"),
+            (self.overrun_us > self.back_limit_us, "overrun must exceed back_limit"),
+            (self.check_limit_us <= 3_600_000_000, "check_limit must not exceed an hour"),
+            ((1..=50_000_000).contains(&self.window_us), "window must be above 0 and at most 50 s"),
+            (
+                self.low_penalty_percent <= 100 && self.high_penalty_percent <= 100,
+                "penalties must not exceed 100 percent",
+            ),
+        ];
+        requirements.iter().find(|(met, _)| !met).map_or(Ok(()), |(_, why)| Err(RulesError(why)))
+    }
+
+    /// The fields in order, each as eight bytes: part of the network's id.
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        let fields: [u64; 13] = [
+            self.validators.into(),
+            self.shards.into(),
+            self.backers.into(),
+            self.checkers.into(),
+            self.slash_factor.0.into(),
+            self.back_limit_us,
+            self.check_limit_us,
+            self.overrun_us,
+            self.depth_us,
+            self.floor_us,
+            self.window_us,
+            self.low_penalty_percent.into(),
+            self.high_penalty_percent.into(),
+        ];
+        fields.iter().flat_map(|field| field.to_be_bytes()).collect()
+    }
+}

@@ -1,0 +1,1 @@
+//! Lattice's verdict, sampling and calibration rules as pure functions.

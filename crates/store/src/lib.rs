@@ -1,0 +1,1 @@
+//! A Lattice validator's journal and verdict archive.

@@ -1,0 +1,1 @@
+//! Scenarios, liars, supervisor, audit and simulator for Lattice.
