@@ -1,0 +1,194 @@
+//! The Rust client of a node's HTTP API.
+
+use crate::wire::{
+    AlarmList, ErrorBody, ErrorCode, Event, Health, OpenBlockList, ProvedVerdict, Receipt,
+    ReportPage, Status, ValidatorList, VerdictPage, VerdictSummary,
+};
+use eventsource_stream::{EventStreamError, Eventsource};
+use futures::{StreamExt, stream::BoxStream};
+use lattice_protocol::{Block, Genesis, Report, Signed};
+use reqwest::{RequestBuilder, Response, StatusCode};
+use serde::de::DeserializeOwned;
+use std::time::Duration;
+
+/// Longer than a node holds a receipt back, and than the gap between an event stream's keep-alives.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Shorter than a node keeps an idle connection, so that no request races its closing.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("no answer from the node")]
+    Transport(#[from] reqwest::Error),
+    #[error(transparent)]
+    Node(#[from] ErrorBody),
+    #[error("the answer is not a Lattice node's: {0}")]
+    Unexpected(String),
+}
+
+impl ClientError {
+    /// The cause that the node gave, if it answered.
+    pub fn code(&self) -> Option<ErrorCode> {
+        if let Self::Node(body) = self { Some(body.code) } else { None }
+    }
+
+    /// Whether the same request may succeed later, or on another node.
+    pub fn is_transient(&self) -> bool {
+        use ErrorCode::{Busy, CatchingUp, RateLimited, RequestTimeout};
+        matches!(self, Self::Transport(_))
+            || matches!(self.code(), Some(Busy | CatchingUp | RateLimited | RequestTimeout))
+    }
+}
+
+/// Events with their ids. Pass the last id to [`Client::events`], on any node, to resume.
+pub type Events = BoxStream<'static, Result<(String, Event), ClientError>>;
+
+/// The id to resume from to get every event since the network began.
+pub const FIRST_EVENT_ID: &str = "0";
+
+/// Clones share one pool of connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    url: String,
+}
+
+impl Client {
+    /// `url` is like `http://127.0.0.1:7700`.
+    pub fn new(url: &str) -> Self {
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(READ_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build()
+            .expect("a client without TLS has nothing to load");
+        Self { http, url: String::new() }.at(url)
+    }
+
+    /// A client of another node that shares this one's pool.
+    pub fn at(&self, url: &str) -> Self {
+        Self { http: self.http.clone(), url: url.trim_end_matches('/').to_owned() }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Returns once the answer is final, or as pending after a few seconds.
+    pub async fn submit_block(&self, block: &Signed<Block>) -> Result<Receipt, ClientError> {
+        json(self.post("/v1/blocks").json(block)).await
+    }
+
+    /// Returns once the answer is final, or as pending after a few seconds.
+    pub async fn submit_report(&self, report: &Signed<Report>) -> Result<Receipt, ClientError> {
+        json(self.post("/v1/reports").json(report)).await
+    }
+
+    /// `None` until the verdict is final.
+    pub async fn verdict(
+        &self,
+        shard: u16,
+        slot: u32,
+    ) -> Result<Option<ProvedVerdict>, ClientError> {
+        match json(self.get(&format!("/v1/verdicts/{shard}/{slot}"))).await {
+            Err(error) if error.code() == Some(ErrorCode::NotFinal) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    pub async fn verdicts(&self, from: u64, limit: usize) -> Result<VerdictPage, ClientError> {
+        json(self.page(from, limit)).await
+    }
+
+    pub async fn proved_verdicts(
+        &self,
+        from: u64,
+        limit: usize,
+    ) -> Result<VerdictPage<ProvedVerdict>, ClientError> {
+        json(self.page(from, limit).query(&[("proofs", true)])).await
+    }
+
+    pub async fn verdict_summaries(
+        &self,
+        from: u64,
+        limit: usize,
+    ) -> Result<VerdictPage<VerdictSummary>, ClientError> {
+        json(self.page(from, limit).query(&[("reports", false)])).await
+    }
+
+    /// Reports counted after `height`, as far as the node remembers.
+    pub async fn reports(&self, height: u64) -> Result<ReportPage, ClientError> {
+        json(self.get("/v1/reports").query(&[("after", height)])).await
+    }
+
+    pub async fn open_blocks(&self) -> Result<OpenBlockList, ClientError> {
+        json(self.get("/v1/blocks")).await
+    }
+
+    pub async fn validators(&self) -> Result<ValidatorList, ClientError> {
+        json(self.get("/v1/validators")).await
+    }
+
+    pub async fn alarms(&self) -> Result<AlarmList, ClientError> {
+        json(self.get("/v1/alarms")).await
+    }
+
+    pub async fn status(&self) -> Result<Status, ClientError> {
+        json(self.get("/v1/status")).await
+    }
+
+    pub async fn genesis(&self) -> Result<Genesis, ClientError> {
+        json(self.get("/v1/genesis")).await
+    }
+
+    pub async fn health(&self) -> Result<Health, ClientError> {
+        decode(self.get("/health").send().await?).await
+    }
+
+    /// The events after `last_id`, or without one, those from now on.
+    pub async fn events(&self, last_id: Option<&str>) -> Result<Events, ClientError> {
+        let response = send(self.get("/v1/events").query(&[("after", last_id)])).await?;
+        let events = response.bytes_stream().eventsource().map(|event| match event {
+            Ok(event) => Ok((event.id, parse(event.data.as_bytes(), StatusCode::OK)?)),
+            Err(EventStreamError::Transport(cause)) => Err(cause.into()),
+            Err(cause) => Err(ClientError::Unexpected(cause.to_string())),
+        });
+        Ok(events.boxed())
+    }
+
+    fn page(&self, from: u64, limit: usize) -> RequestBuilder {
+        self.get("/v1/verdicts").query(&[("from", from), ("limit", limit as u64)])
+    }
+
+    fn get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.url))
+    }
+
+    fn post(&self, path: &str) -> RequestBuilder {
+        self.http.post(format!("{}{path}", self.url))
+    }
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, ClientError> {
+    let response = request.send().await?;
+    if response.status().is_success() {
+        return Ok(response);
+    }
+    Err(decode::<ErrorBody>(response).await?.into())
+}
+
+async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
+    decode(send(request).await?).await
+}
+
+async fn decode<T: DeserializeOwned>(response: Response) -> Result<T, ClientError> {
+    let status = response.status();
+    parse(&response.bytes().await?, status)
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8], status: StatusCode) -> Result<T, ClientError> {
+    serde_json::from_slice(body)
+        .map_err(|cause| ClientError::Unexpected(format!("status {status}, {cause}")))
+}

@@ -1,0 +1,35 @@
+//! What `/v1/events` sends.
+
+use super::{AlarmEntry, VerdictSummary};
+use lattice_protocol::Digest;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DisputeOpened {
+    pub shard: u16,
+    pub slot: u32,
+    #[schema(value_type = String)]
+    pub digest: Digest,
+    /// The log time at which it opened.
+    pub disputed_us: u64,
+}
+
+/// The `data` of a server-sent event. `type` repeats the event's name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "kebab-case")]
+pub enum Event {
+    Dispute(DisputeOpened),
+    Verdict(VerdictSummary),
+    Alarm(AlarmEntry),
+}
+
+impl Event {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Dispute(_) => "dispute",
+            Self::Verdict(_) => "verdict",
+            Self::Alarm(_) => "alarm",
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The answers to a submission, and to any request that fails.
+
+use lattice_protocol::BlockRef;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Outcome {
+    /// It is in the log, finally, and it counts.
+    Counted,
+    /// This block, or a report on it by this validator, had counted already.
+    Repeat,
+    /// The block closed before this report was logged.
+    Late,
+    /// Nothing is final yet. Sending it again is safe.
+    Pending,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    pub status: Outcome,
+    pub block: BlockRef,
+    /// The version of the report that counts is known to differ from this one.
+    pub conflicting: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ErrorCode {
+    BadRequest,
+    BadSignature,
+    NotFound,
+    NotFinal,
+    UnknownBlock,
+    MethodNotAllowed,
+    RequestTimeout,
+    SlotTaken,
+    TooLarge,
+    Refused,
+    RateLimited,
+    Internal,
+    CatchingUp,
+    Busy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{error}")]
+pub struct ErrorBody {
+    /// The cause, for programs.
+    pub code: ErrorCode,
+    /// The cause, for people.
+    pub error: String,
+}

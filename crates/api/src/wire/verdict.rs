@@ -1,0 +1,61 @@
+//! The forms in which verdicts are served.
+
+use lattice_protocol::{Alarm, Decision, Digest, Proof, ValidatorId, Verdict};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A verdict's keys, and the proof that it is final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProvedVerdict {
+    #[serde(flatten)]
+    pub verdict: Verdict,
+    pub proof: Proof,
+}
+
+/// A verdict without its reports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VerdictSummary {
+    pub sequence: u64,
+    pub shard: u16,
+    pub slot: u32,
+    #[schema(value_type = String)]
+    pub digest: Digest,
+    pub decision: Decision,
+    pub slashed: Vec<ValidatorId>,
+    pub alarm: Option<Alarm>,
+    pub disputed: bool,
+    pub logged_us: u64,
+    pub disputed_us: Option<u64>,
+    pub closed_us: u64,
+    /// How many reports are left out.
+    pub report_count: usize,
+}
+
+impl From<&Verdict> for VerdictSummary {
+    fn from(verdict: &Verdict) -> Self {
+        Self {
+            sequence: verdict.sequence,
+            shard: verdict.shard,
+            slot: verdict.slot,
+            digest: verdict.digest,
+            decision: verdict.decision,
+            slashed: verdict.slashed.clone(),
+            alarm: verdict.alarm,
+            disputed: verdict.disputed,
+            logged_us: verdict.logged_us,
+            disputed_us: verdict.disputed_us,
+            closed_us: verdict.closed_us,
+            report_count: verdict.reports.len(),
+        }
+    }
+}
+
+/// Consecutive final verdicts. A page may hold fewer than were asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VerdictPage<V = Verdict> {
+    pub verdicts: Vec<V>,
+    /// The `from` of the next page.
+    pub next: u64,
+    /// How many final verdicts this node has.
+    pub total: u64,
+}
