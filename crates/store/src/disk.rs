@@ -1,0 +1,40 @@
+//! The few file operations that the store needs, so that a simulation can stand in for them.
+
+use std::{fmt, io};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DataFile {
+    JournalEven,
+    JournalOdd,
+    Archive,
+}
+
+impl DataFile {
+    pub const ALL: [Self; 3] = [Self::JournalEven, Self::JournalOdd, Self::Archive];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::JournalEven => "journal-0",
+            Self::JournalOdd => "journal-1",
+            Self::Archive => "archive.redb",
+        }
+    }
+}
+
+impl fmt::Display for DataFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// Every [`DataFile`] exists, and is empty at first. Until a file is synced, a power cut may keep
+/// any subset of the 512-byte sectors written to it.
+pub trait Disk: fmt::Debug + Send + Sync {
+    fn len(&self, file: DataFile) -> io::Result<u64>;
+    /// Fills `buffer`, or fails.
+    fn read_at(&self, file: DataFile, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes`, growing the file if need be.
+    fn write_at(&self, file: DataFile, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn set_len(&self, file: DataFile, len: u64) -> io::Result<()>;
+    fn sync(&self, file: DataFile) -> io::Result<()>;
+}

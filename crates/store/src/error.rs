@@ -1,0 +1,41 @@
+use crate::{DataFile, FORMAT_VERSION};
+use lattice_protocol::{Digest, ValidatorId};
+use std::{io, path::PathBuf};
+
+/// A node that meets any of these must stop: it can no longer tell what it has promised.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("cannot use the data folder {}: {cause}", path.display())]
+    Folder { path: PathBuf, cause: io::Error },
+    #[error("the data folder {} is in use by another process", .0.display())]
+    Locked(PathBuf),
+    #[error("the data folder has format version {0}, and this build reads only {FORMAT_VERSION}")]
+    Version(u16),
+    #[error("the data folder belongs to network {found}, but the genesis file is for {expected}")]
+    OtherNetwork { found: Digest, expected: Digest },
+    #[error("the data folder belongs to validator {found}, but the key is validator {expected}'s")]
+    OtherValidator { found: ValidatorId, expected: ValidatorId },
+    #[error("the disk failed on the data folder's file `{file}`: {cause}")]
+    Io { file: DataFile, cause: io::Error },
+    #[error("the journal takes no more writes after one has failed")]
+    Poisoned,
+    #[error(
+        "the data folder's file `{file}` is corrupt: {detail}. Move the folder aside, and the \
+         node will catch up from its peers"
+    )]
+    Corrupt { file: DataFile, detail: String },
+    #[error("verdict {offered} cannot follow the {held} in the archive")]
+    Gap { offered: u64, held: u64 },
+    #[error("there is no verdict {sequence} in a tree of {tree_size}; the archive holds {held}")]
+    OutOfRange { sequence: u64, tree_size: u64, held: u64 },
+}
+
+impl StoreError {
+    pub(crate) fn corrupt(file: DataFile, detail: impl ToString) -> Self {
+        Self::Corrupt { file, detail: detail.to_string() }
+    }
+
+    pub(crate) fn io(file: DataFile) -> impl Fn(io::Error) -> Self {
+        move |cause| Self::Io { file, cause }
+    }
+}

@@ -1,0 +1,62 @@
+//! A real data folder.
+
+use crate::{DataFile, Disk, StoreError};
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+#[derive(Debug)]
+pub struct FolderDisk {
+    files: Vec<File>,
+    /// The kernel releases it however the process ends, so it is never stale.
+    _lock: File,
+}
+
+impl FolderDisk {
+    /// Creates the folder if need be, and holds it against other processes until dropped.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, StoreError> {
+        let path = path.as_ref();
+        let unusable = |cause| StoreError::Folder { path: path.into(), cause };
+        let open = |name: &str| {
+            let mut options = File::options();
+            options.read(true).write(true).create(true).open(path.join(name)).map_err(unusable)
+        };
+        fs::create_dir_all(path).map_err(unusable)?;
+        let lock = open("lock")?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StoreError::Locked(path.into()),
+            TryLockError::Error(cause) => unusable(cause),
+        })?;
+        let files = DataFile::ALL.iter().map(|file| open(file.name())).collect::<Result<_, _>>()?;
+        // A new name is durable only once the folder that lists it is synced.
+        for folder in [path, &path.join("..")] {
+            File::open(folder).and_then(|folder| folder.sync_all()).map_err(unusable)?;
+        }
+        Ok(Self { files, _lock: lock })
+    }
+}
+
+impl Disk for FolderDisk {
+    fn len(&self, file: DataFile) -> io::Result<u64> {
+        Ok(self.files[file as usize].metadata()?.len())
+    }
+
+    fn read_at(&self, file: DataFile, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.files[file as usize].read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, file: DataFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.files[file as usize].write_all_at(bytes, offset)
+    }
+
+    fn set_len(&self, file: DataFile, len: u64) -> io::Result<()> {
+        self.files[file as usize].set_len(len)
+    }
+
+    fn sync(&self, file: DataFile) -> io::Result<()> {
+        self.files[file as usize].sync_data()
+    }
+}

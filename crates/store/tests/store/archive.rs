@@ -1,0 +1,103 @@
+use crate::{open, verdict, verdicts};
+use lattice_protocol::{
+    Verdict,
+    merkle::{Frontier, root_from_path},
+};
+use lattice_store::{Archive, MemoryDisk, StoreError};
+use std::{sync::Arc, thread};
+
+fn empty() -> Archive {
+    open(&Arc::new(MemoryDisk::new())).unwrap().archive
+}
+
+fn frontier(size: u64) -> Frontier {
+    let mut frontier = Frontier::default();
+    verdicts(0..size).iter().for_each(|verdict| frontier.push(verdict.leaf(), |_, _| ()));
+    frontier
+}
+
+fn assert_serves(archive: &Archive, sequence: u64, tree: &Frontier) {
+    let expected = verdict(sequence);
+    assert_eq!(archive.get(sequence).unwrap().as_ref(), Some(&expected));
+    assert_eq!(archive.find(expected.shard, expected.slot).unwrap().as_ref(), Some(&expected));
+    let path = archive.path(sequence, tree.size()).unwrap();
+    assert_eq!(root_from_path(expected.leaf(), sequence, tree.size(), &path), Some(tree.root()));
+}
+
+#[test]
+fn flushed_and_unflushed_verdicts_are_served_and_proved_alike() {
+    let archive = empty();
+    archive.append(&verdicts(0..21)).unwrap();
+    archive.flush().unwrap();
+    archive.append(&verdicts(21..37)).unwrap();
+    assert_eq!(archive.frontier(), frontier(37));
+    for tree in (1..=37).map(frontier) {
+        (0..tree.size()).for_each(|sequence| assert_serves(&archive, sequence, &tree));
+    }
+    assert_eq!(archive.get(37).unwrap(), None);
+    assert_eq!(archive.find(1, 9).unwrap(), None);
+    assert!(matches!(archive.path(5, 38), Err(StoreError::OutOfRange { .. })));
+    assert!(matches!(archive.path(5, 5), Err(StoreError::OutOfRange { .. })));
+}
+
+#[test]
+fn a_reopened_archive_continues_from_its_last_flush() {
+    let disk = Arc::new(MemoryDisk::new());
+    let archive = open(&disk).unwrap().archive;
+    archive.append(&verdicts(0..21)).unwrap();
+    archive.flush().unwrap();
+    archive.append(&verdicts(21..30)).unwrap();
+    let archive = open(&Arc::new(disk.crash(0))).unwrap().archive;
+    assert_eq!(archive.frontier(), frontier(21));
+    archive.append(&verdicts(10..30)).unwrap();
+    assert_eq!(archive.frontier(), frontier(30));
+}
+
+#[test]
+fn a_gap_is_refused() {
+    let archive = empty();
+    archive.append(&verdicts(0..3)).unwrap();
+    let appended = archive.append(&verdicts(4..6));
+    assert!(matches!(appended, Err(StoreError::Gap { offered: 4, held: 3 })));
+    assert_eq!(archive.len(), 3);
+}
+
+#[test]
+fn a_page_respects_both_limits_but_is_never_starved() {
+    let archive = empty();
+    archive.append(&verdicts(0..30)).unwrap();
+    assert_eq!(archive.page(2, 5, usize::MAX).unwrap(), verdicts(2..7));
+    assert_eq!(archive.page(2, 100, 2_000).unwrap(), verdicts(2..9));
+    assert_eq!(archive.page(9, 100, 10).unwrap(), verdicts(9..10));
+    assert_eq!(archive.page(28, 100, usize::MAX).unwrap(), verdicts(28..30));
+    assert_eq!(archive.page(u64::MAX, 100, usize::MAX).unwrap(), []);
+    assert_eq!(archive.page(0, 0, usize::MAX).unwrap(), []);
+}
+
+#[test]
+fn a_caller_that_never_flushes_does_not_fill_the_memory() {
+    let disk = Arc::new(MemoryDisk::new());
+    let archive = open(&disk).unwrap().archive;
+    for sequence in 0..150 {
+        let reports = verdict(9).reports.repeat(9);
+        archive.append(&[Verdict { reports, ..verdict(sequence) }]).unwrap();
+    }
+    assert!(open(&Arc::new(disk.crash(0))).unwrap().archive.len() > 50);
+}
+
+#[test]
+fn a_reader_never_misses_a_verdict_while_it_is_being_flushed() {
+    let (archive, trees) = (empty(), (0..=300).map(frontier).collect::<Vec<_>>());
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for batch in verdicts(0..300).chunks(3) {
+                archive.append(batch).and_then(|()| archive.flush()).unwrap();
+            }
+        });
+        while !writer.is_finished() {
+            let tree = &trees[archive.len() as usize];
+            (0..tree.size()).rev().take(4).for_each(|at| assert_serves(&archive, at, tree));
+        }
+    });
+    assert_eq!(archive.frontier(), trees[300]);
+}
