@@ -54,6 +54,9 @@ impl Journal {
     }
 
     pub(crate) fn create(disk: Arc<dyn Disk>, owner: Owner) -> Result<Self, StoreError> {
+        // Neither file is ever empty again, so that the loss of the newer one is noticed.
+        let blank = disk.set_len(file_of(0), PAGE as u64).and_then(|()| disk.sync(file_of(0)));
+        blank.map_err(StoreError::io(file_of(0)))?;
         let mut journal = Self::at(disk, owner, 0, 0);
         journal.restart(&[])?;
         Ok(journal)

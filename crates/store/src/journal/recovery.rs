@@ -95,7 +95,7 @@ impl Journal {
         let surveys = [Survey::new(&*disk, file_of(0))?, Survey::new(&*disk, file_of(1))?];
         let survey = |generation: u64| &surveys[generation as usize % 2];
         let mut generation = surveys[0].last_batch().max(surveys[1].last_batch()).0;
-        if generation > 1 && survey(generation - 1).labels.is_empty() {
+        if generation > 0 && survey(generation - 1).labels.is_empty() {
             return Err(StoreError::corrupt(file_of(generation - 1), "it is missing or empty"));
         }
         let (mut records, mut next_page) = survey(generation).read(generation)?;
