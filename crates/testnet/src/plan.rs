@@ -1,0 +1,117 @@
+//! Everything that a scenario's seed decides. Each process of a run works out the same plan.
+
+mod blocks;
+mod machines;
+#[cfg(test)]
+mod tests;
+
+pub use blocks::{PlannedBlock, Truth};
+pub use machines::{HardwareChange, PlannedMachine};
+
+use crate::scenario::{EVERYONE, Event, Kind, Pick, Scenario};
+use lattice_protocol::{Digest, Evidence, Finding, Role, Rules, ValidatorId};
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    pub scenario: Scenario,
+    /// Each group's members, sorted. Includes `all`.
+    pub groups: BTreeMap<String, Vec<ValidatorId>>,
+    /// One for each validator.
+    pub machines: Vec<PlannedMachine>,
+    /// By slot, then shard.
+    pub blocks: Vec<PlannedBlock>,
+}
+
+impl Scenario {
+    /// A random stream that depends only on the seed, `purpose` and `index`.
+    pub fn rng(&self, purpose: &str, index: u64) -> ChaCha8Rng {
+        let parts = [&self.seed.to_be_bytes()[..], &index.to_be_bytes(), purpose.as_bytes()];
+        ChaCha8Rng::from_seed(Digest::of(&parts).0)
+    }
+}
+
+impl Plan {
+    pub fn new(scenario: Scenario) -> Self {
+        let slowness = machines::draw_slowness(&scenario);
+        let groups = fill_groups(&scenario, &slowness);
+        let machines = machines::plan(&scenario, &slowness, &groups);
+        Self { blocks: blocks::plan(&scenario), scenario, groups, machines }
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.scenario.rules
+    }
+
+    pub fn block(&self, shard: u16, slot: u32) -> Option<&PlannedBlock> {
+        let shards = usize::from(self.rules().shards);
+        let block = self.blocks.get(slot as usize * shards + usize::from(shard));
+        block.filter(|block| block.shard == shard)
+    }
+
+    pub fn blocks_by_due_time(&self) -> Vec<&PlannedBlock> {
+        let mut blocks: Vec<_> = self.blocks.iter().collect();
+        blocks.sort_by_key(|block| block.due);
+        blocks
+    }
+
+    /// The members of the event's group, sorted.
+    pub fn members(&self, event: &Event) -> &[ValidatorId] {
+        event.group.as_ref().and_then(|name| self.groups.get(name)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_member(&self, event: &Event, validator: ValidatorId) -> bool {
+        self.members(event).binary_search(&validator).is_ok()
+    }
+
+    /// The events whose group holds `validator`.
+    pub fn events_of(&self, validator: ValidatorId) -> impl Iterator<Item = &Event> {
+        self.scenario.events.iter().filter(move |event| self.is_member(event, validator))
+    }
+
+    /// The events that govern what `validator` says about `block`: those that are on when the block
+    /// is due. Going by that moment lets the audit tell exactly which reports were lies.
+    pub fn events_on(
+        &self,
+        validator: ValidatorId,
+        block: &PlannedBlock,
+    ) -> impl Iterator<Item = &Event> {
+        let due = block.due;
+        self.events_of(validator).filter(move |event| event.covers(due))
+    }
+
+    /// Whether the scenario made this report on `block` a lie. P6 protects all others.
+    pub fn is_lie(&self, block: &PlannedBlock, report: &Evidence) -> bool {
+        let is_good = block.truth == Truth::Good;
+        let falsifies = |event: &Event| match event.kind {
+            Kind::FalseTimeouts { .. } => is_good && report.finding == Finding::Timeout,
+            Kind::FalseInvalid { .. } => is_good && report.finding == Finding::Invalid,
+            Kind::CoverUp => !is_good,
+            Kind::Misreport { .. } | Kind::CoScale { .. } | Kind::Equivocate => true,
+            _ => false,
+        };
+        (report.role == Role::Backer && !is_good)
+            || self.events_on(report.validator, block).any(falsifies)
+    }
+}
+
+fn fill_groups(scenario: &Scenario, slowness: &[f64]) -> BTreeMap<String, Vec<ValidatorId>> {
+    let mut free: Vec<ValidatorId> = (0..scenario.rules.validators).collect();
+    let mut groups = BTreeMap::from([(EVERYONE.to_owned(), free.clone())]);
+    let by_speed =
+        |a: &u16, b: &u16| slowness[usize::from(*a)].total_cmp(&slowness[usize::from(*b)]);
+    for (index, (name, group)) in scenario.groups.iter().enumerate() {
+        match group.pick {
+            Pick::Random => free.shuffle(&mut scenario.rng("group", index as u64)),
+            Pick::Slowest => free.sort_by(|a, b| by_speed(b, a)),
+            Pick::Fastest => free.sort_by(by_speed),
+            Pick::First => free.sort(),
+        }
+        let mut members: Vec<_> = free.drain(..usize::from(group.count).min(free.len())).collect();
+        members.sort();
+        groups.insert(name.clone(), members);
+    }
+    groups
+}

@@ -1,0 +1,89 @@
+//! Every block that a scenario calls for.
+
+use crate::scenario::{Kind, Scenario};
+use lattice_protocol::HexBytes;
+use rand::{RngExt, distr::weighted::WeightedIndex};
+use rand_distr::{Exp1, StandardNormal};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const WORK_LOG_SD: f64 = 0.5;
+const SHARE_OF_BACK_LIMIT: f64 = 0.8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Truth {
+    Good,
+    Slow,
+    Invalid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlannedBlock {
+    pub shard: u16,
+    pub slot: u32,
+    /// When it is submitted, from the scenario's start.
+    pub due: Duration,
+    pub truth: Truth,
+    /// Its time on the median machine.
+    pub work: Duration,
+}
+
+impl PlannedBlock {
+    pub fn salt(&self, scenario: &Scenario) -> HexBytes<32> {
+        HexBytes(scenario.rng("salt", u64::from(self.slot) << 16 | u64::from(self.shard)).random())
+    }
+}
+
+pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
+    let zipf = |rank| f64::from(rank).powf(-scenario.traffic.skew);
+    let weights: Vec<f64> = (1..=scenario.rules.shards).map(zipf).collect();
+    let blocks = (0..).flat_map(|slot| good_blocks(scenario, &weights, slot));
+    let mut blocks: Vec<_> = blocks.take_while(|block| block.due < scenario.duration).collect();
+    let shards = WeightedIndex::new(&weights).expect("weights are positive");
+    for (index, event) in scenario.events.iter().enumerate() {
+        let (per_minute, truth, work) = match event.kind {
+            Kind::SlowBlocks { per_minute, work } => (per_minute, Truth::Slow, Some(work)),
+            Kind::InvalidBlocks { per_minute } => (per_minute, Truth::Invalid, None),
+            _ => continue,
+        };
+        let end = event.until.map_or(scenario.duration, |until| until.min(scenario.duration));
+        let span = end.saturating_sub(event.at);
+        let count = (per_minute * span.as_secs_f64() / 60.0).round() as usize;
+        let mut rng = scenario.rng("bad-blocks", index as u64);
+        // A moment whose slot has no good block left is drawn again, but not for ever.
+        let placed = (0..100 * count.min(blocks.len())).filter_map(|_| {
+            let due = event.at + span.mul_f64(rng.random());
+            let slot = (due.as_nanos() / scenario.slot.as_nanos()) as usize;
+            let row = blocks.chunks_mut(weights.len()).nth(slot)?;
+            let (before, from) = row.split_at_mut(rng.sample(&shards).min(row.len()));
+            let block = from.iter_mut().chain(before).find(|block| block.truth == Truth::Good)?;
+            *block = PlannedBlock { due, truth, work: work.unwrap_or(block.work), ..*block };
+            Some(())
+        });
+        placed.take(count).for_each(drop);
+    }
+    blocks
+}
+
+/// One slot's blocks. The heaviest go to the shards that a weighted draw puts first.
+fn good_blocks(scenario: &Scenario, weights: &[f64], slot: u32) -> Vec<PlannedBlock> {
+    let (shards, mut rng) = (scenario.rules.shards, scenario.rng("work", slot.into()));
+    let cap = Duration::from_micros(scenario.rules.back_limit_us).mul_f64(SHARE_OF_BACK_LIMIT);
+    let mut draw_work = || {
+        let spread = (WORK_LOG_SD * rng.sample::<f64, _>(StandardNormal)).exp();
+        scenario.traffic.work.mul_f64(spread).min(cap)
+    };
+    let mut works: Vec<Duration> = (0..shards).map(|_| draw_work()).collect();
+    works.sort();
+    let draw_place = |(shard, weight)| (rng.sample::<f64, _>(Exp1) / weight, shard);
+    let mut order: Vec<(f64, u16)> = (0..shards).zip(weights).map(draw_place).collect();
+    order.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let block = |((_, shard), work): ((f64, u16), Duration)| {
+        let due = scenario.slot * slot + scenario.slot * shard.into() / shards.into();
+        PlannedBlock { shard, slot, due, truth: Truth::Good, work }
+    };
+    let mut blocks: Vec<_> = order.into_iter().zip(works.into_iter().rev()).map(block).collect();
+    blocks.sort_by_key(|block| block.shard);
+    blocks
+}

@@ -1,0 +1,61 @@
+//! The hardware that each validator starts on, and its planned changes.
+
+use crate::scenario::{Kind, Scenario, Shape};
+use lattice_protocol::ValidatorId;
+use rand::{RngExt, seq::SliceRandom};
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct PlannedMachine {
+    /// Its time ÷ the median machine's at the start.
+    pub slowness: f64,
+    /// In time order.
+    pub changes: Vec<HardwareChange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct HardwareChange {
+    pub at: Duration,
+    /// Multiplies the machine's times from then on.
+    pub factor: f64,
+}
+
+/// Takes evenly spaced quantiles of the shape, so that even four machines have the stated spread.
+pub(super) fn draw_slowness(scenario: &Scenario) -> Vec<f64> {
+    let hardware = scenario.hardware;
+    let slowness_at = |quantile: f64| {
+        hardware.spread.powf(match hardware.shape {
+            Shape::LogUniform => quantile,
+            Shape::MostlyFast => quantile.powi(3),
+            Shape::MostlySlow => 1.0 - (1.0 - quantile).powi(3),
+            Shape::TwoTier => quantile.round(),
+        })
+    };
+    let last = scenario.rules.validators - 1;
+    let at_rank = |rank| slowness_at(f64::from(rank) / f64::from(last)) / slowness_at(0.5);
+    let mut slowness: Vec<f64> = (0..=last).map(at_rank).collect();
+    slowness.shuffle(&mut scenario.rng("slowness", 0));
+    slowness
+}
+
+pub(super) fn plan(
+    scenario: &Scenario,
+    slowness: &[f64],
+    groups: &BTreeMap<String, Vec<ValidatorId>>,
+) -> Vec<PlannedMachine> {
+    let unchanged = |&slowness| PlannedMachine { slowness, changes: Vec::new() };
+    let mut machines: Vec<_> = slowness.iter().map(unchanged).collect();
+    for (index, event) in scenario.events.iter().enumerate() {
+        let (Kind::HardwareChange { factor }, Some(group)) = (event.kind, &event.group) else {
+            continue;
+        };
+        let span = event.until.unwrap_or(scenario.duration).saturating_sub(event.at);
+        let mut rng = scenario.rng("hardware-change", index as u64);
+        for &member in groups.get(group).into_iter().flatten() {
+            let changes = &mut machines[usize::from(member)].changes;
+            changes.push(HardwareChange { at: event.at + span.mul_f64(rng.random()), factor });
+            changes.sort_by_key(|change| change.at);
+        }
+    }
+    machines
+}

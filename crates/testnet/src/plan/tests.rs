@@ -1,0 +1,67 @@
+use super::*;
+use crate::scenario::BuiltIn;
+use std::time::Duration;
+
+fn plan(name: &str) -> Plan {
+    Plan::new(BuiltIn::find(name).unwrap().scenario())
+}
+
+#[test]
+fn the_seed_decides_everything() {
+    let first = plan("chaos");
+    assert_eq!(first, plan("chaos"));
+    let other = Plan::new(Scenario { seed: 99, ..first.scenario.clone() });
+    assert!(first.groups != other.groups);
+    assert!(first.machines != other.machines && first.blocks != other.blocks);
+}
+
+#[test]
+fn bad_blocks_replace_good_ones_at_the_stated_rate_and_mostly_on_few_shards() {
+    let plan = plan("cheap-storm");
+    assert_eq!(plan.blocks.len(), 40 * 40);
+    let bad: Vec<_> = plan.blocks.iter().filter(|block| block.truth == Truth::Invalid).collect();
+    assert_eq!(bad.len(), 220);
+    assert!(bad.iter().all(|block| block.due >= Duration::from_secs(20)));
+    assert!(bad.iter().filter(|block| block.shard < 10).count() > bad.len() / 2);
+    for block in &plan.blocks {
+        assert_eq!(plan.block(block.shard, block.slot), Some(block));
+        assert_eq!(block.due.as_secs() / 6, u64::from(block.slot));
+    }
+    assert_eq!(plan.block(40, 0), None);
+}
+
+#[test]
+fn good_work_has_the_stated_median_and_cap() {
+    let mut works: Vec<_> = plan("cheap-storm").blocks.iter().map(|block| block.work).collect();
+    works.sort();
+    assert!((280..320).contains(&works[works.len() / 2].as_millis()));
+    assert_eq!(works.last(), Some(&Duration::from_millis(800)));
+}
+
+#[test]
+fn more_bad_blocks_than_slots_spoil_them_all() {
+    let text = "[[event]]\nat = \"0s\"\nkind = \"invalid-blocks\"\nper_minute = 9999";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    assert!(plan.blocks.iter().all(|block| block.truth == Truth::Invalid));
+}
+
+#[test]
+fn every_shape_has_the_spread_and_a_median_of_one() {
+    for shape in ["log-uniform", "mostly-fast", "mostly-slow", "two-tier"] {
+        let plan = Plan::new(Scenario::parse(&format!("hardware.shape = {shape:?}")).unwrap());
+        let mut slowness: Vec<_> = plan.machines.iter().map(|machine| machine.slowness).collect();
+        slowness.sort_by(f64::total_cmp);
+        assert!((slowness[899] / slowness[0] - 5.0).abs() < 1e-9, "{shape}");
+        assert!((slowness[450] - 1.0).abs() < 0.01, "{shape}");
+    }
+}
+
+#[test]
+fn groups_are_disjoint_and_picked_by_speed() {
+    let plan = plan("upgrade-wave");
+    let machines = |name: &str| plan.groups[name].iter().map(|&v| &plan.machines[usize::from(v)]);
+    assert!(machines("upgraded").all(|machine| machine.slowness > 1.2));
+    assert!(machines("throttled").all(|machine| machine.slowness < 0.6));
+    assert!(machines("upgraded").chain(machines("throttled")).all(|m| m.changes.len() == 1));
+    assert!(machines("liars").all(|machine| machine.changes.is_empty()));
+}

@@ -1,0 +1,181 @@
+//! What a test network is made of and what happens to it (`docs/scenarios.md`).
+
+mod built_in;
+mod file;
+mod source;
+#[cfg(test)]
+mod tests;
+mod values;
+
+pub use built_in::{BUILT_IN, BuiltIn};
+pub use file::ScenarioError;
+pub use source::ScenarioArgs;
+
+use lattice_protocol::Rules;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, time::Duration};
+
+/// The group that every validator is in.
+pub const EVERYONE: &str = "all";
+
+/// How long verdicts may take: the bound of P5, and the longest drain.
+pub const VERDICT_LIMIT: Duration = Duration::from_secs(60);
+
+/// A checked scenario. Its serde form is for a run's records; people write TOML.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    /// How long blocks are submitted.
+    pub duration: Duration,
+    /// How often each shard makes a block.
+    pub slot: Duration,
+    pub rules: Rules,
+    pub hardware: Hardware,
+    pub traffic: Traffic,
+    pub groups: BTreeMap<String, Group>,
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Hardware {
+    /// Slowest ÷ fastest machine at the start.
+    #[serde(deserialize_with = "values::spread")]
+    pub spread: f64,
+    pub shape: Shape,
+    /// Log-sd of a machine's speed after an hour.
+    #[serde(deserialize_with = "values::log_sd")]
+    pub drift: f64,
+    /// Log-sd of a machine's fixed bias on each shard.
+    #[serde(deserialize_with = "values::log_sd")]
+    pub affinity: f64,
+    /// Log-sd of each execution.
+    #[serde(deserialize_with = "values::log_sd")]
+    pub jitter: f64,
+}
+
+impl Default for Hardware {
+    fn default() -> Self {
+        Self { spread: 5.0, shape: Shape::LogUniform, drift: 0.1, affinity: 0.08, jitter: 0.04 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Shape {
+    LogUniform,
+    MostlyFast,
+    MostlySlow,
+    TwoTier,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Traffic {
+    /// The median good block's time on the median machine.
+    #[serde(deserialize_with = "values::period", serialize_with = "values::write_period")]
+    pub work: Duration,
+    /// Zipf exponent of the shards' shares of heavy and bad blocks.
+    #[serde(deserialize_with = "values::skew")]
+    pub skew: f64,
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        Self { work: Duration::from_millis(300), skew: 1.1 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    pub count: u16,
+    #[serde(default)]
+    pub pick: Pick,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Pick {
+    #[default]
+    Random,
+    Slowest,
+    Fastest,
+    First,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub at: Duration,
+    /// `None` lasts to the end of the run, the drain included.
+    pub until: Option<Duration>,
+    /// Whom it concerns. `None` for the kinds that make bad blocks.
+    pub group: Option<String>,
+    pub kind: Kind,
+}
+
+impl Event {
+    /// Whether the event is on at this time since the scenario's start.
+    pub fn covers(&self, time: Duration) -> bool {
+        self.at <= time && self.until.is_none_or(|until| time < until)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    SlowBlocks { per_minute: f64, work: Duration },
+    InvalidBlocks { per_minute: f64 },
+    FalseTimeouts { per_minute: f64 },
+    FalseInvalid { per_minute: f64 },
+    CoverUp,
+    Misreport { factor: f64 },
+    CoScale { factor: f64 },
+    Equivocate,
+    Withhold,
+    DoubleSign,
+    Censor,
+    HardwareChange { factor: f64 },
+    Crash { disk: Disk },
+    Pause,
+    Partition { one_way: bool },
+    Lag { delay: Duration, loss: f64 },
+    ClockSkew { offset_s: f64 },
+}
+
+impl Kind {
+    /// As scenario files spell it.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::SlowBlocks { .. } => "slow-blocks",
+            Self::InvalidBlocks { .. } => "invalid-blocks",
+            Self::FalseTimeouts { .. } => "false-timeouts",
+            Self::FalseInvalid { .. } => "false-invalid",
+            Self::CoverUp => "cover-up",
+            Self::Misreport { .. } => "misreport",
+            Self::CoScale { .. } => "co-scale",
+            Self::Equivocate => "equivocate",
+            Self::Withhold => "withhold",
+            Self::DoubleSign => "double-sign",
+            Self::Censor => "censor",
+            Self::HardwareChange { .. } => "hardware-change",
+            Self::Crash { .. } => "crash",
+            Self::Pause => "pause",
+            Self::Partition { .. } => "partition",
+            Self::Lag { .. } => "lag",
+            Self::ClockSkew { .. } => "clock-skew",
+        }
+    }
+}
+
+/// What a crashed validator finds when it restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Disk {
+    #[default]
+    Kept,
+    Empty,
+    /// A copy from halfway between the start and the crash.
+    Old,
+}

@@ -1,0 +1,42 @@
+//! The files of `scenarios/`, embedded so that an installed binary has them.
+
+use super::Scenario;
+
+pub struct BuiltIn {
+    pub name: &'static str,
+    pub text: &'static str,
+}
+
+macro_rules! embed {
+    ($($name:literal),* $(,)?) => {
+        &[$(BuiltIn { name: $name, text: include_str!(concat!("../../scenarios/", $name, ".toml")) }),*]
+    };
+}
+
+pub const BUILT_IN: &[BuiltIn] = embed![
+    "small",
+    "steady",
+    "storm",
+    "cheap-storm",
+    "overload",
+    "third-down",
+    "silent-third",
+    "chaos",
+    "cartel",
+    "upgrade-wave",
+];
+
+impl BuiltIn {
+    pub fn find(name: &str) -> Option<&'static Self> {
+        BUILT_IN.iter().find(|built_in| built_in.name.eq_ignore_ascii_case(name))
+    }
+
+    pub fn scenario(&self) -> Scenario {
+        Scenario::parse(self.text).expect("a test parses every built-in scenario")
+    }
+
+    /// The comment on the file's first line.
+    pub fn purpose(&self) -> &'static str {
+        self.text.lines().next().unwrap_or_default().trim_start_matches("# ")
+    }
+}

@@ -1,0 +1,300 @@
+//! Reads a scenario's TOML.
+
+use super::{
+    Disk, EVERYONE, Event, Group, Hardware, Kind, Scenario, Traffic,
+    values::{Fraction, Multiplier, Offset, Period, Rate, Time},
+};
+use lattice_protocol::{Factor, Rules};
+use serde::Deserialize;
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+use toml::Spanned;
+
+/// Every validator process holds the whole plan.
+const MOST_BLOCKS: u128 = 2_000_000;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {cause}\n    {text}")]
+pub struct ScenarioError {
+    pub line: usize,
+    pub text: String,
+    pub cause: String,
+}
+
+/// A cause, and the bytes of the file that it is about.
+type Flaw = (Range<usize>, String);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    name: Option<Spanned<String>>,
+    seed: Option<u64>,
+    duration: Option<Spanned<Period>>,
+    network: Option<Spanned<NetworkTable>>,
+    rules: Option<Spanned<RulesTable>>,
+    #[serde(default)]
+    hardware: Hardware,
+    #[serde(default)]
+    traffic: Traffic,
+    #[serde(default)]
+    groups: BTreeMap<String, Spanned<Group>>,
+    #[serde(default)]
+    event: Vec<Spanned<EventTable>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NetworkTable {
+    validators: Option<u16>,
+    shards: Option<u16>,
+    slot: Option<Period>,
+    backers: Option<u16>,
+    checkers: Option<u16>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RulesTable {
+    slash_factor: Option<Factor>,
+    back_limit: Option<Period>,
+    check_limit: Option<Period>,
+    overrun: Option<Period>,
+    depth: Option<Period>,
+    floor: Option<Period>,
+    window: Option<Period>,
+    low_penalty_percent: Option<u8>,
+    high_penalty_percent: Option<u8>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EventTable {
+    at: Spanned<Time>,
+    until: Option<Spanned<Time>>,
+    kind: Spanned<KindName>,
+    group: Option<Spanned<String>>,
+    per_minute: Option<Spanned<Rate>>,
+    work: Option<Spanned<Period>>,
+    factor: Option<Spanned<Multiplier>>,
+    disk: Option<Spanned<Disk>>,
+    one_way: Option<Spanned<bool>>,
+    delay: Option<Spanned<Time>>,
+    loss: Option<Spanned<Fraction>>,
+    offset: Option<Spanned<Offset>>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum KindName {
+    SlowBlocks,
+    InvalidBlocks,
+    FalseTimeouts,
+    FalseInvalid,
+    CoverUp,
+    Misreport,
+    CoScale,
+    Equivocate,
+    Withhold,
+    DoubleSign,
+    Censor,
+    HardwareChange,
+    Crash,
+    Pause,
+    Partition,
+    Lag,
+    ClockSkew,
+}
+
+impl Scenario {
+    /// Reads a scenario file. Letter case matters only in `name`.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        let text = text.trim_start_matches('\u{feff}');
+        // ASCII lowering moves no byte, so every span still points into the text as written.
+        let file = toml::from_str::<File>(&text.to_ascii_lowercase())
+            .map_err(|error| (error.span().unwrap_or(0..0), error.message().to_owned()));
+        file.and_then(|file| file.into_scenario(text)).map_err(|(span, cause)| {
+            let line = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+            let text = text.lines().nth(line).unwrap_or_default().trim().to_owned();
+            ScenarioError { line: line + 1, text, cause }
+        })
+    }
+
+    pub(super) fn check_length(&self) -> Result<(), String> {
+        let slots = self.duration.as_nanos().div_ceil(self.slot.as_nanos());
+        match slots * u128::from(self.rules.shards) {
+            ..=MOST_BLOCKS => Ok(()),
+            blocks => Err(format!("that makes {blocks} blocks, and a run holds {MOST_BLOCKS}")),
+        }
+    }
+}
+
+fn unwrap_table<T: Default>(table: Option<Spanned<T>>) -> (Range<usize>, T) {
+    table.map(|table| (table.span(), table.into_inner())).unwrap_or_default()
+}
+
+impl File {
+    fn into_scenario(self, text: &str) -> Result<Scenario, Flaw> {
+        let (network_span, network) = unwrap_table(self.network);
+        let (rules_span, rules) = unwrap_table(self.rules);
+        let sized = network.rules();
+        sized.validate().map_err(|cause| (network_span, cause.to_string()))?;
+        let rules = rules.amend(sized);
+        rules.validate().map_err(|cause| (rules_span, cause.to_string()))?;
+
+        let as_written = |name: Spanned<String>| {
+            let value = text[name.span()].parse::<toml::Value>().and_then(toml::Value::try_into);
+            value.map_err(|error| (name.span(), error.message().to_owned()))
+        };
+        let duration_span = self.duration.as_ref().map_or(0..0, Spanned::span);
+        let mut scenario = Scenario {
+            name: self.name.map_or(Ok("unnamed".into()), as_written)?,
+            seed: self.seed.unwrap_or(1),
+            duration: self.duration.map_or(Duration::from_secs(60), |time| time.get_ref().0),
+            slot: network.slot.map_or(Duration::from_secs(6), |slot| slot.0),
+            groups: check_groups(self.groups, rules.validators)?,
+            rules,
+            hardware: self.hardware,
+            traffic: self.traffic,
+            events: Vec::new(),
+        };
+        scenario.check_length().map_err(|cause| (duration_span, cause))?;
+        for table in self.event {
+            scenario.events.push(table.into_inner().into_event(&scenario)?);
+        }
+        Ok(scenario)
+    }
+}
+
+fn check_groups(
+    groups: BTreeMap<String, Spanned<Group>>,
+    validators: u16,
+) -> Result<BTreeMap<String, Group>, Flaw> {
+    let mut taken = 0;
+    let check = |(name, group): (String, Spanned<Group>)| {
+        taken += u32::from(group.get_ref().count);
+        if name == EVERYONE {
+            return Err((group.span(), format!("the group {EVERYONE:?} is built in")));
+        }
+        if taken > validators.into() {
+            let cause = format!("groups are disjoint, and need {taken} of {validators} validators");
+            return Err((group.span(), cause));
+        }
+        Ok((name, group.into_inner()))
+    };
+    groups.into_iter().map(check).collect()
+}
+
+impl NetworkTable {
+    fn rules(&self) -> Rules {
+        let usual = Rules::default();
+        Rules {
+            validators: self.validators.unwrap_or(usual.validators),
+            shards: self.shards.unwrap_or(usual.shards),
+            backers: self.backers.unwrap_or(usual.backers),
+            checkers: self.checkers.unwrap_or(usual.checkers),
+            ..usual
+        }
+    }
+}
+
+impl RulesTable {
+    fn amend(self, usual: Rules) -> Rules {
+        let micros = |time: Option<Period>, usual| time.map_or(usual, |t| t.0.as_micros() as u64);
+        Rules {
+            slash_factor: self.slash_factor.unwrap_or(usual.slash_factor),
+            back_limit_us: micros(self.back_limit, usual.back_limit_us),
+            check_limit_us: micros(self.check_limit, usual.check_limit_us),
+            overrun_us: micros(self.overrun, usual.overrun_us),
+            depth_us: micros(self.depth, usual.depth_us),
+            floor_us: micros(self.floor, usual.floor_us),
+            window_us: micros(self.window, usual.window_us),
+            low_penalty_percent: self.low_penalty_percent.unwrap_or(usual.low_penalty_percent),
+            high_penalty_percent: self.high_penalty_percent.unwrap_or(usual.high_penalty_percent),
+            ..usual
+        }
+    }
+}
+
+fn optional<T>(key: &mut Option<Spanned<T>>) -> Option<T> {
+    key.take().map(Spanned::into_inner)
+}
+
+impl EventTable {
+    fn into_event(mut self, scenario: &Scenario) -> Result<Event, Flaw> {
+        let (at, kind) = (self.at.get_ref().0, self.take_kind()?);
+        if at >= scenario.duration {
+            return Err((self.at.span(), "`at` must be before the end of `duration`".into()));
+        }
+        if let Some(until) = self.until.as_ref().filter(|until| until.get_ref().0 <= at) {
+            return Err((until.span(), "`until` must be after `at`".into()));
+        }
+        let makes_blocks = matches!(kind, Kind::SlowBlocks { .. } | Kind::InvalidBlocks { .. });
+        let group = if makes_blocks { None } else { Some(self.take_group(scenario)?) };
+        if let Some(span) = self.unused_key() {
+            return Err((span, format!("a {} event does not take this key", kind.name())));
+        }
+        Ok(Event { at, until: self.until.map(|until| until.get_ref().0), group, kind })
+    }
+
+    fn take_kind(&mut self) -> Result<Kind, Flaw> {
+        let needs = |key| (self.kind.span(), format!("this kind of event needs {key}"));
+        let mut rate = || optional(&mut self.per_minute).map(|r| r.0).ok_or(needs("`per_minute`"));
+        let mut factor = || optional(&mut self.factor).map(|f| f.0).ok_or(needs("`factor`"));
+        Ok(match self.kind.get_ref() {
+            KindName::SlowBlocks => Kind::SlowBlocks {
+                per_minute: rate()?,
+                work: optional(&mut self.work).ok_or(needs("`work`"))?.0,
+            },
+            KindName::InvalidBlocks => Kind::InvalidBlocks { per_minute: rate()? },
+            KindName::FalseTimeouts => Kind::FalseTimeouts { per_minute: rate()? },
+            KindName::FalseInvalid => Kind::FalseInvalid { per_minute: rate()? },
+            KindName::CoverUp => Kind::CoverUp,
+            KindName::Misreport => Kind::Misreport { factor: factor()? },
+            KindName::CoScale => Kind::CoScale { factor: factor()? },
+            KindName::Equivocate => Kind::Equivocate,
+            KindName::Withhold => Kind::Withhold,
+            KindName::DoubleSign => Kind::DoubleSign,
+            KindName::Censor => Kind::Censor,
+            KindName::HardwareChange => Kind::HardwareChange { factor: factor()? },
+            KindName::Crash => Kind::Crash { disk: optional(&mut self.disk).unwrap_or_default() },
+            KindName::Pause => Kind::Pause,
+            KindName::Partition => {
+                Kind::Partition { one_way: optional(&mut self.one_way).unwrap_or_default() }
+            }
+            KindName::Lag => match (optional(&mut self.delay), optional(&mut self.loss)) {
+                (None, None) => return Err(needs("`delay` or `loss`")),
+                (delay, loss) => Kind::Lag {
+                    delay: delay.map_or(Duration::ZERO, |delay| delay.0),
+                    loss: loss.map_or(0.0, |loss| loss.0),
+                },
+            },
+            KindName::ClockSkew => {
+                Kind::ClockSkew { offset_s: optional(&mut self.offset).ok_or(needs("`offset`"))?.0 }
+            }
+        })
+    }
+
+    fn take_group(&mut self, scenario: &Scenario) -> Result<String, Flaw> {
+        let missing = (self.kind.span(), "this kind of event needs `group`".into());
+        let group = self.group.take().ok_or(missing)?;
+        let known: Vec<_> = scenario.groups.keys().map(String::as_str).chain([EVERYONE]).collect();
+        if !known.contains(&group.get_ref().as_str()) {
+            return Err((group.span(), format!("no such group; there are: {}", known.join(", "))));
+        }
+        Ok(group.into_inner())
+    }
+
+    fn unused_key(&self) -> Option<Range<usize>> {
+        let spans = [
+            self.group.as_ref().map(Spanned::span),
+            self.per_minute.as_ref().map(Spanned::span),
+            self.work.as_ref().map(Spanned::span),
+            self.factor.as_ref().map(Spanned::span),
+            self.disk.as_ref().map(Spanned::span),
+            self.one_way.as_ref().map(Spanned::span),
+            self.delay.as_ref().map(Spanned::span),
+            self.loss.as_ref().map(Spanned::span),
+            self.offset.as_ref().map(Spanned::span),
+        ];
+        spans.into_iter().flatten().next()
+    }
+}

@@ -1,0 +1,94 @@
+//! Chooses a scenario on the command line, and adjusts it.
+
+use super::{BUILT_IN, BuiltIn, Scenario, values::parse_period};
+use anyhow::{Context, anyhow};
+use std::{fs, path::PathBuf, time::Duration};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ScenarioArgs {
+    /// A scenario file, or a name from `lattice scenarios`
+    #[arg(default_value = "small")]
+    pub scenario: PathBuf,
+    /// Replace the scenario's seed
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Submit blocks for this long, such as 90s; later events are left out
+    #[arg(long, value_parser = parse_period)]
+    pub duration: Option<Duration>,
+    /// Resize the network: groups keep their share, and no lane gets more routine work
+    #[arg(long, value_parser = clap::value_parser!(u16).range(4..=2000))]
+    pub validators: Option<u16>,
+}
+
+impl ScenarioArgs {
+    pub fn load(&self) -> anyhow::Result<Scenario> {
+        let mut scenario = self.read()?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        if let Some(validators) = self.validators {
+            scenario.resize(validators).with_context(|| format!("--validators {validators}"))?;
+        }
+        if let Some(duration) = self.duration {
+            scenario.end_at(duration);
+            scenario.check_length().map_err(|cause| anyhow!("--duration: {cause}"))?;
+        }
+        Ok(scenario)
+    }
+
+    fn read(&self) -> anyhow::Result<Scenario> {
+        let path = &self.scenario;
+        if let Some(built_in) = path.to_str().and_then(BuiltIn::find).filter(|_| !path.is_file()) {
+            return Ok(built_in.scenario());
+        }
+        let bytes = fs::read(path).with_context(|| {
+            let names = BUILT_IN.iter().map(|built_in| built_in.name).collect::<Vec<_>>();
+            format!(
+                "{} is neither built in ({}) nor a file to read",
+                path.display(),
+                names.join(", ")
+            )
+        })?;
+        // Follows a byte order mark: Windows PowerShell saves UTF-16.
+        let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
+        Scenario::parse(&text).with_context(|| path.display().to_string())
+    }
+}
+
+impl Scenario {
+    /// Changes the duration, and cuts the events to fit.
+    pub fn end_at(&mut self, duration: Duration) {
+        self.events.retain(|event| event.at < duration);
+        if duration < self.duration {
+            for event in &mut self.events {
+                event.until = event.until.map(|until| until.min(duration));
+            }
+        }
+        self.duration = duration;
+    }
+
+    /// Changes the number of validators. A smaller network also gets fewer checkers and shards,
+    /// since its lanes could not carry the routine work of the larger one.
+    pub fn resize(&mut self, validators: u16) -> Result<(), lattice_protocol::RulesError> {
+        let (before, rules) = (self.rules.clone(), &mut self.rules);
+        let scale = |count: u64| count * u64::from(validators) / u64::from(before.validators);
+        rules.validators = validators;
+        if validators < before.validators {
+            let most_seats = (validators / 5).max(1);
+            rules.checkers = before.checkers.min(most_seats);
+            rules.backers = before.backers.min(most_seats);
+            let work = u64::from(before.shards) * u64::from(before.backers + before.checkers);
+            let shards = scale(work) / u64::from(rules.backers + rules.checkers);
+            rules.shards = shards.clamp(1, before.shards.into()) as u16;
+        }
+        for group in self.groups.values_mut() {
+            group.count = (scale(group.count.into()) as u16).max(group.count.min(1));
+        }
+        if self.groups.values().map(|group| usize::from(group.count)).sum::<usize>()
+            > validators.into()
+        {
+            return Err(lattice_protocol::RulesError(
+                "there are too few validators for the groups",
+            ));
+        }
+        rules.validate()
+    }
+}

@@ -1,0 +1,82 @@
+use super::*;
+
+fn small_text() -> &'static str {
+    BuiltIn::find("small").unwrap().text
+}
+
+#[test]
+fn every_file_in_scenarios_is_built_in_under_its_name() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios");
+    assert_eq!(std::fs::read_dir(folder).unwrap().count(), BUILT_IN.len());
+    for built_in in BUILT_IN {
+        assert_eq!(built_in.scenario().name, built_in.name);
+    }
+}
+
+#[test]
+fn an_empty_file_has_the_defaults() {
+    let scenario = Scenario::parse("").unwrap();
+    assert_eq!(scenario.rules, Rules::default());
+    assert_eq!((scenario.duration.as_secs(), scenario.slot.as_secs()), (60, 6));
+}
+
+#[test]
+fn a_windows_file_in_capitals_reads_the_same_but_for_its_name() {
+    let text = format!("\u{feff}{}", small_text().to_uppercase().replace('\n', "\r\n"));
+    let expected = Scenario { name: "SMALL".into(), ..Scenario::parse(small_text()).unwrap() };
+    assert_eq!(Scenario::parse(&text).unwrap(), expected);
+}
+
+#[test]
+fn the_recorded_form_reads_back() {
+    for scenario in BUILT_IN.iter().map(BuiltIn::scenario) {
+        let json = serde_json::to_string(&scenario).unwrap();
+        assert_eq!(serde_json::from_str::<Scenario>(&json).unwrap(), scenario);
+    }
+}
+
+#[test]
+fn errors_name_the_line_and_the_cause() {
+    let event = |keys: &str| format!("[[event]]\nat = \"1s\"\n{keys}");
+    let cases = [
+        ("seed = 1\nsead = 2".into(), 2, "unknown field `sead`"),
+        ("seed = 1\nSeed = 2".into(), 2, "duplicate key"),
+        ("\nduration = 60".into(), 2, "not a time like"),
+        ("duration = \"0s\"".into(), 1, "at least 1ms"),
+        ("duration = \"7d\"".into(), 1, "blocks"),
+        ("\n[network]\nvalidators = 10".into(), 2, "must not exceed validators"),
+        ("\n\n[rules]\ndepth = \"1s\"".into(), 3, "depth must exceed"),
+        ("[hardware]\njitter = nan".into(), 2, "not from 0 to 2"),
+        ("[groups]\na = { count = 600 }\nb = { count = 301 }".into(), 3, "901 of 900"),
+        ("[groups]\nall = { count = 1 }".into(), 2, "built in"),
+        (event("kind = \"crush\""), 3, "unknown variant `crush`"),
+        (event("kind = \"pause\""), 3, "needs `group`"),
+        (event("kind = \"pause\"\ngroup = \"x\""), 4, "no such group"),
+        (event("kind = \"pause\"\ngroup = \"all\"\nfactor = 2"), 5, "does not take"),
+        (event("kind = \"slow-blocks\"\nper_minute = 1"), 3, "needs `work`"),
+        (event("kind = \"pause\"\ngroup = \"all\"\nuntil = \"1s\""), 5, "after `at`"),
+        (event("kind = \"lag\"\ngroup = \"all\"\nloss = 5"), 5, "not from 0 to 1"),
+    ];
+    for (text, line, cause) in cases {
+        let error = Scenario::parse(&text).unwrap_err();
+        assert!(error.line == line && error.cause.contains(cause), "{text}\n{error}");
+    }
+}
+
+#[test]
+fn a_resized_third_is_still_at_most_a_third() {
+    for validators in 4..=1000 {
+        let mut scenario = BuiltIn::find("third-down").unwrap().scenario();
+        scenario.resize(validators).unwrap();
+        let up = validators - scenario.groups["down"].count;
+        assert_eq!(usize::from(up), scenario.rules.quorum());
+    }
+}
+
+#[test]
+fn a_shortened_scenario_ends_its_faults() {
+    let mut scenario = BuiltIn::find("chaos").unwrap().scenario();
+    scenario.end_at(Duration::from_secs(50));
+    let last = scenario.events.last().unwrap();
+    assert_eq!((last.at.as_secs(), last.until), (45, Some(scenario.duration)));
+}

@@ -1,0 +1,109 @@
+//! Values that check their own range while they are read, so that an error has their line.
+
+use serde::{Deserialize, Deserializer, Serializer, de::Error};
+use std::{ops::RangeInclusive, time::Duration};
+
+const LONGEST: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Reads a time such as `300ms` or `1h`.
+pub fn parse_time(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(&text.to_ascii_lowercase()) {
+        Ok(time) if time <= LONGEST => Ok(time),
+        Ok(_) => Err(format!("{text:?} is longer than a week")),
+        Err(cause) => Err(format!("{text:?} is not a time like \"300ms\" or \"1h\": {cause}")),
+    }
+}
+
+/// Reads a time above zero.
+pub fn parse_period(text: &str) -> Result<Duration, String> {
+    let time = parse_time(text)?;
+    (time >= Duration::from_millis(1)).then_some(time).ok_or("it must be at least 1ms".into())
+}
+
+/// Takes any TOML value, so that a bare number gets the advice to add a unit.
+fn time_text<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    match toml::Value::deserialize(input)? {
+        toml::Value::String(text) => Ok(text),
+        other => Err(D::Error::custom(format!("{other} is not a time like \"300ms\" or \"1h\""))),
+    }
+}
+
+pub fn period<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
+    parse_period(&time_text(input)?).map_err(D::Error::custom)
+}
+
+pub fn write_period<S: Serializer>(time: &Duration, output: S) -> Result<S::Ok, S::Error> {
+    output.collect_str(&humantime::format_duration(*time))
+}
+
+fn time<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
+    parse_time(&time_text(input)?).map_err(D::Error::custom)
+}
+
+fn signed_seconds<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    let text = time_text(input)?;
+    let sign = if text.starts_with('-') { -1.0 } else { 1.0 };
+    let size = humantime::parse_duration(text.strip_prefix(['-', '+']).unwrap_or(&text));
+    let advice = |cause| format!("{text:?} is not an offset like \"90s\" or \"-1h\": {cause}");
+    Ok(sign * size.map_err(|cause| D::Error::custom(advice(cause)))?.as_secs_f64())
+}
+
+fn within<'de, D: Deserializer<'de>>(
+    input: D,
+    range: RangeInclusive<f64>,
+) -> Result<f64, D::Error> {
+    let number = f64::deserialize(input)?;
+    if !range.contains(&number) {
+        let (low, high) = range.into_inner();
+        return Err(D::Error::custom(format!("{number} is not from {low} to {high}")));
+    }
+    Ok(number)
+}
+
+pub fn spread<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 1.0..=100.0)
+}
+
+pub fn log_sd<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 0.0..=2.0)
+}
+
+pub fn skew<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 0.0..=10.0)
+}
+
+fn rate<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 0.0..=100_000.0)
+}
+
+fn multiplier<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 0.001..=1000.0)
+}
+
+fn fraction<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 0.0..=1.0)
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(transparent)]
+pub struct Time(#[serde(deserialize_with = "time")] pub Duration);
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(transparent)]
+pub struct Period(#[serde(deserialize_with = "period")] pub Duration);
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(transparent)]
+pub struct Offset(#[serde(deserialize_with = "signed_seconds")] pub f64);
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(transparent)]
+pub struct Rate(#[serde(deserialize_with = "rate")] pub f64);
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(transparent)]
+pub struct Multiplier(#[serde(deserialize_with = "multiplier")] pub f64);
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(transparent)]
+pub struct Fraction(#[serde(deserialize_with = "fraction")] pub f64);
