@@ -9,6 +9,7 @@ mod keys;
 pub mod merkle;
 mod proof;
 mod rules;
+pub mod text;
 mod verdict;
 
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
