@@ -1,1 +1,29 @@
-//! The deterministic ledger that turns Lattice's log into verdicts.
+//! The ledger turns the log of blocks and reports into seats, disputes, verdicts, stakes and
+//! alarms. It has no clock, IO or floating point, so every node gets the same state from the same
+//! log. The numbers in comments (B1, D2, ...) are those of `docs/protocol.md`.
+//!
+//! Call [`Ledger::apply`] once for each height, with or without entries. Everything else only reads.
+
+mod admission;
+mod agenda;
+mod alarms;
+mod block;
+mod closing;
+mod draw_sizes;
+mod ledger;
+mod lifecycle;
+mod offences;
+mod ratios;
+mod roster;
+mod settlement;
+mod shard;
+
+pub use admission::{Refusal, Standing};
+pub use agenda::{Agenda, Duty, DutyKind};
+pub use alarms::{AlarmKind, AlarmRecord};
+pub use block::{Answer, Dispute, OpenBlock, Phase, Seat};
+pub use ledger::{Effects, Ledger};
+pub use offences::{Offence, OffenceKind};
+pub use roster::{Absence, BenchCause, INITIAL_STAKE, Validator};
+
+const SECOND_US: u64 = 1_000_000;

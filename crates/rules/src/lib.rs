@@ -1,1 +1,13 @@
-//! Lattice's verdict, sampling and calibration rules as pure functions.
+//! Lattice's rules as pure integer functions. The numbers in comments (R1, S2, ...) are those of
+//! `docs/protocol.md`.
+
+mod calibration;
+mod case;
+mod log_scale;
+pub mod sampling;
+mod verdict;
+
+pub use calibration::{Calibration, RATIO_RANGE_PPM, median, moving_average};
+pub use case::{Case, CaseError, CaseReport, CaseRules};
+pub use log_scale::Log2;
+pub use verdict::{Bounds, Claim, Judgement, Side, Span, judge, refutes};

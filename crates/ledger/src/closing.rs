@@ -1,0 +1,44 @@
+//! When a dispute closes (D2).
+
+use crate::{Effects, Ledger, OpenBlock, Phase, SECOND_US};
+use lattice_protocol::BlockRef;
+use lattice_rules::{Bounds, Claim};
+
+/// How long stragglers get once the outcome is settled, so that lying witnesses are caught too.
+const STRAGGLER_WAIT_US: u64 = SECOND_US;
+
+impl Ledger {
+    pub(crate) fn advance_dispute(&mut self, block: &BlockRef, effects: &mut Effects) {
+        let open = &self.open[&(block.shard, block.slot)];
+        let Phase::Disputed(mut dispute) = open.phase else { return };
+        let all_reported = open.evidence.len() == usize::from(self.rules.validators);
+        let settled_us = self.is_settled(open).then(|| dispute.settled_us.unwrap_or(self.now_us));
+        let waited = settled_us.is_some_and(|at_us| self.now_us >= at_us + STRAGGLER_WAIT_US);
+        if all_reported || waited || self.now_us >= dispute.deadline_us {
+            self.close_dispute(block, effects);
+        } else if settled_us != dispute.settled_us {
+            dispute.settled_us = settled_us;
+            self.open_mut(block).phase = Phase::Disputed(dispute);
+        }
+    }
+
+    /// Whether no missing report could change the decision, or the slash of a backer or objector.
+    ///
+    /// More reports only draw the bounds in. They are tightest if every missing report is extreme,
+    /// which lowers each quantile's rank among the present reports by the number missing.
+    fn is_settled(&self, open: &OpenBlock) -> bool {
+        let (rules, quorum) = (&self.rules, self.rules.quorum());
+        if open.evidence.len() < quorum {
+            return false;
+        }
+        let claims: Vec<Claim> = open.evidence.iter().map(Claim::from).collect();
+        let missing = usize::from(rules.validators) - claims.len();
+        let bounds = |rank| Bounds::at_rank(rules, &claims, rank);
+        bounds(quorum).zip(bounds(quorum - missing)).is_some_and(|(present, tightest)| {
+            let mut parties = claims.iter().filter(|c| c.is_party()).map(|c| c.span(rules));
+            parties
+                .all(|span| present.excludes(span).is_some() == tightest.excludes(span).is_some())
+                && present.decide(rules, &claims) == tightest.decide(rules, &claims)
+        })
+    }
+}

@@ -1,0 +1,38 @@
+//! Which slots of a shard are taken, in bounded space.
+
+use lattice_protocol::{BlockRef, Digest};
+use serde::{Deserialize, Serialize};
+
+const SLOTS_REMEMBERED: usize = 128;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shard {
+    /// The highest slots taken, ascending.
+    taken: Vec<(u32, Digest)>,
+    /// Slots up to this one may have been taken, so they take no block.
+    forgotten_through: Option<u32>,
+}
+
+pub(crate) enum SlotState {
+    Free,
+    Taken(Digest),
+    Forgotten,
+}
+
+impl Shard {
+    pub(crate) fn state(&self, slot: u32) -> SlotState {
+        match self.taken.binary_search_by_key(&slot, |&(taken, _)| taken) {
+            Ok(index) => SlotState::Taken(self.taken[index].1),
+            Err(_) if Some(slot) <= self.forgotten_through => SlotState::Forgotten,
+            Err(_) => SlotState::Free,
+        }
+    }
+
+    pub(crate) fn record(&mut self, block: &BlockRef) {
+        let index = self.taken.partition_point(|&(taken, _)| taken < block.slot);
+        self.taken.insert(index, (block.slot, block.digest));
+        if self.taken.len() > SLOTS_REMEMBERED {
+            self.forgotten_through = Some(self.taken.remove(0).0);
+        }
+    }
+}
