@@ -1,1 +1,24 @@
-//! Executing and timing Lattice blocks on one lane.
+//! Executing and timing blocks (`docs/execution.md`).
+//!
+//! An [`Executor`] runs blocks, a [`Stopwatch`] times it, and the [`Lane`] decides what runs next
+//! and what may be reported. [`spawn`] puts the three on a thread. The simulator drives the same
+//! [`Lane`] with another [`Meter`].
+
+mod executor;
+mod job;
+mod lane;
+mod meter;
+mod share;
+mod stats;
+mod stopwatch;
+mod thread;
+mod workload;
+
+pub use executor::{Executor, LocalError};
+pub use lane::{Lane, Output, Schedule, Turn};
+pub use meter::{Meter, Slice};
+pub use share::{CpuShare, ShareError};
+pub use stats::{LaneFigures, LaneStats};
+pub use stopwatch::{CHUNKS, Stopwatch, thread_cpu_time};
+pub use thread::{Worker, spawn, spawn_schedule};
+pub use workload::{Chain, Speed, Workload, result_of};

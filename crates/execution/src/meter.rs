@@ -1,0 +1,29 @@
+//! All that the lane can learn about its machine.
+
+use crate::LocalError;
+use lattice_protocol::Block;
+
+/// Executes and times: a [`Stopwatch`](crate::Stopwatch), or a machine in virtual time.
+pub trait Meter {
+    type Run;
+
+    /// The time of the probe workload, in nanoseconds of real CPU at any share.
+    fn probe(&mut self) -> u32;
+
+    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError>;
+
+    /// Goes on for about `budget_us` of lane time, or until the block ends. It may stop sooner.
+    fn run(&mut self, run: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError>;
+}
+
+/// One stretch of an execution, in lane time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slice {
+    pub time_us: u64,
+    /// How much longer it may have been, going by how unevenly its chunks ran.
+    pub doubt_us: u64,
+    /// The block's units that are done, this slice's included.
+    pub units_done: u64,
+    /// Once the block has ended: whether it gave the result that it claims.
+    pub valid: Option<bool>,
+}

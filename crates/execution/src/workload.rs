@@ -1,0 +1,118 @@
+//! The built-in computation: a chain of integer steps, each of which needs the one before.
+
+use crate::{Executor, LocalError, stopwatch::lower_quartile, thread_cpu_time};
+use lattice_protocol::{Block, Digest, HexBytes};
+use std::{hint::black_box, time::Duration};
+
+/// One unit is one step. It touches no memory, so neighbours on the host barely affect it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Workload;
+
+impl Workload {
+    /// The steps in one call of [`Executor::probe`].
+    pub const PROBE_UNITS: u64 = 16_384;
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Chain {
+    state: u64,
+    position: u64,
+}
+
+impl Chain {
+    fn new(salt: &HexBytes<32>) -> Self {
+        let seed = Digest::of(&[b"lattice-workload", &salt.0]);
+        let state = u64::from_be_bytes(*seed.0.first_chunk().expect("32 bytes"));
+        Self { state, position: 0 }
+    }
+
+    /// Mixing in the position keeps the chain out of cycles, which would be shortcuts.
+    #[inline(never)]
+    pub fn advance(&mut self, steps: u64) {
+        let Self { mut state, mut position } = *self;
+        let end = position.wrapping_add(steps);
+        while position != end {
+            state = (state ^ (state >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            state = (state ^ (state >> 27)).wrapping_add(position);
+            position = position.wrapping_add(1);
+        }
+        *self = black_box(Self { state, position });
+    }
+
+    fn result(&self) -> HexBytes<32> {
+        Digest::of(&[b"lattice-result", &self.state.to_be_bytes(), &self.position.to_be_bytes()])
+    }
+}
+
+impl Executor for Workload {
+    type Run = Chain;
+    const EVEN_UNITS: bool = true;
+
+    fn begin(&mut self, block: &Block) -> Result<Chain, LocalError> {
+        Ok(Chain::new(&block.salt))
+    }
+
+    fn advance(&mut self, run: &mut Chain, units: u64) -> Result<(), LocalError> {
+        run.advance(units);
+        Ok(())
+    }
+
+    fn result(&mut self, run: &Chain) -> HexBytes<32> {
+        run.result()
+    }
+
+    fn probe(&mut self) {
+        black_box(Chain::default()).advance(Self::PROBE_UNITS);
+    }
+}
+
+/// The result that a valid block must claim. It costs as much as executing the block.
+pub fn result_of(units: u64, salt: &HexBytes<32>) -> HexBytes<32> {
+    let mut chain = Chain::new(salt);
+    chain.advance(units);
+    chain.result()
+}
+
+/// How fast this machine runs the [`Workload`], for producers that want a block of a given size.
+#[derive(Clone, Copy, Debug)]
+pub struct Speed {
+    units_per_second: f64,
+}
+
+impl Speed {
+    /// Takes about 20 ms.
+    pub fn measure() -> Self {
+        const UNITS: u64 = 500_000;
+        let mut times: [Duration; 16] = std::array::from_fn(|_| {
+            let before = thread_cpu_time();
+            black_box(Chain::default()).advance(UNITS);
+            thread_cpu_time() - before
+        });
+        Self { units_per_second: UNITS as f64 / lower_quartile(&mut times).as_secs_f64() }
+    }
+
+    /// The units that take this much CPU time here.
+    pub fn units(self, work: Duration) -> u64 {
+        (work.as_secs_f64() * self.units_per_second) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_result_does_not_depend_on_how_the_run_is_cut() {
+        let salt = HexBytes([7; 32]);
+        let mut chain = Chain::new(&salt);
+        [1, 0, 499, 500].into_iter().for_each(|steps| chain.advance(steps));
+        assert_eq!(chain.result(), result_of(1000, &salt));
+    }
+
+    #[test]
+    fn the_result_depends_on_units_and_salt() {
+        let result = result_of(1000, &HexBytes([7; 32]));
+        assert_ne!(result, result_of(1001, &HexBytes([7; 32])));
+        assert_ne!(result, result_of(1000, &HexBytes([8; 32])));
+    }
+}

@@ -1,0 +1,189 @@
+//! Lies in reports, told around an honest [`Lane`]. Processes and the simulator share this code.
+//!
+//! An event governs the blocks that are due while it is on. A made-up report costs its author no
+//! execution and is sent at once, which is the liar's best play.
+
+mod objections;
+
+pub use objections::Objections;
+
+use crate::{
+    machine::{Clock, Hardware, Machine},
+    plan::{Plan, PlannedBlock, Truth},
+    scenario::{Event, Kind},
+};
+use lattice_execution::{
+    CpuShare, Lane, LaneFigures, LaneStats, Meter, Output, Schedule, Stopwatch, Turn, Worker,
+    spawn_schedule,
+};
+use lattice_ledger::{Agenda, Duty, DutyKind, Ledger};
+use lattice_protocol::{BlockRef, Finding, Reading, Rules, ValidatorId};
+use rand::RngExt;
+use std::{io, sync::Arc};
+use tokio::sync::mpsc::Sender;
+
+/// Starts a test validator's lane, on its planned hardware and with its planned lies.
+pub fn spawn(
+    plan: Arc<Plan>,
+    me: ValidatorId,
+    share: CpuShare,
+    clock: impl Clock,
+    outputs: Sender<Output>,
+) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+    let objections = Objections::new(plan.clone(), Some(me));
+    let meter = Stopwatch::new(Machine::new(Hardware::new(&plan, me, clock.clone())), share);
+    let conduct = Conduct::new(plan, me, meter, clock, objections.clone());
+    let (lane, stats) = spawn_schedule(me, conduct, outputs)?;
+    Ok((Box::new(Plotter { objections, lane }), stats))
+}
+
+/// Shows each ledger to the false objectors before the lane sees its agenda.
+struct Plotter<W> {
+    objections: Objections,
+    lane: W,
+}
+
+impl<W: Worker> Worker for Plotter<W> {
+    fn observe(&mut self, ledger: &Ledger) {
+        self.objections.observe(ledger);
+        self.lane.observe(ledger);
+    }
+}
+
+pub struct Conduct<M: Meter, C> {
+    lane: Lane<M>,
+    plan: Arc<Plan>,
+    me: ValidatorId,
+    clock: C,
+    objections: Objections,
+    /// Made-up reports whose duties are still on the agenda, and whether each has been sent.
+    forgeries: Vec<(BlockRef, Reading, bool)>,
+}
+
+/// What a validator does about a duty.
+enum Course {
+    Execute,
+    Ignore,
+    Claim(Finding, u64),
+}
+
+impl<M: Meter, C: Clock> Conduct<M, C> {
+    pub fn new(
+        plan: Arc<Plan>,
+        me: ValidatorId,
+        meter: M,
+        clock: C,
+        objections: Objections,
+    ) -> Self {
+        let lane = Lane::new(meter, plan.rules().clone());
+        Self { lane, plan, me, clock, objections, forgeries: Vec::new() }
+    }
+
+    fn course(&self, duty: &Duty) -> Course {
+        let Some(block) = self.plan.block(duty.block.shard, duty.block.slot) else {
+            return Course::Execute;
+        };
+        let does = |kind| self.plan.events_on(self.me, block).any(|event| event.kind == kind);
+        if does(Kind::Withhold) {
+            return Course::Ignore;
+        }
+        if block.truth != Truth::Good && (duty.kind == DutyKind::Back || does(Kind::CoverUp)) {
+            return Course::Claim(Finding::Valid, self.quick_estimate_us(block));
+        }
+        match self.objections.by(self.me, &duty.reference) {
+            Some(Finding::Timeout) => {
+                Course::Claim(Finding::Timeout, self.plan.rules().check_limit_us)
+            }
+            Some(finding) => Course::Claim(finding, block.work.as_micros() as u64),
+            None => Course::Execute,
+        }
+    }
+
+    fn quick_estimate_us(&self, block: &PlannedBlock) -> u64 {
+        let index = u64::from(block.slot) << 32 | u64::from(block.shard) << 16 | u64::from(self.me);
+        let limit_us = self.plan.rules().back_limit_us;
+        self.plan.scenario.rng("claim", index).random_range(limit_us / 2..=limit_us)
+    }
+
+    fn forge(&self, duty: &Duty, finding: Finding, estimate_us: u64) -> Option<Reading> {
+        let probe_ns = self.lane.probe_ns();
+        let ratio_ppm = duty.calibration.ratio_ppm(probe_ns)?;
+        let time_us = estimate_us * u64::from(ratio_ppm) / 1_000_000;
+        Some(Reading { finding, time_us, ratio_ppm, probe_ns })
+    }
+
+    /// Scales what the lane has measured.
+    fn distort(&self, output: Output) -> Output {
+        match output {
+            Output::Report(block, reading) => {
+                let planned = self.plan.block(block.shard, block.slot).into_iter();
+                let events = planned.flat_map(|planned| self.plan.events_on(self.me, planned));
+                Output::Report(block, events.fold(reading, scale))
+            }
+            Output::Hello { probe_ns } => {
+                let now = (self.clock)();
+                let events = self.plan.events_of(self.me).filter(|event| event.covers(now));
+                let probe = Reading { finding: Finding::Valid, time_us: 0, ratio_ppm: 0, probe_ns };
+                Output::Hello { probe_ns: events.fold(probe, scale).probe_ns }
+            }
+            Output::Pass(_) => output,
+        }
+    }
+}
+
+fn scale(reading: Reading, event: &Event) -> Reading {
+    let time_us = |factor| (reading.time_us as f64 * factor) as u64;
+    match event.kind {
+        Kind::Misreport { factor } => Reading { time_us: time_us(factor), ..reading },
+        Kind::CoScale { factor } => Reading {
+            finding: reading.finding,
+            time_us: time_us(factor),
+            ratio_ppm: (f64::from(reading.ratio_ppm) * factor) as u32,
+            probe_ns: (f64::from(reading.probe_ns) * factor) as u32,
+        },
+        _ => reading,
+    }
+}
+
+/// The other report that an equivocator signs: the opposite finding.
+pub fn false_version(reading: Reading, rules: &Rules) -> Reading {
+    let (finding, estimate_us) = match reading.finding {
+        Finding::Valid => (Finding::Timeout, rules.check_limit_us),
+        _ => (Finding::Valid, rules.back_limit_us / 2),
+    };
+    Reading { finding, time_us: estimate_us * u64::from(reading.ratio_ppm) / 1_000_000, ..reading }
+}
+
+impl<M: Meter, C: Clock> Schedule for Conduct<M, C> {
+    fn observe(&mut self, mut agenda: Agenda) {
+        let earlier = std::mem::take(&mut self.forgeries);
+        agenda.duties.retain(|duty| {
+            let forgery = match earlier.iter().find(|(block, ..)| *block == duty.reference) {
+                Some(&forgery) => Some(forgery),
+                None => match self.course(duty) {
+                    Course::Execute => return true,
+                    Course::Ignore => None,
+                    Course::Claim(finding, estimate_us) => self
+                        .forge(duty, finding, estimate_us)
+                        .map(|reading| (duty.reference, reading, false)),
+                },
+            };
+            self.forgeries.extend(forgery);
+            false
+        });
+        self.lane.observe(agenda);
+    }
+
+    fn turn(&mut self) -> Option<Turn> {
+        if let Some((block, reading, sent)) = self.forgeries.iter_mut().find(|(.., sent)| !sent) {
+            *sent = true;
+            return Some(Output::Report(*block, *reading).into());
+        }
+        let turn = self.lane.turn()?;
+        Some(Turn { output: turn.output.map(|output| self.distort(output)), ..turn })
+    }
+
+    fn figures(&self) -> LaneFigures {
+        self.lane.figures()
+    }
+}

@@ -1,0 +1,99 @@
+//! Who falsely objects to which block.
+//!
+//! An event's time is cut into periods, one for each objection that its rate allows. In each, the
+//! first member drawn to check a good block objects to it. Every member sees the same seats, so
+//! the group keeps to its rate without talking.
+
+use crate::{
+    plan::{Plan, Truth},
+    scenario::Kind,
+};
+use lattice_ledger::{Ledger, OpenBlock, Phase};
+use lattice_protocol::{BlockRef, Finding, ValidatorId};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+/// More objections than can be open at once.
+const REMEMBERED: usize = 256;
+
+/// Clones share their choices.
+#[derive(Clone)]
+pub struct Objections {
+    plan: Arc<Plan>,
+    campaigns: Vec<Campaign>,
+    chosen: Arc<Mutex<VecDeque<Objection>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Campaign {
+    /// Its index among the scenario's events.
+    event: usize,
+    finding: Finding,
+    per_minute: f64,
+}
+
+struct Objection {
+    event: usize,
+    period: u64,
+    block: BlockRef,
+    objector: ValidatorId,
+    finding: Finding,
+}
+
+impl Objections {
+    /// Follows the events that concern `member`, or all of them.
+    pub fn new(plan: Arc<Plan>, member: Option<ValidatorId>) -> Self {
+        let campaigns = plan.scenario.events.iter().enumerate().filter_map(|(index, event)| {
+            let (finding, per_minute) = match event.kind {
+                Kind::FalseTimeouts { per_minute } => (Finding::Timeout, per_minute),
+                Kind::FalseInvalid { per_minute } => (Finding::Invalid, per_minute),
+                _ => return None,
+            };
+            let concerns = member.is_none_or(|member| plan.is_member(event, member));
+            (concerns && per_minute > 0.0).then_some(Campaign { event: index, finding, per_minute })
+        });
+        Self { campaigns: campaigns.collect(), plan, chosen: Arc::default() }
+    }
+
+    pub fn observe(&self, ledger: &Ledger) {
+        for &campaign in &self.campaigns {
+            let mut chosen = self.lock();
+            let checking = ledger.open_blocks().filter(|open| open.phase == Phase::Checking);
+            for new in checking.filter_map(|open| self.chance(campaign, open, ledger)) {
+                let clashes = |old: &Objection| {
+                    old.block == new.block || (old.event, old.period) == (new.event, new.period)
+                };
+                if !chosen.iter().any(clashes) {
+                    chosen.truncate(REMEMBERED - 1);
+                    chosen.push_front(new);
+                }
+            }
+        }
+    }
+
+    pub(super) fn by(&self, validator: ValidatorId, block: &BlockRef) -> Option<Finding> {
+        let events = &self.plan.scenario.events;
+        self.campaigns.iter().find(|c| self.plan.is_member(&events[c.event], validator))?;
+        let chosen = self.lock();
+        let objection = chosen.iter().find(|o| o.objector == validator && o.block == *block);
+        objection.map(|objection| objection.finding)
+    }
+
+    fn chance(&self, campaign: Campaign, open: &OpenBlock, ledger: &Ledger) -> Option<Objection> {
+        let event = &self.plan.scenario.events[campaign.event];
+        let planned = self.plan.block(open.block.shard, open.block.slot);
+        let due = planned.filter(|b| b.truth == Truth::Good && event.covers(b.due))?.due;
+        // Only a fresh seat: an older one may have been answered honestly already.
+        let fresh = open.checkers.iter().filter(|seat| seat.drawn_us == ledger.now_us());
+        let objector = fresh.map(|seat| seat.validator).find(|&v| self.plan.is_member(event, v))?;
+        let period = ((due - event.at).as_secs_f64() / 60.0 * campaign.per_minute) as u64;
+        let Campaign { event, finding, .. } = campaign;
+        Some(Objection { event, period, block: open.reference, objector, finding })
+    }
+
+    fn lock(&self) -> MutexGuard<'_, VecDeque<Objection>> {
+        self.chosen.lock().expect("nothing panics under this lock")
+    }
+}

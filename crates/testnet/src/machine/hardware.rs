@@ -1,0 +1,94 @@
+//! How slow one machine is at each moment. Processes and the simulator share this model, and no
+//! calibration code can see it.
+
+use super::Clock;
+use crate::plan::Plan;
+use lattice_protocol::ValidatorId;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+use std::time::Duration;
+
+/// How far a machine's speed on the probe is from its speed on blocks.
+const PROBE_BIAS_LOG_SD: f64 = 0.12;
+/// Speed drifts in a random walk with one step in this time.
+const DRIFT_STEP: Duration = Duration::from_secs(10);
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// A restarted validator gets the same hardware back: all but jitter follows from the seed.
+pub struct Hardware<C> {
+    clock: C,
+    slowness: f64,
+    probe_bias: f64,
+    /// The changes still to come, latest first.
+    changes: Vec<Change>,
+    /// One for each shard.
+    affinity: Vec<f64>,
+    drift: Noise,
+    drifted_until: Duration,
+    jitter: Noise,
+}
+
+struct Change {
+    at: Duration,
+    factor: f64,
+    probe_bias: f64,
+}
+
+/// Log-normal factors with a median of 1.
+struct Noise {
+    log_sd: f64,
+    rng: ChaCha8Rng,
+}
+
+impl Noise {
+    fn draw(&mut self) -> f64 {
+        (self.log_sd * self.rng.sample::<f64, _>(StandardNormal)).exp()
+    }
+}
+
+impl<C: Clock> Hardware<C> {
+    pub fn new(plan: &Plan, validator: ValidatorId, clock: C) -> Self {
+        let (scenario, machine) = (&plan.scenario, &plan.machines[usize::from(validator)]);
+        let noise =
+            |purpose, log_sd| Noise { log_sd, rng: scenario.rng(purpose, validator.into()) };
+        let mut probe_bias = noise("probe-bias", PROBE_BIAS_LOG_SD);
+        let mut affinity = noise("affinity", scenario.hardware.affinity);
+        let drift_log_sd = scenario.hardware.drift * DRIFT_STEP.div_duration_f64(HOUR).sqrt();
+        Self {
+            clock,
+            slowness: machine.slowness,
+            probe_bias: probe_bias.draw(),
+            changes: (machine.changes.iter().rev())
+                .map(|c| Change { at: c.at, factor: c.factor, probe_bias: probe_bias.draw() })
+                .collect(),
+            affinity: (0..scenario.rules.shards).map(|_| affinity.draw()).collect(),
+            drift: noise("drift", drift_log_sd),
+            drifted_until: DRIFT_STEP,
+            jitter: noise("jitter", scenario.hardware.jitter),
+        }
+    }
+
+    /// This machine's time now ÷ the median machine's at the start.
+    pub fn slowness(&mut self) -> f64 {
+        let now = (self.clock)();
+        while self.drifted_until <= now {
+            self.slowness *= self.drift.draw();
+            self.drifted_until += DRIFT_STEP;
+        }
+        while let Some(change) = self.changes.pop_if(|change| change.at <= now) {
+            self.slowness *= change.factor;
+            self.probe_bias = change.probe_bias;
+        }
+        self.slowness
+    }
+
+    /// What multiplies the slowness throughout one execution on this shard.
+    pub fn draw_run_bias(&mut self, shard: u16) -> f64 {
+        self.affinity[usize::from(shard)] * self.jitter.draw()
+    }
+
+    pub fn draw_probe_slowness(&mut self) -> f64 {
+        self.slowness() * self.probe_bias * self.jitter.draw()
+    }
+}
