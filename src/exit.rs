@@ -1,8 +1,19 @@
 //! The exit codes that `lattice --help` lists.
 
+use lattice_api::client::ClientError;
 use std::{io, process::ExitCode};
 
 const BAD_INPUT: u8 = 2;
+const UNAVAILABLE: u8 = 3;
+
+/// Marks an error as no fault of the input.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+pub fn answer(is_yes: bool) -> ExitCode {
+    if is_yes { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
 
 /// Prints an error and picks its exit code.
 pub fn report(error: anyhow::Error) -> ExitCode {
@@ -11,5 +22,6 @@ pub fn report(error: anyhow::Error) -> ExitCode {
     if kind != Some(io::ErrorKind::BrokenPipe) {
         eprintln!("error: {error:#}");
     }
-    ExitCode::from(BAD_INPUT)
+    let is_transient = error.downcast_ref().is_some_and(ClientError::is_transient);
+    ExitCode::from(if is_transient || error.is::<Unavailable>() { UNAVAILABLE } else { BAD_INPUT })
 }

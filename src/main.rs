@@ -1,7 +1,19 @@
 //! The `lattice` command. Each subcommand has its own file.
 
 mod completions;
+mod config;
+mod evidence;
 mod exit;
+mod explain;
+mod files;
+mod genesis;
+mod judge;
+mod key_files;
+mod keygen;
+mod output;
+mod remote;
+mod status;
+mod verify;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -28,12 +40,30 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Apply the verdict rule to disputes written as JSON
+    Judge(judge::Args),
+    /// Make a validator's or a producer's keys
+    Keygen(keygen::Args),
+    /// Build a network's genesis file from public keys
+    Genesis(genesis::Args),
+    /// Show a node's state, and warn if its estimates near a slashing bound
+    Status(status::Args),
+    /// Check a verdict against the genesis file alone
+    Verify(verify::Args),
+    /// Show from signed evidence why a validator was or was not slashed
+    Explain(explain::Args),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
+        Command::Judge(args) => judge::run(args),
+        Command::Keygen(args) => keygen::run(args),
+        Command::Genesis(args) => genesis::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Explain(args) => explain::run(args),
         Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(exit::report)

@@ -8,7 +8,7 @@ mod tests;
 mod values;
 
 pub use built_in::{BUILT_IN, BuiltIn};
-pub use file::ScenarioError;
+pub use file::{RulesTable, ScenarioError};
 pub use source::ScenarioArgs;
 
 use lattice_protocol::Rules;

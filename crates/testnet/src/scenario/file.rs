@@ -53,7 +53,7 @@ struct NetworkTable {
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct RulesTable {
+pub struct RulesTable {
     slash_factor: Option<Factor>,
     back_limit: Option<Period>,
     check_limit: Option<Period>,
@@ -197,7 +197,7 @@ impl NetworkTable {
 }
 
 impl RulesTable {
-    fn amend(self, usual: Rules) -> Rules {
+    pub fn amend(self, usual: Rules) -> Rules {
         let micros = |time: Option<Period>, usual| time.map_or(usual, |t| t.0.as_micros() as u64);
         Rules {
             slash_factor: self.slash_factor.unwrap_or(usual.slash_factor),

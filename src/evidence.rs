@@ -1,0 +1,69 @@
+//! Where `verify` and `explain` get verdicts, and what they check before believing one.
+
+use crate::{exit::Unavailable, files, genesis, remote::Remote};
+use anyhow::{Context, ensure};
+use lattice_api::wire::ProvedVerdict;
+use lattice_protocol::{Committee, Entry, Verdict};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Source {
+    /// SHARD/SLOT to fetch from a node, or a file of verdicts with proofs; "-" is standard input
+    verdict: String,
+    /// The network's genesis file: the only thing that is trusted
+    #[arg(long, value_name = "FILE", default_value = genesis::DEFAULT_FILE)]
+    genesis: PathBuf,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Source {
+    pub fn committee(&self) -> anyhow::Result<Committee> {
+        genesis::load(&self.genesis)
+    }
+
+    /// At least one.
+    pub fn verdicts(&self) -> anyhow::Result<Vec<ProvedVerdict>> {
+        let numbers = self.verdict.split_once('/');
+        let block = numbers.and_then(|(shard, slot)| shard.parse().ok().zip(slot.parse().ok()));
+        let Some((shard, slot)) = block else { return read(Path::new(&self.verdict)) };
+        self.remote.ask(async |client| {
+            let missing = Unavailable(format!("shard {shard}, slot {slot} has no final verdict"));
+            let proved = client.verdict(shard, slot).await?.ok_or(missing)?;
+            let served = (proved.verdict.shard, proved.verdict.slot);
+            ensure!(served == (shard, slot), "the node served another block's verdict");
+            Ok(vec![proved])
+        })
+    }
+}
+
+fn read(path: &Path) -> anyhow::Result<Vec<ProvedVerdict>> {
+    let (text, name) = (files::read_text(path)?, files::name(path));
+    let verdicts = files::json_values(&text).map(|value| value.map(|(_, verdict)| verdict));
+    let verdicts: Vec<_> = verdicts
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("{name} does not hold verdicts with proofs"))?;
+    ensure!(!verdicts.is_empty(), "{name} is empty");
+    Ok(verdicts)
+}
+
+/// Checks the proof, and for a dispute that the verdict follows from rightly signed reports.
+pub fn check(committee: &Committee, proved: &ProvedVerdict) -> anyhow::Result<()> {
+    let ProvedVerdict { verdict, proof } = proved;
+    proof.verify(committee, verdict)?;
+    for report in &verdict.reports {
+        let validator = report.validator;
+        committee.verify_entry(&Entry::Report(report.report(verdict.block())))?;
+        let is_derived = report.estimate_us == report.reading().estimate_us();
+        ensure!(is_derived, "validator {validator}'s estimate is not its time ÷ ratio");
+    }
+    let Verdict { decision, slashed, alarm, .. } = verdict;
+    if verdict.disputed {
+        let due = lattice_rules::judge(committee.rules(), &verdict.reports);
+        let follows = (&due.decision, &due.slashed, &due.alarm) == (decision, slashed, alarm);
+        ensure!(follows, "the verdict does not follow from its reports");
+    } else {
+        ensure!(slashed.is_empty(), "the verdict slashes without a dispute");
+    }
+    Ok(())
+}

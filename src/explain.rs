@@ -1,0 +1,156 @@
+use crate::{
+    evidence::Source,
+    output::{Output, describe, seconds, word},
+    verify::Checked,
+};
+use anyhow::ensure;
+use lattice_api::wire::{ProvedVerdict, VerdictSummary};
+use lattice_protocol::{Evidence, Rules, ValidatorId, Verdict};
+use lattice_rules::{Bounds, Claim, Side, Span};
+use serde::Serialize;
+use std::{fmt, process::ExitCode};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice explain 17 3/20                    Fetch the verdict from the local node
+  lattice explain 17 out/verdicts.jsonl --genesis out/genesis.json
+
+Of many verdicts it explains those that slash the validator, or if none does, every dispute.
+It checks each proof and every report's signature first, and exits 1 if one is wrong.")]
+pub struct Args {
+    /// The validator's number: its position in the genesis file, from 0
+    validator: ValidatorId,
+    #[command(flatten)]
+    source: Source,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Explanation {
+    validator: ValidatorId,
+    slashed: bool,
+    reason: Reason,
+    penalty_percent: u8,
+    report: Option<Evidence>,
+    span: Option<Span>,
+    bounds: Option<Bounds>,
+    quorum: usize,
+    verdict: VerdictSummary,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum Reason {
+    Undisputed,
+    NoReport,
+    NoQuorum,
+    WithinBounds,
+    TooLow,
+    TooHigh,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (committee, validator) = (args.source.committee()?, args.validator);
+    let last = committee.rules().validators - 1;
+    ensure!(validator <= last, "there is no validator {validator}: they are 0 to {last}");
+    for proved in relevant(args.source.verdicts()?, validator) {
+        let checked = Checked::new(&committee, &proved);
+        if !checked.valid {
+            args.output.print(&checked)?;
+            return Ok(ExitCode::FAILURE);
+        }
+        args.output.print(&Explanation::new(committee.rules(), &proved.verdict, validator))?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn relevant(mut verdicts: Vec<ProvedVerdict>, validator: ValidatorId) -> Vec<ProvedVerdict> {
+    let interest = |verdict: &Verdict| (verdict.slashed.contains(&validator), verdict.disputed);
+    let most = verdicts.iter().map(|proved| interest(&proved.verdict)).max();
+    verdicts.retain(|proved| Some(interest(&proved.verdict)) == most);
+    verdicts
+}
+
+impl Explanation {
+    fn new(rules: &Rules, verdict: &Verdict, validator: ValidatorId) -> Self {
+        let report = verdict.reports.iter().find(|report| report.validator == validator);
+        let span = report.map(|report| Claim::from(report).span(rules));
+        let bounds = lattice_rules::judge(rules, &verdict.reports).bounds;
+        let (reason, penalty_percent) = match (span, bounds) {
+            _ if !verdict.disputed => (Reason::Undisputed, 0),
+            (None, _) => (Reason::NoReport, 0),
+            (_, None) => (Reason::NoQuorum, 0),
+            (Some(span), Some(bounds)) => match bounds.excludes(span) {
+                None => (Reason::WithinBounds, 0),
+                Some(Side::TooLow) => (Reason::TooLow, rules.low_penalty_percent),
+                Some(Side::TooHigh) => (Reason::TooHigh, rules.high_penalty_percent),
+            },
+        };
+        Self {
+            validator,
+            slashed: verdict.slashed.contains(&validator),
+            reason,
+            penalty_percent,
+            report: report.copied(),
+            span,
+            bounds,
+            quorum: rules.quorum(),
+            verdict: verdict.into(),
+        }
+    }
+
+    fn why(&self) -> &'static str {
+        match self.reason {
+            Reason::Undisputed => "the block was not disputed, and only a dispute slashes",
+            Reason::NoReport => "no report of it was counted, and silence is not slashed",
+            Reason::NoQuorum => "fewer than a quorum reported, so no one is slashed (R1)",
+            Reason::WithinBounds => "its report is within the bounds (R3)",
+            Reason::TooLow => "its report is below the lower bound (R3)",
+            Reason::TooHigh => "its report is above the upper bound (R3)",
+        }
+    }
+}
+
+fn write_report(f: &mut fmt::Formatter<'_>, report: &Evidence, span: Span) -> fmt::Result {
+    let (time, estimate) = (seconds(report.time_us), seconds(report.estimate_us));
+    let ratio = f64::from(report.ratio_ppm) / 1e6;
+    let (finding, role) = (word(report.finding), word(report.role));
+    writeln!(f, "  report       {finding} ({role}): {time} ÷ ratio {ratio} = {estimate}")?;
+    writeln!(f, "  signature    {}", report.signature)?;
+    let open_end = if span.upper_us.is_some() { "" } else { " or more" };
+    writeln!(f, "  counts as    {}{open_end}", seconds(span.lower_us))
+}
+
+fn write_bounds(f: &mut fmt::Formatter<'_>, bounds: Bounds, quorum: usize) -> fmt::Result {
+    let factor = f64::from(bounds.factor);
+    let (low, least) = (seconds(bounds.low_us), seconds(bounds.least_safe_us()));
+    writeln!(f, "  lower bound  {least}: a quorum of {quorum} said {low} or more, ÷ {factor}")?;
+    let Some((high, most)) = bounds.high_us.zip(bounds.most_safe_us()) else {
+        return writeln!(f, "  upper bound  none: fewer than {quorum} found the block valid");
+    };
+    let (high, most) = (seconds(high), seconds(most));
+    writeln!(f, "  upper bound  {most}: a quorum of {quorum} said {high} or less, × {factor}")
+}
+
+impl fmt::Display for Explanation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let fate = match self.slashed {
+            true => format!("was slashed {}% of its stake", self.penalty_percent),
+            false => "was not slashed".into(),
+        };
+        writeln!(f, "Validator {} {fate}: {}.", self.validator, self.why())?;
+        writeln!(f, "  verdict      {}", describe(&self.verdict))?;
+        if let Some((report, span)) = self.report.zip(self.span) {
+            write_report(f, &report, span)?;
+        }
+        if let Some(bounds) = self.bounds {
+            write_bounds(f, bounds, self.quorum)?;
+        }
+        write!(
+            f,
+            "  checked      the verdict's proof and every signature, against the genesis file"
+        )
+    }
+}

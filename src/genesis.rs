@@ -1,0 +1,125 @@
+use crate::{files, key_files::PublicFile, output::Output};
+use anyhow::{Context, bail};
+use lattice_protocol::{Committee, Digest, Genesis, Member, PROTOCOL_VERSION, Rules};
+use lattice_testnet::scenario::RulesTable;
+use serde::Serialize;
+use std::{
+    collections::BTreeMap,
+    fmt,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+pub const DEFAULT_FILE: &str = "genesis.json";
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice genesis --name demo --validators alice.pub bob.pub carol.pub dave.pub --producers shard0.pub
+  lattice genesis --name main --validators validators/*.pub --producers shards/*.pub --rules rules.toml
+
+The same arguments give the same network id on any machine, so every operator can check it.")]
+pub struct Args {
+    /// The network's name, which is part of its id
+    #[arg(long)]
+    name: String,
+    /// Public key files, in the order of the validators' numbers
+    #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+    validators: Vec<PathBuf>,
+    /// Public key files, in the order of the shards' numbers
+    #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+    producers: Vec<PathBuf>,
+    /// Vouchers that make a block backed [default: a quarter of the validators, at most 3]
+    #[arg(long, value_name = "N")]
+    backers: Option<u16>,
+    /// Approvals that accept a block [default: a third of the validators, at most 30]
+    #[arg(long, value_name = "N")]
+    checkers: Option<u16>,
+    /// A TOML file with the keys of a scenario's [rules], such as depth = "3s"
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+    /// The file to create
+    #[arg(long, value_name = "FILE", default_value = DEFAULT_FILE)]
+    out: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Written<'a> {
+    file: &'a Path,
+    network: Digest,
+    quorum: usize,
+    rules: &'a Rules,
+}
+
+/// Reads a genesis file and checks all of it, proofs of possession included.
+pub fn load(path: &Path) -> anyhow::Result<Committee> {
+    let genesis: Genesis = files::read_json(path, "a genesis file")?;
+    let committee = Committee::new(genesis).and_then(|committee| {
+        committee.genesis().check_possession()?;
+        Ok(committee)
+    });
+    committee.with_context(|| format!("cannot use the genesis file {}", files::name(path)))
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let producer = |path: &PathBuf| Ok(PublicFile::read(path)?.identity.signing_key);
+    let genesis = Genesis {
+        version: PROTOCOL_VERSION,
+        name: args.name.clone(),
+        testnet: false,
+        rules: args.rules()?,
+        validators: args.members()?,
+        producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,
+    };
+    let committee = Committee::new(genesis).context("these do not make a network")?;
+    files::create_json(&args.out, 0o644, committee.genesis())?;
+    let (network, rules) = (*committee.id(), committee.rules());
+    args.output.print(&Written { file: &args.out, network, quorum: rules.quorum(), rules })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn rules(&self) -> anyhow::Result<Rules> {
+        let count = |files: &[PathBuf]| files.len().try_into().unwrap_or(u16::MAX);
+        let (validators, usual) = (count(&self.validators), Rules::default());
+        // In a small network these seats outnumber the third that may collude.
+        let sized = Rules {
+            validators,
+            shards: count(&self.producers),
+            backers: self.backers.unwrap_or(usual.backers.min(validators / 4)),
+            checkers: self.checkers.unwrap_or(usual.checkers.min(validators / 3)),
+            ..usual
+        };
+        let Some(path) = &self.rules else { return Ok(sized) };
+        Ok(files::read_toml::<RulesTable>(path, "a rules file")?.amend(sized))
+    }
+
+    fn members(&self) -> anyhow::Result<Vec<Member>> {
+        let mut owners = BTreeMap::new();
+        let member = |path: &PathBuf| {
+            let (PublicFile { address, identity, .. }, name) =
+                (PublicFile::read(path)?, path.display());
+            let Some(address) = address else {
+                bail!("{name} has no address; a validator's must be like \"192.0.2.1:7600\"");
+            };
+            if let Some(first) = owners.insert(address.to_ascii_lowercase(), name.to_string()) {
+                bail!("{first} and {name} have the same address, {address}");
+            }
+            Ok(Member { address, identity })
+        };
+        self.validators.iter().map(member).collect()
+    }
+}
+
+impl fmt::Display for Written<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Rules { validators, shards, backers, checkers, .. } = self.rules;
+        writeln!(f, "Wrote {}", self.file.display())?;
+        writeln!(f, "network     {}", self.network)?;
+        writeln!(f, "validators  {validators} (quorum {})", self.quorum)?;
+        writeln!(f, "shards      {shards}")?;
+        write!(f, "seats       {backers} to back a block, {checkers} to check it")
+    }
+}

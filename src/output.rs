@@ -1,0 +1,52 @@
+//! Results for people, or with `--json` for programs.
+
+use lattice_api::wire::VerdictSummary;
+use lattice_protocol::Decision;
+use serde::Serialize;
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Print each result as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Output {
+    pub fn print(self, result: &(impl Serialize + Display)) -> io::Result<()> {
+        if self.json { print_json(result) } else { writeln!(io::stdout(), "{result}") }
+    }
+}
+
+pub fn print_json(value: &impl Serialize) -> io::Result<()> {
+    writeln!(io::stdout(), "{}", serde_json::to_string(value)?)
+}
+
+/// Exact, since one microsecond can decide a slash.
+pub fn seconds(micros: u64) -> String {
+    let text = format!("{}.{:06}", micros / 1_000_000, micros % 1_000_000);
+    format!("{} s", text.trim_end_matches('0').trim_end_matches('.'))
+}
+
+/// An enum's name as the API spells it.
+pub fn word(value: impl Serialize) -> String {
+    serde_json::to_string(&value).unwrap_or_default().replace('"', "")
+}
+
+/// A verdict in a line, such as "shard 3, slot 20: reject, disputed with 612 reports, slashed [17]".
+pub fn describe(verdict: &VerdictSummary) -> String {
+    let mut parts = vec![word(verdict.decision)];
+    match (verdict.disputed, verdict.decision) {
+        (true, _) => parts.push(format!("disputed with {} reports", verdict.report_count)),
+        (false, Decision::Reject) => parts.push("unbacked".into()),
+        (false, Decision::Accept) => {}
+    }
+    if !verdict.slashed.is_empty() {
+        parts.push(format!("slashed {:?}", verdict.slashed));
+    }
+    parts.extend(verdict.alarm.map(|alarm| format!("alarm {}", word(alarm))));
+    format!("shard {}, slot {}: {}", verdict.shard, verdict.slot, parts.join(", "))
+}

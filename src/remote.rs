@@ -1,0 +1,31 @@
+//! Reaching a node from the command line.
+
+use anyhow::ensure;
+use lattice_api::client::Client;
+use url::Url;
+
+#[derive(clap::Args)]
+pub struct Remote {
+    /// The node's HTTP address
+    #[arg(long, value_name = "URL", default_value = crate::config::DEFAULT_API)]
+    #[arg(value_parser = parse_url)]
+    node: Url,
+}
+
+fn parse_url(text: &str) -> anyhow::Result<Url> {
+    let scheme = if text.contains("://") { "" } else { "http://" };
+    let url = Url::parse(&format!("{scheme}{text}"))?;
+    ensure!(url.scheme() == "http", "a node speaks plain http");
+    Ok(url)
+}
+
+impl Remote {
+    pub fn ask<T>(
+        &self,
+        request: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let client = Client::new(self.node.as_str());
+        runtime.block_on(request(&client)).map_err(|error| error.context(client.url().to_owned()))
+    }
+}

@@ -1,0 +1,106 @@
+use crate::{
+    exit,
+    output::{Output, word},
+    remote::Remote,
+};
+use lattice_api::wire::{Margin, Status, ValidatorEntry};
+use serde::Serialize;
+use std::{fmt, process::ExitCode};
+
+/// A healthy log finalizes about two heights a second.
+const STALL_MS: u64 = 30_000;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice status
+  lattice status --node 127.0.0.1:7701 --json
+
+Exits 0 if all is well, 1 if there is a warning, and 3 if the node does not answer.")]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Overview {
+    #[serde(flatten)]
+    status: Status,
+    /// This validator as the final ledger has it. Unknown while the node is catching up.
+    standing: Option<ValidatorEntry>,
+    warnings: Vec<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let overview = args.remote.ask(async |client| {
+        let status = client.status().await?;
+        let all = if status.ready { client.validators().await?.validators } else { Vec::new() };
+        let standing = all.into_iter().find(|entry| entry.validator == status.validator);
+        Ok(Overview { warnings: warnings(&status, standing.as_ref()), status, standing })
+    })?;
+    args.output.print(&overview)?;
+    Ok(exit::answer(overview.warnings.is_empty()))
+}
+
+fn warnings(status: &Status, standing: Option<&ValidatorEntry>) -> Vec<String> {
+    let is = |flag: fn(&ValidatorEntry) -> bool| standing.is_some_and(flag);
+    let conditions = [
+        (!status.ready, "the node is catching up, or cannot reach a quorum"),
+        (
+            status.final_age_ms.is_some_and(|age_ms| age_ms > STALL_MS),
+            "nothing has become final lately: fewer than a quorum may be up or in reach",
+        ),
+        (is(|own| own.benched), "this validator is benched: it was slashed or contradicted"),
+        (is(|own| own.absent), "this validator counts as absent: it missed its seats"),
+        (
+            is(|own| own.double_reports > 0),
+            "this validator has signed two reports on one block: is its key in use twice?",
+        ),
+    ];
+    let plain = conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
+    plain.chain(status.margin.filter(|margin| margin.warning).map(near_bound)).collect()
+}
+
+fn near_bound(Margin { shard, slot, side, headroom, .. }: Margin) -> String {
+    let place = if headroom < 1.0 { "beyond" } else { "nearing" };
+    format!(
+        "estimates are {place} the {} slashing bound (shard {shard}, slot {slot}): look for \
+         throttling or other load on this machine",
+        word(side)
+    )
+}
+
+impl fmt::Display for Overview {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Status { validator, name, network, height, lane, rules, .. } = &self.status;
+        let Status { verdict_count, open_blocks, open_disputes, .. } = &self.status;
+        let state = if self.status.ready { "ready" } else { "catching up" };
+        writeln!(f, "validator  {validator} of {}, {state}", rules.validators)?;
+        writeln!(f, "network    {name:?} {network}")?;
+        let age = self.status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
+        writeln!(f, "final      height {height}{}", age.unwrap_or_default())?;
+        writeln!(
+            f,
+            "blocks     {verdict_count} decided, {open_blocks} open, {open_disputes} disputed"
+        )?;
+        if let Some(ValidatorEntry { stake, ratio_ppm, .. }) = self.standing {
+            let ratio = ratio_ppm.map(|ppm| format!("{:.3}", f64::from(ppm) / 1e6));
+            writeln!(f, "stake      {stake}")?;
+            writeln!(f, "ratio      {}", ratio.as_deref().unwrap_or("not measured yet"))?;
+        }
+        let (executed, queued) = (lane.executions, lane.queue_depth);
+        let doubts = format!("{} repeated, {} withheld", lane.repeated, lane.withheld);
+        writeln!(f, "lane       {executed} executed ({doubts}), {queued} queued")?;
+        match self.status.margin {
+            None => write!(f, "margin     no recent estimates")?,
+            Some(Margin { samples, side, headroom, .. }) => write!(
+                f,
+                "margin     {headroom:.2}× from the {} bound, at worst of {samples} estimates",
+                word(side)
+            )?,
+        }
+        self.warnings.iter().try_for_each(|warning| write!(f, "\nwarning: {warning}"))
+    }
+}
