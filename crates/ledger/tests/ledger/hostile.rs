@@ -1,0 +1,84 @@
+//! Arbitrary logs, against what must hold whatever is logged.
+
+use crate::harness::*;
+use lattice_ledger::{Ledger, Standing};
+use lattice_protocol::*;
+use lattice_rules::judge;
+use proptest::{prelude::*, test_runner::RngSeed};
+use std::collections::{BTreeMap, BTreeSet};
+
+const VALIDATORS: u16 = 7;
+
+fn entry() -> impl Strategy<Value = Entry> {
+    let validator = || 0..=VALIDATORS;
+    let block = || (0..3u16, 0..3u32).prop_map(|(shard, slot)| block(shard, slot));
+    let finding = prop::sample::select(&[Finding::Unfinished, Finding::Timeout, Finding::Invalid]);
+    let extreme = || prop::sample::select(&[0, 1, 100_000, 1_000_000, u32::MAX]);
+    let time_us = prop_oneof![0..5 * SECOND, Just(0), Just(u64::MAX)];
+    let wild = (prop_oneof![Just(Finding::Valid), finding], time_us, extreme(), extreme())
+        .prop_map(|(finding, time_us, ratio_ppm, probe_ns)| Reading {
+            finding,
+            time_us,
+            ratio_ppm,
+            probe_ns,
+        });
+    let reading = prop_oneof![4 => Just(valid(400)), 1 => Just(timeout()), 2 => wild];
+    prop_oneof![
+        1 => block().prop_map(|block| Entry::Block(signed(block))),
+        1 => (validator(), block()).prop_map(|(v, block)| pass(v, block.reference())),
+        2 => (validator(), prop_oneof![Just(0), 0..60 * SECOND], extreme()).prop_map(
+            |(validator, seen_us, probe_ns)| Entry::Hello(signed(Hello { validator, seen_us, probe_ns }))
+        ),
+        20 => (validator(), block(), reading).prop_map(|(v, b, r)| report(v, b.reference(), r)),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 100, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
+    })]
+
+    #[test]
+    fn any_log_keeps_the_promises(
+        heights in prop::collection::vec((1..2 * SECOND, prop::collection::vec(entry(), 0..40)), 60),
+    ) {
+        let rules = Rules { shards: 2, ..rules(VALIDATORS, 1, 2) };
+        let mut net = Net::cold(rules.clone());
+        let mut counted: BTreeMap<BlockRef, Vec<Evidence>> = BTreeMap::new();
+        let mut verdicts = Vec::new();
+        for (step_us, entries) in heights.into_iter().chain([(50 * SECOND, vec![]), (1, vec![])]) {
+            let mut restored = Net::cold(rules.clone());
+            let snapshot = postcard::to_stdvec(&net.ledger).unwrap();
+            restored.ledger = postcard::from_bytes::<Ledger>(&snapshot).unwrap();
+            let effects = net.after(step_us, &entries);
+            prop_assert_eq!(&restored.after(step_us, &entries), &effects);
+            prop_assert_eq!(&restored.ledger, &net.ledger);
+            for (entry, standing) in entries.iter().zip(effects.standings) {
+                prop_assert!(standing != Standing::Admissible || !net.ledger.wants(entry));
+            }
+            for (block, report) in effects.counted {
+                counted.entry(block).or_default().push(report);
+            }
+            verdicts.extend(effects.verdicts);
+        }
+
+        prop_assert_eq!(net.ledger.open_blocks().len(), 0);
+        let slots: BTreeSet<_> = verdicts.iter().map(|v| (v.shard, v.slot)).collect();
+        prop_assert_eq!(slots.len(), verdicts.len());
+        for (sequence, verdict) in verdicts.into_iter().enumerate() {
+            prop_assert_eq!(verdict.sequence, sequence as u64);
+            let reports = counted.remove(&verdict.block()).unwrap_or_default();
+            let reporters: BTreeSet<_> = reports.iter().map(|report| report.validator).collect();
+            prop_assert_eq!(reporters.len(), reports.len());
+            if verdict.disputed {
+                let judgement = judge(&rules, &reports);
+                prop_assert_eq!(verdict.reports, reports);
+                prop_assert_eq!(verdict.decision, judgement.decision);
+                prop_assert_eq!(verdict.slashed, judgement.slashed);
+            } else {
+                prop_assert!(reports.iter().all(|report| report.finding == Finding::Valid));
+                prop_assert!(verdict.slashed.is_empty());
+            }
+        }
+    }
+}

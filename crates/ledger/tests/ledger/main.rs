@@ -1,0 +1,6 @@
+mod admission;
+mod disputes;
+mod harness;
+mod hostile;
+mod roster;
+mod routine;
