@@ -84,16 +84,25 @@ impl Plan {
 
     /// Whether the scenario made this report on `block` a lie. P6 protects all others.
     pub fn is_lie(&self, block: &PlannedBlock, report: &Evidence) -> bool {
+        self.would_lie(block, report.validator, report.role, report.finding)
+    }
+
+    pub(crate) fn would_lie(
+        &self,
+        block: &PlannedBlock,
+        validator: ValidatorId,
+        role: Role,
+        finding: Finding,
+    ) -> bool {
         let is_good = block.truth == Truth::Good;
         let falsifies = |event: &Event| match event.kind {
-            Kind::FalseTimeouts { .. } => is_good && report.finding == Finding::Timeout,
-            Kind::FalseInvalid { .. } => is_good && report.finding == Finding::Invalid,
+            Kind::FalseTimeouts { .. } => is_good && finding == Finding::Timeout,
+            Kind::FalseInvalid { .. } => is_good && finding == Finding::Invalid,
             Kind::CoverUp => !is_good,
             Kind::Misreport { .. } | Kind::CoScale { .. } | Kind::Equivocate => true,
             _ => false,
         };
-        (report.role == Role::Backer && !is_good)
-            || self.events_on(report.validator, block).any(falsifies)
+        (role == Role::Backer && !is_good) || self.events_on(validator, block).any(falsifies)
     }
 }
 

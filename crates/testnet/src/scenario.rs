@@ -145,6 +145,10 @@ pub enum Kind {
 }
 
 impl Kind {
+    pub fn stops_process(&self) -> bool {
+        matches!(self, Self::Crash { .. } | Self::Pause)
+    }
+
     /// As scenario files spell it.
     pub fn name(&self) -> &'static str {
         match self {

@@ -2,7 +2,7 @@
 
 use super::{BUILT_IN, BuiltIn, Scenario, values::parse_period};
 use anyhow::{Context, anyhow};
-use std::{fs, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ScenarioArgs {
@@ -39,16 +39,10 @@ impl ScenarioArgs {
         if let Some(built_in) = path.to_str().and_then(BuiltIn::find).filter(|_| !path.is_file()) {
             return Ok(built_in.scenario());
         }
-        let bytes = fs::read(path).with_context(|| {
+        let text = crate::records::files::read_text(path).with_context(|| {
             let names = BUILT_IN.iter().map(|built_in| built_in.name).collect::<Vec<_>>();
-            format!(
-                "{} is neither built in ({}) nor a file to read",
-                path.display(),
-                names.join(", ")
-            )
+            format!("a scenario is a file or one of {}", names.join(", "))
         })?;
-        // Follows a byte order mark: Windows PowerShell saves UTF-16.
-        let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
         Scenario::parse(&text).with_context(|| path.display().to_string())
     }
 }

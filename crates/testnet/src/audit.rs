@@ -1,0 +1,103 @@
+//! Checks a run's records against the promises. It is written from their words and shares no code
+//! with the verdict rule, so that a mistake there is not repeated here.
+
+mod agreement;
+mod slashing;
+#[cfg(test)]
+mod tests;
+mod timeliness;
+
+use crate::records::Records;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// More breaches of one promise than this are only counted.
+const BREACHES_KEPT: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+    P6,
+}
+
+impl Promise {
+    pub const ALL: [Self; 6] = [Self::P1, Self::P2, Self::P3, Self::P4, Self::P5, Self::P6];
+
+    fn gist(self) -> &'static str {
+        match self {
+            Self::P1 => "no slash within the factor of two-thirds",
+            Self::P2 => "verdicts are signed by a quorum, the same everywhere, and stay",
+            Self::P3 => "accepted only with backers cleared and objectors slashed",
+            Self::P4 => "one report counts for each validator",
+            Self::P5 => "final within 60 s with a quorum, and never without one",
+            Self::P6 => "no honest validator is slashed",
+        }
+    }
+
+    fn breaches(self, records: &Records) -> Vec<String> {
+        match self {
+            Self::P1 => slashing::slashed_though_close(records),
+            Self::P2 => agreement::disagreements(records),
+            Self::P3 => slashing::wrong_decisions(records),
+            Self::P4 => slashing::miscounted_reports(records),
+            Self::P5 => timeliness::late_or_guessed(records),
+            Self::P6 => slashing::honest_slashed(records),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    pub promise: Promise,
+    pub held: bool,
+    pub breach_count: usize,
+    /// The first few.
+    pub breaches: Vec<String>,
+}
+
+/// One check for each promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Audit(pub Vec<Check>);
+
+impl Audit {
+    pub fn of(records: &Records) -> Self {
+        let check = |promise: Promise| {
+            let mut breaches = promise.breaches(records);
+            let breach_count = breaches.len();
+            breaches.truncate(BREACHES_KEPT);
+            Check { promise, held: breach_count == 0, breach_count, breaches }
+        };
+        Self(Promise::ALL.map(check).into())
+    }
+
+    pub fn broken(&self) -> Vec<Promise> {
+        self.0.iter().filter(|check| !check.held).map(|check| check.promise).collect()
+    }
+
+    pub fn breach_count(&self, promise: Promise) -> usize {
+        self.0.iter().filter(|check| check.promise == promise).map(|c| c.breach_count).sum()
+    }
+}
+
+impl fmt::Display for Audit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Check { promise, held, breach_count, breaches } in &self.0 {
+            let state = if *held { "held  " } else { "BROKEN" };
+            writeln!(f, "{promise:?} {state} {}", promise.gist())?;
+            breaches.iter().try_for_each(|breach| writeln!(f, "     {breach}"))?;
+            if *breach_count > breaches.len() {
+                writeln!(f, "     and {} more", breach_count - breaches.len())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn about(shard: u16, slot: u32, what: impl fmt::Display) -> String {
+    format!("shard {shard} slot {slot}: {what}")
+}

@@ -1,0 +1,118 @@
+//! P1, P3, P4 and P6: what each verdict says, against the reports that it carries.
+
+use super::about;
+use crate::records::Records;
+use lattice_protocol::{
+    Alarm, Committee, Decision, Entry, Evidence, Finding, Role, Rules, ValidatorId, Verdict,
+};
+use std::collections::BTreeSet;
+
+fn report_of(verdict: &Verdict, validator: ValidatorId) -> Option<&Evidence> {
+    verdict.reports.iter().find(|report| report.validator == validator)
+}
+
+/// The least and the most that the reporter's estimate can be, in microseconds.
+fn estimate_range(rules: &Rules, report: &Evidence) -> (u128, u128) {
+    let (estimate, endless) = (report.estimate_us.into(), u64::MAX.into());
+    match report.finding {
+        Finding::Valid => {
+            (u128::max(estimate, rules.floor_us.into()), u128::max(estimate, rules.floor_us.into()))
+        }
+        Finding::Unfinished => (estimate, endless),
+        Finding::Timeout | Finding::Invalid => (rules.check_limit_us.into(), endless),
+    }
+}
+
+/// P1. An estimate without an upper end gets the benefit of the doubt.
+pub fn slashed_though_close(records: &Records) -> Vec<String> {
+    let rules = records.plan.rules();
+    let factor = u128::from(rules.slash_factor.thousandths());
+    let are_close = |a: &Evidence, b: &Evidence| {
+        let (a, b) = (estimate_range(rules, a), estimate_range(rules, b));
+        a.0 * 1000 <= b.1 * factor && b.0 * 1000 <= a.1 * factor
+    };
+    let mut breaches = Vec::new();
+    for verdict in &records.verdicts {
+        for own in verdict.slashed.iter().filter_map(|&slashed| report_of(verdict, slashed)) {
+            let close = verdict.reports.iter().filter(|other| are_close(own, other)).count();
+            if close >= rules.quorum() {
+                let validator = own.validator;
+                let what = format!("{validator} is slashed within the factor of {close} estimates");
+                breaches.push(about(verdict.shard, verdict.slot, what));
+            }
+        }
+    }
+    breaches
+}
+
+/// P3.
+pub fn wrong_decisions(records: &Records) -> Vec<String> {
+    let quorum = records.plan.rules().quorum();
+    let flaw = |verdict: &Verdict| {
+        let is_slashed = |report: &&Evidence| verdict.slashed.contains(&report.validator);
+        let reports = || verdict.reports.iter();
+        let is_accepted = verdict.decision == Decision::Accept;
+        let reporters = reports().map(|report| report.validator).collect::<BTreeSet<_>>().len();
+        let lacks_quorum = verdict.disputed && reporters < quorum;
+        if is_accepted && reports().filter(is_slashed).any(|report| report.role == Role::Backer) {
+            Some("accepted, though a backer is slashed")
+        } else if is_accepted && reports().any(|r| r.finding.is_objection() && !is_slashed(&r)) {
+            Some("accepted, though an objector is not slashed")
+        } else if lacks_quorum && is_accepted {
+            Some("accepted on the reports of less than a quorum")
+        } else if reporters < quorum && !verdict.slashed.is_empty() {
+            Some("it slashes on the reports of less than a quorum")
+        } else if lacks_quorum && verdict.alarm != Some(Alarm::NoQuorum) {
+            Some("less than a quorum reported, and no alarm says so")
+        } else {
+            None
+        }
+    };
+    let breach = |verdict: &Verdict| Some(about(verdict.shard, verdict.slot, flaw(verdict)?));
+    records.verdicts.iter().filter_map(breach).collect()
+}
+
+/// P4.
+pub fn miscounted_reports(records: &Records) -> Vec<String> {
+    let served = records.served.as_ref();
+    let committee = served.and_then(|served| Committee::new(served.genesis.clone()).ok());
+    let mut breaches = Vec::new();
+    for verdict in &records.verdicts {
+        let as_entry = |report: &Evidence| Entry::Report(report.report(verdict.block()));
+        let entries: Vec<_> = verdict.reports.iter().map(as_entry).collect();
+        let mut counted = BTreeSet::new();
+        for (report, entry) in verdict.reports.iter().zip(&entries) {
+            let flaw = if !counted.insert(report.validator) {
+                "is counted twice"
+            } else if report.estimate_us != report.reading().estimate_us() {
+                "is counted with another estimate than it signed"
+            } else if committee.as_ref().is_some_and(|keys| keys.verify_entry(entry).is_err()) {
+                "is counted with a report that it did not sign"
+            } else {
+                continue;
+            };
+            let what = format!("{} {flaw}", report.validator);
+            breaches.push(about(verdict.shard, verdict.slot, what));
+        }
+    }
+    breaches
+}
+
+/// P6. Honest is whoever did not lie about that block.
+pub fn honest_slashed(records: &Records) -> Vec<String> {
+    let mut breaches = Vec::new();
+    for (block, verdict) in records.planned_verdicts() {
+        for &validator in &verdict.slashed {
+            let what = match report_of(verdict, validator) {
+                Some(report) if records.plan.is_lie(block, report) => continue,
+                Some(Evidence { finding, estimate_us, .. }) => {
+                    let (ms, work) = (estimate_us / 1000, block.work.as_millis());
+                    format!("honest {validator} is slashed: {finding:?} at {ms} ms, of {work} ms")
+                }
+                None => format!("{validator} is slashed, and made no report"),
+            };
+            breaches.push(about(block.shard, block.slot, what));
+        }
+    }
+    breaches
+}

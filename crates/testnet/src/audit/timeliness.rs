@@ -1,0 +1,41 @@
+//! P5.
+
+use super::about;
+use crate::{
+    availability::{Availability, time_with_quorum},
+    records::{BlockRecord, Records},
+    scenario::VERDICT_LIMIT,
+};
+use std::ops::Range;
+
+/// How far the start of a fault, on any machine, may be from the client's idea of it.
+const FAULT_SLACK_S: f64 = 0.5;
+
+pub fn late_or_guessed(records: &Records) -> Vec<String> {
+    let (plan, end_s) = (&records.plan, records.measurements.end_s);
+    let excused = Availability::promised(plan, &records.measurements.silences).outages(end_s);
+    let impossible = Availability::possible(plan).outages(end_s);
+    let flaw = |block: &BlockRecord| {
+        let waited_s =
+            time_with_quorum(&excused, block.submitted_s..block.final_s.unwrap_or(end_s));
+        let holds_whole_life = |outage: &Range<f64>| {
+            outage.start + FAULT_SLACK_S < block.submitted_s
+                && block.final_s.is_some_and(|final_s| final_s < outage.end - FAULT_SLACK_S)
+        };
+        if waited_s > VERDICT_LIMIT.as_secs_f64() {
+            let state = if block.final_s.is_some() { "final only" } else { "not final" };
+            Some(format!("{state} after {waited_s:.1} s with a quorum"))
+        } else if impossible.iter().any(holds_whole_life) {
+            Some("submitted and final while no quorum was up and connected".into())
+        } else {
+            None
+        }
+    };
+    let breach = |block: &BlockRecord| Some(about(block.shard, block.slot, flaw(block)?));
+    let mut breaches: Vec<_> = records.blocks.iter().filter_map(breach).collect();
+    if records.blocks.len() != plan.blocks.len() {
+        let (listed, planned) = (records.blocks.len(), plan.blocks.len());
+        breaches.push(format!("the records list {listed} blocks, and the scenario has {planned}"));
+    }
+    breaches
+}

@@ -1,0 +1,111 @@
+//! When a quorum was up and connected, going by the plan and by what the client could reach.
+
+use crate::{
+    plan::Plan,
+    records::Silence,
+    scenario::{Event, Kind},
+};
+use lattice_protocol::ValidatorId;
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+pub struct Availability<'a> {
+    plan: &'a Plan,
+    silences: &'a [Silence],
+    /// Whether a link that works in one direction only counts as cut.
+    needs_both_ways: bool,
+}
+
+impl<'a> Availability<'a> {
+    /// Its outages are the times for which P5 promises nothing.
+    pub fn promised(plan: &'a Plan, silences: &'a [Silence]) -> Self {
+        Self { plan, silences, needs_both_ways: true }
+    }
+
+    /// Its outages are the times at which no quorum can possibly have signed.
+    pub fn possible(plan: &'a Plan) -> Self {
+        Self { plan, silences: &[], needs_both_ways: false }
+    }
+
+    /// The validators of the connected quorum at this time. Empty if there is none.
+    pub fn quorum_at(&self, time_s: f64) -> Vec<ValidatorId> {
+        let time = Duration::try_from_secs_f64(time_s).unwrap_or_default();
+        let active: Vec<_> = self.plan.scenario.events.iter().filter(|e| e.covers(time)).collect();
+        let mut up: BTreeMap<ValidatorId, Vec<bool>> =
+            (0..self.plan.rules().validators).map(|validator| (validator, Vec::new())).collect();
+        for silence in self.silences.iter().filter(|s| (s.from_s..=s.until_s).contains(&time_s)) {
+            up.remove(&silence.validator);
+        }
+        for event in active {
+            if self.silences_members(event) {
+                up.retain(|&validator, _| !self.plan.is_member(event, validator));
+            } else if matches!(event.kind, Kind::Partition { one_way } if !one_way || self.needs_both_ways)
+            {
+                up.iter_mut().for_each(|(&v, sides)| sides.push(self.plan.is_member(event, v)));
+            }
+        }
+        let mut islands: BTreeMap<Vec<bool>, Vec<ValidatorId>> = BTreeMap::new();
+        for (validator, sides) in up {
+            islands.entry(sides).or_default().push(validator);
+        }
+        let quorum = self.plan.rules().quorum();
+        islands.into_values().find(|island| island.len() >= quorum).unwrap_or_default()
+    }
+
+    fn silences_members(&self, event: &Event) -> bool {
+        event.kind.stops_process() || matches!(event.kind, Kind::Lag { loss, .. } if loss >= 1.0)
+    }
+
+    /// The spans before `end_s` without a connected quorum, in order and apart.
+    pub fn outages(&self, end_s: f64) -> Vec<Range<f64>> {
+        let planned = self.plan.scenario.events.iter().flat_map(|e| [Some(e.at), e.until]);
+        let observed = self.silences.iter().flat_map(|silence| [silence.from_s, silence.until_s]);
+        let edges = planned.flatten().map(|edge| edge.as_secs_f64()).chain(observed);
+        let mut edges: Vec<f64> = edges.filter(|&edge| edge < end_s).chain([end_s]).collect();
+        edges.sort_by(f64::total_cmp);
+        edges.dedup();
+        let mut outages: Vec<Range<f64>> = Vec::new();
+        for span in
+            edges.windows(2).filter(|span| self.quorum_at(span[0].midpoint(span[1])).is_empty())
+        {
+            match outages.last_mut() {
+                Some(last) if last.end == span[0] => last.end = span[1],
+                _ => outages.push(span[0]..span[1]),
+            }
+        }
+        outages
+    }
+}
+
+/// The seconds of `span` that lie outside the outages.
+pub fn time_with_quorum(outages: &[Range<f64>], span: Range<f64>) -> f64 {
+    let overlap = |outage: &Range<f64>| outage.end.min(span.end) - outage.start.max(span.start);
+    span.end - span.start - outages.iter().map(|outage| overlap(outage).max(0.0)).sum::<f64>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::BuiltIn;
+
+    fn plan(name: &str) -> Plan {
+        Plan::new(BuiltIn::find(name).unwrap().scenario())
+    }
+
+    #[test]
+    fn chaos_has_no_quorum_in_the_split_and_the_total_crash() {
+        let outages = Availability::promised(&plan("chaos"), &[]).outages(400.0);
+        assert_eq!(outages, [120.0..200.0, 270.0..275.0]);
+        assert_eq!(time_with_quorum(&outages, 110.0..272.0), 80.0);
+    }
+
+    #[test]
+    fn exactly_two_thirds_are_a_quorum_and_one_fewer_is_not() {
+        let plan = plan("third-down");
+        let availability = Availability::promised(&plan, &[]);
+        assert_eq!(availability.outages(400.0), []);
+        let validator = availability.quorum_at(100.0)[0];
+        let silences = [Silence { validator, from_s: 50.0, until_s: 70.0 }];
+        let outages = Availability::promised(&plan, &silences).outages(400.0);
+        assert_eq!((outages.len(), &outages[0]), (1, &(60.0..70.0)));
+    }
+}

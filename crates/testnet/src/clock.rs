@@ -1,0 +1,63 @@
+//! The scenario's time, which all processes on a machine read alike from its monotonic clock.
+
+use rustix::time::{ClockId, clock_gettime};
+use std::{
+    fs, io,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+/// Validators start before the scenario does, so they learn its start from a file. Clones share it.
+#[derive(Clone, Debug)]
+pub struct ScenarioClock {
+    file: Arc<PathBuf>,
+    start_s: Arc<OnceLock<f64>>,
+}
+
+fn monotonic_s() -> f64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec as f64 + now.tv_nsec as f64 / 1e9
+}
+
+impl ScenarioClock {
+    pub fn new(file: PathBuf) -> Self {
+        Self { file: Arc::new(file), start_s: Arc::default() }
+    }
+
+    /// Tells every process that the scenario's time is now `time_s`, which may be negative.
+    pub fn set(&self, time_s: f64) -> io::Result<()> {
+        let start_s = self.start_s.get_or_init(|| monotonic_s() - time_s);
+        let draft = self.file.with_extension("new");
+        fs::write(&draft, start_s.to_string())?;
+        fs::rename(draft, &*self.file)
+    }
+
+    /// Seconds since the start, negative before it. `None` until the start is set.
+    pub fn seconds(&self) -> Option<f64> {
+        if self.start_s.get().is_none() {
+            let start_s = fs::read_to_string(&*self.file).ok()?.parse().ok()?;
+            self.start_s.get_or_init(|| start_s);
+        }
+        self.start_s.get().map(|start_s| monotonic_s() - start_s)
+    }
+
+    /// The time since the start. `None` before it.
+    pub fn now(&self) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.seconds()?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_process_learns_the_start_once_it_is_set() {
+        let folder = tempfile::tempdir().unwrap();
+        let [supervisor, validator] = [(); 2].map(|()| ScenarioClock::new(folder.path().join("s")));
+        assert_eq!(validator.now(), None);
+        supervisor.set(1e6).unwrap();
+        assert!(validator.now().unwrap() >= Duration::from_secs(1_000_000));
+    }
+}

@@ -1,0 +1,170 @@
+//! What a run or a simulation leaves in its folder. Times are seconds from the scenario's start.
+
+mod estimates;
+pub mod files;
+
+pub use estimates::{EstimateWindow, Estimates};
+
+use crate::plan::{Plan, PlannedBlock, Truth};
+use lattice_api::wire::VerdictSummary;
+use lattice_protocol::{Digest, Genesis, Proof, Rules, ValidatorId, Verdict};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, path::PathBuf};
+
+/// All that the audit and the summary read.
+#[derive(Clone, Debug)]
+pub struct Records {
+    pub plan: Plan,
+    pub blocks: Vec<BlockRecord>,
+    /// In sequence.
+    pub verdicts: Vec<Verdict>,
+    pub measurements: Measurements,
+    /// `None` for a simulation, which has no nodes to compare and no signatures.
+    pub served: Option<Served>,
+}
+
+/// `cluster.json`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    pub rules: Rules,
+    pub groups: BTreeMap<String, Vec<ValidatorId>>,
+    pub nodes: Vec<NodeRecord>,
+}
+
+impl Cluster {
+    pub fn new(plan: &Plan, nodes: Vec<NodeRecord>) -> Self {
+        Self { rules: plan.rules().clone(), groups: plan.groups.clone(), nodes }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub validator: ValidatorId,
+    /// Null while it is down, or if it runs on another machine.
+    pub pid: Option<u32>,
+    pub api: String,
+    pub data: PathBuf,
+    pub command: Vec<String>,
+}
+
+/// A line of `blocks.jsonl`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockRecord {
+    pub shard: u16,
+    pub slot: u32,
+    pub truth: Truth,
+    pub work_ms: f64,
+    /// When it was due, however long no node would take it.
+    pub submitted_s: f64,
+    pub disputed_s: Option<f64>,
+    pub final_s: Option<f64>,
+}
+
+impl From<&PlannedBlock> for BlockRecord {
+    fn from(block: &PlannedBlock) -> Self {
+        Self {
+            shard: block.shard,
+            slot: block.slot,
+            truth: block.truth,
+            work_ms: block.work.as_micros() as f64 / 1000.0,
+            submitted_s: block.due.as_micros() as f64 / 1e6,
+            disputed_s: None,
+            final_s: None,
+        }
+    }
+}
+
+/// `measurements.json`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measurements {
+    /// When the drain ended.
+    pub end_s: f64,
+    /// `None` for a simulation.
+    pub cpu_share: Option<f64>,
+    pub estimates: Vec<EstimateWindow>,
+    /// Counts of the alarms that belong to no verdict, by kind.
+    pub other_alarms: BTreeMap<String, usize>,
+    /// One for each validator.
+    pub usage: Vec<Usage>,
+    /// Faults from outside the scenario.
+    pub silences: Vec<Silence>,
+    /// Validators whose process ended by itself.
+    pub failed: Vec<ValidatorId>,
+}
+
+/// What one validator used up to `end_s`, over all its restarts. A simulation fills in executions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub executions: u64,
+    pub repeated: u64,
+    pub withheld: u64,
+    /// All threads.
+    pub cpu_us: u64,
+    pub lane_cpu_us: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub peak_rss_bytes: u64,
+}
+
+/// The client could not reach a validator that the scenario had not stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Silence {
+    pub validator: ValidatorId,
+    pub from_s: f64,
+    pub until_s: f64,
+}
+
+/// What nodes told the client besides the verdicts themselves.
+#[derive(Clone, Debug)]
+pub struct Served {
+    pub genesis: Genesis,
+    /// One for each verdict.
+    pub proofs: Vec<Proof>,
+    pub sightings: Vec<Sighting>,
+    pub answers: Vec<Answer>,
+}
+
+/// A line of `sightings.jsonl`: the first time that a watched node announced this.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub at_s: f64,
+    pub validator: ValidatorId,
+    pub seen: Seen,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Seen {
+    Dispute { shard: u16, slot: u32 },
+    Verdict(VerdictSummary),
+}
+
+/// A line of `answers.jsonl`: what one node served when asked, during the run or after the drain.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub at_s: f64,
+    pub validator: ValidatorId,
+    /// How many verdicts it had.
+    pub total: u64,
+    /// The sequence and the hash of each verdict that it served.
+    pub leaves: Vec<(u64, Digest)>,
+    /// The proof of the last of them. Its root binds every earlier verdict too.
+    pub proof: Option<Proof>,
+}
+
+impl Records {
+    /// Each block with its verdict, if it has one.
+    pub fn outcomes(&self) -> Vec<(&BlockRecord, Option<&Verdict>)> {
+        let verdicts: BTreeMap<_, _> =
+            self.verdicts.iter().map(|verdict| ((verdict.shard, verdict.slot), verdict)).collect();
+        let verdict_of = |block: &BlockRecord| verdicts.get(&(block.shard, block.slot)).copied();
+        self.blocks.iter().map(|block| (block, verdict_of(block))).collect()
+    }
+
+    /// The verdicts on the scenario's own blocks.
+    pub fn planned_verdicts(&self) -> impl Iterator<Item = (&PlannedBlock, &Verdict)> {
+        let verdicts = self.verdicts.iter();
+        verdicts
+            .filter_map(|verdict| Some((self.plan.block(verdict.shard, verdict.slot)?, verdict)))
+    }
+}

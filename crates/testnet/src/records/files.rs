@@ -1,0 +1,140 @@
+//! The records as files.
+
+use super::{Records, Served};
+use crate::{plan::Plan, scenario::Scenario};
+use anyhow::{Context, Result, ensure};
+use lattice_protocol::{Proof, Verdict, text};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    borrow::Cow,
+    fs::{self, File},
+    io::{BufWriter, Write},
+    path::Path,
+};
+
+pub const SCENARIO: &str = "scenario.json";
+pub const CLUSTER: &str = "cluster.json";
+pub const GENESIS: &str = "genesis.json";
+pub const BLOCKS: &str = "blocks.jsonl";
+pub const VERDICTS: &str = "verdicts.jsonl";
+pub const SIGHTINGS: &str = "sightings.jsonl";
+pub const ANSWERS: &str = "answers.jsonl";
+pub const MEASUREMENTS: &str = "measurements.json";
+pub const SUMMARY: &str = "summary.json";
+const ALL: [&str; 9] =
+    [SCENARIO, CLUSTER, GENESIS, BLOCKS, VERDICTS, SIGHTINGS, ANSWERS, MEASUREMENTS, SUMMARY];
+
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct ScenarioFile<S> {
+    /// The version of the whole folder's format.
+    format: u32,
+    scenario: S,
+}
+
+#[derive(Serialize, Deserialize)]
+struct VerdictLine<'a> {
+    #[serde(flatten)]
+    verdict: Cow<'a, Verdict>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proof: Option<Cow<'a, Proof>>,
+}
+
+/// Makes the folder, and removes an earlier run's records so that none passes for this one's.
+pub fn clear(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    for path in ALL.map(|name| folder.join(name)).iter().filter(|path| path.exists()) {
+        fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
+}
+
+pub fn write_scenario(folder: &Path, scenario: &Scenario) -> Result<()> {
+    write_json(&folder.join(SCENARIO), &ScenarioFile { format: FORMAT, scenario })
+}
+
+pub fn read_scenario(folder: &Path) -> Result<Scenario> {
+    let path = folder.join(SCENARIO);
+    let ScenarioFile::<serde_json::Value> { format, scenario } = read_json(&path)?;
+    ensure!(format == FORMAT, "the records have format {format}, and this build reads {FORMAT}");
+    let scenario = Scenario::deserialize(scenario).with_context(|| path.display().to_string())?;
+    scenario.rules.validate().with_context(|| path.display().to_string())?;
+    Ok(scenario)
+}
+
+impl Records {
+    /// Writes all but `cluster.json` and `summary.json`.
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        write_scenario(folder, &self.plan.scenario)?;
+        write_json(&folder.join(MEASUREMENTS), &self.measurements)?;
+        write_lines(&folder.join(BLOCKS), &self.blocks)?;
+        let mut proofs = self.served.iter().flat_map(|served| &served.proofs).map(Cow::Borrowed);
+        let line = |verdict| VerdictLine { verdict: Cow::Borrowed(verdict), proof: proofs.next() };
+        write_lines(&folder.join(VERDICTS), self.verdicts.iter().map(line))?;
+        if let Some(served) = &self.served {
+            write_json(&folder.join(GENESIS), &served.genesis)?;
+            write_lines(&folder.join(SIGHTINGS), &served.sightings)?;
+            write_lines(&folder.join(ANSWERS), &served.answers)?;
+        }
+        Ok(())
+    }
+
+    pub fn read(folder: &Path) -> Result<Self> {
+        let plan = Plan::new(read_scenario(folder)?);
+        let measurements: super::Measurements = read_json(&folder.join(MEASUREMENTS))?;
+        let lines: Vec<VerdictLine> = read_lines(&folder.join(VERDICTS))?;
+        let (verdicts, proofs): (_, Vec<_>) =
+            lines.into_iter().map(|line| (line.verdict.into_owned(), line.proof)).unzip();
+        let served = match measurements.cpu_share {
+            None => None,
+            Some(_) => Some(Served {
+                genesis: read_json(&folder.join(GENESIS))?,
+                proofs: proofs.into_iter().map_while(|proof| proof.map(Cow::into_owned)).collect(),
+                sightings: read_lines(&folder.join(SIGHTINGS))?,
+                answers: read_lines(&folder.join(ANSWERS))?,
+            }),
+        };
+        Ok(Self { plan, blocks: read_lines(&folder.join(BLOCKS))?, verdicts, measurements, served })
+    }
+}
+
+/// Replaces the file in one step, since other programs watch for it, and durably.
+fn replace(path: &Path, fill: impl FnOnce(&mut BufWriter<File>) -> Result<()>) -> Result<()> {
+    let draft = path.with_extension("new");
+    let write = || -> Result<()> {
+        let mut file = BufWriter::new(File::create(&draft)?);
+        fill(&mut file)?;
+        file.into_inner()?.sync_all()?;
+        Ok(fs::rename(&draft, path)?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace(path, |file| Ok(writeln!(file, "{}", serde_json::to_string_pretty(value)?)?))
+}
+
+pub fn write_lines<T: Serialize>(path: &Path, values: impl IntoIterator<Item = T>) -> Result<()> {
+    replace(path, |file| values.into_iter().try_for_each(|value| write_line(file, &value)))
+}
+
+pub fn write_line(file: &mut impl Write, value: &impl Serialize) -> Result<()> {
+    Ok(file.write_all((serde_json::to_string(value)? + "\n").as_bytes())?)
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    text::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+}
+
+fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let parse = |(line, number): (&str, usize)| {
+        serde_json::from_str(line).with_context(|| format!("{}, line {number}", path.display()))
+    };
+    let text = read_text(path)?;
+    text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty()).map(parse).collect()
+}

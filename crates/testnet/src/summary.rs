@@ -1,0 +1,230 @@
+//! A run's figures: `summary.json`, and the text that is printed.
+
+mod figures;
+mod text;
+
+pub use figures::{Headroom, Spread, Waits};
+pub use text::verdict_table;
+
+use crate::{
+    audit::{Audit, Promise},
+    availability::{Availability, time_with_quorum},
+    plan::Truth,
+    records::{BlockRecord, Records, Usage},
+    scenario::Kind,
+};
+use figures::{closest_honest_report, estimate_shift, round};
+use lattice_protocol::{Alarm, Decision, Role, Verdict};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub scenario: String,
+    pub seed: u64,
+    pub validators: u16,
+    pub shards: u16,
+    pub duration_s: f64,
+    pub promises_held: bool,
+    pub promises: Audit,
+
+    #[serde(flatten)]
+    pub whole: Period,
+    /// Each span in which the scenario made bad blocks.
+    pub attacks: Vec<Period>,
+    pub minutes: Vec<Period>,
+    pub alarms: BTreeMap<String, usize>,
+    /// Seconds without a connected quorum. The waits include them.
+    pub outage_s: f64,
+
+    pub honest_slashed: usize,
+    /// Timeout and invalidity reports on good blocks that were not lies.
+    pub honest_objections: usize,
+    /// Objections to good blocks that were lies, and how many of them were slashed.
+    pub false_objections: usize,
+    pub false_objections_slashed: usize,
+    pub closest_honest_report: Option<Headroom>,
+    pub estimate_shift: Option<f64>,
+    pub executions: u64,
+    pub executions_repeated: u64,
+    pub executions_withheld: u64,
+
+    /// These are null for a simulation.
+    pub cpu_share: Option<f64>,
+    pub protocol_cpu_cores: Option<f64>,
+    pub lane_cpu_cores: Option<f64>,
+    pub rss_mib_max: Option<f64>,
+    /// All but execution.
+    pub node_cpu_ms_per_s: Option<Spread>,
+    pub node_sent_kib_per_s: Option<Spread>,
+    pub node_received_kib_per_s: Option<Spread>,
+    /// How many nodes' verdicts were compared after the drain.
+    pub nodes_checked: Option<usize>,
+    /// Nodes that something outside the scenario stopped or cut off for a time.
+    pub nodes_silent: usize,
+    /// Nodes whose process ended by itself.
+    pub nodes_failed: usize,
+}
+
+/// What became of the blocks that were due in a span.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Period {
+    pub from_s: f64,
+    pub until_s: f64,
+    pub blocks: usize,
+    pub verdicts: usize,
+    pub disputes: usize,
+    /// From a dispute's opening to its verdict.
+    pub dispute_wait_s: Option<Waits>,
+    /// From submission to verdict.
+    pub undisputed_wait_s: Option<Waits>,
+    pub disputed_wait_s: Option<Waits>,
+    pub bad_blocks: usize,
+    /// Rejected, with every backer slashed.
+    pub bad_punished: usize,
+    pub bad_accepted: usize,
+    pub good_rejected: usize,
+    /// Over the part of the span in which bad blocks were made.
+    pub punished_per_minute: f64,
+}
+
+type Outcome<'a> = (&'a BlockRecord, Option<&'a Verdict>);
+
+fn is_punished(verdict: &Verdict) -> bool {
+    let mut backers = verdict.reports.iter().filter(|report| report.role == Role::Backer);
+    verdict.decision == Decision::Reject
+        && !verdict.slashed.is_empty()
+        && backers.all(|backer| verdict.slashed.contains(&backer.validator))
+}
+
+impl Period {
+    fn new(outcomes: &[Outcome], attacks: &[Range<f64>], span: Range<f64>) -> Self {
+        let due: Vec<_> = outcomes.iter().filter(|(b, _)| span.contains(&b.submitted_s)).collect();
+        let judged = || due.iter().filter_map(|&&(block, verdict)| Some((block, verdict?)));
+        let count = |is_good: bool, test: fn(&Verdict) -> bool| {
+            judged().filter(|(b, v)| (b.truth == Truth::Good) == is_good && test(v)).count()
+        };
+        let waits = |disputed: bool, since: fn(&BlockRecord) -> Option<f64>| {
+            let blocks = judged().filter(|(_, verdict)| verdict.disputed == disputed);
+            Waits::of(blocks.filter_map(|(block, _)| Some(block.final_s? - since(block)?)))
+        };
+        let bad_punished = count(false, is_punished);
+        let attack_s = figures::seconds_covered(attacks, &span);
+        Self {
+            from_s: span.start,
+            until_s: span.end,
+            blocks: due.len(),
+            verdicts: judged().count(),
+            disputes: judged().filter(|(_, verdict)| verdict.disputed).count(),
+            dispute_wait_s: waits(true, |block| block.disputed_s),
+            undisputed_wait_s: waits(false, |block| Some(block.submitted_s)),
+            disputed_wait_s: waits(true, |block| Some(block.submitted_s)),
+            bad_blocks: due.iter().filter(|(block, _)| block.truth != Truth::Good).count(),
+            bad_punished,
+            bad_accepted: count(false, |verdict| verdict.decision == Decision::Accept),
+            good_rejected: count(true, |verdict| verdict.decision == Decision::Reject),
+            punished_per_minute: round(bad_punished as f64 * 60.0 / attack_s.max(1.0)),
+        }
+    }
+}
+
+fn attack_spans(records: &Records) -> Vec<Range<f64>> {
+    let scenario = &records.plan.scenario;
+    let attacks = scenario
+        .events
+        .iter()
+        .filter(|event| matches!(event.kind, Kind::SlowBlocks { .. } | Kind::InvalidBlocks { .. }));
+    let end = |until: Option<_>| until.unwrap_or(scenario.duration).min(scenario.duration);
+    let mut spans: Vec<_> =
+        attacks.map(|e| e.at.as_secs_f64()..end(e.until).as_secs_f64()).collect();
+    spans.sort_by(|a, b| a.start.total_cmp(&b.start));
+    spans.dedup();
+    spans
+}
+
+fn count_alarms(records: &Records) -> BTreeMap<String, usize> {
+    let count = |alarm| records.verdicts.iter().filter(|v| v.alarm == Some(alarm)).count();
+    let mut alarms = records.measurements.other_alarms.clone();
+    alarms.insert("no-quorum".into(), count(Alarm::NoQuorum));
+    alarms.insert("inconclusive".into(), count(Alarm::Inconclusive));
+    alarms
+}
+
+/// For each objection to a good block, whether it was a lie and whether it was slashed.
+fn objections_to_good_blocks(records: &Records) -> Vec<(bool, bool)> {
+    let good = records.planned_verdicts().filter(|(block, _)| block.truth == Truth::Good);
+    let objections = good.flat_map(|(block, verdict)| {
+        let objections = verdict.reports.iter().filter(|report| report.finding.is_objection());
+        objections.map(|r| (records.plan.is_lie(block, r), verdict.slashed.contains(&r.validator)))
+    });
+    objections.collect()
+}
+
+impl Summary {
+    /// Audits the records and works out their figures.
+    pub fn of(records: &Records) -> Self {
+        let (scenario, measured) = (&records.plan.scenario, &records.measurements);
+        let (promises, duration_s) = (Audit::of(records), scenario.duration.as_secs_f64());
+        let (outcomes, attacks) = (records.outcomes(), attack_spans(records));
+        let period = |span| Period::new(&outcomes, &attacks, span);
+        let minute = |index: u32| f64::from(index * 60)..duration_s.min(f64::from(index * 60 + 60));
+        let objections = objections_to_good_blocks(records);
+        let outages =
+            Availability::promised(&records.plan, &measured.silences).outages(measured.end_s);
+
+        let total = |field: fn(&Usage) -> u64| measured.usage.iter().map(field).sum::<u64>();
+        let protocol_us = |usage: &Usage| usage.cpu_us.saturating_sub(usage.lane_cpu_us);
+        let served = records.served.as_ref();
+        let cores = |field| served.map(|_| round(total(field) as f64 / 1e6 / measured.end_s));
+        let spread = |field: fn(&Usage) -> u64, unit: f64| {
+            let rates = measured.usage.iter().map(|u| field(u) as f64 / unit / measured.end_s);
+            served.and(Spread::of(rates))
+        };
+        let peak_rss = measured.usage.iter().map(|usage| usage.peak_rss_bytes).max();
+        let checked = served.map(|served| {
+            let last = served.answers.iter().filter(|answer| answer.at_s >= measured.end_s);
+            last.map(|answer| answer.validator).collect::<BTreeSet<_>>().len()
+        });
+        Self {
+            scenario: scenario.name.clone(),
+            seed: scenario.seed,
+            validators: scenario.rules.validators,
+            shards: scenario.rules.shards,
+            duration_s,
+            promises_held: promises.broken().is_empty(),
+            whole: period(0.0..duration_s),
+            attacks: attacks.iter().cloned().map(period).collect(),
+            minutes: (0..(duration_s / 60.0).ceil() as u32).map(minute).map(period).collect(),
+            alarms: count_alarms(records),
+            outage_s: round(measured.end_s - time_with_quorum(&outages, 0.0..measured.end_s)),
+            honest_slashed: promises.breach_count(Promise::P6),
+            honest_objections: objections.iter().filter(|(is_lie, _)| !is_lie).count(),
+            false_objections: objections.iter().filter(|(is_lie, _)| *is_lie).count(),
+            false_objections_slashed: objections.iter().filter(|&&o| o == (true, true)).count(),
+            closest_honest_report: closest_honest_report(records),
+            estimate_shift: estimate_shift(&measured.estimates),
+            executions: total(|usage| usage.executions),
+            executions_repeated: total(|usage| usage.repeated),
+            executions_withheld: total(|usage| usage.withheld),
+            cpu_share: measured.cpu_share,
+            protocol_cpu_cores: cores(protocol_us),
+            lane_cpu_cores: cores(|usage| usage.lane_cpu_us),
+            rss_mib_max: served.and(peak_rss).map(|bytes| round(bytes as f64 / 1024.0 / 1024.0)),
+            node_cpu_ms_per_s: spread(protocol_us, 1000.0),
+            node_sent_kib_per_s: spread(|usage| usage.sent_bytes, 1024.0),
+            node_received_kib_per_s: spread(|usage| usage.received_bytes, 1024.0),
+            nodes_checked: checked,
+            nodes_silent: measured
+                .silences
+                .iter()
+                .map(|s| s.validator)
+                .collect::<BTreeSet<_>>()
+                .len(),
+            nodes_failed: measured.failed.len(),
+            promises,
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! A summary as it is printed.
+
+use super::{Period, Spread, Summary, Waits};
+use crate::records::{BlockRecord, Records};
+use lattice_protocol::{Decision, Verdict};
+use std::fmt::{self, Display};
+
+/// Longer runs list their disputes only, if those are this few.
+const MOST_ROWS: usize = 40;
+const MOST_SLASHED_SHOWN: usize = 8;
+
+fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+fn row(block: &BlockRecord, verdict: Option<&Verdict>) -> String {
+    let outcome = verdict.map_or("no verdict".into(), |verdict| {
+        let decision = if verdict.decision == Decision::Accept { "accept" } else { "reject" };
+        let notes = [
+            verdict.disputed.then(|| format!("disputed, {} reports", verdict.reports.len())),
+            verdict.alarm.map(|alarm| format!("alarm {}", serde_json::json!(alarm))),
+            match verdict.slashed.len() {
+                0 => None,
+                1..=MOST_SLASHED_SHOWN => Some(format!("slashed {:?}", verdict.slashed)),
+                count => Some(format!("{count} slashed")),
+            },
+        ];
+        format!("{decision}  {}", notes.into_iter().flatten().collect::<Vec<_>>().join(", "))
+    });
+    let BlockRecord { shard, slot, submitted_s, .. } = block;
+    let truth = format!("{:?}", block.truth).to_lowercase();
+    let wait = or_dash(block.final_s.map(|final_s| format!("{:.1} s", final_s - submitted_s)));
+    format!("{shard:>5} {slot:>5}  {truth:<8}{wait:>7}  {}\n", outcome.trim_end())
+}
+
+/// A small run's verdicts, a larger one's disputes, or nothing if those too are many.
+pub fn verdict_table(records: &Records) -> String {
+    let mut outcomes = records.outcomes();
+    if outcomes.len() > MOST_ROWS {
+        outcomes.retain(|(_, verdict)| verdict.is_some_and(|verdict| verdict.disputed));
+    }
+    if !(1..=MOST_ROWS).contains(&outcomes.len()) {
+        return String::new();
+    }
+    let rows: String = outcomes.into_iter().map(|(block, verdict)| row(block, verdict)).collect();
+    format!("shard  slot  block      wait  verdict\n{rows}\n")
+}
+
+impl Display for Waits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p50 {:.1} s, p99 {:.1} s, max {:.1} s", self.p50, self.p99, self.max)
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "median {:.1}, busiest {:.1}", self.median, self.busiest)
+    }
+}
+
+fn punishments(period: &Period) -> String {
+    let Period { bad_blocks, bad_punished, bad_accepted, punished_per_minute, .. } = period;
+    format!(
+        "{bad_punished} of {bad_blocks} punished ({punished_per_minute:.1} a minute), {bad_accepted} accepted"
+    )
+}
+
+impl Summary {
+    fn outcome_rows(&self) -> Vec<(&'static str, String)> {
+        let (whole, attacks) = (&self.whole, &self.attacks);
+        let alarms: Vec<_> = self.alarms.iter().map(|(kind, n)| format!("{n} {kind}")).collect();
+        let closest = self.closest_honest_report.map(|near| {
+            let (factor, validator, shard, slot) =
+                (near.factor, near.validator, near.shard, near.slot);
+            format!("{factor:.2}x from a bound (validator {validator}, shard {shard} slot {slot})")
+        });
+        let (lies, slashed) = (self.false_objections, self.false_objections_slashed);
+        let (repeated, withheld) = (self.executions_repeated, self.executions_withheld);
+        let mut rows = vec![
+            (
+                "Verdicts",
+                format!("{} of {}, {} disputed", whole.verdicts, whole.blocks, whole.disputes),
+            ),
+            ("Dispute to verdict", or_dash(whole.dispute_wait_s)),
+            ("Submission, undisputed", or_dash(whole.undisputed_wait_s)),
+            ("Submission, disputed", or_dash(whole.disputed_wait_s)),
+            ("Bad blocks", punishments(whole)),
+        ];
+        rows.extend(attacks.iter().filter(|_| attacks.len() > 1).map(|attack| {
+            ("", format!("{} s to {} s: {}", attack.from_s, attack.until_s, punishments(attack)))
+        }));
+        rows.extend([
+            ("Good blocks rejected", whole.good_rejected.to_string()),
+            (
+                "Objections to good blocks",
+                format!("{} honest, {lies} false ({slashed} slashed)", self.honest_objections),
+            ),
+            ("Alarms", alarms.join(", ")),
+            ("Closest honest report", or_dash(closest)),
+            ("Estimate shift", or_dash(self.estimate_shift.map(|shift| format!("{shift:.2}x")))),
+            (
+                "Executions",
+                format!("{}, {repeated} repeated, {withheld} withheld", self.executions),
+            ),
+            ("Time without a quorum", format!("{:.0} s", self.outage_s)),
+        ]);
+        rows
+    }
+
+    fn process_rows(&self) -> Option<[(&'static str, String); 6]> {
+        let (protocol, lanes, share) =
+            (self.protocol_cpu_cores?, self.lane_cpu_cores?, self.cpu_share?);
+        let (checked, silent, failed) = (self.nodes_checked?, self.nodes_silent, self.nodes_failed);
+        Some([
+            ("CPU cores", format!("{protocol:.2} protocol, {lanes:.2} lanes at share {share}")),
+            ("Node protocol CPU, ms/s", self.node_cpu_ms_per_s?.to_string()),
+            ("Node sent, KiB/s", self.node_sent_kib_per_s?.to_string()),
+            ("Node received, KiB/s", self.node_received_kib_per_s?.to_string()),
+            ("Largest process", format!("{:.1} MiB", self.rss_mib_max?)),
+            (
+                "Nodes",
+                format!("{checked} compared, {silent} unreachable at times, {failed} failed"),
+            ),
+        ])
+    }
+
+    /// The main figures as `key=value` pairs on one line. A missing figure is `-`.
+    pub fn headline(&self) -> String {
+        let (whole, p99) = (&self.whole, |waits: Option<Waits>| or_dash(waits.map(|w| w.p99)));
+        let pairs = [
+            ("promises", if self.promises_held { "held" } else { "broken" }.into()),
+            ("validators", self.validators.to_string()),
+            ("blocks", whole.blocks.to_string()),
+            ("verdicts", whole.verdicts.to_string()),
+            ("disputes", whole.disputes.to_string()),
+            ("dispute_p50_s", or_dash(whole.dispute_wait_s.map(|waits| waits.p50))),
+            ("dispute_p99_s", p99(whole.dispute_wait_s)),
+            ("undisputed_p99_s", p99(whole.undisputed_wait_s)),
+            ("disputed_p99_s", p99(whole.disputed_wait_s)),
+            ("bad_blocks", whole.bad_blocks.to_string()),
+            ("bad_punished", whole.bad_punished.to_string()),
+            ("punished_per_minute", whole.punished_per_minute.to_string()),
+            ("good_rejected", whole.good_rejected.to_string()),
+            ("no_quorum", or_dash(self.alarms.get("no-quorum"))),
+            ("honest_slashed", self.honest_slashed.to_string()),
+            ("estimate_shift", or_dash(self.estimate_shift)),
+            ("cpu_share", or_dash(self.cpu_share)),
+            ("protocol_cpu_cores", or_dash(self.protocol_cpu_cores)),
+            ("rss_mib_max", or_dash(self.rss_mib_max)),
+        ];
+        pairs.map(|(key, value)| format!("{key}={value}")).join(" ")
+    }
+}
+
+/// Ends with the headline, and no line break.
+impl Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { scenario, seed, validators, shards, duration_s, .. } = self;
+        let name = scenario.escape_debug();
+        writeln!(
+            f,
+            "{name}: {validators} validators, {shards} shards, {duration_s} s, seed {seed}"
+        )?;
+        let rows = self.outcome_rows().into_iter().chain(self.process_rows().into_iter().flatten());
+        for (label, figures) in rows {
+            writeln!(f, "  {label:<27}{figures}")?;
+        }
+        write!(f, "\n{}\n{}", self.promises, self.headline())
+    }
+}
