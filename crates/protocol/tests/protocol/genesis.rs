@@ -1,0 +1,61 @@
+use crate::{committee, genesis, secret, single_changes};
+use lattice_protocol::{Committee, Factor, Genesis, GenesisError, Rules, Secret};
+
+fn refusal(change: impl FnOnce(&mut Genesis)) -> GenesisError {
+    let mut genesis = genesis(4);
+    change(&mut genesis);
+    Committee::new(genesis).unwrap_err()
+}
+
+#[test]
+fn the_id_covers_all_but_addresses_and_proofs_of_possession() {
+    let original = genesis(4);
+    for (field, changed) in single_changes(&original) {
+        let is_free = field.ends_with("address") || field.ends_with("possession");
+        assert_eq!(changed.id() == original.id(), is_free, "{field}");
+    }
+}
+
+#[test]
+fn a_proof_of_possession_binds_all_three_keys() {
+    assert_eq!(genesis(4).check_possession(), Ok(()));
+    for (field, identity) in single_changes(&secret(2).identity()) {
+        let mut genesis = genesis(4);
+        genesis.validators[2].identity = identity;
+        assert_eq!(genesis.check_possession(), Err(GenesisError::Possession(2)), "{field}");
+    }
+}
+
+#[test]
+fn an_inconsistent_genesis_is_refused_with_the_cause() {
+    assert_eq!(refusal(|genesis| genesis.version = 9), GenesisError::Version(9));
+    assert!(matches!(refusal(|genesis| genesis.rules.depth_us = 1), GenesisError::Rules(_)));
+    assert!(matches!(refusal(|genesis| genesis.producers.clear()), GenesisError::Count { .. }));
+    let twice = |genesis: &mut Genesis| genesis.validators[3] = genesis.validators[1].clone();
+    assert_eq!(refusal(twice), GenesisError::SharedKey(1, 3));
+    let junk = |genesis: &mut Genesis| genesis.validators[1].identity.voting_key.0 = [0; 96];
+    assert_eq!(refusal(junk), GenesisError::Key("validator", 1));
+}
+
+#[test]
+fn the_quorum_is_two_thirds_rounded_up() {
+    let quorum = |validators| Rules { validators, ..Rules::default() }.quorum();
+    assert_eq!([4, 6, 7, 900, 901, 1000].map(quorum), [3, 4, 5, 600, 601, 667]);
+}
+
+#[test]
+fn a_factor_is_exact_or_refused() {
+    assert_eq!(Factor::try_from(1.001), Ok(Factor::from_thousandths(1001)));
+    for wrong in [0.5, 2.0001, 1001.0, f64::NAN] {
+        assert!(Factor::try_from(wrong).is_err(), "{wrong}");
+    }
+}
+
+#[test]
+fn secrets_are_recognized_and_never_printed() {
+    let fresh = Secret::generate();
+    assert!(secret(0).is_for_tests() && !fresh.is_for_tests());
+    assert_eq!(committee(4).validator_of(&secret(3)), Some(3));
+    assert_eq!(committee(4).validator_of(&fresh), None);
+    assert!(!format!("{fresh:?}").contains(&fresh.seed().to_string()));
+}

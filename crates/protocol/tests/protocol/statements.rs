@@ -1,0 +1,48 @@
+use crate::{block, committee, report, secret, single_changes};
+use lattice_protocol::{Entry, Finding, Hello, Pass, Reading, SignatureError};
+
+fn entries(validators: u16) -> [Entry; 4] {
+    let network = *committee(validators).id();
+    let pass = Pass { validator: 1, block: block(&network).message.reference() };
+    [
+        Entry::Block(block(&network)),
+        Entry::Report(report(&network, 1, Finding::Valid)),
+        Entry::Pass(secret(1).sign(&network, pass)),
+        Entry::Hello(secret(1).sign(&network, Hello { validator: 1, seen_us: 5, probe_ns: 6 })),
+    ]
+}
+
+#[test]
+fn a_signature_covers_every_field_alone_and_in_a_batch() {
+    let (committee, entries) = (committee(4), entries(4));
+    assert!(committee.verify_entries(&entries) && committee.verify_entries(&[]));
+    for entry in entries {
+        assert_eq!(committee.verify_entry(&entry), Ok(()));
+        for (field, changed) in single_changes(&entry) {
+            assert!(committee.verify_entry(&changed).is_err(), "{field}");
+            assert!(!committee.verify_entries(&[entry, changed]), "{field}");
+        }
+    }
+}
+
+#[test]
+fn a_signature_is_void_in_another_network_with_the_same_keys() {
+    assert!(entries(5).iter().all(|entry| committee(4).verify_entry(entry).is_err()));
+}
+
+#[test]
+fn a_stranger_is_named() {
+    let committee = committee(4);
+    let entry = Entry::Report(report(committee.id(), 4, Finding::Valid));
+    assert_eq!(committee.verify_entry(&entry), Err(SignatureError::UnknownValidator(4)));
+}
+
+#[test]
+fn an_estimate_rounds_down_and_saturates() {
+    let estimate = |time_us, ratio_ppm| {
+        Reading { finding: Finding::Valid, time_us, ratio_ppm, probe_ns: 0 }.estimate_us()
+    };
+    assert_eq!(estimate(1_000, 1_500_000), 666);
+    assert_eq!(estimate(u64::MAX, 999_999), u64::MAX);
+    assert_eq!(estimate(1, 0), u64::MAX);
+}

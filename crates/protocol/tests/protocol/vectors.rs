@@ -1,0 +1,50 @@
+//! Holds the code to `docs/vectors.json`. A difference is a new protocol version.
+
+use crate::{SEED, block, committee, dispute, prove, report, secret};
+use lattice_protocol::{Digest, Finding, Hello, Pass, Secret, Signed, Statement, VoteKind};
+use serde_json::{Value, json};
+use std::{fs, path::Path};
+
+fn statement<T: Statement + serde::Serialize>(network: &Digest, signed: Signed<T>) -> Value {
+    let (length, statement) = ([T::NAMESPACE.len() as u8], signed.message.to_bytes());
+    let signed_bytes = [&length[..], T::NAMESPACE, &network.0, &statement].concat();
+    json!({ "json": signed, "signed_bytes": hex::encode(signed_bytes) })
+}
+
+fn vectors() -> Value {
+    let committee = committee(4);
+    let (network, verdict) = (committee.id(), dispute(committee.id()));
+    let proof = prove(network, &verdict, VoteKind::Finalize, &[0, 2, 3]);
+    let (header, parent_view) = (proof.finality.header, proof.finality.parent_view);
+    let vote = VoteKind::Finalize.message(network, header.view, parent_view, &header.digest());
+    let mut served = json!(verdict);
+    served["proof"] = json!(proof);
+    let pass = Pass { validator: 2, block: verdict.block() };
+    let hello = Hello { validator: 2, seen_us: 500_000, probe_ns: 20_000 };
+    json!({
+        "seed": SEED,
+        "validator_0_secret": secret(0).seed(),
+        "producer_0_secret": Secret::test_producer(SEED, 0).seed(),
+        "genesis": committee.genesis(),
+        "network": network,
+        "block": statement(network, block(network)),
+        "block_digest": verdict.digest,
+        "report": statement(network, report(network, 2, Finding::Valid)),
+        "pass": statement(network, secret(2).sign(network, pass)),
+        "hello": statement(network, secret(2).sign(network, hello)),
+        "verdict": served,
+        "leaf": verdict.leaf(),
+        "header_digest": header.digest(),
+        "finalize_vote": hex::encode(vote),
+    })
+}
+
+#[test]
+fn the_published_vectors_hold() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/vectors.json");
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        fs::write(&path, format!("{:#}\n", vectors())).unwrap();
+    }
+    let published: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    assert_eq!(vectors(), published, "if this is meant, run the test with UPDATE_VECTORS=1");
+}

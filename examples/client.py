@@ -1,0 +1,200 @@
+"""Submits a block to a Lattice node and verifies its verdict, following docs/formats.md.
+
+    pip install cryptography py_ecc
+    python examples/client.py --genesis genesis.json --key shard0.key --shard 0 --slot 2
+
+The genesis file is trusted: check it once with `lattice verify` or `lattice node`.
+"""
+
+import argparse
+import functools
+import hashlib
+import json
+import struct
+import sys
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from py_ecc.bls.g2_primitives import pubkey_to_G1, signature_to_G2, subgroup_check
+from py_ecc.bls.hash_to_curve import hash_to_G1
+from py_ecc.optimized_bls12_381 import G2, add, pairing
+
+Json = dict[str, Any]
+raw = bytes.fromhex
+
+VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+FINALIZE = 2
+FINDINGS = ["valid", "unfinished", "timeout", "invalid"]
+ROLES = ["backer", "checker", "escalation"]
+DECISIONS = ["accept", "reject"]
+ALARMS = [None, "no-quorum", "inconclusive"]
+RULES = (
+    "validators shards backers checkers slash_factor back_limit_us check_limit_us overrun_us "
+    "depth_us floor_us window_us low_penalty_percent high_penalty_percent"
+)
+
+
+class ProofError(Exception):
+    """The node served something that the genesis file does not vouch for."""
+
+
+def sha256(*parts: bytes) -> bytes:
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def pack(layout: str, *numbers: int) -> bytes:
+    return struct.pack(">" + layout, *numbers)
+
+
+def network_id(genesis: Json) -> bytes:
+    rules = genesis["rules"] | {"slash_factor": round(genesis["rules"]["slash_factor"] * 1000)}
+    identities = [member["identity"] for member in genesis["validators"]]
+    return sha256(
+        b"lattice-genesis",
+        pack("H?13Q", genesis["version"], genesis["testnet"], *map(rules.get, RULES.split())),
+        *(raw(own["signing_key"] + own["voting_key"] + own["link_key"]) for own in identities),
+        *map(raw, genesis["producers"]),
+        genesis["name"].encode(),
+    )
+
+
+def execute(units: int, salt: bytes) -> bytes:
+    state = int.from_bytes(sha256(b"lattice-workload", salt)[:8], "big")
+    for position in range(units):
+        state = (state ^ state >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+        state = ((state ^ state >> 27) + position) % 2**64
+    return sha256(b"lattice-result", pack("QQ", state, units))
+
+
+def block_statement(block: Json) -> bytes:
+    numbers = pack("HIQ", block["shard"], block["slot"], block["units"])
+    return numbers + raw(block["salt"] + block["result"])
+
+
+def sign_block(secret: bytes, network: bytes, block: Json) -> Json:
+    key = Ed25519PrivateKey.from_private_bytes(sha256(b"lattice-signing-key", secret))
+    namespace = b"lattice-block"
+    signature = key.sign(bytes([len(namespace)]) + namespace + network + block_statement(block))
+    return {"message": block, "signature": signature.hex()}
+
+
+def report_bytes(report: Json) -> bytes:
+    codes = ROLES.index(report["role"]), FINDINGS.index(report["finding"])
+    numbers = (report[key] for key in ("time_us", "ratio_ppm", "probe_ns", "estimate_us"))
+    return pack("HBBQIIQ", report["validator"], *codes, *numbers) + raw(report["signature"])
+
+
+def leaf(verdict: Json) -> bytes:
+    slashed, reports, disputed_us = verdict["slashed"], verdict["reports"], verdict["disputed_us"]
+    return sha256(
+        pack("BQHI", 0, verdict["sequence"], verdict["shard"], verdict["slot"]),
+        raw(verdict["digest"]),
+        pack("BB", DECISIONS.index(verdict["decision"]), ALARMS.index(verdict["alarm"])),
+        pack("??", verdict["disputed"], disputed_us is not None),
+        pack("QQQ", verdict["logged_us"], disputed_us or 0, verdict["closed_us"]),
+        pack(f"I{len(slashed)}HI", len(slashed), *slashed, len(reports)),
+        *map(report_bytes, reports),
+    )
+
+
+def root(own: bytes, index: int, size: int, path: list[bytes]) -> bytes:
+    if not 0 <= index < size or (size == 1) != (not path):
+        raise ProofError("the path does not fit the tree")
+    if size == 1:
+        return own
+    left = 1 << (size - 1).bit_length() - 1
+    if index < left:
+        return sha256(b"\1", root(own, index, left, path[:-1]), path[-1])
+    return sha256(b"\1", path[-1], root(own, index - left, size - left, path[:-1]))
+
+
+def finalize_vote(network: bytes, finality: Json) -> bytes:
+    header = finality["header"]
+    digest = sha256(
+        b"lattice-header",
+        pack("QQQ", header["height"], header["view"], header["time_us"]),
+        raw(header["parent"] + header["body"] + header["snapshot"]),
+        pack("Q", header["verdict_count"]),
+        raw(header["verdict_root"]),
+    )
+    views = pack("BQQ", FINALIZE, header["view"], finality["parent_view"])
+    return b"lattice-vote" + network + views + digest
+
+
+def verify(genesis: Json, verdict: Json) -> None:
+    """Raises ProofError unless a quorum of this network has made the verdict final."""
+    finality, path = verdict["proof"]["finality"], list(map(raw, verdict["proof"]["path"]))
+    header, certificate = finality["header"], finality["certificate"]
+    reached = root(leaf(verdict), verdict["sequence"], header["verdict_count"], path)
+    if reached != raw(header["verdict_root"]):
+        raise ProofError("the verdict is not in the tree")
+
+    keys = [member["identity"]["voting_key"] for member in genesis["validators"]]
+    signers = int.from_bytes(raw(certificate["signers"]), "little")
+    if signers >> len(keys) or 3 * signers.bit_count() < 2 * len(keys):
+        raise ProofError("the signers are not a quorum")
+
+    # py_ecc names its decoders for Ethereum, where keys and signatures are in the other groups.
+    points = (signature_to_G2(raw(key)) for at, key in enumerate(keys) if signers >> at & 1)
+    signature = pubkey_to_G1(raw(certificate["signature"]))
+    message = hash_to_G1(finalize_vote(network_id(genesis), finality), VOTE_TAG, hashlib.sha256)
+    expected = pairing(functools.reduce(add, points), message)
+    if not subgroup_check(signature) or pairing(G2, signature) != expected:
+        raise ProofError("the certificate's signature is wrong")
+
+
+def request(url: str, body: Json | None = None) -> Json | None:
+    """Returns None if the node says to ask again later."""
+    data = None if body is None else json.dumps(body).encode()
+    try:
+        prepared = urllib.request.Request(url, data, {"Content-Type": "application/json"})
+        with urllib.request.urlopen(prepared, timeout=15) as response:
+            answer: Json = json.load(response)
+            return answer
+    except urllib.error.HTTPError as error:
+        refusal = json.load(error)
+        if refusal["code"] in ("not-final", "catching-up", "busy", "rate-limited"):
+            return None
+        sys.exit(f"the node refused: {refusal['error']}")
+
+
+def await_verdict(node: str, signed: Json) -> Json:
+    block, is_logged = signed["message"], False
+    deadline = time.monotonic() + 90
+    while time.monotonic() < deadline:
+        if not is_logged:
+            receipt = request(f"{node}/v1/blocks", signed)
+            is_logged = receipt is not None and receipt["status"] != "pending"
+        if verdict := request(f"{node}/v1/verdicts/{block['shard']}/{block['slot']}"):
+            return verdict
+        time.sleep(0.5)
+    sys.exit("no final verdict yet; it is safe to submit the block again")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Submit a block and verify its verdict.")
+    parser.add_argument("--node", default="http://127.0.0.1:7700")
+    parser.add_argument("--genesis", type=Path, default="genesis.json")
+    parser.add_argument("--key", type=Path, required=True, help="the producer's secret key file")
+    parser.add_argument("--shard", type=int, default=0)
+    parser.add_argument("--slot", type=int, required=True)
+    args = parser.parse_args()
+    genesis = json.loads(args.genesis.read_bytes())
+    secret = raw(json.loads(args.key.read_bytes())["secret"])
+
+    units, salt = 100_000, sha256(b"example", pack("I", args.slot))
+    block = {"shard": args.shard, "slot": args.slot, "units": units, "salt": salt.hex()}
+    block["result"] = execute(units, salt).hex()
+    verdict = await_verdict(args.node, sign_block(secret, network_id(genesis), block))
+    verify(genesis, verdict)
+    if raw(verdict["digest"]) != sha256(block_statement(block)):
+        raise ProofError("the verdict is on another block")
+    print(f"shard {args.shard}, slot {args.slot}: {verdict['decision']}, and the proof holds")
+
+
+if __name__ == "__main__":
+    main()

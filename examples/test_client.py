@@ -1,0 +1,30 @@
+"""Holds the example, which shares no code with the node, to the published vectors."""
+
+import copy
+import json
+import unittest
+from pathlib import Path
+
+import client
+
+VECTORS = json.loads((Path(__file__).parent.parent / "docs/vectors.json").read_bytes())
+
+
+class VectorTest(unittest.TestCase):
+    def test_network_id(self) -> None:
+        self.assertEqual(client.network_id(VECTORS["genesis"]).hex(), VECTORS["network"])
+
+    def test_block_signature(self) -> None:
+        secret = b"lattice-test-network:s" + client.pack("QH", VECTORS["seed"], 0)
+        expected = VECTORS["block"]["json"]
+        signed = client.sign_block(secret, client.raw(VECTORS["network"]), expected["message"])
+        self.assertEqual(signed, expected)
+
+    def test_only_the_true_verdict_verifies(self) -> None:
+        client.verify(VECTORS["genesis"], VECTORS["verdict"])
+        other_view, other_signers = (copy.deepcopy(VECTORS["verdict"]) for _ in range(2))
+        other_view["proof"]["finality"]["parent_view"] += 1
+        other_signers["proof"]["finality"]["certificate"]["signers"] = "15"
+        for forged in (VECTORS["verdict"] | {"slashed": [1]}, other_view, other_signers):
+            with self.assertRaises(client.ProofError):
+                client.verify(VECTORS["genesis"], forged)
