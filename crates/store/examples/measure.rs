@@ -1,0 +1,141 @@
+//! Measures a store as it grows. Run it twice on one folder: it exits as a crash would, so the
+//! second run's `open` is a recovery.
+
+use clap::Parser;
+use lattice_protocol::{Decision, Digest, Evidence, Finding, HexBytes, Role, Verdict};
+use lattice_store::{Archive, DataFile, FolderDisk, Journal};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const SHARDS: u64 = 40;
+const VERDICTS_A_MINUTE: u64 = SHARDS * 10;
+/// A node flushes about every 30 s.
+const VERDICTS_A_FLUSH: u64 = VERDICTS_A_MINUTE / 2;
+
+#[derive(Parser)]
+struct Args {
+    folder: PathBuf,
+    /// Grow the archive to this many verdicts
+    #[arg(long)]
+    verdicts: u64,
+    /// Disputes of 900 reports among each minute's 400 verdicts
+    #[arg(long, default_value_t = 5)]
+    disputes: u64,
+}
+
+fn verdict(sequence: u64, disputes: u64) -> Verdict {
+    let disputed = sequence * disputes % VERDICTS_A_MINUTE < disputes;
+    let time_us = sequence * 60_000_000 / VERDICTS_A_MINUTE;
+    let report = |validator: u16| Evidence {
+        validator,
+        role: Role::Escalation,
+        finding: Finding::Unfinished,
+        estimate_us: 2_500_000,
+        time_us: 3_000_000,
+        ratio_ppm: 1_200_000,
+        probe_ns: 30_000,
+        signature: HexBytes([validator as u8; 64]),
+    };
+    Verdict {
+        sequence,
+        shard: (sequence % SHARDS) as u16,
+        slot: (sequence / SHARDS) as u32,
+        digest: Digest::of(&[&sequence.to_be_bytes()]),
+        decision: if disputed { Decision::Reject } else { Decision::Accept },
+        slashed: if disputed { vec![17, 204, 611] } else { Vec::new() },
+        alarm: None,
+        disputed,
+        logged_us: time_us,
+        disputed_us: disputed.then_some(time_us),
+        closed_us: time_us,
+        reports: (0..if disputed { 900 } else { 0 }).map(report).collect(),
+    }
+}
+
+#[derive(Default)]
+struct Timings(Vec<Duration>);
+
+impl Timings {
+    fn time<T>(&mut self, action: impl FnOnce() -> T) -> T {
+        let (start, outcome) = (Instant::now(), action());
+        self.0.push(start.elapsed());
+        outcome
+    }
+
+    /// Only the last 200, which were taken near the final size.
+    fn print(mut self, name: &str) {
+        let mut last = self.0.split_off(self.0.len().saturating_sub(200));
+        last.sort();
+        if let Some(worst) = last.last() {
+            println!("{name:<28} median {:>9.2?}  worst {worst:>9.2?}", last[last.len() / 2]);
+        }
+    }
+}
+
+fn grow(archive: &Archive, args: &Args) -> anyhow::Result<()> {
+    let (mut appends, mut flushes) = (Timings::default(), Timings::default());
+    while archive.len() < args.verdicts {
+        let sequences = archive.len()..args.verdicts.min(archive.len() + VERDICTS_A_FLUSH);
+        let batch: Vec<_> = sequences.map(|sequence| verdict(sequence, args.disputes)).collect();
+        appends.time(|| archive.append(&batch))?;
+        flushes.time(|| archive.flush())?;
+    }
+    appends.print("append 30 s of verdicts");
+    flushes.print("flush them");
+    Ok(())
+}
+
+fn read(archive: &Archive) -> anyhow::Result<()> {
+    let (mut rng, mut reads) = (ChaCha8Rng::seed_from_u64(0), Timings::default());
+    for _ in 0..archive.len().min(200) {
+        let at = rng.random_range(0..archive.len());
+        let find = || archive.find((at % SHARDS) as u16, (at / SHARDS) as u32);
+        reads.time(|| find().and_then(|_| archive.path(at, archive.len())))?;
+    }
+    reads.print("find and prove a verdict");
+    Ok(())
+}
+
+fn write_journal(journal: &mut Journal) -> anyhow::Result<()> {
+    let (mut restarts, mut syncs) = (Timings::default(), Timings::default());
+    for _ in 0..4 {
+        restarts.time(|| journal.restart(&[vec![1; 1_000_000]]))?;
+        for _ in 0..120 {
+            journal.append(&[2; 12_000]);
+            syncs.time(|| journal.sync())?;
+        }
+    }
+    restarts.print("journal restart, 1 MB");
+    syncs.print("journal sync, 12 KB");
+    Ok(())
+}
+
+fn main() -> anyhow::Result<()> {
+    let (args, start) = (Args::parse(), Instant::now());
+    let disk = Arc::new(FolderDisk::open(&args.folder)?);
+    let mut store = lattice_store::open(disk, &Digest::default(), 0)?;
+    println!("open with {} verdicts: {:.2?}", store.archive.len(), start.elapsed());
+    store.records.clear();
+    grow(&store.archive, &args)?;
+    read(&store.archive)?;
+    write_journal(&mut store.journal)?;
+
+    let mut archive_bytes = 0;
+    for file in DataFile::ALL {
+        let bytes = fs::metadata(args.folder.join(file.name()))?.blocks() * 512;
+        println!("{:<28} {:.1} MB", file.name(), bytes as f64 / 1e6);
+        archive_bytes += if file.name().starts_with("journal") { 0 } else { bytes };
+    }
+    let days = store.archive.len() as f64 / (VERDICTS_A_MINUTE * 60 * 24) as f64;
+    println!("{:<28} {:.0} MB", "growth a day", archive_bytes as f64 / 1e6 / days);
+    let status = fs::read_to_string("/proc/self/status")?;
+    println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());
+    std::process::exit(0)
+}
