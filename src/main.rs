@@ -13,6 +13,7 @@ mod keygen;
 mod output;
 mod remote;
 mod status;
+mod submit;
 mod verify;
 
 use clap::{Parser, Subcommand};
@@ -46,6 +47,8 @@ enum Command {
     Keygen(keygen::Args),
     /// Build a network's genesis file from public keys
     Genesis(genesis::Args),
+    /// Sign and submit a block, and wait for its verdict
+    Submit(submit::Args),
     /// Show a node's state, and warn if its estimates near a slashing bound
     Status(status::Args),
     /// Check a verdict against the genesis file alone
@@ -61,6 +64,7 @@ fn main() -> ExitCode {
         Command::Judge(args) => judge::run(args),
         Command::Keygen(args) => keygen::run(args),
         Command::Genesis(args) => genesis::run(args),
+        Command::Submit(args) => submit::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Explain(args) => explain::run(args),

@@ -10,6 +10,7 @@ mod values;
 pub use built_in::{BUILT_IN, BuiltIn};
 pub use file::{RulesTable, ScenarioError};
 pub use source::ScenarioArgs;
+pub use values::parse_period;
 
 use lattice_protocol::Rules;
 use serde::{Deserialize, Serialize};

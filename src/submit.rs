@@ -1,0 +1,147 @@
+use crate::{
+    evidence,
+    exit::{self, Unavailable},
+    genesis, key_files,
+    output::{Output, describe},
+    remote::Remote,
+};
+use anyhow::{Context, bail, ensure};
+use lattice_api::{
+    client::{Client, ClientError},
+    wire::{Outcome, ProvedVerdict},
+};
+use lattice_execution::{Speed, result_of};
+use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Signed};
+use lattice_testnet::scenario::parse_period;
+use serde::Serialize;
+use std::{fmt, path::PathBuf, process::ExitCode, time::Duration};
+
+const RETRY_GAP: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice submit --key shard0.key --slot 1
+  lattice submit --key shard0.key --slot 2 --work 300ms --json > verdict.json
+
+The same arguments make the same block, so repeating a command is safe; only --work, which times
+this machine, may not. Exits 0 if the block is accepted, 1 if it is rejected, and 3 on a timeout.")]
+pub struct Args {
+    /// The producer's secret key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The block's slot; a shard has one block in each
+    #[arg(long)]
+    slot: u32,
+    /// Needed only if the key produces for several shards
+    #[arg(long)]
+    shard: Option<u16>,
+    /// The block's size, in steps of the workload
+    #[arg(long, default_value_t = 10_000_000)]
+    units: u64,
+    /// Size the block to take this long on this machine, such as 300ms
+    #[arg(long, value_name = "TIME", conflicts_with = "units", value_parser = parse_period)]
+    work: Option<Duration>,
+    /// 64 hexadecimal digits [default: from the network, shard and slot]
+    #[arg(long, value_name = "HEX")]
+    salt: Option<HexBytes<32>>,
+    /// The result to claim [default: the true one, found by executing the block]
+    #[arg(long, value_name = "HEX")]
+    result: Option<HexBytes<32>>,
+    /// Return once the block is in the log, without its verdict
+    #[arg(long)]
+    no_wait: bool,
+    /// How long to keep trying
+    #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_period)]
+    timeout: Duration,
+    /// The network's genesis file
+    #[arg(long, value_name = "FILE", default_value = genesis::DEFAULT_FILE)]
+    genesis: PathBuf,
+    #[command(flatten)]
+    remote: Remote,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Answer {
+    Logged(Block),
+    Decided(Box<ProvedVerdict>),
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (committee, secret) = (genesis::load(&args.genesis)?, key_files::read_secret(&args.key)?);
+    let block = secret.sign(committee.id(), args.block(&committee, &secret)?);
+    let answer = args.remote.ask(async |client| {
+        let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
+        let late = format!("nothing was final in {time}; to try again, give --units {units}");
+        let answer = tokio::time::timeout(args.timeout, follow(client, &block, args.no_wait));
+        Ok(answer.await.map_err(|_| Unavailable(late))??)
+    })?;
+    let mut is_rejected = false;
+    if let Answer::Decided(proved) = &answer {
+        evidence::check(&committee, proved).context("the node served a false verdict")?;
+        let is_ours = proved.verdict.block() == block.message.reference();
+        ensure!(is_ours, "the node served the verdict of another block");
+        is_rejected = proved.verdict.decision == Decision::Reject;
+    }
+    args.output.print(&answer)?;
+    Ok(exit::answer(!is_rejected))
+}
+
+impl Args {
+    fn block(&self, committee: &Committee, secret: &Secret) -> anyhow::Result<Block> {
+        let producers = (0..).zip(&committee.genesis().producers);
+        let own = producers.filter(|(_, key)| **key == secret.signing_key());
+        let shards: Vec<u16> = own.map(|(shard, _)| shard).collect();
+        let (key, slot) = (self.key.display(), self.slot);
+        let shard = match (self.shard, &shards[..]) {
+            (_, []) => bail!("{key} is not a producer's key in {}", self.genesis.display()),
+            (None, &[only]) => only,
+            (Some(shard), _) if shards.contains(&shard) => shard,
+            _ => bail!("{key} produces for shards {shards:?}; choose one with --shard"),
+        };
+        let units = self.work.map_or(self.units, |work| Speed::measure().units(work));
+        let place = Digest::of(&[&committee.id().0, &shard.to_be_bytes(), &slot.to_be_bytes()]);
+        let salt = self.salt.unwrap_or(place);
+        let result = self.result.unwrap_or_else(|| result_of(units, &salt));
+        Ok(Block { shard, slot, units, salt, result })
+    }
+}
+
+async fn follow(
+    client: &Client,
+    block: &Signed<Block>,
+    no_wait: bool,
+) -> Result<Answer, ClientError> {
+    let is_logged = |status| (status != Outcome::Pending).then_some(());
+    repeat(async || Ok(is_logged(client.submit_block(block).await?.status))).await?;
+    if no_wait {
+        return Ok(Answer::Logged(block.message));
+    }
+    let Block { shard, slot, .. } = block.message;
+    Ok(Answer::Decided(repeat(async || client.verdict(shard, slot).await).await?.into()))
+}
+
+/// Waits out a node that is busy or catching up, but not one that gives no answer at all.
+async fn repeat<T>(
+    request: impl AsyncFn() -> Result<Option<T>, ClientError>,
+) -> Result<T, ClientError> {
+    loop {
+        match request().await {
+            Ok(Some(answer)) => return Ok(answer),
+            Err(error) if !error.is_transient() || error.code().is_none() => return Err(error),
+            _ => tokio::time::sleep(RETRY_GAP).await,
+        }
+    }
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Logged(block) => write!(f, "shard {}, slot {}: logged", block.shard, block.slot),
+            Self::Decided(proved) => f.write_str(&describe(&(&proved.verdict).into())),
+        }
+    }
+}
