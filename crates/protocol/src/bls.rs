@@ -28,6 +28,9 @@ pub(crate) fn verify(signature: &[u8], domain: &[u8], message: &[u8], key: &Publ
 pub struct Signers(Vec<u8>);
 
 impl Signers {
+    /// Enough for the most validators that the rules allow.
+    pub const MAX_BYTES: usize = 250;
+
     pub fn from_bytes(bytes: Vec<u8>) -> Self {
         Self(bytes)
     }

@@ -305,7 +305,7 @@ impl Committee {
                 .filter(move |&(_, index)| signers.contains(index) == signed)
                 .map(|(key, _)| *key)
         };
-        if keys(true).count() != signers.count() {
+        if signers.as_bytes().len() > Signers::MAX_BYTES || keys(true).count() != signers.count() {
             return None;
         }
         if signers.count() * 2 <= self.voting_keys.len() {

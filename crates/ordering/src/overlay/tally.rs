@@ -1,0 +1,58 @@
+//! Turns votes of one kind and view into a certificate.
+
+use crate::{Ballot, Quorum, Verifier, Vote};
+use lattice_protocol::{Certificate, Committee, Signers, ValidatorId, VoteSignature};
+use std::collections::BTreeMap;
+
+type Votes = [(ValidatorId, VoteSignature)];
+
+#[derive(Default)]
+pub struct Tally {
+    voters: Signers,
+    ballots: BTreeMap<Ballot, Vec<(ValidatorId, VoteSignature)>>,
+}
+
+#[derive(Default)]
+pub struct Count {
+    pub quorum: Option<Quorum>,
+    /// Voters whose signatures proved false.
+    pub forgers: Vec<ValidatorId>,
+}
+
+impl Tally {
+    pub fn has(&self, voter: ValidatorId) -> bool {
+        self.voters.contains(voter)
+    }
+
+    /// Keeps each voter's first vote. Votes are checked only as a sum, once there are enough.
+    pub fn add(&mut self, voter: ValidatorId, vote: Vote, verifier: &Verifier) -> Count {
+        let mut count = Count::default();
+        if !self.voters.insert(voter) {
+            return count;
+        }
+        let (committee, ballot) = (verifier.committee(), vote.ballot);
+        let votes = self.ballots.entry(ballot).or_default();
+        votes.push((voter, vote.signature));
+        if votes.len() >= committee.rules().quorum() {
+            let sum = Certificate::aggregate(votes).map(|certificate| Quorum { ballot, certificate });
+            count.quorum = sum.filter(|quorum| verifier.verify(quorum));
+            if count.quorum.is_none() {
+                find_forgers(committee, &ballot.message(committee.id()), votes, &mut count.forgers);
+                votes.retain(|(voter, _)| !count.forgers.contains(voter));
+            }
+        }
+        count
+    }
+}
+
+fn find_forgers(committee: &Committee, message: &[u8], votes: &Votes, found: &mut Vec<ValidatorId>) {
+    if Certificate::aggregate(votes).is_some_and(|sum| committee.verify_aggregate(message, &sum)) {
+        return;
+    }
+    if let [(voter, _)] = votes {
+        return found.push(*voter);
+    }
+    let (left, right) = votes.split_at(votes.len() / 2);
+    find_forgers(committee, message, left, found);
+    find_forgers(committee, message, right, found);
+}
