@@ -1,1 +1,22 @@
 //! A Lattice validator: the log, the ledger, the lane and the disk, wired together.
+//!
+//! [`start`] gives a [`Node`], which runs on one thread, and a [`Handle`] for other threads. The
+//! disk, the socket and the lane are passed in, and the only clock is Tokio's, so whole nodes run
+//! unchanged in a simulation. Only the `node` module does IO.
+
+mod body;
+mod catch_up;
+mod chain;
+mod error;
+mod handle;
+mod log_time;
+mod message;
+mod node;
+mod outbox;
+mod pool;
+mod record;
+
+pub use error::NodeError;
+pub use handle::{Applied, Busy, Handle, Settled, Stats};
+pub use message::{Fetch, Fetched, Message, Tap};
+pub use node::{Node, Setup, start};

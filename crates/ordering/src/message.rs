@@ -99,16 +99,31 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// From the leader, it also names those to whom the recipient must pass it on.
-    Proposal { proposal: Box<Proposal>, relay_to: Vec<ValidatorId> },
+    Proposal {
+        proposal: Box<Proposal>,
+        relay_to: Vec<ValidatorId>,
+    },
     Vote(Vote),
     Quorum(Quorum),
     /// The leader still lacks the recipient's vote.
-    Prod { kind: VoteKind, view: u64 },
+    Prod {
+        kind: VoteKind,
+        view: u64,
+    },
     /// Answers a prod: the proposal never came.
-    WantProposal { view: u64 },
-    Ask { nonce: u64, progress: Progress },
+    WantProposal {
+        view: u64,
+    },
+    Ask {
+        nonce: u64,
+        progress: Progress,
+    },
     /// Carries the certificates that the asker lacks.
-    Answer { nonce: u64, progress: Progress, quorums: Vec<Quorum> },
+    Answer {
+        nonce: u64,
+        progress: Progress,
+        quorums: Vec<Quorum>,
+    },
     /// The engine's own requests for old certificates, and their answers.
     Resolver(Bytes),
 }

@@ -99,6 +99,7 @@ pub struct OpenBlob {
 }
 
 impl Blob for OpenBlob {
+    /// Returns a fresh buffer: only the runtime's own crate can set the length of the caller's.
     async fn read_at_buf(
         &self,
         offset: u64,

@@ -36,7 +36,8 @@ pub struct Context {
 
 impl Context {
     pub fn new(blobs: Blobs, seed: [u8; 32]) -> Self {
-        let shared = Shared { rng: StdRng::from_seed(seed), stopper: Stopper::new(), tasks: vec![] };
+        let shared =
+            Shared { rng: StdRng::from_seed(seed), stopper: Stopper::new(), tasks: vec![] };
         Self { started: Instant::now(), blobs, shared: Arc::new(Mutex::new(shared)) }
     }
 

@@ -69,7 +69,10 @@ pub enum EngineEvent {
     Vote(Vote),
     /// A verified certificate, perhaps one that the engine fetched itself.
     Quorum(Quorum),
-    Resolver { to: Vec<ValidatorId>, message: Bytes },
+    Resolver {
+        to: Vec<ValidatorId>,
+        message: Bytes,
+    },
     Misbehaved(ValidatorId),
     /// One of the engine's tasks died.
     Stopped,
@@ -108,8 +111,12 @@ impl Engine {
         let schedule = Schedule::new(verifier.committee());
         let scheme = Scheme::new(verifier, secret, me);
         let (sender, events) = mpsc::unbounded_channel();
-        let port =
-            Port { scheme: scheme.clone(), schedule, events: sender, subscriptions: <_>::default() };
+        let port = Port {
+            scheme: scheme.clone(),
+            schedule,
+            events: sender,
+            subscriptions: <_>::default(),
+        };
         let engine = simplex::Engine::new(context.clone(), configure(&port, genesis_header));
         let [votes, certificates, resolver] = [(); 3].map(|()| mpsc::channel(INBOX_MESSAGES.get()));
         let running = engine.start(

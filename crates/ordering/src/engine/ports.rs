@@ -48,7 +48,10 @@ impl Port {
         self.events.send(event).map_or(Feedback::Closed, |()| Feedback::Ok)
     }
 
-    fn request<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> oneshot::Receiver<T> {
+    fn request<T>(
+        &self,
+        request: impl FnOnce(oneshot::Sender<T>) -> Request,
+    ) -> oneshot::Receiver<T> {
         let (reply, answer) = oneshot::channel();
         self.emit(EngineEvent::Request(request(reply)));
         answer
@@ -92,9 +95,13 @@ impl Reporter for Port {
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         let (subject, certificate) = match &activity {
-            Activity::Notarization(q) => (Subject::Notarize { proposal: &q.proposal }, &q.certificate),
+            Activity::Notarization(q) => {
+                (Subject::Notarize { proposal: &q.proposal }, &q.certificate)
+            }
             Activity::Nullification(q) => (Subject::Nullify { round: q.round }, &q.certificate),
-            Activity::Finalization(q) => (Subject::Finalize { proposal: &q.proposal }, &q.certificate),
+            Activity::Finalization(q) => {
+                (Subject::Finalize { proposal: &q.proposal }, &q.certificate)
+            }
             _ => return Feedback::Ok,
         };
         let quorum = scheme::quorum_from_engine(subject, certificate);
@@ -176,7 +183,8 @@ impl CheckedSender for Addressed<'_> {
         let (Addressed(Outbox(port, channel), named), message) = (self, message.into().coalesce());
         Unreliable::new(match channel {
             Channel::Votes => {
-                let vote = EngineVote::decode(message).ok().as_ref().and_then(scheme::vote_from_engine);
+                let vote =
+                    EngineVote::decode(message).ok().as_ref().and_then(scheme::vote_from_engine);
                 port.emit(EngineEvent::Vote(vote.expect("the engine sends its own votes")))
             }
             Channel::Certificates => Feedback::Ok,

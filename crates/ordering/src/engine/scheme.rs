@@ -91,8 +91,12 @@ pub fn vote_from_engine(vote: &EngineVote) -> Option<Vote> {
 pub fn quorum_to_engine(quorum: Quorum) -> EngineQuorum {
     let (proposal, certificate) = (proposal(&quorum.ballot), EngineCertificate(quorum.certificate));
     match quorum.ballot.kind {
-        VoteKind::Notarize => EngineQuorum::Notarization(types::Notarization { proposal, certificate }),
-        VoteKind::Finalize => EngineQuorum::Finalization(types::Finalization { proposal, certificate }),
+        VoteKind::Notarize => {
+            EngineQuorum::Notarization(types::Notarization { proposal, certificate })
+        }
+        VoteKind::Finalize => {
+            EngineQuorum::Finalization(types::Finalization { proposal, certificate })
+        }
         VoteKind::Nullify => {
             EngineQuorum::Nullification(types::Nullification { round: proposal.round, certificate })
         }
@@ -163,7 +167,8 @@ impl certificate::Verifier for Scheme {
         certificate: &EngineCertificate,
         _: &impl Strategy,
     ) -> bool {
-        quorum_from_engine(subject, certificate).is_some_and(|quorum| self.0.verifier.verify(&quorum))
+        quorum_from_engine(subject, certificate)
+            .is_some_and(|quorum| self.0.verifier.verify(&quorum))
     }
 
     /// Batchable votes are checked only when a quorum of them is in, which is never.

@@ -76,7 +76,8 @@ pub fn seal(key: &Key, origin: Origin, place: Place, payload: &[u8], out: &mut V
 /// An authentic datagram's place, payload and tag.
 pub fn open<'a>(key: &Key, datagram: &'a [u8]) -> Option<(Place, &'a [u8], u128)> {
     let (covered, claimed) = datagram.split_last_chunk::<TAG_BYTES>()?;
-    let (&[a, b, c, d, i0, i1, c0, c1], payload) = covered.get(ORIGIN_BYTES..)?.split_first_chunk()?;
+    let (&[a, b, c, d, i0, i1, c0, c1], payload) =
+        covered.get(ORIGIN_BYTES..)?.split_first_chunk()?;
     let place = Place {
         id: u32::from_be_bytes([a, b, c, d]),
         index: u16::from_be_bytes([i0, i1]),

@@ -44,7 +44,8 @@ impl Reassembly {
             return Some(Bytes::copy_from_slice(payload));
         }
         self.make_room();
-        let empty = || Partial { count: place.count, fragments: BTreeMap::new(), touched: now, repairs: 0 };
+        let empty =
+            || Partial { count: place.count, fragments: BTreeMap::new(), touched: now, repairs: 0 };
         let partial = self.partials.entry((peer, place.id)).or_insert_with(empty);
         if place.count != partial.count || partial.fragments.contains_key(&place.index) {
             return None;

@@ -44,11 +44,13 @@ pub struct UdpSocket {
 impl UdpSocket {
     /// Listens on `address` and resolves every validator's. Call it inside a Tokio runtime.
     pub fn bind(address: SocketAddr, genesis: &Genesis) -> io::Result<Self> {
-        let explain =
-            |what: String, cause: io::Error| io::Error::new(cause.kind(), format!("{what}: {cause}"));
+        let explain = |what: String, cause: io::Error| {
+            io::Error::new(cause.kind(), format!("{what}: {cause}"))
+        };
         let resolve = |peer: &str| {
             let same_family = peer.to_socket_addrs()?.find(|a| a.is_ipv4() == address.is_ipv4());
-            same_family.ok_or(io::Error::other(format!("it is of another IP version than {address}")))
+            same_family
+                .ok_or(io::Error::other(format!("it is of another IP version than {address}")))
         };
         let peers = genesis.validators.iter().map(|member| {
             let peer = &member.address;
@@ -74,8 +76,9 @@ impl UdpSocket {
     fn try_send(&self, destination: SocketAddr, contents: &[u8]) -> bool {
         let segment_size = Some(DATAGRAM_BYTES);
         let burst = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-        let send = || self.state.send((&self.socket).into(), &burst);
-        self.socket.try_io(Interest::WRITABLE, send).is_ok()
+        let send = || self.state.try_send((&self.socket).into(), &burst);
+        let sent = self.socket.try_io(Interest::WRITABLE, send);
+        !sent.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
 
     fn poll_backlog(&mut self, context: &mut Context<'_>) {

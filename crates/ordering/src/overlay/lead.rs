@@ -45,7 +45,8 @@ impl Overlay {
     /// Sends the proposal to at most about √n of `peers`, each of whom passes it to a share of the
     /// rest. Those who signed the last certificate relay first: they were up a moment ago.
     fn spread(&mut self, view: u64, mut peers: Vec<ValidatorId>) {
-        let Some(proposal) = self.proposals.get(&view).filter(|_| !peers.is_empty()).cloned() else {
+        let Some(proposal) = self.proposals.get(&view).filter(|_| !peers.is_empty()).cloned()
+        else {
             return;
         };
         peers.shuffle(&mut self.rng);

@@ -32,13 +32,19 @@ const MAX_COLLECTORS: usize = 12;
 #[derive(Debug)]
 pub enum Action {
     /// The recipients may include this node.
-    Send { to: Vec<ValidatorId>, message: Message },
+    Send {
+        to: Vec<ValidatorId>,
+        message: Message,
+    },
     Feed(EngineInput),
     /// A leader proposed this batch.
     Hold(Batch),
     /// A certificate took us further. It must be on disk before our next vote leaves.
     Advanced(Quorum),
-    Misbehaved { peer: ValidatorId, how: &'static str },
+    Misbehaved {
+        peer: ValidatorId,
+        how: &'static str,
+    },
 }
 
 struct OwnVote {
@@ -107,6 +113,13 @@ impl Overlay {
             asks: 0,
             actions: Vec::new(),
         }
+    }
+
+    /// Takes the certificates that were in the journal. Call it first: no answer to a rejoining
+    /// peer may claim less progress than this node has voted on.
+    pub fn recover(&mut self, quorums: Vec<Quorum>, now: Instant) {
+        quorums.into_iter().rev().for_each(|quorum| self.learn(quorum, now));
+        self.actions.retain(|action| matches!(action, Action::Feed(_)));
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
@@ -232,7 +245,9 @@ impl Overlay {
         let progress = self.progress();
         let matters = ballot.kind == VoteKind::Finalize
             || ballot.view.saturating_add(WINDOW_VIEWS) >= progress.view;
-        matters && ballot.view > progress.finalized && !topic.is_some_and(|topic| topic.is_certified)
+        matters
+            && ballot.view > progress.finalized
+            && !topic.is_some_and(|topic| topic.is_certified)
     }
 
     /// Sends the votes that have not left yet, and repeats a nullify vote until its term ends.
@@ -304,7 +319,9 @@ impl Overlay {
         let leader = self.leader(view);
         if kind == VoteKind::Nullify {
             if vote.ballot != Ballot::nullify(view) {
-                return self.actions.push(Action::Misbehaved { peer: from, how: "sent a bad vote" });
+                return self
+                    .actions
+                    .push(Action::Misbehaved { peer: from, how: "sent a bad vote" });
             }
             if from == leader && from != self.me {
                 self.actions.push(Action::Feed(EngineInput::LeaderVote(leader, vote)));

@@ -14,10 +14,18 @@ use tokio::time::Instant;
 const STUCK_AFTER: Duration = Duration::from_secs(4);
 
 pub enum Rejoin {
-    Asking { answered: Signers },
+    Asking {
+        answered: Signers,
+    },
     /// A quorum had reached no further than `joined`.
-    SittingOut { joined: u64, since: Instant },
-    Voting { joined: u64, from: u64 },
+    SittingOut {
+        joined: u64,
+        since: Instant,
+    },
+    Voting {
+        joined: u64,
+        from: u64,
+    },
 }
 
 impl Rejoin {

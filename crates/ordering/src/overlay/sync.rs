@@ -39,7 +39,8 @@ impl Overlay {
 
     pub(super) fn on_ask(&mut self, from: ValidatorId, nonce: u64, theirs: Progress) {
         let progress = self.progress();
-        let finalization = self.finalization.iter().filter(|_| progress.finalized > theirs.finalized);
+        let finalization =
+            self.finalization.iter().filter(|_| progress.finalized > theirs.finalized);
         let opening = self.opening.iter().filter(|_| progress.view > theirs.view);
         let quorums = finalization.chain(opening).cloned().collect();
         self.send(vec![from], Message::Answer { nonce, progress, quorums });

@@ -34,7 +34,8 @@ impl Tally {
         let votes = self.ballots.entry(ballot).or_default();
         votes.push((voter, vote.signature));
         if votes.len() >= committee.rules().quorum() {
-            let sum = Certificate::aggregate(votes).map(|certificate| Quorum { ballot, certificate });
+            let sum =
+                Certificate::aggregate(votes).map(|certificate| Quorum { ballot, certificate });
             count.quorum = sum.filter(|quorum| verifier.verify(quorum));
             if count.quorum.is_none() {
                 find_forgers(committee, &ballot.message(committee.id()), votes, &mut count.forgers);
@@ -45,7 +46,12 @@ impl Tally {
     }
 }
 
-fn find_forgers(committee: &Committee, message: &[u8], votes: &Votes, found: &mut Vec<ValidatorId>) {
+fn find_forgers(
+    committee: &Committee,
+    message: &[u8],
+    votes: &Votes,
+    found: &mut Vec<ValidatorId>,
+) {
     if Certificate::aggregate(votes).is_some_and(|sum| committee.verify_aggregate(message, &sum)) {
         return;
     }

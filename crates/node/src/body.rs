@@ -1,0 +1,72 @@
+//! The entries of one height, as they travel and are stored.
+
+use bytes::Bytes;
+use lattice_protocol::{
+    BlockRef, Committee, Digest, Entry, Reading, Report, Secret, Signature, Signed, ValidatorId,
+    VoteSignature,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// About 20 ms of signature checks.
+pub const MAX_ENTRIES: usize = 1500;
+pub const MAX_BODY_BYTES: usize = 256 << 10;
+
+pub struct Body {
+    /// The leader's BLS signature on the view. There is only one, so it cannot be ground, and no
+    /// one else knows it before this height.
+    beacon: VoteSignature,
+    pub entries: Vec<Entry>,
+}
+
+/// Reports on one block name it once, which saves a third.
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    beacon: VoteSignature,
+    others: Vec<Entry>,
+    reports: BTreeMap<BlockRef, Vec<(ValidatorId, Reading, Signature)>>,
+}
+
+fn beacon_message(network: &Digest, view: u64) -> Vec<u8> {
+    [&b"lattice-beacon"[..], &network.0, &view.to_be_bytes()].concat()
+}
+
+impl Body {
+    pub fn encode(network: &Digest, view: u64, leader: &Secret, entries: &[Entry]) -> Bytes {
+        let beacon = leader.vote(&beacon_message(network, view));
+        let mut packed = Packed { beacon, others: Vec::new(), reports: BTreeMap::new() };
+        for entry in entries {
+            match *entry {
+                Entry::Report(Signed {
+                    message: Report { validator, block, reading },
+                    signature,
+                }) => {
+                    packed.reports.entry(block).or_default().push((validator, reading, signature));
+                }
+                other => packed.others.push(other),
+            }
+        }
+        postcard::to_stdvec(&packed).expect("entries are plain data").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let bytes = Some(bytes).filter(|bytes| bytes.len() <= MAX_BODY_BYTES)?;
+        let Packed { beacon, others: mut entries, reports } = postcard::from_bytes(bytes).ok()?;
+        for (block, reports) in reports {
+            entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
+                Entry::Report(Signed { message: Report { validator, block, reading }, signature })
+            }));
+        }
+        (entries.len() <= MAX_ENTRIES).then_some(Self { beacon, entries })
+    }
+
+    pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {
+        committee.verify_vote(leader, &beacon_message(committee.id(), view), &self.beacon)
+            && committee.verify_entries(&self.entries)
+    }
+
+    /// What seeds this height's draws.
+    pub fn seed(&self) -> Digest {
+        Digest::of(&[&self.beacon.0])
+    }
+}

@@ -1,0 +1,270 @@
+//! The batches that a node holds, and the ledger after each.
+
+use crate::{NodeError, body::Body, log_time::Drift};
+use bytes::Bytes;
+use lattice_ledger::{Effects, Ledger};
+use lattice_ordering::Batch;
+use lattice_protocol::{Committee, Digest, Entry, Header, merkle::Frontier};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+use tokio::time::Instant;
+
+/// Every so many heights the header commits to the whole ledger, and older batches can go.
+pub const SNAPSHOT_HEIGHTS: u64 = 64;
+/// Bounds the batches kept for peers that are a little behind. Those since the latest snapshot
+/// are always kept.
+const RECENT_BYTES: usize = 2 << 20;
+
+/// The ledger at a snapshot height, with that height's batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub batch: Batch,
+    pub bytes: Bytes,
+}
+
+/// The ledger after one batch.
+#[derive(Debug)]
+pub struct State {
+    pub header: Header,
+    pub digest: Digest,
+    pub ledger: Arc<Ledger>,
+    pub entries: Vec<Entry>,
+    pub effects: Arc<Effects>,
+    pub drift: Drift,
+    verdicts: Frontier,
+    /// At a snapshot height.
+    encoded: Option<Bytes>,
+}
+
+impl State {
+    pub fn genesis(committee: &Committee, now: Instant) -> Self {
+        let verdicts = Frontier::default();
+        let header =
+            Header { parent: *committee.id(), verdict_root: verdicts.root(), ..<_>::default() };
+        Self::at(header, Ledger::new(committee.rules()), verdicts, now)
+    }
+
+    fn at(header: Header, ledger: Ledger, verdicts: Frontier, now: Instant) -> Self {
+        Self {
+            header,
+            digest: header.digest(),
+            ledger: Arc::new(ledger),
+            entries: Vec::new(),
+            effects: Arc::default(),
+            drift: Drift::none(now),
+            verdicts,
+            encoded: None,
+        }
+    }
+
+    /// Applies `body`, whose digest is `body_digest`, and works out the header that follows.
+    pub fn child(
+        &self,
+        view: u64,
+        time_us: u64,
+        body_digest: Digest,
+        body: Body,
+        drift: Drift,
+    ) -> Self {
+        let (mut ledger, mut verdicts) = (Ledger::clone(&self.ledger), self.verdicts.clone());
+        let effects = ledger.apply(time_us, &body.seed(), &body.entries);
+        effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
+        let height = self.header.height + 1;
+        let encoded = height.is_multiple_of(SNAPSHOT_HEIGHTS).then(|| {
+            Bytes::from(postcard::to_stdvec(&(&ledger, &verdicts)).expect("a ledger is plain data"))
+        });
+        let header = Header {
+            height,
+            view,
+            time_us,
+            parent: self.digest,
+            body: body_digest,
+            snapshot: encoded.as_ref().map_or(self.header.snapshot, |bytes| Digest::of(&[bytes])),
+            verdict_count: verdicts.size(),
+            verdict_root: verdicts.root(),
+        };
+        let (entries, effects) = (body.entries, Arc::new(effects));
+        Self { entries, effects, drift, encoded, ..Self::at(header, ledger, verdicts, drift.seen) }
+    }
+}
+
+/// The way back from a batch toward the settled one.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Lineage {
+    /// The unsettled batches that lead to it, itself included, oldest first.
+    Whole(Vec<Digest>),
+    /// `missing` is not held. `anchor` is the newest snapshot height on the way, if any.
+    Broken { missing: Digest, anchor: Option<Header> },
+    /// It is at or below the settled height, or on a branch that lost.
+    Stale,
+}
+
+pub struct Chain {
+    settled: Arc<State>,
+    /// The executed batch of the highest view.
+    tip: Arc<State>,
+    /// Unsettled batches, and when each arrived.
+    held: BTreeMap<Digest, (Batch, Instant)>,
+    states: BTreeMap<Digest, Arc<State>>,
+    /// Settled batches, oldest first.
+    recent: VecDeque<(Digest, Batch)>,
+    /// The latest first. The one before is kept for peers that are still fetching it.
+    snapshots: VecDeque<Snapshot>,
+}
+
+impl Chain {
+    pub fn new(genesis: State) -> Self {
+        let settled = Arc::new(genesis);
+        Self {
+            tip: settled.clone(),
+            settled,
+            held: BTreeMap::new(),
+            states: BTreeMap::new(),
+            recent: VecDeque::new(),
+            snapshots: VecDeque::new(),
+        }
+    }
+
+    pub fn settled(&self) -> &Arc<State> {
+        &self.settled
+    }
+
+    pub fn tip(&self) -> &Arc<State> {
+        &self.tip
+    }
+
+    /// The latest first.
+    pub fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        self.snapshots.iter()
+    }
+
+    pub fn batch(&self, digest: &Digest) -> Option<&Batch> {
+        let settled =
+            || self.recent.iter().rfind(|(known, _)| known == digest).map(|(_, batch)| batch);
+        self.held.get(digest).map(|(batch, _)| batch).or_else(settled)
+    }
+
+    /// Every batch past the latest snapshot: with it, all that a restart needs.
+    pub fn batches_since_snapshot(&self) -> impl Iterator<Item = &Batch> {
+        let height = self.snapshot_height();
+        let settled = self.recent.iter().map(|(_, batch)| batch);
+        let held = self.held.values().map(|(batch, _)| batch);
+        settled.filter(move |batch| batch.header.height > height).chain(held)
+    }
+
+    pub fn snapshot_height(&self) -> u64 {
+        self.snapshots.front().map_or(0, |snapshot| snapshot.batch.header.height)
+    }
+
+    /// Returns whether the batch is new and may still matter.
+    pub fn hold(&mut self, batch: Batch, now: Instant) -> bool {
+        let digest = batch.header.digest();
+        let is_new =
+            batch.header.view > self.settled.header.view && !self.held.contains_key(&digest);
+        if is_new {
+            self.held.insert(digest, (batch, now));
+        }
+        is_new
+    }
+
+    /// Forgets batches from before `view`, which a snapshot is about to replace.
+    pub fn forget_before(&mut self, view: u64) {
+        self.held.retain(|_, (batch, _)| batch.header.view >= view);
+    }
+
+    pub fn lineage(&self, mut digest: Digest) -> Lineage {
+        let (mut way, mut anchor) = (Vec::new(), None);
+        while digest != self.settled.digest {
+            let Some(Batch { header, .. }) = self.batch(&digest) else {
+                return Lineage::Broken { missing: digest, anchor };
+            };
+            let next_height = self.settled.header.height + 1;
+            if header.height <= next_height && header.parent != self.settled.digest {
+                return Lineage::Stale;
+            }
+            if header.height.is_multiple_of(SNAPSHOT_HEIGHTS) {
+                anchor.get_or_insert(*header);
+            }
+            way.push(digest);
+            digest = header.parent;
+        }
+        way.reverse();
+        Lineage::Whole(way)
+    }
+
+    pub fn state(&self, digest: &Digest) -> Option<&Arc<State>> {
+        self.states.get(digest).or(Some(&self.settled).filter(|settled| settled.digest == *digest))
+    }
+
+    pub fn insert(&mut self, state: State) -> Arc<State> {
+        let state = Arc::new(state);
+        if state.header.view >= self.tip.header.view {
+            self.tip = state.clone();
+        }
+        self.states.insert(state.digest, state.clone());
+        state
+    }
+
+    /// Executes the next batch of a [`Lineage::Whole`] that a quorum has approved. That quorum
+    /// checked its signatures, so they are not checked again.
+    pub fn execute_certified(&mut self, digest: &Digest) -> Result<Arc<State>, NodeError> {
+        if let Some(state) = self.state(digest) {
+            return Ok(state.clone());
+        }
+        let (Batch { header, body }, seen) = &self.held[digest];
+        let parent = self.state(&header.parent).expect("a lineage is executed oldest first");
+        let step_us = header.time_us.saturating_sub(parent.header.time_us);
+        let drift = parent.drift.after_certified(step_us, *seen);
+        let state = Body::decode(body)
+            .map(|body| parent.child(header.view, header.time_us, header.body, body, drift))
+            .filter(|state| state.digest == *digest)
+            .ok_or(NodeError::Diverged(header.height))?;
+        Ok(self.insert(state))
+    }
+
+    /// Makes a child of the settled state final.
+    pub fn settle(&mut self, state: Arc<State>) {
+        let (batch, _) = self.held.remove(&state.digest).expect("an executed batch is held");
+        if let Some(bytes) = state.encoded.clone() {
+            self.snapshots.push_front(Snapshot { batch: batch.clone(), bytes });
+            self.snapshots.truncate(2);
+        }
+        self.move_to(state, batch);
+    }
+
+    /// Jumps to a snapshot whose header is final.
+    pub fn install(&mut self, snapshot: Snapshot, now: Instant) -> Result<(), NodeError> {
+        let Snapshot { batch, bytes } = snapshot.clone();
+        if Digest::of(&[&bytes]) != batch.header.snapshot {
+            return Err(NodeError::Snapshot);
+        }
+        let (ledger, verdicts) = postcard::from_bytes(&bytes)?;
+        (self.snapshots, self.recent) = ([snapshot].into(), VecDeque::new());
+        self.move_to(Arc::new(State::at(batch.header, ledger, verdicts, now)), batch);
+        Ok(())
+    }
+
+    fn move_to(&mut self, state: Arc<State>, batch: Batch) {
+        let view = state.header.view;
+        self.held.retain(|_, (batch, _)| batch.header.view > view);
+        self.states.retain(|_, state| state.header.view > view);
+        if self.tip.header.view <= view {
+            self.tip = state.clone();
+        }
+        self.recent.push_back((state.digest, batch));
+        self.settled = state;
+
+        let mut bytes: usize = self.recent.iter().map(|(_, batch)| batch.body.len()).sum();
+        let snapshot_height = self.snapshot_height();
+        while let Some((_, Batch { header, body })) = self.recent.front()
+            && header.height < snapshot_height
+            && (bytes > RECENT_BYTES || header.height + SNAPSHOT_HEIGHTS < snapshot_height)
+        {
+            bytes -= body.len();
+            self.recent.pop_front();
+        }
+    }
+}

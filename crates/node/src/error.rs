@@ -1,0 +1,23 @@
+use lattice_store::StoreError;
+use std::io;
+
+/// Why a node stopped. It never carries on after one of these.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("this key is not a validator's in this genesis")]
+    NotAValidator,
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the journal holds a record that this build cannot read: {0}")]
+    Record(#[from] postcard::Error),
+    #[error("the journal's snapshot is not the one that its header names")]
+    Snapshot,
+    #[error("the validator socket failed: {0}")]
+    Socket(#[from] io::Error),
+    #[error("the {0} stopped")]
+    TaskDied(&'static str),
+    #[error("a quorum signed height {0}, but this node computes another result for it")]
+    Diverged(u64),
+    #[error("a quorum finalized view {0}, which contradicts an earlier finalization")]
+    Forked(u64),
+}

@@ -1,0 +1,152 @@
+//! What other threads can see of a node, and ask of it.
+
+use lattice_ledger::{Effects, Ledger, Standing};
+use lattice_protocol::{Committee, Entry, Finality, Header, ValidatorId};
+use lattice_store::Archive;
+use serde::{Deserialize, Serialize};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::sync::{broadcast, mpsc, oneshot};
+
+const WAITING_SUBMISSIONS: usize = 512;
+const UNREAD_HEIGHTS: usize = 128;
+
+/// The latest final state. The archive holds every verdict that `finality` covers.
+#[derive(Debug)]
+pub struct Settled {
+    /// `None` until a height is final.
+    pub finality: Option<Finality>,
+    pub ledger: Arc<Ledger>,
+}
+
+/// What a final height did. Heights that a node skips by a snapshot have none.
+#[derive(Debug)]
+pub struct Applied {
+    pub header: Header,
+    pub effects: Arc<Effects>,
+}
+
+/// Counts start at zero with each process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Stats {
+    /// The last final height.
+    pub height: u64,
+    /// The current consensus view.
+    pub view: u64,
+    /// The leader of that view.
+    pub leader: u64,
+    /// 1 once the node votes, 0 while it sits out after a start.
+    pub voting: u64,
+    /// Terms that ended because their leader was down or slow.
+    pub terms_abandoned: u64,
+    /// Syncs of the journal.
+    pub syncs: u64,
+    /// Time spent in those syncs.
+    pub sync_us: u64,
+    /// Bytes sent to validators.
+    pub bytes_sent: u64,
+    /// Bytes received from validators.
+    pub bytes_received: u64,
+    /// Datagrams that were forged, replayed, foreign or past their sender's allowance.
+    pub datagrams_dropped: u64,
+    /// Times that a peer sent what no honest node would.
+    pub peers_shunned: u64,
+    /// Entries, our own and clients', that are not final yet.
+    pub entries_pending: u64,
+    /// Snapshots taken from peers in order to catch up.
+    pub snapshots_installed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node cannot take this entry now")]
+pub struct Busy;
+
+pub(crate) struct Submission {
+    pub entry: Entry,
+    pub reply: oneshot::Sender<Standing>,
+}
+
+pub(crate) struct Published {
+    pub settled: Arc<Settled>,
+    pub is_ready: bool,
+    pub stats: Stats,
+    pub refusal: Option<String>,
+}
+
+#[derive(Clone)]
+pub struct Handle {
+    committee: Arc<Committee>,
+    validator: ValidatorId,
+    archive: Archive,
+    published: Arc<Mutex<Published>>,
+    applied: broadcast::Sender<Arc<Applied>>,
+    submissions: mpsc::Sender<Submission>,
+}
+
+impl Handle {
+    pub(crate) fn new(
+        committee: Arc<Committee>,
+        validator: ValidatorId,
+        archive: Archive,
+        ledger: Arc<Ledger>,
+    ) -> (Self, mpsc::Receiver<Submission>) {
+        let settled = Arc::new(Settled { finality: None, ledger });
+        let published =
+            Published { settled, is_ready: false, stats: <_>::default(), refusal: None };
+        let published = Arc::new(Mutex::new(published));
+        let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
+        let applied = broadcast::Sender::new(UNREAD_HEIGHTS);
+        (Self { committee, validator, archive, published, applied, submissions }, inbox)
+    }
+
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    pub fn validator(&self) -> ValidatorId {
+        self.validator
+    }
+
+    /// It may run ahead of [`Self::settled`].
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// Whether the node has caught up: it holds all that was final anywhere when it started.
+    pub fn is_ready(&self) -> bool {
+        self.published().is_ready
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.published().stats
+    }
+
+    /// If a peer with another genesis or protocol version was heard just now, what differs.
+    pub fn refusal(&self) -> Option<String> {
+        self.published().refusal.clone()
+    }
+
+    pub fn settled(&self) -> Arc<Settled> {
+        self.published().settled.clone()
+    }
+
+    /// Each height is announced after [`Self::settled`] covers it.
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Applied>> {
+        self.applied.subscribe()
+    }
+
+    /// Offers an entry whose signature the caller has checked. Resolves once its standing is
+    /// final, where `Admissible` means counted. That can take as long as an outage.
+    pub async fn submit(&self, entry: Entry) -> Result<Standing, Busy> {
+        let (reply, standing) = oneshot::channel();
+        self.submissions.try_send(Submission { entry, reply }).map_err(|_| Busy)?;
+        standing.await.map_err(|_| Busy)
+    }
+
+    pub(crate) fn published(&self) -> MutexGuard<'_, Published> {
+        self.published.lock().expect("no holder panics")
+    }
+
+    pub(crate) fn announce(&self, applied: Applied) {
+        _ = self.applied.send(Arc::new(applied));
+    }
+}

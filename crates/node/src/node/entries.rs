@@ -1,0 +1,87 @@
+//! Entries on their way to the log: from the lane, from clients, and from peers to a leader.
+
+use super::Node;
+use crate::{Message, NodeError, handle::Submission, record::Record};
+use lattice_execution::Output;
+use lattice_ordering::TERM_VIEWS;
+use lattice_protocol::{Entry, Hello, Pass, Report, ValidatorId};
+use tokio::time::Instant;
+
+impl Node {
+    /// The lane works from the newest executed batch. Waiting for it to be final would cost every
+    /// step of a block's life two more rounds of votes, and a report is true on any branch.
+    pub(super) fn show_lane(&mut self) {
+        let tip = self.chain.tip();
+        if tip.digest != self.shown && self.is_ready() {
+            self.shown = tip.digest;
+            self.worker.observe(&tip.ledger);
+        }
+    }
+
+    pub(super) fn on_output(&mut self, first: Output) -> Result<(), NodeError> {
+        let (mut next, now_us) = (Some(first), self.chain.tip().header.time_us);
+        while let Some(output) = next {
+            if let Some(entry) = self.sign(output, now_us) {
+                self.journal.append(&Record::Signed(entry).encode());
+                self.outbox.add_own(entry, now_us);
+            }
+            next = self.outputs.try_recv().ok();
+        }
+        self.may_advance = true;
+        self.sync()
+    }
+
+    /// `None` for a block that this validator has already answered in that way.
+    fn sign(&self, output: Output, seen_us: u64) -> Option<Entry> {
+        let is_repeat = self.outbox.own().any(|own| match (own, &output) {
+            (Entry::Report(own), Output::Report(block, _)) => own.message.block == *block,
+            (Entry::Pass(own), Output::Pass(block)) => own.message.block == *block,
+            _ => false,
+        });
+        let (network, secret, validator) = (self.committee.id(), &self.secret, self.me);
+        (!is_repeat).then(|| match output {
+            Output::Report(block, reading) => {
+                Entry::Report(secret.sign(network, Report { validator, block, reading }))
+            }
+            Output::Pass(block) => Entry::Pass(secret.sign(network, Pass { validator, block })),
+            Output::Hello { probe_ns } => {
+                Entry::Hello(secret.sign(network, Hello { validator, seen_us, probe_ns }))
+            }
+        })
+    }
+
+    pub(super) fn on_submission(&mut self, Submission { entry, reply }: Submission) {
+        self.outbox.add_from_client(entry, reply, self.chain.tip().header.time_us);
+        self.may_advance = true;
+    }
+
+    pub(super) fn offer_entries(&mut self, now: Instant) {
+        if !self.leads_soon() {
+            self.pool.clear();
+        }
+        if !self.is_ready() {
+            return;
+        }
+        let (settled, tip) = (self.chain.settled(), self.chain.tip());
+        self.outbox.review(&settled.ledger, &tip.ledger);
+        // After an abandoned term the tip may be lost, and with it the entries that it holds.
+        let view = self.overlay.next_proposal();
+        let parent = if tip.header.view + 2 >= view { tip } else { settled };
+        let leader = self.overlay.leader(view);
+        let entries = self.outbox.due(leader, &parent.ledger, now);
+        if !entries.is_empty() {
+            self.network.send(vec![leader], Message::Entries(entries));
+        }
+    }
+
+    pub(super) fn on_entries(&mut self, from: ValidatorId, entries: Vec<Entry>) {
+        if self.leads_soon() {
+            self.pool.add(from, entries);
+        }
+    }
+
+    fn leads_soon(&self) -> bool {
+        let view = self.overlay.progress().view;
+        [view, view + TERM_VIEWS].iter().any(|&view| self.overlay.leader(view) == self.me)
+    }
+}

@@ -1,0 +1,91 @@
+//! Typed messages over the link, the node's own to itself included.
+
+use crate::{Message, Tap};
+use lattice_ordering::{Link, Socket};
+use lattice_protocol::ValidatorId;
+use std::{
+    collections::VecDeque,
+    io,
+    task::{Context, Poll, ready},
+};
+use tokio::time::Instant;
+
+pub struct Network {
+    me: ValidatorId,
+    pub link: Link,
+    socket: Box<dyn Socket>,
+    tap: Option<Box<dyn Tap>>,
+    /// Emptied after each read of the socket.
+    inbox: VecDeque<(ValidatorId, Message)>,
+    pub peers_shunned: u64,
+}
+
+impl Network {
+    pub fn new(
+        me: ValidatorId,
+        link: Link,
+        socket: Box<dyn Socket>,
+        tap: Option<Box<dyn Tap>>,
+    ) -> Self {
+        Self { me, link, socket, tap, inbox: VecDeque::new(), peers_shunned: 0 }
+    }
+
+    pub fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
+        let sends = match &mut self.tap {
+            Some(tap) => tap.outbound(to, message),
+            None => vec![(to, message)],
+        };
+        for (mut to, message) in sends {
+            let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
+            if !to.is_empty() {
+                self.link.send(&to, message.encode(), self.socket.as_mut());
+            }
+            if is_for_me {
+                self.inbox.push_back((self.me, message));
+            }
+        }
+    }
+
+    pub fn shun(&mut self, peer: ValidatorId, how: &str, now: Instant) {
+        if peer != self.me {
+            tracing::warn!(peer, "ignoring a validator that {how}");
+            self.link.shun(peer, now);
+            self.peers_shunned += 1;
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.link.tick(now, self.socket.as_mut());
+    }
+
+    /// Reads the socket once. [`Self::next_message`] then gives what came.
+    pub fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut datagrams = Vec::new();
+        ready!(
+            self.socket.poll_receive(context, &mut |datagram| datagrams.push(datagram.to_vec()))
+        )?;
+        let now = Instant::now();
+        for datagram in datagrams {
+            if let Some((from, bytes)) = self.link.receive(&datagram, now, self.socket.as_mut()) {
+                match Message::decode(&bytes) {
+                    Ok(message) => self.inbox.push_back((from, message)),
+                    Err(_) => self.shun(from, "sent a malformed message", now),
+                }
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn next_message(&mut self) -> Option<(ValidatorId, Message)> {
+        loop {
+            let (from, message) = self.inbox.pop_front()?;
+            let passed = match &mut self.tap {
+                Some(tap) => tap.inbound(from, message),
+                None => Some(message),
+            };
+            if let Some(message) = passed {
+                return Some((from, message));
+            }
+        }
+    }
+}

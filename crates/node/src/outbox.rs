@@ -1,0 +1,108 @@
+//! Entries, our own and our clients', that are offered to leader after leader until they are final.
+
+use lattice_ledger::{Ledger, Standing};
+use lattice_protocol::{Entry, ValidatorId};
+use std::time::Duration;
+use tokio::{sync::oneshot, time::Instant};
+
+const MAX_FROM_CLIENTS: usize = 1024;
+const FIRST_RETRY: Duration = Duration::from_millis(700);
+/// In log time, so that an outage does not count. Longer than any block stays open.
+const KEPT_US: u64 = 60_000_000;
+
+struct Pending {
+    entry: Entry,
+    is_own: bool,
+    /// A client that waits for the entry's final standing.
+    reply: Option<oneshot::Sender<Standing>>,
+    added_us: u64,
+    /// To whom it last went, when, and how many times in a row.
+    sent: Option<(ValidatorId, Instant, u32)>,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    pending: Vec<Pending>,
+}
+
+impl Outbox {
+    pub fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn own(&self) -> impl Iterator<Item = &Entry> {
+        self.pending.iter().filter(|pending| pending.is_own).map(|pending| &pending.entry)
+    }
+
+    pub fn add_own(&mut self, entry: Entry, now_us: u64) {
+        self.pending.push(Pending {
+            entry,
+            is_own: true,
+            reply: None,
+            added_us: now_us,
+            sent: None,
+        });
+    }
+
+    /// When full, it drops `reply`, which tells the client that the node is busy.
+    pub fn add_from_client(&mut self, entry: Entry, reply: oneshot::Sender<Standing>, now_us: u64) {
+        if self.pending.len() < MAX_FROM_CLIENTS {
+            let reply = Some(reply);
+            self.pending.push(Pending {
+                entry,
+                is_own: false,
+                reply,
+                added_us: now_us,
+                sent: None,
+            });
+        }
+    }
+
+    /// Tells a client whose entry this final height counted. Others with a copy hear "repeat".
+    pub fn note_final(&mut self, entries: &[Entry], standings: &[Standing]) {
+        if self.pending.iter().all(|pending| pending.reply.is_none()) {
+            return;
+        }
+        for (entry, standing) in entries.iter().zip(standings) {
+            let waits = |pending: &&mut Pending| pending.reply.is_some() && pending.entry == *entry;
+            if *standing == Standing::Admissible
+                && let Some(reply) =
+                    self.pending.iter_mut().find(waits).and_then(|p| p.reply.take())
+            {
+                _ = reply.send(Standing::Admissible);
+            }
+        }
+    }
+
+    /// Answers and drops what the log will not take. `tip` is ahead of `settled` but not final.
+    pub fn review(&mut self, settled: &Ledger, tip: &Ledger) {
+        self.pending.retain_mut(|pending| {
+            let standing = settled.standing(&pending.entry);
+            let is_over =
+                matches!(standing, Standing::Repeat | Standing::Conflicting | Standing::Late);
+            let is_refused =
+                standing != Standing::Admissible && standing == tip.standing(&pending.entry);
+            if let Some(reply) = pending.reply.take_if(|_| is_over || is_refused) {
+                _ = reply.send(standing);
+            }
+            // Our own report may be refused for lack of a seat now, and wanted in a dispute later.
+            let may_count = pending.reply.is_some() || (pending.is_own && !is_over);
+            let is_young = settled.now_us() < pending.added_us + KEPT_US;
+            is_young && (may_count || settled.wants(&pending.entry))
+        });
+    }
+
+    /// What to send `leader` now, given the ledger that it will build on.
+    pub fn due(&mut self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> Vec<Entry> {
+        let due = self.pending.iter_mut().filter_map(|pending| {
+            let earlier = pending.sent.filter(|&(to, ..)| to == leader);
+            let is_time =
+                earlier.is_none_or(|(_, at, times)| now - at >= FIRST_RETRY * times.min(4));
+            (is_time && ledger.wants(&pending.entry)).then(|| {
+                pending.sent = Some((leader, now, earlier.map_or(1, |(.., times)| times + 1)));
+                pending.entry
+            })
+        });
+        due.collect()
+    }
+}
