@@ -56,7 +56,7 @@ impl Ledger {
             _ => return None,
         };
         let OpenBlock { block, reference, .. } = *open;
-        let calibration = self.calibration(me, block.shard)?;
+        let calibration = self.calibration_for(open, me)?;
         Some(Duty { block, reference, kind, depth_us, rank, deadline_us, calibration })
     }
 }

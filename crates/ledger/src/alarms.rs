@@ -15,6 +15,8 @@ pub enum AlarmKind {
     NoQuorum,
     /// A disputed block was rejected and no one was slashed.
     Inconclusive,
+    /// The median validator's probe is more than a quarter away from the reference.
+    ReferenceAdrift,
 }
 
 impl From<Alarm> for AlarmKind {

@@ -1,7 +1,7 @@
 //! A block that has no verdict yet: its seats and its counted reports.
 
 use lattice_protocol::{Block, BlockRef, Evidence, Role, ValidatorId};
-use lattice_rules::sampling::Draw;
+use lattice_rules::{Log2, sampling::Draw};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct OpenBlock {
     reporters: Vec<ValidatorId>,
     /// Where this phase's seats come from, once the first are drawn.
     pub(crate) draw: Option<Draw>,
+    /// The reference at its first draw. All its reports use this one, so that a move of the
+    /// reference cannot set them apart.
+    pub(crate) reference_probe: Option<Log2>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +71,7 @@ impl OpenBlock {
             evidence: Vec::new(),
             reporters: Vec::new(),
             draw: None,
+            reference_probe: None,
         }
     }
 

@@ -66,7 +66,7 @@ impl Ledger {
                 self.perform(action, &mut effects);
             }
         }
-        self.advance_ratios();
+        self.advance_reference(&mut effects);
         self.advance_blocks(beacon, &mut effects);
         effects
     }
@@ -81,6 +81,7 @@ impl Ledger {
             Action::Count(report, role) => {
                 let (block, evidence) = (report.message.block, Evidence::new(report, role));
                 self.roster.note_answer(evidence.validator);
+                self.note_reading(&block, &evidence);
                 let open = self.open_mut(&block);
                 open.count(evidence);
                 if evidence.finding.is_objection() && open.dispute().is_none() {
@@ -94,7 +95,7 @@ impl Ledger {
             }
             Action::Greet(hello) => {
                 self.roster.greet(hello.validator, self.now_us);
-                self.ratios.note_hello(hello.validator, hello.probe_ns);
+                self.ratios.note_probe(hello.validator, hello.probe_ns, self.now_us);
             }
             Action::Keep(offence) => Arc::make_mut(&mut self.offences).keep(*offence),
             Action::Ignore(_) => {}

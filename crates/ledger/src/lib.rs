@@ -1,6 +1,7 @@
 //! The ledger turns the log of blocks and reports into seats, disputes, verdicts, stakes and
 //! alarms. It has no clock, IO or floating point, so every node gets the same state from the same
-//! log. The numbers in comments (B1, D2, ...) are those of `docs/protocol.md`.
+//! log. The numbers in comments (B1, D2, ...) are those of `docs/protocol.md`, and C1 to
+//! C6 those of `docs/calibration.md`.
 //!
 //! Call [`Ledger::apply`] once for each height, with or without entries. Everything else only reads.
 
@@ -17,6 +18,7 @@ mod ratios;
 mod roster;
 mod settlement;
 mod shard;
+mod suspicion;
 
 pub use admission::{Refusal, Standing};
 pub use agenda::{Agenda, Duty, DutyKind};

@@ -58,7 +58,7 @@ impl Ledger {
         if self.now_us >= open.logged_us + ROUTINE_LIMIT_US {
             return Step::Close(Decision::Reject);
         }
-        if !self.ratios.has_started() {
+        if self.ratios.reference().is_none() {
             return Step::Wait;
         }
         let draws_max = backer_draws_max(&self.rules).min(self.rules.validators.into());
@@ -118,7 +118,9 @@ impl Ledger {
         let eligible = self.candidates(&self.open[&(block.shard, block.slot)], role);
         let silence_weight = sampling::silence_weight(&self.rules, self.roster.absent_count());
         let (drawn_us, answer) = (self.now_us, Answer::Awaited);
+        let reference_probe = self.ratios.reference();
         let open = self.open_mut(block);
+        open.reference_probe = open.reference_probe.or(reference_probe);
         let draw = open.draw.get_or_insert_with(|| Draw::new(role, block, beacon));
         let drawn = draw.take(count, eligible).into_iter();
         let seats = if role == Role::Backer { &mut open.backers } else { &mut open.checkers };

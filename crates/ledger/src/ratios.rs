@@ -1,84 +1,170 @@
-//! Every validator's speed ratio: measured by its first hello, then a moving average.
+//! The reference probe and every validator's profile, as the log shows them (C2 to C6).
 
-use crate::{Ledger, OpenBlock, SECOND_US};
-use lattice_protocol::{Role, Rules, ValidatorId};
-use lattice_rules::{Calibration, median, moving_average};
+use crate::{AlarmKind, Effects, Ledger, OpenBlock, SECOND_US, suspicion::Suspicion};
+use lattice_protocol::{BlockRef, Evidence, Finding, Rules, ValidatorId};
+use lattice_rules::{
+    Calibration, Log2,
+    calibration::{Profile, reference_step},
+};
 use serde::{Deserialize, Serialize};
 
 /// After this, hellos from more than a third will do, since the faulty may never send theirs.
 const START_PATIENCE_US: u64 = 10 * SECOND_US;
+/// For this long a newcomer's hello sets the reference anew: the first to speak may be unusual.
+const WARM_UP_US: u64 = 300 * SECOND_US;
+const REVIEW_INTERVAL_US: u64 = 10 * SECOND_US;
+/// The alarm is raised at the first distance, and armed again at the second.
+const ADRIFT: (Log2, Log2) = (Log2::of_fraction(5, 4), Log2::of_fraction(11, 10));
+/// The median of fewer reports is too much any one of them.
+const REPORTS_TO_LEARN_FROM: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ratios {
-    /// The median validator's probe time when the network started.
-    reference_ns: Option<u64>,
-    machines: Vec<Option<Machine>>,
+    /// `None` until the network has started.
+    reference: Option<Reference>,
+    /// `None` until the validator has given a probe.
+    profiles: Vec<Option<Profile>>,
+    suspicions: Vec<Suspicion>,
+    has_newcomers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Machine {
-    probe_ns: u32,
-    average_ppm: Option<u32>,
+struct Reference {
+    probe: Log2,
+    started_us: u64,
+    reviewed_us: u64,
+    adrift: bool,
 }
 
 impl Ratios {
     pub(crate) fn new(rules: &Rules) -> Self {
-        Self { reference_ns: None, machines: vec![None; rules.validators.into()] }
+        let count = rules.validators.into();
+        let (profiles, suspicions) = (vec![None; count], vec![Suspicion::default(); count]);
+        Self { reference: None, profiles, suspicions, has_newcomers: false }
     }
 
-    pub(crate) fn has_started(&self) -> bool {
-        self.reference_ns.is_some()
+    pub(crate) fn reference(&self) -> Option<Log2> {
+        self.reference.map(|reference| reference.probe)
     }
 
-    pub(crate) fn note_hello(&mut self, validator: ValidatorId, probe_ns: u32) {
-        self.machines[usize::from(validator)]
-            .get_or_insert(Machine { probe_ns, average_ppm: None });
+    fn calibration(&self, validator: ValidatorId, reference: Option<Log2>) -> Option<Calibration> {
+        Some(Calibration { reference: reference?, profile: self.profiles[usize::from(validator)]? })
     }
 
-    fn ratio_ppm(&self, validator: ValidatorId) -> Option<u32> {
-        let machine = self.machines[usize::from(validator)]?;
-        let measured_ppm = u64::from(machine.probe_ns) * 1_000_000 / self.reference_ns?;
-        machine.average_ppm.or(Some(measured_ppm.try_into().unwrap_or(u32::MAX)))
-    }
-
-    /// Learns from the checkers of a block accepted without dispute.
-    pub(crate) fn learn(&mut self, rules: &Rules, open: &OpenBlock) {
-        let times = open.reports_as(Role::Checker).map(|report| report.time_us).collect();
-        let Some(median_us) = median(times).filter(|&us| us >= rules.floor_us) else { return };
-        for report in open.reports_as(Role::Checker) {
-            let ratio_ppm = self.ratio_ppm(report.validator);
-            if let Some(machine) = &mut self.machines[usize::from(report.validator)] {
-                machine.average_ppm =
-                    ratio_ppm.map(|ratio_ppm| moving_average(ratio_ppm, report.time_us, median_us));
-            }
+    pub(crate) fn note_probe(&mut self, validator: ValidatorId, probe_ns: u32, now_us: u64) {
+        let (index, probe) = (usize::from(validator), Log2::of(probe_ns.into()));
+        self.has_newcomers |= self.profiles[index].is_none();
+        if self.profiles[index].get_or_insert(Profile::new(probe)).note_probe(probe) {
+            self.suspicions[index].strike(now_us);
         }
+    }
+
+    fn probes(&self) -> Vec<Log2> {
+        self.profiles.iter().flatten().map(|profile| profile.probe).collect()
+    }
+
+    /// C4: trims are learned against each other, so they would drift together without an anchor.
+    fn centre_trims(&mut self) {
+        let trims = self.profiles.iter().flatten().map(|profile| profile.trim).collect();
+        let median = Log2::median(trims).unwrap_or_default();
+        self.profiles.iter_mut().flatten().for_each(|profile| profile.shift(-median));
     }
 }
 
 impl Ledger {
-    /// `None` until the network has started and this validator has said hello.
+    /// The probe time that stands for a ratio of 1. `None` until the network has started.
+    pub fn reference_probe_ns(&self) -> Option<u64> {
+        self.ratios.reference().map(|reference| reference.scale(1))
+    }
+
+    /// How a validator would work out its ratio for a new block.
+    pub fn calibration(&self, validator: ValidatorId) -> Option<Calibration> {
+        self.ratios.calibration(validator, self.ratios.reference())
+    }
+
+    pub(crate) fn calibration_for(&self, open: &OpenBlock, me: ValidatorId) -> Option<Calibration> {
+        self.ratios.calibration(me, open.reference_probe)
+    }
+
+    /// The ratio at the validator's usual probe. `None` before the start or its hello.
     pub fn ratio_ppm(&self, validator: ValidatorId) -> Option<u32> {
-        self.ratios.ratio_ppm(validator)
+        let calibration = self.calibration(validator)?;
+        let ratio_ppm = calibration.ratio(calibration.profile.probe).scale(1_000_000);
+        Some(ratio_ppm.try_into().unwrap_or(u32::MAX))
     }
 
-    /// How a validator works out its ratio for a block of `shard`.
-    pub fn calibration(&self, validator: ValidatorId, _shard: u16) -> Option<Calibration> {
-        self.ratio_ppm(validator).map(|average_ppm| Calibration { average_ppm })
+    /// C6. This is for operators to look into, and has no effect on the validator.
+    pub fn is_suspected_co_scaler(&self, validator: ValidatorId) -> bool {
+        self.ratios.suspicions[usize::from(validator)].is_raised(self.now_us)
     }
 
-    /// Starts the network once enough have said hello.
-    pub(crate) fn advance_ratios(&mut self) {
-        if self.ratios.has_started() {
+    pub(crate) fn note_reading(&mut self, block: &BlockRef, report: &Evidence) {
+        let open = &self.open[&(block.shard, block.slot)];
+        let calibration = self.calibration_for(open, report.validator);
+        if Suspicion::is_implausible(open, report, calibration, self.now_us) {
+            self.ratios.suspicions[usize::from(report.validator)].strike(self.now_us);
+        }
+        self.ratios.note_probe(report.validator, report.probe_ns, self.now_us);
+    }
+
+    /// C3. Each `time ÷ probe ÷ trim` measures the block in probes, whatever the hardware and
+    /// however its author scales time and probe together.
+    pub(crate) fn learn_trims(&mut self, accepted: &OpenBlock) {
+        // Colluders would hold too many seats.
+        if 6 * self.roster.absent_count() > usize::from(self.rules.validators) {
             return;
         }
-        let machines = self.ratios.machines.iter().flatten();
-        let probes: Vec<u64> = machines.map(|machine| machine.probe_ns.into()).collect();
-        let quorum = self.rules.quorum();
+        let profiles = &mut self.ratios.profiles;
+        let measure = |report: &Evidence| {
+            let (index, probe) = (usize::from(report.validator), Log2::of(report.probe_ns.into()));
+            Some((index, Log2::of(report.time_us) - probe - profiles[index]?.trim_at(probe)?))
+        };
+        let finished = accepted.evidence.iter().filter(|report| report.finding == Finding::Valid);
+        let measures: Vec<(usize, Log2)> = finished.filter_map(measure).collect();
+        let median = Log2::median(measures.iter().map(|&(_, measure)| measure).collect());
+        let Some((median, reference)) = median.zip(accepted.reference_probe) else { return };
+        let is_noise = median + reference < Log2::of(self.rules.floor_us);
+        if is_noise || measures.len() < REPORTS_TO_LEARN_FROM {
+            return;
+        }
+        for (index, measure) in measures {
+            profiles[index].iter_mut().for_each(|profile| profile.learn(measure - median));
+        }
+    }
+
+    /// C5
+    pub(crate) fn advance_reference(&mut self, effects: &mut Effects) {
+        let has_newcomers = std::mem::take(&mut self.ratios.has_newcomers);
+        let Some(mut reference) = self.ratios.reference else { return self.try_to_start() };
+        let elapsed_us = self.now_us - reference.reviewed_us;
+        let resets = has_newcomers && self.now_us < reference.started_us + WARM_UP_US;
+        if !resets && elapsed_us < REVIEW_INTERVAL_US {
+            return;
+        }
+        let probes = self.ratios.probes();
+        let median = Log2::median(probes.clone()).unwrap_or(reference.probe);
+        let step = reference_step(reference.probe, median, &probes, elapsed_us);
+        reference.probe = if resets { median } else { reference.probe + step };
+        reference.reviewed_us = self.now_us;
+
+        let was_adrift = reference.adrift;
+        let limit = if was_adrift { ADRIFT.1 } else { ADRIFT.0 };
+        reference.adrift = median.distance(reference.probe) > limit;
+        if reference.adrift && !was_adrift {
+            self.raise(AlarmKind::ReferenceAdrift, None, effects);
+        }
+        self.ratios.reference = Some(reference);
+        self.ratios.centre_trims();
+    }
+
+    fn try_to_start(&mut self) {
+        let (probes, quorum, now_us) = (self.ratios.probes(), self.rules.quorum(), self.now_us);
         let faulty_max = usize::from(self.rules.validators) - quorum;
-        if probes.len() >= quorum || (probes.len() > faulty_max && self.now_us >= START_PATIENCE_US)
-        {
-            self.ratios.reference_ns = median(probes);
-            self.roster.mark_strangers_absent(self.now_us);
+        if probes.len() >= quorum || (probes.len() > faulty_max && now_us >= START_PATIENCE_US) {
+            let start =
+                |probe| Reference { probe, started_us: now_us, reviewed_us: now_us, adrift: false };
+            self.ratios.reference = Log2::median(probes).map(start);
+            self.roster.mark_strangers_absent(now_us);
         }
     }
 }

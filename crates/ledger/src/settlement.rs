@@ -13,9 +13,6 @@ impl Ledger {
         effects: &mut Effects,
     ) {
         let open = self.take_open(block);
-        if decision == Decision::Accept {
-            self.ratios.learn(&self.rules, &open);
-        }
         let judgement = Judgement { decision, slashed: Vec::new(), alarm: None, bounds: None };
         self.record(&open, judgement, effects);
     }
@@ -58,8 +55,9 @@ impl Ledger {
 
     fn record(&mut self, open: &OpenBlock, judgement: Judgement, effects: &mut Effects) {
         let Judgement { decision, slashed, alarm, .. } = judgement;
-        // V3: only an accepted block shows that a seat could have been answered.
         if decision == Decision::Accept {
+            self.learn_trims(open);
+            // V3: only an accepted block shows that a seat could have been answered.
             // A backer's duty ends with the backing, so it had only until checkers were drawn.
             let backed_us = open.checkers.first().map_or(self.now_us, |seat| seat.drawn_us);
             let backers = open.backers.iter().map(|seat| (seat, backed_us));

@@ -1,32 +1,95 @@
-//! Speed ratios by the origin's moving average.
+//! Speed ratios: `probe ÷ reference × trim` (C1 to C5).
 
+use crate::Log2;
+use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
 /// A report with a ratio outside 0.1 to 10 is refused.
 pub const RATIO_RANGE_PPM: RangeInclusive<u32> = 100_000..=10_000_000;
 
-/// What a validator needs from the ledger to work out its ratio.
+/// A probe this far from the usual one comes from other hardware, or from a bad reading.
+const HARDWARE_STEP: Log2 = Log2::of_fraction(4, 3);
+const TRIM_MAX: Log2 = Log2::of_fraction(3, 2);
+/// The most that one block may claim a trim is off by.
+const LESSON_MAX: Log2 = Log2::of_fraction(4, 3);
+/// A settled trim moves by this fraction of each lesson.
+const SETTLED_DIVISOR: u8 = 20;
+
+/// What a validator needs from the ledger to work out its ratio for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Calibration {
-    pub average_ppm: u32,
+    /// The probe time that stands for a ratio of 1, in nanoseconds.
+    pub reference: Log2,
+    pub profile: Profile,
 }
 
 impl Calibration {
-    /// The ratio to report beside this probe reading, or `None` if the ledger would refuse it.
-    pub fn ratio_ppm(&self, _probe_ns: u32) -> Option<u32> {
-        Some(self.average_ppm).filter(|ratio| RATIO_RANGE_PPM.contains(ratio))
+    /// C1: the ratio to report beside this probe reading, or `None` if the ledger would refuse it.
+    pub fn ratio_ppm(&self, probe_ns: u32) -> Option<u32> {
+        let ratio_ppm = self.ratio(Log2::of(probe_ns.into())).scale(1_000_000);
+        u32::try_from(ratio_ppm).ok().filter(|ratio_ppm| RATIO_RANGE_PPM.contains(ratio_ppm))
+    }
+
+    pub fn ratio(&self, probe: Log2) -> Log2 {
+        probe - self.reference + self.profile.trim_at(probe).unwrap_or_default()
     }
 }
 
-/// `0.95 × ratio + 0.05 × time ÷ median`.
-pub fn moving_average(ratio_ppm: u32, time_us: u64, median_us: u64) -> u32 {
-    let seen_ppm = u128::from(time_us) * 1_000_000 / u128::from(median_us.max(1));
-    let seen_ppm = seen_ppm.min((*RATIO_RANGE_PPM.end()).into());
-    ((19 * u128::from(ratio_ppm) + seen_ppm) / 20) as u32
+/// What the ledger has learned about one validator's machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Its usual probe time, in nanoseconds.
+    pub probe: Log2,
+    /// How much slower it is on blocks than its probe says, against the median machine.
+    pub trim: Log2,
+    /// Blocks learned from, counted until the trim has settled.
+    lessons: u8,
+    /// Its last probe was a hardware step away.
+    strayed: bool,
 }
 
-pub fn median(mut values: Vec<u64>) -> Option<u64> {
-    values.sort_unstable();
-    let upper = *values.get(values.len() / 2)?;
-    Some(upper.midpoint(values[(values.len() - 1) / 2]))
+impl Profile {
+    pub fn new(probe: Log2) -> Self {
+        Self { probe, trim: Log2::default(), lessons: 0, strayed: false }
+    }
+
+    /// C2: a trim holds only for the hardware that it was learned on.
+    pub fn trim_at(&self, probe: Log2) -> Option<Log2> {
+        (probe.distance(self.probe) <= HARDWARE_STEP).then_some(self.trim)
+    }
+
+    /// C2: starts afresh at the second unusual probe in a row, and says whether it has.
+    pub fn note_probe(&mut self, probe: Log2) -> bool {
+        if self.trim_at(probe).is_some() {
+            (self.probe, self.strayed) = (self.probe + (probe - self.probe) / 4, false);
+            return false;
+        }
+        let changed = self.strayed;
+        *self = if changed { Self::new(probe) } else { Self { strayed: true, ..*self } };
+        changed
+    }
+
+    /// C3: a block showed the trim to be too small by `error`. A new trim learns fastest.
+    pub fn learn(&mut self, error: Log2) {
+        let divisor = (self.lessons + 2).min(SETTLED_DIVISOR);
+        self.lessons = divisor - 1;
+        self.shift(error.within(LESSON_MAX) / divisor.into());
+    }
+
+    /// Moves a learned trim. One that has learned nothing stays that of the median machine.
+    pub fn shift(&mut self, by: Log2) {
+        if self.lessons > 0 {
+            self.trim = (self.trim + by).within(TRIM_MAX);
+        }
+    }
+}
+
+/// C5: how far the reference moves toward `median`, the median of `probes`, in `elapsed_us`.
+pub fn reference_step(reference: Log2, median: Log2, probes: &[Log2], elapsed_us: u64) -> Log2 {
+    let side = median.cmp(&reference);
+    let on_that_side = probes.iter().filter(|&probe| probe.cmp(&reference) == side).count();
+    let period_s = if 3 * on_that_side >= 2 * probes.len() { 60 } else { 3600 };
+    let two_percent = Log2::of_fraction(102, 100).0 as u64;
+    let limit = two_percent * elapsed_us.min(3_600_000_000) / (period_s * 1_000_000);
+    (median - reference).within(Log2(limit as i32))
 }

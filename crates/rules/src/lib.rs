@@ -1,13 +1,13 @@
 //! Lattice's rules as pure integer functions. The numbers in comments (R1, S2, ...) are those of
-//! `docs/protocol.md`.
+//! `docs/protocol.md`, and C1 to C6 those of `docs/calibration.md`.
 
-mod calibration;
+pub mod calibration;
 mod case;
 mod log_scale;
 pub mod sampling;
 mod verdict;
 
-pub use calibration::{Calibration, RATIO_RANGE_PPM, median, moving_average};
+pub use calibration::{Calibration, RATIO_RANGE_PPM};
 pub use case::{Case, CaseError, CaseReport, CaseRules};
 pub use log_scale::Log2;
 pub use verdict::{Bounds, Claim, Judgement, Side, Span, judge, refutes};

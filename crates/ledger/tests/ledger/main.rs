@@ -1,4 +1,5 @@
 mod admission;
+mod calibration;
 mod disputes;
 mod harness;
 mod hostile;

@@ -1,0 +1,135 @@
+use crate::harness::*;
+use lattice_ledger::AlarmKind;
+use lattice_protocol::*;
+
+const VALIDATORS: u16 = 30;
+
+fn network() -> Net {
+    Net::new(VALIDATORS, 3, 10)
+}
+
+fn ratio(net: &Net, validator: ValidatorId, probe_ns: u32) -> f64 {
+    f64::from(net.ledger.calibration(validator).unwrap().ratio_ppm(probe_ns).unwrap()) / 1e6
+}
+
+fn reference(net: &Net) -> f64 {
+    net.ledger.reference_probe_ns().unwrap() as f64 / f64::from(PROBE_NS)
+}
+
+/// Runs 300 ms blocks. `slowness` gives what a validator shows on blocks and on the probe.
+fn run(net: &mut Net, blocks: usize, slowness: impl Fn(ValidatorId) -> Option<(f64, f64)>) {
+    for _ in 0..blocks {
+        let ledger = net.ledger.clone();
+        net.run_block(|validator| {
+            let (on_blocks, on_probe) = slowness(validator)?;
+            let probe_ns = (f64::from(PROBE_NS) * on_probe) as u32;
+            let ratio_ppm = ledger.calibration(validator)?.ratio_ppm(probe_ns)?;
+            Some(Reading { time_us: (3e5 * on_blocks) as u64, ratio_ppm, probe_ns, ..valid(0) })
+        });
+    }
+}
+
+#[track_caller]
+fn assert_near(value: f64, expected: f64) {
+    assert!((value / expected - 1.0).abs() < 0.02, "{value} is not {expected}");
+}
+
+#[test]
+fn a_trim_learns_the_probes_bias_within_its_bound() {
+    let mut net = network();
+    run(&mut net, 200, |v| Some((*[1.25, 1.9, 0.8].get(usize::from(v)).unwrap_or(&1.0), 1.0)));
+    for (validator, expected) in (0..).zip([1.25, 1.5, 0.8, 1.0]) {
+        assert_near(ratio(&net, validator, PROBE_NS), expected);
+    }
+}
+
+#[test]
+fn new_hardware_is_calibrated_before_the_ledger_has_heard_of_it() {
+    let mut net = network();
+    run(&mut net, 100, |v| Some((if v == 0 { 1.25 } else { 1.0 }, 1.0)));
+    assert_near(ratio(&net, 0, PROBE_NS / 4), 0.25);
+    run(&mut net, 100, |v| Some(if v == 0 { (0.2, 0.25) } else { (1.0, 1.0) }));
+    assert_near(ratio(&net, 0, PROBE_NS / 4), 0.2);
+    assert!(!net.ledger.is_suspected_co_scaler(0));
+}
+
+#[test]
+fn one_bad_probe_costs_no_trim() {
+    let mut net = network();
+    run(&mut net, 100, |v| Some((if v == 0 { 1.25 } else { 1.0 }, 1.0)));
+    let (block, ..) = net.disputed();
+    net.log_one(report(0, block, Reading { probe_ns: 2 * PROBE_NS, ..valid(400) }));
+    net.report_all(&net.unreported(block), block, valid(400));
+    assert!(net.ledger.calibration(0).unwrap().profile.trim.scale(100) > 120);
+}
+
+#[test]
+fn nothing_is_learned_while_many_are_absent() {
+    let mut net = Net::cold(rules(VALIDATORS, 3, 10));
+    net.greet(0..24);
+    run(&mut net, 50, |v| (v < 24).then_some((if v == 0 { 1.25 } else { 1.0 }, 1.0)));
+    assert_near(ratio(&net, 0, PROBE_NS), 1.0);
+}
+
+/// Machines whose probes are spread evenly from 0.5 to 2.
+fn spread(validator: ValidatorId) -> f64 {
+    4f64.powf(f64::from(validator) / f64::from(VALIDATORS - 1)) / 2.0
+}
+
+fn spread_network() -> Net {
+    let mut net = Net::cold(rules(VALIDATORS, 3, 10));
+    for validator in 0..VALIDATORS {
+        net.log_one(net.hello(validator, (f64::from(PROBE_NS) * spread(validator)) as u32));
+    }
+    net
+}
+
+#[test]
+fn late_hellos_correct_the_reference_but_not_under_an_open_block() {
+    assert_near(reference(&spread_network()), 1.0);
+
+    let mut net = Net::cold(rules(6, 1, 2));
+    net.log(&[0, 1, 2, 3].map(|v| net.hello(v, PROBE_NS * if v < 2 { 1 } else { 4 })));
+    let (block, _) = net.backed();
+    let checker = net.checkers(block)[0];
+    let before = net.ledger.agenda(checker);
+    net.greet([4, 5]);
+    assert_near(reference(&net), 1.0);
+    assert_eq!(net.ledger.agenda(checker), before);
+    assert_near(before.duties[0].calibration.reference.scale(1) as f64, 2e6);
+}
+
+#[test]
+fn a_co_scaling_minority_is_flagged_and_barely_moves_the_reference() {
+    let mut net = spread_network();
+    let lies = |v: ValidatorId| v % 4 == 1;
+    for factor in [3.0, 0.3, 3.0] {
+        let shown = |v| spread(v) * if lies(v) { factor } else { 1.0 };
+        run(&mut net, 40, |v| Some((shown(v), shown(v))));
+        assert_near(reference(&net), 1.0);
+    }
+    assert!((0..VALIDATORS).all(|v| net.ledger.is_suspected_co_scaler(v) == lies(v)));
+    net.wait(1800);
+    assert!(!net.ledger.is_suspected_co_scaler(1));
+}
+
+#[test]
+fn a_ratio_that_does_not_follow_from_the_probe_is_flagged() {
+    let mut net = network();
+    let scaled = Reading { ratio_ppm: 2_000_000, ..valid(800) };
+    for _ in 0..20 {
+        net.run_block(|v| Some(if v == 0 { scaled } else { valid(400) }));
+    }
+    assert!((0..VALIDATORS).filter(|&v| net.ledger.is_suspected_co_scaler(v)).eq([0]));
+}
+
+#[test]
+fn the_reference_follows_a_change_that_most_show_and_says_so_once() {
+    let mut net = network();
+    run(&mut net, 280, |_| Some((0.5, 0.5)));
+    let minutes = net.ledger.now_us() as f64 / 6e7;
+    assert_near(reference(&net), 1.02f64.powf(-minutes));
+    run(&mut net, 900, |_| Some((0.5, 0.5)));
+    assert_near(reference(&net), 0.5);
+    assert!(net.ledger.alarms().iter().map(|alarm| alarm.kind).eq([AlarmKind::ReferenceAdrift]));
+}
