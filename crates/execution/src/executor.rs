@@ -9,7 +9,7 @@ pub type LocalError = Box<dyn std::error::Error + Send + Sync>;
 /// Runs blocks, a few units at a time, on the calling thread: only that thread's CPU is timed.
 pub trait Executor: Send + 'static {
     /// A block in progress. The lane keeps several and switches between them.
-    type Run: Send;
+    type Run;
 
     /// Whether every unit of a block costs the same, so that a slow chunk can only be noise and is
     /// discounted. Where a producer can choose costly units this must stay false.

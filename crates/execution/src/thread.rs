@@ -29,13 +29,13 @@ pub fn spawn(
     share: CpuShare,
     outputs: Sender<Output>,
 ) -> io::Result<(impl Worker, Arc<LaneStats>)> {
-    spawn_schedule(me, Lane::new(Stopwatch::new(executor, share), rules), outputs)
+    spawn_schedule(me, move || Lane::new(Stopwatch::new(executor, share), rules), outputs)
 }
 
-/// Like [`spawn`], for something that wraps a [`Lane`].
-pub fn spawn_schedule(
+/// Like [`spawn`], for something that wraps a [`Lane`]. It is built on the lane's thread.
+pub fn spawn_schedule<S: Schedule>(
     me: ValidatorId,
-    schedule: impl Schedule + Send + 'static,
+    build: impl FnOnce() -> S + Send + 'static,
     outputs: Sender<Output>,
 ) -> io::Result<(impl Worker, Arc<LaneStats>)> {
     let (mailbox, stats) = (Arc::<Mailbox>::default(), Arc::<LaneStats>::default());
@@ -46,7 +46,7 @@ pub fn spawn_schedule(
         if cfg!(target_os = "linux") {
             rustix::process::nice(NICENESS).expect("anyone may lower their own priority");
         }
-        drive(schedule, &mailbox, &outputs, &published);
+        drive(build(), &mailbox, &outputs, &published);
     })?;
     Ok((handle, stats))
 }

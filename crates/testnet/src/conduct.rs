@@ -32,7 +32,8 @@ pub fn spawn(
 ) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
     let objections = Objections::new(plan.clone(), Some(me));
     let meter = Stopwatch::new(Machine::new(Hardware::new(&plan, me, clock.clone())), share);
-    let conduct = Conduct::new(plan, me, meter, clock, objections.clone());
+    let shared = objections.clone();
+    let conduct = move || Conduct::new(plan, me, meter, clock, shared);
     let (lane, stats) = spawn_schedule(me, conduct, outputs)?;
     Ok((Box::new(Plotter { objections, lane }), stats))
 }

@@ -1,0 +1,128 @@
+//! A lane on a machine that does what a test tells it.
+
+use lattice_execution::{Lane, LocalError, Meter, Output, Schedule, Slice};
+use lattice_ledger::{Agenda, Duty, DutyKind};
+use lattice_protocol::{Block, HexBytes, Reading, Rules};
+use lattice_rules::Calibration;
+use std::{
+    cell::{RefCell, RefMut},
+    rc::Rc,
+};
+
+pub const SECOND: u64 = 1_000_000;
+const PROBE_NS: u32 = 1_000_000;
+
+/// A duty on a valid block that takes `units` microseconds, run as deep as the rules allow.
+pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
+    let block = Block { shard: 0, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
+    let rules = Rules::default();
+    Duty {
+        block,
+        reference: block.reference(),
+        kind,
+        depth_us: if kind == DutyKind::Back { rules.back_limit_us } else { rules.check_limit_us },
+        rank: slot.into(),
+        deadline_us: u64::MAX,
+        calibration: Calibration { average_ppm: 1_000_000 },
+    }
+}
+
+pub struct Script {
+    pub slowness: f64,
+    /// How many of the next slices fail.
+    pub errors: u32,
+    /// How many of the next runs have uneven chunks.
+    pub noisy_runs: u32,
+}
+
+pub struct Scripted(Rc<RefCell<Script>>);
+
+pub struct Run {
+    block: Block,
+    units_done: u64,
+    noisy: bool,
+}
+
+fn take_one(count: &mut u32) -> bool {
+    std::mem::replace(count, count.saturating_sub(1)) > 0
+}
+
+impl Meter for Scripted {
+    type Run = Run;
+
+    fn probe(&mut self) -> u32 {
+        (f64::from(PROBE_NS) * self.0.borrow().slowness) as u32
+    }
+
+    fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
+        let noisy = take_one(&mut self.0.borrow_mut().noisy_runs);
+        Ok(Run { block: *block, units_done: 0, noisy })
+    }
+
+    fn run(&mut self, run: &mut Run, budget_us: u64) -> Result<Slice, LocalError> {
+        let mut script = self.0.borrow_mut();
+        if take_one(&mut script.errors) {
+            return Err("the disk failed".into());
+        }
+        let units = (budget_us as f64 / script.slowness).ceil() as u64;
+        let units = units.min(run.block.units - run.units_done);
+        run.units_done += units;
+        let time_us = (units as f64 * script.slowness) as u64;
+        let ended = run.units_done == run.block.units;
+        Ok(Slice {
+            time_us,
+            doubt_us: if run.noisy { time_us } else { 0 },
+            units_done: run.units_done,
+            valid: ended.then_some(run.block.result == HexBytes([0; 32])),
+        })
+    }
+}
+
+pub struct Bench {
+    pub lane: Lane<Scripted>,
+    pub held_us: u64,
+    script: Rc<RefCell<Script>>,
+}
+
+impl Bench {
+    pub fn with(duties: &[Duty]) -> Self {
+        let script = Rc::new(RefCell::new(Script { slowness: 1.0, errors: 0, noisy_runs: 0 }));
+        let lane = Lane::new(Scripted(script.clone()), Rules::default());
+        let mut bench = Self { lane, held_us: 0, script };
+        bench.assign(duties);
+        bench
+    }
+
+    pub fn script(&self) -> RefMut<'_, Script> {
+        self.script.borrow_mut()
+    }
+
+    pub fn assign(&mut self, duties: &[Duty]) {
+        self.lane.observe(Agenda { duties: duties.to_vec(), ..Agenda::default() });
+    }
+
+    pub fn run_for(&mut self, time_us: u64) -> Vec<Output> {
+        let (until_us, mut outputs) = (self.held_us + time_us, Vec::new());
+        while self.held_us < until_us
+            && let Some(turn) = self.lane.turn()
+        {
+            self.held_us += turn.hold_us;
+            outputs.extend(turn.output);
+        }
+        outputs
+    }
+
+    /// Runs until the lane is idle.
+    pub fn drain(&mut self) -> Vec<Output> {
+        let outputs = self.run_for(1000 * SECOND);
+        assert_eq!(self.lane.turn(), None);
+        outputs
+    }
+
+    pub fn only_reading(&mut self) -> Reading {
+        match self.drain()[..] {
+            [Output::Report(_, reading)] => reading,
+            ref outputs => panic!("expected one report, got {outputs:?}"),
+        }
+    }
+}
