@@ -41,6 +41,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Simulate a scenario in virtual time, with the real rules, ledger and lanes
+    Sim(lattice_testnet::sim::Args),
     /// Apply the verdict rule to disputes written as JSON
     Judge(judge::Args),
     /// Make a validator's or a producer's keys
@@ -61,6 +63,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
+        Command::Sim(args) => lattice_testnet::sim::run(args),
         Command::Judge(args) => judge::run(args),
         Command::Keygen(args) => keygen::run(args),
         Command::Genesis(args) => genesis::run(args),

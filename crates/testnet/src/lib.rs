@@ -9,4 +9,5 @@ pub mod outcome;
 pub mod plan;
 pub mod records;
 pub mod scenario;
+pub mod sim;
 pub mod summary;

@@ -1,0 +1,172 @@
+//! The simulator: the real rules, ledger, calibration, lane and lies in virtual time, over an ideal
+//! log. The same scenario and pace always give the same records.
+
+mod command;
+mod faults;
+mod log;
+mod machine;
+#[cfg(test)]
+mod tests;
+mod validator;
+
+pub use command::{Args, run};
+
+use crate::{
+    conduct::Objections,
+    plan::Plan,
+    records::{BlockRecord, Estimates, Measurements, Records, Usage},
+    scenario::{Disk, VERDICT_LIMIT},
+};
+use faults::{Condition, conditions};
+use lattice_ledger::{Effects, Ledger};
+use lattice_protocol::{BlockRef, Entry, Verdict};
+use log::Log;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use validator::{Validator, unsigned};
+
+/// Virtual time at the scenario's start. Validators say hello before it.
+const START_US: u64 = 3_000_000;
+
+/// How fast the ideal log is.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub height_interval: Duration,
+    /// From a proposal until lanes see it, and from there until it is final.
+    pub vote_round: Duration,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { height_interval: Duration::from_millis(500), vote_round: Duration::from_millis(150) }
+    }
+}
+
+pub fn simulate(plan: Plan, pace: Pace) -> Records {
+    simulate_watched(plan, pace, |_, _| {})
+}
+
+/// Also shows `watch` the ledger after each height.
+pub fn simulate_watched(
+    plan: Plan,
+    pace: Pace,
+    mut watch: impl FnMut(&Ledger, &Effects),
+) -> Records {
+    let plan = Arc::new(plan);
+    let time_us = Arc::new(AtomicU64::new(0));
+    let set_time = |now_us| time_us.store(now_us, Relaxed);
+    let clock = {
+        let time_us = time_us.clone();
+        move || since_start(time_us.load(Relaxed))
+    };
+    let objections = Objections::new(plan.clone(), None);
+    let new_validator = |id| Validator::new(id, plan.clone(), clock.clone(), objections.clone());
+    let mut validators: Vec<_> = (0..plan.rules().validators).map(new_validator).collect();
+    let (mut log, mut client) = (Log::new(&plan), Client::new(&plan));
+    let mut unsent = plan.blocks_by_due_time().into_iter().peekable();
+
+    let (step_us, round_us) = (micros(pace.height_interval), micros(pace.vote_round));
+    let end_us = START_US + micros(plan.scenario.duration + VERDICT_LIMIT);
+    let mut now_us = 0;
+    while now_us < end_us
+        && (client.awaits_verdicts() || since_start(now_us) < plan.scenario.duration)
+    {
+        while let Some(block) = unsent.next_if(|block| START_US + micros(block.due) <= now_us) {
+            let entry = Entry::Block(unsigned(machine::block(block)));
+            log.send(START_US + micros(block.due), entry, Condition::default());
+        }
+        let conditions = conditions(&plan, since_start(now_us));
+        log.forget(|id| conditions[usize::from(id)].crashed.is_some_and(|disk| disk != Disk::Kept));
+        if let Some(effects) = log.extend(now_us, step_us, &conditions) {
+            objections.observe(&log.ledger);
+            watch(&log.ledger, &effects);
+            client.note(since_start(now_us + 2 * round_us), effects);
+        }
+        let (ledger, span_us) =
+            (log.ledger.clone(), (now_us + round_us, now_us + round_us + step_us));
+        for (validator, &condition) in validators.iter_mut().zip(&conditions) {
+            let send = |at_us, entry| log.send(at_us, entry, condition);
+            validator.work(&ledger, condition, span_us, set_time, send);
+        }
+        now_us += step_us;
+    }
+    let usage = validators.into_iter().map(Validator::into_usage).collect();
+    client.into_records(since_start(now_us + 2 * round_us), usage)
+}
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros() as u64
+}
+
+fn since_start(virtual_us: u64) -> Duration {
+    Duration::from_micros(virtual_us.saturating_sub(START_US))
+}
+
+/// Records what a client would see.
+struct Client<'a> {
+    plan: &'a Plan,
+    /// In the plan's order.
+    blocks: Vec<BlockRecord>,
+    verdicts: Vec<Verdict>,
+    estimates: Estimates,
+    other_alarms: BTreeMap<String, usize>,
+}
+
+impl<'a> Client<'a> {
+    fn new(plan: &'a Plan) -> Self {
+        Self {
+            plan,
+            blocks: plan.blocks.iter().map(BlockRecord::from).collect(),
+            verdicts: Vec::new(),
+            estimates: Estimates::default(),
+            other_alarms: BTreeMap::new(),
+        }
+    }
+
+    fn awaits_verdicts(&self) -> bool {
+        self.verdicts.len() < self.blocks.len()
+    }
+
+    fn record_of(&mut self, block: BlockRef) -> &mut BlockRecord {
+        let key = |record: &BlockRecord| (record.slot, record.shard);
+        let index = self.blocks.binary_search_by_key(&(block.slot, block.shard), key);
+        &mut self.blocks[index.expect("only planned blocks are submitted")]
+    }
+
+    fn note(&mut self, final_at: Duration, effects: Effects) {
+        let at_s = Some(micros(final_at) as f64 / 1e6);
+        for (block, report) in effects.counted {
+            let author = (report.validator, report.role, report.finding);
+            self.estimates.add(self.plan, (block.shard, block.slot), author, report.estimate_us);
+        }
+        for block in effects.opened {
+            self.record_of(block).disputed_s = at_s;
+        }
+        for verdict in effects.verdicts {
+            self.record_of(verdict.block()).final_s = at_s;
+            self.verdicts.push(verdict);
+        }
+        for alarm in effects.alarms.iter().filter(|alarm| alarm.block.is_none()) {
+            let name = serde_plain::to_string(&alarm.kind).expect("a kind is a plain name");
+            *self.other_alarms.entry(name).or_default() += 1;
+        }
+    }
+
+    fn into_records(self, end: Duration, usage: Vec<Usage>) -> Records {
+        let Self { plan, blocks, verdicts, estimates, other_alarms } = self;
+        let measurements = Measurements {
+            end_s: end.as_secs_f64(),
+            estimates: estimates.windows(),
+            other_alarms,
+            usage,
+            ..Measurements::default()
+        };
+        Records { plan: plan.clone(), blocks, verdicts, measurements, served: None }
+    }
+}

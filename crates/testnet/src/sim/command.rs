@@ -1,0 +1,65 @@
+//! `lattice sim`.
+
+use super::{Pace, faults::has_no_effect, simulate};
+use crate::{
+    outcome,
+    plan::Plan,
+    records::{Cluster, files},
+    scenario::ScenarioArgs,
+    summary::Summary,
+};
+use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, time::Duration};
+
+const EXAMPLES: &str = "\
+Examples:
+  lattice sim storm
+  lattice sim steady --seed 7 --duration 1h --json
+  lattice sim my-rules.toml --out results --vote-round 300ms";
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    scenario: ScenarioArgs,
+    /// Write the records to this folder
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// The time between the ideal log's heights, from 10ms to 5s [default: 500ms]
+    #[arg(long, value_name = "TIME", value_parser = parse_pace)]
+    height_interval: Option<Duration>,
+    /// From a proposal until lanes see it, and again until it is final [default: 150ms]
+    #[arg(long, value_name = "TIME", value_parser = parse_pace)]
+    vote_round: Option<Duration>,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_pace(text: &str) -> Result<Duration, String> {
+    let time = humantime::parse_duration(&text.to_lowercase()).map_err(|e| e.to_string())?;
+    let usable = (Duration::from_millis(10)..=Duration::from_secs(5)).contains(&time);
+    usable.then_some(time).ok_or_else(|| "it must be from 10ms to 5s".into())
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let plan = Plan::new(args.scenario.load()?);
+    let kinds = plan.scenario.events.iter().map(|event| event.kind);
+    for name in kinds.filter(has_no_effect).map(|kind| kind.name()).collect::<BTreeSet<_>>() {
+        eprintln!("note: `{name}` has no effect on an ideal log; `lattice run` tests it");
+    }
+    if let Some(folder) = &args.out {
+        files::clear(folder)?;
+        files::write_json(&folder.join(files::CLUSTER), &Cluster::new(&plan, Vec::new()))?;
+    }
+    let usual = Pace::default();
+    let pace = Pace {
+        height_interval: args.height_interval.unwrap_or(usual.height_interval),
+        vote_round: args.vote_round.unwrap_or(usual.vote_round),
+    };
+    let records = simulate(plan, pace);
+    let summary = match &args.out {
+        Some(folder) => outcome::save(&records, folder)?,
+        None => Summary::of(&records),
+    };
+    outcome::print(&records, &summary, args.json)
+}

@@ -1,0 +1,59 @@
+//! What the scenario's faults mean for each validator at one moment.
+
+use crate::{
+    plan::Plan,
+    scenario::{Disk, Kind},
+};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Condition {
+    /// Crashed, with this disk to come back to.
+    pub crashed: Option<Disk>,
+    pub paused: bool,
+    /// Hears nothing from the side that extends the log, or is not heard by it.
+    pub cut_off: bool,
+    pub delay: Duration,
+    pub loss: f64,
+    pub censors: bool,
+}
+
+impl Condition {
+    pub fn runs(&self) -> bool {
+        self.crashed.is_none() && !self.paused
+    }
+
+    pub fn takes_part(&self) -> bool {
+        self.runs() && !self.cut_off
+    }
+}
+
+/// Indexed by validator. Of a partition's two sides, the larger extends the log if it can.
+pub(super) fn conditions(plan: &Plan, now: Duration) -> Vec<Condition> {
+    let mut conditions = vec![Condition::default(); plan.rules().validators.into()];
+    for event in plan.scenario.events.iter().filter(|event| event.covers(now)) {
+        let members = plan.members(event);
+        if let Kind::Partition { .. } = event.kind {
+            let group_is_cut = 2 * members.len() <= conditions.len();
+            for (validator, condition) in (0..).zip(&mut conditions) {
+                condition.cut_off |= plan.is_member(event, validator) == group_is_cut;
+            }
+        }
+        for &member in members {
+            let condition = &mut conditions[usize::from(member)];
+            match event.kind {
+                Kind::Crash { disk } => condition.crashed = Some(disk),
+                Kind::Pause => condition.paused = true,
+                Kind::Lag { delay, loss } => (condition.delay, condition.loss) = (delay, loss),
+                Kind::Censor => condition.censors = true,
+                _ => {}
+            }
+        }
+    }
+    conditions
+}
+
+/// Whether the kind concerns only parts that the ideal log replaces.
+pub(super) fn has_no_effect(kind: &Kind) -> bool {
+    matches!(kind, Kind::DoubleSign | Kind::ClockSkew { .. })
+}

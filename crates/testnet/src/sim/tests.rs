@@ -1,0 +1,72 @@
+use super::*;
+use crate::{
+    scenario::{BuiltIn, Scenario},
+    summary::Summary,
+};
+
+const NETWORK: &str = "
+    duration = '90s'
+    [network]
+    validators = 60
+    shards = 4
+    checkers = 10
+    [groups]
+    few = { count = 10 }
+    many = { count = 21 }
+    [[event]]
+    at = '10s'
+    kind = 'invalid-blocks'
+    per_minute = 3
+";
+
+fn records_of(scenario: Scenario) -> Records {
+    simulate(Plan::new(scenario), Pace::default())
+}
+
+fn with_event(keys: &str) -> Records {
+    records_of(Scenario::parse(&format!("{NETWORK}[[event]]\nat = '10s'\n{keys}")).unwrap())
+}
+
+#[test]
+fn the_small_scenario_punishes_every_liar_and_repeats_exactly() {
+    let small = || records_of(BuiltIn::find("small").unwrap().scenario());
+    let summary = Summary::of(&small());
+    assert!(summary.promises_held, "{summary}");
+    assert_eq!((summary.whole.bad_blocks, summary.whole.bad_punished), (2, 2));
+    assert_eq!((summary.false_objections, summary.false_objections_slashed), (1, 1));
+    assert_eq!(summary.whole.good_rejected, 0);
+    assert_eq!(small().verdicts, small().verdicts);
+}
+
+#[test]
+fn a_sixth_that_fails_or_lies_changes_no_outcome() {
+    for keys in [
+        "kind = 'crash'\ndisk = 'empty'\nuntil = '50s'",
+        "kind = 'pause'\nuntil = '50s'",
+        "kind = 'partition'\nuntil = '50s'",
+        "kind = 'lag'\ndelay = '2s'\nloss = 0.3",
+        "kind = 'withhold'",
+        "kind = 'censor'",
+        "kind = 'equivocate'",
+        "kind = 'cover-up'",
+    ] {
+        let summary = Summary::of(&with_event(&format!("group = 'few'\n{keys}")));
+        assert!(summary.promises_held, "{keys}\n{summary}");
+        assert_eq!((summary.whole.bad_punished, summary.whole.good_rejected), (4, 0), "{keys}");
+    }
+}
+
+#[test]
+fn nothing_is_final_without_a_quorum() {
+    let records = with_event("group = 'many'\nkind = 'crash'\nuntil = '70s'");
+    let mut finals = records.blocks.iter().map(|block| block.final_s.unwrap());
+    assert!(finals.all(|at_s| !(11.0..70.0).contains(&at_s)));
+    assert!(Summary::of(&records).promises_held);
+}
+
+#[test]
+fn false_objections_keep_to_their_rate() {
+    let summary =
+        Summary::of(&with_event("group = 'many'\nkind = 'false-invalid'\nper_minute = 3"));
+    assert_eq!((summary.false_objections, summary.false_objections_slashed), (4, 4));
+}

@@ -1,0 +1,135 @@
+//! One simulated validator: the real lane and conduct, on a virtual machine.
+
+use super::{faults::Condition, machine::VirtualMachine};
+use crate::{
+    conduct::{Conduct, Objections, false_version},
+    machine::{Clock, Hardware},
+    plan::Plan,
+    records::Usage,
+    scenario::Kind,
+};
+use lattice_execution::{Output, Schedule};
+use lattice_ledger::{Agenda, Ledger};
+use lattice_protocol::{Entry, Hello, HexBytes, Pass, Report, Signed, ValidatorId};
+use std::sync::Arc;
+
+pub(super) struct Validator<C: Clock> {
+    id: ValidatorId,
+    plan: Arc<Plan>,
+    clock: C,
+    objections: Objections,
+    /// `None` while crashed.
+    lane: Option<Conduct<VirtualMachine<C>, C>>,
+    agenda: Agenda,
+    idle: bool,
+    /// When the lane's current turn ends, and what it will then say.
+    busy_until_us: u64,
+    held: Option<Output>,
+    /// What its stopped lanes did.
+    usage: Usage,
+}
+
+/// The ideal log checks no signatures.
+pub(super) fn unsigned<T>(message: T) -> Signed<T> {
+    Signed { message, signature: HexBytes([0; 64]) }
+}
+
+impl<C: Clock> Validator<C> {
+    pub fn new(id: ValidatorId, plan: Arc<Plan>, clock: C, objections: Objections) -> Self {
+        Self {
+            id,
+            plan,
+            clock,
+            objections,
+            lane: None,
+            agenda: Agenda::default(),
+            idle: true,
+            busy_until_us: 0,
+            held: None,
+            usage: Usage::default(),
+        }
+    }
+
+    pub fn into_usage(mut self) -> Usage {
+        self.stop();
+        self.usage
+    }
+
+    fn stop(&mut self) {
+        let Some(figures) = self.lane.take().map(|lane| lane.figures()) else { return };
+        self.usage.executions += figures.executions;
+        self.usage.repeated += figures.repeated;
+        self.usage.withheld += figures.withheld;
+        (self.agenda, self.held) = Default::default();
+    }
+
+    /// Sees `ledger` at `from_us` and works until `until_us`. It calls `set_time` before each turn,
+    /// and `send` with each entry and the time at which it is signed.
+    pub fn work(
+        &mut self,
+        ledger: &Ledger,
+        condition: Condition,
+        (from_us, until_us): (u64, u64),
+        set_time: impl Fn(u64),
+        mut send: impl FnMut(u64, Entry),
+    ) {
+        if condition.crashed.is_some() {
+            self.stop();
+        }
+        if !condition.runs() {
+            return;
+        }
+        let lane = self.lane.get_or_insert_with(|| {
+            set_time(from_us);
+            let (plan, clock) = (self.plan.clone(), self.clock.clone());
+            let machine = VirtualMachine(Hardware::new(&plan, self.id, clock.clone()));
+            Conduct::new(plan, self.id, machine, clock, self.objections.clone())
+        });
+        if !condition.cut_off {
+            let agenda = ledger.agenda(self.id);
+            if agenda != self.agenda {
+                lane.observe(agenda.clone());
+                (self.agenda, self.idle) = (agenda, false);
+            }
+        }
+        self.busy_until_us = self.busy_until_us.max(from_us);
+        while !self.idle && self.busy_until_us < until_us {
+            if let Some(output) = self.held.take() {
+                for entry in entries(&self.plan, self.id, ledger, output) {
+                    send(self.busy_until_us, entry);
+                }
+            }
+            set_time(self.busy_until_us);
+            match lane.turn() {
+                Some(turn) => {
+                    self.busy_until_us += turn.hold_us;
+                    self.held = turn.output;
+                }
+                None => self.idle = true,
+            }
+        }
+    }
+}
+
+/// What the node signs for an output: one entry, or an equivocator's two.
+fn entries(
+    plan: &Plan,
+    validator: ValidatorId,
+    ledger: &Ledger,
+    output: Output,
+) -> impl Iterator<Item = Entry> {
+    let (entry, twin) = match output {
+        Output::Hello { probe_ns } => {
+            (Entry::Hello(unsigned(Hello { validator, seen_us: ledger.now_us(), probe_ns })), None)
+        }
+        Output::Pass(block) => (Entry::Pass(unsigned(Pass { validator, block })), None),
+        Output::Report(block, reading) => {
+            let report = |reading| Entry::Report(unsigned(Report { validator, block, reading }));
+            let equivocates = plan.block(block.shard, block.slot).is_some_and(|planned| {
+                plan.events_on(validator, planned).any(|event| event.kind == Kind::Equivocate)
+            });
+            (report(reading), equivocates.then(|| report(false_version(reading, plan.rules()))))
+        }
+    };
+    std::iter::once(entry).chain(twin)
+}
