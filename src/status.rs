@@ -55,11 +55,12 @@ fn warnings(status: &Status, standing: Option<&ValidatorEntry>) -> Vec<String> {
         (is(|own| own.benched), "this validator is benched: it was slashed or contradicted"),
         (is(|own| own.absent), "this validator counts as absent: it missed its seats"),
         (
-            is(|own| own.double_reports > 0),
+            is(|own| own.double_report),
             "this validator has signed two reports on one block: is its key in use twice?",
         ),
     ];
     let plain = conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
+    let plain = plain.chain(status.mismatch.clone());
     plain.chain(status.margin.filter(|margin| margin.warning).map(near_bound)).collect()
 }
 

@@ -2,11 +2,11 @@
 
 use crate::wire::{
     AlarmList, ErrorBody, ErrorCode, Event, Health, OpenBlockList, ProvedVerdict, Receipt,
-    ReportPage, Status, ValidatorList, VerdictPage, VerdictSummary,
+    ReportPage, Status, ValidatorDetail, ValidatorList, VerdictPage, VerdictSummary,
 };
 use eventsource_stream::{EventStreamError, Eventsource};
 use futures::{StreamExt, stream::BoxStream};
-use lattice_protocol::{Block, Genesis, Report, Signed};
+use lattice_protocol::{Block, Genesis, Report, Signed, ValidatorId};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use std::time::Duration;
@@ -35,9 +35,7 @@ impl ClientError {
 
     /// Whether the same request may succeed later, or on another node.
     pub fn is_transient(&self) -> bool {
-        use ErrorCode::{Busy, CatchingUp, RateLimited, RequestTimeout};
-        matches!(self, Self::Transport(_))
-            || matches!(self.code(), Some(Busy | CatchingUp | RateLimited | RequestTimeout))
+        matches!(self, Self::Transport(_)) || self.code().is_some_and(ErrorCode::is_transient)
     }
 }
 
@@ -129,6 +127,10 @@ impl Client {
 
     pub async fn validators(&self) -> Result<ValidatorList, ClientError> {
         json(self.get("/v1/validators")).await
+    }
+
+    pub async fn validator(&self, validator: ValidatorId) -> Result<ValidatorDetail, ClientError> {
+        json(self.get(&format!("/v1/validators/{validator}"))).await
     }
 
     pub async fn alarms(&self) -> Result<AlarmList, ClientError> {

@@ -1,7 +1,8 @@
 //! What `/v1/events` sends.
 
-use super::{AlarmEntry, VerdictSummary};
-use lattice_protocol::Digest;
+use super::VerdictSummary;
+use lattice_ledger::AlarmKind;
+use lattice_protocol::{BlockRef, Digest};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -15,13 +16,23 @@ pub struct DisputeOpened {
     pub disputed_us: u64,
 }
 
+/// An alarm, without the `sequence` that only recent ones are known by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AlarmRaised {
+    pub kind: AlarmKind,
+    /// The log time at which it was raised.
+    pub at_us: u64,
+    /// The block that it is about, if it is about one.
+    pub block: Option<BlockRef>,
+}
+
 /// The `data` of a server-sent event. `type` repeats the event's name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "kebab-case")]
 pub enum Event {
     Dispute(DisputeOpened),
     Verdict(VerdictSummary),
-    Alarm(AlarmEntry),
+    Alarm(AlarmRaised),
 }
 
 impl Event {

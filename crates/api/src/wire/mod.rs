@@ -6,11 +6,11 @@ mod state;
 mod status;
 mod verdict;
 
-pub use event::{DisputeOpened, Event};
+pub use event::{AlarmRaised, DisputeOpened, Event};
 pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt};
 pub use state::{
-    AlarmEntry, AlarmList, CountedReport, OpenBlock, OpenBlockList, Phase, ReportPage,
+    AlarmList, CountedReport, OpenBlock, OpenBlockList, Phase, ReportPage, ValidatorDetail,
     ValidatorEntry, ValidatorList,
 };
-pub use status::{Health, LaneStatus, Margin, ProcessStatus, Side, Status};
+pub use status::{Health, Margin, ProcessStatus, Side, Status};
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};

@@ -44,6 +44,13 @@ pub enum ErrorCode {
     Busy,
 }
 
+impl ErrorCode {
+    /// Whether the same request may succeed in a moment.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Busy | Self::CatchingUp | Self::RateLimited | Self::RequestTimeout)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{error}")]
 pub struct ErrorBody {

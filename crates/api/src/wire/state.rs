@@ -1,6 +1,7 @@
 //! Views of the final ledger.
 
-use lattice_protocol::{BlockRef, Digest, Finding, Role, ValidatorId};
+use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind};
+use lattice_protocol::{Digest, Finding, Role, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -8,18 +9,26 @@ use utoipa::ToSchema;
 pub struct ValidatorEntry {
     pub validator: ValidatorId,
     pub stake: u64,
+    /// How many verdicts have slashed it.
+    pub slashes: u32,
     /// The machine's slowness against the median checker, in millionths. Null until it is known.
     pub ratio_ppm: Option<u32>,
     /// Left out of draws for being slashed or contradicted.
     pub benched: bool,
     /// Left out of draws for missing its seats.
     pub absent: bool,
-    /// Reports refused for a ratio out of range.
-    pub refused_ratios: u32,
-    /// Blocks on which it signed two different reports.
-    pub double_reports: u32,
-    /// Its ratio does not fit the rest of what it reports.
-    pub suspected_co_scaler: bool,
+    /// The log holds a report of its whose ratio was out of range.
+    pub refused_ratio: bool,
+    /// The log holds two different reports of its on one block.
+    pub double_report: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ValidatorDetail {
+    #[serde(flatten)]
+    pub entry: ValidatorEntry,
+    /// The signed reports behind its flags: the latest of each kind.
+    pub offences: Vec<Offence>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -28,19 +37,10 @@ pub struct ValidatorList {
     pub validators: Vec<ValidatorEntry>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct AlarmEntry {
-    /// The log time at which it was raised.
-    pub time_us: u64,
-    pub alarm: String,
-    /// The block whose verdict raised it, if one did.
-    pub block: Option<BlockRef>,
-}
-
 /// Recent alarms, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AlarmList {
-    pub alarms: Vec<AlarmEntry>,
+    pub alarms: Vec<AlarmRecord>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -61,6 +61,8 @@ pub struct OpenBlock {
     pub phase: Phase,
     pub logged_us: u64,
     pub disputed_us: Option<u64>,
+    /// The log time at which its dispute's window ends.
+    pub deadline_us: Option<u64>,
     /// Reports counted so far.
     pub report_count: usize,
 }
@@ -93,4 +95,62 @@ pub struct ReportPage {
     pub next: u64,
     /// False if the node has forgotten, or never saw, some heights after the one asked for.
     pub complete: bool,
+}
+
+impl ValidatorEntry {
+    pub(crate) fn all(ledger: &Ledger) -> Vec<Self> {
+        let entry = |(validator, state): (ValidatorId, &lattice_ledger::Validator)| Self {
+            validator,
+            stake: state.stake,
+            slashes: state.slashes,
+            ratio_ppm: ledger.ratio_ppm(validator),
+            benched: state.benched.is_some(),
+            absent: state.absent.is_some(),
+            refused_ratio: false,
+            double_report: false,
+        };
+        let mut entries: Vec<_> = (0..).zip(ledger.validators()).map(entry).collect();
+        for offence in ledger.offences() {
+            let entry = &mut entries[usize::from(offence.report.message.validator)];
+            match offence.kind {
+                OffenceKind::RefusedRatio => entry.refused_ratio = true,
+                OffenceKind::DoubleReport => entry.double_report = true,
+            }
+        }
+        entries
+    }
+
+    /// The names of whatever sets it apart.
+    pub fn flags(&self) -> impl Iterator<Item = &'static str> + use<> {
+        self.flag_states().into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
+    }
+
+    pub(crate) fn flag_states(&self) -> [(&'static str, bool); 5] {
+        [
+            ("slashed", self.slashes > 0),
+            ("benched", self.benched),
+            ("absent", self.absent),
+            ("refused-ratio", self.refused_ratio),
+            ("double-report", self.double_report),
+        ]
+    }
+}
+
+impl From<&lattice_ledger::OpenBlock> for OpenBlock {
+    fn from(open: &lattice_ledger::OpenBlock) -> Self {
+        Self {
+            shard: open.reference.shard,
+            slot: open.reference.slot,
+            digest: open.reference.digest,
+            phase: match open.phase {
+                lattice_ledger::Phase::Backing => Phase::Backing,
+                lattice_ledger::Phase::Checking => Phase::Checking,
+                lattice_ledger::Phase::Disputed(_) => Phase::Disputed,
+            },
+            logged_us: open.logged_us,
+            disputed_us: open.dispute().map(|dispute| dispute.opened_us),
+            deadline_us: open.dispute().map(|dispute| dispute.deadline_us),
+            report_count: open.evidence.len(),
+        }
+    }
 }

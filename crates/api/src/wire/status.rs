@@ -1,5 +1,7 @@
 //! What a node says about itself.
 
+use lattice_execution::LaneFigures;
+use lattice_node::Stats;
 use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -23,6 +25,8 @@ pub struct Status {
     pub rules: Rules,
     /// False while the node is catching up.
     pub ready: bool,
+    /// If a peer with another genesis or protocol version was heard just now, what differs.
+    pub mismatch: Option<String>,
     /// The last final height, and its log time.
     pub height: u64,
     pub time_us: u64,
@@ -31,23 +35,13 @@ pub struct Status {
     pub verdict_count: u64,
     pub open_blocks: usize,
     pub open_disputes: usize,
-    pub lane: LaneStatus,
+    pub node: Stats,
+    /// Counters of the execution lane since the process started.
+    #[schema(value_type = Object)]
+    pub lane: LaneFigures,
     pub process: ProcessStatus,
     /// Null if this validator has no recent estimate to compare with others'.
     pub margin: Option<Margin>,
-}
-
-/// The execution lane, since the process started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LaneStatus {
-    pub executions: u64,
-    /// Executions done again because the measurement was in doubt.
-    pub repeated: u64,
-    /// Reports not made because it stayed in doubt.
-    pub withheld: u64,
-    pub cpu_us: u64,
-    pub queue_depth: u64,
-    pub ratio_ppm: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,0 +1,41 @@
+//! What one client may cost a node. `docs/api.md` states each of these.
+
+use std::time::Duration;
+
+pub const HEAD_BYTES: usize = 16 << 10;
+pub const BODY_BYTES: usize = 4 << 10;
+
+/// For a request's head, counted from the previous answer, so it closes idle connections too.
+pub const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a client that has stopped reading.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a receipt is held back in the hope of a final answer.
+pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const EVENT_KEEP_ALIVE: Duration = Duration::from_secs(10);
+
+/// Each address's allowance. A request costs points in rough proportion to its CPU time.
+pub const POINTS_PER_SECOND: u32 = 2000;
+pub const POINTS_BURST: u32 = 4000;
+
+pub const PAGE_VERDICTS: usize = 1000;
+/// Of JSON. A page's first verdict is sent whatever its size.
+pub const PAGE_BYTES: usize = 1 << 20;
+/// A page of reports ends with the height that reaches this many.
+pub const PAGE_REPORTS: usize = 4096;
+
+/// Something that all clients draw on. The first half goes to whoever asks; the second only to
+/// addresses that stay within `reserved_share`.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    pub capacity: usize,
+    pub reserved_share: usize,
+}
+
+/// Leaves the node a quarter of the usual 1,024 file descriptors.
+pub const CONNECTIONS: Allowance = Allowance { capacity: 768, reserved_share: 16 };
+pub const EVENT_STREAMS: Allowance = Allowance { capacity: 128, reserved_share: 4 };
+/// Bytes of large answers that their clients have not yet read.
+pub const UNSENT_BYTES: Allowance = Allowance { capacity: 16 << 20, reserved_share: PAGE_BYTES };
+/// Smaller answers are bounded by the number of connections.
+pub const LARGE_ANSWER_BYTES: usize = 8 << 10;

@@ -1,0 +1,173 @@
+//! Prometheus metrics. `docs/monitoring.md` lists them.
+
+use crate::{
+    view::word,
+    wire::{Status, ValidatorEntry},
+};
+use lattice_ledger::{AlarmKind, Effects};
+use lattice_protocol::{Decision, ValidatorId};
+use prometheus::{
+    Counter, Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry,
+    TextEncoder, core::Collector,
+};
+
+pub const CONTENT_TYPE: &str = prometheus::TEXT_FORMAT;
+
+const WAIT_BUCKETS_S: [f64; 12] = [1., 2., 3., 4., 6., 8., 12., 16., 20., 30., 45., 60.];
+const EXECUTION_BUCKETS_S: [f64; 8] = [0.1, 0.25, 0.5, 1., 2.5, 5., 12., 30.];
+
+/// What is counted as heights become final. The rest is read when it is asked for.
+pub struct Totals {
+    registry: Registry,
+    disputes: IntCounter,
+    verdicts: IntCounterVec,
+    slashes: IntCounter,
+    alarms: IntCounterVec,
+    dispute_wait: Histogram,
+    block_wait: Histogram,
+    execution: Histogram,
+}
+
+fn register<M: Collector + Clone + 'static>(to: &Registry, metric: prometheus::Result<M>) -> M {
+    let metric = metric.expect("names are valid");
+    to.register(Box::new(metric.clone())).expect("names are distinct");
+    metric
+}
+
+fn seconds(us: u64) -> f64 {
+    us as f64 / 1e6
+}
+
+impl Default for Totals {
+    fn default() -> Self {
+        let registry = Registry::new();
+        let counter = |name, help| register(&registry, IntCounter::new(name, help));
+        let family = |name, help, labels| {
+            register(&registry, IntCounterVec::new(Opts::new(name, help), labels))
+        };
+        let histogram = |name, help, buckets: &[f64]| {
+            let options = HistogramOpts::new(name, help).buckets(buckets.to_vec());
+            register(&registry, Histogram::with_opts(options))
+        };
+        let totals = Self {
+            disputes: counter("lattice_disputes_opened_total", "Disputes opened."),
+            verdicts: family("lattice_verdicts_total", "Verdicts.", &["decision", "disputed"][..]),
+            slashes: counter("lattice_slashes_total", "Validators slashed, once a verdict."),
+            alarms: family("lattice_alarms_total", "Alarms raised.", &["kind"]),
+            dispute_wait: histogram(
+                "lattice_dispute_duration_seconds",
+                "Log time from a dispute's opening to its verdict.",
+                &WAIT_BUCKETS_S,
+            ),
+            block_wait: histogram(
+                "lattice_block_duration_seconds",
+                "Log time from a block's logging to its verdict.",
+                &WAIT_BUCKETS_S,
+            ),
+            execution: histogram(
+                "lattice_execution_duration_seconds",
+                "Run times in this validator's counted reports.",
+                &EXECUTION_BUCKETS_S,
+            ),
+            registry,
+        };
+        // `increase` misses the first count of a series that did not start at zero.
+        for decision in [Decision::Accept, Decision::Reject] {
+            totals.verdicts_that(decision, true);
+            totals.verdicts_that(decision, false);
+        }
+        for kind in [AlarmKind::NoQuorum, AlarmKind::Inconclusive] {
+            totals.alarms.with_label_values(&[word(&kind)]);
+        }
+        totals
+    }
+}
+
+impl Totals {
+    pub fn record(&self, me: ValidatorId, effects: &Effects) {
+        self.disputes.inc_by(effects.opened.len() as u64);
+        for verdict in &effects.verdicts {
+            self.verdicts_that(verdict.decision, verdict.disputed).inc();
+            self.slashes.inc_by(verdict.slashed.len() as u64);
+            self.block_wait.observe(seconds(verdict.closed_us - verdict.logged_us));
+            if let Some(opened_us) = verdict.disputed_us {
+                self.dispute_wait.observe(seconds(verdict.closed_us - opened_us));
+            }
+        }
+        for alarm in &effects.alarms {
+            self.alarms.with_label_values(&[word(&alarm.kind)]).inc();
+        }
+        for (_, report) in effects.counted.iter().filter(|(_, report)| report.validator == me) {
+            self.execution.observe(seconds(report.time_us));
+        }
+    }
+
+    fn verdicts_that(&self, decision: Decision, disputed: bool) -> IntCounter {
+        self.verdicts.with_label_values(&[word(&decision), disputed.to_string()])
+    }
+}
+
+/// Name, help and value. A name that ends in `_total` is a counter's, and no value leaves it out.
+type Reading = (&'static str, &'static str, Option<f64>);
+
+#[rustfmt::skip]
+fn readings(status: &Status, own: &ValidatorEntry) -> Vec<Reading> {
+    let Status { rules, node, lane, process, .. } = status;
+    let whole = |value: u64| Some(value as f64);
+    vec![
+        ("lattice_ready", "1 unless the node is catching up.", whole(status.ready.into())),
+        ("lattice_height", "The last final height.", whole(status.height)),
+        ("lattice_finality_lag_seconds", "Time since a height became final here, or since the start.", Some(status.final_age_ms.unwrap_or(process.uptime_ms) as f64 / 1e3)),
+        ("lattice_voting", "1 unless the node is sitting out after a start.", whole(node.voting)),
+        ("lattice_view", "The current consensus view.", whole(node.view)),
+        ("lattice_terms_abandoned_total", "Terms that ended for a dead or slow leader.", whole(node.terms_abandoned)),
+        ("lattice_syncs_total", "Syncs of the journal.", whole(node.syncs)),
+        ("lattice_sync_seconds_total", "Time spent in those syncs.", Some(seconds(node.sync_us))),
+        ("lattice_sent_bytes_total", "Bytes sent to validators.", whole(node.bytes_sent)),
+        ("lattice_received_bytes_total", "Bytes received from validators.", whole(node.bytes_received)),
+        ("lattice_datagrams_dropped_total", "Forged, replayed, foreign or excess datagrams.", whole(node.datagrams_dropped)),
+        ("lattice_peers_shunned_total", "Times that a peer sent what no honest node would.", whole(node.peers_shunned)),
+        ("lattice_snapshots_installed_total", "Snapshots taken from peers to catch up.", whole(node.snapshots_installed)),
+        ("lattice_pending_entries", "Own and clients' entries that are not final yet.", whole(node.entries_pending)),
+        ("lattice_open_blocks", "Blocks without a verdict.", whole(status.open_blocks as u64)),
+        ("lattice_open_disputes", "Disputes without a verdict.", whole(status.open_disputes as u64)),
+        ("lattice_validators", "Validators in the network.", whole(rules.validators.into())),
+        ("lattice_quorum", "Validators in a quorum.", whole(rules.quorum() as u64)),
+        ("lattice_slash_factor", "The network's slash_factor.", Some(rules.slash_factor.into())),
+        ("lattice_own_stake", "This validator's stake.", whole(own.stake)),
+        ("lattice_own_ratio", "This machine's slowness against the median checker.", own.ratio_ppm.map(|ppm| f64::from(ppm) / 1e6)),
+        ("lattice_own_headroom", "The factor from the worst recent estimate to a slashing bound.", status.margin.map(|margin| margin.headroom)),
+        ("lattice_lane_queue_depth", "Duties waiting for the execution lane.", whole(lane.queue_depth)),
+        ("lattice_lane_executions_total", "Blocks on which the lane began work.", whole(lane.executions)),
+        ("lattice_lane_repeated_total", "Executions begun again for a doubtful measurement.", whole(lane.repeated)),
+        ("lattice_lane_withheld_total", "Blocks on which the lane stayed silent.", whole(lane.withheld)),
+        ("lattice_lane_cpu_seconds_total", "The lane's CPU time.", Some(lane.cpu_ns as f64 / 1e9)),
+        ("lattice_peak_resident_bytes", "The most memory that the process has held.", whole(process.peak_rss_bytes)),
+        ("process_cpu_seconds_total", "The process's CPU time, the lane's included.", Some(seconds(process.cpu_us))),
+    ]
+}
+
+pub fn encode(totals: &Totals, status: &Status, validators: &[ValidatorEntry]) -> String {
+    let (now, own) = (Registry::new(), &validators[usize::from(status.validator)]);
+    for (name, help, value) in readings(status, own) {
+        match value {
+            Some(value) if name.ends_with("_total") => {
+                register(&now, Counter::new(name, help)).inc_by(value);
+            }
+            Some(value) => register(&now, Gauge::new(name, help)).set(value),
+            None => {}
+        }
+    }
+    let by_flag = |name, help| register(&now, GaugeVec::new(Opts::new(name, help), &["flag"]));
+    let own_flags = by_flag("lattice_own_flag", "1 if this validator has the flag.");
+    let flagged = by_flag("lattice_flagged_validators", "Validators that have the flag.");
+    for (flag, is_set) in own.flag_states() {
+        own_flags.with_label_values(&[flag]).set(is_set.into());
+        flagged.with_label_values(&[flag]);
+    }
+    for flag in validators.iter().flat_map(ValidatorEntry::flags) {
+        flagged.with_label_values(&[flag]).inc();
+    }
+    let families = [totals.registry.gather(), now.gather()].concat();
+    TextEncoder::new().encode_to_string(&families).expect("gathered families are not empty")
+}

@@ -1,0 +1,102 @@
+//! One block's page: its dispute as it fills, and then its verdict.
+
+use super::{Content, block_path, frame};
+use crate::{
+    history::History,
+    plot,
+    routes::extract::Path,
+    state::Api,
+    view::{self, alarm_badge, decision_badge, duration, figures, word},
+    wire::{self, ErrorBody, ErrorCode},
+};
+use axum::{
+    extract::State,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use lattice_ledger::{Ledger, OpenBlock};
+use lattice_protocol::{Decision, Rules, Verdict};
+use maud::{Markup, html};
+
+pub async fn page(State(api): State<Api>, Path((shard, slot)): Path<(u16, u32)>) -> Response {
+    let title = format!("Shard {shard}, slot {slot}");
+    let content = api.history().and_then(|history| content(&history, &title, shard, slot));
+    frame(&api, &title, content)
+}
+
+/// The plot of a closed dispute, as a file.
+pub async fn picture(
+    State(api): State<Api>,
+    Path((shard, slot)): Path<(u16, u32)>,
+) -> Result<Response, ErrorBody> {
+    let verdict = api.history()?.find(shard, slot)?.filter(|verdict| verdict.disputed);
+    let verdict = verdict.ok_or_else(|| {
+        ErrorCode::NotFound.because(format!("shard {shard}, slot {slot} has no closed dispute"))
+    })?;
+    let svg = plot::dispute(api.rules(), &verdict.reports).into_string();
+    Ok(([(CONTENT_TYPE, "image/svg+xml")], svg).into_response())
+}
+
+fn content(history: &History, title: &str, shard: u16, slot: u32) -> Result<Content, ErrorBody> {
+    let ledger = history.ledger();
+    if let Some(block) = ledger.open_block(shard, slot) {
+        return Ok(Content { is_live: true, body: open(ledger, title, block) });
+    }
+    let verdict = history.find(shard, slot)?.ok_or_else(|| {
+        ErrorCode::NotFound.because(format!("the log has no block for shard {shard}, slot {slot}"))
+    })?;
+    Ok(Content { is_live: false, body: closed(ledger.rules(), title, &verdict) })
+}
+
+fn open(ledger: &Ledger, title: &str, block: &OpenBlock) -> Markup {
+    let phase = wire::OpenBlock::from(block).phase;
+    html! {
+        section {
+            h2 { (title) " " span.badge.warn { (word(&phase)) } }
+            (figures(&[
+                ("Reports so far", block.evidence.len().to_string()),
+                ("In the log for", duration(ledger.now_us() - block.logged_us)),
+            ]))
+        }
+        section {
+            h2 { "Estimates so far" }
+            p.muted { "Nothing here is final: the bounds move as reports come in." }
+            (plot::dispute(ledger.rules(), &block.evidence))
+        }
+    }
+}
+
+fn closed(rules: &Rules, title: &str, verdict: &Verdict) -> Markup {
+    let Verdict { shard, slot, closed_us, .. } = *verdict;
+    let mut facts = vec![
+        ("Verdict number", verdict.sequence.to_string()),
+        ("From logging to verdict", duration(closed_us - verdict.logged_us)),
+    ];
+    if let Some(opened_us) = verdict.disputed_us {
+        facts.extend([
+            ("In dispute for", duration(closed_us - opened_us)),
+            ("Reports", format!("{} of {}", verdict.reports.len(), rules.validators)),
+            ("Slashed", verdict.slashed.len().to_string()),
+        ]);
+    }
+    html! {
+        section {
+            h2 { (title) " " (decision_badge(verdict.decision)) " " (alarm_badge(verdict.alarm)) }
+            (figures(&facts))
+            p.muted {
+                "Block " code { (verdict.digest) } " · "
+                a href={"/v1/verdicts/" (shard) "/" (slot)} { "JSON with proof" }
+                @if verdict.disputed {
+                    " · " a href={(block_path(shard, slot)) "/dispute.svg"} { "SVG" }
+                }
+            }
+        }
+        section {
+            @match verdict.decision {
+                _ if verdict.disputed => { h2 { "Estimates" } (view::dispute(rules, verdict)) },
+                Decision::Accept => p { "Its checkers approved it, and no one objected." },
+                Decision::Reject => p { "Too few validators would back it. No one is slashed." },
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! The front page: progress, disputes, alarms, shards and ratios.
+
+use super::{Content, block_link, block_path, frame};
+use crate::{
+    plot::{self, colour},
+    recent::{Recent, VERDICTS_PER_SHARD},
+    state::Api,
+    view::{alarm_badge, decision_badge, duration, figures, headings, ratio, word},
+    wire::{Status, ValidatorEntry},
+};
+use axum::{extract::State, response::Response};
+use lattice_ledger::Ledger;
+use lattice_protocol::{Decision, Rules};
+use maud::{Markup, html};
+
+const ALARM_ROWS: usize = 10;
+/// Many times the usual gap between heights.
+const STALLED_MS: u64 = 10_000;
+
+pub async fn page(State(api): State<Api>) -> Response {
+    let content = api.history().map(|history| {
+        let (ledger, status) = (history.ledger(), api.status());
+        let (validators, recent) = (ValidatorEntry::all(ledger), api.recent().clone());
+        let body = html! {
+            section #progress { (progress(&status, &validators[usize::from(status.validator)])) }
+            section #open { h2 { "Open disputes" } (open_disputes(ledger)) }
+            div.columns {
+                section #closed { h2 { "Recent disputes" } (closed_disputes(ledger, &recent)) }
+                section #alarms { h2 { "Alarms" } (alarms(ledger)) }
+            }
+            section #shards { h2 { "Recent verdicts by shard" } (shards(ledger, &recent)) }
+            section #ratios {
+                h2 { "Ratios" }
+                p.muted {
+                    "How much slower each machine is than the median checker. "
+                    a href="/validators" { "See the table." }
+                }
+                (plot::ratios(&validators, status.validator))
+            }
+        };
+        Content { is_live: true, body }
+    });
+    frame(&api, "Overview", content)
+}
+
+fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
+    let unknown = || "–".to_owned();
+    let headroom = status.margin.map(|margin| format!("{:.2}×", margin.headroom));
+    html! {
+        (figures(&[
+            ("Final height", status.height.to_string()),
+            ("Verdicts", status.verdict_count.to_string()),
+            ("Open blocks", status.open_blocks.to_string()),
+            ("Quorum", format!("{} of {}", status.rules.quorum(), status.rules.validators)),
+            ("Own ratio", own.ratio_ppm.map_or_else(unknown, ratio)),
+            ("Room to a slashing bound", headroom.unwrap_or_else(unknown)),
+        ]))
+        @if let Some(age_ms) = status.final_age_ms.filter(|&age_ms| age_ms > STALLED_MS) {
+            p.notice { "Nothing has become final here for " (age_ms / 1000) " s." }
+        }
+        @if let Some(margin) = status.margin.filter(|margin| margin.warning) {
+            p.notice {
+                "This validator's estimate for block " (block_link(margin.shard, margin.slot))
+                " was near or past the " (word(&margin.side)) " slashing bound."
+            }
+        }
+        @for flag in own.flags() { p.notice { "This validator is flagged: " (flag) "." } }
+    }
+}
+
+fn open_disputes(ledger: &Ledger) -> Markup {
+    let mut disputes: Vec<_> =
+        ledger.open_blocks().filter_map(|open| Some((open, open.dispute()?))).collect();
+    disputes.sort_by_key(|(_, dispute)| dispute.number);
+    let now_us = ledger.now_us();
+    html! {
+        @if disputes.is_empty() { p.muted { "None." } } @else {
+            table {
+                (headings(&["Block", "Toward the quorum", "Reports", "Open for", "Window left"]))
+                tbody { @for (open, dispute) in disputes {
+                    tr {
+                        td { (block_link(open.reference.shard, open.reference.slot)) }
+                        td { (quorum_bar(ledger.rules(), open.evidence.len())) }
+                        td { (open.evidence.len()) " in, " (ledger.rules().quorum()) " needed" }
+                        td { (duration(now_us - dispute.opened_us)) }
+                        td { (duration(dispute.deadline_us.saturating_sub(now_us))) }
+                    }
+                } }
+            }
+        }
+    }
+}
+
+/// The whole bar is all validators, and the mark is the quorum.
+fn quorum_bar(rules: &Rules, reports: usize) -> Markup {
+    let share =
+        |count: usize| format!("{:.1}%", 100.0 * count as f64 / f64::from(rules.validators));
+    let fill = if reports >= rules.quorum() { colour::TEAL } else { colour::AMBER };
+    html! {
+        svg.quorum aria-hidden="true" {
+            rect y="2" width="100%" height="10" rx="3" fill=(colour::GRID) {}
+            rect y="2" width=(share(reports)) height="10" rx="3" fill=(fill) {}
+            rect x=(share(rules.quorum())) width="2" height="14" fill=(colour::INK) {}
+        }
+    }
+}
+
+fn ago(ledger: &Ledger, at_us: u64) -> String {
+    match ledger.now_us().saturating_sub(at_us) / 1_000_000 {
+        seconds @ 0..120 => format!("{seconds} s ago"),
+        seconds @ 120..7200 => format!("{} min ago", seconds / 60),
+        seconds => format!("{} h ago", seconds / 3600),
+    }
+}
+
+fn closed_disputes(ledger: &Ledger, recent: &Recent) -> Markup {
+    html! {
+        @if recent.disputes().is_empty() { p.muted { "None since this node started." } } @else {
+            table {
+                (headings(&["Block", "Verdict", "Slashed", "Took", "Closed"]))
+                tbody { @for verdict in recent.disputes().iter().rev() {
+                    @let took_us = verdict.disputed_us.map_or(0, |us| verdict.closed_us - us);
+                    tr {
+                        td { (block_link(verdict.shard, verdict.slot)) }
+                        td { (decision_badge(verdict.decision)) " " (alarm_badge(verdict.alarm)) }
+                        td { (verdict.slashed.len()) }
+                        td { (duration(took_us)) }
+                        td { (ago(ledger, verdict.closed_us)) }
+                    }
+                } }
+            }
+        }
+    }
+}
+
+fn alarms(ledger: &Ledger) -> Markup {
+    html! {
+        @if ledger.alarms().is_empty() { p.muted { "None." } } @else {
+            table {
+                (headings(&["Alarm", "Block", "Raised"]))
+                tbody { @for alarm in ledger.alarms().iter().rev().take(ALARM_ROWS) {
+                    tr {
+                        td { span.badge.warn { (word(&alarm.kind)) } }
+                        td { @if let Some(at) = alarm.block { (block_link(at.shard, at.slot)) } }
+                        td { (ago(ledger, alarm.at_us)) }
+                    }
+                } }
+            }
+        }
+    }
+}
+
+/// A class in the style sheet, and its meaning.
+type Look = (&'static str, &'static str);
+const ACCEPTED: Look = ("accepted", "accepted");
+const UPHELD: Look = ("upheld", "accepted after a dispute");
+const REJECTED: Look = ("rejected", "rejected");
+const OPEN: Look = ("open", "open");
+const DISPUTED: Look = ("disputed", "in dispute");
+
+fn latest_slots(ledger: &Ledger, recent: &Recent, shard: u16) -> Vec<(u32, Look)> {
+    let closed = recent.verdicts_of(shard).map(|verdict| match verdict.decision {
+        Decision::Accept => (verdict.slot, if verdict.disputed { UPHELD } else { ACCEPTED }),
+        Decision::Reject => (verdict.slot, REJECTED),
+    });
+    let open = ledger.open_blocks().filter(|open| open.reference.shard == shard);
+    let open = open.map(|open| (open.reference.slot, open.dispute().map_or(OPEN, |_| DISPUTED)));
+    let mut slots: Vec<_> = closed.chain(open).collect();
+    slots.sort_by_key(|(slot, _)| *slot);
+    slots.dedup_by_key(|(slot, _)| *slot);
+    slots.split_off(slots.len().saturating_sub(VERDICTS_PER_SHARD))
+}
+
+fn shards(ledger: &Ledger, recent: &Recent) -> Markup {
+    html! {
+        div.shards { @for shard in 0..ledger.rules().shards {
+            div.shard {
+                b { (shard) }
+                @for (slot, (class, meaning)) in latest_slots(ledger, recent, shard) {
+                    a class={"slot " (class)} href=(block_path(shard, slot))
+                        title={(shard) "/" (slot) ": " (meaning)} {}
+                }
+            }
+        } }
+        p.key.muted { @for (class, meaning) in [ACCEPTED, UPHELD, REJECTED, DISPUTED, OPEN] {
+            span class={"slot " (class)} {} " " (meaning)
+        } }
+    }
+}

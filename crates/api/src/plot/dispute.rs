@@ -1,0 +1,192 @@
+//! A dispute's reports on a log axis, with the quantiles, the bounds, and who fell outside.
+
+use super::{Mark, Scale, WIDTH, canvas, colour, dots, horizontal, label, legend, vertical};
+use crate::view::{claim, duration, word};
+use lattice_protocol::{Evidence, Finding, Role, Rules};
+use lattice_rules::{Bounds, Claim, judge};
+use maud::{Markup, html};
+
+const LEFT: f64 = 104.0;
+const RIGHT: f64 = WIDTH - 16.0;
+const TOP: f64 = 50.0;
+const ROW_PADDING: f64 = 11.0;
+/// With more slashed than this in a row, their numbers would overlap.
+const NAMED_PER_ROW: usize = 8;
+const NAME_HEIGHT: f64 = 15.0;
+
+const FINDINGS: [(Finding, Mark, &str, &str); 4] = [
+    (Finding::Valid, Mark::Dot, colour::BLUE, "valid"),
+    (Finding::Unfinished, Mark::Arrow, colour::TEAL, "unfinished: this long or longer"),
+    (Finding::Timeout, Mark::Arrow, colour::AMBER, "timeout"),
+    (Finding::Invalid, Mark::Cross, colour::PURPLE, "invalid"),
+];
+
+struct Point<'a> {
+    report: &'a Evidence,
+    at: (f64, f64),
+    is_outside: bool,
+}
+
+/// The reports of one role, in log order from the top.
+struct Row<'a> {
+    name: &'static str,
+    top: f64,
+    bottom: f64,
+    points: Vec<Point<'a>>,
+}
+
+/// Without a quorum of `reports` there are no bounds to draw.
+pub fn dispute(rules: &Rules, reports: &[Evidence]) -> Markup {
+    let judgement = judge(rules, reports);
+    let scale = scale(rules, reports, judgement.bounds);
+    let rows = rows(rules, reports, judgement.bounds, &scale);
+    let bottom = rows.last().map_or(TOP, |row| row.bottom);
+    let outside = judgement.slashed.len();
+    let description = format!("{} estimates, {outside} outside the bounds", reports.len());
+    let content = html! {
+        @if let Some(bounds) = judgement.bounds { (zones(bounds, &scale, bottom)) }
+        @for tick in scale.ticks() {
+            (vertical(scale.at(tick), (TOP, bottom + 4.0), colour::GRID))
+            (label(scale.at(tick), bottom + 18.0, "middle", colour::MUTED, &duration(tick as u64)))
+        }
+        (horizontal(TOP, (16.0, RIGHT), colour::GRID))
+        @for row in &rows { (row.draw()) }
+        @match judgement.bounds {
+            Some(bounds) => (rulers(bounds, &scale, bottom)),
+            None => (label(LEFT, TOP - 10.0, "start", colour::MUTED, &format!(
+                "No bounds: {} reports, and a quorum is {}", reports.len(), rules.quorum()
+            ))),
+        }
+        (label(RIGHT, bottom + 44.0, "end", colour::MUTED, "estimated run time, log scale"))
+        (legend(LEFT, bottom + 44.0, &key(reports, outside)))
+    };
+    canvas("dispute", bottom + 58.0, &description, content)
+}
+
+/// Shows every report, but for absurd ones, which are put at the edge.
+fn scale(rules: &Rules, reports: &[Evidence], bounds: Option<Bounds>) -> Scale {
+    let safe = bounds.into_iter().flat_map(|at| [Some(at.least_safe_us()), at.most_safe_us()]);
+    let claimed = reports.iter().map(|report| Claim::from(report).span(rules).lower_us);
+    let shown = claimed.chain(safe.flatten()).chain([rules.back_limit_us]);
+    let (least, most) =
+        shown.fold((u64::MAX, 0), |(least, most), us| (us.min(least), us.max(most)));
+    let most = most.min(rules.check_limit_us * 100) as f64;
+    Scale::logarithmic(least as f64 / 1.7..=most * 2.0, (LEFT, RIGHT))
+}
+
+fn rows<'a>(
+    rules: &Rules,
+    reports: &'a [Evidence],
+    bounds: Option<Bounds>,
+    scale: &Scale,
+) -> Vec<Row<'a>> {
+    let mut bottom = TOP;
+    let row = |(role, name): (Role, &'static str)| {
+        let members: Vec<_> = reports.iter().filter(|report| report.role == role).collect();
+        let count = members.len() as f64;
+        let spread = (count * NAME_HEIGHT).min(10.0 * count.sqrt() + 28.0).clamp(24.0, 190.0);
+        let top = bottom;
+        bottom += spread + 2.0 * ROW_PADDING;
+        let point = |(index, report): (usize, &'a Evidence)| {
+            let span = Claim::from(report).span(rules);
+            let y = top + ROW_PADDING + spread * (index as f64 + 0.5) / count;
+            let is_outside = bounds.is_some_and(|bounds| bounds.excludes(span).is_some());
+            Point { report, at: (scale.at(span.lower_us as f64), y), is_outside }
+        };
+        Row { name, top, bottom, points: members.into_iter().enumerate().map(point).collect() }
+    };
+    [(Role::Backer, "Backers"), (Role::Checker, "Checkers"), (Role::Escalation, "The rest")]
+        .map(row)
+        .into()
+}
+
+impl Row<'_> {
+    fn draw(&self) -> Markup {
+        let middle = ((self.top + self.bottom) / 2.0).round();
+        let radius = if self.points.len() > 100 { 2.2 } else { 3.5 };
+        let found = |finding| {
+            self.points.iter().filter(move |point| point.report.finding == finding).map(|p| p.at)
+        };
+        html! {
+            (horizontal(self.bottom, (16.0, RIGHT), colour::GRID))
+            g font-weight="600" { (label(16.0, middle - 2.0, "start", colour::INK, self.name)) }
+            (label(16.0, middle + 13.0, "start", colour::MUTED, &self.points.len().to_string()))
+            @for (finding, mark, colour, _) in FINDINGS {
+                @if mark == Mark::Arrow { (tails(colour, found(finding))) }
+                (dots(mark, colour, radius, found(finding)))
+            }
+            (self.outsiders())
+        }
+    }
+
+    fn outsiders(&self) -> Markup {
+        let outside: Vec<_> = self.points.iter().filter(|point| point.is_outside).collect();
+        let is_named = outside.len() <= NAMED_PER_ROW;
+        let mut name_y = self.top;
+        html! {
+            @for Point { report, at: (x, y), .. } in outside {
+                g.outside {
+                    title { "Validator " (report.validator) ", " (word(&report.role)) ": " (claim(report)) }
+                    (dots(Mark::Ring, colour::RED, if is_named { 7.0 } else { 4.0 }, [(*x, *y)]))
+                    @if is_named {
+                        @let () = name_y = (y + 4.0).max(name_y + NAME_HEIGHT - 2.0).round();
+                        @let (dx, anchor) = if *x > RIGHT - 50.0 { (-12.0, "end") } else { (12.0, "start") };
+                        (label((x + dx).round(), name_y, anchor, colour::RED, &format!("#{}", report.validator)))
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// A report without an upper end stands for everything to its right.
+fn tails(colour: &str, points: impl Iterator<Item = (f64, f64)>) -> Markup {
+    let path: String = points.map(|(x, y)| format!("M{x:.0} {y:.0}H{RIGHT}")).collect();
+    html! { @if !path.is_empty() { path d=(path) stroke=(colour) stroke-width="2" opacity="0.1" {} } }
+}
+
+fn zones(bounds: Bounds, scale: &Scale, bottom: f64) -> Markup {
+    let too_low = (LEFT, scale.at(bounds.least_safe_us() as f64));
+    let too_high = bounds.most_safe_us().map(|us| (scale.at(us as f64), RIGHT));
+    html! {
+        @for (from, to) in [too_low].into_iter().chain(too_high) {
+            rect x=(from) y=(TOP) width=((to - from).round()) height=(bottom - TOP) fill=(colour::RED_WASH) {}
+        }
+    }
+}
+
+/// The bounds are named on one line and the quantiles on the next, each pair back to back.
+fn rulers(bounds: Bounds, scale: &Scale, bottom: f64) -> Markup {
+    const TEXT_WIDTH: f64 = 140.0;
+    let ruler = |class: &str, us: u64, is_upper: bool, words: &str| {
+        let is_bound = class == "bound";
+        let (y, colour) = if is_bound { (18.0, colour::RED) } else { (38.0, colour::INK) };
+        let x = scale.at(us as f64);
+        let goes_right = if is_upper { x + TEXT_WIDTH < WIDTH } else { x < TEXT_WIDTH };
+        let (dx, anchor) = if goes_right { (6.0, "start") } else { (-6.0, "end") };
+        html! {
+            g class=(class) stroke-dasharray=[(!is_bound).then_some("4 3")] {
+                (vertical(x, (y - 10.0, bottom), colour))
+                (label((x + dx).round(), y, anchor, colour, &format!("{words} {}", duration(us))))
+            }
+        }
+    };
+    html! {
+        (ruler("bound", bounds.least_safe_us(), false, "slashed below"))
+        (ruler("quantile", bounds.low_us, false, "low quantile"))
+        @if let Some(us) = bounds.most_safe_us() { (ruler("bound", us, true, "slashed above")) }
+        @match bounds.high_us {
+            Some(us) => (ruler("quantile", us, true, "high quantile")),
+            None => (label(RIGHT, 18.0, "end", colour::MUTED, "high quantile ∞")),
+        }
+    }
+}
+
+fn key(reports: &[Evidence], outside: usize) -> Vec<(Mark, &'static str, String)> {
+    let found = |finding| reports.iter().filter(|report| report.finding == finding).count();
+    let entries =
+        FINDINGS.map(|(finding, mark, colour, name)| (mark, colour, name, found(finding)));
+    let entries = entries.into_iter().chain([(Mark::Ring, colour::RED, "outside", outside)]);
+    let present = entries.filter(|&(.., count)| count > 0);
+    present.map(|(mark, colour, name, count)| (mark, colour, format!("{count} {name}"))).collect()
+}

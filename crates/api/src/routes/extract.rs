@@ -1,0 +1,43 @@
+//! Reads the parts of a request, failing with the API's own errors.
+
+use crate::{
+    limits::{BODY_BYTES, BODY_TIMEOUT},
+    wire::{ErrorBody, ErrorCode},
+};
+use axum::{
+    body::Bytes,
+    extract::{FromRequest, FromRequestParts, Request},
+    http::StatusCode,
+};
+use serde::de::DeserializeOwned;
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(ErrorBody))]
+pub struct Path<T>(pub T);
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Query), rejection(ErrorBody))]
+pub struct Query<T>(pub T);
+
+/// A JSON body, whatever its `Content-Type`: the signature, not the browser, guards these routes.
+pub struct Submission<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Submission<T> {
+    type Rejection = ErrorBody;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
+        let body = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
+        let body = body.map_err(|_| {
+            ErrorCode::RequestTimeout.because(format!("the body took over {BODY_TIMEOUT:?}"))
+        })?;
+        let body = body.map_err(|rejection| match rejection.status() {
+            StatusCode::PAYLOAD_TOO_LARGE => {
+                ErrorCode::TooLarge.because(format!("the body is over {BODY_BYTES} bytes"))
+            }
+            _ => ErrorCode::BadRequest.because(rejection.body_text()),
+        })?;
+        let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
+        let parsed = axum::Json::from_bytes(json).map(|axum::Json(value)| Self(value));
+        parsed.map_err(|rejection| ErrorCode::BadRequest.because(rejection.body_text()))
+    }
+}

@@ -1,0 +1,97 @@
+//! The routes, and the OpenAPI description that is generated from them.
+
+mod events;
+pub(crate) mod extract;
+mod node;
+mod state;
+mod submit;
+mod verdicts;
+
+use crate::{
+    limits, page,
+    server::{Admission, admit},
+    state::{Api, follow},
+    wire::{ErrorBody, ErrorCode},
+};
+use axum::{
+    Json, Router,
+    extract::DefaultBodyLimit,
+    http::{Method, Uri},
+    middleware::from_fn_with_state,
+};
+use lattice_execution::LaneStats;
+use lattice_node::Handle;
+use std::sync::{Arc, LazyLock};
+use utoipa::{
+    OpenApi,
+    openapi::{self, Content, Ref, ResponseBuilder},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Lattice validator API"),
+    components(schemas(ErrorBody)),
+    tags(
+        (name = "submit", description = "Signed blocks and reports"),
+        (name = "verdicts", description = "Final verdicts and events"),
+        (name = "ledger", description = "The state as of the last final height"),
+        (name = "node", description = "The node itself, even while it catches up"),
+    )
+)]
+struct Preamble;
+
+fn documented() -> OpenApiRouter<Api> {
+    OpenApiRouter::with_openapi(Preamble::openapi())
+        .routes(routes!(submit::submit_block, state::list_open_blocks))
+        .routes(routes!(submit::submit_report, state::list_reports))
+        .routes(routes!(verdicts::list_verdicts))
+        .routes(routes!(verdicts::get_verdict))
+        .routes(routes!(events::stream_events))
+        .routes(routes!(state::list_validators))
+        .routes(routes!(state::get_validator))
+        .routes(routes!(state::list_alarms))
+        .routes(routes!(node::get_status))
+        .routes(routes!(node::get_genesis))
+        .routes(routes!(node::get_health))
+        .routes(routes!(node::get_metrics))
+        .routes(routes!(get_openapi))
+}
+
+/// The API's OpenAPI description.
+pub fn openapi() -> openapi::OpenApi {
+    let failure = ResponseBuilder::new()
+        .description("A failure that any request can meet, such as `rate-limited` or `catching-up`")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
+        .build();
+    let mut description = documented().into_openapi();
+    let paths = description.paths.paths.values_mut();
+    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
+        operation.responses.responses.insert("default".into(), failure.clone().into());
+    }
+    description
+}
+
+/// This description
+#[utoipa::path(get, path = "/v1/openapi.json", tag = "node",
+    responses((status = 200, description = "OpenAPI 3.1", body = Object)),
+)]
+async fn get_openapi() -> Json<&'static openapi::OpenApi> {
+    static DESCRIPTION: LazyLock<openapi::OpenApi> = LazyLock::new(openapi);
+    Json(&DESCRIPTION)
+}
+
+/// Everything that a node serves, for [`crate::serve`]. Call it inside the node's runtime.
+pub fn router(node: Handle, lane: Arc<LaneStats>) -> Router {
+    Router::from(documented())
+        .merge(page::routes())
+        .fallback(async |uri: Uri| {
+            ErrorCode::NotFound.because(format!("there is no {}; see /v1/openapi.json", uri.path()))
+        })
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            ErrorCode::MethodNotAllowed.because(format!("{} does not take {method}", uri.path()))
+        })
+        .layer(DefaultBodyLimit::max(limits::BODY_BYTES))
+        .layer(from_fn_with_state(Arc::new(Admission::new()), admit))
+        .with_state(follow(node, lane))
+}

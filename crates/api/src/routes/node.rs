@@ -1,0 +1,56 @@
+//! What a node says about itself. These answer while it is catching up, too.
+
+use crate::{
+    history::History,
+    metrics,
+    state::Api,
+    wire::{Health, Status, ValidatorEntry},
+};
+use axum::{
+    Json,
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use lattice_protocol::Genesis;
+
+/// Progress, resource use, and the margin to a slashing bound
+#[utoipa::path(get, path = "/v1/status", tag = "node",
+    responses((status = 200, description = "Ready or not", body = Status)),
+)]
+pub async fn get_status(State(api): State<Api>) -> Json<Status> {
+    Json(api.status())
+}
+
+/// Whether the node is ready
+#[utoipa::path(get, path = "/health", tag = "node",
+    responses(
+        (status = 200, description = "`ready`", body = Health),
+        (status = 503, description = "`catching-up`", body = Health),
+    ),
+)]
+pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<Health>) {
+    if api.node.is_ready() {
+        (StatusCode::OK, Json(Health::Ready))
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, Json(Health::CatchingUp))
+    }
+}
+
+/// The genesis file that this node runs on
+#[utoipa::path(get, path = "/v1/genesis", tag = "node",
+    responses((status = 200, description = "Check proofs against a copy that you trust", body = Genesis)),
+)]
+pub async fn get_genesis(State(api): State<Api>) -> Response {
+    Json(api.node.committee().genesis()).into_response()
+}
+
+/// Metrics for Prometheus
+#[utoipa::path(get, path = "/metrics", tag = "node",
+    responses((status = 200, description = "Text exposition", body = String, content_type = "text/plain")),
+)]
+pub async fn get_metrics(State(api): State<Api>) -> Response {
+    let validators = ValidatorEntry::all(History::of(&api.node).ledger());
+    let text = metrics::encode(&api.totals, &api.status(), &validators);
+    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
+}

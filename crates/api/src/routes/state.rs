@@ -1,0 +1,85 @@
+//! Views of the final ledger.
+
+use super::extract::{Path, Query};
+use crate::{
+    state::Api,
+    wire::{
+        AlarmList, ErrorBody, ErrorCode, OpenBlock, OpenBlockList, ReportPage, ValidatorDetail,
+        ValidatorEntry, ValidatorList,
+    },
+};
+use axum::{Json, extract::State};
+use lattice_protocol::ValidatorId;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+/// Every validator's stake, ratio and flags
+#[utoipa::path(get, path = "/v1/validators", tag = "ledger",
+    responses((status = 200, description = "In genesis order", body = ValidatorList)),
+)]
+pub async fn list_validators(State(api): State<Api>) -> Result<Json<ValidatorList>, ErrorBody> {
+    let history = api.history()?;
+    let validators = ValidatorEntry::all(history.ledger());
+    Ok(Json(ValidatorList { height: history.header().height, validators }))
+}
+
+/// One validator, with the signed evidence behind its flags
+#[utoipa::path(get, path = "/v1/validators/{validator}", tag = "ledger",
+    params(("validator" = u16, Path)),
+    responses(
+        (status = 200, description = "The validator", body = ValidatorDetail),
+        (status = 404, description = "`not-found`", body = ErrorBody),
+    ),
+)]
+pub async fn get_validator(
+    State(api): State<Api>,
+    Path(validator): Path<ValidatorId>,
+) -> Result<Json<ValidatorDetail>, ErrorBody> {
+    let history = api.history()?;
+    let entry = ValidatorEntry::all(history.ledger()).into_iter().nth(validator.into());
+    let entry = entry
+        .ok_or_else(|| ErrorCode::NotFound.because(format!("there is no validator {validator}")))?;
+    let offences = history.ledger().offences().copied();
+    let offences = offences.filter(|offence| offence.report.message.validator == validator);
+    Ok(Json(ValidatorDetail { entry, offences: offences.collect() }))
+}
+
+/// Recent alarms
+#[utoipa::path(get, path = "/v1/alarms", tag = "ledger",
+    responses((status = 200, description = "Oldest first", body = AlarmList)),
+)]
+pub async fn list_alarms(State(api): State<Api>) -> Result<Json<AlarmList>, ErrorBody> {
+    Ok(Json(AlarmList { alarms: api.history()?.ledger().alarms().to_vec() }))
+}
+
+/// Blocks that are in the log and have no verdict yet
+#[utoipa::path(get, path = "/v1/blocks", tag = "ledger",
+    responses((status = 200, description = "By shard and slot", body = OpenBlockList)),
+)]
+pub async fn list_open_blocks(State(api): State<Api>) -> Result<Json<OpenBlockList>, ErrorBody> {
+    let history = api.history()?;
+    let blocks = history.ledger().open_blocks().map(OpenBlock::from).collect();
+    Ok(Json(OpenBlockList { time_us: history.ledger().now_us(), blocks }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReportQuery {
+    /// Only reports logged after this height.
+    #[serde(default)]
+    #[param(default = 0)]
+    after: u64,
+}
+
+/// Recently counted reports, on undisputed blocks too
+#[utoipa::path(get, path = "/v1/reports", tag = "ledger", params(ReportQuery),
+    responses((status = 200, description = "In log order", body = ReportPage)),
+)]
+pub async fn list_reports(
+    State(api): State<Api>,
+    Query(query): Query<ReportQuery>,
+) -> Result<Json<ReportPage>, ErrorBody> {
+    api.history()?;
+    Ok(Json(api.recent().reports_after(query.after)))
+}

@@ -1,0 +1,109 @@
+//! Final verdicts, singly and in pages.
+
+use super::extract::{Path, Query};
+use crate::{
+    history::History,
+    limits::{PAGE_BYTES, PAGE_VERDICTS},
+    state::Api,
+    wire::{ErrorBody, ErrorCode, ProvedVerdict, VerdictPage, VerdictSummary},
+};
+use axum::{Json, extract::State};
+use lattice_protocol::{Evidence, Verdict};
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+use utoipa::{IntoParams, ToSchema};
+
+/// A page's own keys, with the longest numbers.
+const ENVELOPE_BYTES: usize = 80;
+
+/// The final verdict on a block, with its proof
+#[utoipa::path(get, path = "/v1/verdicts/{shard}/{slot}", tag = "verdicts",
+    params(("shard" = u16, Path), ("slot" = u32, Path)),
+    responses(
+        (status = 200, description = "It is final", body = ProvedVerdict),
+        (status = 404, description = "`not-final`, or `not-found` if there is no such shard", body = ErrorBody),
+    ),
+)]
+pub async fn get_verdict(
+    State(api): State<Api>,
+    Path((shard, slot)): Path<(u16, u32)>,
+) -> Result<Json<ProvedVerdict>, ErrorBody> {
+    let history = api.history()?;
+    if shard >= api.rules().shards {
+        return Err(ErrorCode::NotFound.because(format!("there is no shard {shard}")));
+    }
+    let verdict = history.find(shard, slot)?.ok_or_else(|| {
+        ErrorCode::NotFinal.because(format!("shard {shard}, slot {slot} has no final verdict"))
+    })?;
+    Ok(Json(history.prove(verdict)?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PageQuery {
+    /// The first verdict's sequence.
+    #[param(default = 0)]
+    from: u64,
+    /// At most this many verdicts. More than 1,000 counts as 1,000.
+    #[param(default = 100)]
+    limit: u64,
+    /// Whether to include disputes' reports.
+    #[param(default = true)]
+    reports: bool,
+    /// Whether to include each verdict's proof, which needs its reports.
+    #[param(default = false)]
+    proofs: bool,
+}
+
+impl Default for PageQuery {
+    fn default() -> Self {
+        Self { from: 0, limit: 100, reports: true, proofs: false }
+    }
+}
+
+/// A verdict in the form that `reports` and `proofs` ask for.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum ListedVerdict {
+    Plain(Verdict),
+    Proved(Box<ProvedVerdict>),
+    Summary(VerdictSummary),
+}
+
+/// Final verdicts in order
+#[utoipa::path(get, path = "/v1/verdicts", tag = "verdicts", params(PageQuery),
+    responses((status = 200, description = "A page of at most 1 MiB", body = VerdictPage<ListedVerdict>)),
+)]
+pub async fn list_verdicts(
+    State(api): State<Api>,
+    Query(query): Query<PageQuery>,
+) -> Result<Json<VerdictPage<Box<RawValue>>>, ErrorBody> {
+    if query.proofs && !query.reports {
+        let cause = "a proof covers the reports, so proofs=true needs reports=true";
+        return Err(ErrorCode::BadRequest.because(cause));
+    }
+    page(&api.history()?, &query).map(Json)
+}
+
+fn page(history: &History, query: &PageQuery) -> Result<VerdictPage<Box<RawValue>>, ErrorBody> {
+    let total = history.verdict_count();
+    let (mut verdicts, mut bytes) = (Vec::new(), ENVELOPE_BYTES);
+    for sequence in (query.from..total).take(PAGE_VERDICTS.min(query.limit as usize)) {
+        let verdict = history.verdict(sequence)?;
+        // Reports that are left out were still read and hashed, so they count.
+        let read_bytes = verdict.reports.len() * size_of::<Evidence>();
+        let listed = match query {
+            PageQuery { proofs: true, .. } => ListedVerdict::Proved(history.prove(verdict)?.into()),
+            PageQuery { reports: true, .. } => ListedVerdict::Plain(verdict),
+            _ => ListedVerdict::Summary((&verdict).into()),
+        };
+        let json = to_raw_value(&listed).map_err(ErrorBody::internal)?;
+        bytes += read_bytes.max(json.get().len() + ",".len());
+        if bytes > PAGE_BYTES && !verdicts.is_empty() {
+            break;
+        }
+        verdicts.push(json);
+    }
+    Ok(VerdictPage { next: query.from + verdicts.len() as u64, verdicts, total })
+}

@@ -1,0 +1,55 @@
+//! Accepts connections and holds each client to the limits.
+
+mod admission;
+mod pool;
+
+pub(crate) use admission::{Admission, admit};
+pub(crate) use pool::{Peer, Pool};
+
+use crate::limits;
+use axum::{Extension, Router, serve::Listener};
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use std::convert::Infallible;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_io_timeout::TimeoutWriter;
+use tower_layer::Layer;
+
+/// Serves [`crate::router`] until dropped. `axum::serve` has no timeouts or connection limit.
+pub async fn serve(mut listener: TcpListener, router: Router) -> Infallible {
+    let connections = Pool::new(limits::CONNECTIONS);
+    loop {
+        let (stream, address) = Listener::accept(&mut listener).await;
+        let peer = Peer::from(address.ip());
+        let Some(lease) = connections.lease(peer, 1) else {
+            tracing::debug!(%address, "closed a connection over the limit");
+            continue;
+        };
+        let router = router.clone();
+        tokio::spawn(async move {
+            if let Err(error) = converse(stream, peer, router).await {
+                tracing::debug!(%address, %error, "a connection ended badly");
+            }
+            drop(lease);
+        });
+    }
+}
+
+async fn converse(stream: TcpStream, peer: Peer, router: Router) -> anyhow::Result<()> {
+    // Otherwise an event can wait 40 ms for the acknowledgement of the one before.
+    stream.set_nodelay(true)?;
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(limits::WRITE_TIMEOUT));
+    let service = TowerToHyperService::new(Extension(peer).layer(router));
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(limits::HEAD_TIMEOUT)
+        .max_buf_size(limits::HEAD_BYTES)
+        // Bodies are then queued, not copied, so each keeps its lease until it is sent.
+        .writev(true)
+        .serve_connection(TokioIo::new(Box::pin(stream)), service);
+    Ok(connection.await?)
+}

@@ -1,0 +1,142 @@
+//! What request handlers share, and the task that keeps it current.
+
+use crate::{
+    history::History,
+    limits,
+    margin::margin,
+    metrics::Totals,
+    recent::Recent,
+    server::Pool,
+    wire::{ErrorBody, ErrorCode, ProcessStatus, Status},
+};
+use lattice_execution::LaneStats;
+use lattice_ledger::Effects;
+use lattice_node::{Applied, Handle};
+use lattice_protocol::{Rules, Verdict};
+use nix::sys::{
+    resource::{UsageWho, getrusage},
+    time::TimeValLike,
+};
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Instant,
+};
+use tokio::sync::broadcast::{Receiver, error::RecvError};
+
+pub type Api = Arc<Shared>;
+
+pub struct Shared {
+    pub node: Handle,
+    pub totals: Totals,
+    pub event_streams: Pool,
+    lane: Arc<LaneStats>,
+    started: Instant,
+    last_final: Mutex<Option<Instant>>,
+    /// The node's thread writes here, so readers copy what they need and let go.
+    recent: Mutex<Recent>,
+}
+
+/// Starts following the node on the current runtime. That is the node's own, so a height wakes no
+/// other thread.
+pub fn follow(node: Handle, lane: Arc<LaneStats>) -> Api {
+    let heights = node.subscribe();
+    let api = Arc::new(Shared {
+        node,
+        totals: Totals::default(),
+        event_streams: Pool::new(limits::EVENT_STREAMS),
+        lane,
+        started: Instant::now(),
+        last_final: Mutex::default(),
+        recent: Mutex::default(),
+    });
+    tokio::spawn(api.clone().record(heights));
+    api
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+impl Shared {
+    pub fn rules(&self) -> &Rules {
+        self.node.committee().rules()
+    }
+
+    pub fn recent(&self) -> MutexGuard<'_, Recent> {
+        lock(&self.recent)
+    }
+
+    /// Fails while the node is catching up, when a missing verdict could pass for an open one.
+    pub fn history(&self) -> Result<History, ErrorBody> {
+        let history = self.node.is_ready().then(|| History::of(&self.node));
+        history.ok_or_else(|| ErrorCode::CatchingUp.because("the node is catching up"))
+    }
+
+    pub fn status(&self) -> Status {
+        let (history, committee) = (History::of(&self.node), self.node.committee());
+        let (header, open) = (history.header(), history.ledger().open_blocks());
+        let (validator, reports) = (self.node.validator(), self.recent().reports());
+        Status {
+            validator,
+            name: committee.genesis().name.clone(),
+            network: *committee.id(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            rules: self.rules().clone(),
+            ready: self.node.is_ready(),
+            mismatch: self.node.refusal(),
+            height: header.height,
+            time_us: header.time_us,
+            final_age_ms: lock(&self.last_final).map(|at| at.elapsed().as_millis() as u64),
+            verdict_count: header.verdict_count,
+            open_blocks: open.len(),
+            open_disputes: open.filter(|block| block.dispute().is_some()).count(),
+            node: self.node.stats(),
+            lane: self.lane.snapshot(),
+            process: self.process(),
+            margin: margin(self.rules(), validator, reports.iter()),
+        }
+    }
+
+    fn process(&self) -> ProcessStatus {
+        const RSS_UNIT_BYTES: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
+        let usage = getrusage(UsageWho::RUSAGE_SELF).expect("it fails only on bad arguments");
+        ProcessStatus {
+            cpu_us: (usage.user_time() + usage.system_time()).num_microseconds() as u64,
+            peak_rss_bytes: usage.max_rss() as u64 * RSS_UNIT_BYTES,
+            uptime_ms: self.started.elapsed().as_millis() as u64,
+        }
+    }
+
+    async fn record(self: Arc<Self>, mut heights: Receiver<Arc<Applied>>) {
+        loop {
+            let applied = match heights.recv().await {
+                Ok(applied) => applied,
+                Err(RecvError::Lagged(_)) => continue,
+                Err(RecvError::Closed) => return,
+            };
+            let (height, effects) = (applied.header.height, &applied.effects);
+            *lock(&self.last_final) = Some(Instant::now());
+            self.recent().record(height, &effects.counted, &effects.verdicts);
+            self.totals.record(self.node.validator(), effects);
+            self.log(height, effects);
+        }
+    }
+
+    fn log(&self, height: u64, effects: &Effects) {
+        for block in &effects.opened {
+            tracing::info!(height, block.shard, block.slot, "dispute opened");
+        }
+        for verdict in effects.verdicts.iter().filter(|verdict| verdict.disputed) {
+            let Verdict { sequence, shard, slot, decision, .. } = verdict;
+            let (reports, slashed) = (verdict.reports.len(), verdict.slashed.len());
+            tracing::info!(sequence, shard, slot, ?decision, reports, slashed, "dispute closed");
+            if verdict.slashed.contains(&self.node.validator()) {
+                tracing::error!(shard, slot, "this validator was slashed; see `lattice explain`");
+            }
+        }
+        for alarm in &effects.alarms {
+            let (shard, slot) = alarm.block.map(|block| (block.shard, block.slot)).unzip();
+            tracing::warn!(height, kind = crate::view::word(&alarm.kind), shard, slot, "alarm");
+        }
+    }
+}
