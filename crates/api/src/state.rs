@@ -69,7 +69,10 @@ impl Shared {
     /// Fails while the node is catching up, when a missing verdict could pass for an open one.
     pub fn history(&self) -> Result<History, ErrorBody> {
         let history = self.node.is_ready().then(|| History::of(&self.node));
-        history.ok_or_else(|| ErrorCode::CatchingUp.because("the node is catching up"))
+        history.ok_or_else(|| {
+            let hint = self.node.refusal().map(|mismatch| format!("; {mismatch}"));
+            ErrorCode::CatchingUp.because(format!("the node is catching up{}", hint.unwrap_or_default()))
+        })
     }
 
     pub fn status(&self) -> Status {

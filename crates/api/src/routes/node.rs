@@ -33,7 +33,7 @@ pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<Health>) {
     if api.node.is_ready() {
         (StatusCode::OK, Json(Health::Ready))
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, Json(Health::CatchingUp))
+        (StatusCode::SERVICE_UNAVAILABLE, Json(Health::CatchingUp { mismatch: api.node.refusal() }))
     }
 }
 

@@ -6,11 +6,14 @@ use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "kebab-case")]
 pub enum Health {
     Ready,
-    CatchingUp,
+    CatchingUp {
+        /// As in the status: a likely reason why it cannot.
+        mismatch: Option<String>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
