@@ -71,7 +71,8 @@ impl Shared {
         let history = self.node.is_ready().then(|| History::of(&self.node));
         history.ok_or_else(|| {
             let hint = self.node.refusal().map(|mismatch| format!("; {mismatch}"));
-            ErrorCode::CatchingUp.because(format!("the node is catching up{}", hint.unwrap_or_default()))
+            ErrorCode::CatchingUp
+                .because(format!("the node is catching up{}", hint.unwrap_or_default()))
         })
     }
 
