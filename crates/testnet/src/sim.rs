@@ -10,6 +10,7 @@ mod tests;
 mod validator;
 
 pub use command::{Args, run};
+pub use machine::MEDIAN_PROBE_NS;
 
 use crate::{
     conduct::Objections,
@@ -49,13 +50,15 @@ impl Default for Pace {
 }
 
 pub fn simulate(plan: Plan, pace: Pace) -> Records {
-    simulate_watched(plan, pace, |_, _| {})
+    simulate_with(plan, pace, |_, _| {}, |_, _| {})
 }
 
-/// Also shows `watch` the ledger after each height.
-pub fn simulate_watched(
+/// Also lets `tamper` rewrite each entry before its validator signs it, for lies that a scenario
+/// cannot express, and shows `watch` the ledger after each height.
+pub fn simulate_with(
     plan: Plan,
     pace: Pace,
+    tamper: impl Fn(&Ledger, &mut Entry),
     mut watch: impl FnMut(&Ledger, &Effects),
 ) -> Records {
     let plan = Arc::new(plan);
@@ -91,7 +94,10 @@ pub fn simulate_watched(
         let (ledger, span_us) =
             (log.ledger.clone(), (now_us + round_us, now_us + round_us + step_us));
         for (validator, &condition) in validators.iter_mut().zip(&conditions) {
-            let send = |at_us, entry| log.send(at_us, entry, condition);
+            let send = |at_us, mut entry| {
+                tamper(&ledger, &mut entry);
+                log.send(at_us, entry, condition);
+            };
             validator.work(&ledger, condition, span_us, set_time, send);
         }
         now_us += step_us;
@@ -104,7 +110,8 @@ fn micros(duration: Duration) -> u64 {
     duration.as_micros() as u64
 }
 
-fn since_start(virtual_us: u64) -> Duration {
+/// The scenario's time at a virtual time, which is also the log time until the first outage.
+pub fn since_start(virtual_us: u64) -> Duration {
     Duration::from_micros(virtual_us.saturating_sub(START_US))
 }
 

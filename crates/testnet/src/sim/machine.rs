@@ -8,7 +8,7 @@ use lattice_execution::{LocalError, Meter, Slice};
 use lattice_protocol::{Block, HexBytes};
 
 /// About what the median test machine's probe takes.
-const MEDIAN_PROBE_NS: f64 = 600_000.0;
+pub const MEDIAN_PROBE_NS: f64 = 600_000.0;
 const RIGHT_RESULT: HexBytes<32> = HexBytes([0; 32]);
 
 /// The block for a [`VirtualMachine`], on which a unit is a microsecond of the median machine.

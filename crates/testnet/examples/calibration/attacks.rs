@@ -1,0 +1,158 @@
+//! The attacks: scenarios, and for some a lie that scenario files cannot express.
+
+use lattice_ledger::Ledger;
+use lattice_protocol::{Entry, Finding, Report};
+use lattice_testnet::{
+    plan::{Plan, Truth},
+    scenario::{BUILT_IN, Scenario},
+};
+
+pub const CARTEL: &str = "cartel";
+/// The cartel steers the trim of this many honest validators.
+const VICTIMS: usize = 3;
+/// When an attack begins, unless it is on the cold start.
+const ONSET_S: u64 = 60;
+const DURATION_S: u64 = 1200;
+
+pub struct Attack {
+    pub name: String,
+    toml: String,
+    lie: Option<Lie>,
+}
+
+#[derive(Clone, Copy)]
+enum Lie {
+    /// Multiplies the probe alone.
+    Probe(f64),
+    /// Multiplies time and ratio, and tells the probe truly.
+    TimeAndRatio(f64),
+    /// Multiplies time and ratio where a victim checks and divides them elsewhere, which lowers the
+    /// victims' trims. In disputes it reports as low as it dares, to bring the upper bound down.
+    Steer(f64),
+}
+
+impl Attack {
+    pub fn scenario(&self) -> anyhow::Result<Scenario> {
+        Ok(Scenario::parse(&self.toml)?)
+    }
+
+    pub fn tamper(&self, plan: &Plan, ledger: &Ledger, entry: &mut Entry) {
+        let (Some(lie), Entry::Report(signed)) = (self.lie, entry) else { return };
+        let Report { validator, block, reading } = &mut signed.message;
+        let Some(open) = ledger.open_block(block.shard, block.slot) else { return };
+        let is_told = plan.block(block.shard, block.slot).is_some_and(|planned| {
+            planned.truth == Truth::Good && planned.due.as_secs() >= ONSET_S
+        });
+        if !is_told || reading.finding != Finding::Valid || !plan.groups[CARTEL].contains(validator)
+        {
+            return;
+        }
+        let is_victim = |validator| plan.groups["victims"].contains(&validator);
+        let (time, ratio, probe) = match lie {
+            Lie::Probe(factor) => (1.0, 1.0, factor),
+            Lie::TimeAndRatio(factor) => (factor, factor, 1.0),
+            Lie::Steer(_) if open.dispute().is_some() => (0.65, 1.0, 1.0),
+            Lie::Steer(factor) if open.checkers.iter().any(|seat| is_victim(seat.validator)) => {
+                (factor, factor, 1.0)
+            }
+            Lie::Steer(factor) => (1.0 / factor, 1.0 / factor, 1.0),
+        };
+        reading.time_us = (reading.time_us as f64 * time) as u64;
+        reading.ratio_ppm = (f64::from(reading.ratio_ppm) * ratio) as u32;
+        reading.probe_ns = (f64::from(reading.probe_ns) * probe) as u32;
+    }
+}
+
+fn event(kind: &str, group: &str, at_s: u64, keys: &str) -> String {
+    format!("[[event]]\nkind = '{kind}'\ngroup = '{group}'\nat = '{at_s}s'\n{keys}\n")
+}
+
+/// Events that multiply by `factor` and by its inverse in turn, each for `period_s`.
+fn flipping(kind: &str, group: &str, factor: f64, period_s: u64) -> String {
+    let spans = (ONSET_S..DURATION_S).step_by(period_s as usize);
+    let flip = |(at_s, factor)| {
+        event(kind, group, at_s, &format!("until = '{}s'\nfactor = {factor:?}", at_s + period_s))
+    };
+    spans.zip([factor, 1.0 / factor].into_iter().cycle()).map(flip).collect()
+}
+
+/// 900 validators for 20 minutes, with runaway blocks and false timeouts by the cartel.
+fn attack(name: &str, tables: &str, groups: &str, events: &str, lie: Option<Lie>) -> Attack {
+    let objections = event("false-timeouts", CARTEL, 0, "per_minute = 2");
+    // A factor of 1 changes nothing, but tells the audit that these reports are not honest.
+    let marker = lie.map(|_| event("misreport", CARTEL, ONSET_S, "factor = 1.0"));
+    let toml = format!(
+        "duration = '{DURATION_S}s'\n{tables}\n[groups]\n{groups}\n{events}{objections}{}\
+         [[event]]\nkind = 'slow-blocks'\nat = '0s'\nper_minute = 1\nwork = '30s'\n",
+        marker.unwrap_or_default()
+    );
+    Attack { name: name.to_owned(), toml, lie }
+}
+
+pub fn all() -> Vec<Attack> {
+    let third = |pick| format!("cartel = {{ count = 300, pick = '{pick}' }}");
+    let (random, few) = (third("random"), "cartel = { count = 60 }");
+    let scaled =
+        |kind, at_s, factor: f64| event(kind, CARTEL, at_s, &format!("factor = {factor:?}"));
+    let co_scale = |factor| scaled("co-scale", ONSET_S, factor);
+    let flips = flipping("co-scale", CARTEL, 3.0, 120);
+    let steer = |name, tables, away: u16, factor| {
+        let mut groups = format!("{random}\nvictims = {{ count = {VICTIMS} }}\n");
+        let mut crash = String::new();
+        if away > 0 {
+            groups += &format!("away = {{ count = {away} }}");
+            crash = event("crash", "away", ONSET_S, "until = '1000s'");
+        }
+        attack(name, tables, &groups, &crash, Some(Lie::Steer(factor)))
+    };
+    let movers = |count| format!("{few}\nmovers = {{ count = {count} }}");
+    let returns = |disk| {
+        event("crash", "movers", ONSET_S, &format!("until = '3660s'\ndisk = '{disk}'"))
+            + &event("hardware-change", "movers", 600, "until = '700s'\nfactor = 0.25")
+    };
+    let for_70_minutes = |attack: Attack| Attack {
+        toml: attack.toml.replacen(&format!("'{DURATION_S}s'"), "'70m'", 1),
+        ..attack
+    };
+
+    let mut attacks = vec![
+        attack("calm", "", few, "", None),
+        attack("co-scale ×3", "", &random, &co_scale(3.0), None),
+        attack("co-scale ×0.33", "", &random, &co_scale(0.33), None),
+        attack("co-scale, flipping", "", &random, &flips, None),
+        attack("co-scale ×3, fastest third", "", &third("fastest"), &co_scale(3.0), None),
+        attack("co-scale ×0.33, slowest third", "", &third("slowest"), &co_scale(0.33), None),
+        attack("probe alone ×3", "", &random, "", Some(Lie::Probe(3.0))),
+        attack("probe alone ×0.8", "", &random, "", Some(Lie::Probe(0.8))),
+        attack("time and ratio ×3", "", &random, "", Some(Lie::TimeAndRatio(3.0))),
+        attack("shaded ×1.6", "", &random, &scaled("misreport", ONSET_S, 1.6), None),
+        attack("shaded ×0.6", "", &random, &scaled("misreport", ONSET_S, 0.6), None),
+        steer("steering ×3", "", 0, 3.0),
+        steer("steering ×1.3", "", 0, 1.3),
+        steer("steering, 8 checkers", "[network]\ncheckers = 8", 0, 1.3),
+        steer("steering, 140 absent", "", 140, 1.3),
+        steer("steering, 250 absent", "", 250, 1.3),
+        attack("cold start ×3", "", &random, &scaled("co-scale", 0, 3.0), None),
+        attack("cold start ×0.33", "", &random, &scaled("co-scale", 0, 0.33), None),
+        for_70_minutes(attack("return, new hardware", "", &movers(100), &returns("kept"), None)),
+        for_70_minutes(attack("return, empty disk", "", &movers(100), &returns("empty"), None)),
+        attack(
+            "mid-execution",
+            "",
+            &movers(270),
+            &flipping("hardware-change", "movers", 3.0, 60),
+            None,
+        ),
+    ];
+    for shape in ["mostly-fast", "mostly-slow", "two-tier"] {
+        let tables = format!("[hardware]\nshape = '{shape}'");
+        attacks.push(attack(&format!("flipping, {shape}"), &tables, &random, &flips, None));
+    }
+    let shipped = BUILT_IN.iter().filter(|each| ["upgrade-wave", "cartel"].contains(&each.name));
+    attacks.extend(shipped.map(|each| Attack {
+        name: format!("{}.toml", each.name),
+        toml: each.text.to_owned(),
+        lie: None,
+    }));
+    attacks
+}

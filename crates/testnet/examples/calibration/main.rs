@@ -1,0 +1,121 @@
+//! Runs attacks on calibration in the simulator, and prints a table row for each.
+//!
+//!     cargo run --release -p lattice-testnet --example calibration -- --help
+
+mod attacks;
+mod exposure;
+
+use attacks::Attack;
+use clap::Parser;
+use exposure::Exposure;
+use lattice_protocol::Factor;
+use lattice_testnet::{
+    plan::Plan,
+    sim::{Pace, simulate_with},
+    summary::Summary,
+};
+use rayon::prelude::*;
+
+/// Set RAYON_NUM_THREADS to use fewer cores than all.
+#[derive(Parser)]
+struct Args {
+    /// Runs the attacks whose names contain any of these; by default, all.
+    names: Vec<String>,
+    /// Runs each attack with seeds 1 to this.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// Log-sd of a machine's bias on each shard.
+    #[arg(long)]
+    affinity: Option<f64>,
+    /// Log-sd of each execution and probe.
+    #[arg(long)]
+    jitter: Option<f64>,
+    /// The depth and the check limit grow with it, as the rules need.
+    #[arg(long)]
+    slash_factor: Option<f64>,
+}
+
+struct Run {
+    summary: Summary,
+    exposure: Exposure,
+}
+
+fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
+    let mut scenario = attack.scenario()?;
+    scenario.seed = seed;
+    let (hardware, rules) = (&mut scenario.hardware, &mut scenario.rules);
+    hardware.affinity = args.affinity.unwrap_or(hardware.affinity);
+    hardware.jitter = args.jitter.unwrap_or(hardware.jitter);
+    if let Some(factor) = args.slash_factor {
+        let growth = factor / f64::from(rules.slash_factor);
+        rules.slash_factor = Factor::try_from(factor).map_err(anyhow::Error::msg)?;
+        rules.depth_us = (rules.depth_us as f64 * growth) as u64;
+        rules.check_limit_us = (rules.check_limit_us as f64 * growth * growth) as u64;
+        rules.validate()?;
+    }
+    let plan = Plan::new(scenario);
+    let mut survey = exposure::Survey::new(&plan);
+    let records = simulate_with(
+        plan.clone(),
+        Pace::default(),
+        |ledger, entry| attack.tamper(&plan, ledger, entry),
+        |ledger, _| survey.observe(ledger),
+    );
+    Ok(Run { summary: Summary::of(&records), exposure: survey.finish() })
+}
+
+fn row(name: &str, runs: &[Run]) -> String {
+    let sum = |field: fn(&Run) -> usize| runs.iter().map(field).sum::<usize>();
+    let most = |field: fn(&Run) -> f64| runs.iter().map(field).fold(0.0, f64::max);
+    let closest = runs.iter().filter_map(|run| run.summary.closest_honest_report);
+    let executions = sum(|run| run.summary.executions as usize) as f64;
+    let cells = [
+        name.to_owned(),
+        sum(|run| run.summary.whole.disputes).to_string(),
+        sum(|run| run.summary.honest_slashed).to_string(),
+        sum(|run| run.summary.honest_objections).to_string(),
+        sum(|run| run.summary.whole.good_rejected).to_string(),
+        sum(|run| run.summary.whole.bad_accepted).to_string(),
+        format!("{:.2}", closest.map(|headroom| headroom.factor).fold(f64::INFINITY, f64::min)),
+        format!("{:.2}", most(|run| run.exposure.farthest)),
+        format!(
+            "{:.1}",
+            1e6 * sum(|run| run.exposure.beyond) as f64 / sum(|run| run.exposure.estimates) as f64
+        ),
+        format!("{:.2}", most(|run| run.summary.estimate_shift.unwrap_or(1.0))),
+        format!(
+            "{} / {}",
+            sum(|run| run.exposure.suspected_liars),
+            sum(|run| run.exposure.suspected_honest)
+        ),
+        format!(
+            "{:.3} / {:.3}",
+            100.0 * sum(|run| run.summary.executions_repeated as usize) as f64 / executions,
+            100.0 * sum(|run| run.summary.executions_withheld as usize) as f64 / executions
+        ),
+    ];
+    format!("| {} |", cells.join(" | "))
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    let mut attacks = attacks::all();
+    let names: Vec<_> = attacks.iter().map(|attack| attack.name.clone()).collect();
+    attacks.retain(|a| args.names.is_empty() || args.names.iter().any(|n| a.name.contains(n)));
+    anyhow::ensure!(!attacks.is_empty(), "no attack matches; there are: {}", names.join(", "));
+    anyhow::ensure!(args.seeds > 0, "--seeds must be at least 1");
+
+    let rows = attacks.par_iter().map(|attack| {
+        let runs = (1..=args.seeds).into_par_iter().map(|seed| run(&args, attack, seed));
+        Ok(row(&attack.name, &runs.collect::<anyhow::Result<Vec<_>>>()?))
+    });
+    let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
+    println!(
+        "| Attack | Disputes | Honest slashed | Honest objections | Good rejected | Bad accepted \
+         | Headroom | Farthest | Exposed per million | Shift | Suspected: liars / honest \
+         | % repeated / withheld |\n{}|\n{}",
+        "|---".repeat(12),
+        rows.join("\n")
+    );
+    Ok(())
+}
