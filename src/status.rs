@@ -58,6 +58,10 @@ fn warnings(status: &Status, standing: Option<&ValidatorEntry>) -> Vec<String> {
             is(|own| own.double_report),
             "this validator has signed two reports on one block: is its key in use twice?",
         ),
+        (
+            is(|own| own.suspected_co_scaler),
+            "this validator's speed keeps changing or is implausible: is its CPU throttled?",
+        ),
     ];
     let plain = conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
     let plain = plain.chain(status.mismatch.clone());

@@ -76,7 +76,7 @@ impl Default for Totals {
             totals.verdicts_that(decision, true);
             totals.verdicts_that(decision, false);
         }
-        for kind in [AlarmKind::NoQuorum, AlarmKind::Inconclusive] {
+        for kind in [AlarmKind::NoQuorum, AlarmKind::Inconclusive, AlarmKind::ReferenceAdrift] {
             totals.alarms.with_label_values(&[word(&kind)]);
         }
         totals

@@ -21,6 +21,8 @@ pub struct ValidatorEntry {
     pub refused_ratio: bool,
     /// The log holds two different reports of its on one block.
     pub double_report: bool,
+    /// Its reports look as if it scales its time and ratio together. This has no effect on it.
+    pub suspected_co_scaler: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -108,6 +110,7 @@ impl ValidatorEntry {
             absent: state.absent.is_some(),
             refused_ratio: false,
             double_report: false,
+            suspected_co_scaler: ledger.is_suspected_co_scaler(validator),
         };
         let mut entries: Vec<_> = (0..).zip(ledger.validators()).map(entry).collect();
         for offence in ledger.offences() {
@@ -125,13 +128,14 @@ impl ValidatorEntry {
         self.flag_states().into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
     }
 
-    pub(crate) fn flag_states(&self) -> [(&'static str, bool); 5] {
+    pub(crate) fn flag_states(&self) -> [(&'static str, bool); 6] {
         [
             ("slashed", self.slashes > 0),
             ("benched", self.benched),
             ("absent", self.absent),
             ("refused-ratio", self.refused_ratio),
             ("double-report", self.double_report),
+            ("suspected-co-scaler", self.suspected_co_scaler),
         ]
     }
 }
