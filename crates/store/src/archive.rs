@@ -3,7 +3,7 @@
 
 use crate::{
     DataFile, Disk, StoreError,
-    tables::{Row, Tables},
+    flushed::{Flushed, Row},
 };
 use lattice_protocol::{
     Digest, Verdict,
@@ -20,7 +20,7 @@ const UNFLUSHED_LIMIT_BYTES: usize = 8 << 20;
 pub struct Archive(Arc<Shared>);
 
 struct Shared {
-    tables: Tables,
+    flushed: Flushed,
     tail: RwLock<Tail>,
     /// Held through a flush, so that two cannot drain the same rows.
     flushing: Mutex<()>,
@@ -45,17 +45,18 @@ fn last_leaf(subtree: Subtree) -> u64 {
 
 impl Archive {
     pub(crate) fn create(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
-        Self::over(Tables::create(disk)?)
+        Self::over(Flushed::create(disk)?)
     }
 
     pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
-        Self::over(Tables::open(disk)?)
+        Self::over(Flushed::open(disk)?)
     }
 
-    fn over(tables: Tables) -> Result<Self, StoreError> {
-        let frontier = Frontier::load(tables.len()?, |at| tables.hash(last_leaf(at), at.level))?;
+    fn over(flushed: Flushed) -> Result<Self, StoreError> {
+        let frontier =
+            Frontier::load(flushed.index.len()?, |at| flushed.hash(last_leaf(at), at.level))?;
         let tail = RwLock::new(Tail { frontier, unflushed: Vec::new() });
-        Ok(Self(Arc::new(Shared { tables, tail, flushing: Mutex::new(()) })))
+        Ok(Self(Arc::new(Shared { flushed, tail, flushing: Mutex::new(()) })))
     }
 
     pub fn len(&self) -> u64 {
@@ -96,7 +97,7 @@ impl Archive {
         let _flushing = self.0.flushing.lock();
         let rows = self.0.tail.read().unflushed.clone();
         if !rows.is_empty() {
-            self.0.tables.write(&rows)?;
+            self.0.flushed.write(&rows)?;
             self.0.tail.write().unflushed.drain(..rows.len());
         }
         Ok(())
@@ -113,7 +114,7 @@ impl Archive {
             row.map(|row| row.sequence)
         };
         let sequence = match unflushed {
-            None => self.0.tables.sequence_of(shard, slot)?,
+            None => self.0.flushed.index.sequence_of(shard, slot)?,
             found => found,
         };
         let Some(sequence) = sequence else { return Ok(None) };
@@ -121,7 +122,7 @@ impl Archive {
             Some(verdict) if (verdict.shard, verdict.slot) == (shard, slot) => Ok(Some(verdict)),
             _ => {
                 let detail = format!("the entry for shard {shard}, slot {slot} is wrong");
-                Err(StoreError::corrupt(DataFile::Archive, detail))
+                Err(StoreError::corrupt(DataFile::Index, detail))
             }
         }
     }
@@ -155,7 +156,7 @@ impl Archive {
         merkle::path(sequence, tree_size, |subtree| self.hash(subtree))
     }
 
-    /// Rows leave memory only once they are in the tables, so readers look here first.
+    /// Rows leave memory only once they are flushed, so readers look here first.
     fn unflushed(&self, sequence: u64) -> Option<Arc<Row>> {
         self.0.tail.read().row(sequence)
     }
@@ -163,7 +164,7 @@ impl Archive {
     fn hash(&self, subtree: Subtree) -> Result<Digest, StoreError> {
         match self.unflushed(last_leaf(subtree)) {
             Some(row) => Ok(row.hashes[usize::from(subtree.level)]),
-            None => self.0.tables.hash(last_leaf(subtree), subtree.level),
+            None => self.0.flushed.hash(last_leaf(subtree), subtree.level),
         }
     }
 
@@ -171,14 +172,14 @@ impl Archive {
     fn read(&self, sequence: u64) -> Result<(Verdict, usize), StoreError> {
         let encoded = match self.unflushed(sequence) {
             Some(row) => row.encoded.to_vec(),
-            None => self.0.tables.encoded(sequence)?,
+            None => self.0.flushed.encoded(sequence)?,
         };
         let leaf = self.hash(Subtree { level: 0, index: sequence })?;
         match postcard::from_bytes::<Verdict>(&encoded) {
             Ok(verdict) if verdict.leaf() == leaf => Ok((verdict, encoded.len())),
             _ => {
                 let detail = format!("verdict {sequence} does not match its hash");
-                Err(StoreError::corrupt(DataFile::Archive, detail))
+                Err(StoreError::corrupt(DataFile::Verdicts, detail))
             }
         }
     }

@@ -6,17 +6,19 @@ use std::{fmt, io};
 pub enum DataFile {
     JournalEven,
     JournalOdd,
-    Archive,
+    Verdicts,
+    Index,
 }
 
 impl DataFile {
-    pub const ALL: [Self; 3] = [Self::JournalEven, Self::JournalOdd, Self::Archive];
+    pub const ALL: [Self; 4] = [Self::JournalEven, Self::JournalOdd, Self::Verdicts, Self::Index];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::JournalEven => "journal-0",
             Self::JournalOdd => "journal-1",
-            Self::Archive => "archive.redb",
+            Self::Verdicts => "verdicts",
+            Self::Index => "index.redb",
         }
     }
 }

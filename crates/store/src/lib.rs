@@ -4,11 +4,12 @@
 mod archive;
 mod disk;
 mod error;
+mod flushed;
 mod folder;
+mod index;
 mod journal;
 mod memory;
 mod page;
-mod tables;
 
 pub use archive::Archive;
 pub use disk::{DataFile, Disk};
@@ -42,7 +43,7 @@ pub fn open(
         return Ok(Store { journal, records, archive: Archive::open(disk)? });
     }
     // The journal comes last, so without one the archive is at most a half-made, empty one.
-    if Archive::open(disk.clone()).is_ok_and(|archive| !archive.is_empty()) {
+    if disk.len(DataFile::Verdicts).map_err(StoreError::io(DataFile::Verdicts))? > 0 {
         return Err(StoreError::corrupt(DataFile::JournalOdd, "it is empty, but verdicts exist"));
     }
     let archive = Archive::create(disk.clone())?;
