@@ -41,9 +41,8 @@ fn nearest_bound(rules: &Rules, me: ValidatorId, claims: &[Claim]) -> Option<(Si
     }
     let bounds = Bounds::at_rank(rules, claims, (2 * claims.len()).div_ceil(3))?;
     let span = claims.iter().find(|claim| claim.validator == me)?.span(rules);
-    let low = span.upper_us.map(|us| (Side::Low, us as f64 / bounds.least_safe_us() as f64));
-    let high = bounds.most_safe_us().map(|us| (Side::High, us as f64 / span.lower_us as f64));
-    low.into_iter().chain(high).min_by(|(_, a), (_, b)| a.total_cmp(b))
+    let (side, headroom) = bounds.headroom(span)?;
+    Some((if side == lattice_rules::Side::TooLow { Side::Low } else { Side::High }, headroom))
 }
 
 #[cfg(test)]

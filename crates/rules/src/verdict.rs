@@ -101,6 +101,14 @@ impl Bounds {
         }
     }
 
+    /// The nearer bound, and the factor by which `span` could move toward it and stay inside: below
+    /// 1 it is outside. For display only; [`Self::excludes`] decides.
+    pub fn headroom(&self, span: Span) -> Option<(Side, f64)> {
+        let low = span.upper_us.map(|us| (Side::TooLow, us as f64 / self.least_safe_us() as f64));
+        let high = self.most_safe_us().map(|us| (Side::TooHigh, us as f64 / span.lower_us as f64));
+        low.into_iter().chain(high).min_by(|(_, a), (_, b)| a.total_cmp(b))
+    }
+
     /// The smallest estimate that is not too low.
     pub fn least_safe_us(&self) -> u64 {
         (u128::from(self.low_us) * 1000).div_ceil(self.factor.thousandths().into()) as u64

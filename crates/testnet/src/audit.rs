@@ -27,7 +27,7 @@ pub enum Promise {
 impl Promise {
     pub const ALL: [Self; 6] = [Self::P1, Self::P2, Self::P3, Self::P4, Self::P5, Self::P6];
 
-    fn gist(self) -> &'static str {
+    pub(crate) fn gist(self) -> &'static str {
         match self {
             Self::P1 => "no slash within the factor of two-thirds",
             Self::P2 => "verdicts are signed by a quorum, the same everywhere, and stay",

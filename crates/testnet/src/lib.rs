@@ -8,6 +8,7 @@ pub mod machine;
 pub mod outcome;
 pub mod plan;
 pub mod records;
+mod report;
 pub mod scenario;
 pub mod sim;
 pub mod summary;

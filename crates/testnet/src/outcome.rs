@@ -2,19 +2,25 @@
 
 use crate::{
     records::{Records, files},
+    report,
     summary::{Summary, verdict_table},
 };
+use anyhow::Context;
 use std::{
+    fs,
     io::{self, Write},
     path::Path,
     process::ExitCode,
 };
 
-/// Audits the records, and writes them and their summary to `folder`.
+/// Audits the records, and writes them, their summary and their report to `folder`.
 pub fn save(records: &Records, folder: &Path) -> anyhow::Result<Summary> {
     records.write(folder)?;
     let summary = Summary::of(records);
     files::write_json(&folder.join(files::SUMMARY), &summary)?;
+    let report = folder.join(files::REPORT);
+    fs::write(&report, report::render(records, &summary))
+        .with_context(|| format!("cannot write {}", report.display()))?;
     Ok(summary)
 }
 

@@ -21,8 +21,19 @@ pub const SIGHTINGS: &str = "sightings.jsonl";
 pub const ANSWERS: &str = "answers.jsonl";
 pub const MEASUREMENTS: &str = "measurements.json";
 pub const SUMMARY: &str = "summary.json";
-const ALL: [&str; 9] =
-    [SCENARIO, CLUSTER, GENESIS, BLOCKS, VERDICTS, SIGHTINGS, ANSWERS, MEASUREMENTS, SUMMARY];
+pub const REPORT: &str = "report.html";
+const ALL: [&str; 10] = [
+    SCENARIO,
+    CLUSTER,
+    GENESIS,
+    BLOCKS,
+    VERDICTS,
+    SIGHTINGS,
+    ANSWERS,
+    MEASUREMENTS,
+    SUMMARY,
+    REPORT,
+];
 
 const FORMAT: u32 = 1;
 

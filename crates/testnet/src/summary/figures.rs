@@ -67,9 +67,7 @@ pub fn closest_honest_report(records: &Records) -> Option<Headroom> {
         };
         for report in verdict.reports.iter().filter(|report| !plan.is_lie(block, report)) {
             let span = lattice_rules::Claim::from(report).span(plan.rules());
-            let below = span.upper_us.map(|us| us as f64 / bounds.least_safe_us() as f64);
-            let above = bounds.most_safe_us().map(|us| us as f64 / span.lower_us as f64);
-            headrooms.extend(below.into_iter().chain(above).map(|factor| Headroom {
+            headrooms.extend(bounds.headroom(span).map(|(_, factor)| Headroom {
                 factor: round(factor),
                 validator: report.validator,
                 shard: block.shard,

@@ -66,6 +66,11 @@ fn punishments(period: &Period) -> String {
 }
 
 impl Summary {
+    /// The figures, each with its label.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (&'static str, String)> {
+        self.outcome_rows().into_iter().chain(self.process_rows().into_iter().flatten())
+    }
+
     fn outcome_rows(&self) -> Vec<(&'static str, String)> {
         let (whole, attacks) = (&self.whole, &self.attacks);
         let alarms: Vec<_> = self.alarms.iter().map(|(kind, n)| format!("{n} {kind}")).collect();
@@ -161,8 +166,7 @@ impl Display for Summary {
             f,
             "{name}: {validators} validators, {shards} shards, {duration_s} s, seed {seed}"
         )?;
-        let rows = self.outcome_rows().into_iter().chain(self.process_rows().into_iter().flatten());
-        for (label, figures) in rows {
+        for (label, figures) in self.rows() {
             writeln!(f, "  {label:<27}{figures}")?;
         }
         write!(f, "\n{}\n{}", self.promises, self.headline())

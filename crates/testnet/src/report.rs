@@ -1,0 +1,91 @@
+//! `report.html`: a run's figures, waits and disputes in one file that needs no script or network.
+
+mod disputes;
+mod waits;
+
+use crate::{audit::Audit, records::Records, summary::Summary};
+use lattice_api::view::{STYLE, figures};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:";
+
+pub fn render(records: &Records, summary: &Summary) -> String {
+    let Summary { scenario, validators, shards, duration_s, seed, .. } = summary;
+    let source = if records.served.is_some() { "real processes" } else { "simulated" };
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                meta http-equiv="Content-Security-Policy" content=(POLICY);
+                title { (scenario) " · Lattice run" }
+                link rel="icon" href="data:,";
+                style { (PreEscaped(STYLE)) }
+            }
+            body {
+                header {
+                    h1 { (scenario) }
+                    (state_badge(summary.promises_held, "promises held", "promises broken"))
+                    span.muted {
+                        (validators) " validators (" (source) "), " (shards) " shards, "
+                        (duration_s) " s, seed " (seed)
+                    }
+                }
+                main {
+                    section #headline { (headline(summary)) }
+                    section #waits { h2 { "Waits and faults over time" } (waits::plot(records)) }
+                    div.columns {
+                        section #promises { h2 { "Promises" } (promises(&summary.promises)) }
+                        section #figures { h2 { "Figures" } (table(summary)) }
+                    }
+                    section #disputes { h2 { "Disputes" } (disputes::list(records)) }
+                }
+            }
+        }
+    };
+    page.into_string()
+}
+
+fn state_badge(is_good: bool, good: &str, bad: &str) -> Markup {
+    html! { span.badge.good[is_good].bad[!is_good] { (if is_good { good } else { bad }) } }
+}
+
+fn headline(summary: &Summary) -> Markup {
+    let whole = &summary.whole;
+    let p99 = |waits: Option<crate::summary::Waits>| {
+        waits.map_or("–".into(), |waits| format!("{:.1} s", waits.p99))
+    };
+    figures(&[
+        ("Dispute to verdict, p99", p99(whole.dispute_wait_s)),
+        ("Undisputed block, p99", p99(whole.undisputed_wait_s)),
+        ("Verdicts", format!("{} of {}", whole.verdicts, whole.blocks)),
+        ("Bad blocks punished", format!("{} of {}", whole.bad_punished, whole.bad_blocks)),
+        ("Good blocks rejected", whole.good_rejected.to_string()),
+        ("Honest slashed", summary.honest_slashed.to_string()),
+    ])
+}
+
+fn promises(audit: &Audit) -> Markup {
+    html! {
+        table { @for check in &audit.0 {
+            tr {
+                td { (format!("{:?}", check.promise)) }
+                td { (state_badge(check.held, "held", "broken")) }
+                td {
+                    (check.promise.gist())
+                    @for breach in &check.breaches { p.muted { (breach) } }
+                    @if check.breach_count > check.breaches.len() {
+                        p.muted { "And " (check.breach_count - check.breaches.len()) " more." }
+                    }
+                }
+            }
+        } }
+    }
+}
+
+fn table(summary: &Summary) -> Markup {
+    html! {
+        table { @for (name, value) in summary.rows() { tr { td.muted { (name) } td { (value) } } } }
+    }
+}
