@@ -2,6 +2,7 @@
 
 use crate::{LocalError, Meter};
 use lattice_ledger::Duty;
+use lattice_protocol::{Finding, Rules};
 
 /// The lane looks at its agenda this often.
 const SLICE_US: u64 = 200_000;
@@ -14,57 +15,80 @@ pub(crate) struct Job<R> {
     pub settled: bool,
     /// Executions thrown away so far.
     pub failures: u8,
-    pub progress: Option<Progress<R>>,
-}
-
-pub(crate) struct Progress<R> {
-    run: R,
-    pub time_us: u64,
-    doubt_us: u64,
-    pub valid: Option<bool>,
+    pub execution: Option<Execution<R>>,
 }
 
 impl<R> Job<R> {
     pub fn new(duty: Duty) -> Self {
-        Self { duty, settled: false, failures: 0, progress: None }
-    }
-
-    pub fn time_us(&self) -> u64 {
-        self.progress.as_ref().map_or(0, |progress| progress.time_us)
-    }
-
-    /// Runs one slice toward `stop_us`, unless the block is there or has ended. Returns its time.
-    pub fn advance(
-        &mut self,
-        meter: &mut impl Meter<Run = R>,
-        stop_us: u64,
-    ) -> Result<u64, LocalError> {
-        let progress = match &mut self.progress {
-            Some(progress) => progress,
-            unstarted => {
-                let run = meter.begin(&self.duty.block)?;
-                unstarted.insert(Progress { run, time_us: 0, doubt_us: 0, valid: None })
-            }
-        };
-        if progress.has_stopped(stop_us) {
-            return Ok(0);
-        }
-        let budget_us = (stop_us - progress.time_us).clamp(SHORTEST_SLICE_US, SLICE_US);
-        let slice = meter.run(&mut progress.run, budget_us)?;
-        progress.time_us += slice.time_us;
-        progress.doubt_us += slice.doubt_us;
-        progress.valid = slice.valid;
-        Ok(slice.time_us)
+        Self { duty, settled: false, failures: 0, execution: None }
     }
 }
 
-impl<R> Progress<R> {
-    pub fn has_stopped(&self, stop_us: u64) -> bool {
-        self.valid.is_some() || self.time_us >= stop_us
+/// Turns the rules' median-checker time into this machine's.
+#[derive(Clone, Copy)]
+pub(crate) struct Ratio {
+    pub ppm: u32,
+}
+
+impl Ratio {
+    /// The least time whose estimate is `estimate_us`.
+    pub fn time_us(self, estimate_us: u64) -> u64 {
+        (estimate_us * u64::from(self.ppm)).div_ceil(1_000_000)
+    }
+}
+
+pub(crate) struct Execution<R> {
+    run: R,
+    /// The gauge's epoch when it began.
+    pub epoch: u64,
+    pub time_us: u64,
+    doubt_us: u64,
+    units_done: u64,
+    valid: Option<bool>,
+}
+
+impl<R> Execution<R> {
+    pub fn new(run: R, epoch: u64) -> Self {
+        Self { run, epoch, time_us: 0, doubt_us: 0, units_done: 0, valid: None }
     }
 
-    /// Whether the time could be a quarter more. Below `floor_us` all times count the same.
-    pub fn is_doubtful(&self, floor_us: u64) -> bool {
-        self.time_us + self.doubt_us > self.time_us.max(floor_us) * 5 / 4
+    /// The time still to run. A block on course to end within the duty's reach runs past its
+    /// depth, or one tuned to the depth would split the reports into two halves that prove nothing.
+    pub fn time_left_us(&self, duty: &Duty, ratio: Ratio) -> u64 {
+        if self.valid.is_some() {
+            return 0;
+        }
+        let reach_us = ratio.time_us(duty.reach_us);
+        let on_course = u128::from(self.time_us) * u128::from(duty.block.units)
+            <= u128::from(reach_us) * u128::from(self.units_done);
+        let stop_us = if on_course { reach_us } else { ratio.time_us(duty.depth_us) };
+        stop_us.saturating_sub(self.time_us)
+    }
+
+    /// Runs one slice of the time left, and returns how long it took.
+    pub fn advance(
+        &mut self,
+        meter: &mut impl Meter<Run = R>,
+        time_left_us: u64,
+    ) -> Result<u64, LocalError> {
+        let slice = meter.run(&mut self.run, time_left_us.clamp(SHORTEST_SLICE_US, SLICE_US))?;
+        self.time_us += slice.time_us;
+        self.doubt_us += slice.doubt_us;
+        (self.units_done, self.valid) = (slice.units_done, slice.valid);
+        Ok(slice.time_us)
+    }
+
+    /// Whether the time could be a quarter more. Below the floor all times count the same.
+    pub fn is_doubtful(&self, rules: &Rules, ratio: Ratio) -> bool {
+        self.time_us + self.doubt_us > self.time_us.max(ratio.time_us(rules.floor_us)) * 5 / 4
+    }
+
+    pub fn finding(&self, rules: &Rules, ratio: Ratio) -> Finding {
+        match self.valid {
+            Some(false) => Finding::Invalid,
+            _ if self.time_us >= ratio.time_us(rules.check_limit_us) => Finding::Timeout,
+            Some(true) => Finding::Valid,
+            None => Finding::Unfinished,
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! The scheduler: which duty runs next, and what its run allows the validator to say.
 
-use crate::{LaneFigures, Meter, job::Job};
-use lattice_ledger::{Agenda, Duty, DutyKind};
+use crate::{LaneFigures, LocalError, Meter, gauge::Gauge, job::{Execution, Job, Ratio}};
+use lattice_ledger::{Agenda, Call, Duty, DutyKind};
 use lattice_protocol::{BlockRef, Finding, Reading, Rules};
 use std::collections::VecDeque;
 
@@ -45,9 +45,8 @@ pub trait Schedule {
 /// Runs one block at a time. It has no clock: all it knows of time comes from its [`Meter`].
 pub struct Lane<M: Meter> {
     meter: M,
+    gauge: Gauge,
     rules: Rules,
-    probe_ns: u32,
-    /// In the agenda's order.
     jobs: Vec<Job<M::Run>>,
     /// A duty can come back, and must then get the same reading.
     readings: VecDeque<(BlockRef, Reading)>,
@@ -56,14 +55,37 @@ pub struct Lane<M: Meter> {
     figures: LaneFigures,
 }
 
+/// Why an execution cannot be reported. None of these is the block's fault.
+#[derive(Debug, thiserror::Error)]
+enum Doubt {
+    #[error("this machine's ratio is outside 0.1 to 10")]
+    Ratio,
+    #[error("the machine's speed changed while it ran")]
+    SpeedChanged,
+    #[error("its chunks ran too unevenly to time")]
+    Noise,
+    #[error(transparent)]
+    Local(#[from] LocalError),
+}
+
+/// The lane's order of work, first to last.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    Routine,
+    /// Routine, but already longer than a good block should be.
+    Overlong,
+    Booked,
+    /// A check that has refuted the backers. It needs only one idle checker to reach the timeout.
+    Runaway,
+    Spare,
+}
+
 impl<M: Meter> Lane<M> {
     pub fn new(mut meter: M, rules: Rules) -> Self {
-        let mut probes: [u32; 5] = std::array::from_fn(|_| meter.probe());
-        probes.sort_unstable();
         Self {
+            gauge: Gauge::new(&mut meter),
             meter,
             rules,
-            probe_ns: probes[2],
             jobs: Vec::new(),
             readings: VecDeque::new(),
             hello_due: false,
@@ -73,88 +95,109 @@ impl<M: Meter> Lane<M> {
     }
 
     pub fn probe_ns(&self) -> u32 {
-        self.probe_ns
+        self.gauge.probe_ns()
     }
 
-    /// Routine duties first, and of those the least run, so that a runaway check holds up no other.
-    fn next_job(&self) -> Option<usize> {
-        let place = |job: &Job<M::Run>| match job.duty.kind {
-            DutyKind::Dispute => (true, job.duty.rank),
-            _ => (false, job.time_us() / self.rules.back_limit_us),
+    fn tier(&self, job: &Job<M::Run>) -> Tier {
+        let has_run = |estimate_us| {
+            let ratio = ratio(&job.duty, &self.gauge);
+            let time_us = job.execution.as_ref().map_or(0, |execution| execution.time_us);
+            time_us > 0 && ratio.is_ok_and(|ratio| time_us > ratio.time_us(estimate_us))
         };
-        let waiting = self.jobs.iter().enumerate().filter(|(_, job)| !job.settled);
-        waiting.min_by_key(|(_, job)| place(job)).map(|(index, _)| index)
+        match job.duty.call {
+            Call::Seated if !has_run(self.rules.back_limit_us) => Tier::Routine,
+            Call::Seated if !has_run(self.rules.refuting_us()) => Tier::Overlong,
+            Call::Seated if job.duty.kind == DutyKind::Check => Tier::Runaway,
+            Call::Seated | Call::Booked => Tier::Booked,
+            Call::Spare => Tier::Spare,
+        }
     }
 
     fn work_on(&mut self, index: usize) -> Turn {
         let job = &mut self.jobs[index];
         let block = job.duty.reference;
-        if job.progress.is_none() && job.failures == 0 {
+        if job.execution.is_none() && job.failures == 0 {
             if let Some(&(_, reading)) = self.readings.iter().find(|(read, _)| *read == block) {
                 job.settled = true;
                 return Output::Report(block, reading).into();
             }
             self.figures.executions += 1;
         }
-        let Some(ratio_ppm) = job.duty.calibration.ratio_ppm(self.probe_ns) else {
-            return self.withhold(index, 0, "this machine's ratio is outside 0.1 to 10");
+        let mut hold_us = 0;
+        let output = match self.measure(index, &mut hold_us) {
+            Ok(reading) => reading.map(|reading| self.answer(index, reading)),
+            Err(doubt) => self.repeat_or_withhold(index, &doubt),
         };
-        let raw_us = |estimate_us: u64| (estimate_us * u64::from(ratio_ppm)).div_ceil(1_000_000);
-        let stop_us = raw_us(job.duty.depth_us);
-        let hold_us = match job.advance(&mut self.meter, stop_us) {
-            Ok(time_us) => time_us,
-            Err(error) => return self.repeat(index, 0, &error.to_string()),
-        };
-        let Some(run) = job.progress.as_ref().filter(|run| run.has_stopped(stop_us)) else {
-            return Turn { hold_us, output: None };
-        };
-        if run.is_doubtful(raw_us(self.rules.floor_us)) {
-            return self.repeat(index, hold_us, "its chunks ran too unevenly to time");
-        }
-        let finding = match run.valid {
-            Some(false) => Finding::Invalid,
-            _ if run.time_us >= raw_us(self.rules.check_limit_us) => Finding::Timeout,
-            Some(true) => Finding::Valid,
-            None => Finding::Unfinished,
-        };
-        let reading = Reading { finding, time_us: run.time_us, ratio_ppm, probe_ns: self.probe_ns };
-        job.settled = true;
-        self.figures.ratio_ppm = ratio_ppm.into();
-        let duty = job.duty;
-        Turn { hold_us, output: Some(self.answer(&duty, reading)) }
+        Turn { hold_us, output }
     }
 
-    fn answer(&mut self, duty: &Duty, reading: Reading) -> Output {
+    /// Runs a slice of the job, and gives its reading once it has gone far enough.
+    fn measure(&mut self, index: usize, hold_us: &mut u64) -> Result<Option<Reading>, Doubt> {
+        let Self { meter, gauge, rules, jobs, .. } = self;
+        let Job { duty, execution, .. } = &mut jobs[index];
+        gauge.probe_if_stale(meter);
+        let execution = match execution {
+            Some(execution) => execution,
+            None => execution.insert(Execution::new(meter.begin(&duty.block)?, gauge.epoch())),
+        };
+        let epoch = execution.epoch;
+        let ratio_of = |gauge: &Gauge| {
+            if gauge.epoch() == epoch { ratio(duty, gauge) } else { Err(Doubt::SpeedChanged) }
+        };
+        let before = ratio_of(gauge)?;
+        if let time_left_us @ 1.. = execution.time_left_us(duty, before) {
+            *hold_us = execution.advance(meter, time_left_us)?;
+            gauge.note_work(*hold_us);
+        }
+        if execution.time_left_us(duty, before) > 0 {
+            return Ok(None);
+        }
+        gauge.probe(meter);
+        // The closing probe moves the ratio a little, and the depth with it.
+        let ratio = ratio_of(gauge)?;
+        if execution.time_left_us(duty, ratio) > 0 {
+            return Ok(None);
+        }
+        if execution.is_doubtful(rules, ratio) {
+            return Err(Doubt::Noise);
+        }
+        let (finding, time_us) = (execution.finding(rules, ratio), execution.time_us);
+        Ok(Some(Reading { finding, time_us, ratio_ppm: ratio.ppm, probe_ns: gauge.probe_ns() }))
+    }
+
+    fn answer(&mut self, index: usize, reading: Reading) -> Output {
+        let job = &mut self.jobs[index];
+        job.settled = true;
+        self.figures.ratio_ppm = reading.ratio_ppm.into();
         let vouches =
             reading.finding == Finding::Valid && reading.estimate_us() <= self.rules.back_limit_us;
-        if duty.kind == DutyKind::Back && !vouches {
-            return Output::Pass(duty.reference);
+        if job.duty.kind == DutyKind::Back && !vouches {
+            return Output::Pass(job.duty.reference);
         }
         self.readings.truncate(REMEMBERED - 1);
-        self.readings.push_front((duty.reference, reading));
-        Output::Report(duty.reference, reading)
+        self.readings.push_front((job.duty.reference, reading));
+        Output::Report(job.duty.reference, reading)
     }
 
-    fn repeat(&mut self, index: usize, hold_us: u64, cause: &str) -> Turn {
+    /// A backer that gives up passes, so that it is replaced at once.
+    fn repeat_or_withhold(&mut self, index: usize, doubt: &Doubt) -> Option<Output> {
         let job = &mut self.jobs[index];
-        job.progress = None;
+        job.execution = None;
         job.failures += 1;
-        if job.failures >= ATTEMPTS {
-            return self.withhold(index, hold_us, cause);
+        if job.failures < ATTEMPTS {
+            self.figures.repeated += 1;
+            return None;
         }
-        self.figures.repeated += 1;
-        Turn { hold_us, output: None }
-    }
-
-    /// A backer passes, so that it is replaced at once.
-    fn withhold(&mut self, index: usize, hold_us: u64, cause: &str) -> Turn {
-        let job = &mut self.jobs[index];
         let block = job.duty.reference;
-        tracing::warn!(shard = block.shard, slot = block.slot, cause, "not reporting on a block");
+        tracing::warn!(shard = block.shard, slot = block.slot, %doubt, "not reporting on a block");
         job.settled = true;
         self.figures.withheld += 1;
-        Turn { hold_us, output: (job.duty.kind == DutyKind::Back).then_some(Output::Pass(block)) }
+        (job.duty.kind == DutyKind::Back).then_some(Output::Pass(block))
     }
+}
+
+fn ratio(duty: &Duty, gauge: &Gauge) -> Result<Ratio, Doubt> {
+    duty.calibration.ratio_ppm(gauge.probe_ns()).map(|ppm| Ratio { ppm }).ok_or(Doubt::Ratio)
 }
 
 impl<M: Meter> Schedule for Lane<M> {
@@ -179,13 +222,20 @@ impl<M: Meter> Schedule for Lane<M> {
     fn turn(&mut self) -> Option<Turn> {
         if self.hello_due && !self.hello_said {
             self.hello_said = true;
-            return Some(Output::Hello { probe_ns: self.probe_ns }.into());
+            self.gauge.probe(&mut self.meter);
+            return Some(Output::Hello { probe_ns: self.probe_ns() }.into());
         }
-        self.next_job().map(|index| self.work_on(index))
+        let waiting = self.jobs.iter().enumerate().filter(|(_, job)| !job.settled);
+        let Some((index, _)) = waiting.min_by_key(|(_, job)| (self.tier(job), job.duty.rank))
+        else {
+            self.gauge.note_idle();
+            return None;
+        };
+        Some(self.work_on(index))
     }
 
     fn figures(&self) -> LaneFigures {
         let queue_depth = self.jobs.iter().filter(|job| !job.settled).count() as u64;
-        LaneFigures { queue_depth, probe_ns: self.probe_ns.into(), ..self.figures }
+        LaneFigures { queue_depth, probe_ns: self.probe_ns().into(), ..self.figures }
     }
 }

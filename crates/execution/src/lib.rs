@@ -5,6 +5,7 @@
 //! [`Lane`] with another [`Meter`].
 
 mod executor;
+mod gauge;
 mod job;
 mod lane;
 mod meter;

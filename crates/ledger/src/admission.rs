@@ -187,6 +187,13 @@ impl Ledger {
         let Report { validator, reading, .. } = *report;
         let checks = open.checkers.iter().any(|seat| seat.validator == validator);
         let unfinished = reading.finding == Finding::Unfinished;
+        let vouches =
+            reading.finding == Finding::Valid && reading.estimate_us() <= self.rules.back_limit_us;
+        // A vouch makes its author a backer even if the block was backed without it.
+        if vouches && open.awaits_backer(validator) {
+            let may_back = open.dispute().is_some() || !self.is_benched(validator);
+            return may_back.then_some(Role::Backer).ok_or(Refusal::Benched);
+        }
         if open.dispute().is_some() {
             let backed_us = open.backed_estimate_us().max(self.rules.floor_us);
             if unfinished && !refutes(reading.estimate_us(), backed_us, self.rules.slash_factor) {
@@ -205,12 +212,7 @@ impl Ledger {
         if self.is_benched(validator) && (!checks || reading.finding.is_objection()) {
             return Err(Refusal::Benched);
         }
-        if checks {
-            return Ok(Role::Checker);
-        }
-        let vouches =
-            reading.finding == Finding::Valid && reading.estimate_us() <= self.rules.back_limit_us;
-        vouches.then_some(Role::Backer).ok_or(Refusal::NotAVouch)
+        checks.then_some(Role::Checker).ok_or(Refusal::NotAVouch)
     }
 
     pub(crate) fn is_benched(&self, validator: ValidatorId) -> bool {

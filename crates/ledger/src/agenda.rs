@@ -1,6 +1,6 @@
-//! What a validator should execute, and how deep.
+//! What a validator should execute, how deep, and in what order.
 
-use crate::{Ledger, OpenBlock, Phase, lifecycle::ROUTINE_LIMIT_US};
+use crate::{Ledger, OpenBlock, Phase, demand::Depth, lifecycle::ROUTINE_LIMIT_US};
 use lattice_protocol::{Block, BlockRef, ValidatorId};
 use lattice_rules::Calibration;
 
@@ -17,46 +17,78 @@ pub struct Duty {
     pub block: Block,
     pub reference: BlockRef,
     pub kind: DutyKind,
+    pub call: Call,
     /// The estimate at which execution may stop.
     pub depth_us: u64,
-    /// Among duties of one kind, the lower goes first.
+    /// A run that is on course to end by this estimate goes on past the depth.
+    pub reach_us: u64,
+    /// Among duties with the same call, the lower goes first.
     pub rank: u64,
     /// The log time at which the duty ends, if it has not before.
     pub deadline_us: u64,
     pub calibration: Calibration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DutyKind {
     Back,
     Check,
     Dispute,
 }
 
+/// How much the block depends on this validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Call {
+    /// It was drawn as a backer or checker.
+    Seated,
+    /// It is in the dispute's crew.
+    Booked,
+    /// It joins the dispute when it has nothing else to do.
+    Spare,
+}
+
 impl Ledger {
     pub fn agenda(&self, me: ValidatorId) -> Agenda {
         let mut duties: Vec<Duty> = self.open_blocks().filter_map(|o| self.duty(o, me)).collect();
-        duties.sort_by_key(|duty| (duty.kind, duty.rank));
+        duties.sort_by_key(|duty| (duty.call, duty.rank));
         let hello_from_us = self.validators()[usize::from(me)].hello_from_us();
         Agenda { duties, hello_due: hello_from_us.is_some_and(|from_us| from_us <= self.now_us) }
     }
 
     fn duty(&self, open: &OpenBlock, me: ValidatorId) -> Option<Duty> {
-        let (rules, routine_end_us) = (&self.rules, open.logged_us + ROUTINE_LIMIT_US);
-        let (kind, depth_us, rank, deadline_us) = match open.phase {
+        let routine = |kind, limit_us| {
+            let deadline_us = open.logged_us + ROUTINE_LIMIT_US;
+            (kind, Call::Seated, Depth::exactly(limit_us), open.logged_us, deadline_us)
+        };
+        let (kind, call, depth, rank, deadline_us) = match open.phase {
             Phase::Backing if open.awaits_backer(me) && !self.is_benched(me) => {
-                (DutyKind::Back, rules.back_limit_us, open.logged_us, routine_end_us)
+                routine(DutyKind::Back, self.rules.back_limit_us)
             }
             Phase::Checking if open.awaits_checker(me) => {
-                (DutyKind::Check, rules.check_limit_us, open.logged_us, routine_end_us)
+                routine(DutyKind::Check, self.rules.check_limit_us)
             }
             Phase::Disputed(dispute) if !open.has_reported(me) => {
-                (DutyKind::Dispute, rules.check_limit_us, dispute.number, dispute.deadline_us)
+                let crew = self.workplan.crew(&dispute);
+                let (call, rank) = match () {
+                    _ if open.awaits_checker(me) => (Call::Seated, open.logged_us),
+                    _ if crew.has(me) => (Call::Booked, crew.rank()),
+                    _ => (Call::Spare, crew.rank()),
+                };
+                (DutyKind::Dispute, call, crew.depth, rank, dispute.deadline_us)
             }
             _ => return None,
         };
-        let OpenBlock { block, reference, .. } = *open;
-        let calibration = self.calibration_for(open, me)?;
-        Some(Duty { block, reference, kind, depth_us, rank, deadline_us, calibration })
+        let (OpenBlock { block, reference, .. }, Depth { depth_us, reach_us }) = (open, depth);
+        Some(Duty {
+            block: *block,
+            reference: *reference,
+            kind,
+            call,
+            depth_us,
+            reach_us,
+            rank,
+            deadline_us,
+            calibration: self.calibration_for(open, me)?,
+        })
     }
 }

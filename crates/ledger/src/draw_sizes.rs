@@ -30,13 +30,13 @@ impl Ledger {
         let overdue = |seat: &Seat| seat.is_overdue(&self.rules, self.now_us);
         let hopeful = self.possible_backers(open).filter(|seat| !overdue(seat)).count();
         let met_silence = open.backers.iter().any(overdue);
-        let wanted = if met_silence { 2 * missing } else { missing };
+        let wanted = if met_silence { 2 * missing } else { missing + crate::knob("SB",0) as usize };
         wanted.saturating_sub(hopeful).min(backer_draws_max(&self.rules) - open.backers.len())
     }
 
     /// Enough to make up a margin that is `short` at the response rate seen, with half to spare.
     pub(crate) fn checkers_to_draw(&self, open: &OpenBlock, short: u32) -> usize {
-        let Some(last) = open.checkers.last() else { return self.rules.checkers.into() };
+        let Some(last) = open.checkers.last() else { return usize::from(self.rules.checkers) + crate::knob("SC",0) as usize };
         if self.now_us < last.drawn_us + patience_us(&self.rules) {
             return 0;
         }

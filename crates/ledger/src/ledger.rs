@@ -2,7 +2,7 @@
 
 use crate::{
     AlarmRecord, Offence, OpenBlock, Standing, Validator, admission::Action, alarms::Alarms,
-    offences::Offences, ratios::Ratios, roster::Roster, shard::Shard,
+    offences::Offences, ratios::Ratios, roster::Roster, shard::Shard, sharing::Workplan,
 };
 use lattice_protocol::{BlockRef, Digest, Entry, Evidence, Rules, Verdict};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ pub struct Ledger {
     pub(crate) open: BTreeMap<(u16, u32), Arc<OpenBlock>>,
     pub(crate) roster: Roster,
     pub(crate) ratios: Ratios,
+    pub(crate) workplan: Arc<Workplan>,
     pub(crate) offences: Arc<Offences>,
     pub(crate) alarms: Arc<Alarms>,
 }
@@ -48,6 +49,7 @@ impl Ledger {
             open: BTreeMap::new(),
             roster: Roster::new(rules),
             ratios: Ratios::new(rules),
+            workplan: Arc::new(Workplan::new(rules)),
             offences: Arc::default(),
             alarms: Arc::default(),
         }
@@ -68,6 +70,7 @@ impl Ledger {
         }
         self.advance_reference(&mut effects);
         self.advance_blocks(beacon, &mut effects);
+        self.share_work(&effects);
         effects
     }
 

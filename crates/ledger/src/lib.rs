@@ -10,6 +10,7 @@ mod agenda;
 mod alarms;
 mod block;
 mod closing;
+mod demand;
 mod draw_sizes;
 mod ledger;
 mod lifecycle;
@@ -18,10 +19,11 @@ mod ratios;
 mod roster;
 mod settlement;
 mod shard;
+mod sharing;
 mod suspicion;
 
 pub use admission::{Refusal, Standing};
-pub use agenda::{Agenda, Duty, DutyKind};
+pub use agenda::{Agenda, Call, Duty, DutyKind};
 pub use alarms::{AlarmKind, AlarmRecord};
 pub use block::{Answer, Dispute, OpenBlock, Phase, Seat};
 pub use ledger::{Effects, Ledger};
@@ -29,3 +31,10 @@ pub use offences::{Offence, OffenceKind};
 pub use roster::{Absence, BenchCause, INITIAL_STAKE, Validator};
 
 const SECOND_US: u64 = 1_000_000;
+
+/// Picks a rival design for a measurement, from the environment variable `K_<name>`.
+pub fn knob(name: &'static str, default: u64) -> u64 {
+    static K: std::sync::OnceLock<Vec<(String, u64)>> = std::sync::OnceLock::new();
+    let k = K.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
+    k.iter().find(|k| k.0 == name).map_or(default, |k| k.1)
+}

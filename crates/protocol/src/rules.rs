@@ -96,21 +96,29 @@ impl Rules {
         (2 * usize::from(self.validators)).div_ceil(3)
     }
 
+    /// The least estimate that refutes any backer.
+    pub fn refuting_us(&self) -> u64 {
+        self.refuting(self.back_limit_us)
+    }
+
+    /// The least estimate beyond `slash_factor` times this one.
+    pub fn refuting(&self, estimate_us: u64) -> u64 {
+        estimate_us.saturating_mul(self.slash_factor.0.into()) / 1000 + 1
+    }
+
     /// Whether a network can run on these rules.
     pub fn validate(&self) -> Result<(), RulesError> {
         let seats = u32::from(self.backers) + u32::from(self.checkers);
-        let factor = u128::from(self.slash_factor.0);
-        let refuting_us = u128::from(self.back_limit_us) * factor / 1000;
         let requirements = [
             ((4..=2000).contains(&self.validators), "validators must be from 4 to 2000"),
             ((1..=256).contains(&self.shards), "shards must be from 1 to 256"),
             (self.backers >= 1 && self.checkers >= 1, "backers and checkers must be at least 1"),
             (seats <= self.validators.into(), "backers + checkers must not exceed validators"),
-            (factor > 1000, "slash_factor must be above 1"),
+            (self.slash_factor.0 > 1000, "slash_factor must be above 1"),
             (self.floor_us >= 1, "floor must be above zero"),
             (self.floor_us <= self.back_limit_us, "floor must not exceed back_limit"),
             (
-                u128::from(self.depth_us) > refuting_us,
+                self.depth_us >= self.refuting_us(),
                 "depth must exceed slash_factor × back_limit, or it refutes no backer",
             ),
             (self.depth_us <= self.check_limit_us, "depth must not exceed check_limit"),
