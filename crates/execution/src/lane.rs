@@ -71,6 +71,7 @@ enum Doubt {
 /// The lane's order of work, first to last.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
+    Urgent,
     Routine,
     /// Routine, but already longer than a good block should be.
     Overlong,
@@ -105,6 +106,7 @@ impl<M: Meter> Lane<M> {
             time_us > 0 && ratio.is_ok_and(|ratio| time_us > ratio.time_us(estimate_us))
         };
         match job.duty.call {
+            Call::Urgent => Tier::Urgent,
             Call::Seated if !has_run(self.rules.back_limit_us) => Tier::Routine,
             Call::Seated if !has_run(self.rules.refuting_us()) => Tier::Overlong,
             Call::Seated if job.duty.kind == DutyKind::Check => Tier::Runaway,

@@ -6,8 +6,7 @@ use lattice_protocol::{
 };
 use lattice_rules::{RATIO_RANGE_PPM, refutes};
 
-/// Undisputed open blocks that a shard may have. After an outage this also meters the backlog, so
-/// that checkers keep up and good blocks do not age into disputes.
+/// Undisputed open blocks that a shard may have while the lanes have room.
 const ROUTINE_BLOCKS_MAX: usize = 6;
 /// Open blocks that a shard may have, disputed ones included.
 const OPEN_BLOCKS_MAX: usize = 24;
@@ -144,7 +143,8 @@ impl Ledger {
             SlotState::Free => {
                 let open = self.open.range((block.shard, 0)..=(block.shard, u32::MAX));
                 let routine = open.clone().filter(|(_, open)| open.dispute().is_none());
-                if routine.count() >= ROUTINE_BLOCKS_MAX || open.count() >= OPEN_BLOCKS_MAX {
+                let routine_max = if self.lanes_are_full() { 1 } else { ROUTINE_BLOCKS_MAX };
+                if routine.count() >= routine_max || open.count() >= OPEN_BLOCKS_MAX {
                     return Err(Refusal::ShardBusy.into());
                 }
                 Ok(Action::Open(block))

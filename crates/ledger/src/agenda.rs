@@ -39,6 +39,8 @@ pub enum DutyKind {
 /// How much the block depends on this validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Call {
+    /// It is one of the last few whose reports an ageing dispute lacks.
+    Urgent,
     /// It was drawn as a backer or checker.
     Seated,
     /// It is in the dispute's crew.
@@ -70,9 +72,11 @@ impl Ledger {
             Phase::Disputed(dispute) if !open.has_reported(me) => {
                 let crew = self.workplan.crew(&dispute);
                 let (call, rank) = match () {
+                    _ if crew.is_urgent && crew.has(me) => (Call::Urgent, crew.rank()),
                     _ if open.awaits_checker(me) => (Call::Seated, open.logged_us),
                     _ if crew.has(me) => (Call::Booked, crew.rank()),
-                    _ => (Call::Spare, crew.rank()),
+                    _ if crew.takes_spares => (Call::Spare, crew.rank()),
+                    _ => return None,
                 };
                 (DutyKind::Dispute, call, crew.depth, rank, dispute.deadline_us)
             }

@@ -83,7 +83,7 @@ impl Ledger {
             }
             Action::Count(report, role) => {
                 let (block, evidence) = (report.message.block, Evidence::new(report, role));
-                self.roster.note_answer(evidence.validator);
+                self.roster.note_answer(evidence.validator, self.now_us);
                 self.note_reading(&block, &evidence);
                 let open = self.open_mut(&block);
                 open.count(evidence);
@@ -93,7 +93,7 @@ impl Ledger {
                 effects.counted.push((block, evidence));
             }
             Action::Pass(pass) => {
-                self.roster.note_answer(pass.validator);
+                self.roster.note_answer(pass.validator, self.now_us);
                 self.open_mut(&pass.block).pass(pass.validator);
             }
             Action::Greet(hello) => {

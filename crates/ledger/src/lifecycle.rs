@@ -8,7 +8,11 @@ use lattice_protocol::{BlockRef, Decision, Digest, Role};
 use lattice_rules::sampling::{self, Draw, Margin};
 
 /// A block this old is rejected if it is not backed, and disputed if it is not accepted.
-pub(crate) const ROUTINE_LIMIT_US: u64 = 20 * SECOND_US;
+pub(crate) const ROUTINE_LIMIT_US: u64 = 35 * SECOND_US;
+/// From this age it is disputed if fewer than [`DISPUTES_TO_WAIT_FOR`] are open. When many blocks
+/// age together the fault is the network's, and a dispute asks twenty times more of it.
+const UNDECIDED_US: u64 = 20 * SECOND_US;
+const DISPUTES_TO_WAIT_FOR: usize = 4;
 /// No window runs past this age of its block, which leaves P5 ten seconds for ordering.
 const AGE_LIMIT_US: u64 = 50 * SECOND_US;
 
@@ -92,7 +96,10 @@ impl Ledger {
         else {
             return Step::Close(Decision::Accept);
         };
-        if self.now_us >= open.logged_us + ROUTINE_LIMIT_US {
+        let age_us = self.now_us - open.logged_us;
+        if age_us >= ROUTINE_LIMIT_US
+            || (age_us >= UNDECIDED_US && self.open_disputes() < DISPUTES_TO_WAIT_FOR * crate::knob("AGED", 1) as usize)
+        {
             return Step::Escalate;
         }
         match self.checkers_to_draw(open, short) {
@@ -100,6 +107,10 @@ impl Ledger {
             _ if !self.candidates(open, Role::Checker).contains(&true) => Step::Escalate,
             count => Step::Draw(Role::Checker, count),
         }
+    }
+
+    pub(crate) fn open_disputes(&self) -> usize {
+        self.open_blocks().filter(|open| open.dispute().is_some()).count()
     }
 
     /// For each validator, whether it may be drawn for this block in this role.

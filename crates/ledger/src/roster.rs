@@ -22,6 +22,8 @@ pub struct Validator {
     pub absent: Option<Absence>,
     /// The log time of its last hello.
     pub greeted_us: Option<u64>,
+    /// The log time of its last report or pass.
+    pub(crate) answered_us: u64,
     /// Seats missed since its last answer.
     misses: u8,
     /// How long its next absence will last at least.
@@ -78,6 +80,7 @@ impl Roster {
             benched: None,
             absent: None,
             greeted_us: None,
+            answered_us: 0,
             misses: 0,
             back_off_us: 0,
         };
@@ -120,8 +123,9 @@ impl Roster {
         }
     }
 
-    pub(crate) fn note_answer(&mut self, id: ValidatorId) {
-        self.get_mut(id).misses = 0;
+    pub(crate) fn note_answer(&mut self, id: ValidatorId, now_us: u64) {
+        let validator = self.get_mut(id);
+        (validator.misses, validator.answered_us) = (0, now_us);
     }
 
     /// V3

@@ -63,7 +63,7 @@ impl Ledger {
             let backers = open.backers.iter().map(|seat| (seat, backed_us));
             let checkers = open.checkers.iter().map(|seat| (seat, self.now_us));
             for (seat, until_us) in backers.chain(checkers) {
-                if seat.is_overdue(&self.rules, until_us) {
+                if self.is_overdue(seat, until_us) {
                     self.roster.note_miss(seat.validator, seat.drawn_us, self.now_us);
                 }
             }

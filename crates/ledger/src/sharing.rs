@@ -26,6 +26,8 @@ pub(crate) struct Workplan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Crew {
     pub depth: Depth,
+    pub is_urgent: bool,
+    pub takes_spares: bool,
     hurried: bool,
     work_us: u64,
     queue: Queue,
@@ -109,6 +111,7 @@ impl Ledger {
         let is_long = |open| work_us(open, hurried_depth) > rules.back_limit_us;
         let disputes: Vec<_> = disputes.map(|(open, d)| (open, d, is_long(open))).collect();
         let backlog = disputes.iter().filter(|(_, d, long)| *long && d.settled_us.is_none()).count();
+        let count = disputes.len();
         let case = |(open, dispute, is_long): (_, Dispute, bool)| {
             let old = crews.remove(&dispute.number);
             let is_late = self.now_us + rules.window_us / 3 >= dispute.deadline_us;
@@ -122,7 +125,9 @@ impl Ledger {
             };
             let (turn, members) = old.map_or((dispute.number, Vec::new()), |o| (o.turn, o.members));
             let work_us = work_us(open, depth);
-            Case { open, dispute, crew: Crew { depth, hurried, work_us, queue, turn, members } }
+            let is_young = self.now_us < dispute.opened_us + rules.window_us / 7;
+            let takes_spares = count == 1 || !is_young || match crate::knob("HOLD", 1) { 0 => true, 1 => is_long, _ => false };
+            Case { open, dispute, crew: Crew { depth, is_urgent: false, takes_spares, hurried, work_us, queue, turn, members } }
         };
         disputes.into_iter().map(case).collect()
     }
@@ -200,6 +205,9 @@ impl<'a> Forecast<'a> {
         let expected = case.crew.members.iter().filter(|&&member| self.book(member, case)).count();
 
         let agreeing = agreeing_reports(rules, case.open);
+        let is_ageing = now_us >= case.dispute.opened_us + rules.window_us / 3;
+        let few = usize::from(rules.validators).div_ceil(crate::knob("FEW", 20) as usize);
+        case.crew.is_urgent = crate::knob("URGENT", 1) == 1 && is_ageing && (1..=few).contains(&rules.quorum().saturating_sub(case.open.evidence.len()));
         let spare = usize::from(rules.validators) * crate::knob("SPARE", 20) as usize / 900;
         let wanted = match rules.quorum().saturating_sub(agreeing) {
             _ if crate::knob("SHARE", 1) == 0 => usize::MAX,
