@@ -4,8 +4,12 @@ mod bench;
 
 use bench::{Bench, SECOND, duty};
 use lattice_execution::{Output, Schedule};
-use lattice_ledger::{Agenda, Duty, DutyKind::*};
+use lattice_ledger::{Agenda, Call, Duty, DutyKind::*};
 use lattice_protocol::{Finding, HexBytes};
+
+fn shallow(units: u64) -> Duty {
+    Duty { depth_us: 2_500_000, reach_us: 3_750_000, ..duty(Dispute, 0, units) }
+}
 
 #[test]
 fn a_backer_vouches_only_for_a_quick_valid_block() {
@@ -30,7 +34,7 @@ fn an_endless_block_times_out_at_the_limit() {
 fn a_checker_keeps_its_progress_when_the_block_is_disputed() {
     let mut bench = Bench::with(&[duty(Check, 0, u64::MAX)]);
     bench.run_for(2 * SECOND);
-    bench.assign(&[Duty { depth_us: 2_500_000, ..duty(Dispute, 0, u64::MAX) }]);
+    bench.assign(&[shallow(u64::MAX)]);
     let reading = bench.only_reading();
     assert_eq!((reading.finding, reading.estimate_us()), (Finding::Unfinished, 2_500_000));
     assert_eq!(bench.held_us, 2_500_000);
@@ -94,4 +98,77 @@ fn each_request_for_a_hello_gets_one() {
         bench.drain().len()
     };
     assert_eq!([true, true, false, true].map(&mut hellos), [1, 0, 0, 1]);
+}
+
+#[test]
+fn only_a_block_that_will_end_within_reach_runs_past_the_depth() {
+    for (units, expected) in
+        [(3_700_000, (Finding::Valid, 3_700_000)), (3_800_000, (Finding::Unfinished, 2_500_000))]
+    {
+        let reading = Bench::with(&[shallow(units)]).only_reading();
+        assert_eq!((reading.finding, reading.estimate_us()), expected);
+    }
+}
+
+#[test]
+fn a_run_past_a_lowered_depth_is_reported_at_once() {
+    let mut bench = Bench::with(&[duty(Dispute, 0, u64::MAX)]);
+    bench.run_for(5 * SECOND);
+    bench.assign(&[shallow(u64::MAX)]);
+    assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (5 * SECOND, 5 * SECOND));
+}
+
+#[test]
+fn calls_are_served_in_order_whatever_their_rank() {
+    let on_call = |call, slot| Duty { call, ..duty(Dispute, slot, 500_000) };
+    let (runaway, booked) = (duty(Check, 1, 5 * SECOND), on_call(Call::Booked, 2));
+    let mut bench = Bench::with(&[runaway]);
+    bench.run_for(3 * SECOND);
+    let (spare, urgent) = (on_call(Call::Spare, 0), on_call(Call::Urgent, 4));
+    bench.assign(&[spare, runaway, booked, duty(Check, 3, 500_000), urgent]);
+    let slot = |output| match output {
+        Output::Report(block, _) => block.slot,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(bench.drain().into_iter().map(slot).collect::<Vec<_>>(), [4, 3, 2, 1, 0]);
+}
+
+#[test]
+fn hardware_that_changes_in_mid_execution_leaves_the_estimate_true() {
+    for (slowness, change_at_us) in [(0.25, 200_000), (4.0, 200_000), (4.0, 600_000), (2.0, 0)] {
+        let mut bench = Bench::with(&[duty(Check, 0, 800_000)]);
+        bench.run_for(change_at_us);
+        bench.script().slowness = slowness;
+        let reading = bench.only_reading();
+        assert!(reading.estimate_us().abs_diff(800_000) < 1000, "{reading:?}");
+        assert_eq!(bench.lane.figures().repeated, u64::from(change_at_us > 0));
+    }
+}
+
+#[test]
+fn a_passing_throttle_is_no_timeout() {
+    let mut bench = Bench::with(&[duty(Check, 0, 5 * SECOND)]);
+    bench.run_for(SECOND);
+    bench.script().slowness = 8.0;
+    bench.run_for(10 * SECOND);
+    bench.script().slowness = 1.0;
+    let reading = bench.only_reading();
+    assert_eq!((reading.finding, reading.estimate_us()), (Finding::Valid, 5 * SECOND));
+}
+
+#[test]
+fn a_wild_probe_changes_nothing() {
+    let mut bench = Bench::with(&[duty(Check, 0, 300_000)]);
+    bench.run_for(1);
+    bench.script().wild_probes = 3;
+    assert_eq!(bench.only_reading().estimate_us(), 300_000);
+    assert_eq!(bench.lane.figures().repeated, 0);
+}
+
+#[test]
+fn a_machine_too_slow_to_count_stays_silent() {
+    let mut bench = Bench::with(&[duty(Check, 0, 300_000)]);
+    bench.script().slowness = 11.0;
+    assert_eq!(bench.drain(), []);
+    assert_eq!(bench.lane.figures().withheld, 1);
 }

@@ -71,12 +71,10 @@ impl Ledger {
             }
             Phase::Disputed(dispute) if !open.has_reported(me) => {
                 let crew = self.workplan.crew(&dispute);
-                let (call, rank) = match () {
-                    _ if crew.is_urgent && crew.has(me) => (Call::Urgent, crew.rank()),
+                let (call, rank) = match crew.call(me) {
+                    Some(Call::Urgent) => (Call::Urgent, crew.rank()),
                     _ if open.awaits_checker(me) => (Call::Seated, open.logged_us),
-                    _ if crew.has(me) => (Call::Booked, crew.rank()),
-                    _ if crew.takes_spares => (Call::Spare, crew.rank()),
-                    _ => return None,
+                    call => (call?, crew.rank()),
                 };
                 (DutyKind::Dispute, call, crew.depth, rank, dispute.deadline_us)
             }

@@ -1,11 +1,11 @@
 //! When a dispute closes (D2).
 
-use crate::{Dispute, Effects, Ledger, OpenBlock, Phase};
+use crate::{Dispute, Effects, Ledger, OpenBlock, Phase, SECOND_US};
 use lattice_protocol::BlockRef;
 use lattice_rules::{Bounds, Claim};
 
 /// How long stragglers get once the outcome is settled, so that lying witnesses are caught too.
-const STRAGGLER_WAIT_MS: u64 = 1000;
+const STRAGGLER_WAIT_US: u64 = SECOND_US;
 
 impl Ledger {
     pub(crate) fn advance_dispute(&mut self, block: &BlockRef, effects: &mut Effects) {
@@ -13,7 +13,7 @@ impl Ledger {
         let Phase::Disputed(mut dispute) = open.phase else { return };
         let all_reported = open.evidence.len() == usize::from(self.rules.validators);
         let settled_us = self.is_settled(open, &dispute).then(|| dispute.settled_us.unwrap_or(self.now_us));
-        let waited = settled_us.is_some_and(|at_us| self.now_us >= at_us + crate::knob("STRAG",STRAGGLER_WAIT_MS)*1000);
+        let waited = settled_us.is_some_and(|at_us| self.now_us >= at_us + STRAGGLER_WAIT_US);
         if all_reported || waited || self.now_us >= dispute.deadline_us {
             self.close_dispute(block, effects);
         } else if settled_us != dispute.settled_us {
@@ -26,7 +26,7 @@ impl Ledger {
     /// third down, every dispute could otherwise still turn on their reports until its very end.
     fn awaited_reports(&self, open: &OpenBlock, dispute: &Dispute) -> usize {
         let validators = self.rules.validators;
-        if self.now_us < dispute.opened_us + self.rules.window_us * 2 / 3 || crate::knob("GIVEUP",1)==0 {
+        if self.now_us < dispute.opened_us + self.rules.window_us * 2 / 3 {
             return usize::from(validators) - open.evidence.len();
         }
         let is_live = |validator| !self.workplan.has_stalled(validator);

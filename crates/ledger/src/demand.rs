@@ -19,12 +19,12 @@ impl Depth {
     /// Half as far again is more than honest estimates differ by. So where some lanes stop at the
     /// reach, those that finish refute the backers too.
     fn reaching(rules: &Rules, depth_us: u64) -> Self {
-        Self { depth_us, reach_us: (depth_us * 3 / 2 * crate::knob("REACH", 1)).max(depth_us).min(rules.check_limit_us) }
+        Self { depth_us, reach_us: (depth_us * 3 / 2).min(rules.check_limit_us) }
     }
 
     /// W2: for when lanes have no time to spare. A depth of `check_limit` asks for the plain rule.
     pub fn hurried(rules: &Rules) -> Self {
-        if rules.depth_us == rules.check_limit_us || crate::knob("HURRY", 1) == 0 {
+        if rules.depth_us == rules.check_limit_us {
             return Self::reaching(rules, rules.depth_us);
         }
         Self::reaching(rules, (rules.depth_us * 4 / 5).max(rules.refuting_us()))
@@ -38,9 +38,9 @@ impl Ledger {
         let rules = &self.rules;
         let approvals = open.reports_as(Role::Checker).filter(|r| r.finding == Finding::Valid);
         let refuting = approvals
-            .filter(|report| !self.is_benched(report.validator) && crate::knob("DEEPER", 1) == 1)
+            .filter(|report| !self.is_benched(report.validator))
             .filter(|report| refutes(rules.check_limit_us, report.estimate_us, rules.slash_factor))
-            .map(|report| rules.refuting(report.estimate_us));
+            .map(|report| rules.estimate_refuting(report.estimate_us));
         Depth::reaching(rules, refuting.fold(rules.depth_us, u64::max))
     }
 }

@@ -20,6 +20,17 @@ fn patience_us(rules: &Rules) -> u64 {
     2 * rules.back_limit_us + SECOND_US
 }
 
+/// Drawn at once, so that the slowest machines are not waited for. Whoever vouches cannot check,
+/// so a network with few validators to spare draws none.
+fn spare_backers(rules: &Rules) -> usize {
+    (rules.backers * 2 / 3).min((rules.validators - rules.backers - rules.checkers) / 8).into()
+}
+
+/// These come in pairs, since a slow checker takes two more to outweigh (S2).
+fn spare_checkers(rules: &Rules) -> usize {
+    (rules.checkers / 15 * 2).into()
+}
+
 pub(crate) fn backer_draws_max(rules: &Rules) -> usize {
     usize::from(rules.backers) + FURTHER_BACKERS
 }
@@ -27,7 +38,7 @@ pub(crate) fn backer_draws_max(rules: &Rules) -> usize {
 impl Ledger {
     pub(crate) fn is_overdue(&self, seat: &Seat, at_us: u64) -> bool {
         let is_busy = self.validators()[usize::from(seat.validator)].answered_us > seat.drawn_us;
-        let patience_us = patience_us(&self.rules) * if is_busy { crate::knob("BUSY", BUSY_PATIENCE) } else { 1 };
+        let patience_us = patience_us(&self.rules) * if is_busy { BUSY_PATIENCE } else { 1 };
         seat.answer == Answer::Awaited && at_us >= seat.drawn_us + patience_us
     }
 
@@ -35,7 +46,7 @@ impl Ledger {
     pub(crate) fn lanes_are_full(&self) -> bool {
         let seats = usize::from(self.rules.backers) + usize::from(self.rules.checkers);
         let routine = self.open.len() - self.open_disputes();
-        routine * seats >= crate::knob("SEATS", SEATS_PER_LANE as u64) as usize * usize::from(self.rules.validators)
+        routine * seats >= SEATS_PER_LANE * usize::from(self.rules.validators)
     }
 
     /// A pass is replaced by one draw. Silence is replaced by two, since it costs a wait each time.
@@ -44,14 +55,14 @@ impl Ledger {
         let overdue = |seat: &Seat| self.is_overdue(seat, self.now_us);
         let hopeful = self.possible_backers(open).filter(|seat| !overdue(seat)).count();
         let met_silence = open.backers.iter().any(overdue);
-        let wanted = if met_silence { 2 * missing } else { missing } + crate::knob("SB", 1) as usize;
+        let wanted = if met_silence { 2 * missing } else { missing } + spare_backers(&self.rules);
         wanted.saturating_sub(hopeful).min(backer_draws_max(&self.rules) - open.backers.len())
     }
 
     /// Enough to make up a margin that is `short` at the response rate seen, with half to spare.
     pub(crate) fn checkers_to_draw(&self, open: &OpenBlock, short: u32) -> usize {
         let checkers = usize::from(self.rules.checkers);
-        let Some(last) = open.checkers.last() else { return checkers + crate::knob("SC", 2) as usize };
+        let Some(last) = open.checkers.last() else { return checkers + spare_checkers(&self.rules) };
         if self.now_us < last.drawn_us + patience_us(&self.rules) {
             return 0;
         }

@@ -12,6 +12,7 @@ mod block;
 mod closing;
 mod demand;
 mod draw_sizes;
+mod forecast;
 mod ledger;
 mod lifecycle;
 mod offences;
@@ -31,10 +32,3 @@ pub use offences::{Offence, OffenceKind};
 pub use roster::{Absence, BenchCause, INITIAL_STAKE, Validator};
 
 const SECOND_US: u64 = 1_000_000;
-
-/// Picks a rival design for a measurement, from the environment variable `K_<name>`.
-pub fn knob(name: &'static str, default: u64) -> u64 {
-    static K: std::sync::OnceLock<Vec<(String, u64)>> = std::sync::OnceLock::new();
-    let k = K.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
-    k.iter().find(|k| k.0 == name).map_or(default, |k| k.1)
-}

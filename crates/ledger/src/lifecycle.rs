@@ -98,7 +98,7 @@ impl Ledger {
         };
         let age_us = self.now_us - open.logged_us;
         if age_us >= ROUTINE_LIMIT_US
-            || (age_us >= UNDECIDED_US && self.open_disputes() < DISPUTES_TO_WAIT_FOR * crate::knob("AGED", 1) as usize)
+            || (age_us >= UNDECIDED_US && self.open_disputes() < DISPUTES_TO_WAIT_FOR)
         {
             return Step::Escalate;
         }

@@ -1,18 +1,21 @@
-//! Which lanes go first on which dispute, and which disputes are given up (W3 to W6).
+//! Which lanes go first on which dispute, and which disputes are given up (W2, W4 to W7).
 //!
-//! The plan only orders work. Any validator's report counts whether it was booked or not, so a
-//! wrong forecast, or a lie that causes one, can cost time but cannot change a verdict's rule.
+//! The plan only orders work. A report counts whether its author was booked or not, so a wrong
+//! forecast, or a lie that causes one, costs time and nothing else.
 
 use crate::{
-    Dispute, Effects, Ledger, OpenBlock, SECOND_US,
+    Call, Dispute, Effects, Ledger, OpenBlock,
     demand::{Depth, agreeing_reports, work_us},
+    forecast::{Forecast, LaneState, Task},
 };
 use lattice_protocol::{Role, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// A lane has stalled when a report takes twice its forecast and this much more.
-const STALL_GRACE_US: u64 = 3 * SECOND_US;
+/// One validator in this many is booked beyond the quorum, since forecasts are rough.
+const SPARE_DIVISOR: usize = 45;
+/// A dispute that lacks only one validator in this many has its last reports hurried.
+const FEW_DIVISOR: usize = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Workplan {
@@ -26,10 +29,10 @@ pub(crate) struct Workplan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Crew {
     pub depth: Depth,
-    pub is_urgent: bool,
-    pub takes_spares: bool,
-    hurried: bool,
-    work_us: u64,
+    is_hurried: bool,
+    is_urgent: bool,
+    /// Whether idle lanes join in.
+    takes_spares: bool,
     queue: Queue,
     /// Its place in the queue: the order of admission, or before that of opening.
     turn: u64,
@@ -43,18 +46,10 @@ enum Queue {
     /// No longer than a good block.
     Quick,
     Long,
-    /// Not admitted: a quorum could not finish it in time.
+    /// Not admitted, since a quorum could not finish it in time.
     Shed,
     /// Only waits for stragglers.
     Settled,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct LaneState {
-    /// The dispute that should be running, and since when.
-    running: Option<(u64, u64)>,
-    /// It missed a forecast badly and has not reported in a dispute since.
-    stalled: bool,
 }
 
 impl Workplan {
@@ -68,13 +63,17 @@ impl Workplan {
     }
 
     pub fn has_stalled(&self, validator: ValidatorId) -> bool {
-        self.lanes[usize::from(validator)].stalled
+        self.lanes[usize::from(validator)].has_stalled
     }
 }
 
 impl Crew {
-    pub fn has(&self, validator: ValidatorId) -> bool {
-        self.members.binary_search(&validator).is_ok()
+    /// What the dispute asks of a validator that has not reported.
+    pub fn call(&self, validator: ValidatorId) -> Option<Call> {
+        if self.members.binary_search(&validator).is_err() {
+            return self.takes_spares.then_some(Call::Spare);
+        }
+        Some(if self.is_urgent { Call::Urgent } else { Call::Booked })
     }
 
     pub fn rank(&self) -> u64 {
@@ -82,173 +81,105 @@ impl Crew {
     }
 }
 
+/// An open dispute while it is being planned.
+struct Case<'a> {
+    open: &'a OpenBlock,
+    dispute: Dispute,
+    is_long: bool,
+}
+
 impl Ledger {
     /// Runs last in each height, so every open dispute has a crew between heights.
     pub(crate) fn share_work(&mut self, effects: &Effects) {
-        let is_calm = self.open_blocks().all(|open| open.dispute().is_none());
-        if is_calm && self.workplan.crews.is_empty() {
+        if self.open_disputes() == 0 && self.workplan.crews.is_empty() {
             return;
         }
-        let mut plan = Workplan::clone(&self.workplan);
+        let Workplan { crews: mut old, mut lanes, mut admissions } = (*self.workplan).clone();
         for (_, report) in effects.counted.iter().filter(|(_, r)| r.role == Role::Escalation) {
-            plan.lanes[usize::from(report.validator)].stalled = false;
+            lanes[usize::from(report.validator)].has_stalled = false;
         }
-        let mut cases = self.cases(std::mem::take(&mut plan.crews));
-        cases.sort_by_key(|case| case.crew.rank());
-        let mut forecast = Forecast::new(self, plan.lanes);
-        for mut case in cases {
-            forecast.staff(&mut case, &mut plan.admissions);
-            plan.crews.insert(case.dispute.number, case.crew);
+        let cases: Vec<Case> = self.open_blocks().filter_map(|open| self.case(open)).collect();
+        let review = |case| (case, self.review(case, old.remove(&case.dispute.number), &cases));
+        let mut reviewed: Vec<(&Case, Crew)> = cases.iter().map(review).collect();
+        reviewed.sort_by_key(|(_, crew)| crew.rank());
+
+        let (mut forecast, mut crews) = (Forecast::new(self, lanes), BTreeMap::new());
+        for (case, mut crew) in reviewed {
+            self.staff(case, &mut crew, &mut forecast, &mut admissions);
+            crews.insert(case.dispute.number, crew);
         }
-        plan.lanes = forecast.into_lanes();
-        self.workplan = Arc::new(plan);
+        self.workplan = Arc::new(Workplan { crews, lanes: forecast.into_states(), admissions });
     }
 
-    /// Brings each open dispute's depth, cost and queue up to date.
-    fn cases(&self, mut crews: BTreeMap<u64, Crew>) -> Vec<Case<'_>> {
-        let (rules, hurried_depth) = (&self.rules, Depth::hurried(&self.rules));
-        let disputes = self.open_blocks().filter_map(|open| Some((open, *open.dispute()?)));
-        let is_long = |open| work_us(open, hurried_depth) > rules.back_limit_us;
-        let disputes: Vec<_> = disputes.map(|(open, d)| (open, d, is_long(open))).collect();
-        let backlog = disputes.iter().filter(|(_, d, long)| *long && d.settled_us.is_none()).count();
-        let count = disputes.len();
-        let case = |(open, dispute, is_long): (_, Dispute, bool)| {
-            let old = crews.remove(&dispute.number);
-            let is_late = self.now_us + rules.window_us / 3 >= dispute.deadline_us;
-            let hurried = backlog > 1 || is_late || old.as_ref().is_some_and(|old| old.hurried);
-            let depth = if hurried { hurried_depth } else { self.full_depth(open) };
-            let queue = match old.as_ref().map_or(Queue::Shed, |old| old.queue) {
+    fn case<'a>(&self, open: &'a OpenBlock) -> Option<Case<'a>> {
+        let dispute = *open.dispute()?;
+        let is_long = work_us(open, Depth::hurried(&self.rules)) > self.rules.back_limit_us;
+        Some(Case { open, dispute, is_long })
+    }
+
+    /// Brings all but a crew's members up to date.
+    fn review(&self, case: &Case, old: Option<Crew>, all: &[Case]) -> Crew {
+        let (rules, Case { open, dispute, is_long }) = (&self.rules, case);
+        let (was_hurried, queue, turn, members) = match old {
+            Some(old) => (old.is_hurried, old.queue, old.turn, old.members),
+            None => (false, Queue::Shed, dispute.number, Vec::new()),
+        };
+        let age_us = self.now_us - dispute.opened_us;
+        // W2
+        let backlog = all.iter().filter(|case| case.is_long && case.dispute.settled_us.is_none());
+        let is_late = self.now_us + rules.window_us / 3 >= dispute.deadline_us;
+        let is_hurried = was_hurried || is_late || backlog.count() > 1;
+        // W7
+        let few = 1..=usize::from(rules.validators).div_ceil(FEW_DIVISOR);
+        let lacks_few = few.contains(&rules.quorum().saturating_sub(open.evidence.len()));
+        Crew {
+            depth: if is_hurried { Depth::hurried(rules) } else { self.full_depth(open) },
+            is_hurried,
+            is_urgent: lacks_few && age_us >= rules.window_us / 3,
+            // Every node must verify each report, and in a storm that is the next bottleneck.
+            takes_spares: all.len() == 1 || age_us >= rules.window_us / 7,
+            queue: match queue {
                 _ if dispute.settled_us.is_some() => Queue::Settled,
                 _ if !is_long => Queue::Quick,
                 Queue::Shed => Queue::Shed,
                 _ => Queue::Long,
-            };
-            let (turn, members) = old.map_or((dispute.number, Vec::new()), |o| (o.turn, o.members));
-            let work_us = work_us(open, depth);
-            let is_young = self.now_us < dispute.opened_us + rules.window_us / 7;
-            let takes_spares = count == 1 || !is_young || match crate::knob("HOLD", 1) { 0 => true, 1 => is_long, _ => false };
-            Case { open, dispute, crew: Crew { depth, is_urgent: false, takes_spares, hurried, work_us, queue, turn, members } }
-        };
-        disputes.into_iter().map(case).collect()
-    }
-}
-
-struct Case<'a> {
-    open: &'a OpenBlock,
-    dispute: Dispute,
-    crew: Crew,
-}
-
-/// When each lane will be free, as disputes are taken in the order in which lanes serve them.
-struct Forecast<'a> {
-    ledger: &'a Ledger,
-    lanes: Vec<Outlook>,
-}
-
-struct Outlook {
-    state: LaneState,
-    /// Wall time for a median machine's second of work, in millionths.
-    pace_ppm: u64,
-    /// `None` while nothing is booked.
-    free_us: Option<u64>,
-    is_reliable: bool,
-}
-
-impl<'a> Forecast<'a> {
-    fn new(ledger: &'a Ledger, states: Vec<LaneState>) -> Self {
-        let outlook = |(id, state): (ValidatorId, LaneState)| {
-            let (ratio_ppm, validator) = (ledger.ratio_ppm(id), ledger.validators()[usize::from(id)]);
-            let is_reliable = ratio_ppm.is_some() && validator.absent.is_none() && !state.stalled;
-            let ratio_ppm = u64::from(ratio_ppm.unwrap_or(1_000_000)).min(10_000_000);
-            // Routine duties take about an eighth of a median lane, and more of a slower one.
-            let routine_ppm = if validator.can_be_drawn() { ratio_ppm / 8 } else { 0 };
-            let pace_ppm = ratio_ppm * 1_000_000 / (1_000_000 - routine_ppm.min(500_000));
-            Outlook { state, pace_ppm, free_us: None, is_reliable }
-        };
-        Self { ledger, lanes: (0..).zip(states).map(outlook).collect() }
-    }
-
-    fn into_lanes(self) -> Vec<LaneState> {
-        let state = |lane: Outlook| LaneState {
-            running: lane.state.running.filter(|_| lane.free_us.is_some()),
-            ..lane.state
-        };
-        self.lanes.into_iter().map(state).collect()
-    }
-
-    /// Adds the dispute to this lane's work, and says whether its report can be counted on.
-    fn book(&mut self, validator: ValidatorId, case: &Case) -> bool {
-        let (lane, now_us) = (&mut self.lanes[usize::from(validator)], self.ledger.now_us);
-        let cost_us = lane.cost_us(case);
-        lane.free_us = Some(match lane.free_us {
-            Some(free_us) => free_us + cost_us,
-            None => {
-                let running = lane.state.running.filter(|run| run.0 == case.dispute.number);
-                let (_, since_us) = *lane.state.running.insert(running.unwrap_or((case.dispute.number, now_us)));
-                if now_us > since_us + 2 * cost_us + STALL_GRACE_US {
-                    (lane.state.stalled, lane.is_reliable) = (true, false);
-                }
-                now_us.max(since_us + cost_us)
-            }
-        });
-        lane.is_reliable
-    }
-
-    fn staff(&mut self, case: &mut Case, admissions: &mut u64) {
-        let (rules, now_us) = (&self.ledger.rules, self.ledger.now_us);
-        if case.crew.queue == Queue::Settled {
-            return case.crew.members.clear();
+            },
+            turn,
+            members,
         }
-        let mut taken = vec![false; self.lanes.len()];
-        case.open.evidence.iter().for_each(|report| taken[usize::from(report.validator)] = true);
-        case.crew.members.retain(|&member| !std::mem::replace(&mut taken[usize::from(member)], true));
-        let expected = case.crew.members.iter().filter(|&&member| self.book(member, case)).count();
+    }
 
-        let agreeing = agreeing_reports(rules, case.open);
-        let is_ageing = now_us >= case.dispute.opened_us + rules.window_us / 3;
-        let few = usize::from(rules.validators).div_ceil(crate::knob("FEW", 20) as usize);
-        case.crew.is_urgent = crate::knob("URGENT", 1) == 1 && is_ageing && (1..=few).contains(&rules.quorum().saturating_sub(case.open.evidence.len()));
-        let spare = usize::from(rules.validators) * crate::knob("SPARE", 20) as usize / 900;
-        let wanted = match rules.quorum().saturating_sub(agreeing) {
-            _ if crate::knob("SHARE", 1) == 0 => usize::MAX,
+    /// W4 and W6: books lanes until a quorum of like reports can be expected.
+    fn staff(&self, case: &Case, crew: &mut Crew, forecast: &mut Forecast, admissions: &mut u64) {
+        let (rules, Case { open, dispute, .. }) = (&self.rules, case);
+        if crew.queue == Queue::Settled {
+            return crew.members.clear();
+        }
+        let task = Task { dispute: dispute.number, work_us: work_us(open, crew.depth) };
+        let mut is_free = vec![true; rules.validators.into()];
+        open.evidence.iter().for_each(|report| is_free[usize::from(report.validator)] = false);
+        crew.members.retain(|&member| std::mem::take(&mut is_free[usize::from(member)]));
+        let expected = crew.members.iter().filter(|&&member| forecast.book(member, task)).count();
+
+        let spare = usize::from(rules.validators) / SPARE_DIVISOR;
+        let wanted = match rules.quorum().saturating_sub(agreeing_reports(rules, open)) {
+            // A quorum agrees and that has not settled it, so any report may matter.
             0 => usize::MAX,
-            missing => (missing + spare).saturating_sub(expected),
+            missing if missing + spare > expected => missing + spare - expected,
+            _ => return,
         };
-        if wanted == 0 {
-            return;
-        }
-        let others = (0..).zip(&self.lanes).filter(|&(id, _)| !taken[usize::from(id)]);
-        let (reliable, doubtful): (Vec<_>, Vec<_>) = others.partition(|(_, lane)| lane.is_reliable);
-        let finish = |&(id, lane): &(ValidatorId, &Outlook)| {
-            (lane.free_us.unwrap_or(now_us) + lane.cost_us(case), id)
-        };
-        let mut recruits: Vec<(u64, ValidatorId)> = reliable.iter().map(finish).collect();
-        let are_too_few = recruits.len() < wanted;
-        if !are_too_few {
-            recruits.select_nth_unstable(wanted - 1);
-            recruits.truncate(wanted);
-        }
-        if case.crew.queue == Queue::Shed {
-            let finish_us = recruits.iter().map(|&(finish_us, _)| finish_us).max().unwrap_or(0);
-            let has_backlog = self.lanes.iter().any(|lane| lane.free_us.is_some());
-            if crate::knob("SHED", 1) == 1 && has_backlog && finish_us + crate::knob("MARGIN", 5) * SECOND_US > case.dispute.deadline_us {
+        let (recruits, finish_us) = forecast.soonest(wanted, task, &is_free);
+        if crew.queue == Queue::Shed {
+            if finish_us + rules.window_us / 7 > dispute.deadline_us && forecast.has_bookings() {
                 return;
             }
-            (case.crew.queue, case.crew.turn) = (Queue::Long, *admissions);
+            (crew.queue, crew.turn) = (Queue::Long, *admissions);
             *admissions += 1;
         }
-        let on_trial = doubtful.iter().filter(|(_, lane)| are_too_few || lane.free_us.is_none());
-        let recruits: Vec<_> = recruits.iter().map(|r| r.1).chain(on_trial.map(|l| l.0)).collect();
         for recruit in recruits {
-            self.book(recruit, case);
-            case.crew.members.push(recruit);
+            forecast.book(recruit, task);
+            crew.members.push(recruit);
         }
-        case.crew.members.sort_unstable();
-    }
-}
-
-impl Outlook {
-    fn cost_us(&self, case: &Case) -> u64 {
-        case.crew.work_us * self.pace_ppm / 1_000_000
+        crew.members.sort_unstable();
     }
 }

@@ -98,11 +98,11 @@ impl Rules {
 
     /// The least estimate that refutes any backer.
     pub fn refuting_us(&self) -> u64 {
-        self.refuting(self.back_limit_us)
+        self.estimate_refuting(self.back_limit_us)
     }
 
     /// The least estimate beyond `slash_factor` times this one.
-    pub fn refuting(&self, estimate_us: u64) -> u64 {
+    pub fn estimate_refuting(&self, estimate_us: u64) -> u64 {
         estimate_us.saturating_mul(self.slash_factor.0.into()) / 1000 + 1
     }
 

@@ -1,9 +1,9 @@
 //! A lane on a machine that does what a test tells it.
 
 use lattice_execution::{Lane, LocalError, Meter, Output, Schedule, Slice};
-use lattice_ledger::{Agenda, Duty, DutyKind};
+use lattice_ledger::{Agenda, Call, Duty, DutyKind};
 use lattice_protocol::{Block, HexBytes, Reading, Rules};
-use lattice_rules::Calibration;
+use lattice_rules::{Calibration, Log2, calibration::Profile};
 use std::{
     cell::{RefCell, RefMut},
     rc::Rc,
@@ -15,15 +15,18 @@ const PROBE_NS: u32 = 1_000_000;
 /// A duty on a valid block that takes `units` microseconds, run as deep as the rules allow.
 pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
     let block = Block { shard: 0, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
-    let rules = Rules::default();
+    let (rules, probe) = (Rules::default(), Log2::of(PROBE_NS.into()));
+    let depth_us = if kind == DutyKind::Back { rules.back_limit_us } else { rules.check_limit_us };
     Duty {
         block,
         reference: block.reference(),
         kind,
-        depth_us: if kind == DutyKind::Back { rules.back_limit_us } else { rules.check_limit_us },
+        call: if kind == DutyKind::Dispute { Call::Booked } else { Call::Seated },
+        depth_us,
+        reach_us: depth_us,
         rank: slot.into(),
         deadline_us: u64::MAX,
-        calibration: Calibration { average_ppm: 1_000_000 },
+        calibration: Calibration { reference: probe, profile: Profile::new(probe) },
     }
 }
 
@@ -33,6 +36,8 @@ pub struct Script {
     pub errors: u32,
     /// How many of the next runs have uneven chunks.
     pub noisy_runs: u32,
+    /// How many of the next probes read three times too long.
+    pub wild_probes: u32,
 }
 
 pub struct Scripted(Rc<RefCell<Script>>);
@@ -51,7 +56,9 @@ impl Meter for Scripted {
     type Run = Run;
 
     fn probe(&mut self) -> u32 {
-        (f64::from(PROBE_NS) * self.0.borrow().slowness) as u32
+        let mut script = self.0.borrow_mut();
+        let noise = if take_one(&mut script.wild_probes) { 3.0 } else { 1.0 };
+        (f64::from(PROBE_NS) * script.slowness * noise) as u32
     }
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
@@ -86,7 +93,7 @@ pub struct Bench {
 
 impl Bench {
     pub fn with(duties: &[Duty]) -> Self {
-        let script = Rc::new(RefCell::new(Script { slowness: 1.0, errors: 0, noisy_runs: 0 }));
+        let script = Rc::new(RefCell::new(Script { slowness: 1.0, errors: 0, noisy_runs: 0, wild_probes: 0 }));
         let lane = Lane::new(Scripted(script.clone()), Rules::default());
         let mut bench = Self { lane, held_us: 0, script };
         bench.assign(duties);
