@@ -8,9 +8,9 @@ use lattice_testnet::{
 };
 
 pub const CARTEL: &str = "cartel";
-/// The cartel steers the trim of this many honest validators.
-const VICTIMS: usize = 3;
-/// When an attack begins, unless it is on the cold start.
+/// The honest validators whose trims the cartel steers.
+pub const VICTIMS: &str = "victims";
+/// When events begin, unless they attack the cold start. A [`Lie`] is told from the start.
 const ONSET_S: u64 = 60;
 const DURATION_S: u64 = 1200;
 
@@ -40,14 +40,13 @@ impl Attack {
         let (Some(lie), Entry::Report(signed)) = (self.lie, entry) else { return };
         let Report { validator, block, reading } = &mut signed.message;
         let Some(open) = ledger.open_block(block.shard, block.slot) else { return };
-        let is_told = plan.block(block.shard, block.slot).is_some_and(|planned| {
-            planned.truth == Truth::Good && planned.due.as_secs() >= ONSET_S
-        });
+        let is_told =
+            plan.block(block.shard, block.slot).is_some_and(|planned| planned.truth == Truth::Good);
         if !is_told || reading.finding != Finding::Valid || !plan.groups[CARTEL].contains(validator)
         {
             return;
         }
-        let is_victim = |validator| plan.groups["victims"].contains(&validator);
+        let is_victim = |validator| plan.groups[VICTIMS].contains(&validator);
         let (time, ratio, probe) = match lie {
             Lie::Probe(factor) => (1.0, 1.0, factor),
             Lie::TimeAndRatio(factor) => (factor, factor, 1.0),
@@ -80,7 +79,7 @@ fn flipping(kind: &str, group: &str, factor: f64, period_s: u64) -> String {
 fn attack(name: &str, tables: &str, groups: &str, events: &str, lie: Option<Lie>) -> Attack {
     let objections = event("false-timeouts", CARTEL, 0, "per_minute = 2");
     // A factor of 1 changes nothing, but tells the audit that these reports are not honest.
-    let marker = lie.map(|_| event("misreport", CARTEL, ONSET_S, "factor = 1.0"));
+    let marker = lie.map(|_| event("misreport", CARTEL, 0, "factor = 1.0"));
     let toml = format!(
         "duration = '{DURATION_S}s'\n{tables}\n[groups]\n{groups}\n{events}{objections}{}\
          [[event]]\nkind = 'slow-blocks'\nat = '0s'\nper_minute = 1\nwork = '30s'\n",
@@ -97,7 +96,7 @@ pub fn all() -> Vec<Attack> {
     let co_scale = |factor| scaled("co-scale", ONSET_S, factor);
     let flips = flipping("co-scale", CARTEL, 3.0, 120);
     let steer = |name, tables, away: u16, factor| {
-        let mut groups = format!("{random}\nvictims = {{ count = {VICTIMS} }}\n");
+        let mut groups = format!("{random}\nvictims = {{ count = 1 }}\n");
         let mut crash = String::new();
         if away > 0 {
             groups += &format!("away = {{ count = {away} }}");

@@ -2,7 +2,7 @@
 //! would estimate for a good block now. A third that sides against one can pull the quantile to the
 //! honest median and no further, so an estimate within the factor of that median is safe.
 
-use crate::attacks::CARTEL;
+use crate::attacks::{CARTEL, VICTIMS};
 use lattice_ledger::Ledger;
 use lattice_protocol::ValidatorId;
 use lattice_testnet::{
@@ -16,13 +16,17 @@ use std::{
     time::Duration,
 };
 
+const SETTLING: Duration = Duration::from_secs(300);
+
 #[derive(Default)]
 pub struct Exposure {
     pub estimates: usize,
     /// Estimates beyond the slashing factor from the honest median.
     pub beyond: usize,
-    /// The largest factor between an estimate and the honest median.
+    /// The largest factor between an estimate and the honest median, once trims have had time.
     pub farthest: f64,
+    /// The victims' estimates ÷ the honest median, over the same time.
+    pub steered: Vec<f64>,
     /// Validators that were ever suspected of co-scaling.
     pub suspected_liars: usize,
     pub suspected_honest: usize,
@@ -75,16 +79,25 @@ impl<'a> Survey<'a> {
         let estimates = self.machines.iter_mut().filter_map(|(validator, machine)| {
             let (time, probe) = machine(shard);
             let probe_ns = (MEDIAN_PROBE_NS * probe) as u32;
-            Some(time / f64::from(ledger.calibration(*validator)?.ratio_ppm(probe_ns)?))
+            Some((
+                *validator,
+                time / f64::from(ledger.calibration(*validator)?.ratio_ppm(probe_ns)?),
+            ))
         });
-        let mut estimates: Vec<f64> = estimates.collect();
-        estimates.sort_by(f64::total_cmp);
-        for estimate in &estimates {
-            let median = estimates[estimates.len() / 2];
+        let mut estimates: Vec<_> = estimates.collect();
+        estimates.sort_by(|a, b| a.1.total_cmp(&b.1));
+        for (validator, estimate) in &estimates {
+            let median = estimates[estimates.len() / 2].1;
             let factor = (estimate / median).max(median / estimate);
             self.exposure.estimates += 1;
             self.exposure.beyond += usize::from(factor > rules.slash_factor.into());
-            self.exposure.farthest = self.exposure.farthest.max(factor);
+            if now > SETTLING {
+                self.exposure.farthest = self.exposure.farthest.max(factor);
+                if self.plan.groups.get(VICTIMS).is_some_and(|victims| victims.contains(validator))
+                {
+                    self.exposure.steered.push(estimate / median);
+                }
+            }
         }
     }
 

@@ -69,6 +69,8 @@ fn row(name: &str, runs: &[Run]) -> String {
     let most = |field: fn(&Run) -> f64| runs.iter().map(field).fold(0.0, f64::max);
     let closest = runs.iter().filter_map(|run| run.summary.closest_honest_report);
     let executions = sum(|run| run.summary.executions as usize) as f64;
+    let steered: Vec<f64> = runs.iter().flat_map(|run| run.exposure.steered.clone()).collect();
+    let steering = steered.iter().map(|factor| factor.ln()).sum::<f64>() / steered.len() as f64;
     let cells = [
         name.to_owned(),
         sum(|run| run.summary.whole.disputes).to_string(),
@@ -78,6 +80,7 @@ fn row(name: &str, runs: &[Run]) -> String {
         sum(|run| run.summary.whole.bad_accepted).to_string(),
         format!("{:.2}", closest.map(|headroom| headroom.factor).fold(f64::INFINITY, f64::min)),
         format!("{:.2}", most(|run| run.exposure.farthest)),
+        if steered.is_empty() { String::new() } else { format!("{:.2}", steering.exp()) },
         format!(
             "{:.1}",
             1e6 * sum(|run| run.exposure.beyond) as f64 / sum(|run| run.exposure.estimates) as f64
@@ -112,9 +115,9 @@ fn main() -> anyhow::Result<()> {
     let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
     println!(
         "| Attack | Disputes | Honest slashed | Honest objections | Good rejected | Bad accepted \
-         | Headroom | Farthest | Exposed per million | Shift | Suspected: liars / honest \
+         | Headroom | Farthest | Victim | Exposed per million | Shift | Suspected: liars / honest \
          | % repeated / withheld |\n{}|\n{}",
-        "|---".repeat(12),
+        "|---".repeat(13),
         rows.join("\n")
     );
     Ok(())
