@@ -26,9 +26,9 @@ enum Lie {
     Probe(f64),
     /// Multiplies time and ratio, and tells the probe truly.
     TimeAndRatio(f64),
-    /// Multiplies time and ratio where a victim checks and divides them elsewhere, which lowers the
-    /// victims' trims. In disputes it reports as low as it dares, to bring the upper bound down.
-    Steer(f64),
+    /// Multiplies time and ratio by one factor where a victim checks and by a smaller one elsewhere,
+    /// which lowers the victim's trim. In disputes it reports low, to bring the upper bound down.
+    Steer((f64, f64)),
 }
 
 impl Attack {
@@ -51,10 +51,10 @@ impl Attack {
             Lie::Probe(factor) => (1.0, 1.0, factor),
             Lie::TimeAndRatio(factor) => (factor, factor, 1.0),
             Lie::Steer(_) if open.dispute().is_some() => (0.65, 1.0, 1.0),
-            Lie::Steer(factor) if open.checkers.iter().any(|seat| is_victim(seat.validator)) => {
+            Lie::Steer((factor, _)) if open.checkers.iter().any(|seat| is_victim(seat.validator)) => {
                 (factor, factor, 1.0)
             }
-            Lie::Steer(factor) => (1.0 / factor, 1.0 / factor, 1.0),
+            Lie::Steer((_, factor)) => (factor, factor, 1.0),
         };
         reading.time_us = (reading.time_us as f64 * time) as u64;
         reading.ratio_ppm = (f64::from(reading.ratio_ppm) * ratio) as u32;
@@ -95,14 +95,14 @@ pub fn all() -> Vec<Attack> {
         |kind, at_s, factor: f64| event(kind, CARTEL, at_s, &format!("factor = {factor:?}"));
     let co_scale = |factor| scaled("co-scale", ONSET_S, factor);
     let flips = flipping("co-scale", CARTEL, 3.0, 120);
-    let steer = |name, tables, away: u16, factor| {
+    let steer = |name, tables, away: u16, factors| {
         let mut groups = format!("{random}\nvictims = {{ count = 1 }}\n");
         let mut crash = String::new();
         if away > 0 {
             groups += &format!("away = {{ count = {away} }}");
             crash = event("crash", "away", ONSET_S, "until = '1000s'");
         }
-        attack(name, tables, &groups, &crash, Some(Lie::Steer(factor)))
+        attack(name, tables, &groups, &crash, Some(Lie::Steer(factors)))
     };
     let movers = |count| format!("{few}\nmovers = {{ count = {count} }}");
     let returns = |disk| {
@@ -126,11 +126,12 @@ pub fn all() -> Vec<Attack> {
         attack("time and ratio ×3", "", &random, "", Some(Lie::TimeAndRatio(3.0))),
         attack("shaded ×1.6", "", &random, &scaled("misreport", ONSET_S, 1.6), None),
         attack("shaded ×0.6", "", &random, &scaled("misreport", ONSET_S, 0.6), None),
-        steer("steering ×3", "", 0, 3.0),
-        steer("steering ×1.3", "", 0, 1.3),
-        steer("steering, 8 checkers", "[network]\ncheckers = 8", 0, 1.3),
-        steer("steering, 140 absent", "", 140, 1.3),
-        steer("steering, 250 absent", "", 250, 1.3),
+        steer("steering ×3", "", 0, (3.0, 0.33)),
+        steer("steering ×1.3", "", 0, (1.3, 0.77)),
+        steer("steering past own trim", "", 0, (0.87, 0.51)),
+        steer("steering, 8 checkers", "[network]\ncheckers = 8", 0, (1.3, 0.77)),
+        steer("steering, 140 absent", "", 140, (1.3, 0.77)),
+        steer("steering, 250 absent", "", 250, (1.3, 0.77)),
         attack("cold start ×3", "", &random, &scaled("co-scale", 0, 3.0), None),
         attack("cold start ×0.33", "", &random, &scaled("co-scale", 0, 0.33), None),
         for_70_minutes(attack("return, new hardware", "", &movers(100), &returns("kept"), None)),
