@@ -1,6 +1,7 @@
 //! The exit codes that `lattice --help` lists.
 
 use lattice_api::client::ClientError;
+use lattice_testnet::run::StartError;
 use std::{io, process::ExitCode};
 
 const BAD_INPUT: u8 = 2;
@@ -23,5 +24,6 @@ pub fn report(error: anyhow::Error) -> ExitCode {
         eprintln!("error: {error:#}");
     }
     let is_transient = error.downcast_ref().is_some_and(ClientError::is_transient);
-    ExitCode::from(if is_transient || error.is::<Unavailable>() { UNAVAILABLE } else { BAD_INPUT })
+    let is_unavailable = error.is::<Unavailable>() || error.is::<StartError>();
+    ExitCode::from(if is_transient || is_unavailable { UNAVAILABLE } else { BAD_INPUT })
 }

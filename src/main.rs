@@ -41,8 +41,16 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a test network of real processes through a scenario, and audit it
+    Run(lattice_testnet::run::Args),
     /// Simulate a scenario in virtual time, with the real rules, ledger and lanes
     Sim(lattice_testnet::sim::Args),
+    /// List the built-in scenarios, or print one
+    Scenarios(lattice_testnet::commands::ScenariosArgs),
+    /// Check a run's records against the promises
+    Audit(lattice_testnet::commands::AuditArgs),
+    #[command(name = lattice_testnet::validator::SUBCOMMAND, hide = true)]
+    TestValidator(lattice_testnet::validator::Args),
     /// Apply the verdict rule to disputes written as JSON
     Judge(judge::Args),
     /// Make a validator's or a producer's keys
@@ -63,7 +71,11 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
+        Command::Run(args) => lattice_testnet::run::run(args),
         Command::Sim(args) => lattice_testnet::sim::run(args),
+        Command::Scenarios(args) => lattice_testnet::commands::scenarios(args),
+        Command::Audit(args) => lattice_testnet::commands::audit(args),
+        Command::TestValidator(args) => lattice_testnet::validator::run(args),
         Command::Judge(args) => judge::run(args),
         Command::Keygen(args) => keygen::run(args),
         Command::Genesis(args) => genesis::run(args),

@@ -1,8 +1,8 @@
 //! The scenario's time, which all processes on a machine read alike from its monotonic clock.
 
+use crate::records::files;
 use rustix::time::{ClockId, clock_gettime};
 use std::{
-    fs, io,
     path::PathBuf,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -26,17 +26,14 @@ impl ScenarioClock {
     }
 
     /// Tells every process that the scenario's time is now `time_s`, which may be negative.
-    pub fn set(&self, time_s: f64) -> io::Result<()> {
-        let start_s = self.start_s.get_or_init(|| monotonic_s() - time_s);
-        let draft = self.file.with_extension("new");
-        fs::write(&draft, start_s.to_string())?;
-        fs::rename(draft, &*self.file)
+    pub fn set(&self, time_s: f64) -> anyhow::Result<()> {
+        files::write_json(&self.file, self.start_s.get_or_init(|| monotonic_s() - time_s))
     }
 
     /// Seconds since the start, negative before it. `None` until the start is set.
     pub fn seconds(&self) -> Option<f64> {
         if self.start_s.get().is_none() {
-            let start_s = fs::read_to_string(&*self.file).ok()?.parse().ok()?;
+            let start_s = files::read_json(&self.file).ok()?;
             self.start_s.get_or_init(|| start_s);
         }
         self.start_s.get().map(|start_s| monotonic_s() - start_s)

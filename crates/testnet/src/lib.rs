@@ -2,13 +2,17 @@
 
 pub mod audit;
 pub mod availability;
+mod client;
 pub mod clock;
+pub mod commands;
 pub mod conduct;
 pub mod machine;
 pub mod outcome;
 pub mod plan;
 pub mod records;
 mod report;
+pub mod run;
 pub mod scenario;
 pub mod sim;
 pub mod summary;
+pub mod validator;

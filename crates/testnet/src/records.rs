@@ -139,7 +139,7 @@ pub enum Seen {
     Verdict(VerdictSummary),
 }
 
-/// A line of `answers.jsonl`: what one node served when asked, during the run or after the drain.
+/// A line of `answers.jsonl`: what one node served after the drain.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub at_s: f64,

@@ -6,14 +6,20 @@ use crate::{
     records::{Answer, Records, Seen, Served},
 };
 use lattice_api::wire::VerdictSummary;
-use lattice_protocol::{Committee, Digest, Finality, Proof, Verdict, merkle};
+use lattice_protocol::{Committee, Digest, Finality, Proof, ValidatorId, Verdict, merkle};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 pub fn disagreements(records: &Records) -> Vec<String> {
     let mut breaches = gaps_and_repeats(records);
+    let availability = Availability::promised(&records.plan, &records.measurements.silences);
+    let connected = availability.quorum_at(records.measurements.end_s);
+    // Without a quorum at the end, there may be no node left to serve the last verdicts.
+    if !connected.is_empty() {
+        breaches.extend(vanished(records));
+    }
     let Some(served) = &records.served else { return breaches };
     breaches.extend(changed_since_sighted(&records.verdicts, served));
-    breaches.extend(nodes_behind(records, served));
+    breaches.extend(nodes_behind(records, served, connected));
     match History::new(records, served) {
         Err(cause) => breaches.push(format!("the genesis is unusable: {cause}")),
         Ok(mut history) => {
@@ -43,25 +49,27 @@ fn gaps_and_repeats(records: &Records) -> Vec<String> {
         }
         next = sequence.saturating_add(1);
     }
-    let sighted = records.blocks.iter().filter(|block| block.final_s.is_some());
-    let gone = sighted.filter(|block| !judged.contains(&(block.shard, block.slot)));
-    breaches.extend(gone.map(|block| about(block.shard, block.slot, "its verdict is gone")));
     breaches
 }
 
 fn changed_since_sighted(verdicts: &[Verdict], served: &Served) -> Vec<String> {
     let changed = served.sightings.iter().filter_map(|sighting| {
         let Seen::Verdict(seen) = &sighting.seen else { return None };
-        let kept = verdicts.get(seen.sequence as usize).map(VerdictSummary::from);
+        let kept = VerdictSummary::from(verdicts.get(seen.sequence as usize)?);
         let (validator, at_s) = (sighting.validator, sighting.at_s);
         let what = format!("validator {validator} announced another verdict at {at_s:.1} s");
-        (kept.as_ref() != Some(seen)).then(|| about(seen.shard, seen.slot, what))
+        (kept != *seen).then(|| about(seen.shard, seen.slot, what))
     });
     changed.collect()
 }
 
+fn vanished(records: &Records) -> Vec<String> {
+    let gone = records.outcomes().into_iter().filter(|(b, v)| b.final_s.is_some() && v.is_none());
+    gone.map(|(block, _)| about(block.shard, block.slot, "its verdict is gone")).collect()
+}
+
 /// A node that is stopped or cut off owes nothing. Every other must have all verdicts.
-fn nodes_behind(records: &Records, served: &Served) -> Vec<String> {
+fn nodes_behind(records: &Records, served: &Served, connected: Vec<ValidatorId>) -> Vec<String> {
     let end_s = records.measurements.end_s;
     let last_answers = served.answers.iter().filter(|answer| answer.at_s >= end_s);
     let totals: BTreeMap<_, _> = last_answers.map(|a| (a.validator, a.total)).collect();
@@ -71,8 +79,7 @@ fn nodes_behind(records: &Records, served: &Served) -> Vec<String> {
         Some(total) => Some(format!("validator {validator} ends with {total} of {owed} verdicts")),
         None => Some(format!("validator {validator} served nothing after the drain")),
     };
-    let availability = Availability::promised(&records.plan, &records.measurements.silences);
-    availability.quorum_at(end_s).into_iter().filter_map(behind).collect()
+    connected.into_iter().filter_map(behind).collect()
 }
 
 /// The recorded verdicts as a Merkle tree.

@@ -2,7 +2,7 @@
 
 use super::{Records, Served};
 use crate::{plan::Plan, scenario::Scenario};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lattice_protocol::{Proof, Verdict, text};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
@@ -22,7 +22,11 @@ pub const ANSWERS: &str = "answers.jsonl";
 pub const MEASUREMENTS: &str = "measurements.json";
 pub const SUMMARY: &str = "summary.json";
 pub const REPORT: &str = "report.html";
-const ALL: [&str; 10] = [
+/// The scenario's start, on this machine's monotonic clock.
+pub const START: &str = "start.json";
+/// Exists only while a run on several machines is going.
+pub const SESSION: &str = "session.json";
+const ALL: [&str; 12] = [
     SCENARIO,
     CLUSTER,
     GENESIS,
@@ -33,6 +37,8 @@ const ALL: [&str; 10] = [
     MEASUREMENTS,
     SUMMARY,
     REPORT,
+    START,
+    SESSION,
 ];
 
 const FORMAT: u32 = 1;
@@ -52,13 +58,38 @@ struct VerdictLine<'a> {
     proof: Option<Cow<'a, Proof>>,
 }
 
+fn create(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))
+}
+
+/// Makes the folder, and keeps other runs out of it until the result is dropped.
+pub fn lock(folder: &Path) -> Result<File> {
+    create(folder)?;
+    let lock = File::open(folder)?;
+    lock.try_lock().with_context(|| format!("another run is using {}", folder.display()))?;
+    Ok(lock)
+}
+
 /// Makes the folder, and removes an earlier run's records so that none passes for this one's.
+/// A folder of someone else's files is refused, since a real `genesis.json` could be among them.
 pub fn clear(folder: &Path) -> Result<()> {
-    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-    for path in ALL.map(|name| folder.join(name)).iter().filter(|path| path.exists()) {
-        fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    create(folder)?;
+    if !folder.join(SCENARIO).exists() {
+        let foreign = ALL.into_iter().find(|name| folder.join(name).exists());
+        let refusal = |name| anyhow!("{} holds a {name} that no run wrote", folder.display());
+        return foreign.map(refusal).map_or(Ok(()), Err);
     }
-    Ok(())
+    ALL.iter().rev().try_for_each(|name| remove(&folder.join(name)))
+}
+
+/// Removes a file or a folder, if it is there.
+pub fn remove(path: &Path) -> Result<()> {
+    let removed = match fs::symlink_metadata(path) {
+        Ok(found) if found.is_dir() => fs::remove_dir_all(path),
+        Ok(_) => fs::remove_file(path),
+        Err(_) => Ok(()),
+    };
+    removed.with_context(|| format!("cannot remove {}", path.display()))
 }
 
 pub fn write_scenario(folder: &Path, scenario: &Scenario) -> Result<()> {
@@ -117,7 +148,8 @@ fn replace(path: &Path, fill: impl FnOnce(&mut BufWriter<File>) -> Result<()>) -
         let mut file = BufWriter::new(File::create(&draft)?);
         fill(&mut file)?;
         file.into_inner()?.sync_all()?;
-        Ok(fs::rename(&draft, path)?)
+        fs::rename(&draft, path)?;
+        Ok(File::open(path.with_file_name("."))?.sync_all()?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -142,7 +174,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&read_text(path)?).with_context(|| path.display().to_string())
 }
 
-fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+pub fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let parse = |(line, number): (&str, usize)| {
         serde_json::from_str(line).with_context(|| format!("{}, line {number}", path.display()))
     };

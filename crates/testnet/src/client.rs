@@ -1,0 +1,164 @@
+//! The run's client. It knows the nodes only through their HTTP API.
+
+mod examiner;
+mod meter;
+mod producer;
+pub mod progress;
+mod readiness;
+mod watcher;
+
+use crate::{
+    clock::ScenarioClock,
+    plan::Plan,
+    records::{BlockRecord, Estimates, Measurements, Records, Served, Silence, files},
+    scenario::VERDICT_LIMIT,
+};
+use anyhow::Result;
+use lattice_api::{client::Client, wire::ProvedVerdict};
+use lattice_protocol::{Genesis, ValidatorId};
+use meter::Tally;
+use std::{
+    path::Path,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{task::JoinSet, time::sleep};
+use watcher::Sightings;
+
+/// A verdict's time is its first sight on any of this many nodes.
+const WATCHERS: usize = 3;
+/// Before asking another node, when one has failed or has nothing new.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How many nodes are asked at once, when all are.
+const CONCURRENCY: usize = 32;
+
+struct Node {
+    id: ValidatorId,
+    api: Client,
+    /// Whether it lately answered and kept up with the log.
+    is_healthy: AtomicBool,
+    tally: Mutex<Tally>,
+}
+
+pub struct Observer {
+    plan: Arc<Plan>,
+    genesis: Genesis,
+    clock: ScenarioClock,
+    nodes: Vec<Node>,
+    sightings: Mutex<Sightings>,
+    /// Every verdict, as it was first served, by many different nodes.
+    history: Mutex<Vec<ProvedVerdict>>,
+    estimates: Mutex<Estimates>,
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic in the client ends the run")
+}
+
+impl Observer {
+    pub fn new(
+        plan: Arc<Plan>,
+        clock: ScenarioClock,
+        urls: impl Iterator<Item = String>,
+        out: &Path,
+    ) -> Result<Arc<Self>> {
+        let pool = Client::new("");
+        let node = |(id, url): (_, String)| Node {
+            id,
+            api: pool.at(&url),
+            is_healthy: true.into(),
+            tally: Mutex::default(),
+        };
+        Ok(Arc::new(Self {
+            genesis: files::read_json(&out.join(files::GENESIS))?,
+            nodes: (0..).zip(urls).map(node).collect(),
+            sightings: Mutex::new(Sightings::open(&plan, &out.join(files::SIGHTINGS))?),
+            history: Mutex::default(),
+            estimates: Mutex::default(),
+            plan,
+            clock,
+        }))
+    }
+
+    fn now_s(&self) -> f64 {
+        self.clock.seconds().unwrap_or(f64::MIN)
+    }
+
+    async fn sleep_until(&self, time_s: f64) {
+        sleep(Duration::try_from_secs_f64(time_s - self.now_s()).unwrap_or_default()).await;
+    }
+
+    /// A random node, and a healthy one unless those are rare.
+    fn some_node(&self) -> &Node {
+        let draw = || &self.nodes[rand::random_range(0..self.nodes.len())];
+        std::iter::repeat_with(draw)
+            .take(16)
+            .find(|node| node.is_healthy.load(Relaxed))
+            .unwrap_or_else(draw)
+    }
+
+    /// Submits the scenario's blocks, lets their verdicts drain, and questions every node.
+    pub async fn observe(self: Arc<Self>, units_per_s: u64) -> Result<Records> {
+        let away = self.time_away();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.clone().produce(units_per_s));
+        tasks.spawn(self.clone().meter());
+        tasks.spawn(self.clone().collect_verdicts());
+        tasks.spawn(self.clone().collect_estimates());
+        for _ in 0..WATCHERS {
+            tasks.spawn(self.clone().watch());
+        }
+        while !self.is_drained() {
+            while let Some(ended) = tasks.try_join_next() {
+                ended??;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        tasks.shutdown().await;
+        let end_s = self.now_s();
+        self.poll_all().await;
+        self.complete_history().await;
+        let (answers, unreachable) = self.examine(end_s).await;
+
+        let tallies = || self.nodes.iter().map(|node| (node.id, locked(&node.tally)));
+        let silences = tallies().flat_map(|(id, tally)| tally.silences(id, end_s));
+        let sightings = locked(&self.sightings);
+        let history = std::mem::take(&mut *locked(&self.history));
+        let (verdicts, proofs) = history.into_iter().map(|one| (one.verdict, one.proof)).unzip();
+        let measurements = Measurements {
+            end_s,
+            estimates: std::mem::take(&mut *locked(&self.estimates)).windows(),
+            other_alarms: sightings.other_alarms(),
+            usage: tallies().map(|(_, tally)| tally.usage()).collect(),
+            silences: silences.chain(unreachable).chain(away).collect(),
+            ..Measurements::default()
+        };
+        let (genesis, blocks) = (self.genesis.clone(), sightings.blocks.clone());
+        let served = Served { genesis, proofs, sightings: sightings.all.clone(), answers };
+        let plan = Plan::clone(&self.plan);
+        Ok(Records { plan, blocks, verdicts, measurements, served: Some(served) })
+    }
+
+    /// A client that was itself down reached no node in that time.
+    fn time_away(&self) -> Vec<Silence> {
+        let from_s = locked(&self.sightings).all.last().map_or(0.0, |sighting| sighting.at_s);
+        let until_s = self.now_s();
+        let silence = |node: &Node| Silence { validator: node.id, from_s, until_s };
+        self.nodes.iter().map(silence).filter(|_| until_s > from_s).collect()
+    }
+
+    fn is_drained(&self) -> bool {
+        let scenario = &self.plan.scenario;
+        let limit = scenario.duration + VERDICT_LIMIT;
+        let ends =
+            scenario.events.iter().filter_map(|event| event.until.filter(|&end| end < limit));
+        let last_end = ends.fold(scenario.duration, Duration::max);
+        let is_final = |block: &BlockRecord| block.final_s.is_some();
+        self.clock.now().is_some_and(|now| {
+            now > limit || (now > last_end && locked(&self.sightings).blocks.iter().all(is_final))
+        })
+    }
+}

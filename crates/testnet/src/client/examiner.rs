@@ -1,0 +1,112 @@
+//! After the drain, asks every node for its verdicts.
+//!
+//! All verdicts from all of 900 nodes would be tens of gigabytes. The proof of a node's last verdict
+//! binds its whole history, so each node is asked for that and a sample, and a few for everything.
+
+use super::{CONCURRENCY, Node, Observer, locked, watcher::PAGE_VERDICTS};
+use crate::{
+    availability::Availability,
+    records::{Answer, Silence},
+    scenario::VERDICT_LIMIT,
+};
+use futures::{StreamExt, stream};
+use lattice_api::client::ClientError;
+use std::{ops::Range, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const NODES_READ_WHOLE: usize = 3;
+const SAMPLE_VERDICTS: u64 = 8;
+const REACH_LIMIT: Duration = Duration::from_secs(3);
+/// A node that has not answered at all in this time is taken to be down.
+const SILENCE_LIMIT: Duration = Duration::from_secs(15);
+const ROUND_PAUSE: Duration = Duration::from_millis(500);
+
+impl Observer {
+    /// Also returns the nodes that should have been up and could not be reached.
+    pub(super) async fn examine(&self, end_s: f64) -> (Vec<Answer>, Vec<Silence>) {
+        let (began, owed) = (Instant::now(), locked(&self.history).len() as u64);
+        let connected = Availability::promised(&self.plan, &[]).quorum_at(end_s);
+        let end = Duration::from_secs_f64(end_s);
+        let is_stopped = |node: &Node| {
+            self.plan
+                .events_of(node.id)
+                .any(|event| event.kind.stops_process() && event.covers(end))
+        };
+        let mut waiting: Vec<&Node> = self.nodes.iter().filter(|node| !is_stopped(node)).collect();
+        let whole: Vec<_> = (0..NODES_READ_WHOLE).map(|_| self.some_node().id).collect();
+        let (mut answers, mut silences) = (Vec::new(), Vec::new());
+        while !waiting.is_empty() && began.elapsed() < VERDICT_LIMIT {
+            let questions: Vec<_> = waiting
+                .iter()
+                .map(|node| self.question(node, owed, whole.contains(&node.id)))
+                .collect();
+            let replies: Vec<_> = stream::iter(questions).buffered(8 * CONCURRENCY).collect().await;
+            for (node, reply) in std::mem::take(&mut waiting).into_iter().zip(replies) {
+                let is_done = match reply {
+                    Reply::Served(answer) => answers.push_mut(*answer).total >= owed,
+                    Reply::None if began.elapsed() > SILENCE_LIMIT => {
+                        silences.push(Silence {
+                            validator: node.id,
+                            from_s: end_s,
+                            until_s: end_s,
+                        });
+                        true
+                    }
+                    Reply::None | Reply::NotYet => false,
+                };
+                if !is_done && connected.binary_search(&node.id).is_ok() {
+                    waiting.push(node);
+                }
+            }
+            if !waiting.is_empty() {
+                sleep(ROUND_PAUSE).await;
+            }
+        }
+        (answers, silences)
+    }
+
+    async fn question(&self, node: &Node, owed: u64, whole: bool) -> Reply {
+        let Ok(Ok(status)) = timeout(REACH_LIMIT, node.api.status()).await else {
+            return Reply::None;
+        };
+        let held = status.verdict_count.min(owed);
+        let first = rand::random_range(0..=held.saturating_sub(SAMPLE_VERDICTS));
+        let sample = if whole { 0..held } else { first..held.min(first + SAMPLE_VERDICTS) };
+        let answer = self.read(node, sample, held).await;
+        answer.map_or(Reply::NotYet, |answer| Reply::Served(Box::new(answer)))
+    }
+
+    async fn read(
+        &self,
+        node: &Node,
+        mut sample: Range<u64>,
+        held: u64,
+    ) -> Result<Answer, ClientError> {
+        let mut leaves = Vec::new();
+        while !sample.is_empty() {
+            let limit = PAGE_VERDICTS.min((sample.end - sample.start) as usize);
+            let page = node.api.verdicts(sample.start, limit).await?;
+            if page.verdicts.is_empty() {
+                return Err(ClientError::Unexpected("it lacks verdicts that it counts".into()));
+            }
+            leaves.extend((sample.start..).zip(page.verdicts.iter().map(|verdict| verdict.leaf())));
+            sample.start += page.verdicts.len() as u64;
+        }
+        let mut proof = None;
+        if let Some(last) = held.checked_sub(1) {
+            let served = node.api.proved_verdicts(last, 1).await?.verdicts.pop();
+            let served =
+                served.ok_or(ClientError::Unexpected("it lacks its last verdict".into()))?;
+            leaves.push((last, served.verdict.leaf()));
+            proof = Some(served.proof);
+        }
+        Ok(Answer { at_s: self.now_s(), validator: node.id, total: held, leaves, proof })
+    }
+}
+
+enum Reply {
+    Served(Box<Answer>),
+    /// It is up, but catching up or busy.
+    NotYet,
+    None,
+}

@@ -1,0 +1,147 @@
+//! Polls every node's status, for what it uses and for whether it can be reached.
+
+use super::{CONCURRENCY, Node, Observer, locked};
+use crate::records::{Silence, Usage};
+use futures::{StreamExt, future::join_all, stream};
+use lattice_api::wire::Status;
+use lattice_protocol::ValidatorId;
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::time::timeout;
+
+const INTERVAL_S: f64 = 4.0;
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that has seen nothing become final for this long is cut off, or the network is stuck.
+const STALE_MS: u64 = 5000;
+/// How long a restarted process may take to answer.
+const RESTART_S: f64 = 10.0;
+
+#[derive(Default)]
+pub struct Tally {
+    /// The counters of the node's current process, and its uptime.
+    latest: (Usage, u64),
+    total: Usage,
+    heard_s: f64,
+    is_silent: bool,
+    silences: Vec<Range<f64>>,
+}
+
+fn counters(status: &Status) -> Usage {
+    let (lane, process) = (&status.lane, &status.process);
+    Usage {
+        executions: lane.executions,
+        repeated: lane.repeated,
+        withheld: lane.withheld,
+        cpu_us: process.cpu_us,
+        lane_cpu_us: lane.cpu_ns / 1000,
+        sent_bytes: status.node.bytes_sent,
+        received_bytes: status.node.bytes_received,
+        peak_rss_bytes: process.peak_rss_bytes,
+    }
+}
+
+impl Tally {
+    fn hear(&mut self, now_s: f64, new: Usage, uptime_ms: u64) {
+        let has_restarted = uptime_ms < self.latest.1 || new.cpu_us < self.latest.0.cpu_us;
+        let (old, total) =
+            (if has_restarted { Usage::default() } else { self.latest.0 }, self.total);
+        let sum =
+            |field: fn(&Usage) -> u64| field(&total) + field(&new).saturating_sub(field(&old));
+        self.total = Usage {
+            executions: sum(|usage| usage.executions),
+            repeated: sum(|usage| usage.repeated),
+            withheld: sum(|usage| usage.withheld),
+            cpu_us: sum(|usage| usage.cpu_us),
+            lane_cpu_us: sum(|usage| usage.lane_cpu_us),
+            sent_bytes: sum(|usage| usage.sent_bytes),
+            received_bytes: sum(|usage| usage.received_bytes),
+            peak_rss_bytes: total.peak_rss_bytes.max(new.peak_rss_bytes),
+        };
+        if std::mem::take(&mut self.is_silent) {
+            self.silences.push(self.heard_s..now_s);
+        }
+        (self.latest, self.heard_s) = ((new, uptime_ms), now_s.max(0.0));
+    }
+
+    /// Leaves out what was used before the scenario's start.
+    pub fn restart_count(&mut self) {
+        *self = Self { latest: self.latest, ..Self::default() };
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.total
+    }
+
+    pub fn silences(&self, validator: ValidatorId, end_s: f64) -> Vec<Silence> {
+        let spans =
+            self.silences.iter().cloned().chain(self.is_silent.then_some(self.heard_s..end_s));
+        spans.map(|span| Silence { validator, from_s: span.start, until_s: span.end }).collect()
+    }
+}
+
+impl Observer {
+    /// Polls each node in turn, spread evenly so that the nodes never feel it all at once.
+    pub(super) async fn meter(self: Arc<Self>) -> anyhow::Result<()> {
+        join_all(self.nodes.iter().map(|node| self.meter_node(node))).await;
+        Ok(())
+    }
+
+    async fn meter_node(&self, node: &Node) {
+        let phase_s = INTERVAL_S * f64::from(node.id) / self.nodes.len() as f64;
+        loop {
+            let round = ((self.now_s() - phase_s) / INTERVAL_S).floor() + 1.0;
+            self.sleep_until(round * INTERVAL_S + phase_s).await;
+            self.poll_node(node).await;
+        }
+    }
+
+    pub(super) async fn poll_all(&self) {
+        let all: Vec<_> = (0..self.nodes.len()).collect();
+        self.poll(&all).await;
+    }
+
+    pub(super) async fn poll(&self, indexes: &[usize]) {
+        let poll = |&index: &usize| self.poll_node(&self.nodes[index]);
+        stream::iter(indexes).for_each_concurrent(8 * CONCURRENCY, poll).await;
+    }
+
+    async fn poll_node(&self, node: &Node) {
+        let asked_s = self.now_s();
+        let status = timeout(TIMEOUT, node.api.status()).await.ok().and_then(Result::ok);
+        let is_current = |status: &Status| status.final_age_ms.is_some_and(|age| age < STALE_MS);
+        node.is_healthy.store(status.as_ref().is_some_and(|s| s.ready && is_current(s)), Relaxed);
+        let (mut tally, now_s) = (locked(&node.tally), self.now_s());
+        match status {
+            Some(status) => tally.hear(now_s, counters(&status), status.process.uptime_ms),
+            None => tally.is_silent |= !self.was_stopped(node.id, asked_s..now_s),
+        }
+    }
+
+    fn was_stopped(&self, validator: ValidatorId, span: Range<f64>) -> bool {
+        self.plan.events_of(validator).filter(|event| event.kind.stops_process()).any(|event| {
+            event.at.as_secs_f64() <= span.end
+                && event.until.is_none_or(|until| span.start <= until.as_secs_f64() + RESTART_S)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn usage_adds_up_over_a_restart_and_leaves_out_the_start_up() {
+        let cpu = |cpu_us| Usage { cpu_us, ..Usage::default() };
+        let mut tally = Tally::default();
+        tally.hear(-1.0, cpu(100), 1000);
+        tally.restart_count();
+        tally.hear(4.0, cpu(130), 6000);
+        tally.is_silent = true;
+        tally.hear(12.0, cpu(140), 2000);
+        assert_eq!(tally.usage(), cpu(170));
+        assert_eq!(tally.silences(7, 20.0), [Silence { validator: 7, from_s: 4.0, until_s: 12.0 }]);
+    }
+}

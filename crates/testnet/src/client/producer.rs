@@ -1,0 +1,95 @@
+//! Plays every shard's producer.
+
+use super::{Observer, RETRY_PAUSE, locked};
+use crate::plan::{PlannedBlock, Truth};
+use anyhow::Result;
+use lattice_api::wire::Outcome;
+use lattice_protocol::{Block, Secret, Signed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+/// A result costs real CPU, so blocks are made this many ahead.
+const MADE_AHEAD: usize = 256;
+/// After an outage, a shard's backlog goes in oldest first and this many at a time.
+const UNLOGGED_PER_SHARD: usize = 4;
+/// How long a node has to get a block logged before another is asked too. It doubles each time.
+const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+
+impl Observer {
+    pub(super) async fn produce(self: Arc<Self>, units_per_s: u64) -> Result<()> {
+        let (made, mut blocks) = mpsc::channel(MADE_AHEAD);
+        let maker = self.clone();
+        std::thread::spawn(move || maker.make_blocks(units_per_s, &made));
+        let new_queue = |_| Arc::new(Semaphore::new(UNLOGGED_PER_SHARD));
+        let queues: Vec<_> = (0..self.plan.rules().shards).map(new_queue).collect();
+        let mut submissions = JoinSet::new();
+        while let Some((due, block)) = blocks.recv().await {
+            self.sleep_until(due.as_secs_f64()).await;
+            let (observer, queue) =
+                (self.clone(), queues[usize::from(block.message.shard)].clone());
+            submissions.spawn(async move {
+                let _turn = queue.acquire().await;
+                observer.submit(&block).await;
+            });
+            while submissions.try_join_next().is_some() {}
+        }
+        submissions.join_all().await;
+        Ok(())
+    }
+
+    fn make_blocks(&self, units_per_s: u64, made: &mpsc::Sender<(Duration, Signed<Block>)>) {
+        let (scenario, network) = (&self.plan.scenario, self.genesis.id());
+        let secret = |shard| Secret::test_producer(scenario.seed, shard);
+        let secrets: Vec<_> = (0..scenario.rules.shards).map(secret).collect();
+        for planned in self.plan.blocks_by_due_time() {
+            let PlannedBlock { shard, slot, due, truth, work } = *planned;
+            if locked(&self.sightings).has_seen(shard, slot) {
+                continue;
+            }
+            let (units, salt) = (work.as_secs_f64() * units_per_s as f64, planned.salt(scenario));
+            let units = units as u64;
+            let result = match truth {
+                Truth::Good | Truth::Slow => lattice_execution::result_of(units, &salt),
+                Truth::Invalid => salt,
+            };
+            let block = Block { shard, slot, units, salt, result };
+            if made.blocking_send((due, secrets[usize::from(shard)].sign(&network, block))).is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    /// Offers the block to one node after another, until it is in the log.
+    async fn submit(&self, block: &Signed<Block>) {
+        let Block { shard, slot, .. } = block.message;
+        let (mut patience, mut pause) = (FIRST_PATIENCE, RETRY_PAUSE);
+        while !locked(&self.sightings).has_seen(shard, slot) {
+            let node = self.some_node();
+            match timeout(patience, node.api.submit_block(block)).await {
+                Ok(Ok(receipt)) if receipt.status != Outcome::Pending => return,
+                Ok(Ok(_)) | Err(_) => patience = LONGEST_PATIENCE.min(2 * patience),
+                Ok(Err(error)) if error.is_transient() => {
+                    node.is_healthy.fetch_and(error.code().is_some(), Relaxed);
+                    sleep(pause).await;
+                    pause = FIRST_PATIENCE.min(2 * pause);
+                }
+                Ok(Err(error)) => {
+                    eprintln!(
+                        "warning: validator {} refused block {shard}/{slot}: {error}",
+                        node.id
+                    );
+                    sleep(LONGEST_PATIENCE).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Follows the log through whichever nodes serve it: events, verdicts and counted reports.
+
+use super::{Observer, RETRY_PAUSE, locked};
+use crate::{
+    plan::Plan,
+    records::{BlockRecord, Seen, Sighting, files},
+};
+use anyhow::Result;
+use futures::StreamExt;
+use lattice_api::{
+    client::FIRST_EVENT_ID,
+    wire::{Event, ReportPage},
+};
+use lattice_ledger::AlarmKind;
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs::File,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+/// A node that says nothing for this long may be paused or cut off, so another is tried.
+const QUIET_LIMIT: Duration = Duration::from_secs(3);
+const COLLECT_INTERVAL: Duration = Duration::from_secs(1);
+const COMPLETION_LIMIT: Duration = Duration::from_secs(30);
+pub const PAGE_VERDICTS: usize = 1000;
+
+pub struct Sightings {
+    /// In the plan's order.
+    pub blocks: Vec<BlockRecord>,
+    /// Nodes that disagree about a verdict each get a sighting.
+    pub all: Vec<Sighting>,
+    known: HashSet<String>,
+    verdict_count: usize,
+    /// The kind and log time of each alarm that no verdict carries.
+    alarms: HashSet<(String, u64)>,
+    /// Written as the run goes, for a client that is restarted.
+    file: File,
+}
+
+impl Sightings {
+    pub fn open(plan: &Plan, path: &Path) -> Result<Self> {
+        let earlier = std::fs::read_to_string(path).unwrap_or_default();
+        let mut sightings = Self {
+            blocks: plan.blocks.iter().map(BlockRecord::from).collect(),
+            all: Vec::new(),
+            known: HashSet::new(),
+            verdict_count: 0,
+            alarms: HashSet::new(),
+            file: File::create(path)?,
+        };
+        // A power cut may have torn the last line.
+        for sighting in earlier.lines().map_while(|line| serde_json::from_str(line).ok()) {
+            sightings.add(sighting)?;
+        }
+        Ok(sightings)
+    }
+
+    fn index(&self, shard: u16, slot: u32) -> Option<usize> {
+        self.blocks.binary_search_by_key(&(slot, shard), |block| (block.slot, block.shard)).ok()
+    }
+
+    /// Whether the block is known to be in the log.
+    pub fn has_seen(&self, shard: u16, slot: u32) -> bool {
+        let block = self.index(shard, slot).map(|index| &self.blocks[index]);
+        block.is_some_and(|block| block.disputed_s.or(block.final_s).is_some())
+    }
+
+    fn add(&mut self, sighting: Sighting) -> Result<()> {
+        if !self.known.insert(serde_json::to_string(&sighting.seen)?) {
+            return Ok(());
+        }
+        match &sighting.seen {
+            Seen::Dispute { shard, slot } => {
+                if let Some(index) = self.index(*shard, *slot) {
+                    self.blocks[index].disputed_s.get_or_insert(sighting.at_s);
+                }
+            }
+            Seen::Verdict(verdict) => {
+                self.verdict_count = self.verdict_count.max(verdict.sequence as usize + 1);
+                if let Some(index) = self.index(verdict.shard, verdict.slot) {
+                    self.blocks[index].final_s.get_or_insert(sighting.at_s);
+                }
+            }
+        }
+        files::write_line(&mut self.file, &sighting)?;
+        self.all.push(sighting);
+        Ok(())
+    }
+
+    pub fn other_alarms(&self) -> BTreeMap<String, usize> {
+        let mut counts = BTreeMap::new();
+        self.alarms.iter().for_each(|(kind, _)| *counts.entry(kind.clone()).or_default() += 1);
+        counts
+    }
+}
+
+impl Observer {
+    pub(super) async fn watch(self: Arc<Self>) -> Result<()> {
+        let mut last_id = FIRST_EVENT_ID.to_owned();
+        loop {
+            let node = self.some_node();
+            if let Ok(Ok(mut events)) = timeout(QUIET_LIMIT, node.api.events(Some(&last_id))).await
+            {
+                while let Ok(Some(Ok((id, event)))) = timeout(QUIET_LIMIT, events.next()).await {
+                    self.note(node.id, event)?;
+                    last_id = id;
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn note(&self, validator: u16, event: Event) -> Result<()> {
+        let (mut sightings, at_s) = (locked(&self.sightings), (self.now_s() * 1e3).round() / 1e3);
+        let seen = match event {
+            Event::Dispute(dispute) => Seen::Dispute { shard: dispute.shard, slot: dispute.slot },
+            Event::Verdict(verdict) => Seen::Verdict(verdict),
+            Event::Alarm(alarm) => {
+                if !matches!(alarm.kind, AlarmKind::NoQuorum | AlarmKind::Inconclusive) {
+                    sightings.alarms.insert((lattice_api::view::word(&alarm.kind), alarm.at_us));
+                }
+                return Ok(());
+            }
+        };
+        sightings.add(Sighting { at_s, validator, seen })
+    }
+
+    /// Fetches each verdict soon after it is final, so that a later change would show.
+    pub(super) async fn collect_verdicts(self: Arc<Self>) -> Result<()> {
+        loop {
+            self.extend_history().await;
+            sleep(COLLECT_INTERVAL).await;
+        }
+    }
+
+    async fn extend_history(&self) {
+        let from = locked(&self.history).len() as u64;
+        let page = self.some_node().api.proved_verdicts(from, PAGE_VERDICTS);
+        if let Ok(Ok(page)) = timeout(QUIET_LIMIT, page).await {
+            locked(&self.history).extend(page.verdicts);
+        }
+    }
+
+    pub(super) async fn complete_history(&self) {
+        let (deadline, sighted) =
+            (Instant::now() + COMPLETION_LIMIT, locked(&self.sightings).verdict_count);
+        while locked(&self.history).len() < sighted && Instant::now() < deadline {
+            self.extend_history().await;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    pub(super) async fn collect_estimates(self: Arc<Self>) -> Result<()> {
+        let mut height = 0;
+        loop {
+            if let Ok(Ok(page)) = timeout(QUIET_LIMIT, self.some_node().api.reports(height)).await {
+                let (ReportPage { reports, next, .. }, mut estimates) =
+                    (page, locked(&self.estimates));
+                for report in reports {
+                    let (block, by) = ((report.shard, report.slot), report.validator);
+                    estimates.add(
+                        &self.plan,
+                        block,
+                        (by, report.role, report.finding),
+                        report.estimate_us,
+                    );
+                }
+                height = height.max(next);
+            }
+            sleep(COLLECT_INTERVAL).await;
+        }
+    }
+}

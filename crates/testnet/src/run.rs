@@ -1,0 +1,237 @@
+//! `lattice run`: a network of real processes, on this machine or on many.
+
+mod capacity;
+mod faults;
+mod fleet;
+mod layout;
+mod rendezvous;
+mod session;
+
+use crate::{
+    client::{Observer, progress},
+    clock::ScenarioClock,
+    outcome,
+    plan::Plan,
+    records::{Cluster, Records, files},
+    scenario::{ScenarioArgs, VERDICT_LIMIT},
+};
+use anyhow::{Context, Result};
+use fleet::Fleet;
+use lattice_execution::CpuShare;
+use lattice_protocol::Genesis;
+use layout::{Host, Layout};
+use rendezvous::{Announcer, Ending, Follower};
+use session::Session;
+use std::{fs, path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+use tokio::signal::unix::{SignalKind, signal};
+
+const EXAMPLES: &str = "\
+Examples:
+  lattice run                                    The small built-in scenario
+  lattice run steady --out runs/steady           900 processes; needs about 32 cores
+  lattice run chaos --validators 60              The same faults on a smaller network
+  lattice run my.toml --hosts a,b,c --host b     On each of three machines, naming itself
+
+Exit codes: 0 if promises P1 to P6 held, 1 if one broke, 2 for bad input, 3 if the network did
+not start.";
+
+/// How long after the drain's limit a host goes on without word from the first.
+const FOLLOWER_PATIENCE: Duration = Duration::from_secs(150);
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    scenario: ScenarioArgs,
+    /// The folder for records and logs [default: a new temporary one]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// The folder for the validators' data [default: data/ in --out]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Keep the validators' data afterwards
+    #[arg(long)]
+    keep_data: bool,
+    /// The part of a core that each lane burns, such as 0.01 [default: what fits the machine]
+    #[arg(long, value_name = "SHARE")]
+    cpu_share: Option<CpuShare>,
+    /// Every machine of the run, as NAME or NAME:PORT; the first is also the client and auditor
+    #[arg(long, value_delimiter = ',', requires_all = ["host", "out"])]
+    hosts: Vec<Host>,
+    /// Which of --hosts this machine is
+    #[arg(long, requires = "hosts")]
+    host: Option<Host>,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// The network did not start, through no fault of the input.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct StartError(pub(crate) String);
+
+/// This machine's part of a run.
+struct Site {
+    plan: Arc<Plan>,
+    layout: Layout,
+    out: PathBuf,
+    data: PathBuf,
+    args: Args,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let plan = Arc::new(Plan::new(args.scenario.load()?));
+    let layout = match &args.host {
+        Some(host) => Layout::across(&args.hosts, host, plan.rules().validators)?,
+        None => Layout::on_loopback(plan.rules().validators)?,
+    };
+    let share = match args.cpu_share {
+        Some(share) => share,
+        None => capacity::Machine::this()?.share_for(layout.most_on_one_host())?,
+    };
+    capacity::allow_many_connections()?;
+    let out = match &args.out {
+        Some(out) => std::path::absolute(out)?,
+        None => tempfile::Builder::new().prefix("lattice-run-").tempdir()?.keep(),
+    };
+    let _lock = files::lock(&out)?;
+    let data = std::path::absolute(args.data.clone().unwrap_or(out.join("data")))?;
+    let site = Site { plan, layout, out, data, args };
+    // The fleet blocks its thread at times, so the client, which keeps time, gets others.
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let code = runtime.block_on(site.run_until_signalled(share));
+    runtime.shutdown_background();
+    code
+}
+
+impl Site {
+    async fn run_until_signalled(&self, share: CpuShare) -> Result<ExitCode> {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let announcer = Announcer::start(&self.layout).await?;
+        let part = async {
+            if self.layout.is_first() {
+                self.lead(share, &announcer).await
+            } else {
+                self.follow().await
+            }
+        };
+        // Dropping `part` ends its processes.
+        let ending = tokio::select! {
+            ending = part => ending,
+            _ = interrupt.recv() => Ok(Ending::Interrupted),
+            _ = terminate.recv() => match self.layout.is_spread() {
+                // A machine that shuts down may come back to the run.
+                true => return Ok(ExitCode::from(128 + 15)),
+                false => Ok(Ending::Interrupted),
+            },
+        };
+        Session::forget(&self.out)?;
+        if !self.args.keep_data {
+            fleet::delete_data(&self.data)?;
+        }
+        announcer.end(*ending.as_ref().unwrap_or(&Ending::Interrupted)).await;
+        Ok(match ending? {
+            Ending::Audited { promises_held } => outcome::exit_code(promises_held),
+            Ending::Interrupted => {
+                eprintln!("The run was stopped early. Logs are in {}", self.out.display());
+                ExitCode::from(128 + 2)
+            }
+        })
+    }
+
+    fn clock(&self) -> ScenarioClock {
+        ScenarioClock::new(self.out.join(files::START))
+    }
+
+    /// The time after which no run of this scenario can still be going.
+    fn limit_s(&self) -> f64 {
+        (self.plan.scenario.duration + VERDICT_LIMIT + FOLLOWER_PATIENCE).as_secs_f64()
+    }
+
+    /// The run that this machine was part of when its supervisor died, if that is still going.
+    fn interrupted_session(&self) -> Option<Session> {
+        let time_s = self.clock().seconds().filter(|&time_s| time_s < self.limit_s())?;
+        let session = Session::recall(&self.out, &self.layout.digest(&self.plan.scenario))?;
+        eprintln!("Rejoining the run at {time_s:.0} s");
+        Some(session)
+    }
+
+    /// Clears what an earlier run left, and writes what validators read.
+    fn begin(&self, session: Session) -> Result<Session> {
+        files::clear(&self.out)?;
+        fleet::delete_data(&self.data)?;
+        fleet::delete_logs(&self.out)?;
+        fs::create_dir_all(&self.data)
+            .with_context(|| format!("cannot create {}", self.data.display()))?;
+        let (seed, rules) = (self.plan.scenario.seed, self.plan.rules().clone());
+        let genesis = Genesis::for_test(seed, rules, |validator| self.layout.address(validator));
+        files::write_scenario(&self.out, &self.plan.scenario)?;
+        files::write_json(&self.out.join(files::GENESIS), &genesis)?;
+        if self.layout.is_spread() {
+            session.remember(&self.out)?;
+        }
+        Ok(session)
+    }
+
+    fn write_cluster(&self, fleet: &Fleet) -> Result<()> {
+        let nodes = (0..self.plan.rules().validators).map(|validator| fleet.record(validator));
+        files::write_json(
+            &self.out.join(files::CLUSTER),
+            &Cluster::new(&self.plan, nodes.collect()),
+        )
+    }
+
+    /// Runs this machine's validators, and the client and audit.
+    async fn lead(&self, share: CpuShare, announcer: &Announcer) -> Result<Ending> {
+        let session = match self.interrupted_session() {
+            Some(session) => session,
+            None => self.begin(Session::new(self.layout.digest(&self.plan.scenario), share))?,
+        };
+        let (clock, validators) = (self.clock(), self.plan.rules().validators);
+        announcer.announce(session, clock.clone());
+        let (share, out) = (session.cpu_share, self.out.display());
+        eprintln!("Starting {validators} validators at CPU share {share}. Records go to {out}");
+        let mut fleet = Fleet::new(self, &session, clock.clone())?;
+        let urls = (0..validators).map(|validator| self.layout.api(validator));
+        let observer = Observer::new(self.plan.clone(), clock.clone(), urls, &self.out)?;
+        if clock.seconds().is_none() {
+            let ready = observer.clone().wait_until_ready(self.layout.is_spread());
+            fleet.while_starting(tokio::spawn(ready)).await???;
+            self.write_cluster(&fleet)?;
+            clock.set(-self.layout.notice().as_secs_f64())?;
+        }
+        let progress = progress::show(observer.clone());
+        let observed = tokio::spawn(observer.observe(session.units_per_s));
+        let mut records: Records = faults::inject_during(self, &mut fleet, observed).await???;
+        drop(progress);
+        fleet.explain_silences(&mut records.measurements);
+        drop(fleet);
+        records.measurements.cpu_share = Some(share);
+        let summary = outcome::save(&records, &self.out)?;
+        outcome::print(&records, &summary, self.args.json)?;
+        Ok(Ending::Audited { promises_held: summary.promises_held })
+    }
+
+    /// Runs this machine's validators until the first host ends the run.
+    async fn follow(&self) -> Result<Ending> {
+        let follower = Follower::new(&self.layout, &self.plan.scenario);
+        let mut interrupted = self.interrupted_session();
+        loop {
+            let session = match interrupted.take() {
+                Some(session) => session,
+                None => self.begin(follower.join().await?)?,
+            };
+            let clock = self.clock();
+            let mut fleet = Fleet::new(self, &session, clock.clone())?;
+            eprintln!("Running {} validators at CPU share {}", fleet.len(), session.cpu_share);
+            let followed = tokio::spawn(follower.clone().follow(session, clock, self.limit_s()));
+            if let Some(ending) = faults::inject_during(self, &mut fleet, followed).await??? {
+                return Ok(ending);
+            }
+            eprintln!("The first host has begun another run");
+        }
+    }
+}

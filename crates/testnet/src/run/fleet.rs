@@ -1,0 +1,254 @@
+//! This machine's validator processes. Dropping the fleet ends them.
+
+use super::{Site, StartError, session::Session};
+use crate::{
+    clock::ScenarioClock,
+    records::{Measurements, NodeRecord, files},
+    validator,
+};
+use anyhow::{Context, Result, bail};
+use lattice_protocol::ValidatorId;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::process::{CommandExt, ExitStatusExt},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
+
+const PREFIX: &str = "validator-";
+const LOGS: &str = "logs";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Running,
+    Paused,
+    Down,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Loss {
+    /// Someone else sent it SIGKILL or SIGTERM.
+    Killed,
+    Failed,
+}
+
+#[derive(Default)]
+struct Process {
+    child: Option<Child>,
+    is_paused: bool,
+    /// How it ended, if the scenario did not end it. It then stays down, since whoever killed it
+    /// may start it again from its recorded command.
+    loss: Option<Loss>,
+}
+
+pub struct Fleet<'a> {
+    site: &'a Site,
+    pub clock: ScenarioClock,
+    program: PathBuf,
+    cpu_share: f64,
+    processes: BTreeMap<ValidatorId, Process>,
+}
+
+/// Removes only what a run puts in `folder`, and then the folder if that is all.
+pub fn delete_data(folder: &Path) -> Result<()> {
+    for entry in fs::read_dir(folder).into_iter().flatten() {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let number = name.strip_prefix(PREFIX).and_then(|rest| rest.split('.').next());
+        if number.is_some_and(|number| number.parse::<ValidatorId>().is_ok()) {
+            files::remove(&entry.path())?;
+        }
+    }
+    _ = fs::remove_dir(folder);
+    Ok(())
+}
+
+pub fn delete_logs(out: &Path) -> Result<()> {
+    delete_data(&out.join(LOGS))
+}
+
+fn signal(child: &Child, signal: Signal) -> io::Result<()> {
+    Ok(kill_process(Pid::from_child(child), signal)?)
+}
+
+impl<'a> Fleet<'a> {
+    /// Starts nothing yet.
+    pub(super) fn new(site: &'a Site, session: &Session, clock: ScenarioClock) -> Result<Self> {
+        fs::create_dir_all(site.out.join(LOGS))?;
+        let processes = site.layout.local_validators().map(|id| (id, Process::default())).collect();
+        let (program, cpu_share) = (std::env::current_exe()?, session.cpu_share);
+        Ok(Self { site, clock, program, cpu_share, processes })
+    }
+
+    pub fn len(&self) -> usize {
+        self.processes.len()
+    }
+
+    pub fn validators(&self) -> Vec<ValidatorId> {
+        self.processes.keys().copied().collect()
+    }
+
+    fn data(&self, validator: ValidatorId) -> PathBuf {
+        self.site.data.join(format!("{PREFIX}{validator}"))
+    }
+
+    fn log(&self, validator: ValidatorId) -> PathBuf {
+        self.site.out.join(LOGS).join(format!("{PREFIX}{validator}.log"))
+    }
+
+    fn arguments(&self, validator: ValidatorId) -> validator::Args {
+        validator::Args {
+            run: self.site.out.clone(),
+            validator,
+            data: self.data(validator),
+            listen: self.site.layout.listen_address(validator),
+            cpu_share: self.cpu_share,
+        }
+    }
+
+    pub fn record(&self, validator: ValidatorId) -> NodeRecord {
+        let child = self.processes.get(&validator).and_then(|process| process.child.as_ref());
+        let words =
+            [self.program.clone().into()].into_iter().chain(self.arguments(validator).words());
+        NodeRecord {
+            validator,
+            pid: child.map(Child::id),
+            api: self.site.layout.api(validator),
+            data: self.data(validator),
+            command: words.map(|word| word.to_string_lossy().into_owned()).collect(),
+        }
+    }
+
+    /// Must run on the main thread: a validator dies with the thread that started it.
+    fn spawn(&self, validator: ValidatorId) -> io::Result<Child> {
+        let log = File::options().create(true).append(true).open(self.log(validator))?;
+        // This name still works after a build has replaced the program's file.
+        Command::new("/proc/self/exe")
+            .arg0(&self.program)
+            .args(self.arguments(validator).words())
+            .env(validator::SUPERVISOR, std::process::id().to_string())
+            // Ctrl-C then reaches only the supervisor, which does not mistake it for failures.
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(log)
+            .spawn()
+    }
+
+    /// Returns whether a process was started or ended. All signals go out before any slow step.
+    pub fn steer(&mut self, wanted: impl Fn(ValidatorId) -> State) -> Result<bool> {
+        let (mut killed, mut missing) = (Vec::new(), Vec::new());
+        for (&validator, process) in self.processes.iter_mut().filter(|(_, p)| p.loss.is_none()) {
+            match (&process.child, wanted(validator)) {
+                (None, State::Running) => missing.push(validator),
+                (None, _) => {}
+                (Some(child), State::Down) => {
+                    signal(child, Signal::KILL)?;
+                    killed.extend(std::mem::take(process).child);
+                }
+                (Some(child), state) if process.is_paused != (state == State::Paused) => {
+                    process.is_paused = state == State::Paused;
+                    signal(child, if process.is_paused { Signal::STOP } else { Signal::CONT })?;
+                }
+                (Some(_), _) => {}
+            }
+        }
+        killed.iter_mut().try_for_each(|child| child.wait().map(drop))?;
+        for &validator in &missing {
+            let child = self.spawn(validator);
+            let child = child.context(StartError(format!("cannot start validator {validator}")))?;
+            self.processes.insert(validator, Process { child: Some(child), ..Process::default() });
+        }
+        Ok(!killed.is_empty() || !missing.is_empty())
+    }
+
+    /// Describes each process that has ended without the scenario's doing.
+    pub fn reap(&mut self) -> Result<Vec<String>> {
+        let mut ended = Vec::new();
+        for (&validator, process) in &mut self.processes {
+            if let Some(status) = process.child.as_mut().map_or(Ok(None), Child::try_wait)? {
+                let was_killed = status.success() || status.signal() == Some(Signal::KILL.as_raw());
+                let loss = Some(if was_killed { Loss::Killed } else { Loss::Failed });
+                *process = Process { loss, ..Process::default() };
+                ended.push((validator, status));
+            }
+        }
+        let describe = |(validator, status)| {
+            let (path, log) = (self.log(validator), fs::read_to_string(self.log(validator)));
+            let last = log.as_deref().unwrap_or_default().lines().last().unwrap_or_default();
+            format!("validator {validator} ended ({status}); {} ends: {last}", path.display())
+        };
+        Ok(ended.into_iter().map(describe).collect())
+    }
+
+    /// Starts every process and awaits `ready`, unless one of them ends first.
+    pub async fn while_starting<T>(&mut self, ready: impl Future<Output = T>) -> Result<T> {
+        self.steer(|_| State::Running)?;
+        tokio::pin!(ready);
+        loop {
+            if let Ok(ready) = tokio::time::timeout(Duration::from_millis(500), &mut ready).await {
+                return Ok(ready);
+            }
+            if let Some(ended) = self.reap()?.into_iter().next() {
+                bail!(StartError(ended));
+            }
+        }
+    }
+
+    /// Where the data is kept that the event with this index will restore.
+    fn backup(&self, validator: ValidatorId, event: usize) -> PathBuf {
+        self.data(validator).with_extension(format!("old-{event}"))
+    }
+
+    /// Copies a validator's data. Its process is stopped meanwhile, or the copy would be torn.
+    pub fn back_up(&self, validator: ValidatorId, event: usize) -> Result<()> {
+        let process = &self.processes[&validator];
+        let running = process.child.as_ref().filter(|_| !process.is_paused);
+        if let Some(child) = running {
+            signal(child, Signal::STOP)?;
+            let halted = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(Pid::from_child(child)), halted)?;
+        }
+        let backup = self.backup(validator, event);
+        fs::create_dir_all(&backup)?;
+        for file in fs::read_dir(self.data(validator)).into_iter().flatten() {
+            let file = file?;
+            fs::copy(file.path(), backup.join(file.file_name()))
+                .with_context(|| format!("cannot copy {}", file.path().display()))?;
+        }
+        Ok(running.map_or(Ok(()), |child| signal(child, Signal::CONT))?)
+    }
+
+    /// Gives a crashed validator the event's backup, or an empty disk if there is none.
+    pub fn replace_disk(&self, validator: ValidatorId, event: usize) -> Result<()> {
+        let (data, backup) = (self.data(validator), self.backup(validator, event));
+        files::remove(&data)?;
+        if backup.exists() {
+            fs::rename(backup, data)?;
+        }
+        Ok(())
+    }
+
+    /// On one machine, only a kill from outside excuses a silent node.
+    pub fn explain_silences(&self, measurements: &mut Measurements) {
+        let loss = |validator| self.processes.get(&validator).and_then(|process| process.loss);
+        measurements.silences.retain(|silence| match loss(silence.validator) {
+            Some(loss) => loss == Loss::Killed,
+            None => self.site.layout.is_spread(),
+        });
+        measurements.failed = self.validators();
+        measurements.failed.retain(|&validator| loss(validator) == Some(Loss::Failed));
+    }
+}
+
+impl Drop for Fleet<'_> {
+    fn drop(&mut self) {
+        if let Err(error) = self.steer(|_| State::Down) {
+            eprintln!("warning: cannot stop the validators: {error:#}");
+        }
+    }
+}

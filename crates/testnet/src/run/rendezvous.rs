@@ -1,0 +1,150 @@
+//! How machines agree on a run. The first host serves one read-only notice, and the others poll it.
+//! Each works out its own processes and faults from the scenario, so no command crosses the network.
+
+use super::{StartError, layout::Layout, session::Session};
+use crate::{clock::ScenarioClock, scenario::Scenario};
+use anyhow::{Context, Result, bail, ensure};
+use axum::{Json, Router, routing::get};
+use lattice_protocol::Digest;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tokio::{
+    net::TcpListener,
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Also twice the worst error in a machine's idea of the start.
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const JOIN_LIMIT: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ending {
+    Audited { promises_held: bool },
+    Interrupted,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Notice {
+    session: Session,
+    /// The scenario's time, once its start is set.
+    time_s: Option<f64>,
+    ending: Option<Ending>,
+}
+
+#[derive(Default)]
+struct Board {
+    run: Option<(Session, ScenarioClock)>,
+    ending: Option<Ending>,
+}
+
+/// Serves the notice if this is the first of several hosts.
+pub struct Announcer(watch::Sender<Board>);
+
+impl Announcer {
+    pub async fn start(layout: &Layout) -> Result<Self> {
+        let (sender, board) = watch::channel(Board::default());
+        if layout.is_first() && layout.is_spread() {
+            let address = layout.first().supervisor_address();
+            let listener = TcpListener::bind(address).await;
+            let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+            let notice = async move || {
+                let Board { run, ending } = &*board.borrow();
+                Json(run.as_ref().map(|(session, clock)| Notice {
+                    session: *session,
+                    time_s: clock.seconds(),
+                    ending: *ending,
+                }))
+            };
+            tokio::spawn(
+                axum::serve(listener, Router::new().route("/run", get(notice))).into_future(),
+            );
+        }
+        Ok(Self(sender))
+    }
+
+    pub fn announce(&self, session: Session, clock: ScenarioClock) {
+        self.0.send_modify(|board| board.run = Some((session, clock)));
+    }
+
+    /// Waits until every host that is listening has had time to hear.
+    pub async fn end(self, ending: Ending) {
+        self.0.send_modify(|board| board.ending = Some(ending));
+        if !self.0.is_closed() {
+            sleep(3 * POLL_INTERVAL).await;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Follower {
+    http: reqwest::Client,
+    url: String,
+    setup: Digest,
+}
+
+impl Follower {
+    pub fn new(layout: &Layout, scenario: &Scenario) -> Self {
+        let http = reqwest::Client::builder().no_proxy().timeout(POLL_TIMEOUT).build();
+        Self {
+            http: http.expect("a client without TLS has nothing to load"),
+            url: format!("http://{}/run", layout.first()),
+            setup: layout.digest(scenario),
+        }
+    }
+
+    /// The notice, with its time moved on by the way back.
+    async fn ask(&self) -> Option<Notice> {
+        let asked = Instant::now();
+        let response = self.http.get(&self.url).send().await.ok()?;
+        let notice = response.json::<Option<Notice>>().await.ok()??;
+        let time_s = notice.time_s.map(|time_s| time_s + asked.elapsed().as_secs_f64() / 2.0);
+        Some(Notice { time_s, ..notice })
+    }
+
+    /// Waits for the first host to have a run.
+    pub async fn join(&self) -> Result<Session> {
+        eprintln!("Waiting for {}", self.url);
+        let deadline = Instant::now() + JOIN_LIMIT;
+        while Instant::now() < deadline {
+            if let Some(Notice { session, ending: None, .. }) = self.ask().await {
+                let is_same = session.setup == self.setup;
+                ensure!(
+                    is_same,
+                    "the first host has another scenario, other options or other --hosts"
+                );
+                return Ok(session);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        bail!(StartError(format!("{} did not answer for {JOIN_LIMIT:?}", self.url)))
+    }
+
+    /// Sets the clock and waits for the end. `None` if the first host has moved on to another run.
+    pub async fn follow(
+        self,
+        session: Session,
+        clock: ScenarioClock,
+        limit_s: f64,
+    ) -> Result<Option<Ending>> {
+        let mut heard = Instant::now();
+        while clock.seconds().map_or(heard.elapsed() < JOIN_LIMIT, |time_s| time_s < limit_s) {
+            if let Some(notice) = self.ask().await {
+                heard = Instant::now();
+                if notice.session.id != session.id {
+                    return Ok(None);
+                }
+                if notice.ending.is_some() {
+                    return Ok(notice.ending);
+                }
+                if let (Some(time_s), None) = (notice.time_s, clock.seconds()) {
+                    clock.set(time_s)?;
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        bail!(StartError(format!("{} never announced the end of the run", self.url)))
+    }
+}

@@ -1,0 +1,92 @@
+//! A test network's validator process: a real node, on planned hardware, with planned faults.
+
+mod logs;
+mod socket;
+
+pub use socket::FaultySocket;
+
+use crate::{clock::ScenarioClock, conduct, plan::Plan, records::files};
+use anyhow::{Result, ensure};
+use lattice_execution::CpuShare;
+use lattice_node::Setup;
+use lattice_ordering::UdpSocket;
+use lattice_protocol::{Committee, Genesis, Secret, ValidatorId};
+use lattice_store::FolderDisk;
+use rustix::process::{Signal, set_parent_process_death_signal};
+use std::{ffi::OsString, net::SocketAddr, path::PathBuf, process::ExitCode, sync::Arc};
+
+pub const SUBCOMMAND: &str = "test-validator";
+/// The variable that holds the pid of the supervisor which this process must not outlive.
+pub(crate) const SUPERVISOR: &str = "LATTICE_SUPERVISOR";
+const OUTPUT_QUEUE: usize = 256;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The run's --out folder
+    #[arg(long)]
+    pub(crate) run: PathBuf,
+    #[arg(long)]
+    pub(crate) validator: ValidatorId,
+    #[arg(long)]
+    pub(crate) data: PathBuf,
+    /// For both UDP and HTTP
+    #[arg(long)]
+    pub(crate) listen: SocketAddr,
+    #[arg(long)]
+    pub(crate) cpu_share: f64,
+}
+
+impl Args {
+    /// The arguments that parse to this.
+    pub(crate) fn words(self) -> Vec<OsString> {
+        let options: [(&str, OsString); 5] = [
+            ("--run", self.run.into()),
+            ("--validator", self.validator.to_string().into()),
+            ("--data", self.data.into()),
+            ("--listen", self.listen.to_string().into()),
+            ("--cpu-share", self.cpu_share.to_string().into()),
+        ];
+        let options = options.into_iter().flat_map(|(name, value)| [name.into(), value]);
+        [SUBCOMMAND.into()].into_iter().chain(options).collect()
+    }
+}
+
+/// The kernel's signal ends even a stopped process, and comes even if the supervisor is killed.
+fn die_with_supervisor() -> Result<()> {
+    if let Ok(supervisor) = std::env::var(SUPERVISOR) {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        let parent = std::os::unix::process::parent_id();
+        ensure!(parent.to_string() == supervisor, "the supervisor has already ended");
+    }
+    Ok(())
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    die_with_supervisor()?;
+    let (me, plan) = (args.validator, Arc::new(Plan::new(files::read_scenario(&args.run)?)));
+    ensure!(me < plan.rules().validators, "the scenario has no validator {me}");
+    let clock = ScenarioClock::new(args.run.join(files::START));
+    logs::init(plan.clone(), me, clock.clone());
+    // The supervisor made these keys itself, so their proofs of possession need no check.
+    let genesis: Genesis = files::read_json(&args.run.join(files::GENESIS))?;
+    ensure!(genesis.testnet, "a test validator runs only in a test network");
+    lattice_api::process::run(args.listen, || {
+        let socket = UdpSocket::bind(args.listen, &genesis)?;
+        let (sender, outputs) = tokio::sync::mpsc::channel(OUTPUT_QUEUE);
+        let share = CpuShare::new(args.cpu_share)?;
+        let clock = move || clock.now().unwrap_or_default();
+        let (worker, lane) = conduct::spawn(plan.clone(), me, share, clock.clone(), sender)?;
+        let setup = Setup {
+            committee: Arc::new(Committee::new(genesis)?),
+            secret: Secret::test_validator(plan.scenario.seed, me),
+            disk: Arc::new(FolderDisk::open(&args.data)?),
+            socket: Box::new(FaultySocket::new(socket, plan, me, clock)),
+            tap: None,
+            worker,
+            outputs,
+            seed: rand::random(),
+        };
+        Ok((setup, lane))
+    })?;
+    Ok(ExitCode::SUCCESS)
+}

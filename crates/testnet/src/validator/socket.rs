@@ -1,0 +1,98 @@
+//! `partition` and `lag`, done to what a validator sends.
+
+use crate::{machine::Clock, plan::Plan, scenario::Kind};
+use lattice_ordering::{DATAGRAM_BYTES, Socket};
+use lattice_protocol::ValidatorId;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use std::{
+    collections::BTreeMap,
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+/// Beyond this, a lagging link loses what it is given, as a router's queue would.
+const MOST_DELAYED_BYTES: usize = 16 << 20;
+
+pub struct FaultySocket<S, C> {
+    inner: S,
+    plan: Arc<Plan>,
+    me: ValidatorId,
+    clock: C,
+    rng: ChaCha8Rng,
+    delayed: BTreeMap<Instant, Vec<(ValidatorId, Vec<u8>)>>,
+    delayed_bytes: usize,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl<S: Socket, C: Clock> FaultySocket<S, C> {
+    /// Call it inside a Tokio runtime.
+    pub fn new(inner: S, plan: Arc<Plan>, me: ValidatorId, clock: C) -> Self {
+        let (rng, timer) =
+            (plan.scenario.rng("loss", me.into()), Box::pin(sleep_until(Instant::now())));
+        Self { inner, plan, me, clock, rng, delayed: BTreeMap::new(), delayed_bytes: 0, timer }
+    }
+
+    /// The delay on the way to a validator, and the share of datagrams that arrive.
+    fn path(&self, to: ValidatorId) -> (Duration, f64) {
+        let (now, mut delay, mut arriving) = ((self.clock)(), Duration::ZERO, 1.0);
+        for event in self.plan.scenario.events.iter().filter(|event| event.covers(now)) {
+            let is_member = |validator| self.plan.is_member(event, validator);
+            match event.kind {
+                Kind::Partition { one_way }
+                    if is_member(self.me) != is_member(to) && (is_member(self.me) || !one_way) =>
+                {
+                    arriving = 0.0;
+                }
+                Kind::Lag { delay: more, loss } if is_member(self.me) => {
+                    (delay, arriving) = (delay + more, arriving * (1.0 - loss));
+                }
+                _ => {}
+            }
+        }
+        (delay, arriving)
+    }
+
+    fn release(&mut self, context: &mut Context<'_>) {
+        while let Some(next) = self.delayed.first_entry() {
+            if *next.key() > Instant::now() {
+                self.timer.as_mut().reset(*next.key());
+                if self.timer.as_mut().poll(context).is_pending() {
+                    return;
+                }
+            }
+            for (to, datagrams) in next.remove() {
+                self.delayed_bytes -= datagrams.len();
+                self.inner.send(to, &datagrams);
+            }
+        }
+    }
+}
+
+impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
+    fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
+        let (delay, arriving) = self.path(to);
+        if delay.is_zero() && arriving == 1.0 {
+            return self.inner.send(to, datagrams);
+        }
+        let kept = datagrams.chunks(DATAGRAM_BYTES).filter(|_| self.rng.random_bool(arriving));
+        let kept = kept.collect::<Vec<_>>().concat();
+        if !kept.is_empty() && self.delayed_bytes < MOST_DELAYED_BYTES {
+            self.delayed_bytes += kept.len();
+            self.delayed.entry(Instant::now() + delay).or_default().push((to, kept));
+        }
+    }
+
+    fn poll_receive(
+        &mut self,
+        context: &mut Context<'_>,
+        deliver: &mut dyn FnMut(&[u8]),
+    ) -> Poll<io::Result<()>> {
+        self.release(context);
+        self.inner.poll_receive(context, deliver)
+    }
+}
