@@ -72,4 +72,7 @@ pub trait Tap: Send {
     ) -> Vec<(Vec<ValidatorId>, Message)> {
         vec![(to, message)]
     }
+
+    /// The node has begun to ignore `peer`.
+    fn shunned(&mut self, _peer: ValidatorId, _how: &str) {}
 }

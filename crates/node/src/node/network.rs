@@ -51,6 +51,7 @@ impl Network {
             tracing::warn!(peer, "ignoring a validator that {how}");
             self.link.shun(peer, now);
             self.peers_shunned += 1;
+            self.tap.iter_mut().for_each(|tap| tap.shunned(peer, how));
         }
     }
 

@@ -1,0 +1,123 @@
+//! One history, whichever node shows it and whenever.
+
+use crate::{Millis, keys::Keys, process::Process};
+use anyhow::{Context, Result, ensure};
+use lattice_node::{Applied, Handle};
+use lattice_protocol::{BlockRef, Finality, Header, Proof, ValidatorId, Verdict, merkle};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The most that an outage may take from a dispute's window.
+const MAX_STEP_US: u64 = 3_000_000;
+
+#[derive(Default)]
+pub struct History {
+    headers: BTreeMap<u64, Header>,
+    pub verdicts: Vec<Verdict>,
+    pub decided: BTreeMap<BlockRef, u64>,
+    /// The height at which each report was counted.
+    counted: BTreeMap<(BlockRef, ValidatorId), u64>,
+    /// Proofs are costly to check, and most nodes show the same ones.
+    checked: BTreeMap<u64, Finality>,
+}
+
+/// What a client has read from one process.
+#[derive(Default)]
+pub struct Reader {
+    /// The highest height that any node had shown when this process started.
+    owed: u64,
+    height: u64,
+    pub verdicts: u64,
+    pub snapshots_installed: u64,
+}
+
+impl History {
+    pub fn height(&self) -> u64 {
+        self.headers.last_key_value().map_or(0, |(&height, _)| height)
+    }
+
+    pub fn new_reader(&self) -> Reader {
+        Reader { owed: self.height(), ..Reader::default() }
+    }
+
+    /// Checks all that a process shows. Returns its finality, if no node has shown that before.
+    pub fn read(
+        &mut self,
+        keys: &Keys,
+        process: &mut Process,
+        reader: &mut Reader,
+        now: Millis,
+    ) -> Result<Option<Finality>> {
+        while let Ok(applied) = process.applied.try_recv() {
+            self.note_height(&applied, now)?;
+        }
+        let (is_ready, settled) = (process.handle.is_ready(), process.handle.settled());
+        let height = settled.finality.as_ref().map_or(0, |finality| finality.header.height);
+        let owed = reader.height.max(if is_ready { reader.owed } else { 0 });
+        ensure!(height >= owed, "disappearance: it shows height {height}, but {owed} was final");
+        let Some(finality) = settled.finality.as_ref().filter(|_| height > reader.height) else {
+            return Ok(None);
+        };
+        self.note_header(finality.header, now)?;
+        for sequence in reader.verdicts..finality.header.verdict_count {
+            self.read_verdict(&process.handle, finality, sequence)?;
+        }
+        (reader.height, reader.verdicts) = (height, finality.header.verdict_count);
+        if self.checked.insert(height, finality.clone()).as_ref() == Some(finality) {
+            return Ok(None);
+        }
+        let signers = finality.certificate.signers.count();
+        ensure!(signers >= keys.quorum(), "quorum: height {height} has {signers} signers");
+        finality.verify(&keys.committee).context("proof")?;
+        Ok(Some(finality.clone()))
+    }
+
+    fn note_header(&mut self, header: Header, now: Millis) -> Result<()> {
+        let height = header.height;
+        let first = *self.headers.entry(height).or_insert(header);
+        ensure!(first == header, "fork: {first:?} was final, and now {header:?}");
+        let near: Vec<_> = self.headers.range(height - 1..=height + 1).map(|(_, h)| h).collect();
+        for (parent, child) in near.iter().zip(&near[1..]) {
+            ensure!(child.parent == parent.digest(), "fork: {child:?} is not on {parent:?}");
+            let step_us = child.time_us.saturating_sub(parent.time_us);
+            let is_fair = (1..=MAX_STEP_US).contains(&step_us);
+            ensure!(is_fair, "log time: it moved {step_us} µs at height {}", child.height);
+        }
+        // Voters allow a twentieth, on clocks that are a hundredth off.
+        let most_us = now * 1070 + 1_000_000;
+        ensure!(header.time_us <= most_us, "log time: {} µs is in the future", header.time_us);
+        Ok(())
+    }
+
+    fn note_height(&mut self, Applied { header, effects }: &Applied, now: Millis) -> Result<()> {
+        self.note_header(*header, now)?;
+        let mut here = BTreeSet::new();
+        for (block, evidence) in &effects.counted {
+            let report = (*block, evidence.validator);
+            let first = *self.counted.entry(report).or_insert(header.height);
+            let is_once = first == header.height && here.insert(report);
+            ensure!(is_once, "counted twice: {report:?} at heights {first} and {}", header.height);
+        }
+        Ok(())
+    }
+
+    fn read_verdict(&mut self, node: &Handle, finality: &Finality, sequence: u64) -> Result<()> {
+        let verdict = node.archive().get(sequence)?;
+        let verdict = verdict.with_context(|| format!("disappearance: verdict {sequence}"))?;
+        let Header { verdict_count, verdict_root, .. } = finality.header;
+        let path = node.archive().path(sequence, verdict_count)?;
+        let root = merkle::root_from_path(verdict.leaf(), sequence, verdict_count, &path);
+        ensure!(root == Some(verdict_root), "proof: verdict {sequence} is not in the tree");
+        if let Some(first) = self.verdicts.get(sequence as usize) {
+            ensure!(*first == verdict, "fork: {first:?} was final, and now {verdict:?}");
+            return Ok(());
+        }
+        let proof = Proof { finality: finality.clone(), path };
+        proof.verify(node.committee(), &verdict).context("proof")?;
+        let reporters: BTreeSet<_> = verdict.reports.iter().map(|r| r.validator).collect();
+        ensure!(reporters.len() == verdict.reports.len(), "counted twice: in {verdict:?}");
+        let earlier = self.decided.insert(verdict.block(), sequence);
+        ensure!(earlier.is_none(), "fork: a second verdict on {:?}", verdict.block());
+        self.verdicts.push(verdict);
+        Ok(())
+    }
+}

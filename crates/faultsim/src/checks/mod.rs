@@ -1,0 +1,9 @@
+//! What must hold throughout a run. Each error starts with the name of its check.
+
+mod conduct;
+mod durability;
+mod history;
+
+pub use conduct::Conduct;
+pub use durability::check_durable;
+pub use history::{History, Reader};

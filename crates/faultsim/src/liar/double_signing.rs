@@ -1,0 +1,105 @@
+//! Tries to fork the log: two proposals a view, every possible vote, and a tally of its own.
+
+use super::{Liar, Sends};
+use lattice_node::Message;
+use lattice_ordering::{self as ordering, Ballot, Batch, Proposal, Quorum, Schedule, Vote};
+use lattice_protocol::{Certificate, Digest, HexBytes, ValidatorId, VoteKind, VoteSignature};
+use rand::RngExt;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct DoubleSigner {
+    votes: BTreeMap<Ballot, BTreeMap<ValidatorId, VoteSignature>>,
+}
+
+impl Liar {
+    pub(super) fn sign_vote(&self, ballot: Ballot) -> Vote {
+        ballot.sign(self.keys.network(), self.keys.secret(self.me))
+    }
+
+    fn leader(&self, view: u64) -> ValidatorId {
+        Schedule::new(&self.keys.committee).leader(view)
+    }
+
+    /// Its own proposal, changed and signed again.
+    fn redo(&self, proposal: &mut Proposal, change: impl FnOnce(&mut Ballot, &mut Batch)) {
+        let mut ballot = *proposal.ballot();
+        if self.leader(ballot.view) == self.me {
+            change(&mut ballot, &mut proposal.batch);
+            proposal.batch.header.body = Digest::of(&[&proposal.batch.body]);
+            ballot.header = proposal.batch.header.digest();
+            let vote = self.sign_vote(ballot);
+            proposal.vote = self.keys.secret(self.me).sign(self.keys.network(), vote);
+        }
+    }
+
+    pub(super) fn double_sign(&mut self, to: Vec<ValidatorId>, mut message: Message) -> Sends {
+        if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &mut message
+            && self.rng.random()
+        {
+            self.redo(proposal, |_, batch| batch.header.time_us += 1);
+        }
+        vec![(to, message)]
+    }
+
+    pub(super) fn mispropose(&mut self, mut message: Message) -> Message {
+        if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &mut message {
+            // By view, so that every recipient gets the same lie.
+            let choice = Digest::of(&[&proposal.ballot().view.to_be_bytes()]).0[0] % 20;
+            self.redo(proposal, |ballot, Batch { header, body }| match choice {
+                0 => header.height = u64::MAX,
+                1 => header.height = 0,
+                2 => header.time_us = u64::MAX,
+                3 => header.time_us += 2_400_000,
+                4 => header.time_us = header.time_us.saturating_sub(499_000),
+                5 => header.parent = HexBytes([7; 32]),
+                6 => header.verdict_count += 1,
+                7 => header.snapshot = HexBytes([7; 32]),
+                8 => *body = body.slice(1..),
+                9 => *body = vec![0; 300 << 10].into(),
+                10 => ballot.parent_view = ballot.parent_view.saturating_sub(1),
+                11 => ballot.parent_view = u64::MAX,
+                12 => ballot.parent_view = 0,
+                _ => {}
+            });
+        }
+        message
+    }
+
+    pub(super) fn overhear(&mut self, from: ValidatorId, message: &Message) {
+        match message {
+            Message::Ordering(ordering::Message::Vote(vote)) => self.count(from, vote),
+            Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
+                let ballot = *proposal.ballot();
+                let leader = vec![self.leader(ballot.view)];
+                let finalize = Ballot { kind: VoteKind::Finalize, ..ballot };
+                for (to, ballot) in [
+                    (leader.clone(), ballot),
+                    (leader, finalize),
+                    (self.others(), Ballot::nullify(ballot.view)),
+                ] {
+                    let vote = ordering::Message::Vote(self.sign_vote(ballot));
+                    self.waiting.push((to, Message::Ordering(vote)));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds the gang's votes to any ballot that they complete, and shows the result to a few.
+    fn count(&mut self, from: ValidatorId, vote: &Vote) {
+        let (ballot, gang) = (vote.ballot, &self.lies.gang);
+        let votes = self.double_signer.votes.entry(ballot).or_default();
+        let is_new = !gang.contains(&from) && votes.insert(from, vote.signature).is_none();
+        if !is_new || votes.len() + gang.len() != self.keys.quorum() {
+            return;
+        }
+        let sign =
+            |&liar| (liar, ballot.sign(self.keys.network(), self.keys.secret(liar)).signature);
+        let votes: Vec<_> = votes.clone().into_iter().chain(gang.iter().map(sign)).collect();
+        if let Some(certificate) = Certificate::aggregate(&votes) {
+            let (to, quorum) = (self.some_of(self.others()), Quorum { ballot, certificate });
+            self.waiting.push((to, Message::Ordering(ordering::Message::Quorum(quorum))));
+        }
+    }
+}

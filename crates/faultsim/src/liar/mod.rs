@@ -1,0 +1,147 @@
+//! Validators that break the protocol: a real node behind a tap that rewrites what it says.
+
+mod distortion;
+mod double_signing;
+
+use crate::{Rng, keys::Keys};
+use double_signing::DoubleSigner;
+use lattice_node::{Message, Tap};
+use lattice_ordering as ordering;
+use lattice_protocol::ValidatorId;
+use rand::{RngExt, seq::IndexedRandom};
+use std::sync::Arc;
+
+const REMEMBERED: usize = 256;
+/// A flooder adds messages to this share of its own.
+const FLOOD_CHANCE: f64 = 0.02;
+const FLOOD_MESSAGES: usize = 60;
+
+type Sends = Vec<(Vec<ValidatorId>, Message)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trick {
+    /// Proposes two batches, casts every vote, and certifies whatever the gang's votes complete.
+    DoubleSign,
+    /// Proposes rightly signed batches that are wrong.
+    Mispropose,
+    /// Logs no entries.
+    Censor,
+    /// Gives proposals and certificates to only a few.
+    Withhold,
+    /// Sends false signatures.
+    Forge,
+    /// Lies to nodes that are catching up.
+    Mislead,
+    /// Sends a second version of each report.
+    DoubleReport,
+    /// Replays old messages and sends absurd ones, in bursts.
+    Flood,
+    /// Changes bytes of its messages at random.
+    Garble,
+}
+
+impl Trick {
+    pub const ALL: [Self; 9] = [
+        Self::DoubleSign,
+        Self::Mispropose,
+        Self::Censor,
+        Self::Withhold,
+        Self::Forge,
+        Self::Mislead,
+        Self::DoubleReport,
+        Self::Flood,
+        Self::Garble,
+    ];
+}
+
+#[derive(Clone, Debug)]
+pub struct Lies {
+    pub tricks: Vec<Trick>,
+    /// All the liars. Each holds the others' keys.
+    pub gang: Vec<ValidatorId>,
+}
+
+pub struct Liar {
+    keys: Arc<Keys>,
+    me: ValidatorId,
+    lies: Lies,
+    rng: Rng,
+    heard: Vec<Message>,
+    double_signer: DoubleSigner,
+    /// Leaves with the node's next message.
+    waiting: Sends,
+}
+
+impl Liar {
+    pub fn new(keys: Arc<Keys>, me: ValidatorId, lies: Lies, rng: Rng) -> Self {
+        let (heard, double_signer, waiting) = <_>::default();
+        Self { keys, me, lies, rng, heard, double_signer, waiting }
+    }
+
+    fn plays(&self, trick: Trick) -> bool {
+        self.lies.tricks.contains(&trick)
+    }
+
+    fn others(&self) -> Vec<ValidatorId> {
+        (0..self.keys.validators()).filter(|&peer| peer != self.me).collect()
+    }
+
+    fn some_of(&mut self, mut peers: Vec<ValidatorId>) -> Vec<ValidatorId> {
+        let share = self.rng.random();
+        peers.retain(|_| self.rng.random_bool(share));
+        peers
+    }
+
+    fn play(&mut self, trick: Trick, to: Vec<ValidatorId>, message: Message) -> Sends {
+        use ordering::Message::{Answer, Proposal, Quorum};
+        let message = match (trick, message) {
+            (Trick::DoubleSign, message) => return self.double_sign(to, message),
+            (Trick::Mispropose, message) => self.mispropose(message),
+            (
+                Trick::Withhold,
+                message @ Message::Ordering(Quorum(_) | Proposal { .. } | Answer { .. }),
+            ) => return vec![(self.some_of(to), message)],
+            (Trick::Forge, message) if self.rng.random_bool(0.02) => self.forge(message),
+            (Trick::Mislead, message) => self.mislead(message),
+            (Trick::DoubleReport, message) => self.double_report(message),
+            (Trick::Flood, message) if self.rng.random_bool(FLOOD_CHANCE) => {
+                let flood = (0..FLOOD_MESSAGES).map(|_| (self.others(), self.nonsense()));
+                return flood.chain([(to, message)]).collect();
+            }
+            (Trick::Garble, message) if self.rng.random_bool(0.05) => self.garble(message),
+            (_, message) => message,
+        };
+        vec![(to, message)]
+    }
+
+    fn nonsense(&mut self) -> Message {
+        let replayed = self.heard.choose(&mut self.rng).cloned();
+        // A replayed vote is another's, and would get the flooder shunned at once.
+        let is_vote = |m: &Message| matches!(m, Message::Ordering(ordering::Message::Vote(_)));
+        replayed.filter(|m| !is_vote(m) && self.rng.random()).unwrap_or_else(|| self.absurdity())
+    }
+}
+
+impl Tap for Liar {
+    fn inbound(&mut self, from: ValidatorId, message: Message) -> Option<Message> {
+        if self.plays(Trick::DoubleSign) {
+            self.overhear(from, &message);
+        }
+        if self.heard.len() == REMEMBERED {
+            self.heard.swap_remove(self.rng.random_range(0..REMEMBERED));
+        }
+        self.heard.push(message.clone());
+        let is_censored = self.plays(Trick::Censor) && matches!(message, Message::Entries(_));
+        (!is_censored).then_some(message)
+    }
+
+    /// It tells itself the truth, so that it stays alive to lie.
+    fn outbound(&mut self, mut to: Vec<ValidatorId>, message: Message) -> Sends {
+        let own = (to.extract_if(.., |peer| *peer == self.me).collect(), message.clone());
+        let mut sends = vec![(to, message)];
+        for trick in self.lies.tricks.clone() {
+            sends = sends.into_iter().flat_map(|(to, sent)| self.play(trick, to, sent)).collect();
+        }
+        sends.into_iter().chain(self.waiting.drain(..)).chain([own]).collect()
+    }
+}

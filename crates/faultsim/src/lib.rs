@@ -1,0 +1,24 @@
+//! Whole nodes under faults, in virtual time (`docs/testing.md`).
+//!
+//! A seed gives a [`Plan`], and [`run`] plays it on one thread. Each process is an unchanged
+//! `lattice_node` on a paused Tokio runtime of its own, so it can be frozen, skewed or killed with
+//! all of its tasks. The same seed always gives the same trace.
+
+mod checks;
+mod clients;
+mod keys;
+mod lane;
+mod liar;
+mod machine;
+mod network;
+mod plan;
+mod process;
+mod witness;
+mod world;
+
+pub use plan::Plan;
+pub use world::{Summary, run};
+
+type Rng = rand_chacha::ChaCha8Rng;
+/// Virtual time.
+type Millis = u64;

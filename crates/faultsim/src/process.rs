@@ -1,0 +1,152 @@
+//! One run of a node, from its start to its death, on a runtime and a clock of its own.
+
+use crate::{
+    keys::Keys,
+    lane,
+    witness::{Notebook, Witness},
+};
+use lattice_ledger::Standing;
+use lattice_node::{Applied, Handle, NodeError, Setup, Tap};
+use lattice_ordering::{DATAGRAM_BYTES, Socket};
+use lattice_protocol::{Entry, ValidatorId};
+use lattice_store::MemoryDisk;
+use std::{
+    io,
+    sync::{Arc, mpsc as queue},
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+use tokio::{
+    runtime::Runtime,
+    sync::{broadcast, mpsc},
+    task::{JoinError, JoinHandle},
+    time::Instant,
+};
+
+/// What a socket buffers for a process that does not read.
+const BUFFERED_DATAGRAMS: usize = 3000;
+/// A node that polls its socket this often while no time passes would spin on a real core.
+const MAX_POLLS_AT_ONCE: u32 = 200_000;
+
+pub struct MemorySocket {
+    incoming: mpsc::Receiver<Vec<u8>>,
+    outgoing: queue::Sender<(ValidatorId, Vec<u8>)>,
+    polls: Option<(Instant, u32)>,
+}
+
+/// The network's end of a [`MemorySocket`].
+pub struct Cable {
+    pub incoming: mpsc::Sender<Vec<u8>>,
+    pub outgoing: queue::Receiver<(ValidatorId, Vec<u8>)>,
+}
+
+impl MemorySocket {
+    pub fn new() -> (Self, Cable) {
+        let (deliver, incoming) = mpsc::channel(BUFFERED_DATAGRAMS);
+        let (outgoing, sent) = queue::channel();
+        (Self { incoming, outgoing, polls: None }, Cable { incoming: deliver, outgoing: sent })
+    }
+}
+
+impl Socket for MemorySocket {
+    fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
+        for datagram in datagrams.chunks(DATAGRAM_BYTES) {
+            _ = self.outgoing.send((to, datagram.to_vec()));
+        }
+    }
+
+    fn poll_receive(
+        &mut self,
+        context: &mut Context<'_>,
+        deliver: &mut dyn FnMut(&[u8]),
+    ) -> Poll<io::Result<()>> {
+        let now = Instant::now();
+        let polls = self.polls.filter(|&(at, _)| at == now).map_or(0, |(_, polls)| polls + 1);
+        assert!(polls < MAX_POLLS_AT_ONCE, "the node spins");
+        self.polls = Some((now, polls));
+        deliver(&ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?);
+        Poll::Ready(Ok(()))
+    }
+}
+
+pub struct Process {
+    pub handle: Handle,
+    pub applied: broadcast::Receiver<Arc<Applied>>,
+    pub cable: Cable,
+    pub notebook: Notebook,
+    /// What clients were told.
+    pub receipts: queue::Receiver<(Entry, Standing)>,
+    receipt_sender: queue::Sender<(Entry, Standing)>,
+    node: JoinHandle<NodeError>,
+    /// How far its clock should have come.
+    clock: Instant,
+    runtime: Runtime,
+}
+
+impl Process {
+    pub fn start(
+        keys: &Keys,
+        me: ValidatorId,
+        disk: Arc<MemoryDisk>,
+        liar: Option<Box<dyn Tap>>,
+        seed: [u8; 32],
+    ) -> Result<Self, NodeError> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .build()?;
+        let entered = runtime.enter();
+        let (socket, cable) = MemorySocket::new();
+        let (outputs_sender, outputs) = mpsc::channel(64);
+        let notebook = Notebook::default();
+        let (handle, node) = lattice_node::start(Setup {
+            committee: keys.committee.clone(),
+            secret: keys.secret(me).clone(),
+            disk: disk.clone(),
+            socket: Box::new(socket),
+            tap: Some(Box::new(Witness { me, disk, notebook: notebook.clone(), liar })),
+            worker: Box::new(lane::spawn(me, keys.committee.rules().clone(), outputs_sender)),
+            outputs,
+            seed,
+        })?;
+        let (applied, node, clock) = (handle.subscribe(), tokio::spawn(node.run()), Instant::now());
+        drop(entered);
+        let (receipt_sender, receipts) = queue::channel();
+        Ok(Self {
+            handle,
+            applied,
+            cable,
+            notebook,
+            receipts,
+            receipt_sender,
+            node,
+            clock,
+            runtime,
+        })
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        self.clock += time;
+        self.runtime.block_on(async { tokio::time::sleep_until(self.clock).await });
+    }
+
+    /// Moves its clock on without letting it run, as a pause does.
+    pub fn skip(&mut self, time: Duration) {
+        self.clock += time;
+        self.runtime.block_on(tokio::time::advance(time));
+    }
+
+    pub fn submit(&self, entry: Entry) {
+        let (handle, receipts) = (self.handle.clone(), self.receipt_sender.clone());
+        self.runtime.spawn(async move {
+            if let Ok(standing) = handle.submit(entry).await {
+                _ = receipts.send((entry, standing));
+            }
+        });
+    }
+
+    /// Why the node stopped, if it has.
+    pub fn death(&mut self) -> Option<Result<NodeError, JoinError>> {
+        self.node.is_finished().then(|| self.runtime.block_on(&mut self.node))
+    }
+}

@@ -1,0 +1,98 @@
+//! The tap on every process: it notes what the node says, and can cut the power as it does.
+
+use lattice_node::{Message, Tap};
+use lattice_ordering::{self as ordering, Ballot};
+use lattice_protocol::{Entry, ValidatorId, VoteKind};
+use lattice_store::MemoryDisk;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// Something that left a node.
+#[derive(Clone, Debug)]
+pub enum Deed {
+    Voted(Ballot),
+    Signed(Entry),
+    Shunned(ValidatorId, String),
+}
+
+/// The kind of message right after which the power goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fuse {
+    Vote(VoteKind),
+    Entry,
+}
+
+#[derive(Default)]
+pub struct Notes {
+    pub deeds: Vec<Deed>,
+    pub fuse: Option<Fuse>,
+    /// The disk at the moment that the fuse blew. The process runs on to the end of its step, but
+    /// nothing more leaves it.
+    pub blown: Option<MemoryDisk>,
+}
+
+#[derive(Clone, Default)]
+pub struct Notebook(Arc<Mutex<Notes>>);
+
+impl Notebook {
+    pub fn open(&self) -> MutexGuard<'_, Notes> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+pub struct Witness {
+    pub me: ValidatorId,
+    pub disk: Arc<MemoryDisk>,
+    pub notebook: Notebook,
+    pub liar: Option<Box<dyn Tap>>,
+}
+
+impl Witness {
+    fn deeds(&self, message: &Message) -> Vec<Deed> {
+        match message {
+            Message::Ordering(ordering::Message::Vote(vote)) => vec![Deed::Voted(vote.ballot)],
+            Message::Entries(entries) => {
+                let own = entries.iter().filter(|entry| entry.validator() == Some(self.me));
+                own.copied().map(Deed::Signed).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Tap for Witness {
+    fn inbound(&mut self, from: ValidatorId, message: Message) -> Option<Message> {
+        match &mut self.liar {
+            Some(liar) => liar.inbound(from, message),
+            None => Some(message),
+        }
+    }
+
+    fn outbound(
+        &mut self,
+        to: Vec<ValidatorId>,
+        message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        let mut notes = self.notebook.open();
+        if notes.blown.is_some() {
+            return Vec::new();
+        }
+        for deed in self.deeds(&message) {
+            let kind = match deed {
+                Deed::Voted(ballot) => Fuse::Vote(ballot.kind),
+                _ => Fuse::Entry,
+            };
+            if notes.fuse.take_if(|fuse| *fuse == kind).is_some() {
+                notes.blown = Some(self.disk.copy());
+            }
+            notes.deeds.push(deed);
+        }
+        match &mut self.liar {
+            Some(liar) => liar.outbound(to, message),
+            None => vec![(to, message)],
+        }
+    }
+
+    fn shunned(&mut self, peer: ValidatorId, how: &str) {
+        self.notebook.open().deeds.push(Deed::Shunned(peer, how.into()));
+    }
+}
