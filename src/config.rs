@@ -1,3 +1,98 @@
-//! A node's local settings, from flags, a TOML file and defaults, in that order.
+//! A node's local settings: from flags, then a TOML file, then defaults.
+
+use crate::{files, genesis};
+use anyhow::Context;
+use clap::ValueEnum;
+use lattice_api::process::{Level, LogFormat};
+use serde::{Deserialize, Deserializer, de::Error};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 pub const DEFAULT_API: &str = "127.0.0.1:7700";
+
+/// The flags, which are also the file's keys.
+#[derive(Default, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+pub struct Choices {
+    /// This validator's secret key file
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The network's genesis file [default: genesis.json]
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The data folder, made if need be [default: data]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The UDP socket for other validators [default: the genesis address, if it is on loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The HTTP socket for clients [default: 127.0.0.1:7700]
+    #[arg(long, value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// How logs are written to standard error [default: text]
+    #[arg(long, value_name = "FORMAT", ignore_case = true)]
+    #[serde(alias = "log-format", deserialize_with = "log_format")]
+    log_format: Option<LogFormat>,
+    /// error, warn, info, debug or trace [default: info]
+    #[arg(long, value_name = "LEVEL")]
+    #[serde(alias = "log-level", deserialize_with = "log_level")]
+    log_level: Option<Level>,
+}
+
+fn log_format<'de, D: Deserializer<'de>>(input: D) -> Result<Option<LogFormat>, D::Error> {
+    let format = LogFormat::from_str(&String::deserialize(input)?, true);
+    format.map(Some).map_err(|_| D::Error::custom(r#"expected "text" or "json""#))
+}
+
+fn log_level<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Level>, D::Error> {
+    String::deserialize(input)?.parse().map(Some).map_err(D::Error::custom)
+}
+
+pub struct Config {
+    pub key: PathBuf,
+    pub genesis: PathBuf,
+    pub data: PathBuf,
+    pub listen: Option<SocketAddr>,
+    pub api: SocketAddr,
+    pub log_format: LogFormat,
+    pub log_level: Level,
+}
+
+impl Config {
+    /// Paths in the file, and the default ones, start from the file's folder.
+    pub fn resolve(flags: Choices, file: Option<&Path>) -> anyhow::Result<Self> {
+        let home = file.and_then(Path::parent).unwrap_or(Path::new(""));
+        let file = file.map(|path| files::read_toml::<Choices>(path, "a node's configuration"));
+        let file = file.transpose()?.unwrap_or_default();
+        let at_home =
+            |path: Option<PathBuf>, default: &str| home.join(path.unwrap_or(default.into()));
+        let key = flags.key.or(file.key.map(|key| home.join(key)));
+        Ok(Self {
+            key: key.context("a node needs its secret key: give --key, or `key` in --config")?,
+            genesis: flags.genesis.unwrap_or(at_home(file.genesis, genesis::DEFAULT_FILE)),
+            data: flags.data.unwrap_or(at_home(file.data, "data")),
+            listen: flags.listen.or(file.listen),
+            api: flags.api.or(file.api).unwrap_or(DEFAULT_API.parse()?),
+            log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
+            log_level: flags.log_level.or(file.log_level).unwrap_or(Level::INFO),
+        })
+    }
+
+    /// A file that gives these settings from wherever it is put.
+    pub fn to_toml(&self, listen: SocketAddr) -> anyhow::Result<toml::Table> {
+        let absolute = |path| std::path::absolute(path).map(|path| path.display().to_string());
+        let format = self.log_format.to_possible_value().expect("no format is hidden");
+        let settings = [
+            ("key", absolute(&self.key)?),
+            ("genesis", absolute(&self.genesis)?),
+            ("data", absolute(&self.data)?),
+            ("listen", listen.to_string()),
+            ("api", self.api.to_string()),
+            ("log_format", format.get_name().into()),
+            ("log_level", self.log_level.as_str().to_ascii_lowercase()),
+        ];
+        Ok(settings.into_iter().map(|(key, value)| (key.into(), value.into())).collect())
+    }
+}

@@ -1,10 +1,13 @@
 use crate::{
     evidence::Source,
-    output::{Output, describe, seconds, word},
+    output::{Output, describe, seconds},
     verify::Checked,
 };
 use anyhow::ensure;
-use lattice_api::wire::{ProvedVerdict, VerdictSummary};
+use lattice_api::{
+    view::word,
+    wire::{ProvedVerdict, VerdictSummary},
+};
 use lattice_protocol::{Evidence, Rules, ValidatorId, Verdict};
 use lattice_rules::{Bounds, Claim, Side, Span};
 use serde::Serialize;
@@ -116,7 +119,7 @@ impl Explanation {
 fn write_report(f: &mut fmt::Formatter<'_>, report: &Evidence, span: Span) -> fmt::Result {
     let (time, estimate) = (seconds(report.time_us), seconds(report.estimate_us));
     let ratio = f64::from(report.ratio_ppm) / 1e6;
-    let (finding, role) = (word(report.finding), word(report.role));
+    let (finding, role) = (word(&report.finding), word(&report.role));
     writeln!(f, "  report       {finding} ({role}): {time} ÷ ratio {ratio} = {estimate}")?;
     writeln!(f, "  signature    {}", report.signature)?;
     let open_end = if span.upper_us.is_some() { "" } else { " or more" };

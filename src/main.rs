@@ -10,6 +10,7 @@ mod genesis;
 mod judge;
 mod key_files;
 mod keygen;
+mod node;
 mod output;
 mod remote;
 mod status;
@@ -57,6 +58,8 @@ enum Command {
     Keygen(keygen::Args),
     /// Build a network's genesis file from public keys
     Genesis(genesis::Args),
+    /// Run a validator
+    Node(node::Args),
     /// Sign and submit a block, and wait for its verdict
     Submit(submit::Args),
     /// Show a node's state, and warn if its estimates near a slashing bound
@@ -79,6 +82,7 @@ fn main() -> ExitCode {
         Command::Judge(args) => judge::run(args),
         Command::Keygen(args) => keygen::run(args),
         Command::Genesis(args) => genesis::run(args),
+        Command::Node(args) => node::run(args),
         Command::Submit(args) => submit::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),

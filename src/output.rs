@@ -1,6 +1,6 @@
 //! Results for people, or with `--json` for programs.
 
-use lattice_api::wire::VerdictSummary;
+use lattice_api::{view::word, wire::VerdictSummary};
 use lattice_protocol::Decision;
 use serde::Serialize;
 use std::{
@@ -31,14 +31,9 @@ pub fn seconds(micros: u64) -> String {
     format!("{} s", text.trim_end_matches('0').trim_end_matches('.'))
 }
 
-/// An enum's name as the API spells it.
-pub fn word(value: impl Serialize) -> String {
-    serde_json::to_string(&value).unwrap_or_default().replace('"', "")
-}
-
 /// A verdict in a line, such as "shard 3, slot 20: reject, disputed with 612 reports, slashed [17]".
 pub fn describe(verdict: &VerdictSummary) -> String {
-    let mut parts = vec![word(verdict.decision)];
+    let mut parts = vec![word(&verdict.decision)];
     match (verdict.disputed, verdict.decision) {
         (true, _) => parts.push(format!("disputed with {} reports", verdict.report_count)),
         (false, Decision::Reject) => parts.push("unbacked".into()),
@@ -47,6 +42,6 @@ pub fn describe(verdict: &VerdictSummary) -> String {
     if !verdict.slashed.is_empty() {
         parts.push(format!("slashed {:?}", verdict.slashed));
     }
-    parts.extend(verdict.alarm.map(|alarm| format!("alarm {}", word(alarm))));
+    parts.extend(verdict.alarm.map(|alarm| format!("alarm {}", word(&alarm))));
     format!("shard {}, slot {}: {}", verdict.shard, verdict.slot, parts.join(", "))
 }

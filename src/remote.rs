@@ -1,14 +1,17 @@
 //! Reaching a node from the command line.
 
 use anyhow::ensure;
-use lattice_api::client::Client;
+use lattice_api::client::{Client, ClientError};
+use std::time::Duration;
 use url::Url;
+
+const RETRY_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Remote {
     /// The node's HTTP address
     #[arg(long, value_name = "URL", default_value = crate::config::DEFAULT_API)]
-    #[arg(value_parser = parse_url)]
+    #[arg(env = "LATTICE_NODE", value_parser = parse_url)]
     node: Url,
 }
 
@@ -17,6 +20,20 @@ fn parse_url(text: &str) -> anyhow::Result<Url> {
     let url = Url::parse(&format!("{scheme}{text}"))?;
     ensure!(url.scheme() == "http", "a node speaks plain http");
     Ok(url)
+}
+
+/// Repeats a request until it gives something, or fails in a way that `is_passing` does not cover.
+pub async fn repeat<T>(
+    is_passing: impl Fn(&ClientError) -> bool,
+    request: impl AsyncFn() -> Result<Option<T>, ClientError>,
+) -> Result<T, ClientError> {
+    loop {
+        match request().await {
+            Ok(Some(answer)) => return Ok(answer),
+            Err(error) if !is_passing(&error) => return Err(error),
+            _ => tokio::time::sleep(RETRY_GAP).await,
+        }
+    }
 }
 
 impl Remote {

@@ -1,11 +1,16 @@
 use crate::{
     exit,
-    output::{Output, word},
-    remote::Remote,
+    output::Output,
+    remote::{Remote, repeat},
 };
-use lattice_api::wire::{Margin, Status, ValidatorEntry};
+use lattice_api::client::ClientError;
+use lattice_api::{
+    view::word,
+    wire::{Margin, Status, ValidatorEntry},
+};
+use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
-use std::{fmt, process::ExitCode};
+use std::{fmt, process::ExitCode, time::Duration};
 
 /// A healthy log finalizes about two heights a second.
 const STALL_MS: u64 = 30_000;
@@ -14,10 +19,14 @@ const STALL_MS: u64 = 30_000;
 #[command(after_help = "\
 Examples:
   lattice status
+  lattice status --wait 1m
   lattice status --node 127.0.0.1:7701 --json
 
 Exits 0 if all is well, 1 if there is a warning, and 3 if the node does not answer.")]
 pub struct Args {
+    /// First wait up to this long for the node to start and catch up
+    #[arg(long, value_name = "TIME", value_parser = parse_period)]
+    wait: Option<Duration>,
     #[command(flatten)]
     remote: Remote,
     #[command(flatten)]
@@ -35,6 +44,11 @@ struct Overview {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overview = args.remote.ask(async |client| {
+        if let Some(patience) = args.wait {
+            let ready = async || Ok(client.status().await?.ready.then_some(()));
+            // However the wait ends, the status below says how the node is.
+            _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, ready)).await;
+        }
         let status = client.status().await?;
         let all = if status.ready { client.validators().await?.validators } else { Vec::new() };
         let standing = all.into_iter().find(|entry| entry.validator == status.validator);
@@ -69,7 +83,7 @@ fn near_bound(Margin { shard, slot, side, headroom, .. }: Margin) -> String {
     format!(
         "estimates are {place} the {} slashing bound (shard {shard}, slot {slot}): look for \
          throttling or other load on this machine",
-        word(side)
+        word(&side)
     )
 }
 
@@ -99,7 +113,7 @@ impl fmt::Display for Overview {
             Some(Margin { samples, side, headroom, .. }) => write!(
                 f,
                 "margin     {headroom:.2}× from the {} bound, at worst of {samples} estimates",
-                word(side)
+                word(&side)
             )?,
         }
         self.warnings.iter().try_for_each(|warning| write!(f, "\nwarning: {warning}"))

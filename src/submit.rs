@@ -3,7 +3,7 @@ use crate::{
     exit::{self, Unavailable},
     genesis, key_files,
     output::{Output, describe},
-    remote::Remote,
+    remote::{Remote, repeat},
 };
 use anyhow::{Context, bail, ensure};
 use lattice_api::{
@@ -15,8 +15,6 @@ use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Sig
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{fmt, path::PathBuf, process::ExitCode, time::Duration};
-
-const RETRY_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -115,26 +113,15 @@ async fn follow(
     block: &Signed<Block>,
     no_wait: bool,
 ) -> Result<Answer, ClientError> {
+    // A node that gives no answer at all is more likely a wrong address than worth a wait.
+    let is_busy = |error: &ClientError| error.is_transient() && error.code().is_some();
     let is_logged = |status| (status != Outcome::Pending).then_some(());
-    repeat(async || Ok(is_logged(client.submit_block(block).await?.status))).await?;
+    repeat(is_busy, async || Ok(is_logged(client.submit_block(block).await?.status))).await?;
     if no_wait {
         return Ok(Answer::Logged(block.message));
     }
     let Block { shard, slot, .. } = block.message;
-    Ok(Answer::Decided(repeat(async || client.verdict(shard, slot).await).await?.into()))
-}
-
-/// Waits out a node that is busy or catching up, but not one that gives no answer at all.
-async fn repeat<T>(
-    request: impl AsyncFn() -> Result<Option<T>, ClientError>,
-) -> Result<T, ClientError> {
-    loop {
-        match request().await {
-            Ok(Some(answer)) => return Ok(answer),
-            Err(error) if !error.is_transient() || error.code().is_none() => return Err(error),
-            _ => tokio::time::sleep(RETRY_GAP).await,
-        }
-    }
+    Ok(Answer::Decided(repeat(is_busy, async || client.verdict(shard, slot).await).await?.into()))
 }
 
 impl fmt::Display for Answer {

@@ -1,0 +1,106 @@
+//! `verify` and `explain`, on the dispute in the published vectors.
+
+use crate::{Folder, repository, vectors};
+use lattice_protocol::{Certificate, Digest, Finality, Header, Proof, Secret, Verdict, VoteKind};
+use serde_json::{Value, json};
+use std::fs;
+
+fn folder() -> Folder {
+    let folder = Folder::new();
+    folder.write("genesis.json", vectors()["genesis"].to_string());
+    folder.write("verdict.json", vectors()["verdict"].to_string());
+    folder
+}
+
+/// The vectors' verdict after `change`, with a true proof: as if a quorum had signed anything.
+fn certified(change: impl FnOnce(&mut Verdict)) -> String {
+    let network: Digest = serde_json::from_value(vectors()["network"].take()).unwrap();
+    let mut verdict: Verdict = serde_json::from_value(vectors()["verdict"].take()).unwrap();
+    verdict.sequence = 0;
+    change(&mut verdict);
+    let header = Header { verdict_count: 1, verdict_root: verdict.leaf(), ..Header::default() };
+    let vote = VoteKind::Finalize.message(&network, 0, 0, &header.digest());
+    let votes = [0, 1, 2].map(|voter| (voter, Secret::test_validator(1, voter).vote(&vote)));
+    let certificate = Certificate::aggregate(&votes).unwrap();
+    let mut served = json!(verdict);
+    let finality = Finality { header, parent_view: 0, certificate };
+    served["proof"] = json!(Proof { finality, path: Vec::new() });
+    served.to_string()
+}
+
+fn undisputed(verdict: &mut Verdict) {
+    (verdict.disputed, verdict.slashed, verdict.reports) = (false, Vec::new(), Vec::new());
+}
+
+#[test]
+fn a_verdict_verifies_until_it_or_the_genesis_is_changed() {
+    let folder = folder();
+    assert_eq!(folder.json("verify verdict.json", 0)["valid"], true);
+    folder.edit_json("genesis.json", |genesis| genesis["name"] = "other".into());
+    folder.says("verify verdict.json", 1, "not these validators' signature");
+
+    let folder = self::folder();
+    folder.edit_json("verdict.json", |verdict| verdict["slashed"] = json!([1]));
+    folder.says("verify verdict.json", 1, "not in the tree");
+    folder.says("explain 1 verdict.json", 1, "NOT PROVED");
+}
+
+#[test]
+fn one_bad_verdict_among_many_fails_the_file_and_none_is_no_proof() {
+    let (folder, good) = (folder(), vectors()["verdict"].to_string());
+    let bad = good.replace("reject", "accept");
+    folder.write("many", format!("{good}\n{bad}\n{good}\n"));
+    assert_eq!(folder.run("verify many", 1).matches("final: 3 signed").count(), 2);
+    folder.write("none", "\n");
+    folder.says("verify none", 2, "none is empty");
+    folder.says("verify genesis.json", 2, "does not hold verdicts with proofs");
+}
+
+#[test]
+fn a_signed_verdict_must_still_follow_from_signed_reports() {
+    let folder = folder();
+    for (verdict, cause) in [
+        (certified(|verdict| verdict.slashed.push(1)), "does not follow"),
+        (certified(|verdict| verdict.reports[0].time_us += 1), "not that of validator 0"),
+        (certified(|verdict| verdict.reports[0].estimate_us += 1), "time ÷ ratio"),
+        (certified(|verdict| verdict.disputed = false), "without a dispute"),
+    ] {
+        folder.write("verdict.json", verdict);
+        folder.says("verify verdict.json", 1, cause);
+    }
+}
+
+#[test]
+fn the_explanation_in_the_manual_is_what_is_printed() {
+    let manual = fs::read_to_string(repository("docs/operating.md")).unwrap();
+    let signature = vectors()["verdict"]["reports"][0]["signature"].take();
+    let printed = folder().run("explain 0 verdict.json", 0);
+    assert!(manual.contains(&printed.replace(signature.as_str().unwrap(), "…")), "{printed}");
+}
+
+#[test]
+fn every_way_of_not_being_slashed_has_its_reason() {
+    let folder = folder();
+    let reason = |validator: u16, verdict: String| -> Value {
+        folder.write("verdict.json", verdict);
+        let mut explained = folder.json(&format!("explain {validator} verdict.json"), 0);
+        assert_eq!(explained["slashed"], false);
+        explained["reason"].take()
+    };
+    let no_quorum = certified(|verdict| {
+        verdict.reports.truncate(2);
+        (verdict.slashed, verdict.alarm) = (Vec::new(), Some(lattice_protocol::Alarm::NoQuorum));
+    });
+    assert_eq!(reason(2, certified(|_| ())), "within-bounds");
+    assert_eq!(reason(0, no_quorum.clone()), "no-quorum");
+    assert_eq!(reason(1, no_quorum), "no-report");
+    assert_eq!(reason(0, certified(undisputed)), "undisputed");
+    folder.says("explain 4 verdict.json", 2, "they are 0 to 3");
+}
+
+#[test]
+fn of_many_verdicts_the_slash_is_explained() {
+    let folder = folder();
+    folder.write("many", [certified(undisputed), certified(|_| ())].join("\n"));
+    assert_eq!(folder.json("explain 0 many", 0)["reason"], "too-low");
+}

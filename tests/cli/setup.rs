@@ -1,0 +1,147 @@
+//! `keygen`, `genesis`, and what `node` and `submit` check before they open a socket.
+
+use crate::{Folder, vectors, windows_forms};
+use serde_json::json;
+use std::{fs, os::unix::fs::PermissionsExt};
+
+const GENESIS: &str =
+    "genesis --name test --validators v0.pub v1.pub v2.pub v3.pub --producers p.pub";
+const CHECK: &str = "node --key v0.key --print-config";
+
+fn keys() -> Folder {
+    let folder = Folder::new();
+    for index in 0..4 {
+        folder.run(&format!("keygen v{index} --address 127.0.0.1:760{index}"), 0);
+    }
+    folder.run("keygen p", 0);
+    folder
+}
+
+fn network() -> Folder {
+    let folder = keys();
+    folder.run(GENESIS, 0);
+    folder
+}
+
+#[test]
+fn a_secret_is_private_and_never_replaced_or_shown() {
+    let folder = network();
+    let (mode, file) =
+        (fs::metadata(folder.path("v0.key")).unwrap().permissions().mode(), folder.read("v0.key"));
+    let secret = file.split('"').find(|part| part.len() == 64).unwrap();
+    assert_eq!(mode & 0o777, 0o600);
+    folder.says("keygen v0", 2, "exists already");
+    assert_eq!(folder.read("v0.key"), file);
+    assert!(!folder.read("v0.pub").contains(secret));
+
+    folder.write("v0.key", format!("\"{secret}\""));
+    let error = folder.run(CHECK, 2);
+    assert!(error.contains("not a secret key file") && !error.contains(secret), "{error}");
+}
+
+#[test]
+fn an_address_needs_a_host_and_a_port() {
+    let folder = Folder::new();
+    for address in ["192.0.2.1", "192.0.2.1:0", ":7600", "http://a.example:7600", "::1:7600"] {
+        folder.says(&format!("keygen k --address {address}"), 2, "is not an address like");
+    }
+    folder.run("keygen k --address [::1]:7600", 0);
+}
+
+#[test]
+fn files_saved_on_windows_give_the_same_network() {
+    let folder = keys();
+    let (public, rules) = (folder.read("v1.pub"), "slash_factor = 2.5\ndepth = \"3s\"\n");
+    folder.write("rules.toml", rules);
+    let clean = folder.json(&format!("{GENESIS} --rules rules.toml"), 0);
+    assert_eq!(clean["rules"]["depth_us"], 3_000_000);
+    let genesis = folder.read("genesis.json");
+    for form in 0..2 {
+        folder.write("v1.pub", &windows_forms(&public)[form]);
+        folder.write("rules.toml", &windows_forms(rules)[form]);
+        let built = folder.json(&format!("{GENESIS} --rules rules.toml --out {form}.json"), 0);
+        assert_eq!(built["network"], clean["network"]);
+        folder.write("genesis.json", &windows_forms(&genesis)[form]);
+        folder.write("v0.key", &windows_forms(&key(&folder))[form]);
+        folder.run(CHECK, 0);
+    }
+}
+
+fn key(folder: &Folder) -> String {
+    lattice_protocol::text::read(&folder.path("v0.key")).unwrap()
+}
+
+#[test]
+fn genesis_names_what_is_wrong_with_its_input() {
+    let folder = keys();
+    folder.says(&GENESIS.replace(" v3.pub", ""), 2, "validators must be from 4");
+    folder.says(&GENESIS.replace("v3.pub", "v0.pub"), 2, "same address");
+    folder.says(&GENESIS.replace("v3.pub", "p.pub"), 2, "p.pub has no address");
+    folder.says(&GENESIS.replace("v3.pub", "v3.key"), 2, "v3.key is not a public key file");
+    folder.write("rules.toml", "\ndeep = \"3s\"");
+    folder.says(&format!("{GENESIS} --rules rules.toml"), 2, "line 2");
+    folder.edit_json("v2.pub", |file| file["identity"]["link_key"] = "11".repeat(32).into());
+    folder.says(GENESIS, 2, "proof of possession in v2.pub");
+    assert!(!folder.path("genesis.json").exists());
+}
+
+#[test]
+fn a_node_refuses_keys_that_others_could_have() {
+    let folder = network();
+    let set_mode =
+        |mode| fs::set_permissions(folder.path("v0.key"), PermissionsExt::from_mode(mode));
+    set_mode(0o640).unwrap();
+    folder.says(CHECK, 2, "chmod 600 v0.key");
+    set_mode(0o600).unwrap();
+    folder.says(&CHECK.replace("v0", "p"), 2, "not the key of any validator");
+
+    folder.write("test.json", vectors()["genesis"].to_string());
+    folder.says(&format!("{CHECK} --genesis test.json"), 2, "test network's genesis");
+    folder.edit_json("v0.key", |file| file["secret"] = vectors()["validator_0_secret"].take());
+    folder.says(CHECK, 2, "test network's key");
+}
+
+#[test]
+fn a_node_checks_every_proof_of_possession() {
+    let folder = network();
+    folder.edit_json("genesis.json", |genesis| {
+        let borrowed = genesis["validators"][2]["identity"]["possession"].clone();
+        genesis["validators"][3]["identity"]["possession"] = borrowed;
+    });
+    folder.says(CHECK, 2, "possession of validator 3");
+}
+
+#[test]
+fn a_node_leaves_loopback_only_when_told() {
+    let folder = network();
+    folder.says(CHECK, 0, "api = \"127.0.0.1:7700\"");
+    folder.says(CHECK, 0, "listen = \"127.0.0.1:7600\"");
+    folder.edit_json("genesis.json", |all| all["validators"][0]["address"] = json!("192.0.2.1:76"));
+    folder.says(CHECK, 2, "--listen 0.0.0.0:76");
+    folder.says(&format!("{CHECK} --listen 0.0.0.0:76"), 0, "listen = \"0.0.0.0:76\"");
+}
+
+#[test]
+fn a_config_file_gives_the_same_settings_and_yields_to_flags() {
+    let folder = network();
+    let printed = folder.run(&format!("{CHECK} --log-level debug"), 0);
+    let from_file = "node --config etc/node.toml --print-config";
+    fs::create_dir(folder.path("etc")).unwrap();
+    for form in windows_forms(&printed) {
+        folder.write("etc/node.toml", form);
+        assert_eq!(folder.run(from_file, 0), printed);
+    }
+    folder.says(&format!("{from_file} --log-level warn"), 0, "log_level = \"warn\"");
+    folder.write("etc/node.toml", "key = '../v0.key'\ngenesis = '../genesis.json'");
+    folder.says(from_file, 0, "etc/data");
+    folder.write("etc/node.toml", "key = '../v0.key'\nport = 7");
+    folder.says(from_file, 2, "line 2");
+    folder.says(from_file, 2, "unknown field `port`");
+}
+
+#[test]
+fn only_a_producer_can_submit() {
+    let folder = network();
+    folder.says("submit --key v0.key --slot 1", 2, "not a producer's key");
+    folder.says("submit --key p.key --slot 1 --shard 1", 2, "produces for shards [0]");
+}

@@ -1,0 +1,77 @@
+//! Runs the shell blocks of `docs/operating.md`.
+
+use crate::{Folder, LATTICE, repository};
+use std::{env, fs, net::Ipv4Addr, path::Path, process::Command};
+
+/// Returns what the steps printed. `extra` runs before the last, while the nodes are up.
+fn follow_the_manual(folder: &Folder, extra: &str) -> String {
+    let manual = fs::read_to_string(repository("docs/operating.md")).unwrap();
+    let blocks = manual.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let mut steps: Vec<_> = blocks.collect();
+    steps.insert(steps.len() - 1, extra);
+    // The only change: a loopback address of its own, so that the manual's ports are free.
+    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).to_string();
+    let script = steps.join("\n").replace("127.0.0.1", &host);
+    folder.write("steps.sh", format!("trap 'jobs -pr | xargs -r kill' EXIT\n{script}"));
+
+    let bin = Path::new(LATTICE).parent().unwrap().display();
+    let output = Command::new("timeout")
+        .args(["300", "bash", "-ex", "steps.sh"])
+        .current_dir(&folder.0)
+        .env("PATH", format!("{bin}:{}", env::var("PATH").unwrap()))
+        .env("LATTICE_NODE", format!("{host}:7700"))
+        .output()
+        .unwrap();
+    let [printed, trace] =
+        [output.stdout, output.stderr].map(|out| String::from_utf8(out).unwrap());
+    assert!(output.status.success(), "{trace}\n{printed}\n{}", folder.read("alice/log"));
+    printed
+}
+
+#[test]
+fn four_operators_get_a_proved_verdict() {
+    let folder = Folder::new();
+    let printed = follow_the_manual(&folder, "");
+    assert!(printed.contains("validator  0 of 4, ready"), "{printed}");
+    assert_eq!(printed.matches("shard 0, slot 1: accept (final: ").count(), 2, "{printed}");
+    assert!(printed.contains("Validator 2 was not slashed"), "{printed}");
+    for operator in ["alice", "bob", "carol", "dave"] {
+        assert!(folder.read(&format!("{operator}/log")).contains("SIGTERM"), "{operator}");
+    }
+}
+
+#[test]
+fn repeats_mistakes_and_restarts_end_as_the_manual_says() {
+    let printed = follow_the_manual(
+        &Folder::new(),
+        r#"
+        code() { "$@" 2>&1 && echo "exit 0" || echo "exit $?"; }
+        submit="lattice submit --key producer/shard0.key"
+        code $submit --slot 1
+        code $submit --slot 1 --units 5
+        code $submit --slot 2 --result $(printf %064d 0)
+        code lattice verify 0/99
+        code lattice node --config dave/node.toml
+        kill -KILL $!
+        wait $! || true
+        code lattice status --node 127.0.0.1:7703
+        lattice node --config dave/node.toml 2> dave/log &
+        lattice status --node 127.0.0.1:7703 --wait 1m > /dev/null || true
+        code lattice verify 0/2 --node 127.0.0.1:7703
+        "#,
+    );
+    let codes: Vec<_> = printed.lines().filter_map(|line| line.strip_prefix("exit ")).collect();
+    assert_eq!(codes, ["0", "2", "1", "3", "3", "3", "0"], "{printed}");
+    assert!(printed.contains("slot 2: reject, unbacked"), "{printed}");
+    assert!(printed.contains("in use by another process"), "{printed}");
+}
+
+#[test]
+#[ignore = "needs the Python packages that .ci/run installs"]
+fn the_python_example_gets_a_proved_verdict() {
+    let example = repository("examples/client.py");
+    let arguments = "--node http://127.0.0.1:7700 --key producer/shard0.key --slot 2";
+    let step = format!("python '{}' {arguments}", example.display());
+    let printed = follow_the_manual(&Folder::new(), &step);
+    assert!(printed.contains("slot 2: accept, and the proof holds"), "{printed}");
+}
