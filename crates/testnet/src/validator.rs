@@ -2,8 +2,12 @@
 
 mod logs;
 mod socket;
+#[cfg(test)]
+mod tests;
+mod traitor;
 
 pub use socket::FaultySocket;
+pub use traitor::Traitor;
 
 use crate::{clock::ScenarioClock, conduct, plan::Plan, records::files};
 use anyhow::{Result, ensure};
@@ -76,12 +80,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let share = CpuShare::new(args.cpu_share)?;
         let clock = move || clock.now().unwrap_or_default();
         let (worker, lane) = conduct::spawn(plan.clone(), me, share, clock.clone(), sender)?;
+        let committee = Arc::new(Committee::new(genesis)?);
+        let traitor = Traitor::new(plan.clone(), &committee, me, clock.clone());
         let setup = Setup {
-            committee: Arc::new(Committee::new(genesis)?),
+            committee,
             secret: Secret::test_validator(plan.scenario.seed, me),
             disk: Arc::new(FolderDisk::open(&args.data)?),
             socket: Box::new(FaultySocket::new(socket, plan, me, clock)),
-            tap: None,
+            tap: traitor.map(|traitor| Box::new(traitor) as _),
             worker,
             outputs,
             seed: rand::random(),

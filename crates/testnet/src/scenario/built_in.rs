@@ -24,6 +24,10 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "chaos",
     "cartel",
     "upgrade-wave",
+    "small-chaos",
+    "small-third-down",
+    "small-silent-third",
+    "small-bad-links",
 ];
 
 impl BuiltIn {

@@ -1,0 +1,143 @@
+//! `censor`, `equivocate` and `double-sign`, done to an honest node's messages.
+
+use crate::{conduct::false_version, machine::Clock, plan::Plan, scenario::Kind};
+use lattice_node::{Message, Tap};
+use lattice_ordering::{self as ordering, Ballot, Proposal, Schedule, Vote};
+use lattice_protocol::{Committee, Digest, Entry, Report, Secret, ValidatorId, VoteKind};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use std::sync::Arc;
+
+type Sends = Vec<(Vec<ValidatorId>, Message)>;
+
+/// Does no IO and is told the time, so that a simulation can use it too.
+pub struct Traitor<C> {
+    plan: Arc<Plan>,
+    me: ValidatorId,
+    clock: C,
+    secret: Secret,
+    network: Digest,
+    schedule: Schedule,
+    rng: ChaCha8Rng,
+    /// The view of the node's latest vote.
+    view: u64,
+}
+
+impl<C: Clock> Traitor<C> {
+    /// `None` if the plan has none of these events for this validator.
+    pub fn new(plan: Arc<Plan>, committee: &Committee, me: ValidatorId, clock: C) -> Option<Self> {
+        let betrays = |kind| matches!(kind, Kind::Censor | Kind::Equivocate | Kind::DoubleSign);
+        let is_traitor = plan.events_of(me).any(|event| betrays(event.kind));
+        is_traitor.then(|| Self {
+            secret: Secret::test_validator(plan.scenario.seed, me),
+            network: *committee.id(),
+            schedule: Schedule::new(committee),
+            rng: plan.scenario.rng("traitor", me.into()),
+            view: 0,
+            plan,
+            me,
+            clock,
+        })
+    }
+
+    fn does(&self, kind: Kind) -> bool {
+        let now = (self.clock)();
+        self.plan.events_of(self.me).any(|event| event.kind == kind && event.covers(now))
+    }
+
+    fn false_twin(&self, entry: &Entry) -> Option<Entry> {
+        let Entry::Report(signed) = entry else { return None };
+        let report = Some(signed.message).filter(|report| report.validator == self.me)?;
+        let block = self.plan.block(report.block.shard, report.block.slot)?;
+        self.plan.events_on(self.me, block).find(|event| event.kind == Kind::Equivocate)?;
+        let reading = false_version(report.reading, self.plan.rules());
+        Some(Entry::Report(self.secret.sign(&self.network, Report { reading, ..report })))
+    }
+
+    /// The leader gets one version of each report, and the next leader gets the other.
+    fn equivocate(&mut self, to: Vec<ValidatorId>, mut entries: Vec<Entry>) -> Sends {
+        let mut others = Vec::new();
+        for entry in &mut entries {
+            if let Some(mut other) = self.false_twin(entry) {
+                if self.rng.random() {
+                    std::mem::swap(entry, &mut other);
+                }
+                others.push(other);
+            }
+        }
+        let next = self.schedule.successors(self.view).find(|leader| !to.contains(leader));
+        let next = next.filter(|_| !others.is_empty());
+        let second = next.map(|next| (vec![next], Message::Entries(others)));
+        [(to, Message::Entries(entries))].into_iter().chain(second).collect()
+    }
+
+    /// Mostly a fifth of the relays get another proposal, so that those behind them must recover
+    /// from a notarized batch which they never saw. At times half do, and neither gets a quorum.
+    fn propose_twice(
+        &self,
+        to: Vec<ValidatorId>,
+        proposal: &Proposal,
+        relay_to: &[ValidatorId],
+    ) -> Sends {
+        let mut twin = proposal.clone();
+        twin.batch.header.time_us += 1;
+        let ballot = Ballot { header: twin.batch.header.digest(), ..*proposal.ballot() };
+        twin.vote = self.secret.sign(&self.network, ballot.sign(&self.network, &self.secret));
+        let one_in = if ballot.view.is_multiple_of(4) { 2 } else { 5 };
+        let (misled, rest) =
+            to.into_iter().partition(|&peer| peer % one_in == 0 && peer != self.me);
+        let message = |proposal| {
+            let (proposal, relay_to) = (Box::new(proposal), relay_to.to_vec());
+            Message::Ordering(ordering::Message::Proposal { proposal, relay_to })
+        };
+        vec![(rest, message(proposal.clone())), (misled, message(twin))]
+    }
+
+    /// Also votes for a header that no one proposed, and to nullify what it finalizes.
+    fn vote_twice(&mut self, to: Vec<ValidatorId>, vote: Vote) -> Sends {
+        let Ballot { kind, view, header, .. } = vote.ballot;
+        let rival = Ballot { header: Digest::of(&[&header.0]), ..vote.ballot };
+        let conflicting = match kind {
+            VoteKind::Notarize => vec![rival],
+            VoteKind::Finalize => vec![rival, Ballot::nullify(view)],
+            VoteKind::Nullify => Vec::new(),
+        };
+        let others: Vec<_> = to.iter().copied().filter(|&peer| peer != self.me).collect();
+        let sign = |ballot: Ballot| (others.clone(), ballot.sign(&self.network, &self.secret));
+        let mut votes: Vec<_> =
+            [(to, vote)].into_iter().chain(conflicting.into_iter().map(sign)).collect();
+        if self.rng.random() {
+            votes.reverse();
+        }
+        let wrap = |(to, vote)| (to, Message::Ordering(ordering::Message::Vote(vote)));
+        votes.into_iter().map(wrap).collect()
+    }
+}
+
+impl<C: Clock> Tap for Traitor<C> {
+    fn inbound(&mut self, _from: ValidatorId, mut message: Message) -> Option<Message> {
+        if let Message::Entries(entries) = &mut message
+            && self.does(Kind::Censor)
+        {
+            entries.retain(|entry| !matches!(entry, Entry::Report(report) if report.message.validator != self.me));
+        }
+        Some(message)
+    }
+
+    fn outbound(&mut self, to: Vec<ValidatorId>, message: Message) -> Sends {
+        if let Message::Ordering(ordering::Message::Vote(vote)) = &message {
+            self.view = self.view.max(vote.ballot.view);
+        }
+        match message {
+            Message::Entries(entries) => self.equivocate(to, entries),
+            _ if !self.does(Kind::DoubleSign) => vec![(to, message)],
+            Message::Ordering(ordering::Message::Vote(vote)) => self.vote_twice(to, vote),
+            Message::Ordering(ordering::Message::Proposal { proposal, relay_to })
+                if self.schedule.leader(proposal.ballot().view) == self.me =>
+            {
+                self.propose_twice(to, &proposal, &relay_to)
+            }
+            _ => vec![(to, message)],
+        }
+    }
+}
