@@ -1,6 +1,6 @@
 //! Reading and creating the files that commands are given, with errors that name them.
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use lattice_protocol::text;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -28,7 +28,13 @@ pub fn read_text(path: &Path) -> anyhow::Result<String> {
 
 /// `kind` completes "PATH is not ...".
 pub fn read_json<T: DeserializeOwned>(path: &Path, kind: &str) -> anyhow::Result<T> {
-    serde_json::from_str(&read_text(path)?).with_context(|| format!("{} is not {kind}", name(path)))
+    let value = serde_json::from_str(&read_text(path)?).map_err(json_error);
+    value.with_context(|| format!("{} is not {kind}", name(path)))
+}
+
+/// The parser says only "expected value" of a comment or a NaN.
+fn json_error(error: serde_json::Error) -> anyhow::Error {
+    if error.is_data() { error.into() } else { anyhow!("it is not plain JSON: {error}") }
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path, kind: &str) -> anyhow::Result<T> {
@@ -38,14 +44,14 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path, kind: &str) -> anyhow::Result
 /// Successive JSON values, however they are laid out, each with the line on which it starts.
 pub fn json_values<T: DeserializeOwned>(
     text: &str,
-) -> impl Iterator<Item = serde_json::Result<(usize, T)>> {
+) -> impl Iterator<Item = anyhow::Result<(usize, T)>> {
     let mut values = serde_json::Deserializer::from_str(text).into_iter();
     let (mut counted, mut line) = (0, 1);
     std::iter::from_fn(move || {
         let start = text.len() - text[values.byte_offset()..].trim_ascii_start().len();
         line += text[counted..start].matches('\n').count();
         counted = start;
-        Some(values.next()?.map(|value| (line, value)))
+        Some(values.next()?.map(|value| (line, value)).map_err(json_error))
     })
 }
 

@@ -68,6 +68,7 @@ fn warnings(status: &Status, standing: Option<&ValidatorEntry>) -> Vec<String> {
         ),
         (is(|own| own.benched), "this validator is benched: it was slashed or contradicted"),
         (is(|own| own.absent), "this validator counts as absent: it missed its seats"),
+        (is(|own| own.refused_ratio), "a report of this validator had a ratio out of range"),
         (
             is(|own| own.double_report),
             "this validator has signed two reports on one block: is its key in use twice?",
@@ -117,5 +118,35 @@ impl fmt::Display for Overview {
             )?,
         }
         self.warnings.iter().try_for_each(|warning| write!(f, "\nwarning: {warning}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_api::wire::Side;
+
+    fn printed(change: impl FnOnce(&mut Status)) -> String {
+        let mut status = Status { ready: true, final_age_ms: Some(400), ..Status::default() };
+        change(&mut status);
+        Overview { warnings: warnings(&status, None), status, standing: None }.to_string()
+    }
+
+    fn with_margin(headroom: f64, warning: bool) -> String {
+        let margin = Margin { samples: 9, shard: 3, slot: 20, side: Side::High, headroom, warning };
+        printed(|status| status.margin = Some(margin))
+    }
+
+    #[test]
+    fn the_operator_is_warned_before_a_bound_is_reached() {
+        assert!(!with_margin(1.8, false).contains("warning"));
+        assert!(with_margin(1.2, true).contains("warning: estimates are nearing the high"));
+        assert!(with_margin(0.9, true).contains("warning: estimates are beyond the high"));
+    }
+
+    #[test]
+    fn a_stalled_or_lagging_node_is_not_passed_as_well() {
+        assert!(printed(|status| status.ready = false).contains("warning: the node is catching"));
+        assert!(printed(|status| status.final_age_ms = Some(60_000)).contains("warning: nothing"));
     }
 }

@@ -55,20 +55,16 @@ fn files_saved_on_windows_give_the_same_network() {
     folder.write("rules.toml", rules);
     let clean = folder.json(&format!("{GENESIS} --rules rules.toml"), 0);
     assert_eq!(clean["rules"]["depth_us"], 3_000_000);
-    let genesis = folder.read("genesis.json");
+    let (genesis, secret) = (folder.read("genesis.json"), folder.read("v0.key"));
     for form in 0..2 {
         folder.write("v1.pub", &windows_forms(&public)[form]);
         folder.write("rules.toml", &windows_forms(rules)[form]);
         let built = folder.json(&format!("{GENESIS} --rules rules.toml --out {form}.json"), 0);
         assert_eq!(built["network"], clean["network"]);
         folder.write("genesis.json", &windows_forms(&genesis)[form]);
-        folder.write("v0.key", &windows_forms(&key(&folder))[form]);
+        folder.write("v0.key", &windows_forms(&secret)[form]);
         folder.run(CHECK, 0);
     }
-}
-
-fn key(folder: &Folder) -> String {
-    lattice_protocol::text::read(&folder.path("v0.key")).unwrap()
 }
 
 #[test]

@@ -16,7 +16,7 @@ pub enum Health {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub validator: ValidatorId,
     /// The network's name and id, from the genesis file.
