@@ -1,0 +1,66 @@
+//! The event stream.
+
+use crate::network::{Network, reading};
+use futures::{StreamExt, TryStreamExt};
+use lattice_api::{
+    client::{Events, FIRST_EVENT_ID},
+    wire::Event,
+};
+use lattice_protocol::Finding;
+
+async fn take(events: &mut Events, count: usize) -> Vec<(String, Event)> {
+    events.take(count).try_collect().await.unwrap()
+}
+
+fn gist((_, event): &(String, Event)) -> (&'static str, u32) {
+    let slot = match event {
+        Event::Dispute(dispute) => dispute.slot,
+        Event::Verdict(verdict) => verdict.slot,
+        Event::Alarm(alarm) => alarm.block.unwrap().slot,
+    };
+    (event.name(), slot)
+}
+
+fn unordered(events: &[(String, Event)]) -> Vec<String> {
+    let mut events: Vec<_> = events.iter().map(|(_, event)| format!("{event:?}")).collect();
+    events.sort();
+    events
+}
+
+#[tokio::test]
+async fn any_id_resumes_on_another_node_with_nothing_lost_or_repeated() {
+    let network = Network::ready().await;
+    let mut stream = network.client(1).events(None).await.unwrap();
+
+    // The first dispute opens first and closes last, and the second ends in an alarm.
+    let (first, [_, _, first_rest @ ..]) = network.dispute(1, 300).await;
+    let (second, [_, _, slow, unfinished]) = network.dispute(2, 1000).await;
+    let mut live = take(&mut stream, 2).await;
+    network.count(slow, second, reading(Finding::Valid, 1500)).await;
+    network.count(unfinished, second, reading(Finding::Unfinished, 2500)).await;
+    live.extend(take(&mut stream, 2).await);
+    for witness in first_rest {
+        network.count(witness, first, reading(Finding::Valid, 300)).await;
+    }
+    live.extend(take(&mut stream, 1).await);
+    let expected = [("dispute", 1), ("dispute", 2), ("verdict", 2), ("alarm", 2), ("verdict", 1)];
+    assert_eq!(live.iter().map(gist).collect::<Vec<_>>(), expected);
+
+    let mut replay = network.client(2).events(Some(FIRST_EVENT_ID)).await.unwrap();
+    let replayed = take(&mut replay, live.len()).await;
+    assert_eq!(unordered(&replayed), unordered(&live));
+    for seen in [&live, &replayed] {
+        for (index, (id, _)) in seen.iter().enumerate() {
+            let mut resumed = network.client(3).events(Some(id)).await.unwrap();
+            let rest = &seen[index + 1..];
+            assert_eq!(unordered(&take(&mut resumed, rest.len()).await), unordered(rest), "{id}");
+        }
+    }
+
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = http.get(format!("{}/v1/events?after=0", network.client(0).url()));
+    let mut by_header = request.header("Last-Event-ID", &live[3].0).send().await.unwrap();
+    let opening = by_header.chunk().await.unwrap().unwrap();
+    assert!(opening.starts_with(format!("id: {}\n", live[3].0).as_bytes()));
+    assert_eq!(network.client(1).alarms().await.unwrap().alarms[0].block, Some(second));
+}

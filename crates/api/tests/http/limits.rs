@@ -1,0 +1,84 @@
+//! Slow and greedy clients, and what is left for the others.
+
+use crate::network::{Network, eventually};
+use lattice_api::{limits, wire::ErrorCode};
+use std::net::SocketAddr;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+};
+
+/// Linux answers on all of 127/8, which gives the test more than one client address.
+const GREEDY: [u8; 4] = [127, 0, 0, 1];
+const MODEST: [u8; 4] = [127, 0, 0, 2];
+const STATUS: &str = "GET /v1/status HTTP/1.1\r\nconnection: close\r\n\r\n";
+
+async fn connect(network: &Network, from: [u8; 4]) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(SocketAddr::from((from, 0))).unwrap();
+    socket.connect(network.members[0].address).await.unwrap()
+}
+
+/// All that the node says before it closes or resets the connection.
+async fn exchange(network: &Network, from: [u8; 4], request: &str) -> String {
+    let (mut stream, mut answer) = (connect(network, from).await, Vec::new());
+    _ = stream.write_all(request.as_bytes()).await;
+    _ = stream.read_to_end(&mut answer).await;
+    String::from_utf8(answer).unwrap()
+}
+
+async fn is_served(network: &Network, from: [u8; 4]) -> bool {
+    exchange(network, from, STATUS).await.starts_with("HTTP/1.1 200")
+}
+
+#[tokio::test]
+async fn a_request_that_never_ends_is_cut_off() {
+    let network = Network::partly(1).await;
+    let endless_head = format!("GET / HTTP/1.1\r\nx: {}", "y".repeat(limits::HEAD_BYTES));
+    let (silent, half_head, half_body, endless_head) = tokio::join!(
+        exchange(&network, GREEDY, ""),
+        exchange(&network, GREEDY, "GET /health HT"),
+        exchange(&network, GREEDY, "POST /v1/blocks HTTP/1.1\r\ncontent-length: 9\r\n\r\n{"),
+        exchange(&network, GREEDY, &endless_head),
+    );
+    assert_eq!([silent, half_head], ["", ""]);
+    assert!(half_body.starts_with("HTTP/1.1 408"), "{half_body}");
+    assert!(endless_head.starts_with("HTTP/1.1 431"), "{endless_head}");
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn an_address_that_hoards_connections_locks_out_only_itself() {
+    let network = Network::partly(1).await;
+    let mut hoard = Vec::new();
+    for _ in 0..limits::CONNECTIONS.capacity / 2 {
+        hoard.push(connect(&network, GREEDY).await);
+    }
+    assert!(!is_served(&network, GREEDY).await);
+    assert!(is_served(&network, MODEST).await);
+    drop(hoard);
+    eventually(async || is_served(&network, GREEDY).await.then_some(())).await;
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn an_address_that_floods_slows_only_itself() {
+    let network = Network::partly(1).await;
+    let flood = "GET /v1/genesis HTTP/1.1\r\n\r\n".repeat(500) + STATUS;
+    let answers = exchange(&network, GREEDY, &flood).await;
+    assert!(answers.matches("HTTP/1.1 200").count() >= limits::POINTS_BURST as usize / 20);
+    assert!(answers.contains("HTTP/1.1 429") && answers.contains("retry-after: 1"));
+    assert!(is_served(&network, MODEST).await);
+}
+
+#[tokio::test]
+async fn event_streams_are_bounded_and_freed_when_their_clients_leave() {
+    let network = Network::ready().await;
+    let (client, mut streams) = (network.client(0), Vec::new());
+    for _ in 0..limits::EVENT_STREAMS.capacity / 2 {
+        streams.push(client.events(None).await.unwrap());
+    }
+    assert_eq!(client.events(None).await.err().unwrap().code(), Some(ErrorCode::Busy));
+    drop(streams);
+    eventually(async || client.events(None).await.ok().map(drop)).await;
+}

@@ -1,0 +1,7 @@
+//! The API of a small real network, as clients see it.
+
+mod events;
+mod limits;
+mod network;
+mod refusals;
+mod verdicts;

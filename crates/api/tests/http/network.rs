@@ -1,0 +1,201 @@
+//! Four real nodes on loopback whose lanes only say hello, so that tests sign every report.
+
+use lattice_api::{
+    client::Client,
+    wire::{Health, Outcome, ProvedVerdict},
+};
+use lattice_execution::{Output, Worker};
+use lattice_ledger::{Ledger, OpenBlock, Seat};
+use lattice_node::{Handle, Setup};
+use lattice_ordering::UdpSocket;
+use lattice_protocol::{
+    Block, BlockRef, Committee, Finding, Genesis, HexBytes, Reading, Report, Rules, Secret, Signed,
+    ValidatorId,
+};
+use lattice_store::MemoryDisk;
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{net::TcpListener, sync::mpsc, task::JoinHandle};
+
+const SEED: u64 = 7;
+const ANY_PORT: &str = "127.0.0.1:0";
+pub const VALIDATORS: ValidatorId = 4;
+
+struct Greeter {
+    me: ValidatorId,
+    outputs: mpsc::Sender<Output>,
+    was_due: bool,
+}
+
+impl Worker for Greeter {
+    fn observe(&mut self, ledger: &Ledger) {
+        let is_due = ledger.agenda(self.me).hello_due;
+        if is_due && !self.was_due {
+            self.outputs.try_send(Output::Hello { probe_ns: 1_000_000 }).unwrap();
+        }
+        self.was_due = is_due;
+    }
+}
+
+pub struct Member {
+    pub client: Client,
+    pub address: SocketAddr,
+    handle: Handle,
+    node: JoinHandle<lattice_node::NodeError>,
+}
+
+pub struct Network {
+    pub committee: Arc<Committee>,
+    pub members: Vec<Member>,
+}
+
+/// Polls until there is an answer. The limit only keeps a failing test from hanging.
+pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    for _ in 0..2400 {
+        if let Some(answer) = attempt().await {
+            return answer;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    panic!("the network never got there");
+}
+
+pub fn reading(finding: Finding, time_ms: u64) -> Reading {
+    Reading { finding, time_us: time_ms * 1000, ratio_ppm: 1_000_000, probe_ns: 1_000_000 }
+}
+
+impl Network {
+    /// Starts only the first `running` validators, and does not wait for them.
+    pub async fn partly(running: ValidatorId) -> Self {
+        let reserved = [(); 4].map(|()| std::net::UdpSocket::bind(ANY_PORT).unwrap());
+        let addresses = reserved.each_ref().map(|socket| socket.local_addr().unwrap());
+        let rules = Rules {
+            validators: VALIDATORS,
+            shards: 2,
+            backers: 1,
+            checkers: 1,
+            ..Rules::default()
+        };
+        let mut genesis = Genesis::for_test(SEED, rules, |v| addresses[usize::from(v)].to_string());
+        genesis.name = "<b>north & south</b>".into();
+        let committee = Arc::new(Committee::new(genesis).unwrap());
+        let mut members = Vec::new();
+        for (me, reservation) in (0..running).zip(reserved) {
+            drop(reservation);
+            let socket = UdpSocket::bind(addresses[usize::from(me)], committee.genesis()).unwrap();
+            let (sender, outputs) = mpsc::channel(16);
+            let (handle, node) = lattice_node::start(Setup {
+                committee: committee.clone(),
+                secret: Secret::test_validator(SEED, me),
+                disk: Arc::new(MemoryDisk::new()),
+                socket: Box::new(socket),
+                tap: None,
+                worker: Box::new(Greeter { me, outputs: sender, was_due: false }),
+                outputs,
+                seed: [me as u8; 32],
+            })
+            .unwrap();
+            let listener = TcpListener::bind(ANY_PORT).await.unwrap();
+            let address = listener.local_addr().unwrap();
+            let router = lattice_api::router(handle.clone(), Arc::default());
+            tokio::spawn(lattice_api::serve(listener, router));
+            let client = Client::new(&format!("http://{address}"));
+            members.push(Member { client, address, handle, node: tokio::spawn(node.run()) });
+        }
+        Self { committee, members }
+    }
+
+    pub async fn ready() -> Self {
+        let network = Self::partly(VALIDATORS).await;
+        for Member { client, .. } in &network.members {
+            eventually(async || (client.health().await.unwrap() == Health::Ready).then_some(()))
+                .await;
+        }
+        eventually(async || {
+            let validators = network.client(0).validators().await.unwrap().validators;
+            validators.iter().all(|entry| entry.ratio_ppm.is_some() && !entry.absent).then_some(())
+        })
+        .await;
+        network
+    }
+
+    pub fn client(&self, validator: ValidatorId) -> &Client {
+        &self.members[usize::from(validator)].client
+    }
+
+    pub fn stop(&self, validator: ValidatorId) {
+        self.members[usize::from(validator)].node.abort();
+    }
+
+    pub fn block(&self, shard: u16, slot: u32, units: u64) -> Signed<Block> {
+        let block =
+            Block { shard, slot, units, salt: HexBytes([1; 32]), result: HexBytes([2; 32]) };
+        Secret::test_producer(SEED, shard).sign(self.committee.id(), block)
+    }
+
+    pub fn report(
+        &self,
+        validator: ValidatorId,
+        block: BlockRef,
+        reading: Reading,
+    ) -> Signed<Report> {
+        let report = Report { validator, block, reading };
+        Secret::test_validator(SEED, validator).sign(self.committee.id(), report)
+    }
+
+    /// Logs a new block of shard 0.
+    pub async fn open(&self, slot: u32) -> BlockRef {
+        let block = self.block(0, slot, 1);
+        let receipt = eventually(async || {
+            let receipt = self.client(0).submit_block(&block).await.unwrap();
+            (receipt.status != Outcome::Pending).then_some(receipt)
+        });
+        receipt.await.block
+    }
+
+    /// Has a report counted, through node 0.
+    pub async fn count(&self, validator: ValidatorId, block: BlockRef, reading: Reading) {
+        let report = self.report(validator, block, reading);
+        let status = eventually(async || {
+            let status = self.client(0).submit_report(&report).await.unwrap().status;
+            (status != Outcome::Pending).then_some(status)
+        });
+        assert_ne!(status.await, Outcome::Late);
+    }
+
+    async fn first(&self, block: BlockRef, seats: fn(&OpenBlock) -> &[Seat]) -> ValidatorId {
+        eventually(async || {
+            let settled = self.members[0].handle.settled();
+            Some(seats(settled.ledger.open_block(block.shard, block.slot)?).first()?.validator)
+        })
+        .await
+    }
+
+    /// Has the first backer vouch. Returns it and the first checker.
+    pub async fn back(&self, block: BlockRef, time_ms: u64) -> [ValidatorId; 2] {
+        let backer = self.first(block, |open| &open.backers).await;
+        self.count(backer, block, reading(Finding::Valid, time_ms)).await;
+        [backer, self.first(block, |open| &open.checkers).await]
+    }
+
+    /// Backs a new block and has its checker object. Returns the backer, the objector and the rest.
+    pub async fn dispute(&self, slot: u32, time_ms: u64) -> (BlockRef, [ValidatorId; 4]) {
+        let block = self.open(slot).await;
+        let parties = self.back(block, time_ms).await;
+        self.count(parties[1], block, reading(Finding::Timeout, 12_000)).await;
+        let rest = (0..VALIDATORS).filter(|validator| !parties.contains(validator));
+        (block, parties.into_iter().chain(rest).collect::<Vec<_>>().try_into().unwrap())
+    }
+
+    pub async fn verdict(&self, node: ValidatorId, block: BlockRef) -> ProvedVerdict {
+        eventually(async || self.client(node).verdict(block.shard, block.slot).await.unwrap()).await
+    }
+
+    /// The status and body of any request to node 0.
+    pub async fn ask(&self, method: &str, path: &str, body: impl Into<Vec<u8>>) -> (u16, String) {
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let url = format!("{}{path}", self.client(0).url());
+        let request = http.request(method.parse().unwrap(), url).body(body.into());
+        let response = request.send().await.unwrap();
+        (response.status().as_u16(), response.text().await.unwrap())
+    }
+}

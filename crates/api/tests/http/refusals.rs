@@ -1,0 +1,90 @@
+//! Requests that must fail, and say why.
+
+use crate::network::{Network, reading};
+use lattice_api::wire::{ErrorBody, ErrorCode, Health};
+use lattice_protocol::{Block, Finding, Report, Signed};
+use serde_json::{Value, json};
+
+async fn refusal(network: &Network, request: &str, body: &str) -> (u16, ErrorBody) {
+    let (method, path) = request.split_once(' ').unwrap();
+    let (status, answer) = network.ask(method, path, body).await;
+    (status, serde_json::from_str(&answer).unwrap_or_else(|_| panic!("{request}: {answer}")))
+}
+
+#[tokio::test]
+async fn a_bad_request_gets_its_cause_and_changes_nothing() {
+    let network = Network::ready().await;
+    let block = network.block(0, 1, 1);
+    let report = network.report(1, block.message.reference(), reading(Finding::Valid, 300));
+    let altered = |change: fn(&mut Value)| {
+        let mut body = json!(block);
+        change(&mut body);
+        body.to_string()
+    };
+    let stolen_block = Signed { message: Block { shard: 1, ..block.message }, ..block };
+    let stolen_report = Signed { message: Report { validator: 2, ..report.message }, ..report };
+    let stranger = network.report(4, report.message.block, report.message.reading);
+    let (blocks, reports) = ("POST /v1/blocks", "POST /v1/reports");
+    let cases = [
+        (blocks, String::new(), 400, "EOF"),
+        (blocks, format!("{} x", json!(block)), 400, "trailing"),
+        (blocks, altered(|body| body["message"]["colour"] = json!(1)), 400, "colour"),
+        (blocks, altered(|body| body["message"]["slot"] = json!(-1)), 400, "message.slot"),
+        (blocks, altered(|body| body["signature"] = json!("ab")), 400, "128 hexadecimal"),
+        (blocks, altered(|body| body["message"]["units"] = json!(2)), 403, "shard 0's producer"),
+        (blocks, json!(stolen_block).to_string(), 403, "shard 1's producer"),
+        (blocks, json!(network.block(2, 1, 1)).to_string(), 403, "no shard 2"),
+        (blocks, " ".repeat(5000), 413, "4096 bytes"),
+        (reports, json!(block).to_string(), 400, "unknown field"),
+        (reports, json!(stolen_report).to_string(), 403, "validator 2"),
+        (reports, json!(stranger).to_string(), 403, "no validator 4"),
+        (reports, json!(report).to_string(), 404, "no block is in the log"),
+    ];
+    let bodiless = [
+        ("GET /v1/verdicts/0/1", 404, "no final verdict"),
+        ("GET /v1/verdicts/2/1", 404, "no shard 2"),
+        ("GET /v1/verdicts/x/1", 400, "`x`"),
+        ("GET /v1/verdicts?from=-1", 400, "from"),
+        ("GET /v1/verdicts?form=1", 400, "form"),
+        ("GET /v1/verdicts?proofs=true&reports=false", 400, "covers the reports"),
+        ("GET /v1/events?after=1-2", 400, "not an event's id"),
+        ("GET /v1/validators/4", 404, "no validator 4"),
+        ("GET /v2/status", 404, "/v2/status"),
+        ("DELETE /v1/blocks", 405, "DELETE"),
+    ];
+    let bodiless = bodiless.map(|(request, status, cause)| (request, String::new(), status, cause));
+    for (request, body, status, cause) in cases.into_iter().chain(bodiless) {
+        let (got, ErrorBody { error, .. }) = refusal(&network, request, &body).await;
+        assert!(got == status && error.contains(cause), "{request} {body}: {got} {error}");
+    }
+    assert_eq!(network.client(0).open_blocks().await.unwrap().blocks, []);
+
+    let saved_on_windows = format!("\u{feff}{:#}\n", json!(block)).replace('\n', "\r\n");
+    let (status, receipt) = network.ask("POST", "/v1/blocks", saved_on_windows).await;
+    assert!((200..=202).contains(&status), "{receipt}");
+}
+
+#[tokio::test]
+async fn a_node_that_is_catching_up_speaks_only_of_itself() {
+    let network = Network::partly(1).await;
+    let block = json!(network.block(0, 1, 1)).to_string();
+    let paths = ["verdicts/0/1", "verdicts", "events", "validators", "alarms", "blocks", "reports"];
+    let reads = paths.map(|path| (format!("GET /v1/{path}"), ""));
+    for (request, body) in reads.into_iter().chain([("POST /v1/blocks".into(), &block[..])]) {
+        let (status, answer) = refusal(&network, &request, body).await;
+        assert_eq!((status, answer.code), (503, ErrorCode::CatchingUp), "{request}");
+    }
+
+    let client = network.client(0);
+    assert_eq!(network.ask("GET", "/health", "").await.0, 503);
+    assert_eq!(client.health().await.unwrap(), Health::CatchingUp { mismatch: None });
+    assert!(!client.status().await.unwrap().ready);
+    assert_eq!(&client.genesis().await.unwrap(), network.committee.genesis());
+    assert!(network.ask("GET", "/metrics", "").await.1.contains("\nlattice_ready 0\n"));
+    let (_, description) = network.ask("GET", "/v1/openapi.json", "").await;
+    assert_eq!(description, lattice_api::openapi().to_json().unwrap());
+
+    let (status, page) = network.ask("GET", "/", "").await;
+    assert!(status == 503 && page.contains("catching up"));
+    assert!(page.contains("&lt;b&gt;north &amp; south") && !page.contains("<b>north"));
+}

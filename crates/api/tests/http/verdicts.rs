@@ -1,0 +1,103 @@
+//! Receipts and verdicts.
+
+use crate::network::{Network, VALIDATORS, eventually, reading};
+use lattice_api::wire::{ErrorCode, Outcome, Phase, VerdictSummary};
+use lattice_protocol::{Decision, Finding};
+
+#[tokio::test]
+async fn a_block_is_logged_once_and_its_verdict_is_served_with_a_proof_everywhere() {
+    let network = Network::ready().await;
+    let (signed, rival) = (network.block(0, 1, 1), network.block(0, 1, 2));
+    let block = signed.message.reference();
+    let slot_is_held = async |node| {
+        let client = network.client(node);
+        assert_eq!(client.submit_block(&signed).await.unwrap().status, Outcome::Repeat);
+        let refusal = client.submit_block(&rival).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(ErrorCode::SlotTaken));
+    };
+    assert_eq!(network.client(0).submit_block(&signed).await.unwrap().status, Outcome::Counted);
+    slot_is_held(0).await;
+    assert_eq!(network.client(0).verdict(0, 1).await.unwrap(), None);
+
+    let [backer, checker] = network.back(block, 300).await;
+    network.count(checker, block, reading(Finding::Valid, 300)).await;
+    let verdict = network.verdict(0, block).await.verdict;
+    assert_eq!((verdict.decision, verdict.disputed), (Decision::Accept, false));
+    for node in 0..VALIDATORS {
+        let served = network.verdict(node, block).await;
+        assert_eq!(served.proof.verify(&network.committee, &verdict), Ok(()));
+        slot_is_held(node).await;
+    }
+
+    let client = network.client(0);
+    let late = network.report(backer, block, reading(Finding::Valid, 301));
+    assert_eq!(client.submit_report(&late).await.unwrap().status, Outcome::Late);
+    let recent = client.reports(0).await.unwrap().reports;
+    assert_eq!(recent.iter().map(|report| report.validator).collect::<Vec<_>>(), [backer, checker]);
+
+    assert_eq!(client.verdicts(0, 10).await.unwrap().verdicts, std::slice::from_ref(&verdict));
+    let summaries = client.verdict_summaries(0, 10).await.unwrap();
+    assert_eq!((summaries.verdicts, summaries.next), (vec![VerdictSummary::from(&verdict)], 1));
+    let proved = client.proved_verdicts(0, 10).await.unwrap().verdicts;
+    assert_eq!(proved[0].proof.verify(&network.committee, &verdict), Ok(()));
+    let beyond = client.verdicts(u64::MAX, usize::MAX).await.unwrap();
+    assert_eq!((beyond.verdicts.len(), beyond.next, beyond.total), (0, u64::MAX, 1));
+}
+
+#[tokio::test]
+async fn only_one_version_of_a_report_counts_and_the_other_is_kept_as_evidence() {
+    let network = Network::ready().await;
+    let (block, [_, objector, witness, last]) = network.dispute(1, 300).await;
+    let open = network.client(0).open_blocks().await.unwrap().blocks;
+    assert_eq!((open[0].phase, open[0].report_count), (Phase::Disputed, 2));
+
+    let wild = lattice_protocol::Reading { ratio_ppm: 1, ..reading(Finding::Valid, 300) };
+    let refusal = network.client(0).submit_report(&network.report(last, block, wild)).await;
+    assert_eq!(refusal.unwrap_err().code(), Some(ErrorCode::Refused));
+
+    let versions = [300, 310].map(|ms| network.report(witness, block, reading(Finding::Valid, ms)));
+    let submit = async |node: u16| {
+        network.client(node).submit_report(&versions[usize::from(node % 2)]).await.unwrap()
+    };
+    let receipts = <[_; 2]>::from(tokio::join!(submit(2), submit(1)));
+    let winner = receipts.iter().position(|receipt| receipt.status == Outcome::Counted).unwrap();
+    let loser = receipts[1 - winner];
+    assert_eq!((loser.status, loser.conflicting), (Outcome::Repeat, true));
+
+    network.count(last, block, reading(Finding::Valid, 300)).await;
+    let verdict = network.verdict(0, block).await.verdict;
+    assert_eq!((verdict.decision, &verdict.slashed[..]), (Decision::Accept, &[objector][..]));
+    assert_eq!(verdict.reports[2].report(block), versions[winner]);
+    for (index, version) in versions.iter().enumerate() {
+        let again = network.client(0).submit_report(version).await.unwrap();
+        assert_eq!((again.status, again.conflicting), (Outcome::Repeat, index != winner));
+    }
+
+    let validators = network.client(0).validators().await.unwrap().validators;
+    let flags = |v: u16| validators[usize::from(v)].flags().collect::<Vec<_>>();
+    assert_eq!(flags(objector), ["slashed", "benched"]);
+    assert!(flags(witness).contains(&"double-report") && flags(last).contains(&"refused-ratio"));
+    let offence = network.client(0).validator(witness).await.unwrap().offences[0];
+    assert_eq!((offence.first, offence.report), (Some(versions[winner]), versions[1 - winner]));
+
+    network.verdict(objector, block).await;
+    let margin = network.client(objector).status().await.unwrap().margin.unwrap();
+    assert!(margin.warning && margin.headroom < 1.0, "{margin:?}");
+    let (_, metrics) = network.ask("GET", "/metrics", "").await;
+    assert!(metrics.contains(r#"lattice_verdicts_total{decision="accept",disputed="true"} 1"#));
+    assert!(metrics.contains(r#"lattice_flagged_validators{flag="slashed"} 1"#));
+}
+
+#[tokio::test]
+async fn without_a_quorum_a_submission_stays_pending() {
+    let network = Network::ready().await;
+    network.stop(2);
+    network.stop(3);
+    let body = serde_json::to_vec(&network.block(0, 1, 1)).unwrap();
+    let (status, receipt) = network.ask("POST", "/v1/blocks", body).await;
+    assert_eq!(status, 202, "{receipt}");
+    assert!(receipt.contains(r#""status":"pending""#));
+    assert_eq!(network.client(0).verdict(0, 1).await.unwrap(), None);
+    let stalled = async || network.ask("GET", "/", "").await.1.contains("Nothing has become final");
+    eventually(async || stalled().await.then_some(())).await;
+}

@@ -1,0 +1,32 @@
+//! `docs/openapi.json` is what the code generates.
+
+use serde_json::Value;
+use std::{env, fs};
+
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+
+fn references<'a>(value: &'a Value, found: &mut Vec<&'a str>) {
+    found.extend(value.get("$ref").and_then(Value::as_str));
+    let fields = value.as_object().into_iter().flat_map(|object| object.values());
+    fields.chain(value.as_array().into_iter().flatten()).for_each(|part| references(part, found));
+}
+
+#[test]
+fn the_published_description_is_current() {
+    let generated = lattice_api::openapi().to_pretty_json().unwrap() + "\n";
+    if env::var_os("UPDATE_OPENAPI").is_some() {
+        fs::write(FILE, &generated).unwrap();
+    }
+    let is_current = fs::read_to_string(FILE).unwrap().lines().eq(generated.lines());
+    assert!(is_current, "run UPDATE_OPENAPI=1 cargo test -p lattice-api --test openapi");
+}
+
+#[test]
+fn every_reference_resolves() {
+    let description = serde_json::to_value(lattice_api::openapi()).unwrap();
+    let mut found = Vec::new();
+    references(&description, &mut found);
+    assert!(!found.is_empty());
+    found.retain(|reference| description.pointer(&reference[1..]).is_none());
+    assert_eq!(found, [""; 0]);
+}
