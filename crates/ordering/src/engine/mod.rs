@@ -7,7 +7,7 @@ mod scheme;
 
 pub use blobs::BlobWrite;
 
-use crate::{Quorum, Schedule, Verifier, Vote};
+use crate::{Quorum, Schedule, Verifier, Vote, schedule::view_after};
 use blobs::Blobs;
 use bytes::Bytes;
 use commonware_codec::Encode;
@@ -91,7 +91,7 @@ pub struct Engine {
     context: Context,
     blobs: Blobs,
     scheme: Scheme,
-    me: ValidatorId,
+    schedule: Schedule,
     inboxes: [mpsc::Sender<commonware_p2p::Message<PublicKey>>; 3],
     events: mpsc::UnboundedReceiver<EngineEvent>,
 }
@@ -113,7 +113,7 @@ impl Engine {
         let (sender, events) = mpsc::unbounded_channel();
         let port = Port {
             scheme: scheme.clone(),
-            schedule,
+            schedule: schedule.clone(),
             events: sender,
             subscriptions: <_>::default(),
         };
@@ -128,7 +128,8 @@ impl Engine {
             _ = running.await;
             port.emit(EngineEvent::Stopped);
         });
-        Self { context, blobs, scheme, me, inboxes: [votes.0, certificates.0, resolver.0], events }
+        let inboxes = [votes.0, certificates.0, resolver.0];
+        Self { context, blobs, scheme, schedule, inboxes, events }
     }
 
     pub async fn next_event(&mut self) -> EngineEvent {
@@ -142,7 +143,10 @@ impl Engine {
                 (Channel::Votes, leader, self.scheme.vote_to_engine(leader, &vote).encode())
             }
             EngineInput::Quorum(quorum) => {
-                (Channel::Certificates, self.me, scheme::quorum_to_engine(quorum).encode())
+                // The engine skips a leader that it has not heard from lately, and it hears only
+                // leaders. So a certificate is said to come from the leader whose view it opens.
+                let leader = self.schedule.leader(view_after(&quorum.ballot));
+                (Channel::Certificates, leader, scheme::quorum_to_engine(quorum).encode())
             }
             EngineInput::Resolver(from, bytes) => (Channel::Resolver, from, bytes),
         };
