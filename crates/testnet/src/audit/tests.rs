@@ -1,1 +1,238 @@
+//! The audit must be able to fail: each test doctors the records of a run that kept its promises.
 
+use super::{Promise::*, *};
+use crate::{
+    plan::{Plan, Truth},
+    records::{Answer, Seen, Served, Sighting, Silence},
+    scenario::{BuiltIn, Disk, EVERYONE, Event, Kind},
+    sim::{Pace, simulate},
+};
+use lattice_protocol::{
+    Alarm, Certificate, Decision, Digest, Finality, Genesis, Header, Proof, Role, Secret, Verdict,
+    VoteKind, merkle,
+};
+use std::{collections::BTreeMap, convert::Infallible, sync::LazyLock, time::Duration};
+
+const QUORUM: u16 = 27;
+
+static SMALL: LazyLock<Records> = LazyLock::new(|| {
+    simulate(Plan::new(BuiltIn::find("small").unwrap().scenario()), Pace::default())
+});
+
+/// Signs and serves the verdicts, whatever they say, as a network of this many signers would.
+fn serve(records: &mut Records, signers: u16) {
+    let (seed, rules) = (records.plan.scenario.seed, records.plan.rules().clone());
+    let genesis = Genesis::for_test(seed, rules, |_| String::new());
+    let secrets: Vec<_> =
+        (0..40).map(|validator| Secret::test_validator(seed, validator)).collect();
+    let (network, mut frontier, mut tree) =
+        (genesis.id(), merkle::Frontier::default(), BTreeMap::new());
+    for verdict in &mut records.verdicts {
+        let block = verdict.block();
+        for report in &mut verdict.reports {
+            let secret = &secrets[usize::from(report.validator)];
+            report.signature = secret.sign(&network, report.report(block).message).signature;
+        }
+        frontier.push(verdict.leaf(), |subtree, hash| _ = tree.insert(subtree, hash));
+    }
+    let total = frontier.size();
+    let header =
+        Header { verdict_count: total, verdict_root: frontier.root(), ..Header::default() };
+    let message = VoteKind::Finalize.message(&network, 0, 0, &header.digest());
+    let votes: Vec<_> =
+        (0..signers).zip(&secrets).map(|(id, key)| (id, key.vote(&message))).collect();
+    let finality =
+        Finality { header, parent_view: 0, certificate: Certificate::aggregate(&votes).unwrap() };
+    let proof = |sequence| Proof {
+        finality: finality.clone(),
+        path: merkle::path(sequence, total, |subtree| Ok::<_, Infallible>(tree[&subtree])).unwrap(),
+    };
+    let answer = |validator| Answer {
+        at_s: records.measurements.end_s,
+        validator,
+        total,
+        leaves: vec![(total - 1, records.verdicts.last().unwrap().leaf())],
+        proof: Some(proof(total - 1)),
+    };
+    let sighting = |verdict: &Verdict| Sighting {
+        at_s: 1.0,
+        validator: 0,
+        seen: Seen::Verdict(verdict.into()),
+    };
+    records.served = Some(Served {
+        genesis,
+        proofs: (0..total).map(proof).collect(),
+        sightings: records.verdicts.iter().map(sighting).collect(),
+        answers: (0..40).map(answer).collect(),
+    });
+}
+
+/// What breaks if the whole network agrees on doctored verdicts.
+fn broken_by_network(doctor: impl FnOnce(&mut Records)) -> Vec<Promise> {
+    let mut records = SMALL.clone();
+    doctor(&mut records);
+    serve(&mut records, QUORUM);
+    Audit::of(&records).broken()
+}
+
+/// What breaks if the records are doctored after they were signed.
+fn broken_afterwards(doctor: impl FnOnce(&mut Vec<Verdict>, &mut Served)) -> Vec<Promise> {
+    let mut records = SMALL.clone();
+    serve(&mut records, QUORUM);
+    doctor(&mut records.verdicts, records.served.as_mut().unwrap());
+    Audit::of(&records).broken()
+}
+
+fn dispute(records: &mut Records, truth: Truth) -> &mut Verdict {
+    let has_truth =
+        |verdict: &Verdict| records.plan.block(verdict.shard, verdict.slot).unwrap().truth == truth;
+    records.verdicts.iter_mut().find(|verdict| verdict.disputed && has_truth(verdict)).unwrap()
+}
+
+fn stop_everyone(records: &mut Records, at_s: u64, until_s: u64) {
+    let (at, until) = (Duration::from_secs(at_s), Some(Duration::from_secs(until_s)));
+    let kind = Kind::Crash { disk: Disk::Kept };
+    records.plan.scenario.events.push(Event { at, until, group: Some(EVERYONE.into()), kind });
+}
+
+#[test]
+fn undoctored_records_pass() {
+    assert_eq!(broken_by_network(|_| ()), []);
+}
+
+#[test]
+fn p1_a_liar_within_the_factor_is_slashed() {
+    let slash_at = |claim_us| {
+        broken_by_network(|records| {
+            for report in &mut dispute(records, Truth::Invalid).reports {
+                report.finding = lattice_protocol::Finding::Valid;
+                report.estimate_us = if report.role == Role::Backer { claim_us } else { 1_000_000 };
+                (report.time_us, report.ratio_ppm) = (report.estimate_us, 1_000_000);
+            }
+        })
+    };
+    assert_eq!(slash_at(500_000), [P1]);
+    assert_eq!(slash_at(499_999), []);
+}
+
+#[test]
+fn p2_one_signer_too_few() {
+    let mut records = SMALL.clone();
+    serve(&mut records, QUORUM - 1);
+    assert_eq!(Audit::of(&records).broken(), [P2]);
+}
+
+#[test]
+fn p2_a_verdict_changes_disappears_or_lacks_its_proof() {
+    assert_eq!(broken_afterwards(|verdicts, _| verdicts[0].decision = Decision::Reject), [P2]);
+    assert_eq!(broken_afterwards(|verdicts, _| _ = verdicts.pop()), [P2]);
+    assert_eq!(broken_afterwards(|_, served| _ = served.proofs.pop()), [P2]);
+    assert_eq!(broken_by_network(|records| _ = records.verdicts.pop()), [P2]);
+}
+
+#[test]
+fn p2_a_node_once_announced_another_verdict() {
+    let broken = broken_afterwards(|_, served| {
+        let Seen::Verdict(verdict) = &mut served.sightings[3].seen else { panic!() };
+        verdict.slashed.push(39);
+    });
+    assert_eq!(broken, [P2]);
+}
+
+#[test]
+fn p2_one_node_differs_lags_or_is_mute() {
+    assert_eq!(
+        broken_afterwards(|_, served| served.answers[7].leaves[0].1 = Digest::default()),
+        [P2]
+    );
+    assert_eq!(broken_afterwards(|_, served| served.answers[7].total -= 1), [P2]);
+    assert_eq!(broken_afterwards(|_, served| _ = served.answers.remove(7)), [P2]);
+}
+
+#[test]
+fn p2_one_node_has_another_past_behind_the_same_last_verdict() {
+    let mut fork = SMALL.clone();
+    fork.verdicts[0].closed_us += 1;
+    serve(&mut fork, QUORUM);
+    let answer = fork.served.unwrap().answers.remove(7);
+    assert_eq!(broken_afterwards(|_, served| served.answers[7] = answer), [P2]);
+}
+
+#[test]
+fn p3_accepted_with_a_backer_slashed_or_an_objector_spared() {
+    assert_eq!(broken_by_network(|r| dispute(r, Truth::Slow).decision = Decision::Accept), [P3]);
+    assert_eq!(broken_by_network(|r| dispute(r, Truth::Good).slashed.clear()), [P3]);
+}
+
+#[test]
+fn p3_too_few_reports_must_mean_a_rejection_an_alarm_and_no_slash() {
+    let with_too_few = |decision, alarm, slashes: bool| {
+        broken_by_network(|records| {
+            let verdict = dispute(records, Truth::Invalid);
+            verdict.reports.truncate(usize::from(QUORUM) - 1);
+            verdict.slashed.retain(|_| slashes);
+            (verdict.decision, verdict.alarm) = (decision, alarm);
+        })
+    };
+    assert_eq!(with_too_few(Decision::Reject, Some(Alarm::NoQuorum), false), []);
+    assert_eq!(with_too_few(Decision::Accept, Some(Alarm::NoQuorum), false), [P3]);
+    assert_eq!(with_too_few(Decision::Reject, Some(Alarm::NoQuorum), true), [P3]);
+    assert_eq!(with_too_few(Decision::Reject, None, false), [P3]);
+}
+
+#[test]
+fn p4_a_backer_reports_again_in_the_escalation() {
+    let broken = broken_by_network(|records| {
+        let reports = &mut dispute(records, Truth::Good).reports;
+        reports.push(lattice_protocol::Evidence { role: Role::Escalation, ..reports[0] });
+    });
+    assert_eq!(broken, [P4]);
+}
+
+#[test]
+fn p4_a_counted_report_is_not_the_signed_one() {
+    assert_eq!(broken_by_network(|r| dispute(r, Truth::Good).reports[0].estimate_us += 1), [P4]);
+    let forge = |verdicts: &mut Vec<Verdict>, _: &mut Served| {
+        verdicts.iter_mut().find(|verdict| verdict.disputed).unwrap().reports[0].probe_ns += 1;
+    };
+    assert_eq!(broken_afterwards(forge), [P2, P4]);
+}
+
+#[test]
+fn p5_a_verdict_is_late_unless_there_was_no_quorum() {
+    let final_at = |final_s, outage: fn(&mut Records)| {
+        broken_by_network(|records| {
+            (records.blocks[0].final_s, records.measurements.end_s) = (final_s, 100.0);
+            outage(records);
+        })
+    };
+    fn cut_off(records: &mut Records, count: u16) {
+        let silence = |validator| Silence { validator, from_s: 80.0, until_s: 99.0 };
+        records.measurements.silences = (0..count).map(silence).collect();
+        stop_everyone(records, 60, 81);
+    }
+    assert_eq!(final_at(Some(60.0), |_| ()), []);
+    assert_eq!(final_at(Some(60.1), |_| ()), [P5]);
+    assert_eq!(final_at(None, |_| ()), [P5]);
+    assert_eq!(final_at(Some(70.0), |records| stop_everyone(records, 58, 69)), []);
+    assert_eq!(final_at(Some(70.0), |records| stop_everyone(records, 60, 69)), [P5]);
+    assert_eq!(final_at(Some(99.0), |records| cut_off(records, 14)), []);
+    assert_eq!(final_at(Some(99.0), |records| cut_off(records, 13)), [P5]);
+}
+
+#[test]
+fn p5_a_verdict_is_reached_without_a_quorum() {
+    assert_eq!(broken_by_network(|records| stop_everyone(records, 10, 25)), [P5]);
+}
+
+#[test]
+fn p6_an_honest_outlier_is_slashed() {
+    let broken = broken_by_network(|records| {
+        let verdict = dispute(records, Truth::Good);
+        let report = verdict.reports.iter_mut().rfind(|r| !r.finding.is_objection()).unwrap();
+        report.time_us *= 5;
+        report.estimate_us = report.reading().estimate_us();
+        verdict.slashed.push(report.validator);
+    });
+    assert_eq!(broken, [P6]);
+}
