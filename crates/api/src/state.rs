@@ -7,6 +7,7 @@ use crate::{
     metrics::Totals,
     recent::Recent,
     server::Pool,
+    view::word,
     wire::{ErrorBody, ErrorCode, ProcessStatus, Status},
 };
 use lattice_execution::LaneStats;
@@ -128,19 +129,20 @@ impl Shared {
 
     fn log(&self, height: u64, effects: &Effects) {
         for block in &effects.opened {
-            tracing::info!(height, block.shard, block.slot, "dispute opened");
+            tracing::info!(height, shard = block.shard, slot = block.slot, "dispute opened");
         }
         for verdict in effects.verdicts.iter().filter(|verdict| verdict.disputed) {
-            let Verdict { sequence, shard, slot, decision, .. } = verdict;
+            let Verdict { sequence, shard, slot, .. } = verdict;
+            let decision = word(&verdict.decision);
             let (reports, slashed) = (verdict.reports.len(), verdict.slashed.len());
-            tracing::info!(sequence, shard, slot, ?decision, reports, slashed, "dispute closed");
+            tracing::info!(sequence, shard, slot, decision, reports, slashed, "dispute closed");
             if verdict.slashed.contains(&self.node.validator()) {
-                tracing::error!(shard, slot, "this validator was slashed; see `lattice explain`");
+                tracing::error!(shard, slot, "this validator was slashed");
             }
         }
         for alarm in &effects.alarms {
             let (shard, slot) = alarm.block.map(|block| (block.shard, block.slot)).unzip();
-            tracing::warn!(height, kind = crate::view::word(&alarm.kind), shard, slot, "alarm");
+            tracing::warn!(height, kind = word(&alarm.kind), shard, slot, "alarm");
         }
     }
 }

@@ -60,7 +60,7 @@ pub fn dots(
     let (r, d) = (radius, 2.0 * radius);
     let (shape, fill, stroke_width) = match mark {
         Mark::Dot => ("h0".to_owned(), "none", d),
-        Mark::Arrow => (format!("m0 -{r}v{d}l{d} -{r}z"), colour, 0.0),
+        Mark::Arrow => (format!("m-{:.1} -{r}v{d}l{d} -{r}z", d / 3.0), colour, 0.0),
         Mark::Cross => (format!("m-{r} -{r}l{d} {d}m0 -{d}l-{d} {d}"), "none", r / 2.0),
         Mark::Ring => (format!("m-{r} 0a{r} {r} 0 0 0 {d} 0a{r} {r} 0 0 0 -{d} 0"), "none", 1.8),
     };

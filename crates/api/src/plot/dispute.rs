@@ -71,7 +71,7 @@ fn scale(rules: &Rules, reports: &[Evidence], bounds: Option<Bounds>) -> Scale {
     let (least, most) =
         shown.fold((u64::MAX, 0), |(least, most), us| (us.min(least), us.max(most)));
     let most = most.min(rules.check_limit_us * 100) as f64;
-    Scale::logarithmic(least as f64 / 1.7..=most * 2.0, (LEFT, RIGHT))
+    Scale::logarithmic(least as f64 / 1.7..=most * 2.5, (LEFT, RIGHT))
 }
 
 fn rows<'a>(
@@ -112,7 +112,7 @@ impl Row<'_> {
             g font-weight="600" { (label(16.0, middle - 2.0, "start", colour::INK, self.name)) }
             (label(16.0, middle + 13.0, "start", colour::MUTED, &self.points.len().to_string()))
             @for (finding, mark, colour, _) in FINDINGS {
-                @if mark == Mark::Arrow { (tails(colour, found(finding))) }
+                @if finding != Finding::Valid { (tails(colour, found(finding))) }
                 (dots(mark, colour, radius, found(finding)))
             }
             (self.outsiders())
@@ -155,12 +155,12 @@ fn zones(bounds: Bounds, scale: &Scale, bottom: f64) -> Markup {
     }
 }
 
-/// The bounds are named on one line and the quantiles on the next, each pair back to back.
+/// The quantiles are named on one line and the bounds below, back to back, so no text is crossed.
 fn rulers(bounds: Bounds, scale: &Scale, bottom: f64) -> Markup {
     const TEXT_WIDTH: f64 = 140.0;
     let ruler = |class: &str, us: u64, is_upper: bool, words: &str| {
         let is_bound = class == "bound";
-        let (y, colour) = if is_bound { (18.0, colour::RED) } else { (38.0, colour::INK) };
+        let (y, colour) = if is_bound { (38.0, colour::RED) } else { (18.0, colour::INK) };
         let x = scale.at(us as f64);
         let goes_right = if is_upper { x + TEXT_WIDTH < WIDTH } else { x < TEXT_WIDTH };
         let (dx, anchor) = if goes_right { (6.0, "start") } else { (-6.0, "end") };

@@ -6,7 +6,7 @@ use crate::{
 };
 use lattice_api::{
     plot::{Mark, Scale, WIDTH, canvas, colour, dots, horizontal, label, legend, vertical},
-    view::{duration, word},
+    view::word,
 };
 use maud::{Markup, html};
 
@@ -53,13 +53,14 @@ pub fn plot(records: &Records) -> Markup {
     let waits = series.iter().flat_map(|series| &series.points).map(|&(_, wait_s)| wait_s);
     let up = Scale::linear(0.0..=waits.fold(1.0, f64::max) * 1.06, (BOTTOM, TOP));
     let across = Scale::linear(0.0..=scenario.duration.as_secs_f64(), (LEFT, RIGHT));
-    let seconds = |tick: f64| duration((tick * 1e6).round() as u64);
+    // Narrowing drops the last digits of a tick like 3 × 0.2.
+    let seconds = |tick: f64| format!("{} s", tick as f32);
     let key: Vec<_> = series.iter().map(|s| (s.mark, s.colour, s.name.to_owned())).collect();
     let content = html! {
         (legend(LEFT, 16.0, &key))
         @for tick in up.ticks() {
             (horizontal(up.at(tick), (LEFT, RIGHT), colour::GRID))
-            (label(LEFT - 6.0, up.at(tick) + 4.0, "end", colour::MUTED, &format!("{} s", tick as f32)))
+            (label(LEFT - 6.0, up.at(tick) + 4.0, "end", colour::MUTED, &seconds(tick)))
         }
         @for tick in across.ticks() {
             (vertical(across.at(tick), (BOTTOM, BOTTOM + 4.0), colour::MUTED))

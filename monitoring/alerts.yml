@@ -1,0 +1,85 @@
+# docs/monitoring.md says what to do about each alert.
+groups:
+  - name: lattice-validator
+    rules:
+      - alert: LatticeNodeDown
+        expr: up{job="lattice"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: LatticeCatchingUp
+        expr: lattice_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still catching up"
+
+      - alert: LatticeFinalityStalled
+        expr: lattice_finality_lag_seconds > 30 and lattice_ready == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Nothing is becoming final on {{ $labels.instance }}"
+
+      - alert: LatticeNearSlashingBound
+        expr: lattice_own_headroom < sqrt(lattice_slash_factor)
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "The estimates of {{ $labels.instance }} are near a slashing bound"
+
+      - alert: LatticeSlashed
+        expr: lattice_own_stake < max_over_time(lattice_own_stake[1h])
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lost stake in the last hour"
+
+      - alert: LatticeFlagged
+        expr: lattice_own_flag{flag!="slashed"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is flagged {{ $labels.flag }}"
+
+      - alert: LatticeWithholding
+        expr: >-
+          increase(lattice_lane_withheld_total[30m])
+          > 1 + 0.01 * increase(lattice_lane_executions_total[30m])
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} often cannot trust its own timing"
+
+      - alert: LatticeSlowDisk
+        expr: rate(lattice_sync_seconds_total[5m]) / rate(lattice_syncs_total[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} take over 100 ms"
+
+  # Every node sees the same ledger, so these fire once however many are scraped.
+  - name: lattice-network
+    rules:
+      - alert: LatticeAlarm
+        expr: max by (job, kind) (increase(lattice_alarms_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The ledger raised {{ $labels.kind }}"
+
+      - alert: LatticeQuorumAtRisk
+        expr: >-
+          max by (job) (
+            lattice_flagged_validators{flag="absent"}
+            > ignoring (flag) 0.75 * (lattice_validators - lattice_quorum)
+          )
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} validators are absent"
+
+      - alert: LatticeDisputeBacklog
+        expr: max by (job) (lattice_open_disputes) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} disputes are open"

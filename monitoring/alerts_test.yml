@@ -1,0 +1,106 @@
+# For `promtool test rules`. All is well for ten minutes, and then everything goes wrong.
+rule_files:
+  - alerts.yml
+
+tests:
+  - interval: 1m
+    input_series:
+      - series: 'up{job="lattice", instance="a"}'
+        values: 1x10 0x20
+      - series: 'lattice_ready{job="lattice", instance="a"}'
+        values: 1x15 0x15
+      - series: 'lattice_finality_lag_seconds{job="lattice", instance="a"}'
+        values: 0x10 60+60x20
+      - series: 'lattice_slash_factor{job="lattice", instance="a"}'
+        values: 2x30
+      - series: 'lattice_own_headroom{job="lattice", instance="a"}'
+        values: 1.5x10 1.3x20
+      - series: 'lattice_own_stake{job="lattice", instance="a"}'
+        values: 100x10 90x20
+      - series: 'lattice_own_flag{job="lattice", instance="a", flag="absent"}'
+        values: 0x10 1x20
+      - series: 'lattice_lane_executions_total{job="lattice", instance="a"}'
+        values: 0+15x30
+      - series: 'lattice_lane_withheld_total{job="lattice", instance="a"}'
+        values: 0x10 1+1x20
+      - series: 'lattice_syncs_total{job="lattice", instance="a"}'
+        values: 0+100x30
+      - series: 'lattice_sync_seconds_total{job="lattice", instance="a"}'
+        values: 0+1x10 60+50x20
+      - series: 'lattice_alarms_total{job="lattice", instance="a", kind="no-quorum"}'
+        values: 0x10 1x20
+      - series: 'lattice_validators{job="lattice", instance="a"}'
+        values: 900x30
+      - series: 'lattice_quorum{job="lattice", instance="a"}'
+        values: 600x30
+      - series: 'lattice_flagged_validators{job="lattice", instance="a", flag="absent"}'
+        values: 200x10 250x20
+      - series: 'lattice_open_disputes{job="lattice", instance="a"}'
+        values: 3x10 12x20
+    alert_rule_test:
+      - {alertname: LatticeNodeDown, eval_time: 10m}
+      - alertname: LatticeNodeDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: a does not answer}
+      - {alertname: LatticeCatchingUp, eval_time: 10m}
+      - alertname: LatticeCatchingUp
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: a is still catching up}
+      - {alertname: LatticeFinalityStalled, eval_time: 10m}
+      - alertname: LatticeFinalityStalled
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: Nothing is becoming final on a}
+      - {alertname: LatticeNearSlashingBound, eval_time: 10m}
+      - alertname: LatticeNearSlashingBound
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: The estimates of a are near a slashing bound}
+      - {alertname: LatticeSlashed, eval_time: 10m}
+      - alertname: LatticeSlashed
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: a lost stake in the last hour}
+      - {alertname: LatticeFlagged, eval_time: 10m}
+      - alertname: LatticeFlagged
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning, flag: absent}
+            exp_annotations: {summary: a is flagged absent}
+      - {alertname: LatticeWithholding, eval_time: 10m}
+      - alertname: LatticeWithholding
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: a often cannot trust its own timing}
+      - {alertname: LatticeSlowDisk, eval_time: 10m}
+      - alertname: LatticeSlowDisk
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: Syncs on a take over 100 ms}
+      - {alertname: LatticeAlarm, eval_time: 10m}
+      - alertname: LatticeAlarm
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, kind: no-quorum, severity: warning}
+            exp_annotations: {summary: The ledger raised no-quorum}
+      - {alertname: LatticeQuorumAtRisk, eval_time: 10m}
+      - alertname: LatticeQuorumAtRisk
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, severity: warning}
+            exp_annotations: {summary: 250 validators are absent}
+      - {alertname: LatticeDisputeBacklog, eval_time: 10m}
+      - alertname: LatticeDisputeBacklog
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, severity: warning}
+            exp_annotations: {summary: 12 disputes are open}

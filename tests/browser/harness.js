@@ -1,0 +1,99 @@
+// What the browser tests share: Chromium, the built command, and a folder for a run.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { chromium } from "playwright-core";
+
+export const LATTICE = process.env.LATTICE ?? "target/debug/lattice";
+
+/** Only keeps a failing test from hanging. */
+const PATIENCE_MS = 120_000;
+
+/**
+ * @typedef {object} Verdict
+ * @property {number} shard
+ * @property {number} slot
+ * @property {boolean} disputed
+ * @property {number[]} slashed
+ * @property {{validator: number}[]} reports
+ */
+
+/** @returns {string} A new folder, removed when the tests end. */
+export function scratch() {
+  const folder = mkdtempSync(join(tmpdir(), "lattice-browser-"));
+  process.on("exit", () => rmSync(folder, { recursive: true, force: true }));
+  return folder;
+}
+
+/**
+ * @param {string} folder
+ * @returns {Verdict[]}
+ */
+export function readVerdicts(folder) {
+  const lines = readFileSync(join(folder, "verdicts.jsonl"), "utf8").trim().split("\n");
+  return lines.map((line) => JSON.parse(line));
+}
+
+/**
+ * @template T
+ * @param {() => Promise<T | undefined>} attempt
+ * @returns {Promise<T>} Its first answer.
+ */
+export async function eventually(attempt) {
+  for (let waited = 0; waited < PATIENCE_MS; waited += 100) {
+    const answer = await attempt();
+    if (answer !== undefined) return answer;
+    await setTimeout(100);
+  }
+  assert.fail("no answer came");
+}
+
+/**
+ * Opens a tab that notes script errors, policy violations and requests to anywhere else.
+ * @param {import("node:test").TestContext} test
+ * @param {string} home What every URL must start with.
+ */
+export async function openTab(test, home) {
+  const onPath = () => execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath() });
+  test.after(() => browser.close());
+  const page = await browser.newPage();
+  page.setDefaultTimeout(PATIENCE_MS);
+  /** @type {string[]} */
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("console", (message) => {
+    if (message.text().includes("Content Security Policy")) problems.push(message.text());
+  });
+  page.on("request", (request) => {
+    if (!request.url().startsWith(home)) problems.push(`requested ${request.url()}`);
+  });
+  return { page, problems };
+}
+
+/**
+ * Checks that a plot rings exactly the slashed, and draws each of them beyond a bound.
+ * @param {import("playwright-core").Locator} plot
+ * @param {Verdict} verdict
+ */
+export async function assertShowsWhoFell(plot, verdict) {
+  const description = `${verdict.reports.length} estimates, ${verdict.slashed.length} outside`;
+  assert.ok((await plot.getAttribute("aria-label"))?.startsWith(description));
+  const titles = await plot.locator(".outside title").allTextContents();
+  const ringed = titles.map((title) => Number(/\d+/.exec(title))).sort((a, b) => a - b);
+  assert.deepEqual(ringed, verdict.slashed);
+
+  /** @param {string} selector */
+  const centres = (selector) =>
+    plot.locator(selector).evaluateAll((marks) =>
+      marks.map((mark) => mark.getBoundingClientRect()).map((box) => box.x + box.width / 2),
+    );
+  const [least = NaN, most = Infinity] = await centres(".bound line");
+  const quantiles = await centres(".quantile line");
+  assert.ok(quantiles.length > 0 && quantiles.every((x) => least < x && x < most));
+  assert.ok((await centres(".outside path")).every((x) => x <= least || x >= most));
+}
