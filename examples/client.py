@@ -28,6 +28,7 @@ raw = bytes.fromhex
 
 VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 FINALIZE = 2
+KEY_USES = ["signing", "voting", "link", "draw"]
 FINDINGS = ["valid", "unfinished", "timeout", "invalid"]
 ROLES = ["backer", "checker", "escalation"]
 DECISIONS = ["accept", "reject"]
@@ -56,7 +57,7 @@ def network_id(genesis: Json) -> bytes:
     return sha256(
         b"lattice-genesis",
         pack("H?13Q", genesis["version"], genesis["testnet"], *map(rules.get, RULES.split())),
-        *(raw(own["signing_key"] + own["voting_key"] + own["link_key"]) for own in identities),
+        *(raw(own[f"{use}_key"]) for own in identities for use in KEY_USES),
         *map(raw, genesis["producers"]),
         genesis["name"].encode(),
     )

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use lattice_protocol::{
-    BlockRef, Committee, Digest, Entry, Reading, Report, Secret, Signature, Signed, ValidatorId,
-    VoteSignature,
+    Beacon, BlockRef, Committee, Digest, Entry, Reading, Report, Secret, Signature, Signed,
+    ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -13,27 +13,21 @@ pub const MAX_ENTRIES: usize = 1500;
 pub const MAX_BODY_BYTES: usize = 256 << 10;
 
 pub struct Body {
-    /// The leader's BLS signature on the view. There is only one, so it cannot be ground, and no
-    /// one else knows it before this height.
-    beacon: VoteSignature,
+    beacon: Beacon,
     pub entries: Vec<Entry>,
 }
 
 /// Reports on one block name it once, which saves a third.
 #[derive(Serialize, Deserialize)]
 struct Packed {
-    beacon: VoteSignature,
+    beacon: Beacon,
     others: Vec<Entry>,
     reports: BTreeMap<BlockRef, Vec<(ValidatorId, Reading, Signature)>>,
 }
 
-fn beacon_message(network: &Digest, view: u64) -> Vec<u8> {
-    [&b"lattice-beacon"[..], &network.0, &view.to_be_bytes()].concat()
-}
-
 impl Body {
     pub fn encode(network: &Digest, view: u64, leader: &Secret, entries: &[Entry]) -> Bytes {
-        let beacon = leader.vote(&beacon_message(network, view));
+        let beacon = leader.beacon(network, view);
         let mut packed = Packed { beacon, others: Vec::new(), reports: BTreeMap::new() };
         for entry in entries {
             match *entry {
@@ -61,12 +55,12 @@ impl Body {
     }
 
     pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {
-        committee.verify_vote(leader, &beacon_message(committee.id(), view), &self.beacon)
-            && committee.verify_entries(&self.entries)
+        let draw_key = &committee.genesis().validators[usize::from(leader)].identity.draw_key;
+        self.beacon.is_of(draw_key, committee.id(), view) && committee.verify_entries(&self.entries)
     }
 
     /// What seeds this height's draws.
     pub fn seed(&self) -> Digest {
-        Digest::of(&[&self.beacon.0])
+        self.beacon.seed()
     }
 }

@@ -3,10 +3,11 @@
 use crate::{HexBytes, ValidatorId};
 use blst::{
     BLST_ERROR::BLST_SUCCESS,
-    min_sig::{AggregateSignature, PublicKey, Signature},
+    Pairing, blst_p2_affine,
+    min_sig::{AggregateSignature, PublicKey, SecretKey, Signature},
 };
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::LazyLock};
 use utoipa::ToSchema;
 
 pub(crate) const SIGNING_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -18,9 +19,24 @@ pub type BlsSignature = HexBytes<48>;
 pub type VoteSignature = HexBytes<96>;
 
 pub(crate) fn verify(signature: &[u8], domain: &[u8], message: &[u8], key: &PublicKey) -> bool {
-    Signature::from_bytes(signature)
-        .is_ok_and(|point| point.verify(true, message, domain, &[], key, false) == BLST_SUCCESS)
+    let Ok(signature) = Signature::sig_validate(signature, true) else { return false };
+    // As one product, e(H(m), key) × e(signature, -G) = 1, the two Miller loops share their
+    // squarings. `Signature::verify` runs them apart.
+    let (mut product, key) = (Pairing::new(true, domain), blst_p2_affine::from(*key));
+    if product.aggregate(&key, false, &(), false, message, &[]) != BLST_SUCCESS {
+        return false;
+    }
+    product.raw_aggregate(&MINUS_GENERATOR, &signature.into());
+    product.commit();
+    product.finalverify(None)
 }
+
+/// The public key of the secret -1.
+static MINUS_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
+    let order_less_one = "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000000";
+    let secret = SecretKey::from_bytes(&hex::decode(order_less_one).expect("hexadecimal"));
+    secret.expect("below the order").sk_to_pk().into()
+});
 
 /// A set of validators. Validator `v` is bit `v % 8` of byte `v / 8`; hexadecimal in JSON.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, ToSchema)]

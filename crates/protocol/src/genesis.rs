@@ -116,7 +116,8 @@ impl Genesis {
         }
         let mut owners = HashMap::new();
         for (index, Member { identity, .. }) in self.validators.iter().enumerate() {
-            for key in [&identity.signing_key.0[..], &identity.voting_key.0, &identity.link_key.0] {
+            let Identity { signing_key, voting_key, link_key, draw_key, .. } = identity;
+            for key in [&signing_key.0[..], &voting_key.0, &link_key.0, &draw_key.0] {
                 if let Some(first) = owners.insert(key, index) {
                     return Err(GenesisError::SharedKey(first, index));
                 }

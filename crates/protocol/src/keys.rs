@@ -1,6 +1,6 @@
-//! One 32-byte secret gives a validator its three keys; a shard's producer uses only the first.
+//! One 32-byte secret gives a validator its four keys; a shard's producer uses only the first.
 
-use crate::{BlsSignature, Digest, HexBytes, Signed, Statement, VoteSignature, bls};
+use crate::{Beacon, BlsSignature, Digest, HexBytes, Signed, Statement, VoteSignature, bls};
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{Signer, ed25519};
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,10 @@ pub struct Identity {
     /// X25519: authenticates datagrams.
     #[schema(value_type = String)]
     pub link_key: HexBytes<32>,
-    /// The voting key's signature on all three keys. Without it, a key made from other people's
+    /// sr25519: makes the randomness for draws when this validator leads.
+    #[schema(value_type = String)]
+    pub draw_key: HexBytes<32>,
+    /// The voting key's signature on all four keys. Without it, a key made from other people's
     /// keys could forge a certificate.
     #[schema(value_type = String)]
     pub possession: BlsSignature,
@@ -30,7 +33,7 @@ pub struct Identity {
 
 impl Identity {
     pub(crate) fn keys(&self) -> Vec<u8> {
-        [&self.signing_key.0[..], &self.voting_key.0, &self.link_key.0].concat()
+        [&self.signing_key.0[..], &self.voting_key.0, &self.link_key.0, &self.draw_key.0].concat()
     }
 
     pub fn proves_possession(&self) -> bool {
@@ -46,6 +49,7 @@ pub struct Secret {
     signing: ed25519::PrivateKey,
     voting: blst::min_sig::SecretKey,
     link: x25519_dalek::StaticSecret,
+    draw: schnorrkel::Keypair,
 }
 
 impl Secret {
@@ -62,6 +66,9 @@ impl Secret {
             signing: signing.expect("any 32 bytes are an Ed25519 secret"),
             voting: voting.expect("32 bytes are enough key material"),
             link: derive(b"lattice-link-key").into(),
+            draw: schnorrkel::MiniSecretKey::from_bytes(&derive(b"lattice-draw-key"))
+                .expect("any 32 bytes are an sr25519 secret")
+                .expand_to_keypair(schnorrkel::ExpansionMode::Ed25519),
         }
     }
 
@@ -97,6 +104,7 @@ impl Secret {
             signing_key: self.signing_key(),
             voting_key: HexBytes(self.voting.sk_to_pk().compress()),
             link_key: HexBytes(x25519_dalek::PublicKey::from(&self.link).to_bytes()),
+            draw_key: HexBytes(self.draw.public.to_bytes()),
             possession: BlsSignature::default(),
         };
         let proof = self.voting.sign(&identity.keys(), bls::POSSESSION_DOMAIN, &[]);
@@ -112,6 +120,10 @@ impl Secret {
 
     pub fn vote(&self, message: &[u8]) -> VoteSignature {
         HexBytes(self.voting.sign(message, bls::SIGNING_DOMAIN, &[]).serialize())
+    }
+
+    pub fn beacon(&self, network: &Digest, view: u64) -> Beacon {
+        Beacon::new(&self.draw, network, view)
     }
 
     /// The X25519 secret shared with the holder of `link_key`.

@@ -1,6 +1,7 @@
 //! What validators, producers and clients must agree on: messages, keys, the genesis file and
 //! proofs. Everything that is signed or hashed has a fixed big-endian layout (`docs/formats.md`).
 
+mod beacon;
 mod bls;
 mod entry;
 mod genesis;
@@ -12,6 +13,7 @@ mod rules;
 pub mod text;
 mod verdict;
 
+pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use entry::{Block, BlockRef, Entry, Finding, Hello, Pass, Reading, Report, Signed, Statement};
 pub use genesis::{Committee, Genesis, GenesisError, Member, SignatureError};

@@ -98,7 +98,10 @@ impl Liar {
             6 => return Message::Fetch(Fetch::Verdicts { from: view, size: other }),
             7 => return Message::Fetch(Fetch::Snapshot { digest, offset: view as usize }),
             8 => {
-                return Message::Fetched(Fetched::Verdicts { verdicts: vec![], path: vec![digest] });
+                return Message::Fetched(Fetched::Verdicts {
+                    verdicts: vec![],
+                    path: vec![digest],
+                });
             }
             _ => {
                 let (offset, piece) = (view as usize, digest.0.to_vec().into());
