@@ -1,5 +1,6 @@
 //! The committee of a run, with every secret.
 
+use lattice_ordering::Schedule;
 use lattice_protocol::{Committee, Digest, Genesis, Rules, Secret, ValidatorId};
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ pub const SHARDS: u16 = 3;
 
 pub struct Keys {
     pub committee: Arc<Committee>,
+    pub schedule: Schedule,
     validators: Vec<Secret>,
     pub producers: Vec<Secret>,
 }
@@ -21,8 +23,10 @@ impl Keys {
         let (backers, checkers) = (1 + validators / 8, 1 + validators / 4);
         let rules = Rules { validators, shards: SHARDS, backers, checkers, ..Rules::default() };
         let genesis = Genesis::for_test(seed, rules, |_| String::new());
+        let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));
         Self {
-            committee: Arc::new(Committee::new(genesis).expect("these rules are valid")),
+            schedule: Schedule::new(&committee),
+            committee,
             validators: (0..validators).map(|id| Secret::test_validator(seed, id)).collect(),
             producers: (0..SHARDS).map(|shard| Secret::test_producer(seed, shard)).collect(),
         }

@@ -10,10 +10,16 @@ pub const RIGHT_RESULT: HexBytes<32> = HexBytes([1; 32]);
 /// What a backer claims, at most.
 const VOUCHED_US: u64 = 400_000;
 
-/// Call it inside the process's runtime.
-pub fn spawn(me: ValidatorId, rules: Rules, outputs: mpsc::Sender<Output>) -> impl Worker {
+/// Call it inside the process's runtime. `noise_us` is added to every time, so that a block that
+/// is executed again after a restart gets another reading.
+pub fn spawn(
+    me: ValidatorId,
+    rules: Rules,
+    noise_us: u64,
+    outputs: mpsc::Sender<Output>,
+) -> impl Worker {
     let (agendas, news) = watch::channel(Agenda::default());
-    tokio::spawn(drive(Lane::new(VirtualMeter, rules), news, outputs));
+    tokio::spawn(drive(Lane::new(VirtualMeter { noise_us }, rules), news, outputs));
     CarelessBacker { me, agendas }
 }
 
@@ -52,7 +58,9 @@ impl Worker for CarelessBacker {
     }
 }
 
-struct VirtualMeter;
+struct VirtualMeter {
+    noise_us: u64,
+}
 
 impl Meter for VirtualMeter {
     /// The block, and its units that are done.
@@ -70,6 +78,6 @@ impl Meter for VirtualMeter {
         let time_us = budget_us.min(block.units - *done);
         *done += time_us;
         let valid = (*done == block.units).then_some(block.result == RIGHT_RESULT);
-        Ok(Slice { time_us, units_done: *done, valid, ..Slice::default() })
+        Ok(Slice { time_us: time_us + self.noise_us, units_done: *done, valid, ..Slice::default() })
     }
 }

@@ -84,13 +84,13 @@ impl Machine {
     /// From now on it stays up, or stays down.
     pub fn settle(&mut self, stays_up: bool, now: Millis) {
         self.pause = None;
-        self.start_at = if stays_up { now } else { Millis::MAX };
-        let down_for = self.start_at - now;
+        let down_for = if stays_up { 0 } else { Millis::MAX };
         if let Some((by, crash)) = &mut self.doom {
             (*by, crash.down_for) = (now, down_for);
         } else if !stays_up {
             self.doom(Crash { moment: Moment::Now, aftermath: Aftermath::Kill, down_for }, now);
         }
+        self.start_at = now.saturating_add(down_for);
     }
 
     pub fn step(&mut self, keys: &Arc<Keys>, now: Millis, length: Millis) -> Result<Step> {

@@ -104,8 +104,19 @@ impl Process {
             secret: keys.secret(me).clone(),
             disk: disk.clone(),
             socket: Box::new(socket),
-            tap: Some(Box::new(Witness { me, disk, notebook: notebook.clone(), liar })),
-            worker: Box::new(lane::spawn(me, keys.committee.rules().clone(), outputs_sender)),
+            tap: Some(Box::new(Witness {
+                me,
+                schedule: keys.schedule.clone(),
+                disk,
+                notebook: notebook.clone(),
+                liar,
+            })),
+            worker: Box::new(lane::spawn(
+                me,
+                keys.committee.rules().clone(),
+                seed[0].into(),
+                outputs_sender,
+            )),
             outputs,
             seed,
         })?;

@@ -1,7 +1,7 @@
 //! The tap on every process: it notes what the node says, and can cut the power as it does.
 
 use lattice_node::{Message, Tap};
-use lattice_ordering::{self as ordering, Ballot};
+use lattice_ordering::{self as ordering, Ballot, Schedule};
 use lattice_protocol::{Entry, ValidatorId, VoteKind};
 use lattice_store::MemoryDisk;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,6 +18,8 @@ pub enum Deed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fuse {
     Vote(VoteKind),
+    /// Only the first of the leader's relays gets it.
+    Proposal,
     Entry,
 }
 
@@ -41,20 +43,28 @@ impl Notebook {
 
 pub struct Witness {
     pub me: ValidatorId,
+    pub schedule: Schedule,
     pub disk: Arc<MemoryDisk>,
     pub notebook: Notebook,
     pub liar: Option<Box<dyn Tap>>,
 }
 
 impl Witness {
-    fn deeds(&self, message: &Message) -> Vec<Deed> {
+    /// What this node has signed in `message`.
+    fn read(&self, message: &Message) -> Option<(Fuse, Vec<Deed>)> {
         match message {
-            Message::Ordering(ordering::Message::Vote(vote)) => vec![Deed::Voted(vote.ballot)],
+            Message::Ordering(ordering::Message::Vote(vote)) => {
+                Some((Fuse::Vote(vote.ballot.kind), vec![Deed::Voted(vote.ballot)]))
+            }
+            Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
+                let is_own = self.schedule.leader(proposal.ballot().view) == self.me;
+                is_own.then(|| (Fuse::Proposal, vec![Deed::Voted(*proposal.ballot())]))
+            }
             Message::Entries(entries) => {
                 let own = entries.iter().filter(|entry| entry.validator() == Some(self.me));
-                own.copied().map(Deed::Signed).collect()
+                Some((Fuse::Entry, own.copied().map(Deed::Signed).collect()))
             }
-            _ => Vec::new(),
+            _ => None,
         }
     }
 }
@@ -76,15 +86,11 @@ impl Tap for Witness {
         if notes.blown.is_some() {
             return Vec::new();
         }
-        for deed in self.deeds(&message) {
-            let kind = match deed {
-                Deed::Voted(ballot) => Fuse::Vote(ballot.kind),
-                _ => Fuse::Entry,
-            };
+        if let Some((kind, deeds)) = self.read(&message) {
+            notes.deeds.extend(deeds);
             if notes.fuse.take_if(|fuse| *fuse == kind).is_some() {
                 notes.blown = Some(self.disk.copy());
             }
-            notes.deeds.push(deed);
         }
         match &mut self.liar {
             Some(liar) => liar.outbound(to, message),

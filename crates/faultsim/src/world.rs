@@ -10,6 +10,7 @@ use crate::{
     plan::{Fault, Plan, Style},
 };
 use anyhow::{Context, Result, ensure};
+use lattice_node::Handle;
 use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{Alarm, Finality, VoteKind};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
@@ -92,6 +93,8 @@ impl<'a> World<'a> {
             ensure!(self.now < healed_at + PROGRESS_WITHIN, "no progress: {}", self.describe());
             self.step()?;
         }
+        let honest = self.machines.iter().filter(|machine| machine.host.lies.is_none());
+        assert_eq!(honest.filter_map(Machine::serving).count(), self.keys.quorum());
         let verdicts = &self.history.verdicts;
         Ok(Summary {
             trace: self.network.trace(),
@@ -229,8 +232,11 @@ impl<'a> World<'a> {
     fn has_recovered(&self) -> bool {
         let blocks = self.clients.blocks.len() as u64;
         self.plan.healed.iter().all(|&index| {
-            let is_ready = self.machines[index].serving().is_some_and(|p| p.handle.is_ready());
-            is_ready && self.readers[index].verdicts == blocks
+            let takes_part = |node: &Handle| {
+                node.is_ready() && !node.settled().ledger.agenda(node.validator()).hello_due
+            };
+            self.readers[index].verdicts == blocks
+                && self.machines[index].serving().is_some_and(|p| takes_part(&p.handle))
         })
     }
 

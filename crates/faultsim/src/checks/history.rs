@@ -117,6 +117,8 @@ impl History {
         ensure!(reporters.len() == verdict.reports.len(), "counted twice: in {verdict:?}");
         let earlier = self.decided.insert(verdict.block(), sequence);
         ensure!(earlier.is_none(), "fork: a second verdict on {:?}", verdict.block());
+        let Verdict { shard, slot, decision, alarm, logged_us, closed_us, .. } = verdict;
+        tracing::info!(shard, slot, ?decision, ?alarm, logged_us, closed_us, ?reporters, "verdict");
         self.verdicts.push(verdict);
         Ok(())
     }

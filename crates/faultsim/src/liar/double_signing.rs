@@ -2,7 +2,7 @@
 
 use super::{Liar, Sends};
 use lattice_node::Message;
-use lattice_ordering::{self as ordering, Ballot, Batch, Proposal, Quorum, Schedule, Vote};
+use lattice_ordering::{self as ordering, Ballot, Batch, Proposal, Quorum, Vote};
 use lattice_protocol::{Certificate, Digest, HexBytes, ValidatorId, VoteKind, VoteSignature};
 use rand::RngExt;
 use std::collections::BTreeMap;
@@ -17,14 +17,10 @@ impl Liar {
         ballot.sign(self.keys.network(), self.keys.secret(self.me))
     }
 
-    fn leader(&self, view: u64) -> ValidatorId {
-        Schedule::new(&self.keys.committee).leader(view)
-    }
-
     /// Its own proposal, changed and signed again.
     fn redo(&self, proposal: &mut Proposal, change: impl FnOnce(&mut Ballot, &mut Batch)) {
         let mut ballot = *proposal.ballot();
-        if self.leader(ballot.view) == self.me {
+        if self.keys.schedule.leader(ballot.view) == self.me {
             change(&mut ballot, &mut proposal.batch);
             proposal.batch.header.body = Digest::of(&[&proposal.batch.body]);
             ballot.header = proposal.batch.header.digest();
@@ -71,7 +67,7 @@ impl Liar {
             Message::Ordering(ordering::Message::Vote(vote)) => self.count(from, vote),
             Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
                 let ballot = *proposal.ballot();
-                let leader = vec![self.leader(ballot.view)];
+                let leader = vec![self.keys.schedule.leader(ballot.view)];
                 let finalize = Ballot { kind: VoteKind::Finalize, ..ballot };
                 for (to, ballot) in [
                     (leader.clone(), ballot),

@@ -77,13 +77,14 @@ impl Draw<'_> {
 
     /// Each run uses only some kinds of fault, so that no kind always masks another.
     fn chaos(&mut self, fair: Weather, end: Millis) {
-        let kinds: [fn(&mut Self, Weather); 6] = [
+        let kinds: [fn(&mut Self, Weather); 7] = [
             Self::storm,
             |draw, _| draw.partition(),
             |draw, _| draw.pause(),
             |draw, _| draw.crash(),
             |draw, _| draw.blackout(),
             |draw, _| draw.lose_disk(),
+            |draw, _| draw.absence(),
         ];
         let count = self.rng.random_range(1..=kinds.len());
         let kinds: Vec<_> = kinds.sample(self.rng, count).copied().collect();
@@ -137,6 +138,7 @@ impl Draw<'_> {
             Moment::Write(operations),
             Moment::Write(operations),
             Moment::Send(Fuse::Entry),
+            Moment::Send(Fuse::Proposal),
             vote(VoteKind::Notarize),
             vote(VoteKind::Finalize),
             vote(VoteKind::Nullify),
@@ -162,6 +164,23 @@ impl Draw<'_> {
             }
         }
         self.at += 6000;
+    }
+
+    /// One machine misses so much, while the others are left in peace, that it needs a snapshot.
+    fn absence(&mut self) {
+        let (machine, lasts) = (self.machine(), self.rng.random_range(25_000..90_000));
+        let others = (0..self.hosts.len()).filter(|&other| other != machine);
+        let cut = others.flat_map(|other| [(machine, other), (other, machine)]).collect();
+        let crash =
+            Crash { moment: self.moment(), aftermath: Aftermath::PowerCut, down_for: lasts };
+        let faults = [
+            Fault::Crash(machine, crash),
+            Fault::Pause { machine, lasts, clock_runs: true },
+            Fault::Partition { cut, lasts },
+        ];
+        let fault = faults.choose(self.rng).expect("faults").clone();
+        self.add(fault);
+        self.at += lasts - 5000;
     }
 
     fn lose_disk(&mut self) {

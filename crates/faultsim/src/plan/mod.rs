@@ -104,7 +104,7 @@ impl Plan {
         };
         let validators = *SIZES.choose(&mut rng).expect("sizes");
         let hosts = draw_hosts(style, validators, &mut rng);
-        let heal_at = rng.random_range(70_000..150_000);
+        let heal_at = rng.random_range(70_000..180_000);
         let mut faults = faults::draw(style, &hosts, heal_at, &mut rng);
         faults.sort_by_key(|&(at, _)| at);
         let honest: Vec<usize> = (0..hosts.len()).filter(|&i| hosts[i].lies.is_none()).collect();
