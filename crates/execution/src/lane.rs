@@ -1,6 +1,10 @@
 //! The scheduler: which duty runs next, and what its run allows the validator to say.
 
-use crate::{LaneFigures, LocalError, Meter, gauge::Gauge, job::{Execution, Job, Ratio}};
+use crate::{
+    LaneFigures, LocalError, Meter,
+    gauge::Gauge,
+    job::{Execution, Job, Ratio},
+};
 use lattice_ledger::{Agenda, Call, Duty, DutyKind};
 use lattice_protocol::{BlockRef, Finding, Reading, Rules};
 use std::collections::VecDeque;

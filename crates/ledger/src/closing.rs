@@ -12,7 +12,8 @@ impl Ledger {
         let open = &self.open[&(block.shard, block.slot)];
         let Phase::Disputed(mut dispute) = open.phase else { return };
         let all_reported = open.evidence.len() == usize::from(self.rules.validators);
-        let settled_us = self.is_settled(open, &dispute).then(|| dispute.settled_us.unwrap_or(self.now_us));
+        let settled_us =
+            self.is_settled(open, &dispute).then(|| dispute.settled_us.unwrap_or(self.now_us));
         let waited = settled_us.is_some_and(|at_us| self.now_us >= at_us + STRAGGLER_WAIT_US);
         if all_reported || waited || self.now_us >= dispute.deadline_us {
             self.close_dispute(block, effects);

@@ -65,6 +65,7 @@ pub(crate) fn work_us(open: &OpenBlock, depth: Depth) -> u64 {
 pub(crate) fn agreeing_reports(rules: &Rules, open: &OpenBlock) -> usize {
     let backed_us = open.backed_estimate_us().max(rules.floor_us);
     let spans = open.evidence.iter().map(|report| Claim::from(report).span(rules));
-    let against = spans.filter(|span| refutes(span.lower_us, backed_us, rules.slash_factor)).count();
+    let against =
+        spans.filter(|span| refutes(span.lower_us, backed_us, rules.slash_factor)).count();
     against.max(open.evidence.len() - against)
 }

@@ -62,7 +62,9 @@ impl Ledger {
     /// Enough to make up a margin that is `short` at the response rate seen, with half to spare.
     pub(crate) fn checkers_to_draw(&self, open: &OpenBlock, short: u32) -> usize {
         let checkers = usize::from(self.rules.checkers);
-        let Some(last) = open.checkers.last() else { return checkers + spare_checkers(&self.rules) };
+        let Some(last) = open.checkers.last() else {
+            return checkers + spare_checkers(&self.rules);
+        };
         if self.now_us < last.drawn_us + patience_us(&self.rules) {
             return 0;
         }

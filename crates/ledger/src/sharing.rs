@@ -170,7 +170,8 @@ impl Ledger {
         };
         let (recruits, finish_us) = forecast.soonest(wanted, task, &is_free);
         if crew.queue == Queue::Shed {
-            if finish_us + rules.window_us / 7 > dispute.deadline_us && forecast.has_bookings() {
+            if finish_us + rules.window_us * 2 / 7 > dispute.deadline_us && forecast.has_bookings()
+            {
                 return;
             }
             (crew.queue, crew.turn) = (Queue::Long, *admissions);

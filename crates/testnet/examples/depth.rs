@@ -5,7 +5,9 @@
 
 use clap::{Parser, ValueEnum};
 use lattice_ledger::Ledger;
-use lattice_protocol::{BlockRef, Entry, Finding, Reading, Report, Role, Signed, ValidatorId, Verdict};
+use lattice_protocol::{
+    BlockRef, Entry, Finding, Reading, Report, Role, Signed, ValidatorId, Verdict,
+};
 use lattice_testnet::{
     plan::Plan,
     scenario::Scenario,
@@ -63,7 +65,8 @@ fn plan(args: &Args, work_ms: u64, colluders: u16) -> anyhow::Result<Plan> {
     ))?);
     for block in &mut plan.blocks {
         block.work = Duration::from_millis(work_ms);
-        block.due = Duration::from_millis(60_000 * u64::from(block.slot) + 100 * u64::from(block.shard));
+        block.due =
+            Duration::from_millis(60_000 * u64::from(block.slot) + 100 * u64::from(block.shard));
     }
     Ok(plan)
 }

@@ -93,7 +93,12 @@ pub struct Bench {
 
 impl Bench {
     pub fn with(duties: &[Duty]) -> Self {
-        let script = Rc::new(RefCell::new(Script { slowness: 1.0, errors: 0, noisy_runs: 0, wild_probes: 0 }));
+        let script = Rc::new(RefCell::new(Script {
+            slowness: 1.0,
+            errors: 0,
+            noisy_runs: 0,
+            wild_probes: 0,
+        }));
         let lane = Lane::new(Scripted(script.clone()), Rules::default());
         let mut bench = Self { lane, held_us: 0, script };
         bench.assign(duties);

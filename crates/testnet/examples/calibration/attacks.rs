@@ -8,9 +8,9 @@ use lattice_testnet::{
 };
 
 pub const CARTEL: &str = "cartel";
-/// The cartel steers the trim of this many honest validators.
-const VICTIMS: usize = 3;
-/// When an attack begins, unless it is on the cold start.
+/// The honest validators whose trims the cartel steers.
+pub const VICTIMS: &str = "victims";
+/// When events begin, unless they attack the cold start. A [`Lie`] is told from the start.
 const ONSET_S: u64 = 60;
 const DURATION_S: u64 = 1200;
 
@@ -26,9 +26,9 @@ enum Lie {
     Probe(f64),
     /// Multiplies time and ratio, and tells the probe truly.
     TimeAndRatio(f64),
-    /// Multiplies time and ratio where a victim checks and divides them elsewhere, which lowers the
-    /// victims' trims. In disputes it reports as low as it dares, to bring the upper bound down.
-    Steer(f64),
+    /// Multiplies time and ratio by one factor where a victim checks and by a smaller one elsewhere,
+    /// which lowers the victim's trim. In disputes it reports low, to bring the upper bound down.
+    Steer((f64, f64)),
 }
 
 impl Attack {
@@ -40,22 +40,21 @@ impl Attack {
         let (Some(lie), Entry::Report(signed)) = (self.lie, entry) else { return };
         let Report { validator, block, reading } = &mut signed.message;
         let Some(open) = ledger.open_block(block.shard, block.slot) else { return };
-        let is_told = plan.block(block.shard, block.slot).is_some_and(|planned| {
-            planned.truth == Truth::Good && planned.due.as_secs() >= ONSET_S
-        });
+        let is_told =
+            plan.block(block.shard, block.slot).is_some_and(|planned| planned.truth == Truth::Good);
         if !is_told || reading.finding != Finding::Valid || !plan.groups[CARTEL].contains(validator)
         {
             return;
         }
-        let is_victim = |validator| plan.groups["victims"].contains(&validator);
+        let is_victim = |validator| plan.groups[VICTIMS].contains(&validator);
         let (time, ratio, probe) = match lie {
             Lie::Probe(factor) => (1.0, 1.0, factor),
             Lie::TimeAndRatio(factor) => (factor, factor, 1.0),
             Lie::Steer(_) if open.dispute().is_some() => (0.65, 1.0, 1.0),
-            Lie::Steer(factor) if open.checkers.iter().any(|seat| is_victim(seat.validator)) => {
+            Lie::Steer((factor, _)) if open.checkers.iter().any(|seat| is_victim(seat.validator)) => {
                 (factor, factor, 1.0)
             }
-            Lie::Steer(factor) => (1.0 / factor, 1.0 / factor, 1.0),
+            Lie::Steer((_, factor)) => (factor, factor, 1.0),
         };
         reading.time_us = (reading.time_us as f64 * time) as u64;
         reading.ratio_ppm = (f64::from(reading.ratio_ppm) * ratio) as u32;
@@ -80,7 +79,7 @@ fn flipping(kind: &str, group: &str, factor: f64, period_s: u64) -> String {
 fn attack(name: &str, tables: &str, groups: &str, events: &str, lie: Option<Lie>) -> Attack {
     let objections = event("false-timeouts", CARTEL, 0, "per_minute = 2");
     // A factor of 1 changes nothing, but tells the audit that these reports are not honest.
-    let marker = lie.map(|_| event("misreport", CARTEL, ONSET_S, "factor = 1.0"));
+    let marker = lie.map(|_| event("misreport", CARTEL, 0, "factor = 1.0"));
     let toml = format!(
         "duration = '{DURATION_S}s'\n{tables}\n[groups]\n{groups}\n{events}{objections}{}\
          [[event]]\nkind = 'slow-blocks'\nat = '0s'\nper_minute = 1\nwork = '30s'\n",
@@ -96,14 +95,14 @@ pub fn all() -> Vec<Attack> {
         |kind, at_s, factor: f64| event(kind, CARTEL, at_s, &format!("factor = {factor:?}"));
     let co_scale = |factor| scaled("co-scale", ONSET_S, factor);
     let flips = flipping("co-scale", CARTEL, 3.0, 120);
-    let steer = |name, tables, away: u16, factor| {
-        let mut groups = format!("{random}\nvictims = {{ count = {VICTIMS} }}\n");
+    let steer = |name, tables, away: u16, factors| {
+        let mut groups = format!("{random}\nvictims = {{ count = 1 }}\n");
         let mut crash = String::new();
         if away > 0 {
             groups += &format!("away = {{ count = {away} }}");
             crash = event("crash", "away", ONSET_S, "until = '1000s'");
         }
-        attack(name, tables, &groups, &crash, Some(Lie::Steer(factor)))
+        attack(name, tables, &groups, &crash, Some(Lie::Steer(factors)))
     };
     let movers = |count| format!("{few}\nmovers = {{ count = {count} }}");
     let returns = |disk| {
@@ -127,11 +126,12 @@ pub fn all() -> Vec<Attack> {
         attack("time and ratio ×3", "", &random, "", Some(Lie::TimeAndRatio(3.0))),
         attack("shaded ×1.6", "", &random, &scaled("misreport", ONSET_S, 1.6), None),
         attack("shaded ×0.6", "", &random, &scaled("misreport", ONSET_S, 0.6), None),
-        steer("steering ×3", "", 0, 3.0),
-        steer("steering ×1.3", "", 0, 1.3),
-        steer("steering, 8 checkers", "[network]\ncheckers = 8", 0, 1.3),
-        steer("steering, 140 absent", "", 140, 1.3),
-        steer("steering, 250 absent", "", 250, 1.3),
+        steer("steering ×3", "", 0, (3.0, 0.33)),
+        steer("steering ×1.3", "", 0, (1.3, 0.77)),
+        steer("steering past own trim", "", 0, (0.87, 0.51)),
+        steer("steering, 8 checkers", "[network]\ncheckers = 8", 0, (1.3, 0.77)),
+        steer("steering, 140 absent", "", 140, (1.3, 0.77)),
+        steer("steering, 250 absent", "", 250, (1.3, 0.77)),
         attack("cold start ×3", "", &random, &scaled("co-scale", 0, 3.0), None),
         attack("cold start ×0.33", "", &random, &scaled("co-scale", 0, 0.33), None),
         for_70_minutes(attack("return, new hardware", "", &movers(100), &returns("kept"), None)),

@@ -1,0 +1,104 @@
+//! The tap on every process: it notes what the node says, and can cut the power as it does.
+
+use lattice_node::{Message, Tap};
+use lattice_ordering::{self as ordering, Ballot, Schedule};
+use lattice_protocol::{Entry, ValidatorId, VoteKind};
+use lattice_store::MemoryDisk;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// Something that left a node.
+#[derive(Clone, Debug)]
+pub enum Deed {
+    Voted(Ballot),
+    Signed(Entry),
+    Shunned(ValidatorId, String),
+}
+
+/// The kind of message right after which the power goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fuse {
+    Vote(VoteKind),
+    /// Only the first of the leader's relays gets it.
+    Proposal,
+    Entry,
+}
+
+#[derive(Default)]
+pub struct Notes {
+    pub deeds: Vec<Deed>,
+    pub fuse: Option<Fuse>,
+    /// The disk at the moment that the fuse blew. The process runs on to the end of its step, but
+    /// nothing more leaves it.
+    pub blown: Option<MemoryDisk>,
+}
+
+#[derive(Clone, Default)]
+pub struct Notebook(Arc<Mutex<Notes>>);
+
+impl Notebook {
+    pub fn open(&self) -> MutexGuard<'_, Notes> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+pub struct Witness {
+    pub me: ValidatorId,
+    pub schedule: Schedule,
+    pub disk: Arc<MemoryDisk>,
+    pub notebook: Notebook,
+    pub liar: Option<Box<dyn Tap>>,
+}
+
+impl Witness {
+    /// What this node has signed in `message`.
+    fn read(&self, message: &Message) -> Option<(Fuse, Vec<Deed>)> {
+        match message {
+            Message::Ordering(ordering::Message::Vote(vote)) => {
+                Some((Fuse::Vote(vote.ballot.kind), vec![Deed::Voted(vote.ballot)]))
+            }
+            Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
+                let is_own = self.schedule.leader(proposal.ballot().view) == self.me;
+                is_own.then(|| (Fuse::Proposal, vec![Deed::Voted(*proposal.ballot())]))
+            }
+            Message::Entries(entries) => {
+                let own = entries.iter().filter(|entry| entry.validator() == Some(self.me));
+                Some((Fuse::Entry, own.copied().map(Deed::Signed).collect()))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Tap for Witness {
+    fn inbound(&mut self, from: ValidatorId, message: Message) -> Option<Message> {
+        match &mut self.liar {
+            Some(liar) => liar.inbound(from, message),
+            None => Some(message),
+        }
+    }
+
+    fn outbound(
+        &mut self,
+        to: Vec<ValidatorId>,
+        message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        let mut notes = self.notebook.open();
+        if notes.blown.is_some() {
+            return Vec::new();
+        }
+        if let Some((kind, deeds)) = self.read(&message) {
+            notes.deeds.extend(deeds);
+            if notes.fuse.take_if(|fuse| *fuse == kind).is_some() {
+                notes.blown = Some(self.disk.copy());
+            }
+        }
+        match &mut self.liar {
+            Some(liar) => liar.outbound(to, message),
+            None => vec![(to, message)],
+        }
+    }
+
+    fn shunned(&mut self, peer: ValidatorId, how: &str) {
+        self.notebook.open().deeds.push(Deed::Shunned(peer, how.into()));
+    }
+}
