@@ -4,7 +4,7 @@ use crate::{AlarmKind, Effects, Ledger, OpenBlock, SECOND_US, suspicion::Suspici
 use lattice_protocol::{BlockRef, Evidence, Finding, Rules, ValidatorId};
 use lattice_rules::{
     Calibration, Log2,
-    calibration::{Profile, reference_step},
+    calibration::{Profile, block_length, reference_step},
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,6 @@ const WARM_UP_US: u64 = 300 * SECOND_US;
 const REVIEW_INTERVAL_US: u64 = 10 * SECOND_US;
 /// The alarm is raised at the first distance, and armed again at the second.
 const ADRIFT: (Log2, Log2) = (Log2::of_fraction(5, 4), Log2::of_fraction(11, 10));
-/// The median of fewer reports is too much any one of them.
-const REPORTS_TO_LEARN_FROM: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ratios {
@@ -62,13 +60,6 @@ impl Ratios {
     fn probes(&self) -> Vec<Log2> {
         self.profiles.iter().flatten().map(|profile| profile.probe).collect()
     }
-
-    /// C4: trims are learned against each other, so they would drift together without an anchor.
-    fn centre_trims(&mut self) {
-        let trims = self.profiles.iter().flatten().map(|profile| profile.trim).collect();
-        let median = Log2::median(trims).unwrap_or_default();
-        self.profiles.iter_mut().flatten().for_each(|profile| profile.shift(-median));
-    }
 }
 
 impl Ledger {
@@ -107,7 +98,7 @@ impl Ledger {
         self.ratios.note_probe(report.validator, report.probe_ns, self.now_us);
     }
 
-    /// C3. Each `time ÷ probe ÷ trim` measures the block in probes, whatever the hardware and
+    /// C3 and C4. Each `time ÷ probe` measures the block in probes, whatever the hardware and
     /// however its author scales time and probe together.
     pub(crate) fn learn_trims(&mut self, accepted: &OpenBlock) {
         // Colluders would hold too many seats.
@@ -117,18 +108,17 @@ impl Ledger {
         let profiles = &mut self.ratios.profiles;
         let measure = |report: &Evidence| {
             let (index, probe) = (usize::from(report.validator), Log2::of(report.probe_ns.into()));
-            Some((index, Log2::of(report.time_us) - probe - profiles[index]?.trim_at(probe)?))
+            profiles[index]?.trim_at(probe).map(|_| (index, Log2::of(report.time_us) - probe))
         };
         let finished = accepted.evidence.iter().filter(|report| report.finding == Finding::Valid);
-        let measures: Vec<(usize, Log2)> = finished.filter_map(measure).collect();
-        let median = Log2::median(measures.iter().map(|&(_, measure)| measure).collect());
-        let Some((median, reference)) = median.zip(accepted.reference_probe) else { return };
-        let is_noise = median + reference < Log2::of(self.rules.floor_us);
-        if is_noise || measures.len() < REPORTS_TO_LEARN_FROM {
+        let lengths: Vec<(usize, Log2)> = finished.filter_map(measure).collect();
+        let agreed = block_length(lengths.iter().map(|&(_, length)| length).collect());
+        let Some((agreed, reference)) = agreed.zip(accepted.reference_probe) else { return };
+        if agreed + reference < Log2::of(self.rules.floor_us) {
             return;
         }
-        for (index, measure) in measures {
-            profiles[index].iter_mut().for_each(|profile| profile.learn(measure - median));
+        for (index, length) in lengths {
+            profiles[index].iter_mut().for_each(|profile| profile.learn(length - agreed));
         }
     }
 
@@ -154,7 +144,6 @@ impl Ledger {
             self.raise(AlarmKind::ReferenceAdrift, None, effects);
         }
         self.ratios.reference = Some(reference);
-        self.ratios.centre_trims();
     }
 
     fn try_to_start(&mut self) {

@@ -14,6 +14,8 @@ const TRIM_MAX: Log2 = Log2::of_fraction(3, 2);
 const LESSON_MAX: Log2 = Log2::of_fraction(4, 3);
 /// A settled trim moves by this fraction of each lesson.
 const SETTLED_DIVISOR: u8 = 20;
+/// The median of fewer reports is too much any one of them.
+const REPORTS_MIN: usize = 3;
 
 /// What a validator needs from the ledger to work out its ratio for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,19 +71,21 @@ impl Profile {
         changed
     }
 
-    /// C3: a block showed the trim to be too small by `error`. A new trim learns fastest.
-    pub fn learn(&mut self, error: Log2) {
+    /// C4: moves the trim toward what one block has shown. A new trim learns fastest.
+    pub fn learn(&mut self, shown: Log2) {
         let divisor = (self.lessons + 2).min(SETTLED_DIVISOR);
         self.lessons = divisor - 1;
-        self.shift(error.within(LESSON_MAX) / divisor.into());
+        let step = (shown - self.trim).within(LESSON_MAX) / divisor.into();
+        self.trim = (self.trim + step).within(TRIM_MAX);
     }
+}
 
-    /// Moves a learned trim. One that has learned nothing stays that of the median machine.
-    pub fn shift(&mut self, by: Log2) {
-        if self.lessons > 0 {
-            self.trim = (self.trim + by).within(TRIM_MAX);
-        }
-    }
+/// C3: a block's length in probes, from each reporter's `time ÷ probe`. Far-off lies would push a
+/// plain median to the edge of the honest, so it is taken again without them.
+pub fn block_length(mut lengths: Vec<Log2>) -> Option<Log2> {
+    let rough = Log2::median(lengths.clone()).filter(|_| lengths.len() >= REPORTS_MIN)?;
+    lengths.retain(|length| length.distance(rough) <= TRIM_MAX);
+    Log2::median(lengths)
 }
 
 /// C5: how far the reference moves toward `median`, the median of `probes`, in `elapsed_us`.

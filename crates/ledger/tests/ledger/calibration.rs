@@ -133,3 +133,13 @@ fn the_reference_follows_a_change_that_most_show_and_says_so_once() {
     assert_near(reference(&net), 0.5);
     assert!(net.ledger.alarms().iter().map(|alarm| alarm.kind).eq([AlarmKind::ReferenceAdrift]));
 }
+
+#[test]
+fn far_off_lies_about_the_probe_move_no_honest_trim() {
+    let mut net = network();
+    let bias = |v| spread(v).powf(0.25);
+    run(&mut net, 300, |v| Some((bias(v) * if v % 4 == 1 { 3.0 } else { 1.0 }, 1.0)));
+    let honest = (0..VALIDATORS).filter(|v| v % 4 != 1);
+    let errors: Vec<f64> = honest.map(|v| ratio(&net, v, PROBE_NS) / bias(v)).collect();
+    assert_near(errors.iter().sum::<f64>() / errors.len() as f64, 1.0);
+}
