@@ -22,7 +22,7 @@ use journal::Owner;
 use lattice_protocol::{Digest, ValidatorId};
 use std::sync::Arc;
 
-/// Changes whenever one build could not read another's data folder.
+/// Changes whenever one build could not read another's data folder, journal records included.
 pub const FORMAT_VERSION: u16 = 1;
 
 pub struct Store {
