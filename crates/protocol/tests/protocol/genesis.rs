@@ -17,7 +17,7 @@ fn the_id_covers_all_but_addresses_and_proofs_of_possession() {
 }
 
 #[test]
-fn a_proof_of_possession_binds_all_three_keys() {
+fn a_proof_of_possession_binds_every_key() {
     assert_eq!(genesis(4).check_possession(), Ok(()));
     for (field, identity) in single_changes(&secret(2).identity()) {
         let mut genesis = genesis(4);
