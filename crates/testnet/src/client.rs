@@ -5,6 +5,7 @@ mod meter;
 mod producer;
 pub mod progress;
 mod readiness;
+mod reports;
 mod watcher;
 
 use crate::{
@@ -107,7 +108,7 @@ impl Observer {
         tasks.spawn(self.clone().produce(units_per_s));
         tasks.spawn(self.clone().meter());
         tasks.spawn(self.clone().collect_verdicts());
-        tasks.spawn(self.clone().collect_estimates());
+        tasks.spawn(self.clone().collect_reports());
         for _ in 0..WATCHERS {
             tasks.spawn(self.clone().watch());
         }

@@ -6,7 +6,7 @@ pub mod files;
 pub use estimates::{EstimateWindow, Estimates};
 
 use crate::plan::{Plan, PlannedBlock, Truth};
-use lattice_api::wire::VerdictSummary;
+use lattice_api::wire::{CountedReport, VerdictSummary};
 use lattice_protocol::{Digest, Genesis, Proof, Rules, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, path::PathBuf};
@@ -135,8 +135,15 @@ pub struct Sighting {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Seen {
-    Dispute { shard: u16, slot: u32 },
+    Dispute {
+        shard: u16,
+        slot: u32,
+    },
     Verdict(VerdictSummary),
+    /// The first objection counted on a block.
+    Objection(CountedReport),
+    /// A report that was counted after another by its validator on its block.
+    Recount(CountedReport),
 }
 
 /// A line of `answers.jsonl`: what one node served after the drain.
@@ -159,6 +166,11 @@ impl Records {
             self.verdicts.iter().map(|verdict| ((verdict.shard, verdict.slot), verdict)).collect();
         let verdict_of = |block: &BlockRecord| verdicts.get(&(block.shard, block.slot)).copied();
         self.blocks.iter().map(|block| (block, verdict_of(block))).collect()
+    }
+
+    /// What nodes announced during a run.
+    pub fn seen(&self) -> impl Iterator<Item = &Seen> {
+        self.served.iter().flat_map(|served| &served.sightings).map(|sighting| &sighting.seen)
     }
 
     /// The verdicts on the scenario's own blocks.

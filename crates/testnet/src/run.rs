@@ -3,6 +3,7 @@
 mod capacity;
 mod faults;
 mod fleet;
+mod folders;
 mod layout;
 mod rendezvous;
 mod session;
@@ -15,14 +16,15 @@ use crate::{
     records::{Cluster, Records, files},
     scenario::{ScenarioArgs, VERDICT_LIMIT},
 };
-use anyhow::{Context, Result};
+use anyhow::Result;
 use fleet::Fleet;
+use folders::Folders;
 use lattice_execution::CpuShare;
 use lattice_protocol::Genesis;
 use layout::{Host, Layout};
 use rendezvous::{Announcer, Ending, Follower};
 use session::Session;
-use std::{fs, path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
 use tokio::signal::unix::{SignalKind, signal};
 
 const EXAMPLES: &str = "\
@@ -75,8 +77,7 @@ pub struct StartError(pub(crate) String);
 struct Site {
     plan: Arc<Plan>,
     layout: Layout,
-    out: PathBuf,
-    data: PathBuf,
+    folders: Folders,
     args: Args,
 }
 
@@ -97,7 +98,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let _lock = files::lock(&out)?;
     let data = std::path::absolute(args.data.clone().unwrap_or(out.join("data")))?;
-    let site = Site { plan, layout, out, data, args };
+    let site = Site { plan, layout, folders: Folders { out, data }, args };
     // The fleet blocks its thread at times, so the client, which keeps time, gets others.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -128,22 +129,22 @@ impl Site {
                 false => Ok(Ending::Interrupted),
             },
         };
-        Session::forget(&self.out)?;
+        Session::forget(&self.folders.out)?;
         if !self.args.keep_data {
-            fleet::delete_data(&self.data)?;
+            self.folders.delete_data()?;
         }
         announcer.end(*ending.as_ref().unwrap_or(&Ending::Interrupted)).await;
         Ok(match ending? {
             Ending::Audited { promises_held } => outcome::exit_code(promises_held),
             Ending::Interrupted => {
-                eprintln!("The run was stopped early. Logs are in {}", self.out.display());
+                eprintln!("The run was stopped early. Logs are in {}", self.folders.out.display());
                 ExitCode::from(128 + 2)
             }
         })
     }
 
     fn clock(&self) -> ScenarioClock {
-        ScenarioClock::new(self.out.join(files::START))
+        ScenarioClock::new(self.folders.out.join(files::START))
     }
 
     /// The time after which no run of this scenario can still be going.
@@ -154,24 +155,20 @@ impl Site {
     /// The run that this machine was part of when its supervisor died, if that is still going.
     fn interrupted_session(&self) -> Option<Session> {
         let time_s = self.clock().seconds().filter(|&time_s| time_s < self.limit_s())?;
-        let session = Session::recall(&self.out, &self.layout.digest(&self.plan.scenario))?;
+        let session = Session::recall(&self.folders.out, &self.layout.digest(&self.plan.scenario))?;
         eprintln!("Rejoining the run at {time_s:.0} s");
         Some(session)
     }
 
     /// Clears what an earlier run left, and writes what validators read.
     fn begin(&self, session: Session) -> Result<Session> {
-        files::clear(&self.out)?;
-        fleet::delete_data(&self.data)?;
-        fleet::delete_logs(&self.out)?;
-        fs::create_dir_all(&self.data)
-            .with_context(|| format!("cannot create {}", self.data.display()))?;
+        self.folders.reset()?;
         let (seed, rules) = (self.plan.scenario.seed, self.plan.rules().clone());
         let genesis = Genesis::for_test(seed, rules, |validator| self.layout.address(validator));
-        files::write_scenario(&self.out, &self.plan.scenario)?;
-        files::write_json(&self.out.join(files::GENESIS), &genesis)?;
+        files::write_scenario(&self.folders.out, &self.plan.scenario)?;
+        files::write_json(&self.folders.out.join(files::GENESIS), &genesis)?;
         if self.layout.is_spread() {
-            session.remember(&self.out)?;
+            session.remember(&self.folders.out)?;
         }
         Ok(session)
     }
@@ -179,7 +176,7 @@ impl Site {
     fn write_cluster(&self, fleet: &Fleet) -> Result<()> {
         let nodes = (0..self.plan.rules().validators).map(|validator| fleet.record(validator));
         files::write_json(
-            &self.out.join(files::CLUSTER),
+            &self.folders.out.join(files::CLUSTER),
             &Cluster::new(&self.plan, nodes.collect()),
         )
     }
@@ -192,11 +189,11 @@ impl Site {
         };
         let (clock, validators) = (self.clock(), self.plan.rules().validators);
         announcer.announce(session, clock.clone());
-        let (share, out) = (session.cpu_share, self.out.display());
+        let (share, out) = (session.cpu_share, self.folders.out.display());
         eprintln!("Starting {validators} validators at CPU share {share}. Records go to {out}");
         let mut fleet = Fleet::new(self, &session, clock.clone())?;
         let urls = (0..validators).map(|validator| self.layout.api(validator));
-        let observer = Observer::new(self.plan.clone(), clock.clone(), urls, &self.out)?;
+        let observer = Observer::new(self.plan.clone(), clock.clone(), urls, &self.folders.out)?;
         if clock.seconds().is_none() {
             let ready = observer.clone().wait_until_ready(self.layout.is_spread());
             fleet.while_starting(tokio::spawn(ready)).await???;
@@ -210,7 +207,7 @@ impl Site {
         fleet.explain_silences(&mut records.measurements);
         drop(fleet);
         records.measurements.cpu_share = Some(share);
-        let summary = outcome::save(&records, &self.out)?;
+        let summary = outcome::save(&records, &self.folders.out)?;
         outcome::print(&records, &summary, self.args.json)?;
         Ok(Ending::Audited { promises_held: summary.promises_held })
     }
@@ -225,6 +222,8 @@ impl Site {
                 None => self.begin(follower.join().await?)?,
             };
             let clock = self.clock();
+            // A host that comes late must know the time before it starts what should be down.
+            follower.keep_time(&session, &clock).await?;
             let mut fleet = Fleet::new(self, &session, clock.clone())?;
             eprintln!("Running {} validators at CPU share {}", fleet.len(), session.cpu_share);
             let followed = tokio::spawn(follower.clone().follow(session, clock, self.limit_s()));

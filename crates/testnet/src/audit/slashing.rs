@@ -1,11 +1,11 @@
 //! P1, P3, P4 and P6: what each verdict says, against the reports that it carries.
 
 use super::about;
-use crate::records::Records;
+use crate::records::{Records, Seen};
 use lattice_protocol::{
     Alarm, Committee, Decision, Entry, Evidence, Finding, Role, Rules, ValidatorId, Verdict,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 fn report_of(verdict: &Verdict, validator: ValidatorId) -> Option<&Evidence> {
     verdict.reports.iter().find(|report| report.validator == validator)
@@ -13,11 +13,9 @@ fn report_of(verdict: &Verdict, validator: ValidatorId) -> Option<&Evidence> {
 
 /// The least and the most that the reporter's estimate can be, in microseconds.
 fn estimate_range(rules: &Rules, report: &Evidence) -> (u128, u128) {
-    let (estimate, endless) = (report.estimate_us.into(), u64::MAX.into());
+    let (estimate, endless) = (report.estimate_us.max(rules.floor_us).into(), u64::MAX.into());
     match report.finding {
-        Finding::Valid => {
-            (u128::max(estimate, rules.floor_us.into()), u128::max(estimate, rules.floor_us.into()))
-        }
+        Finding::Valid => (estimate, estimate),
         Finding::Unfinished => (estimate, endless),
         Finding::Timeout | Finding::Invalid => (rules.check_limit_us.into(), endless),
     }
@@ -48,15 +46,22 @@ pub fn slashed_though_close(records: &Records) -> Vec<String> {
 /// P3.
 pub fn wrong_decisions(records: &Records) -> Vec<String> {
     let quorum = records.plan.rules().quorum();
+    let objector = |seen: &Seen| match seen {
+        Seen::Objection(report) => Some(((report.shard, report.slot), report.validator)),
+        _ => None,
+    };
+    let first_objectors: BTreeMap<_, _> = records.seen().filter_map(objector).collect();
     let flaw = |verdict: &Verdict| {
         let is_slashed = |report: &&Evidence| verdict.slashed.contains(&report.validator);
         let reports = || verdict.reports.iter();
         let is_accepted = verdict.decision == Decision::Accept;
         let reporters = reports().map(|report| report.validator).collect::<BTreeSet<_>>().len();
+        let objectors = reports().filter(|r| r.finding.is_objection()).map(|r| &r.validator);
+        let mut objectors = objectors.chain(first_objectors.get(&(verdict.shard, verdict.slot)));
         let lacks_quorum = verdict.disputed && reporters < quorum;
         if is_accepted && reports().filter(is_slashed).any(|report| report.role == Role::Backer) {
             Some("accepted, though a backer is slashed")
-        } else if is_accepted && reports().any(|r| r.finding.is_objection() && !is_slashed(&r)) {
+        } else if is_accepted && objectors.any(|objector| !verdict.slashed.contains(objector)) {
             Some("accepted, though an objector is not slashed")
         } else if lacks_quorum && is_accepted {
             Some("accepted on the reports of less than a quorum")
@@ -76,17 +81,22 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
 pub fn miscounted_reports(records: &Records) -> Vec<String> {
     let served = records.served.as_ref();
     let committee = served.and_then(|served| Committee::new(served.genesis.clone()).ok());
-    let mut breaches = Vec::new();
+    let recount = |seen: &Seen| match seen {
+        Seen::Recount(r) => {
+            Some(about(r.shard, r.slot, format!("{} is counted twice", r.validator)))
+        }
+        _ => None,
+    };
+    let mut breaches: Vec<_> = records.seen().filter_map(recount).collect();
     for verdict in &records.verdicts {
-        let as_entry = |report: &Evidence| Entry::Report(report.report(verdict.block()));
-        let entries: Vec<_> = verdict.reports.iter().map(as_entry).collect();
         let mut counted = BTreeSet::new();
-        for (report, entry) in verdict.reports.iter().zip(&entries) {
+        for report in &verdict.reports {
+            let entry = Entry::Report(report.report(verdict.block()));
             let flaw = if !counted.insert(report.validator) {
                 "is counted twice"
             } else if report.estimate_us != report.reading().estimate_us() {
                 "is counted with another estimate than it signed"
-            } else if committee.as_ref().is_some_and(|keys| keys.verify_entry(entry).is_err()) {
+            } else if committee.as_ref().is_some_and(|keys| keys.verify_entry(&entry).is_err()) {
                 "is counted with a report that it did not sign"
             } else {
                 continue;

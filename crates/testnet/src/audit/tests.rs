@@ -7,9 +7,10 @@ use crate::{
     scenario::{BuiltIn, Disk, EVERYONE, Event, Kind},
     sim::{Pace, simulate},
 };
+use lattice_api::wire::CountedReport;
 use lattice_protocol::{
-    Alarm, Certificate, Decision, Digest, Finality, Genesis, Header, Proof, Role, Secret, Verdict,
-    VoteKind, merkle,
+    Alarm, Certificate, Decision, Digest, Evidence, Finality, Finding, Genesis, Header, Proof,
+    Role, Secret, Verdict, VoteKind, merkle,
 };
 use std::{collections::BTreeMap, convert::Infallible, sync::LazyLock, time::Duration};
 
@@ -105,7 +106,7 @@ fn p1_a_liar_within_the_factor_is_slashed() {
     let slash_at = |claim_us| {
         broken_by_network(|records| {
             for report in &mut dispute(records, Truth::Invalid).reports {
-                report.finding = lattice_protocol::Finding::Valid;
+                report.finding = Finding::Valid;
                 report.estimate_us = if report.role == Role::Backer { claim_us } else { 1_000_000 };
                 (report.time_us, report.ratio_ppm) = (report.estimate_us, 1_000_000);
             }
@@ -184,7 +185,7 @@ fn p3_too_few_reports_must_mean_a_rejection_an_alarm_and_no_slash() {
 fn p4_a_backer_reports_again_in_the_escalation() {
     let broken = broken_by_network(|records| {
         let reports = &mut dispute(records, Truth::Good).reports;
-        reports.push(lattice_protocol::Evidence { role: Role::Escalation, ..reports[0] });
+        reports.push(Evidence { role: Role::Escalation, ..reports[0] });
     });
     assert_eq!(broken, [P4]);
 }
@@ -196,6 +197,29 @@ fn p4_a_counted_report_is_not_the_signed_one() {
         verdicts.iter_mut().find(|verdict| verdict.disputed).unwrap().reports[0].probe_ns += 1;
     };
     assert_eq!(broken_afterwards(forge), [P2, P4]);
+}
+
+#[test]
+fn p3_and_p4_cover_the_reports_on_an_undisputed_block() {
+    let announce = |seen: fn(CountedReport) -> Seen| {
+        broken_afterwards(|verdicts, served| {
+            let (shard, slot) = (verdicts[0].shard, verdicts[0].slot);
+            let (role, finding) = (Role::Checker, Finding::Invalid);
+            let report = CountedReport {
+                height: 1,
+                shard,
+                slot,
+                validator: 5,
+                role,
+                finding,
+                estimate_us: 1,
+                ratio_ppm: 1,
+            };
+            served.sightings[0].seen = seen(report);
+        })
+    };
+    assert_eq!(announce(Seen::Objection), [P3]);
+    assert_eq!(announce(Seen::Recount), [P4]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Follows the log through whichever nodes serve it: events, verdicts and counted reports.
+//! Follows the log through whichever nodes serve it: events and verdicts.
 
 use super::{Observer, RETRY_PAUSE, locked};
 use crate::{
@@ -7,11 +7,9 @@ use crate::{
 };
 use anyhow::Result;
 use futures::StreamExt;
-use lattice_api::{
-    client::FIRST_EVENT_ID,
-    wire::{Event, ReportPage},
-};
+use lattice_api::{client::FIRST_EVENT_ID, wire::Event};
 use lattice_ledger::AlarmKind;
+use lattice_protocol::ValidatorId;
 use std::{
     collections::{BTreeMap, HashSet},
     fs::File,
@@ -22,8 +20,8 @@ use std::{
 use tokio::time::{Instant, sleep, timeout};
 
 /// A node that says nothing for this long may be paused or cut off, so another is tried.
-const QUIET_LIMIT: Duration = Duration::from_secs(3);
-const COLLECT_INTERVAL: Duration = Duration::from_secs(1);
+pub const QUIET_LIMIT: Duration = Duration::from_secs(3);
+pub const COLLECT_INTERVAL: Duration = Duration::from_secs(1);
 const COMPLETION_LIMIT: Duration = Duration::from_secs(30);
 pub const PAGE_VERDICTS: usize = 1000;
 
@@ -84,6 +82,7 @@ impl Sightings {
                     self.blocks[index].final_s.get_or_insert(sighting.at_s);
                 }
             }
+            Seen::Objection(_) | Seen::Recount(_) => {}
         }
         files::write_line(&mut self.file, &sighting)?;
         self.all.push(sighting);
@@ -113,19 +112,25 @@ impl Observer {
         }
     }
 
-    fn note(&self, validator: u16, event: Event) -> Result<()> {
-        let (mut sightings, at_s) = (locked(&self.sightings), (self.now_s() * 1e3).round() / 1e3);
+    pub(super) fn sight(&self, validator: ValidatorId, seen: Seen) -> Result<()> {
+        let at_s = (self.now_s() * 1e3).round() / 1e3;
+        locked(&self.sightings).add(Sighting { at_s, validator, seen })
+    }
+
+    fn note(&self, validator: ValidatorId, event: Event) -> Result<()> {
         let seen = match event {
             Event::Dispute(dispute) => Seen::Dispute { shard: dispute.shard, slot: dispute.slot },
             Event::Verdict(verdict) => Seen::Verdict(verdict),
             Event::Alarm(alarm) => {
                 if !matches!(alarm.kind, AlarmKind::NoQuorum | AlarmKind::Inconclusive) {
-                    sightings.alarms.insert((lattice_api::view::word(&alarm.kind), alarm.at_us));
+                    locked(&self.sightings)
+                        .alarms
+                        .insert((lattice_api::view::word(&alarm.kind), alarm.at_us));
                 }
                 return Ok(());
             }
         };
-        sightings.add(Sighting { at_s, validator, seen })
+        self.sight(validator, seen)
     }
 
     /// Fetches each verdict soon after it is final, so that a later change would show.
@@ -150,27 +155,6 @@ impl Observer {
         while locked(&self.history).len() < sighted && Instant::now() < deadline {
             self.extend_history().await;
             sleep(RETRY_PAUSE).await;
-        }
-    }
-
-    pub(super) async fn collect_estimates(self: Arc<Self>) -> Result<()> {
-        let mut height = 0;
-        loop {
-            if let Ok(Ok(page)) = timeout(QUIET_LIMIT, self.some_node().api.reports(height)).await {
-                let (ReportPage { reports, next, .. }, mut estimates) =
-                    (page, locked(&self.estimates));
-                for report in reports {
-                    let (block, by) = ((report.shard, report.slot), report.validator);
-                    estimates.add(
-                        &self.plan,
-                        block,
-                        (by, report.role, report.finding),
-                        report.estimate_us,
-                    );
-                }
-                height = height.max(next);
-            }
-            sleep(COLLECT_INTERVAL).await;
         }
     }
 }

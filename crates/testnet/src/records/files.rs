@@ -2,9 +2,12 @@
 
 use super::{Records, Served};
 use crate::{plan::Plan, scenario::Scenario};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lattice_protocol::{Proof, Verdict, text};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use std::{
     borrow::Cow,
     fs::{self, File},
@@ -58,27 +61,29 @@ struct VerdictLine<'a> {
     proof: Option<Cow<'a, Proof>>,
 }
 
-fn create(folder: &Path) -> Result<()> {
-    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))
+/// Makes the folder, unless it holds someone else's file under the name of a record: that could be
+/// a real network's `genesis.json`.
+fn claim(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    let is_ours = read_json::<ScenarioFile<IgnoredAny>>(&folder.join(SCENARIO)).is_ok();
+    match ALL.into_iter().find(|name| !is_ours && folder.join(name).exists()) {
+        Some(name) => bail!("{} holds a {name} that no run wrote", folder.display()),
+        None => Ok(()),
+    }
 }
 
 /// Makes the folder, and keeps other runs out of it until the result is dropped.
 pub fn lock(folder: &Path) -> Result<File> {
-    create(folder)?;
+    claim(folder)?;
     let lock = File::open(folder)?;
     lock.try_lock().with_context(|| format!("another run is using {}", folder.display()))?;
     Ok(lock)
 }
 
 /// Makes the folder, and removes an earlier run's records so that none passes for this one's.
-/// A folder of someone else's files is refused, since a real `genesis.json` could be among them.
+/// `scenario.json` goes last and must be written first, since it marks the folder as a run's.
 pub fn clear(folder: &Path) -> Result<()> {
-    create(folder)?;
-    if !folder.join(SCENARIO).exists() {
-        let foreign = ALL.into_iter().find(|name| folder.join(name).exists());
-        let refusal = |name| anyhow!("{} holds a {name} that no run wrote", folder.display());
-        return foreign.map(refusal).map_or(Ok(()), Err);
-    }
+    claim(folder)?;
     ALL.iter().rev().try_for_each(|name| remove(&folder.join(name)))
 }
 
@@ -174,7 +179,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&read_text(path)?).with_context(|| path.display().to_string())
 }
 
-pub fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let parse = |(line, number): (&str, usize)| {
         serde_json::from_str(line).with_context(|| format!("{}, line {number}", path.display()))
     };

@@ -57,7 +57,7 @@ pub(super) async fn inject_during<T>(
                     false => wanted_state(&site.plan, validator, now),
                 })?;
                 for validator in members.filter(|_| disk != Disk::Kept) {
-                    fleet.replace_disk(validator, index)?;
+                    site.folders.replace_disk(validator, index)?;
                 }
             }
         }

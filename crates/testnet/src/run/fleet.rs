@@ -3,7 +3,7 @@
 use super::{Site, StartError, session::Session};
 use crate::{
     clock::ScenarioClock,
-    records::{Measurements, NodeRecord, files},
+    records::{Measurements, NodeRecord},
     validator,
 };
 use anyhow::{Context, Result, bail};
@@ -14,13 +14,10 @@ use std::{
     fs::{self, File},
     io,
     os::unix::process::{CommandExt, ExitStatusExt},
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Child, Command, Stdio},
     time::Duration,
 };
-
-const PREFIX: &str = "validator-";
-const LOGS: &str = "logs";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -53,24 +50,6 @@ pub struct Fleet<'a> {
     processes: BTreeMap<ValidatorId, Process>,
 }
 
-/// Removes only what a run puts in `folder`, and then the folder if that is all.
-pub fn delete_data(folder: &Path) -> Result<()> {
-    for entry in fs::read_dir(folder).into_iter().flatten() {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        let number = name.strip_prefix(PREFIX).and_then(|rest| rest.split('.').next());
-        if number.is_some_and(|number| number.parse::<ValidatorId>().is_ok()) {
-            files::remove(&entry.path())?;
-        }
-    }
-    _ = fs::remove_dir(folder);
-    Ok(())
-}
-
-pub fn delete_logs(out: &Path) -> Result<()> {
-    delete_data(&out.join(LOGS))
-}
-
 fn signal(child: &Child, signal: Signal) -> io::Result<()> {
     Ok(kill_process(Pid::from_child(child), signal)?)
 }
@@ -78,7 +57,6 @@ fn signal(child: &Child, signal: Signal) -> io::Result<()> {
 impl<'a> Fleet<'a> {
     /// Starts nothing yet.
     pub(super) fn new(site: &'a Site, session: &Session, clock: ScenarioClock) -> Result<Self> {
-        fs::create_dir_all(site.out.join(LOGS))?;
         let processes = site.layout.local_validators().map(|id| (id, Process::default())).collect();
         let (program, cpu_share) = (std::env::current_exe()?, session.cpu_share);
         Ok(Self { site, clock, program, cpu_share, processes })
@@ -92,19 +70,11 @@ impl<'a> Fleet<'a> {
         self.processes.keys().copied().collect()
     }
 
-    fn data(&self, validator: ValidatorId) -> PathBuf {
-        self.site.data.join(format!("{PREFIX}{validator}"))
-    }
-
-    fn log(&self, validator: ValidatorId) -> PathBuf {
-        self.site.out.join(LOGS).join(format!("{PREFIX}{validator}.log"))
-    }
-
     fn arguments(&self, validator: ValidatorId) -> validator::Args {
         validator::Args {
-            run: self.site.out.clone(),
+            run: self.site.folders.out.clone(),
             validator,
-            data: self.data(validator),
+            data: self.site.folders.data(validator),
             listen: self.site.layout.listen_address(validator),
             cpu_share: self.cpu_share,
         }
@@ -118,14 +88,15 @@ impl<'a> Fleet<'a> {
             validator,
             pid: child.map(Child::id),
             api: self.site.layout.api(validator),
-            data: self.data(validator),
+            data: self.site.folders.data(validator),
             command: words.map(|word| word.to_string_lossy().into_owned()).collect(),
         }
     }
 
     /// Must run on the main thread: a validator dies with the thread that started it.
     fn spawn(&self, validator: ValidatorId) -> io::Result<Child> {
-        let log = File::options().create(true).append(true).open(self.log(validator))?;
+        let log =
+            File::options().create(true).append(true).open(self.site.folders.log(validator))?;
         // This name still works after a build has replaced the program's file.
         Command::new("/proc/self/exe")
             .arg0(&self.program)
@@ -178,7 +149,10 @@ impl<'a> Fleet<'a> {
             }
         }
         let describe = |(validator, status)| {
-            let (path, log) = (self.log(validator), fs::read_to_string(self.log(validator)));
+            let (path, log) = (
+                self.site.folders.log(validator),
+                fs::read_to_string(self.site.folders.log(validator)),
+            );
             let last = log.as_deref().unwrap_or_default().lines().last().unwrap_or_default();
             format!("validator {validator} ended ({status}); {} ends: {last}", path.display())
         };
@@ -199,11 +173,6 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    /// Where the data is kept that the event with this index will restore.
-    fn backup(&self, validator: ValidatorId, event: usize) -> PathBuf {
-        self.data(validator).with_extension(format!("old-{event}"))
-    }
-
     /// Copies a validator's data. Its process is stopped meanwhile, or the copy would be torn.
     pub fn back_up(&self, validator: ValidatorId, event: usize) -> Result<()> {
         let process = &self.processes[&validator];
@@ -213,24 +182,8 @@ impl<'a> Fleet<'a> {
             let halted = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
             waitid(WaitId::Pid(Pid::from_child(child)), halted)?;
         }
-        let backup = self.backup(validator, event);
-        fs::create_dir_all(&backup)?;
-        for file in fs::read_dir(self.data(validator)).into_iter().flatten() {
-            let file = file?;
-            fs::copy(file.path(), backup.join(file.file_name()))
-                .with_context(|| format!("cannot copy {}", file.path().display()))?;
-        }
+        self.site.folders.back_up(validator, event)?;
         Ok(running.map_or(Ok(()), |child| signal(child, Signal::CONT))?)
-    }
-
-    /// Gives a crashed validator the event's backup, or an empty disk if there is none.
-    pub fn replace_disk(&self, validator: ValidatorId, event: usize) -> Result<()> {
-        let (data, backup) = (self.data(validator), self.backup(validator, event));
-        files::remove(&data)?;
-        if backup.exists() {
-            fs::rename(backup, data)?;
-        }
-        Ok(())
     }
 
     /// On one machine, only a kill from outside excuses a silent node.

@@ -27,7 +27,7 @@ pub enum Ending {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Notice {
+pub struct Notice {
     session: Session,
     /// The scenario's time, once its start is set.
     time_s: Option<f64>,
@@ -122,7 +122,21 @@ impl Follower {
         bail!(StartError(format!("{} did not answer for {JOIN_LIMIT:?}", self.url)))
     }
 
-    /// Sets the clock and waits for the end. `None` if the first host has moved on to another run.
+    /// Asks for the notice, and sets the clock from the first of this run that tells the time.
+    pub async fn keep_time(
+        &self,
+        session: &Session,
+        clock: &ScenarioClock,
+    ) -> Result<Option<Notice>> {
+        let notice = self.ask().await;
+        let time_s = notice.filter(|notice| notice.session.id == session.id).and_then(|n| n.time_s);
+        if let (Some(time_s), None) = (time_s, clock.seconds()) {
+            clock.set(time_s)?;
+        }
+        Ok(notice)
+    }
+
+    /// Waits for the end. `None` if the first host has moved on to another run.
     pub async fn follow(
         self,
         session: Session,
@@ -131,16 +145,13 @@ impl Follower {
     ) -> Result<Option<Ending>> {
         let mut heard = Instant::now();
         while clock.seconds().map_or(heard.elapsed() < JOIN_LIMIT, |time_s| time_s < limit_s) {
-            if let Some(notice) = self.ask().await {
+            if let Some(notice) = self.keep_time(&session, &clock).await? {
                 heard = Instant::now();
                 if notice.session.id != session.id {
                     return Ok(None);
                 }
                 if notice.ending.is_some() {
                     return Ok(notice.ending);
-                }
-                if let (Some(time_s), None) = (notice.time_s, clock.seconds()) {
-                    clock.set(time_s)?;
                 }
             }
             sleep(POLL_INTERVAL).await;

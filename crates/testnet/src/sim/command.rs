@@ -49,6 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     if let Some(folder) = &args.out {
         files::clear(folder)?;
+        files::write_scenario(folder, &plan.scenario)?;
         files::write_json(&folder.join(files::CLUSTER), &Cluster::new(&plan, Vec::new()))?;
     }
     let usual = Pace::default();

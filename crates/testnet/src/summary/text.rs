@@ -2,7 +2,8 @@
 
 use super::{Period, Spread, Summary, Waits};
 use crate::records::{BlockRecord, Records};
-use lattice_protocol::{Decision, Verdict};
+use lattice_api::view::word;
+use lattice_protocol::Verdict;
 use std::fmt::{self, Display};
 
 /// Longer runs list their disputes only, if those are this few.
@@ -15,10 +16,10 @@ fn or_dash(value: Option<impl Display>) -> String {
 
 fn row(block: &BlockRecord, verdict: Option<&Verdict>) -> String {
     let outcome = verdict.map_or("no verdict".into(), |verdict| {
-        let decision = if verdict.decision == Decision::Accept { "accept" } else { "reject" };
+        let decision = word(&verdict.decision);
         let notes = [
             verdict.disputed.then(|| format!("disputed, {} reports", verdict.reports.len())),
-            verdict.alarm.map(|alarm| format!("alarm {}", serde_json::json!(alarm))),
+            verdict.alarm.map(|alarm| format!("alarm {}", word(&alarm))),
             match verdict.slashed.len() {
                 0 => None,
                 1..=MOST_SLASHED_SHOWN => Some(format!("slashed {:?}", verdict.slashed)),
@@ -28,7 +29,7 @@ fn row(block: &BlockRecord, verdict: Option<&Verdict>) -> String {
         format!("{decision}  {}", notes.into_iter().flatten().collect::<Vec<_>>().join(", "))
     });
     let BlockRecord { shard, slot, submitted_s, .. } = block;
-    let truth = format!("{:?}", block.truth).to_lowercase();
+    let truth = word(&block.truth);
     let wait = or_dash(block.final_s.map(|final_s| format!("{:.1} s", final_s - submitted_s)));
     format!("{shard:>5} {slot:>5}  {truth:<8}{wait:>7}  {}\n", outcome.trim_end())
 }
