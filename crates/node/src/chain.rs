@@ -1,6 +1,10 @@
 //! The batches that a node holds, and the ledger after each.
 
-use crate::{NodeError, body::Body, log_time::Drift};
+use crate::{
+    NodeError,
+    body::{Body, MAX_ENTRIES, next_entry_limit},
+    log_time::Drift,
+};
 use bytes::Bytes;
 use lattice_ledger::{Effects, Ledger};
 use lattice_ordering::Batch;
@@ -34,6 +38,8 @@ pub struct State {
     pub entries: Vec<Entry>,
     pub effects: Arc<Effects>,
     pub drift: Drift,
+    /// For this node's own proposals. Like the drift, it is no part of the agreed state.
+    pub entry_limit: usize,
     verdicts: Frontier,
     /// At a snapshot height.
     encoded: Option<Bytes>,
@@ -55,6 +61,7 @@ impl State {
             entries: Vec::new(),
             effects: Arc::default(),
             drift: Drift::none(now),
+            entry_limit: MAX_ENTRIES,
             verdicts,
             encoded: None,
         }
@@ -87,7 +94,16 @@ impl State {
             verdict_root: verdicts.root(),
         };
         let (entries, effects) = (body.entries, Arc::new(effects));
-        Self { entries, effects, drift, encoded, ..Self::at(header, ledger, verdicts, drift.seen) }
+        let entry_limit =
+            next_entry_limit(self.entry_limit, time_us.saturating_sub(self.header.time_us));
+        Self {
+            entries,
+            effects,
+            drift,
+            entry_limit,
+            encoded,
+            ..Self::at(header, ledger, verdicts, drift.seen)
+        }
     }
 }
 

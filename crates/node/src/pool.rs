@@ -1,28 +1,50 @@
-//! Entries that peers have sent a leader.
+//! Entries that peers have sent a leader, and which of them go into its next batch.
 
 use crate::body::MAX_ENTRIES;
 use lattice_ledger::Ledger;
 use lattice_protocol::{Committee, Entry, ValidatorId};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A validator has a few entries of its own waiting, but may pass on many of its clients'.
 const FAIR_SHARE: usize = 16;
 const MAX_PER_PEER: usize = 1024;
 /// Past this, a peer gets only its fair share.
 const ROOMY: usize = 8 * MAX_ENTRIES;
+/// How often a selection is made again without the forgers found in it.
+const MAX_RETRIES: usize = 2;
 
 #[derive(Default)]
 pub struct Pool {
-    queues: BTreeMap<ValidatorId, VecDeque<Entry>>,
+    queues: BTreeMap<ValidatorId, Vec<Entry>>,
     size: usize,
-    /// The peer to start from, so that a backlog does not always favour low numbers.
-    turn: ValidatorId,
 }
 
 pub struct Selection {
     pub entries: Vec<Entry>,
     /// Peers that sent an entry with a false signature.
     pub forgers: Vec<ValidatorId>,
+}
+
+/// What goes first when a batch cannot take everything.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// A good block that waits ages into a dispute, which costs thirty times as many reports. If
+    /// those came first, an overload would feed itself for ever.
+    Routine,
+    /// By the dispute's number, since half a quorum on each of two disputes settles neither.
+    Dispute(u64),
+    /// The outcome is known already.
+    Straggler,
+}
+
+fn urgency(entry: &Entry, ledger: &Ledger) -> Urgency {
+    let Entry::Report(report) = entry else { return Urgency::Routine };
+    let block = report.message.block;
+    match ledger.open_block(block.shard, block.slot).and_then(|open| open.dispute()) {
+        None => Urgency::Routine,
+        Some(dispute) if dispute.settled_us.is_some() => Urgency::Straggler,
+        Some(dispute) => Urgency::Dispute(dispute.number),
+    }
 }
 
 /// A batch takes one entry for each: so many versions of one report cannot fill it.
@@ -43,43 +65,62 @@ impl Pool {
     pub fn add(&mut self, from: ValidatorId, entries: Vec<Entry>) {
         let limit = if self.size < ROOMY { MAX_PER_PEER } else { FAIR_SHARE };
         let queue = self.queues.entry(from).or_default();
-        let room = limit.saturating_sub(queue.len()).min(entries.len());
-        queue.extend(entries.into_iter().take(room));
-        self.size += room;
+        for entry in entries.into_iter().take(limit) {
+            if queue.len() < limit && !queue.contains(&entry) {
+                queue.push(entry);
+                self.size += 1;
+            }
+        }
     }
 
     pub fn clear(&mut self) {
-        (self.queues, self.size) = (BTreeMap::new(), 0);
+        *self = Self::default();
     }
 
-    /// Takes rightly signed entries that `ledger` wants, from each peer in turn. The rest of what
-    /// it looks at is dropped: senders repeat an entry until they see it in the log.
-    pub fn select(&mut self, ledger: &Ledger, committee: &Committee) -> Selection {
-        let mut by_peer: BTreeMap<ValidatorId, Vec<Entry>> = BTreeMap::new();
-        let mut taken = 0;
-        while taken < MAX_ENTRIES {
-            let next = self.queues.range(self.turn..).chain(&self.queues).next();
-            let Some((&peer, _)) = next else { break };
-            self.turn = peer.wrapping_add(1);
-            let Some(entry) = self.queues.get_mut(&peer).and_then(VecDeque::pop_front) else {
-                self.queues.remove(&peer);
-                continue;
-            };
-            self.size -= 1;
-            if ledger.wants(&entry) {
-                by_peer.entry(peer).or_default().push(entry);
-                taken += 1;
+    /// Takes up to `limit` rightly signed entries that `ledger` wants. It drops the unwanted:
+    /// senders repeat an entry until they see it in the log.
+    pub fn select(&mut self, ledger: &Ledger, committee: &Committee, limit: usize) -> Selection {
+        self.queues.values_mut().for_each(|queue| queue.retain(|entry| ledger.wants(entry)));
+        let mut forgers = Vec::new();
+        let mut chosen = self.choose(ledger, limit);
+        for retries_left in (0..=MAX_RETRIES).rev() {
+            if committee.verify_entries(&chosen.values().flatten().copied().collect::<Vec<_>>()) {
+                break;
+            }
+            let forged = chosen.extract_if(.., |_, entries| !committee.verify_entries(entries));
+            forgers.extend(forged.map(|(peer, _)| peer));
+            self.queues.retain(|peer, _| !forgers.contains(peer));
+            // A forgery may have taken the place of the true entry.
+            if retries_left > 0 {
+                chosen = self.choose(ledger, limit);
             }
         }
-        let mut forgers = Vec::new();
-        if !committee.verify_entries(&by_peer.values().flatten().copied().collect::<Vec<_>>()) {
-            let forged = by_peer.extract_if(.., |_, entries| !committee.verify_entries(entries));
-            forgers.extend(forged.map(|(peer, _)| peer));
+        for (peer, queue) in &mut self.queues {
+            queue.retain(|entry| chosen.get(peer).is_none_or(|taken| !taken.contains(entry)));
         }
-        // After the check, or a forgery could crowd out the true entry.
-        let mut subjects = BTreeSet::new();
-        let entries =
-            by_peer.into_values().flatten().filter(|entry| subjects.insert(subject(entry)));
-        Selection { entries: entries.collect(), forgers }
+        self.size = self.queues.values().map(Vec::len).sum();
+        Selection { entries: chosen.into_values().flatten().collect(), forgers }
+    }
+
+    /// The most urgent entries, by sender. Among equals, each peer's first comes before anyone's
+    /// second, and a validator's own before those that it passes on.
+    fn choose(&self, ledger: &Ledger, limit: usize) -> BTreeMap<ValidatorId, Vec<Entry>> {
+        let mut ranked = Vec::new();
+        for (&peer, queue) in &self.queues {
+            let mut turns: BTreeMap<Urgency, usize> = BTreeMap::new();
+            for entry in queue {
+                let urgency = urgency(entry, ledger);
+                let turn = turns.entry(urgency).and_modify(|turn| *turn += 1).or_default();
+                let is_passed_on = entry.validator().is_some_and(|signer| signer != peer);
+                ranked.push(((urgency, is_passed_on, *turn), peer, entry));
+            }
+        }
+        ranked.sort_by_key(|&(rank, ..)| rank);
+        let (mut subjects, mut chosen) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        let distinct = ranked.into_iter().filter(|(.., entry)| subjects.insert(subject(entry)));
+        distinct
+            .take(limit)
+            .for_each(|(_, peer, entry)| chosen.entry(peer).or_default().push(*entry));
+        chosen
     }
 }

@@ -71,7 +71,8 @@ impl Node {
     }
 
     fn propose(&mut self, view: u64, parent: &State, now: Instant) -> Digest {
-        let Selection { entries, forgers } = self.pool.select(&parent.ledger, &self.committee);
+        let Selection { entries, forgers } =
+            self.pool.select(&parent.ledger, &self.committee, parent.entry_limit);
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
         let bytes = Body::encode(self.committee.id(), view, &self.secret, &entries);
         let body = Body::decode(&bytes).expect("the most entries fit the largest body");
