@@ -5,6 +5,7 @@ import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { after } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
@@ -21,6 +22,10 @@ const PATIENCE_MS = 120_000;
  * @property {number[]} slashed
  * @property {{validator: number}[]} reports
  */
+
+const onPath = () => execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath() });
+after(() => browser.close());
 
 /** @returns {string} A new folder, removed when the tests end. */
 export function scratch() {
@@ -58,10 +63,8 @@ export async function eventually(attempt) {
  * @param {string} home What every URL must start with.
  */
 export async function openTab(test, home) {
-  const onPath = () => execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath() });
-  test.after(() => browser.close());
   const page = await browser.newPage();
+  test.after(() => page.close());
   page.setDefaultTimeout(PATIENCE_MS);
   /** @type {string[]} */
   const problems = [];
