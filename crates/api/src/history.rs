@@ -1,7 +1,7 @@
 //! What is final, as of one height. The archive may run ahead of the certificate, and nothing
 //! beyond the certificate may be served (P2), so all reading of verdicts goes through here.
 
-use crate::wire::{ErrorBody, ProvedVerdict};
+use crate::wire::ErrorBody;
 use lattice_ledger::Ledger;
 use lattice_node::{Handle, Settled};
 use lattice_protocol::{Header, Proof, Verdict};
@@ -41,10 +41,10 @@ impl History {
     }
 
     /// `verdict` came from this history.
-    pub fn prove(&self, verdict: Verdict) -> Result<ProvedVerdict, ErrorBody> {
+    pub fn proof(&self, verdict: &Verdict) -> Result<Proof, ErrorBody> {
         let path = self.archive.path(verdict.sequence, self.verdict_count())?;
         let finality = self.settled.finality.clone().expect("a verdict is final, so a height is");
-        Ok(ProvedVerdict { verdict, proof: Proof { finality, path } })
+        Ok(Proof { finality, path })
     }
 
     fn covers(&self, verdict: &Verdict) -> bool {

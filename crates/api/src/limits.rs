@@ -17,6 +17,8 @@ pub const EVENT_KEEP_ALIVE: Duration = Duration::from_secs(10);
 /// Each address's allowance. A request costs points in rough proportion to its CPU time.
 pub const POINTS_PER_SECOND: u32 = 2000;
 pub const POINTS_BURST: u32 = 4000;
+/// A refusal is held back, or a client that ignores it would spin the thread on refusals.
+pub const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 
 pub const PAGE_VERDICTS: usize = 1000;
 /// Of JSON. A page's first verdict is sent whatever its size.

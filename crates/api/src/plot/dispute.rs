@@ -190,3 +190,21 @@ fn key(reports: &[Evidence], outside: usize) -> Vec<(Mark, &'static str, String)
     let present = entries.filter(|&(.., count)| count > 0);
     present.map(|(mark, colour, name, count)| (mark, colour, format!("{count} {name}"))).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{valid, verdict};
+
+    #[test]
+    fn absurd_estimates_and_empty_disputes_stay_on_the_canvas() {
+        let mut reports = verdict(0, 898).reports;
+        reports.extend([valid(898, Role::Backer, 0), valid(899, Role::Checker, u64::MAX)]);
+        let unanimous: Vec<_> = (0..900).map(|v| valid(v, Role::Checker, u64::MAX)).collect();
+        for (reports, outside) in [(&reports[..], 2), (&unanimous, 0), (&[], 0)] {
+            let svg = dispute(&Rules::default(), reports).into_string();
+            assert_eq!(svg.matches(r#"class="outside""#).count(), outside);
+            assert!(!svg.contains("NaN") && !svg.contains("inf") && !svg.contains(r#"="-"#));
+        }
+    }
+}

@@ -2,13 +2,12 @@
 
 use super::extract::{Path, Query};
 use crate::{
-    history::History,
     limits::{PAGE_BYTES, PAGE_VERDICTS},
     state::Api,
     wire::{ErrorBody, ErrorCode, ProvedVerdict, VerdictPage, VerdictSummary},
 };
 use axum::{Json, extract::State};
-use lattice_protocol::{Evidence, Verdict};
+use lattice_protocol::{Evidence, Proof, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use utoipa::{IntoParams, ToSchema};
@@ -35,7 +34,7 @@ pub async fn get_verdict(
     let verdict = history.find(shard, slot)?.ok_or_else(|| {
         ErrorCode::NotFinal.because(format!("shard {shard}, slot {slot} has no final verdict"))
     })?;
-    Ok(Json(history.prove(verdict)?))
+    Ok(Json(ProvedVerdict { proof: history.proof(&verdict)?, verdict }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -66,8 +65,12 @@ impl Default for PageQuery {
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 enum ListedVerdict {
-    Plain(Verdict),
-    Proved(Box<ProvedVerdict>),
+    Whole {
+        #[serde(flatten)]
+        verdict: Verdict,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        proof: Option<Box<Proof>>,
+    },
     Summary(VerdictSummary),
 }
 
@@ -83,20 +86,28 @@ pub async fn list_verdicts(
         let cause = "a proof covers the reports, so proofs=true needs reports=true";
         return Err(ErrorCode::BadRequest.because(cause));
     }
-    page(&api.history()?, &query).map(Json)
+    let history = api.history()?;
+    let read = |sequence| {
+        let verdict = history.verdict(sequence)?;
+        Ok((query.proofs.then(|| history.proof(&verdict)).transpose()?, verdict))
+    };
+    page(&query, history.verdict_count(), read).map(Json)
 }
 
-fn page(history: &History, query: &PageQuery) -> Result<VerdictPage<Box<RawValue>>, ErrorBody> {
-    let total = history.verdict_count();
+fn page(
+    query: &PageQuery,
+    total: u64,
+    read: impl Fn(u64) -> Result<(Option<Proof>, Verdict), ErrorBody>,
+) -> Result<VerdictPage<Box<RawValue>>, ErrorBody> {
     let (mut verdicts, mut bytes) = (Vec::new(), ENVELOPE_BYTES);
     for sequence in (query.from..total).take(PAGE_VERDICTS.min(query.limit as usize)) {
-        let verdict = history.verdict(sequence)?;
+        let (proof, verdict) = read(sequence)?;
         // Reports that are left out were still read and hashed, so they count.
         let read_bytes = verdict.reports.len() * size_of::<Evidence>();
-        let listed = match query {
-            PageQuery { proofs: true, .. } => ListedVerdict::Proved(history.prove(verdict)?.into()),
-            PageQuery { reports: true, .. } => ListedVerdict::Plain(verdict),
-            _ => ListedVerdict::Summary((&verdict).into()),
+        let listed = if query.reports {
+            ListedVerdict::Whole { verdict, proof: proof.map(Box::new) }
+        } else {
+            ListedVerdict::Summary((&verdict).into())
         };
         let json = to_raw_value(&listed).map_err(ErrorBody::internal)?;
         bytes += read_bytes.max(json.get().len() + ",".len());
@@ -106,4 +117,27 @@ fn page(history: &History, query: &PageQuery) -> Result<VerdictPage<Box<RawValue
         verdicts.push(json);
     }
     Ok(VerdictPage { next: query.from + verdicts.len() as u64, verdicts, total })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::verdict;
+
+    /// The verdicts and bytes in the first page of 5,000 verdicts with this many reports each.
+    fn first_page(report_count: u16, reports: bool) -> (u64, usize) {
+        let query = PageQuery { limit: u64::MAX, reports, ..PageQuery::default() };
+        let page = page(&query, 5000, |sequence| Ok((None, verdict(sequence, report_count))));
+        let page = page.unwrap();
+        (page.next, serde_json::to_vec(&page).unwrap().len())
+    }
+
+    #[test]
+    fn a_page_is_bounded_in_count_bytes_and_work_but_never_empty() {
+        assert_eq!(first_page(0, true).0, PAGE_VERDICTS as u64);
+        let (count, bytes) = first_page(900, true);
+        assert!(bytes <= PAGE_BYTES && bytes + bytes / count as usize > PAGE_BYTES);
+        assert!((count + 1..20).contains(&first_page(900, false).0));
+        assert_eq!(first_page(9000, true).0, 1);
+    }
 }

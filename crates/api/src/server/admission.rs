@@ -66,11 +66,12 @@ impl Admission {
         }
     }
 
-    fn charge(&self, peer: Peer, cost: u32) -> Result<(), ErrorBody> {
+    async fn charge(&self, peer: Peer, cost: u32) -> Result<(), ErrorBody> {
         if self.requests.fetch_add(1, Ordering::Relaxed).is_multiple_of(REQUESTS_BETWEEN_SWEEPS) {
             self.points.retain_recent();
         }
         let Ok(Ok(())) = self.points.check_key_n(&peer, points(cost)) else {
+            tokio::time::sleep(limits::REFUSAL_DELAY).await;
             let rate = limits::POINTS_PER_SECOND;
             return Err(ErrorCode::RateLimited.because(format!(
                 "this address has used its {rate} points a second, and this request costs {cost}"
@@ -100,6 +101,25 @@ pub async fn admit(
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorBody> {
-    admission.charge(peer, cost(request.method(), request.uri().path()))?;
+    admission.charge(peer, cost(request.method(), request.uri().path())).await?;
     admission.account_for(peer, next.run(request).await).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::IpAddr;
+
+    #[tokio::test]
+    async fn a_large_answer_counts_against_its_address_until_its_bytes_are_let_go() {
+        let (admission, peer) = (Admission::new(), IpAddr::from([192, 0, 2, 1]).into());
+        let answer = |bytes| admission.account_for(peer, Response::new(vec![0; bytes].into()));
+        let half = limits::UNSENT_BYTES.capacity / 2;
+        let queued = to_bytes(answer(half).await.unwrap().into_body(), half).await.unwrap();
+        let refusal = answer(limits::LARGE_ANSWER_BYTES + 1).await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Busy);
+        assert!(answer(limits::LARGE_ANSWER_BYTES).await.is_ok());
+        drop(queued);
+        assert!(answer(half).await.is_ok());
+    }
 }
