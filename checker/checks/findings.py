@@ -1,0 +1,74 @@
+"""The list of checks, and the tally of what each examined and found."""
+
+from collections import Counter, defaultdict
+
+from checker.formats import Json
+
+CHECKS = {
+    "within-factor": ("P1", "no slash of an estimate within the factor of a quorum's"),
+    "genesis": ("P2", "keys are distinct and proved, and nodes name this network"),
+    "certificate": ("P2", "a quorum signed each header"),
+    "merkle-path": ("P2", "each verdict is under its header's root"),
+    "same-verdict": ("P2", "one verdict for each block and each sequence"),
+    "same-height": ("P2", "one header and one state for each height"),
+    "never-lost": ("P2", "a node that has shown a verdict goes on serving it"),
+    "rejoined": ("P2", "a ready node has all that was shown before it started"),
+    "rule": ("P3", "decision, slashes and alarm follow from the reports"),
+    "acceptance": ("P3", "accepted only with backers cleared and objectors slashed"),
+    "report-signature": ("P4", "each counted report is signed, with its true estimate"),
+    "counted-once": ("P4", "one counted report for each validator and block"),
+    "one-version": ("P4", "receipts name one version of a report as the one that counts"),
+    "counted-is-kept": ("P4", "a report told `counted` is in its dispute's verdict"),
+    "others-are-not": ("P4", "other receipts agree with the verdict"),
+    "right-answer": ("P5", "faults alone reject no good block and accept no bad one"),
+    "deadline": ("P5", "final within 60 s of time with a quorum"),
+    "needs-quorum": ("P5", "nothing new is final without a quorum"),
+    "honest-spared": ("P6", "only the scenario's liars are slashed"),
+    "stakes": ("P6", "stake is lost through verdicts only"),
+    "one-block": ("API", "one block holds a slot, and its receipts say which"),
+    "forgery": ("API", "forged and malformed requests get a 4xx and leave no trace"),
+    "answers": ("API", "answers have a documented status, and are about what was asked"),
+    "events": ("API", "resumed streams skip nothing and repeat nothing"),
+}
+SHOWN = 5
+
+
+class Findings:
+    def __init__(self) -> None:
+        self.cases: Counter[str] = Counter()
+        self.failures: defaultdict[str, list[str]] = defaultdict(list)
+
+    def expect(self, check: str, holds: object, otherwise: str) -> None:
+        if check not in CHECKS:
+            raise KeyError(check)
+        self.cases[check] += 1
+        if not holds:
+            self.failures[check].append(otherwise)
+
+    def broken(self) -> list[str]:
+        return [check for check in CHECKS if check in self.failures]
+
+    def unexercised(self) -> list[str]:
+        return [check for check in CHECKS if not self.cases[check]]
+
+    def as_json(self) -> Json:
+        return {
+            check: {
+                "promise": promise,
+                "cases": self.cases[check],
+                "failures": self.failures.get(check, []),
+            }
+            for check, (promise, _) in CHECKS.items()
+        }
+
+    def as_text(self) -> str:
+        lines = []
+        for check, (promise, meaning) in CHECKS.items():
+            failures = self.failures.get(check, [])
+            state = "BROKEN" if failures else "held" if self.cases[check] else "no case"
+            lines.append(f"{promise:4}{check:18}{state:8}{self.cases[check]:8}  {meaning}")
+            lines += [f"      {failure}" for failure in failures[:SHOWN]]
+            if len(failures) > SHOWN:
+                lines.append(f"      and {len(failures) - SHOWN} more")
+        lines.append(f"broken={len(self.broken())} unexercised={len(self.unexercised())}")
+        return "\n".join(lines)

@@ -1,0 +1,89 @@
+"""A record, indexed for the checks."""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from checker import formats, scenario
+from checker.formats import Json, Place
+from checker.record import Event, Exchange, Record
+
+ONE_VERDICT = re.compile(r"/v1/verdicts/(\d+)/(\d+)")
+
+
+@dataclass
+class Sighting:
+    """A verdict as one node gave it: whole, or with only a count of its reports."""
+
+    verdict: Json
+    source: Exchange | Event
+
+
+def asked_place(exchange: Exchange) -> Place | None:
+    match = ONE_VERDICT.fullmatch(exchange.path)
+    return (int(match[1]), int(match[2])) if match else None
+
+
+def outline(verdict: Json) -> Json:
+    """What every form of a verdict has in common."""
+    count = len(verdict["reports"]) if "reports" in verdict else verdict["report_count"]
+    keys = ("sequence", "shard", "slot", "digest", "decision", "slashed", "alarm", "disputed")
+    moments = ("logged_us", "disputed_us", "closed_us")
+    return {key: verdict[key] for key in keys + moments} | {"report_count": count}
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.genesis = record.setup.genesis
+        self.rules = self.genesis["rules"]
+        self.quorum = formats.quorum(self.rules)
+        self.network = formats.network_id(self.genesis)
+        self.faults = scenario.faults(record.setup)
+        self.exchanges = sorted(record.exchanges, key=lambda exchange: exchange.received)
+        self.last_answered = max((e.sent for e in self.exchanges if e.status == 200), default=0.0)
+        self.statuses = self.answered("/v1/status")
+        self.sightings = sorted(self._sightings(), key=lambda seen: seen.source.received)
+        self.first_seen: dict[Place, Sighting] = {}
+        self.verdicts: dict[Place, Json] = {}
+        """The first whole verdict seen on each block."""
+        for seen in self.sightings:
+            self.first_seen.setdefault(formats.place(seen.verdict), seen)
+            if "reports" in seen.verdict:
+                self.verdicts.setdefault(formats.place(seen.verdict), seen.verdict)
+        self.counted: list[Json] = [
+            report
+            for page in self.answered(r"/v1/reports\?.*")
+            for report in page.answer["reports"]
+        ]
+        self.blocks: list[Exchange] = []
+        self.reports: list[Exchange] = []
+        self.forgeries: list[Exchange] = []
+        for post in self.exchanges:
+            if post.body is None:
+                continue
+            if not self.is_authentic(post.body):
+                self.forgeries.append(post)
+            elif formats.is_report(post.body["message"]):
+                self.reports.append(post)
+            else:
+                self.blocks.append(post)
+
+    def answered(self, path_pattern: str) -> list[Exchange]:
+        pattern = re.compile(path_pattern)
+        return [e for e in self.exchanges if e.status == 200 and pattern.fullmatch(e.path)]
+
+    def disputes(self) -> list[Json]:
+        return [verdict for verdict in self.verdicts.values() if verdict["disputed"]]
+
+    def is_authentic(self, signed: Json) -> bool:
+        return formats.is_authentic(self.genesis, self.network, signed)
+
+    def _sightings(self) -> Iterator[Sighting]:
+        for exchange in self.answered(ONE_VERDICT.pattern):
+            yield Sighting(exchange.answer, exchange)
+        for exchange in self.answered(r"/v1/verdicts\?.*"):
+            yield from (Sighting(verdict, exchange) for verdict in exchange.answer["verdicts"])
+        for event in self.record.events:
+            if event.data and event.data["type"] == "verdict":
+                yield Sighting(event.data, event)

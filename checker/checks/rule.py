@@ -1,0 +1,123 @@
+"""The verdict rule, R1 to R5 of docs/protocol.md, and the promises that rest on it."""
+
+from collections import Counter
+from dataclasses import dataclass
+from fractions import Fraction
+from math import inf
+
+from checker import formats
+from checker.checks.findings import Findings
+from checker.checks.history import History
+from checker.formats import Json
+
+
+@dataclass(frozen=True)
+class Span:
+    lower: int
+    upper: float
+    """A whole number, or infinite."""
+
+
+def span(rules: Json, report: Json) -> Span:
+    if report["finding"] == "valid":
+        estimate = max(report["estimate_us"], rules["floor_us"])
+        return Span(estimate, estimate)
+    if report["finding"] == "unfinished":
+        return Span(report["estimate_us"], inf)
+    return Span(rules["check_limit_us"], inf)
+
+
+def judge(rules: Json, reports: list[Json]) -> Json:
+    firsts: dict[int, Json] = {}
+    for report in reports:
+        firsts.setdefault(report["validator"], report)
+    q, factor = formats.quorum(rules), Fraction(formats.factor_thousandths(rules), 1000)
+    if len(firsts) < q:
+        return {"decision": "reject", "slashed": [], "alarm": "no-quorum"}
+    spans = {validator: span(rules, report) for validator, report in firsts.items()}
+    low = sorted((s.lower for s in spans.values()), reverse=True)[q - 1]
+    high = sorted(s.upper for s in spans.values())[q - 1]
+    slashed = sorted(
+        v for v, s in spans.items() if s.upper * factor < low or s.lower > high * factor
+    )
+    backer_slashed = any(firsts[validator]["role"] == "backer" for validator in slashed)
+    if not backer_slashed and high * factor < rules["check_limit_us"]:
+        return {"decision": "accept", "slashed": slashed, "alarm": None}
+    return {"decision": "reject", "slashed": slashed, "alarm": None if slashed else "inconclusive"}
+
+
+def check(history: History, findings: Findings) -> None:
+    for block, verdict in history.verdicts.items():
+        served = {key: verdict[key] for key in ("decision", "slashed", "alarm")}
+        if verdict["disputed"]:
+            expected = judge(history.rules, verdict["reports"])
+            findings.expect("rule", served == expected, f"{block} has {served}, not {expected}")
+            _check_slashes(history, verdict, findings)
+        else:
+            blank = not (verdict["slashed"] or verdict["alarm"] or verdict["reports"])
+            findings.expect("rule", blank, f"{block} is undisputed but has {served} or reports")
+    _check_acceptance(history, findings)
+    _check_counted_once(history, findings)
+
+
+def _check_slashes(history: History, verdict: Json, findings: Findings) -> None:
+    """P1 by its own words, with no quantiles."""
+    factor = formats.factor_thousandths(history.rules)
+    spans = {report["validator"]: span(history.rules, report) for report in verdict["reports"]}
+    for validator in verdict["slashed"]:
+        own = spans.get(validator)
+        if own is None:
+            flaw = f"validator {validator} is slashed on {formats.place(verdict)} without a report"
+            findings.expect("within-factor", False, flaw)
+            continue
+        near = sum(
+            own.upper * factor >= other.lower * 1000 and other.upper * factor >= own.lower * 1000
+            for other in spans.values()
+        )
+        findings.expect(
+            "within-factor",
+            near < history.quorum,
+            f"validator {validator} is slashed on {formats.place(verdict)}, though near {near}",
+        )
+
+
+def _check_acceptance(history: History, findings: Findings) -> None:
+    """P3 by its own words. The reports behind an undisputed block come from GET /v1/reports."""
+    reports = {block: list(verdict["reports"]) for block, verdict in history.verdicts.items()}
+    for report in history.counted:
+        reports.get(formats.place(report), []).append(report)
+    for block, verdict in history.verdicts.items():
+        if verdict["decision"] == "accept":
+            slashed = set(verdict["slashed"])
+            backers = {r["validator"] for r in reports[block] if r["role"] == "backer"}
+            objectors = {
+                r["validator"] for r in reports[block] if r["finding"] in formats.OBJECTIONS
+            }
+            findings.expect(
+                "acceptance",
+                not backers & slashed and objectors <= slashed,
+                f"{block} is accepted: backers {backers}, objectors {objectors}, slashed {slashed}",
+            )
+
+
+def _check_counted_once(history: History, findings: Findings) -> None:
+    for verdict in history.disputes():
+        counts = Counter(report["validator"] for report in verdict["reports"])
+        twice = [validator for validator, count in counts.items() if count > 1]
+        findings.expect("counted-once", not twice, f"{formats.place(verdict)} counts {twice} twice")
+    kept = {
+        (formats.place(verdict), report["validator"]): report
+        for verdict in history.disputes()
+        for report in verdict["reports"]
+    }
+    disputed = {formats.place(verdict) for verdict in history.disputes()}
+    firsts: dict[object, Json] = {}
+    for report in history.counted:
+        key = formats.place(report), report["validator"]
+        same = firsts.setdefault(key, report) == report
+        if key[0] in disputed:
+            fields = ("role", "finding", "estimate_us")
+            same = same and key in kept and all(kept[key][f] == report[f] for f in fields)
+        findings.expect(
+            "counted-once", same, f"{report} was counted, but so was another, or it was dropped"
+        )

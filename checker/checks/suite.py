@@ -1,0 +1,17 @@
+"""Runs every check on a record."""
+
+from checker.checks import agreement, events, honesty, proofs, receipts, rule, timing
+from checker.checks.findings import Findings
+from checker.checks.history import History
+from checker.record import BadInput, Record
+
+
+def check_record(record: Record, outside_outages: list[timing.Period]) -> Findings:
+    history = History(record)
+    if not any(exchange.status for exchange in history.exchanges):
+        raise BadInput("no node answered in this record, so it shows nothing")
+    findings = Findings()
+    for module in (proofs, agreement, rule, receipts, events, honesty):
+        module.check(history, findings)
+    timing.check(history, outside_outages, findings)
+    return findings

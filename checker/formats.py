@@ -1,0 +1,202 @@
+"""The byte layouts of docs/formats.md, and Ed25519 statements."""
+
+import hashlib
+import struct
+from typing import Any
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+Json = Any
+Place = tuple[int, int]
+"""A shard and a slot."""
+
+FINDINGS = ("valid", "unfinished", "timeout", "invalid")
+OBJECTIONS = ("timeout", "invalid")
+ROLES = ("backer", "checker", "escalation")
+DECISIONS = ("accept", "reject")
+ALARMS = (None, "no-quorum", "inconclusive")
+RULES = (
+    "validators",
+    "shards",
+    "backers",
+    "checkers",
+    "slash_factor",
+    "back_limit_us",
+    "check_limit_us",
+    "overrun_us",
+    "depth_us",
+    "floor_us",
+    "window_us",
+    "low_penalty_percent",
+    "high_penalty_percent",
+)
+U64_MAX = 2**64 - 1
+
+
+def sha256(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()
+
+
+def quorum(rules: Json) -> int:
+    return -(-2 * int(rules["validators"]) // 3)
+
+
+def factor_thousandths(rules: Json) -> int:
+    return round(float(rules["slash_factor"]) * 1000)
+
+
+def place(block: Json) -> Place:
+    return block["shard"], block["slot"]
+
+
+def reference(block: Json) -> Json:
+    return {key: block[key] for key in ("shard", "slot", "digest")}
+
+
+def public_keys(identity: Json) -> bytes:
+    kinds = ("signing_key", "voting_key", "link_key", "draw_key")
+    return bytes.fromhex("".join(identity[kind] for kind in kinds))
+
+
+def network_id(genesis: Json) -> bytes:
+    rules = genesis["rules"] | {"slash_factor": factor_thousandths(genesis["rules"])}
+    return sha256(
+        b"lattice-genesis"
+        + struct.pack(">HB", genesis["version"], genesis["testnet"])
+        + b"".join(struct.pack(">Q", rules[name]) for name in RULES)
+        + b"".join(public_keys(validator["identity"]) for validator in genesis["validators"])
+        + bytes.fromhex("".join(genesis["producers"]))
+        + genesis["name"].encode()
+    )
+
+
+def block_bytes(block: Json) -> bytes:
+    numbers = struct.pack(">HIQ", *place(block), block["units"])
+    return numbers + bytes.fromhex(block["salt"] + block["result"])
+
+
+def block_digest(block: Json) -> str:
+    return sha256(block_bytes(block)).hex()
+
+
+def reference_bytes(block: Json) -> bytes:
+    return struct.pack(">HI", *place(block)) + bytes.fromhex(block["digest"])
+
+
+def reading_bytes(reading: Json) -> bytes:
+    finding = FINDINGS.index(reading["finding"])
+    numbers = (reading[key] for key in ("time_us", "ratio_ppm", "probe_ns"))
+    return struct.pack(">BQII", finding, *numbers)
+
+
+def report_bytes(report: Json) -> bytes:
+    validator = struct.pack(">H", report["validator"])
+    return validator + reference_bytes(report["block"]) + reading_bytes(report["reading"])
+
+
+def estimate_us(reading: Json) -> int:
+    return min(int(reading["time_us"] * 1_000_000 // reading["ratio_ppm"]), U64_MAX)
+
+
+def workload_result(units: int, salt: bytes) -> bytes:
+    state = int.from_bytes(sha256(b"lattice-workload" + salt)[:8])
+    for position in range(units):
+        state = (state ^ (state >> 30)) * 0xBF58476D1CE4E5B9 & U64_MAX
+        state = (state ^ (state >> 27)) + position & U64_MAX
+    return sha256(b"lattice-result" + struct.pack(">QQ", state, units))
+
+
+def leaf(verdict: Json) -> bytes:
+    parts = [
+        struct.pack(">BQ", 0, verdict["sequence"]),
+        reference_bytes(verdict),
+        bytes([DECISIONS.index(verdict["decision"]), ALARMS.index(verdict["alarm"])]),
+        bytes([verdict["disputed"], verdict["disputed_us"] is not None]),
+        struct.pack(">QQ", verdict["logged_us"], verdict["disputed_us"] or 0),
+        struct.pack(">QI", verdict["closed_us"], len(verdict["slashed"])),
+        *(struct.pack(">H", validator) for validator in verdict["slashed"]),
+        struct.pack(">I", len(verdict["reports"])),
+    ]
+    for report in verdict["reports"]:
+        parts += [
+            struct.pack(">HB", report["validator"], ROLES.index(report["role"])),
+            reading_bytes(report),
+            struct.pack(">Q", report["estimate_us"]),
+            bytes.fromhex(report["signature"]),
+        ]
+    return sha256(b"".join(parts))
+
+
+def left_size(size: int) -> int:
+    return 1 << ((size - 1).bit_length() - 1)
+
+
+def root_from_path(node: bytes, index: int, size: int, path: list[bytes]) -> bytes | None:
+    """None if the path has the wrong length."""
+    if size == 1 or not path:
+        return node if size == 1 and not path else None
+    left = left_size(size)
+    if index < left:
+        below = root_from_path(node, index, left, path[:-1])
+        return below and sha256(b"\x01" + below + path[-1])
+    below = root_from_path(node, index - left, size - left, path[:-1])
+    return below and sha256(b"\x01" + path[-1] + below)
+
+
+def header_digest(header: Json) -> bytes:
+    return sha256(
+        b"lattice-header"
+        + struct.pack(">QQQ", header["height"], header["view"], header["time_us"])
+        + bytes.fromhex(header["parent"] + header["body"] + header["snapshot"])
+        + struct.pack(">Q", header["verdict_count"])
+        + bytes.fromhex(header["verdict_root"])
+    )
+
+
+def finalize_vote(network: bytes, finality: Json) -> bytes:
+    header = finality["header"]
+    views = struct.pack(">BQQ", 2, header["view"], finality["parent_view"])
+    return b"lattice-vote" + network + views + header_digest(header)
+
+
+def seeded_key(role: bytes, seed: int, index: int) -> Ed25519PrivateKey:
+    """A test network's signing key. `role` is b"v" for a validator and b"s" for a producer."""
+    secret = b"lattice-test-network:" + role + struct.pack(">QH", seed, index)
+    return Ed25519PrivateKey.from_private_bytes(sha256(b"lattice-signing-key" + secret))
+
+
+def is_report(message: Json) -> bool:
+    return "reading" in message
+
+
+def signed_bytes(network: bytes, message: Json) -> bytes:
+    if is_report(message):
+        namespace, statement = b"lattice-report", report_bytes(message)
+    else:
+        namespace, statement = b"lattice-block", block_bytes(message)
+    return bytes([len(namespace)]) + namespace + network + statement
+
+
+def sign(network: bytes, seed: int, message: Json) -> Json:
+    """The request body for a block or a report on a test network."""
+    if is_report(message):
+        key = seeded_key(b"v", seed, message["validator"])
+    else:
+        key = seeded_key(b"s", seed, message["shard"])
+    return {"message": message, "signature": key.sign(signed_bytes(network, message)).hex()}
+
+
+def is_authentic(genesis: Json, network: bytes, signed: Json) -> bool:
+    """Whether this is a well-formed block or report, signed by its owner for this network."""
+    try:
+        message = signed["message"]
+        if is_report(message):
+            key = genesis["validators"][message["validator"]]["identity"]["signing_key"]
+        else:
+            key = genesis["producers"][message["shard"]]
+        verifier = Ed25519PublicKey.from_public_bytes(bytes.fromhex(key))
+        verifier.verify(bytes.fromhex(signed["signature"]), signed_bytes(network, message))
+    except (InvalidSignature, LookupError, TypeError, ValueError, struct.error):
+        return False
+    return True

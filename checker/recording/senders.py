@@ -1,0 +1,134 @@
+"""Posts blocks and reports: rival versions, repeats and forgeries.
+
+Every signed statement is true, so the run's own audit has nothing to object to. Blocks are valid,
+and reports copy an honest validator's finding, in the name of one that would report anyway.
+"""
+
+import random
+from copy import deepcopy
+from queue import Empty
+
+from checker import formats, scenario
+from checker.formats import Json
+from checker.recording.client import Client
+from checker.recording.readers import Readers, verdict_path
+
+BLOCKS, REPORTS = "/v1/blocks", "/v1/reports"
+# A ledger remembers a shard's 128 highest slots, and the scenario's blocks need their share.
+SLOTS_PER_SHARD = 64
+FIRST_SLOT = 1_000_000
+FORGED_SLOT = 2_000_000
+UNITS = 1000
+
+
+class Senders:
+    def __init__(self, client: Client, readers: Readers) -> None:
+        self._client = client
+        self._readers = readers
+        self._rules = client.setup.genesis["rules"]
+        self._seed = client.setup.scenario["seed"]
+        self._network = formats.network_id(client.setup.genesis)
+        faults = scenario.faults(client.setup)
+        self._liars = scenario.members(faults, (*scenario.LIES, "withhold"))
+
+    def submit(self, number: int) -> None:
+        """Races a block against itself and a rival for its slot, then reports on it too late."""
+        client = self._client
+        turn, shard = divmod(number, self._rules["shards"])
+        slot = FIRST_SLOT + turn
+        block, rival = self._sign(_block(shard, slot)), self._sign(_block(shard, slot))
+        answers = client.race(BLOCKS, [block, block, rival])
+        for _ in client.every(0.5):
+            if any(answer.status == 200 for answer in answers):
+                break
+            answers = client.race(BLOCKS, [block, rival])
+        client.race(BLOCKS, [block, rival])
+        self._forge(BLOCKS, _block(shard, FORGED_SLOT + turn))
+        for _ in client.every(1.0):
+            if verdict := client.get(client.pick(), verdict_path((shard, slot))):
+                validator = random.randrange(self._rules["validators"])
+                report = self._report(validator, verdict, {"finding": "valid", "estimate_us": 1000})
+                client.race(REPORTS, [self._sign(report)])
+                return
+
+    def join_disputes(self) -> None:
+        while not self._client.stopping.is_set():
+            try:
+                dispute = self._readers.disputes.get(timeout=0.5)
+            except Empty:
+                continue
+            self._join(dispute)
+
+    def _join(self, dispute: Json) -> None:
+        deadline = self._client.now() + 5
+        for _ in self._client.every(0.05):
+            counted = self._readers.reports_on(dispute)
+            if model := self._honest_model(counted):
+                self._report_twice(dispute, counted, model)
+                return
+            if self._client.now() > deadline:
+                return
+
+    def _honest_model(self, counted: list[Json]) -> Json:
+        """The median report among those that the scenario cannot have made a lie."""
+        honest = [r for r in counted if r["role"] != "backer" and r["validator"] not in self._liars]
+        honest.sort(key=lambda r: (formats.FINDINGS.index(r["finding"]), r["estimate_us"]))
+        return honest[len(honest) // 2] if honest else None
+
+    def _report_twice(self, dispute: Json, counted: list[Json], model: Json) -> None:
+        """Two versions for each of the slowest still to report, and one for each seated role."""
+        lanes = self._readers.lanes.copy()
+        waiting = lanes.keys() - self._liars - {report["validator"] for report in counted}
+        slowest = sorted(waiting, key=lambda validator: -lanes[validator]["ratio_ppm"])[:2]
+        seated = {r["role"]: r["validator"] for r in counted if r["role"] != "escalation"}
+        reports = [self._report(v, dispute, model) for v in [*slowest, *seated.values()]]
+        reports += [self._report(v, dispute, model, extra_us=100) for v in slowest]
+        bodies = [self._sign(report) for report in reports]
+        if not bodies:
+            return
+        self._client.race(REPORTS, bodies + bodies[:1])
+        self._client.race(REPORTS, bodies)
+        self._forge(REPORTS, self._report(reports[0]["validator"], dispute, model, extra_us=200))
+        self._client.race(REPORTS, bodies)
+        self._client.get(self._client.pick(), f"/v1/validators/{reports[0]['validator']}")
+
+    def _report(self, validator: int, block: Json, model: Json, extra_us: int = 10) -> Json:
+        lane = self._readers.lanes.get(validator, {})
+        ratio = lane.get("ratio_ppm") or 1_000_000
+        reading = {
+            "finding": model["finding"],
+            "time_us": model["estimate_us"] * ratio // 1_000_000 + extra_us,
+            "ratio_ppm": ratio,
+            "probe_ns": lane.get("probe_ns") or 20_000,
+        }
+        return {"validator": validator, "block": formats.reference(block), "reading": reading}
+
+    def _forge(self, path: str, message: Json) -> None:
+        signed = self._sign(message)
+        altered = deepcopy(signed)
+        if formats.is_report(message):
+            altered["message"]["reading"]["time_us"] += 1
+            stranger = message | {"validator": self._rules["validators"]}
+        else:
+            altered["message"]["units"] += 1
+            stranger = message | {"shard": self._rules["shards"]}
+        forgeries = [
+            altered,
+            self._sign(stranger),
+            formats.sign(self._network, self._seed + 1, message),
+            formats.sign(bytes(32), self._seed, message),
+            signed | {"signature": "00" * 64},
+            signed | {"signature": signed["signature"][:-2]},
+            {"message": message},
+            "{not json",
+        ]
+        self._client.race(path, forgeries)
+
+    def _sign(self, message: Json) -> Json:
+        return formats.sign(self._network, self._seed, message)
+
+
+def _block(shard: int, slot: int) -> Json:
+    salt = random.randbytes(32)
+    result = formats.workload_result(UNITS, salt).hex()
+    return {"shard": shard, "slot": slot, "units": UNITS, "salt": salt.hex(), "result": result}

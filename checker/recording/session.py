@@ -1,0 +1,106 @@
+"""Finds a running test network, and drives the readers and senders until the run ends."""
+
+import json
+import random
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from itertools import cycle
+from pathlib import Path
+
+from checker import scenario
+from checker.formats import Json
+from checker.record import BadInput, End, Setup, Writer
+from checker.recording.client import Client
+from checker.recording.readers import Readers
+from checker.recording.senders import SLOTS_PER_SHARD, Senders
+
+STREAMS = 3
+VISITS_PER_S = 20
+BLOCK_PERIOD_S = 3.0
+# The run stops its nodes once its own blocks are final, and does not wait for ours.
+LAST_BLOCK_BEFORE_END_S = 5.0
+# The drain, the reading of every node, and slack.
+LONGEST_ENDING_S = 300.0
+MOST_TASKS = 128
+
+
+def record(folder: Path, target: Path, wait_s: float) -> None:
+    setup, start = _find_run(folder, wait_s)
+    with target.open("w", encoding="utf-8") as file:
+        writer = Writer(file)
+        writer.write(setup)
+        client = Client(setup, start, writer)
+        for number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, lambda *_: client.stopping.set())
+        _drive(client, folder)
+        blocks = folder / "blocks.jsonl"
+        lines = blocks.read_text().splitlines() if _has_ended(folder) else []
+        writer.write(End(client.now(), [json.loads(line) for line in lines]))
+
+
+def _has_ended(folder: Path) -> bool:
+    return (folder / "summary.json").exists()
+
+
+def _find_run(folder: Path, wait_s: float) -> tuple[Setup, float]:
+    """The setup, and the scenario's start on this machine's monotonic clock."""
+
+    def load(name: str) -> Json:
+        return json.loads((folder / name).read_text())
+
+    deadline = time.monotonic() + wait_s
+    needed = ("cluster.json", "start.json")
+    while _has_ended(folder) or not all((folder / name).exists() for name in needed):
+        if time.monotonic() > deadline:
+            raise BadInput(f"no test network is running in {folder}, after {wait_s:g} s")
+        time.sleep(0.2)
+    cluster, start = load("cluster.json"), float(load("start.json"))
+    apis = [node["api"] for node in sorted(cluster["nodes"], key=lambda node: node["validator"])]
+    setup = Setup(load("genesis.json"), load("scenario.json")["scenario"], cluster["groups"], apis)
+    longest = scenario.seconds(setup.scenario["duration"]) + LONGEST_ENDING_S
+    if not -60 < time.monotonic() - start < longest:
+        raise BadInput(f"the run in {folder} was abandoned, or its first host is another machine")
+    return setup, start
+
+
+def _drive(client: Client, folder: Path) -> None:
+    readers = Readers(client)
+    senders = Senders(client, readers)
+    duration = scenario.seconds(client.setup.scenario["duration"])
+    most_blocks = SLOTS_PER_SHARD * client.setup.genesis["rules"]["shards"]
+    block_period = max(BLOCK_PERIOD_S, duration / most_blocks)
+    count = len(client.setup.apis)
+    nodes = cycle(random.sample(range(count), count))
+    running: set[Future[None]] = set()
+
+    with ThreadPoolExecutor(MOST_TASKS) as pool:
+
+        def start(task: Callable[[], None]) -> None:
+            if len(running) < MOST_TASKS:
+                running.add(pool.submit(task))
+
+        try:
+            start(readers.follow_verdicts)
+            start(readers.follow_reports)
+            for stream in range(STREAMS):
+                start(partial(readers.follow_events, stream))
+            start(senders.join_disputes)
+            start(senders.join_disputes)
+            last_block = -1
+            for _ in client.every(1 / min(VISITS_PER_S, count)):
+                for task in [task for task in running if task.done()]:
+                    running.remove(task)
+                    task.result()
+                now = client.now()
+                if _has_ended(folder) or now > duration + LONGEST_ENDING_S:
+                    break
+                start(partial(readers.visit, next(nodes)))
+                due = int(now // block_period)
+                if due > last_block and now < duration - LAST_BLOCK_BEFORE_END_S:
+                    last_block = due
+                    start(partial(senders.submit, due))
+        finally:
+            client.stopping.set()

@@ -1,0 +1,182 @@
+"""Ways to spoil the sample record, each with the check that must notice."""
+
+from collections.abc import Callable
+
+from checker import formats
+from checker.formats import Json
+from checker.tests.sample import (
+    Sample,
+    block,
+    evidence,
+    get,
+    post,
+    proved,
+    report,
+    status,
+    verdicts,
+)
+
+Doctor = Callable[[Sample], object]
+
+
+def quorum_signs(sequence: int, /, **changes: Json) -> Doctor:
+    """A wrong verdict that every node serves with a good proof."""
+
+    def doctor(sample: Sample) -> None:
+        final = verdicts()
+        final[sequence] |= changes
+        vars(sample).update(vars(Sample(final)))
+
+    return doctor
+
+
+def answers(name: str, **changes: Json) -> Doctor:
+    return lambda sample: sample.exchanges[name].answer.update(changes)
+
+
+def becomes(name: str, **changes: Json) -> Doctor:
+    return lambda sample: vars(sample.exchanges[name]).update(changes)
+
+
+def certificate(**changes: Json) -> Doctor:
+    return lambda sample: (
+        sample.exchanges["read"].answer["proof"]["finality"]["certificate"].update(changes)
+    )
+
+
+def adds(*extra: Json) -> Doctor:
+    return lambda sample: sample.exchanges.update({str(i): e for i, e in enumerate(extra)})
+
+
+def fork(**changes: Json) -> Doctor:
+    """One node serves another verdict, well proved at a height of its own."""
+    first, second = verdicts()[:2]
+    return becomes("read", answer=proved([first, second | changes], 1))
+
+
+def rogue_key(sample: Sample) -> None:
+    validators = sample.setup.genesis["validators"]
+    validators[2]["identity"]["possession"] = validators[1]["identity"]["possession"]
+
+
+def stalls(sample: Sample) -> None:
+    del sample.events[1:]
+
+
+FINAL = verdicts()
+REPORTS = FINAL[1]["reports"]
+FORGED_REPORT = report(3, "valid") | {"signature": "00" * 64}
+OBJECTION = {"shard": 0, "slot": 0, "validator": 2, "role": "checker", "finding": "timeout"}
+OTHER_SIGNATURE = proved(FINAL, 0)["proof"]["finality"]["certificate"]["signature"]
+
+DOCTORS: dict[str, dict[str, Doctor]] = {
+    "within-factor": {
+        "one of the majority": quorum_signs(1, slashed=[0, 2]),
+        "a silent validator": quorum_signs(1, reports=REPORTS[1:]),
+    },
+    "genesis": {
+        "a borrowed proof of possession": rogue_key,
+        "another network": answers("status", network="00" * 32),
+    },
+    "certificate": {
+        "one signer short": becomes("read", answer=proved(FINAL[:3], 1, signers=(0, 1))),
+        "a phantom signer": certificate(signers="13"),
+        "a signer who did not sign": certificate(signers="0f"),
+        "another header's signature": certificate(signature=OTHER_SIGNATURE),
+        "not a point": certificate(signature="11" * 48),
+    },
+    "merkle-path": {
+        "an altered verdict": answers("read", closed_us=4),
+        "a short path": lambda s: s.exchanges["read"].answer["proof"]["path"].pop(),
+        "no proof": lambda s: s.exchanges["read"].answer.pop("proof"),
+    },
+    "same-verdict": {
+        "another closing time": fork(closed_us=4),
+        "reordered evidence": fork(reports=REPORTS[::-1]),
+        "a reused sequence": fork(slot=7),
+        "an event that differs": lambda s: s.events[0].data.update(decision="reject"),
+    },
+    "same-height": {"two states": answers("status", time_us=9)},
+    "never-lost": {
+        "200 and then 404": becomes("read again", status=404),
+        "a count that falls": adds(status(1, 14, 2, uptime_s=22)),
+    },
+    "rejoined": {"ready too soon": adds(status(3, 102, 1, uptime_s=2))},
+    "rule": {
+        "a liar spared": quorum_signs(1, slashed=[]),
+        "no alarm": quorum_signs(2, alarm=None),
+        "a slash without a dispute": quorum_signs(0, slashed=[1]),
+    },
+    "acceptance": {
+        "with a slashed backer": quorum_signs(1, decision="accept"),
+        "over an objection": answers("feed", reports=[OBJECTION]),
+    },
+    "report-signature": {
+        "forged": quorum_signs(1, reports=[*REPORTS[:3], evidence("escalation", FORGED_REPORT)]),
+        "a wrong estimate": quorum_signs(1, reports=[REPORTS[0] | {"estimate_us": 1}]),
+    },
+    "counted-once": {
+        "a checker escalates": quorum_signs(
+            1, reports=[*REPORTS, evidence("escalation", report(1, "timeout"))]
+        ),
+        "replaced": answers("feed", reports=[REPORTS[1] | OBJECTION | {"slot": 1}]),
+    },
+    "one-version": {
+        "both counted": adds(post(5, report(3, "invalid", 310_000), "counted")),
+        "counted again later": answers("report again", status="counted"),
+    },
+    "counted-is-kept": {"dropped": quorum_signs(1, reports=REPORTS[:3])},
+    "others-are-not": {
+        "refused but counted": adds(post(6, report(2, "invalid"), 422)),
+        "late but counted": adds(post(6, report(2, "invalid"), "late")),
+        "in conflict with itself": adds(post(6, report(2, "invalid"), "conflicting")),
+        "a repeat of nothing": answers("backer again", conflicting=False),
+    },
+    "deadline": {
+        "late": becomes("last read", sent=160.0, received=160.1),
+        "never": lambda s: s.blocks.append(s.blocks[0] | {"slot": 8, "submitted_s": -40}),
+        "no outage to excuse it": lambda s: s.setup.groups["down"].pop(),
+    },
+    "needs-quorum": {
+        "a verdict": becomes("last read", sent=50.0, received=50.1),
+        "a receipt": adds(post(50, block(3), "counted")),
+    },
+    "honest-spared": {"the block was good": lambda s: s.blocks[0].update(truth="good")},
+    "right-answer": {
+        "a good block unbacked": quorum_signs(0, decision="reject"),
+        "a bad block unnoticed": quorum_signs(
+            1, **FINAL[0] | formats.reference(FINAL[1]) | {"sequence": 1}
+        ),
+    },
+    "stakes": {
+        "lost without a verdict": lambda s: (
+            s.exchanges["stakes"].answer["validators"][2].update(stake=5)
+        ),
+    },
+    "one-block": {
+        "both counted": adds(post(1, block(0, "ff"), "counted")),
+        "the winner was refused": adds(post(3, block(1), 409)),
+    },
+    "forgery": {
+        "accepted": becomes("forged block", status=200),
+        "refused but judged": quorum_signs(2, digest=formats.block_digest(block(9)["message"])),
+        "kept as evidence": answers("offences", offences=[{"report": FORGED_REPORT}]),
+    },
+    "answers": {
+        "an internal error": becomes("offences", status=500),
+        "a good signature refused": adds(post(3, block(5), 403)),
+        "another block's verdict": adds(get(0, 15, "/v1/verdicts/0/2", proved(FINAL[:3], 1))),
+        "a gap in a page": lambda s: s.exchanges["page"].answer["verdicts"].pop(1),
+    },
+    "events": {
+        "a verdict skipped": lambda s: s.events.pop(0),
+        "a dispute skipped": lambda s: s.events.pop(1),
+        "a dispute repeated": lambda s: s.events.insert(1, s.events[1]),
+        "a verdict repeated": lambda s: s.events.insert(0, s.events[0]),
+        "an alarm skipped": lambda s: vars(s.events[-1]).update(
+            data=FINAL[3] | {"type": "verdict"}
+        ),
+        "an alarm repeated": lambda s: s.events.append(s.events[-1]),
+        "stalled": stalls,
+    },
+}
