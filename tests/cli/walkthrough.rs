@@ -24,7 +24,8 @@ fn follow_the_manual(folder: &Folder, extra: &str) -> String {
         .unwrap();
     let [printed, trace] =
         [output.stdout, output.stderr].map(|out| String::from_utf8(out).unwrap());
-    assert!(output.status.success(), "{trace}\n{printed}\n{}", folder.read("alice/log"));
+    let log = fs::read_to_string(folder.path("alice/log")).unwrap_or_default();
+    assert!(output.status.success(), "{trace}\n{printed}\n{log}");
     printed
 }
 
