@@ -13,6 +13,8 @@ mod machine;
 mod network;
 mod plan;
 mod process;
+#[cfg(test)]
+mod tests;
 mod witness;
 mod world;
 

@@ -30,6 +30,8 @@ pub struct Network {
     pub weather: Weather,
     /// Each with the time at which it heals.
     pub cuts: Vec<(Millis, Cut)>,
+    /// An extra delay on what each machine is sent.
+    lags: Vec<Millis>,
     rng: Rng,
     /// By arrival and then by order of sending.
     in_flight: BTreeMap<(Millis, u64), (usize, Vec<u8>)>,
@@ -38,9 +40,9 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(rng: Rng) -> Self {
+    pub fn new(lags: Vec<Millis>, rng: Rng) -> Self {
         let (weather, cuts, in_flight, trace) = <_>::default();
-        Self { weather, cuts, rng, in_flight, sent: 0, trace }
+        Self { weather, cuts, lags, rng, in_flight, sent: 0, trace }
     }
 
     /// A hash of every datagram sent so far, with its time and its ends.
@@ -57,7 +59,7 @@ impl Network {
         }
         for _ in 0..=u8::from(self.rng.random_bool(duplication)) {
             let spread = if self.rng.random_bool(stragglers) { STRAGGLER_DELAY } else { jitter };
-            let arrival = now + delay + self.rng.random_range(0..=spread);
+            let arrival = now + delay + self.lags[to] + self.rng.random_range(0..=spread);
             let mut datagram = datagram.to_vec();
             if self.rng.random_bool(damage) {
                 let index = self.rng.random_range(0..datagram.len());

@@ -5,9 +5,10 @@ use crate::{
     checks::{Conduct, History, Reader, check_durable},
     clients::Clients,
     keys::Keys,
+    liar::Lies,
     machine::Machine,
     network::{Network, Weather},
-    plan::{Fault, Plan, Style},
+    plan::{Fault, Host, Plan, Style},
 };
 use anyhow::{Context, Result, ensure};
 use lattice_node::Handle;
@@ -63,13 +64,14 @@ impl<'a> World<'a> {
     fn new(plan: &'a Plan) -> Self {
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let mut fork = || Rng::from_rng(&mut rng);
+        let lag = |host: &Host| host.lies.as_ref().map_or(0, Lies::lag);
         Self {
             plan,
             keys: Arc::new(Keys::new(plan.seed, plan.validators)),
             now: 0,
             machines: plan.hosts.iter().map(|host| Machine::new(host.clone(), fork())).collect(),
             readers: plan.hosts.iter().map(|_| Reader::default()).collect(),
-            network: Network::new(fork()),
+            network: Network::new(plan.hosts.iter().map(lag).collect(), fork()),
             clients: Clients::new(fork()),
             rng,
             history: History::default(),

@@ -15,6 +15,8 @@ mod node;
 mod outbox;
 mod pool;
 mod record;
+#[cfg(test)]
+mod tests;
 
 pub use error::NodeError;
 pub use handle::{Applied, Busy, Handle, Settled, Stats};

@@ -7,6 +7,8 @@
 //! `Overlay` and `Link` do no IO and are told the time. The node connects the three.
 
 mod engine;
+#[cfg(test)]
+mod fixtures;
 mod link;
 mod message;
 mod overlay;

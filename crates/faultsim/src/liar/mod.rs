@@ -3,7 +3,7 @@
 mod distortion;
 mod double_signing;
 
-use crate::{Rng, keys::Keys};
+use crate::{Millis, Rng, keys::Keys};
 use double_signing::DoubleSigner;
 use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
@@ -15,6 +15,7 @@ const REMEMBERED: usize = 256;
 /// A flooder adds messages to this share of its own.
 const FLOOD_CHANCE: f64 = 0.02;
 const FLOOD_MESSAGES: usize = 60;
+const DAWDLE: Millis = 2500;
 
 type Sends = Vec<(Vec<ValidatorId>, Message)>;
 
@@ -26,6 +27,8 @@ pub enum Trick {
     Mispropose,
     /// Logs no entries.
     Censor,
+    /// Censors, and hears everything late, so that its terms last as long as the timeouts allow.
+    Dawdle,
     /// Gives proposals and certificates to only a few.
     Withhold,
     /// Sends false signatures.
@@ -41,10 +44,11 @@ pub enum Trick {
 }
 
 impl Trick {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::DoubleSign,
         Self::Mispropose,
         Self::Censor,
+        Self::Dawdle,
         Self::Withhold,
         Self::Forge,
         Self::Mislead,
@@ -59,6 +63,13 @@ pub struct Lies {
     pub tricks: Vec<Trick>,
     /// All the liars. Each holds the others' keys.
     pub gang: Vec<ValidatorId>,
+}
+
+impl Lies {
+    /// How long datagrams wait before the liar reads them.
+    pub fn lag(&self) -> Millis {
+        if self.tricks.contains(&Trick::Dawdle) { DAWDLE } else { 0 }
+    }
 }
 
 pub struct Liar {
@@ -131,7 +142,8 @@ impl Tap for Liar {
             self.heard.swap_remove(self.rng.random_range(0..REMEMBERED));
         }
         self.heard.push(message.clone());
-        let is_censored = self.plays(Trick::Censor) && matches!(message, Message::Entries(_));
+        let censors = self.plays(Trick::Censor) || self.plays(Trick::Dawdle);
+        let is_censored = censors && matches!(message, Message::Entries(_));
         (!is_censored).then_some(message)
     }
 

@@ -6,6 +6,8 @@
 mod frame;
 mod reassembly;
 mod socket;
+#[cfg(test)]
+mod tests;
 
 pub use frame::{DATAGRAM_BYTES, claimed_sender};
 pub use socket::{Socket, UdpSocket};

@@ -10,6 +10,8 @@ mod lead;
 mod rejoin;
 mod sync;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use crate::{
     Ballot, Batch, EngineInput, Message, Progress, Proposal, Quorum, Schedule, TERM_VIEWS,

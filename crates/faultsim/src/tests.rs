@@ -1,0 +1,85 @@
+//! A few seeds, and plans written out for faults that seeds seldom draw.
+
+use crate::{
+    Millis, Plan,
+    keys::{Keys, quorum_of},
+    liar::{Lies, Trick},
+    plan::{Aftermath, Crash, Fault, Host, Moment, Style},
+    process::Process,
+    run,
+};
+use std::time::Duration;
+
+/// Honest machines with true clocks. The lowest numbers are healed.
+fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan {
+    let host =
+        |validator| Host { validator, lies: None, may_lose_disk: false, clock_permille: 1000 };
+    let hosts = (0..validators).map(host).collect();
+    let healed = (0..quorum_of(validators)).collect();
+    let style = Style::Calm;
+    Plan { seed: 0, style, validators, hosts, faults, heal_at, healed, liars_stay: true }
+}
+
+#[test]
+fn a_few_seeds_keep_every_promise() {
+    for seed in [3, 6, 12] {
+        let summary = run(&Plan::new(seed)).unwrap_or_else(|e| panic!("seed {seed} {e:#}"));
+        assert!(summary.disputes > 0, "seed {seed}: {summary:?}");
+    }
+}
+
+#[test]
+fn a_seed_always_gives_the_same_trace() {
+    let [first, again, other] = [31, 31, 25].map(|seed| run(&Plan::new(seed)).unwrap());
+    assert_eq!(first, again);
+    assert_ne!(first.trace, other.trace);
+}
+
+#[test]
+fn an_empty_disk_catches_up_from_a_snapshot_and_is_then_needed() {
+    let crash = Crash { moment: Moment::Now, aftermath: Aftermath::Wipe, down_for: Millis::MAX };
+    let summary = run(&plan(4, 110_000, vec![(10_000, Fault::Crash(0, crash))])).unwrap();
+    assert_eq!(summary.snapshots_installed, 1);
+}
+
+#[test]
+fn a_hello_that_was_not_heard_for_a_minute_is_said_again() {
+    let cut = (1..4).map(|peer| (0, peer)).collect();
+    let plan = plan(4, 90_000, vec![(2000, Fault::Partition { cut, lasts: 90_000 })]);
+    assert!(run(&Plan { style: Style::Chaos, ..plan }).unwrap().verdicts > 0);
+}
+
+#[test]
+fn two_slow_censors_in_a_row_cannot_use_up_a_window() {
+    let mut plan = plan(7, 150_000, Vec::new());
+    let schedule = Keys::new(plan.seed, plan.validators).schedule;
+    let gang: Vec<_> = schedule.successors(1).skip(2).take(2).collect();
+    for &liar in &gang {
+        let lies = Lies { tricks: vec![Trick::Dawdle], gang: gang.clone() };
+        plan.hosts[usize::from(liar)].lies = Some(lies);
+    }
+    plan.healed = (0..7).filter(|&index| plan.hosts[index].lies.is_none()).collect();
+    assert!(run(&plan).unwrap().disputes > 0);
+}
+
+#[test]
+fn nodes_with_different_geneses_tell_their_operators_why() {
+    let mut nodes = [0, 1].map(|me| {
+        Process::start(&Keys::new(me.into(), 4), me, <_>::default(), None, [0; 32]).unwrap()
+    });
+    for turn in 0..100 {
+        let (from, to) = (turn % 2, 1 - turn % 2);
+        nodes[from].run_for(Duration::from_millis(10));
+        for (_, datagram) in nodes[from].cable.outgoing.try_iter() {
+            nodes[to].cable.incoming.try_send(datagram).unwrap();
+        }
+    }
+    for (node, other) in nodes.iter().zip([1, 0]) {
+        let refusal = node.handle.refusal().unwrap();
+        assert!(
+            refusal.starts_with(&format!("validator {other} has another genesis")),
+            "{refusal}"
+        );
+        assert!(!node.handle.is_ready());
+    }
+}

@@ -1,0 +1,167 @@
+//! Seeded fuzzing: valid encodings, damaged in the ways that break decoders.
+
+use super::{COMMITTEE, block, body, empty_chain, grow};
+use crate::{
+    Fetch, Fetched, Message,
+    body::{Body, MAX_BODY_BYTES, MAX_ENTRIES},
+    record::Record,
+};
+use lattice_ordering::{self as ordering, Ballot, Progress, Proposal, Quorum};
+use lattice_protocol::{
+    BlockRef, Certificate, Entry, Finality, Finding, Hello, HexBytes, Pass, Proof, Reading, Report,
+    Secret, Signed, Verdict, VoteKind,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+const HUGE_VARINT: [u8; 10] = [255, 255, 255, 255, 255, 255, 255, 255, 255, 1];
+
+fn mutants(valid: &[u8], count: usize) -> impl Iterator<Item = Vec<u8>> {
+    let mut rng = StdRng::seed_from_u64(valid.len() as u64);
+    let mutant = move || {
+        let mut bytes = valid.to_vec();
+        for _ in 0..rng.random_range(1..=3) {
+            let at = rng.random_range(0..=bytes.len());
+            let one = at..bytes.len().min(at + 1);
+            match rng.random_range(0..8) {
+                0 => bytes.truncate(at),
+                1 => _ = bytes.drain(one),
+                2 => bytes.insert(at, rng.random()),
+                3 => _ = bytes.splice(one, HUGE_VARINT),
+                _ => _ = bytes.splice(one, [rng.random()]),
+            }
+        }
+        bytes
+    };
+    std::iter::repeat_with(mutant).take(count)
+}
+
+/// One of each kind, as long as each can be.
+fn longest_entries(slot: u32) -> [Entry; 4] {
+    let (validator, signature) = (u16::MAX, HexBytes([1; 64]));
+    let reference = BlockRef { shard: u16::MAX, slot, digest: HexBytes([1; 32]) };
+    let (time_us, ratio_ppm, probe_ns) = (u64::MAX, u32::MAX, u32::MAX);
+    let reading = Reading { finding: Finding::Invalid, time_us, ratio_ppm, probe_ns };
+    [
+        block(u16::MAX, slot, u64::MAX),
+        Entry::Pass(Signed { message: Pass { validator, block: reference }, signature }),
+        Entry::Hello(Signed {
+            message: Hello { validator, seen_us: time_us, probe_ns },
+            signature,
+        }),
+        Entry::Report(Signed {
+            message: Report { validator, block: reference, reading },
+            signature,
+        }),
+    ]
+}
+
+/// The first verdict of a chain, and its proof.
+fn proved_verdict() -> (Verdict, Proof, Quorum) {
+    let mut chain = empty_chain();
+    while chain.settled().header.verdict_count == 0 {
+        grow(&mut chain);
+    }
+    let (header, verdict) = (chain.settled().header, chain.settled().effects.verdicts[0].clone());
+    let (kind, view, parent_view) = (VoteKind::Finalize, header.view, header.view - 1);
+    let ballot = Ballot { kind, view, parent_view, header: header.digest() };
+    let sign = |v| (v, ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, v)).signature);
+    let certificate = Certificate::aggregate(&[0, 1, 2].map(sign)).unwrap();
+    let finality = Finality { header, parent_view, certificate: certificate.clone() };
+    (verdict, Proof { finality, path: Vec::new() }, Quorum { ballot, certificate })
+}
+
+#[test]
+fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
+    let ((verdict, _, quorum), batch) = (proved_verdict(), grow(&mut empty_chain()));
+    let (secret, digest) = (Secret::test_validator(0, 0), quorum.ballot.header);
+    let vote = quorum.ballot.sign(COMMITTEE.id(), &secret);
+    let proposal = Proposal { vote: secret.sign(COMMITTEE.id(), vote), batch: batch.clone() };
+    let progress = Progress { view: u64::MAX, finalized: u64::MAX };
+    let ordering = [
+        ordering::Message::Proposal { proposal: Box::new(proposal), relay_to: vec![1, 2] },
+        ordering::Message::Vote(vote),
+        ordering::Message::Answer { nonce: 1, progress, quorums: vec![quorum] },
+        ordering::Message::Resolver("request".into()),
+    ];
+    for message in ordering.map(Message::Ordering).into_iter().chain([
+        Message::Entries(longest_entries(1).to_vec()),
+        Message::Fetch(Fetch::Snapshot { digest, offset: usize::MAX }),
+        Message::Fetched(Fetched::Batches(vec![batch])),
+        Message::Fetched(Fetched::Verdicts { verdicts: vec![verdict], path: vec![digest] }),
+    ]) {
+        let valid = message.encode();
+        assert_eq!(Message::decode(&valid), Ok(message));
+        assert!((0..valid.len()).all(|len| Message::decode(&valid[..len]).is_err()));
+        for bytes in mutants(&valid, 5000) {
+            if let Ok(decoded) = Message::decode(&bytes) {
+                assert!(decoded.encode().len() <= bytes.len(), "{decoded:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_body_is_refused_or_holds_only_what_was_signed() {
+    let entries = [block(0, 1, 1), block(1, 1, 1)];
+    let valid = body(1, &entries);
+    let check =
+        |bytes: &[u8]| Body::decode(bytes).filter(|b| b.is_rightly_signed(&COMMITTEE, 1, 0));
+    let seed = check(&valid).unwrap().seed();
+    for body in mutants(&valid, 3000).filter_map(|bytes| check(&bytes)) {
+        assert!(body.seed() == seed && body.entries.iter().all(|entry| entries.contains(entry)));
+    }
+}
+
+#[test]
+fn the_ledger_takes_whatever_a_damaged_body_decodes_to() {
+    let genesis = empty_chain().settled().clone();
+    let valid =
+        body(1, &[&longest_entries(u32::MAX)[..], &[block(0, u32::MAX, u64::MAX)]].concat());
+    for body in mutants(&valid, 5000).filter_map(|bytes| Body::decode(&bytes)) {
+        let state = genesis.child(u64::MAX, 1, genesis.digest, body, genesis.drift);
+        assert_eq!(state.effects.standings.len(), state.entries.len());
+    }
+}
+
+#[test]
+fn the_most_entries_of_any_kind_fit_a_body_and_no_more_are_read() {
+    let all: Vec<_> = (0..=MAX_ENTRIES as u32).map(|n| longest_entries(u32::MAX - n)).collect();
+    for kind in 0..4 {
+        let entries: Vec<_> = all.iter().map(|entries| entries[kind]).collect();
+        let fullest = body(1, &entries[1..]);
+        assert_eq!(Body::decode(&fullest).unwrap().entries.len(), MAX_ENTRIES);
+        assert!(Body::decode(&body(1, &entries)).is_none());
+        assert!(Body::decode(&[&fullest[..], &vec![0; MAX_BODY_BYTES]].concat()).is_none());
+    }
+}
+
+#[test]
+fn a_damaged_record_is_refused_or_decodes_to_no_more_than_it_held() {
+    let mut chain = empty_chain();
+    let batch = (0..64).map(|_| grow(&mut chain)).last().unwrap();
+    for record in [
+        Record::Snapshot(chain.snapshots().next().unwrap().clone()),
+        Record::Batch(batch),
+        Record::Quorum(proved_verdict().2),
+        Record::Signed(block(0, 1, 1)),
+    ] {
+        for bytes in mutants(&record.encode(), 3000) {
+            if let Ok(decoded) = postcard::from_bytes::<Record>(&bytes) {
+                assert!(decoded.encode().len() <= bytes.len(), "{decoded:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn no_damaged_proof_proves_anything_else() {
+    let (verdict, proof, _) = proved_verdict();
+    assert_eq!(proof.verify(&COMMITTEE, &verdict), Ok(()));
+    for bytes in mutants(&postcard::to_stdvec(&(&verdict, &proof)).unwrap(), 1500) {
+        if let Ok((claimed, by)) = postcard::from_bytes::<(Verdict, Proof)>(&bytes)
+            && by.verify(&COMMITTEE, &claimed).is_ok()
+        {
+            assert_eq!((&claimed, by.finality.header), (&verdict, proof.finality.header));
+        }
+    }
+}

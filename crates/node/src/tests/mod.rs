@@ -1,0 +1,57 @@
+//! The node's parts, each on its own. `crates/faultsim` tests whole nodes.
+
+mod catch_up;
+mod decoding;
+mod outbox;
+mod pool;
+
+use crate::{
+    body::Body,
+    chain::{Chain, State},
+};
+use lattice_ledger::Ledger;
+use lattice_ordering::Batch;
+use lattice_protocol::{Block, Committee, Digest, Entry, Genesis, HexBytes, Rules, Secret};
+use std::{sync::LazyLock, time::Duration};
+use tokio::time::Instant;
+
+const SHARDS: u16 = 4;
+const SECOND: Duration = Duration::from_secs(1);
+
+static COMMITTEE: LazyLock<Committee> = LazyLock::new(|| {
+    let rules =
+        Rules { validators: 4, shards: SHARDS, backers: 1, checkers: 1, ..Rules::default() };
+    Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap()
+});
+
+fn block(shard: u16, slot: u32, units: u64) -> Entry {
+    let block = Block { shard, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
+    Entry::Block(Secret::test_producer(0, shard).sign(COMMITTEE.id(), block))
+}
+
+fn ledger(now_us: u64, entries: &[Entry]) -> Ledger {
+    let mut ledger = Ledger::new(COMMITTEE.rules());
+    ledger.apply(now_us, &Digest::default(), entries);
+    ledger
+}
+
+fn body(view: u64, entries: &[Entry]) -> bytes::Bytes {
+    Body::encode(COMMITTEE.id(), view, &Secret::test_validator(0, 0), entries)
+}
+
+fn empty_chain() -> Chain {
+    Chain::new(State::genesis(&COMMITTEE, Instant::now()))
+}
+
+/// Settles a height three seconds on, with a block that no one will back.
+fn grow(chain: &mut Chain) -> Batch {
+    let parent = chain.settled().clone();
+    let view = parent.header.view + 1;
+    let body = body(view, &[block(view as u16 % SHARDS, view as u32, 1)]);
+    let (digest, decoded) = (Digest::of(&[&body]), Body::decode(&body).unwrap());
+    let state = chain.insert(parent.child(view, view * 3_000_000, digest, decoded, parent.drift));
+    let batch = Batch { header: state.header, body };
+    chain.hold(batch.clone(), Instant::now());
+    chain.settle(state);
+    batch
+}

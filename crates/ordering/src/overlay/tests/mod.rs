@@ -1,0 +1,3 @@
+mod guards;
+mod rejoin;
+mod tally;
