@@ -31,7 +31,7 @@ pub struct Network {
     /// Each with the time at which it heals.
     pub cuts: Vec<(Millis, Cut)>,
     /// An extra delay on what each machine is sent.
-    lags: Vec<Millis>,
+    pub lags: Vec<Millis>,
     rng: Rng,
     /// By arrival and then by order of sending.
     in_flight: BTreeMap<(Millis, u64), (usize, Vec<u8>)>,
@@ -40,9 +40,9 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(lags: Vec<Millis>, rng: Rng) -> Self {
+    pub fn new(machines: usize, rng: Rng) -> Self {
         let (weather, cuts, in_flight, trace) = <_>::default();
-        Self { weather, cuts, lags, rng, in_flight, sent: 0, trace }
+        Self { weather, cuts, lags: vec![0; machines], rng, in_flight, sent: 0, trace }
     }
 
     /// A hash of every datagram sent so far, with its time and its ends.

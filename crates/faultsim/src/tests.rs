@@ -44,8 +44,15 @@ fn an_empty_disk_catches_up_from_a_snapshot_and_is_then_needed() {
 
 #[test]
 fn a_hello_that_was_not_heard_for_a_minute_is_said_again() {
-    let cut = (1..4).map(|peer| (0, peer)).collect();
-    let plan = plan(4, 90_000, vec![(2000, Fault::Partition { cut, lasts: 90_000 })]);
+    let mut plan = plan(4, 95_000, Vec::new());
+    // The last to lead, since a leader's own batch would take its hello.
+    let victim = usize::from(Keys::new(plan.seed, plan.validators).schedule.leader(25));
+    plan.healed = (0..3).map(|step| (victim + step) % 4).collect();
+    let cut = |pairs: [_; 4]| Fault::Partition { cut: pairs.into(), lasts: 95_000 };
+    plan.faults = vec![
+        (2000, cut([0, 1, 2, 3].map(|peer| (victim, peer)))),
+        (7000, cut([0, 1, 2, 3].map(|peer| (peer, victim)))),
+    ];
     assert!(run(&Plan { style: Style::Chaos, ..plan }).unwrap().verdicts > 0);
 }
 

@@ -5,10 +5,9 @@ use crate::{
     checks::{Conduct, History, Reader, check_durable},
     clients::Clients,
     keys::Keys,
-    liar::Lies,
     machine::Machine,
     network::{Network, Weather},
-    plan::{Fault, Host, Plan, Style},
+    plan::{Fault, Plan, Style},
 };
 use anyhow::{Context, Result, ensure};
 use lattice_node::Handle;
@@ -64,14 +63,13 @@ impl<'a> World<'a> {
     fn new(plan: &'a Plan) -> Self {
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let mut fork = || Rng::from_rng(&mut rng);
-        let lag = |host: &Host| host.lies.as_ref().map_or(0, Lies::lag);
         Self {
             plan,
             keys: Arc::new(Keys::new(plan.seed, plan.validators)),
             now: 0,
             machines: plan.hosts.iter().map(|host| Machine::new(host.clone(), fork())).collect(),
             readers: plan.hosts.iter().map(|_| Reader::default()).collect(),
-            network: Network::new(plan.hosts.iter().map(lag).collect(), fork()),
+            network: Network::new(plan.hosts.len(), fork()),
             clients: Clients::new(fork()),
             rng,
             history: History::default(),
@@ -170,7 +168,10 @@ impl<'a> World<'a> {
         if step.ran {
             self.conduct.ran(validator, now);
         }
-        if plan.is_liar(validator) {
+        if let Some(lies) = &plan.hosts[index].lies {
+            let leader = self.machines[index].serving().map(|p| p.handle.stats().leader);
+            self.network.lags[index] =
+                if leader == Some(validator.into()) { lies.lag() } else { 0 };
             return Ok(());
         }
         for deed in step.deeds {

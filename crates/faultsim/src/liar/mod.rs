@@ -27,7 +27,7 @@ pub enum Trick {
     Mispropose,
     /// Logs no entries.
     Censor,
-    /// Censors, and hears everything late, so that its terms last as long as the timeouts allow.
+    /// Censors, and hears everything late while it leads, so that its terms drag on.
     Dawdle,
     /// Gives proposals and certificates to only a few.
     Withhold,
@@ -66,7 +66,7 @@ pub struct Lies {
 }
 
 impl Lies {
-    /// How long datagrams wait before the liar reads them.
+    /// How long datagrams wait before the liar reads them, while it leads.
     pub fn lag(&self) -> Millis {
         if self.tricks.contains(&Trick::Dawdle) { DAWDLE } else { 0 }
     }
