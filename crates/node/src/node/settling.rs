@@ -12,7 +12,9 @@ const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(10);
 impl Node {
     /// Settles all that the latest finalization covers, or says what is missing.
     pub(super) fn settle(&mut self) -> Result<Option<Gap>, NodeError> {
-        let is_new = |quorum: &&Quorum| quorum.ballot.view > self.chain.settled().header.view;
+        // A snapshot settles its height without a certificate, which is still to be shown.
+        let (settled, shown) = (self.chain.settled().header.view, self.shown_view());
+        let is_new = |quorum: &&Quorum| quorum.ballot.view >= settled.max(shown + 1);
         let Some(quorum) = self.overlay.finalization().filter(is_new).cloned() else {
             return Ok(None);
         };
@@ -47,10 +49,12 @@ impl Node {
 
     /// A finalization from after the start covers all that any client was shown before it.
     pub(super) fn is_ready(&self) -> bool {
-        let settled = self.handle.settled();
-        let view = settled.finality.as_ref().map_or(0, |finality| finality.header.view);
         self.catch_up.anchor().is_none()
-            && self.overlay.joined().is_some_and(|joined| view >= joined)
+            && self.overlay.joined().is_some_and(|joined| self.shown_view() >= joined)
+    }
+
+    fn shown_view(&self) -> u64 {
+        self.handle.settled().finality.as_ref().map_or(0, |finality| finality.header.view)
     }
 
     pub(super) fn publish(&mut self, now: Instant) {
