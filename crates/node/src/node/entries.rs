@@ -38,8 +38,15 @@ impl Node {
             (Entry::Pass(own), Output::Pass(block)) => own.message.block == *block,
             _ => false,
         });
+        // After a restart the lane may be running a block again while its first report is counted
+        // and leaves the outbox. A second version would be kept as evidence against us.
+        let is_counted = [self.chain.settled(), self.chain.tip()].iter().any(|state| {
+            let Output::Report(block, _) = output else { return false };
+            let open = state.ledger.open_block(block.shard, block.slot);
+            open.is_some_and(|open| open.reference == block && open.has_reported(self.me))
+        });
         let (network, secret, validator) = (self.committee.id(), &self.secret, self.me);
-        (!is_repeat).then(|| match output {
+        (!is_repeat && !is_counted).then(|| match output {
             Output::Report(block, reading) => {
                 Entry::Report(secret.sign(network, Report { validator, block, reading }))
             }
