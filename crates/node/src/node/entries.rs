@@ -62,6 +62,19 @@ impl Node {
         self.may_advance = true;
     }
 
+    pub(super) fn review_outbox(&mut self) -> Result<(), NodeError> {
+        if !self.is_ready() {
+            return Ok(());
+        }
+        let (hello, tip) = (self.outbox.own_hello(), &self.chain.tip().ledger);
+        self.outbox.review(&self.chain.settled().ledger, tip);
+        // The lane says hello once, but that can grow too old while the node is cut off.
+        match hello.filter(|_| self.outbox.own_hello().is_none() && tip.agenda(self.me).hello_due) {
+            Some(Hello { probe_ns, .. }) => self.on_output(Output::Hello { probe_ns }),
+            None => Ok(()),
+        }
+    }
+
     pub(super) fn offer_entries(&mut self, now: Instant) {
         if !self.leads_soon() {
             self.pool.clear();
@@ -70,7 +83,6 @@ impl Node {
             return;
         }
         let (settled, tip) = (self.chain.settled(), self.chain.tip());
-        self.outbox.review(&settled.ledger, &tip.ledger);
         // After an abandoned term the tip may be lost, and with it the entries that it holds.
         let view = self.overlay.next_proposal();
         let parent = if tip.header.view + 2 >= view { tip } else { settled };

@@ -189,6 +189,7 @@ impl Node {
         self.fetch(final_gap.or(request_gap), now);
         self.publish(now);
         self.show_lane();
+        self.review_outbox()?;
         self.offer_entries(now);
         self.restart_journal_if_due()
     }
