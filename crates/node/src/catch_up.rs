@@ -16,6 +16,9 @@ const TRIES_BEFORE_SNAPSHOT: u32 = 4;
 const MAX_SNAPSHOT_BYTES: usize = 32 << 20;
 const BATCH_PATIENCE: Duration = Duration::from_millis(290);
 const BULK_PATIENCE: Duration = Duration::from_millis(1500);
+/// For a peer's whole snapshot, which cannot be checked before its end. Each peer that is tried
+/// gets this much more than the last, in case our own link is the slow one.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(4);
 
 /// A batch that the node needs, as [`crate::chain::Lineage::Broken`] gives it.
 #[derive(Clone, Copy)]
@@ -39,6 +42,8 @@ pub struct CatchUp {
     anchor: Option<Header>,
     /// The start of its snapshot, all from one peer, so that a liar spoils only its own try.
     snapshot: Vec<u8>,
+    /// How many peers have been asked for it, and when the last one's time is up.
+    snapshot_tries: Option<(u32, Instant)>,
 }
 
 impl CatchUp {
@@ -83,6 +88,8 @@ impl CatchUp {
             fetch = if verdicts_held < anchor.verdict_count {
                 Fetch::Verdicts { from: verdicts_held, size: anchor.verdict_count }
             } else {
+                let tries = self.snapshot_tries.map_or(1, |(tries, _)| tries + 1);
+                self.snapshot_tries = Some((tries, now + SNAPSHOT_PATIENCE * tries));
                 Fetch::Snapshot { digest: anchor.snapshot, offset: 0 }
             };
         }
@@ -146,7 +153,6 @@ impl CatchUp {
         let Some(Header { snapshot: digest, .. }) = self.anchor else { return Piece::Useless };
         let wanted = Fetch::Snapshot { digest, offset };
         let is_asked = self.asked.as_ref().is_some_and(|a| (a.peer, a.fetch) == (from, wanted));
-        // Whole pieces only, or a peer could hold the node for ever with a trickle.
         let is_sized = is_last || piece.len() == PIECE_BYTES;
         if !is_asked || !is_sized || offset + piece.len() > MAX_SNAPSHOT_BYTES {
             return Piece::Useless;
@@ -154,7 +160,8 @@ impl CatchUp {
         self.snapshot.extend_from_slice(piece);
         if !is_last {
             let more = Fetch::Snapshot { digest, offset: self.snapshot.len() };
-            return Piece::More(self.ask(from, more, 1, now + BULK_PATIENCE).1);
+            let deadline = self.snapshot_tries.map_or(now, |(_, deadline)| deadline);
+            return Piece::More(self.ask(from, more, 1, deadline.min(now + BULK_PATIENCE)).1);
         }
         self.asked = None;
         let bytes = Bytes::from(std::mem::take(&mut self.snapshot));
