@@ -180,10 +180,11 @@ impl Link {
             self.seen.swap(0, 1);
             self.seen[0].clear();
         }
-        let is_new = !self.seen[1].contains(&tag) && self.seen[0].insert(tag);
+        let is_new = self.seen.iter().all(|tags| !tags.contains(&tag));
         let is_placed = place.count <= MAX_FRAGMENTS && place.index < place.count.max(1);
         let is_admitted = is_new && self.peers[usize::from(sender)].spend(1, now) && is_placed;
-        is_admitted.then_some((sender, place, payload))
+        // Only now is it seen: a fragment that is sent again has the same tag.
+        (is_admitted && self.seen[0].insert(tag)).then_some((sender, place, payload))
     }
 
     /// A stranger cannot be authenticated, so it is only told, at most once a second, at the

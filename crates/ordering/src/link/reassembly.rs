@@ -7,6 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 const MAX_FRAGMENTS_HELD: usize = (4 << 20) / PAYLOAD_BYTES;
+/// Each can draw repair requests of hundreds of times its size.
+const MAX_PARTIALS_PER_PEER: usize = 16;
 const MAX_REPAIRS: u8 = 8;
 const REPAIR_AFTER: Duration = Duration::from_millis(90);
 
@@ -44,6 +46,9 @@ impl Reassembly {
             return Some(Bytes::copy_from_slice(payload));
         }
         self.make_room();
+        if !self.partials.contains_key(&(peer, place.id)) {
+            self.make_room_for(peer);
+        }
         let empty =
             || Partial { count: place.count, fragments: BTreeMap::new(), touched: now, repairs: 0 };
         let partial = self.partials.entry((peer, place.id)).or_insert_with(empty);
@@ -88,6 +93,15 @@ impl Reassembly {
             self.held.remove(&key.0);
         }
         Some(partial)
+    }
+
+    fn make_room_for(&mut self, peer: ValidatorId) {
+        let theirs = self.partials.range((peer, 0)..=(peer, u32::MAX));
+        if theirs.clone().count() >= MAX_PARTIALS_PER_PEER
+            && let Some((&stalest, _)) = theirs.min_by_key(|(_, partial)| partial.touched)
+        {
+            self.remove(stalest);
+        }
     }
 
     /// The peer that takes the most room loses it, so a flood displaces only itself.
