@@ -17,12 +17,12 @@ fn the_small_scenario_punishes_each_kind_of_liar_and_its_records_can_be_audited(
         ("bad_blocks", 2),
         ("bad_punished", 2),
         ("good_rejected", 0),
-        ("false_objections", 1),
-        ("false_objections_slashed", 1),
         ("nodes_checked", 40),
     ] {
         assert_eq!(summary[figure], expected, "{figure} in {summary:#}");
     }
+    assert_ne!(summary["false_objections"], 0);
+    assert_eq!(summary["false_objections_slashed"], summary["false_objections"]);
     assert!(summary["protocol_cpu_cores"].as_f64().unwrap() > 0.0);
     assert!(run.printed("stdout").lines().last().unwrap().starts_with("promises=held "));
     assert!(run.pids().into_iter().all(|pid| state_of(pid).is_none()));

@@ -3,7 +3,7 @@
 mod examiner;
 mod meter;
 mod producer;
-pub mod progress;
+mod progress;
 mod readiness;
 mod reports;
 mod watcher;
@@ -109,6 +109,7 @@ impl Observer {
         tasks.spawn(self.clone().meter());
         tasks.spawn(self.clone().collect_verdicts());
         tasks.spawn(self.clone().collect_reports());
+        tasks.spawn(progress::show(self.clone()));
         for _ in 0..WATCHERS {
             tasks.spawn(self.clone().watch());
         }
@@ -120,6 +121,7 @@ impl Observer {
         }
         tasks.shutdown().await;
         let end_s = self.now_s();
+        eprintln!("{end_s:>5.0} s  comparing every node's verdicts");
         self.poll_all().await;
         self.complete_history().await;
         let (answers, unreachable) = self.examine(end_s).await;

@@ -9,7 +9,7 @@ mod rendezvous;
 mod session;
 
 use crate::{
-    client::{Observer, progress},
+    client::Observer,
     clock::ScenarioClock,
     outcome,
     plan::Plan,
@@ -35,7 +35,7 @@ Examples:
   lattice run my.toml --hosts a,b,c --host b     On each of three machines, naming itself
 
 Exit codes: 0 if promises P1 to P6 held, 1 if one broke, 2 for bad input, 3 if the network did
-not start.";
+not start or the first host is lost.";
 
 /// How long after the drain's limit a host goes on without word from the first.
 const FOLLOWER_PATIENCE: Duration = Duration::from_secs(150);
@@ -200,10 +200,8 @@ impl Site {
             self.write_cluster(&fleet)?;
             clock.set(-self.layout.notice().as_secs_f64())?;
         }
-        let progress = progress::show(observer.clone());
         let observed = tokio::spawn(observer.observe(session.units_per_s));
         let mut records: Records = faults::inject_during(self, &mut fleet, observed).await???;
-        drop(progress);
         fleet.explain_silences(&mut records.measurements);
         drop(fleet);
         records.measurements.cpu_share = Some(share);
@@ -225,9 +223,14 @@ impl Site {
             // A host that comes late must know the time before it starts what should be down.
             follower.keep_time(&session, &clock).await?;
             let mut fleet = Fleet::new(self, &session, clock.clone())?;
-            eprintln!("Running {} validators at CPU share {}", fleet.len(), session.cpu_share);
+            eprintln!(
+                "Running validators {:?} at CPU share {}",
+                fleet.validators(),
+                session.cpu_share
+            );
             let followed = tokio::spawn(follower.clone().follow(session, clock, self.limit_s()));
             if let Some(ending) = faults::inject_during(self, &mut fleet, followed).await??? {
+                eprintln!("The run has ended. Its summary is on {}", self.layout.first());
                 return Ok(ending);
             }
             eprintln!("The first host has begun another run");

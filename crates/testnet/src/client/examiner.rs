@@ -1,7 +1,7 @@
 //! After the drain, asks every node for its verdicts.
 //!
-//! All verdicts from all of 900 nodes would be tens of gigabytes. The proof of a node's last verdict
-//! binds its whole history, so each node is asked for that and a sample, and a few for everything.
+//! A dispute's verdict is 240 KB with 900 validators, so each node is asked only for a sample and
+//! for the proof of its last verdict, which binds its whole history. A few are asked for everything.
 
 use super::{CONCURRENCY, Node, Observer, locked, watcher::PAGE_VERDICTS};
 use crate::{

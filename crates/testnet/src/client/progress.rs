@@ -6,17 +6,14 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
-use tokio::task::JoinSet;
 
-/// Prints until the result is dropped.
-pub fn show(observer: Arc<Observer>) -> JoinSet<()> {
-    let mut tasks = JoinSet::new();
-    tasks.spawn(show_events(observer.clone()));
-    tasks.spawn(show_counts(observer));
-    tasks
+/// Prints for as long as it is polled.
+pub async fn show(observer: Arc<Observer>) -> anyhow::Result<()> {
+    tokio::join!(show_events(&observer), show_counts(&observer));
+    Ok(())
 }
 
-async fn show_events(observer: Arc<Observer>) {
+async fn show_events(observer: &Observer) {
     let mut lines: Vec<(Duration, String)> = Vec::new();
     for event in &observer.plan.scenario.events {
         let (kind, count) = (event.kind.name(), observer.plan.members(event).len());
@@ -33,7 +30,7 @@ async fn show_events(observer: Arc<Observer>) {
     }
 }
 
-async fn show_counts(observer: Arc<Observer>) {
+async fn show_counts(observer: &Observer) {
     let interval_s = (observer.plan.scenario.duration.as_secs() / 30).clamp(5, 60) as f64;
     loop {
         let time_s = ((observer.now_s() / interval_s).floor() + 1.0).max(1.0) * interval_s;

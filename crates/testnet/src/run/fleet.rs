@@ -62,10 +62,6 @@ impl<'a> Fleet<'a> {
         Ok(Self { site, clock, program, cpu_share, processes })
     }
 
-    pub fn len(&self) -> usize {
-        self.processes.len()
-    }
-
     pub fn validators(&self) -> Vec<ValidatorId> {
         self.processes.keys().copied().collect()
     }
