@@ -51,7 +51,9 @@ impl Attack {
             Lie::Probe(factor) => (1.0, 1.0, factor),
             Lie::TimeAndRatio(factor) => (factor, factor, 1.0),
             Lie::Steer(_) if open.dispute().is_some() => (0.65, 1.0, 1.0),
-            Lie::Steer((factor, _)) if open.checkers.iter().any(|seat| is_victim(seat.validator)) => {
+            Lie::Steer((factor, _))
+                if open.checkers.iter().any(|seat| is_victim(seat.validator)) =>
+            {
                 (factor, factor, 1.0)
             }
             Lie::Steer((_, factor)) => (factor, factor, 1.0),

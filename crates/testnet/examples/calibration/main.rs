@@ -8,9 +8,9 @@ mod exposure;
 use attacks::Attack;
 use clap::Parser;
 use exposure::Exposure;
-use lattice_protocol::Factor;
+use lattice_protocol::{Decision, Factor, Role};
 use lattice_testnet::{
-    plan::Plan,
+    plan::{Plan, Truth},
     sim::{Pace, simulate_with},
     summary::Summary,
 };
@@ -38,6 +38,10 @@ struct Args {
 struct Run {
     summary: Summary,
     exposure: Exposure,
+    /// Good blocks that found no backers.
+    unbacked: usize,
+    /// Good blocks rejected because a backer who lied about them was slashed.
+    betrayed: usize,
 }
 
 fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
@@ -61,7 +65,16 @@ fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
         |ledger, entry| attack.tamper(&plan, ledger, entry),
         |ledger, _| survey.observe(ledger),
     );
-    Ok(Run { summary: Summary::of(&records), exposure: survey.finish() })
+    let (mut unbacked, mut betrayed) = (0, 0);
+    for (block, verdict) in records.planned_verdicts() {
+        if block.truth == Truth::Good && verdict.decision == Decision::Reject {
+            let backers = verdict.reports.iter().filter(|report| report.role == Role::Backer);
+            let mut liars = backers.filter(|backer| plan.is_lie(block, backer));
+            unbacked += usize::from(!verdict.disputed);
+            betrayed += usize::from(liars.any(|liar| verdict.slashed.contains(&liar.validator)));
+        }
+    }
+    Ok(Run { summary: Summary::of(&records), exposure: survey.finish(), unbacked, betrayed })
 }
 
 fn row(name: &str, runs: &[Run]) -> String {
@@ -76,7 +89,12 @@ fn row(name: &str, runs: &[Run]) -> String {
         sum(|run| run.summary.whole.disputes).to_string(),
         sum(|run| run.summary.honest_slashed).to_string(),
         sum(|run| run.summary.honest_objections).to_string(),
-        sum(|run| run.summary.whole.good_rejected).to_string(),
+        format!(
+            "{} / {} / {}",
+            sum(|run| run.unbacked),
+            sum(|run| run.betrayed),
+            sum(|run| run.summary.whole.good_rejected - run.unbacked - run.betrayed)
+        ),
         sum(|run| run.summary.whole.bad_accepted).to_string(),
         format!("{:.2}", closest.map(|headroom| headroom.factor).fold(f64::INFINITY, f64::min)),
         format!("{:.2}", most(|run| run.exposure.farthest)),
@@ -114,7 +132,8 @@ fn main() -> anyhow::Result<()> {
     });
     let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
     println!(
-        "| Attack | Disputes | Honest slashed | Honest objections | Good rejected | Bad accepted \
+        "| Attack | Disputes | Honest slashed | Honest objections \
+         | Good rejected: unbacked / lying backer / other | Bad accepted \
          | Headroom | Farthest | Victim | Exposed per million | Shift | Suspected: liars / honest \
          | % repeated / withheld |\n{}|\n{}",
         "|---".repeat(13),
