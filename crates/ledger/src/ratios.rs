@@ -4,7 +4,7 @@ use crate::{AlarmKind, Effects, Ledger, OpenBlock, SECOND_US, suspicion::Suspici
 use lattice_protocol::{BlockRef, Evidence, Finding, Rules, ValidatorId};
 use lattice_rules::{
     Calibration, Log2,
-    calibration::{Profile, reference_step},
+    calibration::{Profile, reference_step, rival},
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub(crate) struct Ratios {
     profiles: Vec<Option<Profile>>,
     suspicions: Vec<Suspicion>,
     has_newcomers: bool,
+    centre: Log2,
+    shard_trims: Vec<std::sync::Arc<Vec<(Log2, u8)>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,15 +42,30 @@ impl Ratios {
     pub(crate) fn new(rules: &Rules) -> Self {
         let count = rules.validators.into();
         let (profiles, suspicions) = (vec![None; count], vec![Suspicion::default(); count]);
-        Self { reference: None, profiles, suspicions, has_newcomers: false }
+        Self {
+            reference: None,
+            profiles,
+            suspicions,
+            has_newcomers: false,
+            centre: Log2(0),
+            shard_trims: vec![vec![(Log2(0), 0); count].into(); rules.shards.into()],
+        }
     }
 
     pub(crate) fn reference(&self) -> Option<Log2> {
         self.reference.map(|reference| reference.probe)
     }
 
-    fn calibration(&self, validator: ValidatorId, reference: Option<Log2>) -> Option<Calibration> {
-        Some(Calibration { reference: reference?, profile: self.profiles[usize::from(validator)]? })
+    fn calibration(
+        &self,
+        validator: ValidatorId,
+        shard: u16,
+        reference: Option<Log2>,
+    ) -> Option<Calibration> {
+        let mut profile = self.profiles[usize::from(validator)]?;
+        profile.trim =
+            profile.trim + self.shard_trims[usize::from(shard)][usize::from(validator)].0;
+        Some(Calibration { reference: reference?, profile })
     }
 
     pub(crate) fn note_probe(&mut self, validator: ValidatorId, probe_ns: u32, now_us: u64) {
@@ -56,6 +73,11 @@ impl Ratios {
         self.has_newcomers |= self.profiles[index].is_none();
         if self.profiles[index].get_or_insert(Profile::new(probe)).note_probe(probe) {
             self.suspicions[index].strike(now_us);
+            if rival("per-shard") {
+                self.shard_trims
+                    .iter_mut()
+                    .for_each(|trims| std::sync::Arc::make_mut(trims)[index] = (Log2(0), 0));
+            }
         }
     }
 
@@ -67,7 +89,11 @@ impl Ratios {
     fn centre_trims(&mut self) {
         let trims = self.profiles.iter().flatten().map(|profile| profile.trim).collect();
         let median = Log2::median(trims).unwrap_or_default();
-        self.profiles.iter_mut().flatten().for_each(|profile| profile.shift(-median));
+        if rival("recentred") {
+            self.profiles.iter_mut().flatten().for_each(|profile| profile.shift(-median));
+        } else if rival("anchored") {
+            self.centre = median;
+        }
     }
 }
 
@@ -79,11 +105,15 @@ impl Ledger {
 
     /// How a validator would work out its ratio for a new block.
     pub fn calibration(&self, validator: ValidatorId) -> Option<Calibration> {
-        self.ratios.calibration(validator, self.ratios.reference())
+        self.calibration_on(validator, 0)
+    }
+
+    pub fn calibration_on(&self, validator: ValidatorId, shard: u16) -> Option<Calibration> {
+        self.ratios.calibration(validator, shard, self.ratios.reference())
     }
 
     pub(crate) fn calibration_for(&self, open: &OpenBlock, me: ValidatorId) -> Option<Calibration> {
-        self.ratios.calibration(me, open.reference_probe)
+        self.ratios.calibration(me, open.block.shard, open.reference_probe)
     }
 
     /// The ratio at the validator's usual probe. `None` before the start or its hello.
@@ -111,24 +141,63 @@ impl Ledger {
     /// however its author scales time and probe together.
     pub(crate) fn learn_trims(&mut self, accepted: &OpenBlock) {
         // Colluders would hold too many seats.
-        if 6 * self.roster.absent_count() > usize::from(self.rules.validators) {
+        if !rival("plain")
+            && !rival("no-absence-gate")
+            && 6 * self.roster.absent_count() > usize::from(self.rules.validators)
+        {
             return;
         }
-        let profiles = &mut self.ratios.profiles;
+        let Some(reference) = accepted.reference_probe else { return };
+        let (profiles, centre) = (&mut self.ratios.profiles, self.ratios.centre);
+        let shard_trims = &mut self.ratios.shard_trims[usize::from(accepted.block.shard)];
+        let finished = accepted.evidence.iter().filter(|report| report.finding == Finding::Valid);
+        // Each report's author, its time in trimmed probes, and what it adds to the median.
         let measure = |report: &Evidence| {
             let (index, probe) = (usize::from(report.validator), Log2::of(report.probe_ns.into()));
-            Some((index, Log2::of(report.time_us) - probe - profiles[index]?.trim_at(probe)?))
+            let (time, profile) = (Log2::of(report.time_us), profiles[index]?);
+            let trimmed = time - probe - profile.trim_at(probe)? - shard_trims[index].0;
+            let peer = if rival("plain") || rival("probed-average") {
+                time - reference
+            } else if rival("recentred") || rival("anchored") {
+                trimmed
+            } else {
+                time - probe
+            };
+            Some((
+                index,
+                if rival("plain") { time - profile.first_probe - profile.trim } else { trimmed },
+                peer,
+            ))
         };
-        let finished = accepted.evidence.iter().filter(|report| report.finding == Finding::Valid);
-        let measures: Vec<(usize, Log2)> = finished.filter_map(measure).collect();
-        let median = Log2::median(measures.iter().map(|&(_, measure)| measure).collect());
-        let Some((median, reference)) = median.zip(accepted.reference_probe) else { return };
+        let measures: Vec<_> = finished.filter_map(measure).collect();
+        let Some(median) = Log2::median(measures.iter().map(|m| m.2).collect()) else { return };
         let is_noise = median + reference < Log2::of(self.rules.floor_us);
         if is_noise || measures.len() < REPORTS_TO_LEARN_FROM {
             return;
         }
-        for (index, measure) in measures {
-            profiles[index].iter_mut().for_each(|profile| profile.learn(measure - median));
+        let agreeing = measures.iter().filter(|m| m.2.distance(median) <= Log2::of_fraction(4, 3));
+        if rival("agreement-gate") && 3 * agreeing.count() < 2 * measures.len() {
+            return;
+        }
+        let near =
+            measures.iter().map(|m| m.2).filter(|m| m.distance(median) <= Log2::of_fraction(3, 2));
+        let median =
+            if rival("two-pass") { Log2::median(near.collect()).unwrap_or(median) } else { median };
+        for (index, trimmed, _) in measures {
+            let (error, profile) = (trimmed - median - centre, profiles[index].as_mut().unwrap());
+            if rival("plain") {
+                let ratio = (950_000 + error.scale(50_000)).min(2_000_000);
+                profile.trim = profile.trim + Log2::of_fraction(ratio, 1_000_000);
+                continue;
+            }
+            let before = profile.trim;
+            profile.learn(error + shard_trims[index].0);
+            if rival("per-shard") {
+                let (trim, lessons) = &mut std::sync::Arc::make_mut(shard_trims)[index];
+                let rest = (error - (profile.trim - before)).within(Log2::of_fraction(4, 3));
+                *trim = (*trim + rest / i32::from(*lessons + 2)).within(Log2::of_fraction(3, 2));
+                *lessons = (*lessons + 1).min(6);
+            }
         }
     }
 
@@ -144,7 +213,15 @@ impl Ledger {
         let probes = self.ratios.probes();
         let median = Log2::median(probes.clone()).unwrap_or(reference.probe);
         let step = reference_step(reference.probe, median, &probes, elapsed_us);
-        reference.probe = if resets { median } else { reference.probe + step };
+        reference.probe = if resets {
+            median
+        } else {
+            if rival("plain") || rival("probed-average") {
+                reference.probe
+            } else {
+                reference.probe + step
+            }
+        };
         reference.reviewed_us = self.now_us;
 
         let was_adrift = reference.adrift;

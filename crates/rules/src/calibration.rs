@@ -15,6 +15,13 @@ const LESSON_MAX: Log2 = Log2::of_fraction(4, 3);
 /// A settled trim moves by this fraction of each lesson.
 const SETTLED_DIVISOR: u8 = 20;
 
+/// Whether this rival rule is being tried: LATTICE_RIVAL holds names, separated by commas.
+pub fn rival(name: &str) -> bool {
+    static NAMES: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("LATTICE_RIVAL").unwrap_or_default());
+    NAMES.split(',').any(|each| each == name)
+}
+
 /// What a validator needs from the ledger to work out its ratio for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Calibration {
@@ -31,6 +38,9 @@ impl Calibration {
     }
 
     pub fn ratio(&self, probe: Log2) -> Log2 {
+        if rival("plain") {
+            return self.profile.first_probe - self.reference + self.profile.trim;
+        }
         probe - self.reference + self.profile.trim_at(probe).unwrap_or_default()
     }
 }
@@ -42,6 +52,7 @@ pub struct Profile {
     pub probe: Log2,
     /// How much slower it is on blocks than its probe says, against the median machine.
     pub trim: Log2,
+    pub first_probe: Log2,
     /// Blocks learned from, counted until the trim has settled.
     lessons: u8,
     /// Its last probe was a hardware step away.
@@ -50,12 +61,13 @@ pub struct Profile {
 
 impl Profile {
     pub fn new(probe: Log2) -> Self {
-        Self { probe, trim: Log2::default(), lessons: 0, strayed: false }
+        Self { probe, first_probe: probe, trim: Log2::default(), lessons: 0, strayed: false }
     }
 
     /// C2: a trim holds only for the hardware that it was learned on.
     pub fn trim_at(&self, probe: Log2) -> Option<Log2> {
-        (probe.distance(self.probe) <= HARDWARE_STEP).then_some(self.trim)
+        (rival("plain") || rival("kept-trim") || probe.distance(self.probe) <= HARDWARE_STEP)
+            .then_some(self.trim)
     }
 
     /// C2: starts afresh at the second unusual probe in a row, and says whether it has.
@@ -78,7 +90,9 @@ impl Profile {
 
     /// Moves a learned trim. One that has learned nothing stays that of the median machine.
     pub fn shift(&mut self, by: Log2) {
-        if self.lessons > 0 {
+        if rival("probed-average") {
+            self.trim = self.trim + by;
+        } else if self.lessons > 0 {
             self.trim = (self.trim + by).within(TRIM_MAX);
         }
     }

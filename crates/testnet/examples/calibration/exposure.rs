@@ -81,7 +81,7 @@ impl<'a> Survey<'a> {
             let probe_ns = (MEDIAN_PROBE_NS * probe) as u32;
             Some((
                 *validator,
-                time / f64::from(ledger.calibration(*validator)?.ratio_ppm(probe_ns)?),
+                time / f64::from(ledger.calibration_on(*validator, shard)?.ratio_ppm(probe_ns)?),
             ))
         });
         let mut estimates: Vec<_> = estimates.collect();
