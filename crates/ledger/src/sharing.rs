@@ -4,7 +4,7 @@
 //! forecast, or a lie that causes one, costs time and nothing else.
 
 use crate::{
-    Call, Dispute, Effects, Ledger, OpenBlock,
+    Call, Dispute, Effects, Ledger, OpenBlock, SECOND_US,
     demand::{Depth, agreeing_reports, work_us},
     forecast::{Forecast, LaneState, Task},
 };
@@ -16,6 +16,8 @@ use std::{collections::BTreeMap, sync::Arc};
 const SPARE_DIVISOR: usize = 45;
 /// A dispute that lacks only one validator in this many has its last reports hurried.
 const FEW_DIVISOR: usize = 20;
+/// A quorum that has not settled a dispute in this time shows that any report may matter.
+const STUCK_US: u64 = 3 * SECOND_US;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Workplan {
@@ -33,6 +35,8 @@ pub(crate) struct Crew {
     is_urgent: bool,
     /// Whether idle lanes join in.
     takes_spares: bool,
+    /// When it first had a quorum of reports.
+    quorum_us: Option<u64>,
     queue: Queue,
     /// Its place in the queue: the order of admission, or before that of opening.
     turn: u64,
@@ -120,9 +124,9 @@ impl Ledger {
     /// Brings all but a crew's members up to date.
     fn review(&self, case: &Case, old: Option<Crew>, all: &[Case]) -> Crew {
         let (rules, Case { open, dispute, is_long }) = (&self.rules, case);
-        let (was_hurried, queue, turn, members) = match old {
-            Some(old) => (old.is_hurried, old.queue, old.turn, old.members),
-            None => (false, Queue::Shed, dispute.number, Vec::new()),
+        let (was_hurried, quorum_us, queue, turn, members) = match old {
+            Some(old) => (old.is_hurried, old.quorum_us, old.queue, old.turn, old.members),
+            None => (false, None, Queue::Shed, dispute.number, Vec::new()),
         };
         let age_us = self.now_us - dispute.opened_us;
         // W2
@@ -131,13 +135,14 @@ impl Ledger {
         let is_hurried = was_hurried || is_late || backlog.count() > 1;
         // W7
         let few = 1..=usize::from(rules.validators).div_ceil(FEW_DIVISOR);
-        let lacks_few = few.contains(&rules.quorum().saturating_sub(open.evidence.len()));
+        let lacking = rules.quorum().saturating_sub(open.evidence.len());
         Crew {
             depth: if is_hurried { Depth::hurried(rules) } else { self.full_depth(open) },
             is_hurried,
-            is_urgent: lacks_few && age_us >= rules.window_us / 3,
+            is_urgent: few.contains(&lacking) && age_us >= rules.window_us / 3,
             // Every node must verify each report, and in a storm that is the next bottleneck.
             takes_spares: all.len() == 1 || age_us >= rules.window_us / 7,
+            quorum_us: quorum_us.or((lacking == 0).then_some(self.now_us)),
             queue: match queue {
                 _ if dispute.settled_us.is_some() => Queue::Settled,
                 _ if !is_long => Queue::Quick,
@@ -162,12 +167,12 @@ impl Ledger {
         let expected = crew.members.iter().filter(|&&member| forecast.book(member, task)).count();
 
         let spare = usize::from(rules.validators) / SPARE_DIVISOR;
-        let wanted = match rules.quorum().saturating_sub(agreeing_reports(rules, open)) {
-            // A quorum agrees and that has not settled it, so any report may matter.
-            0 => usize::MAX,
-            missing if missing + spare > expected => missing + spare - expected,
-            _ => return,
-        };
+        let missing = rules.quorum().saturating_sub(agreeing_reports(rules, open));
+        let is_stuck = crew.quorum_us.is_some_and(|at_us| self.now_us >= at_us + STUCK_US);
+        let wanted = if is_stuck { usize::MAX } else { (missing + spare).saturating_sub(expected) };
+        if wanted == 0 {
+            return;
+        }
         let (recruits, finish_us) = forecast.soonest(wanted, task, &is_free);
         if crew.queue == Queue::Shed {
             if finish_us + rules.window_us * 2 / 7 > dispute.deadline_us && forecast.has_bookings()

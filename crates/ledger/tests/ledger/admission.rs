@@ -11,10 +11,10 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
     assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Refusal::OtherBlock.into()]);
     assert_eq!(net.log_one(report(0, rival.reference(), valid(1))), Refusal::OtherBlock.into());
 
-    net.wait(20);
+    net.wait(35);
     assert_eq!(net.log_one(entry(0)), Standing::Repeat);
     for slot in 1..200 {
-        assert_eq!(net.after(20 * SECOND, &[entry(slot)]).standings, [Standing::Admissible]);
+        assert_eq!(net.after(35 * SECOND, &[entry(slot)]).standings, [Standing::Admissible]);
     }
     assert_eq!(net.log_one(entry(0)), Refusal::SlotTooOld.into());
     assert_eq!(net.log_one(report(0, block(0, 0).reference(), valid(1))), Standing::Late);
@@ -27,7 +27,7 @@ fn a_flooding_shard_waits_and_others_do_not() {
     let flood: Vec<_> = (0..50).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
     assert_eq!(net.log(&flood).standings[6..], [Refusal::ShardBusy.into(); 44]);
     assert_eq!(net.log_one(Entry::Block(signed(block(1, 0)))), Standing::Admissible);
-    net.wait(20);
+    net.wait(35);
     assert!(net.ledger.wants(&flood[6]));
 }
 

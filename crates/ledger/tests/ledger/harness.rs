@@ -113,6 +113,7 @@ impl Net {
     pub fn backed(&mut self) -> (BlockRef, Vec<ValidatorId>) {
         let block = self.submit();
         let mut backers = self.backers(block);
+        backers.truncate(self.ledger.rules().backers.into());
         backers.sort();
         self.report_all(&backers, block, valid(400));
         (block, backers)

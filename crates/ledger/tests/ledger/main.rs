@@ -1,7 +1,9 @@
 mod admission;
 mod calibration;
 mod disputes;
+mod draws;
 mod harness;
 mod hostile;
 mod roster;
 mod routine;
+mod sharing;

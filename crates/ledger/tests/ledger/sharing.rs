@@ -1,0 +1,113 @@
+use crate::harness::*;
+use lattice_ledger::{Call, Duty};
+use lattice_protocol::*;
+
+const VALIDATORS: u16 = 90;
+
+fn net() -> Net {
+    Net::new(VALIDATORS, 1, 2)
+}
+
+fn unfinished() -> Reading {
+    reading(Finding::Unfinished, 2500)
+}
+
+fn duty(net: &Net, validator: ValidatorId, block: BlockRef) -> Option<Duty> {
+    net.ledger.agenda(validator).duties.into_iter().find(|duty| duty.reference == block)
+}
+
+fn called(net: &Net, block: BlockRef, call: Call) -> Vec<ValidatorId> {
+    (0..VALIDATORS).filter(|&v| duty(net, v, block).is_some_and(|d| d.call == call)).collect()
+}
+
+fn booked_duty(net: &Net, block: BlockRef) -> Duty {
+    duty(net, called(net, block, Call::Booked)[0], block).unwrap()
+}
+
+#[test]
+fn lanes_hurry_under_a_backlog_and_near_the_deadline() {
+    let mut net = net();
+    let (first, ..) = net.disputed();
+    assert_eq!(booked_duty(&net, first).depth_us, 2_500_000);
+    net.wait(24);
+    assert_eq!(booked_duty(&net, first).depth_us, 2_000_001);
+    let (second, ..) = net.disputed();
+    assert_eq!(booked_duty(&net, second).depth_us, 2_000_001);
+}
+
+#[test]
+fn a_depth_of_check_limit_is_the_plain_rule() {
+    let mut net = Net::cold(Rules { depth_us: 12 * SECOND, ..rules(VALIDATORS, 1, 2) });
+    net.greet(0..VALIDATORS);
+    let ((first, ..), _) = (net.disputed(), net.disputed());
+    assert_eq!(booked_duty(&net, first).depth_us, 12 * SECOND);
+}
+
+#[test]
+fn lanes_go_deeper_only_for_an_approval_that_they_can_refute() {
+    for (claim_ms, depth_us) in [(900, 2_500_000), (4000, 8_000_001), (6000, 2_500_000)] {
+        let mut net = net();
+        let (block, ..) = net.disputed();
+        net.log_one(report(net.checkers(block)[0], block, valid(claim_ms)));
+        assert_eq!(booked_duty(&net, block).depth_us, depth_us);
+    }
+}
+
+#[test]
+fn the_lanes_that_one_dispute_leaves_free_go_first_on_the_next() {
+    let mut net = net();
+    let (first, ..) = net.disputed();
+    let spares = called(&net, first, Call::Spare);
+    assert!((25..30).contains(&spares.len()));
+    let (second, ..) = net.disputed();
+    assert!(
+        spares.iter().all(|&v| net.open(second).has_reported(v) || duty(&net, v, second).is_some())
+    );
+}
+
+#[test]
+fn a_quick_dispute_goes_before_an_older_long_one() {
+    let mut net = net();
+    let ((long, ..), (quick, _)) = (net.disputed(), net.backed());
+    net.log_one(report(net.checkers(quick)[0], quick, reading(Finding::Invalid, 300)));
+    assert!(booked_duty(&net, quick).rank < booked_duty(&net, long).rank);
+}
+
+#[test]
+fn others_are_booked_in_place_of_lanes_that_stall() {
+    let mut net = net();
+    let (block, ..) = net.disputed();
+    let (crew, spares) = (called(&net, block, Call::Booked), called(&net, block, Call::Spare));
+    net.report_all(&crew[10..], block, unfinished());
+    assert_eq!(called(&net, block, Call::Spare), spares);
+    net.wait(10);
+    assert!(called(&net, block, Call::Spare).len() <= spares.len() - 10);
+}
+
+#[test]
+fn the_last_reports_of_an_ageing_dispute_are_urgent() {
+    let mut net = net();
+    let (block, ..) = net.disputed();
+    net.report_all(&net.unreported(block)[..55], block, unfinished());
+    assert_eq!(called(&net, block, Call::Urgent), [0; 0]);
+    net.wait(12);
+    assert!(called(&net, block, Call::Urgent).len() >= 3);
+}
+
+#[test]
+fn past_the_ceiling_the_newest_disputes_get_no_crew() {
+    let mut net = net();
+    let blocks: Vec<_> = (0..30).map(|_| net.disputed().0).collect();
+    let has_crew = |&block: &BlockRef| !called(&net, block, Call::Booked).is_empty();
+    assert!(blocks[..10].iter().all(has_crew));
+    assert!(!blocks[25..].iter().any(has_crew));
+}
+
+#[test]
+fn a_dead_third_is_waited_for_two_thirds_of_the_window() {
+    let mut net = net();
+    let (block, ..) = net.disputed();
+    net.report_all(&net.unreported(block)[..58], block, unfinished());
+    let seconds = (1..).find(|_| !net.wait(1).verdicts.is_empty());
+    assert_eq!(seconds, Some(25));
+}
