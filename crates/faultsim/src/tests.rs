@@ -8,6 +8,7 @@ use crate::{
     process::Process,
     run,
 };
+use lattice_ordering::TERM_VIEWS;
 use std::time::Duration;
 
 /// Honest machines with true clocks. The lowest numbers are healed.
@@ -44,16 +45,14 @@ fn an_empty_disk_catches_up_from_a_snapshot_and_is_then_needed() {
 
 #[test]
 fn a_hello_that_was_not_heard_for_a_minute_is_said_again() {
-    let mut plan = plan(4, 95_000, Vec::new());
-    // The last to lead, since a leader's own batch would take its hello.
-    let victim = usize::from(Keys::new(plan.seed, plan.validators).schedule.leader(25));
-    plan.healed = (0..3).map(|step| (victim + step) % 4).collect();
-    let cut = |pairs: [_; 4]| Fault::Partition { cut: pairs.into(), lasts: 95_000 };
-    plan.faults = vec![
-        (2000, cut([0, 1, 2, 3].map(|peer| (victim, peer)))),
-        (7000, cut([0, 1, 2, 3].map(|peer| (peer, victim)))),
-    ];
-    assert!(run(&Plan { style: Style::Chaos, ..plan }).unwrap().verdicts > 0);
+    // So many that it does not lead within the minute, or its own batch would take its hello.
+    let mut plan = plan(18, 70_000, Vec::new());
+    let last = Keys::new(plan.seed, plan.validators).schedule.leader(18 * TERM_VIEWS);
+    let last = usize::from(last);
+    plan.healed = (0..12).map(|step| (last + step) % 18).collect();
+    let cut = (0..18).map(|peer| (last, peer)).collect();
+    plan.faults = vec![(2000, Fault::Partition { cut, lasts: 70_000 })];
+    assert!(run(&plan).unwrap().verdicts > 0);
 }
 
 #[test]
