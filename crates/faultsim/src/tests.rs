@@ -56,8 +56,8 @@ fn a_hello_that_was_not_heard_for_a_minute_is_said_again() {
 }
 
 #[test]
-fn two_slow_censors_in_a_row_cannot_use_up_a_window() {
-    let mut plan = plan(7, 150_000, Vec::new());
+fn slow_censors_cannot_hold_the_log_for_long() {
+    let mut plan = plan(7, 60_000, Vec::new());
     let schedule = Keys::new(plan.seed, plan.validators).schedule;
     let gang: Vec<_> = schedule.successors(1).skip(2).take(2).collect();
     for &liar in &gang {
@@ -65,7 +65,8 @@ fn two_slow_censors_in_a_row_cannot_use_up_a_window() {
         plan.hosts[usize::from(liar)].lies = Some(lies);
     }
     plan.healed = (0..7).filter(|&index| plan.hosts[index].lies.is_none()).collect();
-    assert!(run(&plan).unwrap().disputes > 0);
+    let longest_ms = run(&plan).unwrap().longest_term_ms;
+    assert!((5000..12_000).contains(&longest_ms), "{longest_ms}");
 }
 
 #[test]

@@ -35,6 +35,7 @@ pub struct Summary {
     pub snapshots_installed: u64,
     pub disks_tested: u64,
     pub liars_shunned: u64,
+    pub longest_term_ms: u64,
     /// From the healing until the whole quorum served a verdict on every block.
     pub recovery_ms: u64,
 }
@@ -102,6 +103,7 @@ impl<'a> World<'a> {
             verdicts: verdicts.len() as u64,
             disputes: verdicts.iter().filter(|verdict| verdict.disputed).count() as u64,
             liars_shunned: self.conduct.liars_shunned,
+            longest_term_ms: self.history.longest_term_us() / 1000,
             recovery_ms: self.now - healed_at,
             ..self.summary
         })

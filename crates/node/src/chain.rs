@@ -7,7 +7,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_ledger::{Effects, Ledger};
-use lattice_ordering::Batch;
+use lattice_ordering::{Batch, TERM_VIEWS};
 use lattice_protocol::{Committee, Digest, Entry, Header, merkle::Frontier};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -21,6 +21,8 @@ pub const SNAPSHOT_HEIGHTS: u64 = 64;
 /// Bounds the batches kept for peers that are a little behind. Those since the latest snapshot
 /// are always kept.
 const RECENT_BYTES: usize = 2 << 20;
+/// Or a censor could stretch all eight views to their timeouts. Honest heights of 1.5 s fit.
+const LONGEST_TERM_US: u64 = 9_000_000;
 
 /// The ledger at a snapshot height, with that height's batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub struct State {
     pub drift: Drift,
     /// For this node's own proposals. Like the drift, it is no part of the agreed state.
     pub entry_limit: usize,
+    /// The log time of the first height of this leader's term, or of a snapshot within it.
+    term_began_us: u64,
     verdicts: Frontier,
     /// At a snapshot height.
     encoded: Option<Bytes>,
@@ -62,9 +66,19 @@ impl State {
             effects: Arc::default(),
             drift: Drift::none(now),
             entry_limit: MAX_ENTRIES,
+            term_began_us: header.time_us,
             verdicts,
             encoded: None,
         }
+    }
+
+    fn shares_term(&self, view: u64) -> bool {
+        self.header.view.div_ceil(TERM_VIEWS) == view.div_ceil(TERM_VIEWS)
+    }
+
+    /// Whether this height's leader has had its time, and may not go on to `view`.
+    pub fn ends_term_before(&self, view: u64) -> bool {
+        self.shares_term(view) && self.header.time_us - self.term_began_us >= LONGEST_TERM_US
     }
 
     /// Applies `body`, whose digest is `body_digest`, and works out the header that follows.
@@ -101,6 +115,7 @@ impl State {
             effects,
             drift,
             entry_limit,
+            term_began_us: if self.shares_term(view) { self.term_began_us } else { time_us },
             encoded,
             ..Self::at(header, ledger, verdicts, drift.seen)
         }

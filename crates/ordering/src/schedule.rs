@@ -5,7 +5,7 @@ use lattice_protocol::{Committee, Digest, ValidatorId, VoteKind};
 use std::sync::Arc;
 
 /// Views that one leader serves in a row: about four seconds. A dead leader costs one timeout a
-/// term, and nine censors in a row would be needed to outlast a dispute's window.
+/// term.
 pub const TERM_VIEWS: u64 = 8;
 
 #[derive(Clone, Debug)]

@@ -3,6 +3,7 @@
 use crate::{Millis, keys::Keys, process::Process};
 use anyhow::{Context, Result, ensure};
 use lattice_node::{Applied, Handle};
+use lattice_ordering::TERM_VIEWS;
 use lattice_protocol::{BlockRef, Finality, Header, Proof, ValidatorId, Verdict, merkle};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +34,14 @@ pub struct Reader {
 impl History {
     pub fn height(&self) -> u64 {
         self.headers.last_key_value().map_or(0, |(&height, _)| height)
+    }
+
+    /// The most log time from the first to the last height of one leader's term.
+    pub fn longest_term_us(&self) -> u64 {
+        let headers: Vec<_> = self.headers.values().collect();
+        let terms =
+            headers.chunk_by(|a, b| a.view.div_ceil(TERM_VIEWS) == b.view.div_ceil(TERM_VIEWS));
+        terms.map(|term| term[term.len() - 1].time_us - term[0].time_us).max().unwrap_or(0)
     }
 
     pub fn new_reader(&self) -> Reader {

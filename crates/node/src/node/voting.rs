@@ -61,6 +61,7 @@ impl Node {
                 }
             }
             Request::Propose { view, .. } if !self.overlay.may_vote(view) => {}
+            Request::Propose { view, .. } if state.ends_term_before(view) => {}
             Request::Propose { .. } if now < state.drift.seen + PACE => {
                 self.propose_at = Some(state.drift.seen + PACE);
                 return Some(request);
@@ -88,7 +89,7 @@ impl Node {
     /// `None` if it is too early to say.
     fn verify(&mut self, view: u64, parent: &State, digest: &Digest, now: Instant) -> Option<bool> {
         let Batch { header, body } = self.chain.batch(digest)?;
-        if header.view != view || header.parent != parent.digest {
+        if header.view != view || header.parent != parent.digest || parent.ends_term_before(view) {
             return Some(false);
         }
         if self.chain.state(digest).is_some() {
