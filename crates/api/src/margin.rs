@@ -4,7 +4,7 @@
 //! network: that warns an operator before there is a dispute to be slashed in.
 
 use crate::wire::{CountedReport, Margin, Side};
-use lattice_protocol::{Rules, ValidatorId};
+use lattice_protocol::{Role, Rules, ValidatorId};
 use lattice_rules::{Bounds, Claim};
 use std::collections::BTreeMap;
 
@@ -19,7 +19,9 @@ pub fn margin<'a>(
     let mine = reports.clone().filter(|report| report.validator == me);
     let mut blocks: BTreeMap<_, Vec<Claim>> =
         mine.map(|report| ((report.shard, report.slot), Vec::new())).collect();
-    for &CountedReport { shard, slot, validator, role, finding, estimate_us, .. } in reports {
+    // Backers report first and may all be lying, which would make an honest checker look wrong.
+    let telling = reports.filter(|report| report.role != Role::Backer || report.validator == me);
+    for &CountedReport { shard, slot, validator, role, finding, estimate_us, .. } in telling {
         if let Some(claims) = blocks.get_mut(&(shard, slot)) {
             claims.push(Claim { validator, role, finding, estimate_us });
         }
@@ -35,8 +37,7 @@ pub fn margin<'a>(
 }
 
 fn nearest_bound(rules: &Rules, me: ValidatorId, claims: &[Claim]) -> Option<(Side, f64)> {
-    // Backers report first, and may all be lying, so early reports alone would mislead.
-    if claims.len() < LEAST_REPORTS.max(2 * usize::from(rules.backers)).min(rules.quorum()) {
+    if claims.len() < LEAST_REPORTS {
         return None;
     }
     let bounds = Bounds::at_rank(rules, claims, (2 * claims.len()).div_ceil(3))?;
@@ -48,22 +49,24 @@ fn nearest_bound(rules: &Rules, me: ValidatorId, claims: &[Claim]) -> Option<(Si
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_protocol::{Finding, Role};
+    use lattice_protocol::Finding;
 
-    /// Validator 0's margin, given its estimates on blocks that nine others put at 400 ms.
+    /// Validator 0's margin, given its estimates on blocks that four other checkers put at 400 ms
+    /// and five backers at 1 ms.
     fn margin_of(estimates_ms: &[u64]) -> Option<Margin> {
         let report = |slot, validator, estimate_ms: u64| CountedReport {
             height: 1,
             shard: 0,
             slot,
             validator,
-            role: Role::Checker,
+            role: if validator < 5 { Role::Checker } else { Role::Backer },
             finding: Finding::Valid,
             estimate_us: estimate_ms * 1000,
             ratio_ppm: 1_000_000,
         };
         let blocks = (0..).zip(estimates_ms).flat_map(|(slot, &mine)| {
-            (0..10).map(move |v| report(slot, v, if v == 0 { mine } else { 400 }))
+            let estimates = [mine, 400, 400, 400, 400, 1, 1, 1, 1, 1];
+            (0..).zip(estimates).map(move |(validator, ms)| report(slot, validator, ms))
         });
         margin(&Rules::default(), 0, blocks.collect::<Vec<_>>().iter())
     }
