@@ -84,7 +84,7 @@ fn rows<'a>(
     let row = |(role, name): (Role, &'static str)| {
         let members: Vec<_> = reports.iter().filter(|report| report.role == role).collect();
         let count = members.len() as f64;
-        let spread = (count * NAME_HEIGHT).min(10.0 * count.sqrt() + 28.0).clamp(24.0, 190.0);
+        let spread = (count * NAME_HEIGHT).min(4.0 * count.sqrt() + 72.0).clamp(24.0, 190.0);
         let top = bottom;
         bottom += spread + 2.0 * ROW_PADDING;
         let point = |(index, report): (usize, &'a Evidence)| {

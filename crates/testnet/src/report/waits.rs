@@ -80,7 +80,7 @@ pub fn plot(records: &Records) -> Markup {
 
 /// A bar for the event's span, with a line up through the waits where it starts and ends.
 fn fault(records: &Records, event: &Event, across: &Scale, top: f64) -> Markup {
-    const FILL: &str = "#e7ebf1";
+    const FILL: &str = "#d9e0ea";
     const EDGE: &str = "#aab3c0";
     const TEXT_WIDTH: f64 = 280.0;
     let start = across.at(event.at.as_secs_f64());
@@ -98,7 +98,7 @@ fn fault(records: &Records, event: &Event, across: &Scale, top: f64) -> Markup {
                 g stroke-dasharray="2 3" { (vertical(x, (TOP, BOTTOM), EDGE)) }
             }
             rect x=(start) y=(top) width=((end - start).max(2.0).round()) height=(EVENT_HEIGHT - 4.0)
-                rx="3" fill=(FILL) stroke=(EDGE) {}
+                rx="3" fill=(FILL) {}
             (label(x, top + 13.0, anchor, colour::INK, &text))
         }
     }
