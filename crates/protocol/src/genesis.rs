@@ -6,7 +6,8 @@ use crate::{
 };
 use blst::{MultiPoint, blst_p2_affine, min_sig};
 use commonware_codec::DecodeExt;
-use commonware_cryptography::{BatchEntry, BatchVerifier, Verifier, ed25519};
+use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
+use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use utoipa::ToSchema;
@@ -132,18 +133,18 @@ impl Genesis {
 pub struct Committee {
     genesis: Genesis,
     id: Digest,
-    signing_keys: Vec<ed25519::PublicKey>,
-    producer_keys: Vec<ed25519::PublicKey>,
+    signing_keys: Vec<VerifyingKey>,
+    producer_keys: Vec<VerifyingKey>,
     voting_keys: Vec<min_sig::PublicKey>,
     voting_key_sum: min_sig::AggregatePublicKey,
 }
 
 /// An entry's signature, what it should cover, and the error if it does not.
 struct Claim<'a> {
-    key: &'a ed25519::PublicKey,
+    key: &'a VerifyingKey,
     namespace: &'static [u8],
     message: Vec<u8>,
-    signature: ed25519::Signature,
+    signature: signing::Signature,
     error: SignatureError,
 }
 
@@ -154,8 +155,8 @@ impl Claim<'_> {
     }
 }
 
-fn decode_signature(signature: &Signature) -> ed25519::Signature {
-    ed25519::Signature::decode(signature.0.to_vec()).expect("any 64 bytes decode")
+fn decode_signature(signature: &Signature) -> signing::Signature {
+    signing::Signature::decode(signature.0.to_vec()).expect("any 64 bytes decode")
 }
 
 fn sum(keys: impl Iterator<Item = min_sig::PublicKey>) -> Option<min_sig::AggregatePublicKey> {
@@ -168,7 +169,11 @@ impl Committee {
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let decode = |owner, (index, key): (usize, &HexBytes<32>)| {
-            ed25519::PublicKey::decode(key.0.to_vec()).map_err(|_| GenesisError::Key(owner, index))
+            // A `VerifyingKey` takes any bytes, and only fails each signature later.
+            let point = ed25519::PublicKey::decode(key.0.to_vec());
+            point
+                .and(VerifyingKey::decode(key.0.to_vec()))
+                .map_err(|_| GenesisError::Key(owner, index))
         };
         let identities = || genesis.validators.iter().map(|member| &member.identity);
         let signing_keys = identities().map(|identity| &identity.signing_key).enumerate();
@@ -202,7 +207,7 @@ impl Committee {
         &self.id
     }
 
-    pub fn signing_keys(&self) -> &[ed25519::PublicKey] {
+    pub fn signing_keys(&self) -> &[VerifyingKey] {
         &self.signing_keys
     }
 
@@ -215,7 +220,7 @@ impl Committee {
 
     fn claim<'a, T: Statement>(
         &self,
-        key: &'a ed25519::PublicKey,
+        key: &'a VerifyingKey,
         signed: &Signed<T>,
         error: SignatureError,
     ) -> Claim<'a> {
@@ -267,7 +272,7 @@ impl Committee {
             entries.iter().map(|entry| self.entry_claim(entry)).collect();
         let Ok(claims) = claims else { return false };
         claims.is_empty()
-            || ed25519::PublicKey::verify_batch(
+            || VerifyingKey::verify_batch(
                 &mut rand::rng(),
                 &claims,
                 |_, claim| BatchEntry {

@@ -2,7 +2,7 @@
 
 use crate::{Beacon, BlsSignature, Digest, HexBytes, Signed, Statement, VoteSignature, bls};
 use commonware_codec::DecodeExt;
-use commonware_cryptography::{Signer, ed25519};
+use commonware_cryptography_curve25519::signing::SigningKey;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use utoipa::ToSchema;
@@ -46,7 +46,7 @@ impl Identity {
 #[derive(Clone)]
 pub struct Secret {
     seed: HexBytes<32>,
-    signing: ed25519::PrivateKey,
+    signing: SigningKey,
     voting: blst::min_sig::SecretKey,
     link: x25519_dalek::StaticSecret,
     draw: schnorrkel::Keypair,
@@ -59,7 +59,7 @@ impl Secret {
 
     pub fn from_seed(seed: HexBytes<32>) -> Self {
         let derive = |purpose: &[u8]| Digest::of(&[purpose, &seed.0]).0;
-        let signing = ed25519::PrivateKey::decode(derive(b"lattice-signing-key").to_vec());
+        let signing = SigningKey::decode(derive(b"lattice-signing-key").to_vec());
         let voting = blst::min_sig::SecretKey::key_gen(&derive(b"lattice-voting-key"), &[]);
         Self {
             seed,
@@ -96,7 +96,7 @@ impl Secret {
     }
 
     pub fn signing_key(&self) -> HexBytes<32> {
-        HexBytes(self.signing.public_key().as_ref().try_into().expect("32 bytes"))
+        HexBytes(self.signing.verifying_key().as_ref().try_into().expect("32 bytes"))
     }
 
     pub fn identity(&self) -> Identity {

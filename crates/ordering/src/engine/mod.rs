@@ -15,7 +15,8 @@ use commonware_consensus::{
     simplex::{self, config},
     types::{Epoch, ViewDelta},
 };
-use commonware_cryptography::{ed25519::PublicKey, sha256};
+use commonware_cryptography::sha256;
+use commonware_cryptography_curve25519::signing::VerifyingKey as PublicKey;
 use commonware_runtime::{Spawner, buffer::paged::CacheRef};
 use commonware_utils::{NZDuration, NZU16, NZUsize};
 use context::Context;

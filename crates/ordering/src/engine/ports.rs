@@ -16,7 +16,8 @@ use commonware_consensus::{
     },
     types::{Participant, Round, TermLength, ViewDelta},
 };
-use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
+use commonware_cryptography::sha256::Digest;
+use commonware_cryptography_curve25519::signing::VerifyingKey as PublicKey;
 use commonware_p2p::{
     BlockedSubscription, Blocker, CheckedSender, LimitedSender, Message, Receiver, Recipients,
 };

@@ -15,9 +15,9 @@ use commonware_consensus::{
 use commonware_cryptography::{
     Digest,
     certificate::{self, AssemblyError, Attestation, Membership, Verification},
-    ed25519::PublicKey,
     sha256,
 };
+use commonware_cryptography_curve25519::signing::VerifyingKey as PublicKey;
 use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set, sequence::FixedBytes};
 use lattice_protocol::{Certificate, HexBytes, Secret, Signers, ValidatorId, VoteKind};
