@@ -10,6 +10,9 @@ const FAIR_SHARE: usize = 16;
 const MAX_PER_PEER: usize = 1024;
 /// Past this, a peer gets only its fair share.
 const ROOMY: usize = 8 * MAX_ENTRIES;
+/// Stragglers only fill a batch up to this size. Every validator checks every entry, and they are
+/// a third of a dispute's reports.
+const CALM_ENTRIES: usize = 500;
 /// How often a selection is made again without the forgers found in it.
 const MAX_RETRIES: usize = 2;
 
@@ -33,17 +36,25 @@ enum Urgency {
     Routine,
     /// By the dispute's number, since half a quorum on each of two disputes settles neither.
     Dispute(u64),
-    /// The outcome is known already.
+    /// The outcome does not need it. It may still show up a lying witness.
     Straggler,
 }
 
-fn urgency(entry: &Entry, ledger: &Ledger) -> Urgency {
+/// `ahead` counts, by dispute, the reports that have been ranked before this one.
+fn urgency(entry: &Entry, ledger: &Ledger, ahead: &mut BTreeMap<u64, usize>) -> Urgency {
     let Entry::Report(report) = entry else { return Urgency::Routine };
-    let block = report.message.block;
-    match ledger.open_block(block.shard, block.slot).and_then(|open| open.dispute()) {
-        None => Urgency::Routine,
-        Some(dispute) if dispute.settled_us.is_some() => Urgency::Straggler,
-        Some(dispute) => Urgency::Dispute(dispute.number),
+    let open = ledger.open_block(report.message.block.shard, report.message.block.slot);
+    let Some((open, dispute)) = open.and_then(|open| Some((open, open.dispute()?))) else {
+        return Urgency::Routine;
+    };
+    // A quorum of witnesses settles it, unless some lie. Then the next batch takes all the rest.
+    let (quorum, counted) = (ledger.rules().quorum(), open.evidence.len());
+    let enough = quorum + usize::from(ledger.rules().backers) + quorum / 40;
+    let ahead = ahead.entry(dispute.number).and_modify(|ahead| *ahead += 1).or_default();
+    if dispute.settled_us.is_some() || (counted < enough && counted + *ahead >= enough) {
+        Urgency::Straggler
+    } else {
+        Urgency::Dispute(dispute.number)
     }
 }
 
@@ -105,11 +116,11 @@ impl Pool {
     /// The most urgent entries, by sender. Among equals, each peer's first comes before anyone's
     /// second, and a validator's own before those that it passes on.
     fn choose(&self, ledger: &Ledger, limit: usize) -> BTreeMap<ValidatorId, Vec<Entry>> {
-        let mut ranked = Vec::new();
+        let (mut ranked, mut ahead) = (Vec::new(), BTreeMap::new());
         for (&peer, queue) in &self.queues {
             let mut turns: BTreeMap<Urgency, usize> = BTreeMap::new();
             for entry in queue {
-                let urgency = urgency(entry, ledger);
+                let urgency = urgency(entry, ledger, &mut ahead);
                 let turn = turns.entry(urgency).and_modify(|turn| *turn += 1).or_default();
                 let is_passed_on = entry.validator().is_some_and(|signer| signer != peer);
                 ranked.push(((urgency, is_passed_on, *turn), peer, entry));
@@ -118,9 +129,11 @@ impl Pool {
         ranked.sort_by_key(|&(rank, ..)| rank);
         let (mut subjects, mut chosen) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let distinct = ranked.into_iter().filter(|(.., entry)| subjects.insert(subject(entry)));
-        distinct
-            .take(limit)
-            .for_each(|(_, peer, entry)| chosen.entry(peer).or_default().push(*entry));
+        for (taken, ((urgency, ..), peer, entry)) in distinct.take(limit).enumerate() {
+            if urgency < Urgency::Straggler || taken < CALM_ENTRIES {
+                chosen.entry(peer).or_default().push(*entry);
+            }
+        }
         chosen
     }
 }
