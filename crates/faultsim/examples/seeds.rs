@@ -56,7 +56,7 @@ fn try_seed(seed: u64) -> Option<Summary> {
         }
         Err(error) => {
             println!(
-                "seed {seed} FAILED {error:#}\n  replay: cargo run --example seeds -- {seed} --log info"
+                "seed {seed} FAILED {error:#}\n  replay: cargo run -p lattice-faultsim --example seeds -- {seed} --log info"
             );
             None
         }
