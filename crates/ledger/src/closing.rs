@@ -1,10 +1,11 @@
 //! When a dispute closes (D2).
 
-use crate::{Dispute, Effects, Ledger, OpenBlock, Phase, SECOND_US};
+use crate::{Dispute, Effects, Ledger, OpenBlock, Phase, SECOND_US, Validator};
 use lattice_protocol::BlockRef;
 use lattice_rules::{Bounds, Claim};
 
 /// How long stragglers get once the outcome is settled, so that lying witnesses are caught too.
+/// While another dispute is open, they have better things to do.
 const STRAGGLER_WAIT_US: u64 = SECOND_US;
 
 impl Ledger {
@@ -14,7 +15,8 @@ impl Ledger {
         let all_reported = open.evidence.len() == usize::from(self.rules.validators);
         let settled_us =
             self.is_settled(open, &dispute).then(|| dispute.settled_us.unwrap_or(self.now_us));
-        let waited = settled_us.is_some_and(|at_us| self.now_us >= at_us + STRAGGLER_WAIT_US);
+        let wait_us = if self.open_disputes() == 1 { STRAGGLER_WAIT_US } else { 0 };
+        let waited = settled_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
         if all_reported || waited || self.now_us >= dispute.deadline_us {
             self.close_dispute(block, effects);
         } else if settled_us != dispute.settled_us {
@@ -23,16 +25,16 @@ impl Ledger {
         }
     }
 
-    /// After two-thirds of the window, lanes that have stalled are no longer waited for. With a
-    /// third down, every dispute could otherwise still turn on their reports until its very end.
+    /// After two-thirds of the window, those who have answered nothing for half a window are no
+    /// longer waited for. With a third down, every dispute would otherwise last its whole window.
     fn awaited_reports(&self, open: &OpenBlock, dispute: &Dispute) -> usize {
-        let validators = self.rules.validators;
-        if self.now_us < dispute.opened_us + self.rules.window_us * 2 / 3 {
-            return usize::from(validators) - open.evidence.len();
+        let window_us = self.rules.window_us;
+        if self.now_us < dispute.opened_us + window_us * 2 / 3 {
+            return usize::from(self.rules.validators) - open.evidence.len();
         }
-        let is_live = |validator| !self.workplan.has_stalled(validator);
-        let reported = open.evidence.iter().filter(|report| is_live(report.validator)).count();
-        (0..validators).filter(|&validator| is_live(validator)).count() - reported
+        let is_live = |validator: &&Validator| validator.answered_us + window_us / 2 > self.now_us;
+        let reporters = open.evidence.iter().map(|r| &self.validators()[usize::from(r.validator)]);
+        self.validators().iter().filter(is_live).count() - reporters.filter(is_live).count()
     }
 
     /// Whether no missing report could change the decision, or the slash of a backer or objector.

@@ -11,6 +11,8 @@ use lattice_rules::sampling::APPROVAL_WEIGHT;
 const FURTHER_BACKERS: usize = 17;
 /// A validator that is answering other blocks gets this many times the patience.
 const BUSY_PATIENCE: u64 = 3;
+/// When this many backers are all silent, the fault is more likely the log's than theirs.
+const UNLIKELY_SILENCE: usize = 5;
 /// The seats for each validator at which the ledger holds back a shard's next block.
 const SEATS_PER_LANE: usize = 4;
 
@@ -51,6 +53,15 @@ impl Ledger {
 
     /// A pass is replaced by one draw. Silence is replaced by two, since it costs a wait each time.
     pub(crate) fn backers_to_draw(&self, open: &OpenBlock) -> usize {
+        let all_silent = open.backers.iter().all(|seat| seat.answer == Answer::Awaited);
+        let long_wait_us = BUSY_PATIENCE * patience_us(&self.rules);
+        let is_recent = |seat: &Seat| self.now_us < seat.drawn_us + long_wait_us;
+        if all_silent
+            && open.backers.len() >= UNLIKELY_SILENCE
+            && open.backers.iter().any(is_recent)
+        {
+            return 0;
+        }
         let missing = usize::from(self.rules.backers) - open.reports_as(Role::Backer).count();
         let overdue = |seat: &Seat| self.is_overdue(seat, self.now_us);
         let hopeful = self.possible_backers(open).filter(|seat| !overdue(seat)).count();

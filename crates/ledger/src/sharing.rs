@@ -52,8 +52,6 @@ enum Queue {
     Long,
     /// Not admitted, since a quorum could not finish it in time.
     Shed,
-    /// Only waits for stragglers.
-    Settled,
 }
 
 impl Workplan {
@@ -64,10 +62,6 @@ impl Workplan {
 
     pub fn crew(&self, dispute: &Dispute) -> &Crew {
         &self.crews[&dispute.number]
-    }
-
-    pub fn has_stalled(&self, validator: ValidatorId) -> bool {
-        self.lanes[usize::from(validator)].has_stalled
     }
 }
 
@@ -103,7 +97,8 @@ impl Ledger {
             lanes[usize::from(report.validator)].has_stalled = false;
         }
         let cases: Vec<Case> = self.open_blocks().filter_map(|open| self.case(open)).collect();
-        let review = |case| (case, self.review(case, old.remove(&case.dispute.number), &cases));
+        let is_alone = cases.len() == 1;
+        let review = |case| (case, self.review(case, old.remove(&case.dispute.number), is_alone));
         let mut reviewed: Vec<(&Case, Crew)> = cases.iter().map(review).collect();
         reviewed.sort_by_key(|(_, crew)| crew.rank());
 
@@ -122,7 +117,7 @@ impl Ledger {
     }
 
     /// Brings all but a crew's members up to date.
-    fn review(&self, case: &Case, old: Option<Crew>, all: &[Case]) -> Crew {
+    fn review(&self, case: &Case, old: Option<Crew>, is_alone: bool) -> Crew {
         let (rules, Case { open, dispute, is_long }) = (&self.rules, case);
         let (was_hurried, quorum_us, queue, turn, members) = match old {
             Some(old) => (old.is_hurried, old.quorum_us, old.queue, old.turn, old.members),
@@ -130,9 +125,8 @@ impl Ledger {
         };
         let age_us = self.now_us - dispute.opened_us;
         // W2
-        let backlog = all.iter().filter(|case| case.is_long && case.dispute.settled_us.is_none());
         let is_late = self.now_us + rules.window_us / 3 >= dispute.deadline_us;
-        let is_hurried = was_hurried || is_late || backlog.count() > 1;
+        let is_hurried = was_hurried || is_late || !is_alone;
         // W7
         let few = 1..=usize::from(rules.validators).div_ceil(FEW_DIVISOR);
         let lacking = rules.quorum().saturating_sub(open.evidence.len());
@@ -141,10 +135,9 @@ impl Ledger {
             is_hurried,
             is_urgent: few.contains(&lacking) && age_us >= rules.window_us / 3,
             // Every node must verify each report, and in a storm that is the next bottleneck.
-            takes_spares: all.len() == 1 || age_us >= rules.window_us / 7,
+            takes_spares: is_alone || age_us >= rules.window_us / 7,
             quorum_us: quorum_us.or((lacking == 0).then_some(self.now_us)),
             queue: match queue {
-                _ if dispute.settled_us.is_some() => Queue::Settled,
                 _ if !is_long => Queue::Quick,
                 Queue::Shed => Queue::Shed,
                 _ => Queue::Long,
@@ -157,9 +150,6 @@ impl Ledger {
     /// W4 and W6: books lanes until a quorum of like reports can be expected.
     fn staff(&self, case: &Case, crew: &mut Crew, forecast: &mut Forecast, admissions: &mut u64) {
         let (rules, Case { open, dispute, .. }) = (&self.rules, case);
-        if crew.queue == Queue::Settled {
-            return crew.members.clear();
-        }
         let task = Task { dispute: dispute.number, work_us: work_us(open, crew.depth) };
         let mut is_free = vec![true; rules.validators.into()];
         open.evidence.iter().for_each(|report| is_free[usize::from(report.validator)] = false);

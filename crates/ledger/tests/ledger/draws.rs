@@ -63,3 +63,13 @@ fn blocks_that_age_together_are_not_all_disputed_at_once() {
     assert_eq!(net.wait(20).opened.len(), 4);
     assert_eq!(net.wait(15).opened.len(), 6);
 }
+
+#[test]
+fn a_stalled_log_does_not_use_up_the_backer_draws() {
+    let mut net = Net::new(900, 3, 30);
+    let block = net.submit();
+    net.wait(8);
+    assert_eq!(net.backers(block).len(), 5);
+    net.wait(1);
+    assert_eq!(net.backers(block).len(), 13);
+}

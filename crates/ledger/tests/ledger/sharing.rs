@@ -111,3 +111,25 @@ fn a_dead_third_is_waited_for_two_thirds_of_the_window() {
     let seconds = (1..).find(|_| !net.wait(1).verdicts.is_empty());
     assert_eq!(seconds, Some(25));
 }
+
+#[test]
+fn a_validator_that_still_answers_is_waited_for_to_the_end() {
+    let mut net = net();
+    let (block, ..) = net.disputed();
+    let rest = net.unreported(block);
+    net.report_all(&rest[..58], block, unfinished());
+    net.wait(20);
+    let (other, ..) = net.disputed();
+    net.report_all(&rest[58..63], other, unfinished());
+    let seconds = (21..).find(|_| !net.wait(1).verdicts.is_empty());
+    assert_eq!(seconds, Some(35));
+}
+
+#[test]
+fn stragglers_are_waited_for_only_in_a_lone_dispute() {
+    let mut net = net();
+    let ((first, ..), (second, ..)) = (net.disputed(), net.disputed());
+    let mut settle = |block| net.report_all(&net.unreported(block)[..59], block, unfinished());
+    assert_eq!((settle(first).verdicts.len(), settle(second).verdicts.len()), (1, 0));
+    assert_eq!(net.wait(1).verdicts.len(), 1);
+}
