@@ -8,8 +8,8 @@ from checker.record import BadInput, Record
 
 def check_record(record: Record, outside_outages: list[timing.Period]) -> Findings:
     history = History(record)
-    if not any(exchange.status for exchange in history.exchanges):
-        raise BadInput("no node answered in this record, so it shows nothing")
+    if not history.sightings:
+        raise BadInput("no node served a verdict in this record, so it shows no promise to hold")
     findings = Findings()
     for module in (proofs, agreement, rule, receipts, events, honesty):
         module.check(history, findings)

@@ -24,10 +24,11 @@ class Checks(unittest.TestCase):
                     doctor(sample)
                     self.assertIn(check, check_record(sample.record(), []).broken())
 
-    def test_a_record_without_answers_is_refused(self) -> None:
+    def test_a_record_without_verdicts_is_refused(self) -> None:
         sample = Sample()
-        sample.exchanges = {"refused": get(0, 1, "/v1/status", "refused", status=None)}
-        with self.assertRaisesRegex(BadInput, "no node answered"):
+        sample.exchanges = {"unready": get(0, 1, "/v1/verdicts/0/0", {}, status=503)}
+        sample.events = []
+        with self.assertRaisesRegex(BadInput, "no node served a verdict"):
             check_record(sample.record(), [])
 
     def test_a_lie_excuses_a_slash_only_while_its_event_is_on(self) -> None:
