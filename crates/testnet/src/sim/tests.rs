@@ -3,6 +3,7 @@ use crate::{
     scenario::{BuiltIn, Scenario},
     summary::Summary,
 };
+use lattice_protocol::{Decision, Finding};
 
 const NETWORK: &str = "
     duration = '90s'
@@ -69,4 +70,38 @@ fn false_objections_keep_to_their_rate() {
     let summary =
         Summary::of(&with_event("group = 'many'\nkind = 'false-invalid'\nper_minute = 3"));
     assert_eq!((summary.false_objections, summary.false_objections_slashed), (4, 4));
+}
+
+#[test]
+fn sudden_hardware_changes_slash_no_one_and_silence_no_one() {
+    let objections =
+        "[[event]]\nat = '10s'\nkind = 'false-timeouts'\ngroup = 'few'\nper_minute = 6";
+    for factor in [0.3, 3.0] {
+        let change = format!("group = 'many'\nkind = 'hardware-change'\nfactor = {factor:?}");
+        let summary = Summary::of(&with_event(&format!("{change}\n{objections}")));
+        assert!(summary.promises_held && summary.false_objections > 0, "{summary}");
+        assert_eq!((summary.honest_objections, summary.executions_withheld), (0, 0), "{summary}");
+    }
+}
+
+#[test]
+fn a_report_beyond_the_factor_is_slashed_and_a_co_scaled_one_moves_nothing() {
+    let objections =
+        "[[event]]\nat = '10s'\nkind = 'false-timeouts'\ngroup = 'many'\nper_minute = 3";
+    let slashed_share = |kind| {
+        let records =
+            with_event(&format!("group = 'few'\nkind = '{kind}'\nfactor = 4.0\n{objections}"));
+        let accepted = records.verdicts.iter().filter(|v| v.decision == Decision::Accept);
+        let lies = accepted.flat_map(|verdict| {
+            let liars = verdict.reports.iter().filter(|report| {
+                report.finding == Finding::Valid
+                    && records.plan.groups["few"].contains(&report.validator)
+            });
+            liars.map(|liar| f64::from(u8::from(verdict.slashed.contains(&liar.validator))))
+        });
+        let (lies, summary): (Vec<f64>, _) = (lies.collect(), Summary::of(&records));
+        assert!(summary.promises_held && summary.estimate_shift.unwrap() < 1.1, "{summary}");
+        lies.iter().sum::<f64>() / lies.len() as f64
+    };
+    assert_eq!((slashed_share("misreport"), slashed_share("co-scale")), (1.0, 0.0));
 }
