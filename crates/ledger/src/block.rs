@@ -18,6 +18,8 @@ pub struct OpenBlock {
     pub evidence: Vec<Evidence>,
     /// The authors of `evidence`, packed so that looking one up is quick.
     reporters: Vec<ValidatorId>,
+    /// Kept, since every report in a dispute is held against it.
+    backed_estimate_us: u64,
     /// Where this phase's seats come from, once the first are drawn.
     pub(crate) draw: Option<Draw>,
     /// The reference at its first draw. All its reports use this one, so that a move of the
@@ -70,6 +72,7 @@ impl OpenBlock {
             checkers: Vec::new(),
             evidence: Vec::new(),
             reporters: Vec::new(),
+            backed_estimate_us: 0,
             draw: None,
             reference_probe: None,
         }
@@ -96,7 +99,7 @@ impl OpenBlock {
 
     /// The highest estimate that a backer vouched for, or 0 before any has.
     pub fn backed_estimate_us(&self) -> u64 {
-        self.reports_as(Role::Backer).map(|report| report.estimate_us).max().unwrap_or(0)
+        self.backed_estimate_us
     }
 
     pub fn awaits_backer(&self, validator: ValidatorId) -> bool {
@@ -109,6 +112,9 @@ impl OpenBlock {
 
     pub(crate) fn count(&mut self, report: Evidence) {
         self.answer(report.validator, Answer::Reported);
+        if report.role == Role::Backer {
+            self.backed_estimate_us = self.backed_estimate_us.max(report.estimate_us);
+        }
         self.reporters.push(report.validator);
         self.evidence.push(report);
     }

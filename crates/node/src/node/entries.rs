@@ -4,8 +4,21 @@ use super::Node;
 use crate::{Message, NodeError, handle::Submission, record::Record};
 use lattice_execution::Output;
 use lattice_ordering::TERM_VIEWS;
-use lattice_protocol::{Entry, Hello, Pass, Report, ValidatorId};
+use lattice_protocol::{Digest, Entry, Hello, Pass, Report, ValidatorId};
+use std::time::Duration;
 use tokio::time::Instant;
+
+/// How often the outbox is looked at while nothing changes, for the sake of retries.
+const TENDED_AT_LEAST_EVERY: Duration = Duration::from_millis(350);
+
+/// All that decides what becomes of the outbox's entries, but for time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Situation {
+    settled: Digest,
+    tip: Digest,
+    next_proposal: u64,
+    pending: usize,
+}
 
 impl Node {
     /// The lane works from the newest executed batch. Waiting for it to be final would cost every
@@ -57,12 +70,33 @@ impl Node {
         })
     }
 
+    /// Looks up every pending entry in the ledger, which in a storm is too dear for every tick.
+    pub(super) fn tend_entries(&mut self, now: Instant) -> Result<(), NodeError> {
+        let is_current =
+            |(situation, at)| situation == self.situation() && now - at < TENDED_AT_LEAST_EVERY;
+        if !self.tended.is_some_and(is_current) {
+            self.review_outbox()?;
+            self.offer_entries(now);
+            self.tended = Some((self.situation(), now));
+        }
+        Ok(())
+    }
+
+    fn situation(&self) -> Situation {
+        Situation {
+            settled: self.chain.settled().digest,
+            tip: self.chain.tip().digest,
+            next_proposal: self.overlay.next_proposal(),
+            pending: self.outbox.len(),
+        }
+    }
+
     pub(super) fn on_submission(&mut self, Submission { entry, reply }: Submission) {
         self.outbox.add_from_client(entry, reply, self.chain.tip().header.time_us);
         self.may_advance = true;
     }
 
-    pub(super) fn review_outbox(&mut self) -> Result<(), NodeError> {
+    fn review_outbox(&mut self) -> Result<(), NodeError> {
         if !self.is_ready() {
             return Ok(());
         }
@@ -75,7 +109,7 @@ impl Node {
         }
     }
 
-    pub(super) fn offer_entries(&mut self, now: Instant) {
+    fn offer_entries(&mut self, now: Instant) {
         if !self.leads_soon() {
             self.pool.clear();
         }

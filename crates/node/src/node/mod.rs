@@ -72,6 +72,8 @@ pub struct Node {
     outputs: mpsc::Receiver<Output>,
     /// The last state that the lane was shown.
     shown: Digest,
+    /// What the outbox was last tended for, and when.
+    tended: Option<(entries::Situation, Instant)>,
     /// Something happened that may let the chain, a request or an entry move on.
     may_advance: bool,
 }
@@ -118,6 +120,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         worker,
         outputs,
         shown: Digest::default(),
+        tended: None,
         may_advance: true,
     };
     node.settle()?;
@@ -189,8 +192,7 @@ impl Node {
         self.fetch(final_gap.or(request_gap), now);
         self.publish(now);
         self.show_lane();
-        self.review_outbox()?;
-        self.offer_entries(now);
+        self.tend_entries(now)?;
         self.restart_journal_if_due()
     }
 
