@@ -21,6 +21,17 @@ fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan 
     Plan { seed: 0, style, validators, hosts, faults, heal_at, healed, liars_stay: true }
 }
 
+/// They lead one after the other.
+fn with_two_liars(mut plan: Plan, trick: Trick) -> Plan {
+    let schedule = Keys::new(plan.seed, plan.validators).schedule;
+    let gang: Vec<_> = schedule.successors(1).skip(2).take(2).collect();
+    for &liar in &gang {
+        plan.hosts[usize::from(liar)].lies = Some(Lies { tricks: vec![trick], gang: gang.clone() });
+    }
+    plan.healed = (0..plan.hosts.len()).filter(|&index| plan.hosts[index].lies.is_none()).collect();
+    plan
+}
+
 #[test]
 fn a_few_seeds_keep_every_promise() {
     for seed in [3, 6, 12] {
@@ -57,16 +68,16 @@ fn a_hello_that_was_not_heard_for_a_minute_is_said_again() {
 
 #[test]
 fn slow_censors_cannot_hold_the_log_for_long() {
-    let mut plan = plan(7, 60_000, Vec::new());
-    let schedule = Keys::new(plan.seed, plan.validators).schedule;
-    let gang: Vec<_> = schedule.successors(1).skip(2).take(2).collect();
-    for &liar in &gang {
-        let lies = Lies { tricks: vec![Trick::Dawdle], gang: gang.clone() };
-        plan.hosts[usize::from(liar)].lies = Some(lies);
-    }
-    plan.healed = (0..7).filter(|&index| plan.hosts[index].lies.is_none()).collect();
+    let plan = with_two_liars(plan(7, 60_000, Vec::new()), Trick::Dawdle);
     let longest_ms = run(&plan).unwrap().longest_term_ms;
     assert!((5000..12_000).contains(&longest_ms), "{longest_ms}");
+}
+
+#[test]
+fn one_double_signer_past_the_fault_budget_forks_the_log_and_the_checks_see_it() {
+    let error = run(&with_two_liars(plan(4, 120_000, Vec::new()), Trick::DoubleSign)).unwrap_err();
+    let error = format!("{error:#}");
+    assert!(error.contains("fork:") || error.contains("contradicts an earlier"), "{error}");
 }
 
 #[test]

@@ -29,11 +29,18 @@ impl Liar {
         }
     }
 
-    pub(super) fn double_sign(&mut self, to: Vec<ValidatorId>, mut message: Message) -> Sends {
-        if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &mut message
-            && self.rng.random()
-        {
-            self.redo(proposal, |_, batch| batch.header.time_us += 1);
+    /// A certificate goes only to its signers, so that each side sees only its own version.
+    pub(super) fn double_sign(&mut self, mut to: Vec<ValidatorId>, mut message: Message) -> Sends {
+        match &mut message {
+            Message::Ordering(ordering::Message::Proposal { proposal, .. })
+                if self.rng.random() =>
+            {
+                self.redo(proposal, |_, batch| batch.header.time_us += 1);
+            }
+            Message::Ordering(ordering::Message::Quorum(quorum)) => {
+                to.retain(|&peer| quorum.certificate.signers.contains(peer));
+            }
+            _ => {}
         }
         vec![(to, message)]
     }
@@ -82,7 +89,7 @@ impl Liar {
         }
     }
 
-    /// Adds the gang's votes to any ballot that they complete, and shows the result to a few.
+    /// Adds the gang's votes to any ballot that they complete, and shows the result to its signers.
     fn count(&mut self, from: ValidatorId, vote: &Vote) {
         let (ballot, gang) = (vote.ballot, &self.lies.gang);
         let votes = self.double_signer.votes.entry(ballot).or_default();
@@ -94,8 +101,9 @@ impl Liar {
             |&liar| (liar, ballot.sign(self.keys.network(), self.keys.secret(liar)).signature);
         let votes: Vec<_> = votes.clone().into_iter().chain(gang.iter().map(sign)).collect();
         if let Some(certificate) = Certificate::aggregate(&votes) {
-            let (to, quorum) = (self.some_of(self.others()), Quorum { ballot, certificate });
-            self.waiting.push((to, Message::Ordering(ordering::Message::Quorum(quorum))));
+            let quorum = ordering::Message::Quorum(Quorum { ballot, certificate });
+            let sends = self.double_sign(self.others(), Message::Ordering(quorum));
+            self.waiting.extend(sends);
         }
     }
 }
