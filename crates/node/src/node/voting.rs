@@ -14,8 +14,9 @@ use lattice_protocol::Digest;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
-/// The least time from one proposal to the next.
-const PACE: Duration = Duration::from_millis(500);
+/// The least time from one proposal to the next. Most of a validator's work is by the height, and
+/// most of a block's wait is execution, so a faster pace costs much and gains little.
+const PACE: Duration = Duration::from_millis(650);
 
 impl Node {
     /// Answers the requests that it can. Returns a batch that another one waits for.
