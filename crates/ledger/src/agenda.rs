@@ -1,6 +1,6 @@
 //! What a validator should execute, how deep, and in what order.
 
-use crate::{Ledger, OpenBlock, Phase, demand::Depth, lifecycle::ROUTINE_LIMIT_US};
+use crate::{Ledger, OpenBlock, Phase, demand::Depth};
 use lattice_protocol::{Block, BlockRef, ValidatorId};
 use lattice_rules::Calibration;
 
@@ -24,8 +24,6 @@ pub struct Duty {
     pub reach_us: u64,
     /// Among duties with the same call, the lower goes first.
     pub rank: u64,
-    /// The log time at which the duty ends, if it has not before.
-    pub deadline_us: u64,
     pub calibration: Calibration,
 }
 
@@ -58,11 +56,9 @@ impl Ledger {
     }
 
     fn duty(&self, open: &OpenBlock, me: ValidatorId) -> Option<Duty> {
-        let routine = |kind, limit_us| {
-            let deadline_us = open.logged_us + ROUTINE_LIMIT_US;
-            (kind, Call::Seated, Depth::exactly(limit_us), open.logged_us, deadline_us)
-        };
-        let (kind, call, depth, rank, deadline_us) = match open.phase {
+        let routine =
+            |kind, limit_us| (kind, Call::Seated, Depth::exactly(limit_us), open.logged_us);
+        let (kind, call, depth, rank) = match open.phase {
             Phase::Backing if open.awaits_backer(me) && !self.is_benched(me) => {
                 routine(DutyKind::Back, self.rules.back_limit_us)
             }
@@ -76,7 +72,7 @@ impl Ledger {
                     _ if open.awaits_checker(me) => (Call::Seated, open.logged_us),
                     call => (call?, crew.rank()),
                 };
-                (DutyKind::Dispute, call, crew.depth, rank, dispute.deadline_us)
+                (DutyKind::Dispute, call, crew.depth, rank)
             }
             _ => return None,
         };
@@ -89,7 +85,6 @@ impl Ledger {
             depth_us,
             reach_us,
             rank,
-            deadline_us,
             calibration: self.calibration_for(open, me)?,
         })
     }

@@ -8,7 +8,7 @@ use lattice_protocol::{BlockRef, Decision, Digest, Role};
 use lattice_rules::sampling::{self, Draw, Margin};
 
 /// A block this old is rejected if it is not backed, and disputed if it is not accepted.
-pub(crate) const ROUTINE_LIMIT_US: u64 = 35 * SECOND_US;
+const ROUTINE_LIMIT_US: u64 = 35 * SECOND_US;
 /// From this age it is disputed if fewer than [`DISPUTES_TO_WAIT_FOR`] are open. When many blocks
 /// age together the fault is the network's, and a dispute asks twenty times more of it.
 const UNDECIDED_US: u64 = 20 * SECOND_US;

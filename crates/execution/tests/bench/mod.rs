@@ -25,7 +25,6 @@ pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
         depth_us,
         reach_us: depth_us,
         rank: slot.into(),
-        deadline_us: u64::MAX,
         calibration: Calibration { reference: probe, profile: Profile::new(probe) },
     }
 }

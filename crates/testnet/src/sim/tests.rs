@@ -105,3 +105,23 @@ fn a_report_beyond_the_factor_is_slashed_and_a_co_scaled_one_moves_nothing() {
     };
     assert_eq!((slashed_share("misreport"), slashed_share("co-scale")), (1.0, 0.0));
 }
+
+fn summary_of(name: &str, duration_s: u64) -> Summary {
+    let mut scenario = BuiltIn::find(name).unwrap().scenario();
+    scenario.end_at(Duration::from_secs(duration_s));
+    Summary::of(&records_of(scenario))
+}
+
+#[test]
+fn every_runaway_block_of_a_storm_is_punished() {
+    let Summary { promises_held, whole, .. } = summary_of("storm", 140);
+    assert!(promises_held);
+    assert_eq!((whole.bad_blocks, whole.bad_punished, whole.good_rejected), (50, 50, 0));
+}
+
+#[test]
+fn the_lanes_recover_from_the_backlog_of_an_outage() {
+    let Summary { promises_held, outage_s, whole, .. } = summary_of("chaos", 240);
+    assert!(promises_held && outage_s >= 80.0);
+    assert_eq!((whole.bad_punished, whole.good_rejected), (whole.bad_blocks, 0));
+}

@@ -1,0 +1,43 @@
+# When to stop waiting for reports
+
+## Stragglers against liars caught
+
+Once no missing report can change what happens to a backer or objector, waiting longer only catches witnesses who
+lie. We had 60 validators triple their times, and one good block falsely disputed in each of 12 seeds. The wait is
+`K_STRAG` at commit `2549fe6`; the last column is `steady`, worst p99 of seeds 1 to 3.
+
+| Wait | Reports counted | Liars slashed, of 720 | That dispute, mean | `steady` |
+|---|---|---|---|---|
+| 0 | 825 | 530 | 1.0 s | 5.5 s |
+| 0.5 s | 879 | 590 | 1.5 s | not run |
+| **1 s** | 892 | 604 | 2.0 s | 6.0 s |
+| 2 s | 898 | 608 | 2.8 s | not run |
+| 3 s | not run | not run | not run | 8.0 s |
+| 5 s | 900 | 608 | 3.5 s | not run |
+
+One second catches 99% of those whom waiting for everyone catches. A liar who misses the close has changed nothing.
+
+At first every dispute had that second. On ten new seeds the worst `steady` wait was then 7.5 s, for a runaway block
+that two invalid ones overtook. It had 625 reports: idle lanes are held back while other disputes are open, so there
+was hardly anyone to wait for. Now only a lone dispute waits, and any second dispute makes the lanes hurry. The same
+seeds' worst is 6.5 s.
+
+## A third that is down
+
+With exactly 600 up, the backers are among them, so a runaway block has fewer than 600 reports against it. The missing
+300 could always change that, and every dispute lasted its whole window: 35 s in `third-down` (`K_GIVEUP=0`).
+
+A shorter window would have cost every storm its buffer. We stop counting some validators as missing after two-thirds
+of the window, and tried two tests for which.
+
+| Not waited for | `third-down`, worst p99 | `silent-third`, punished |
+|---|---|---|
+| Lanes that missed a forecast badly (commit `83688fa`) | 29.5 s | 189 of 190 |
+| **Validators that have answered nothing for half a window** | 26.5 s | 190 of 190 |
+
+Both rows are seeds 101 to 110; the second also punished 570 of 570 on seeds 111 to 140. The first test was wrong in both directions. A dead lane misses a forecast only after it
+has been booked, which could take until the window was nearly over. And censoring leaders make honest lanes miss
+theirs: one dispute closed at 24.5 s with 609 reports while honest ones were still to come, and its backers escaped.
+
+What is left: leaders who censor the same honest validators for 17.5 s on end can still close a dispute without them,
+where it took 35 s before. The block is then rejected as `inconclusive`; no one is wrongly slashed.
