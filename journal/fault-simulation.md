@@ -70,3 +70,5 @@ the network is stuck. Starting each signer alone on a copy of its disk asks the 
 Seeds 0 to 159 passed with all the fixes above and the storm rules, before the double-signer was sharpened:
 31,959 heights, 2,496 disputes, 2,222 starts, 24 snapshots installed and 3,646 disks tested. The slowest
 recovery took 41.0 s of the 60 allowed.
+
+At `41996b1`, with the sharper liar, 27 seeds from 160 on were run, and passed.
