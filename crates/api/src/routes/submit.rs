@@ -14,7 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use lattice_ledger::{Refusal, Standing};
-use lattice_protocol::{Block, BlockRef, Entry, Evidence, Report, Signed, Verdict};
+use lattice_protocol::{Block, BlockRef, Entry, Evidence, Report, Signed};
 use std::fmt::Display;
 
 /// Submit a block, signed by its shard's producer
@@ -59,10 +59,14 @@ pub async fn submit_report(
 ) -> Result<Receipt, ErrorBody> {
     let (entry, report) = (Entry::Report(signed), signed.message);
     let history = authenticate(&api, &entry)?;
-    let standing = match history.find(report.block.shard, report.block.slot)? {
-        Some(verdict) => Some(standing_after(&verdict, &report)),
-        None => settle(&api, history, entry).await?,
-    };
+    let mut standing = standing_after_verdict(&history, &report)?;
+    if standing.is_none() {
+        standing = settle(&api, history, entry).await?;
+        // The block closed while this report waited, and a copy of it may have counted first.
+        if standing == Some(Standing::Late) {
+            standing = standing_after_verdict(&History::of(&api.node), &report)?.or(standing);
+        }
+    }
     receipt(report.block, standing)
 }
 
@@ -72,15 +76,21 @@ fn authenticate(api: &Api, entry: &Entry) -> Result<History, ErrorBody> {
     api.history()
 }
 
-/// Only a dispute's verdict says which reports were counted.
-fn standing_after(verdict: &Verdict, report: &Report) -> Standing {
+/// `None` while the block has no verdict. Only a dispute's verdict says which reports counted.
+fn standing_after_verdict(
+    history: &History,
+    report: &Report,
+) -> Result<Option<Standing>, ErrorBody> {
+    let Some(verdict) = history.find(report.block.shard, report.block.slot)? else {
+        return Ok(None);
+    };
     let counted = verdict.reports.iter().find(|counted| counted.validator == report.validator);
-    match counted.map(Evidence::reading) {
+    Ok(Some(match counted.map(Evidence::reading) {
         _ if verdict.block() != report.block => Refusal::OtherBlock.into(),
         Some(reading) if reading == report.reading => Standing::Repeat,
         Some(_) => Standing::Conflicting,
         None => Standing::Late,
-    }
+    }))
 }
 
 /// The entry's final standing, or `None` if it has none in time.
