@@ -3,6 +3,7 @@
 
 mod beacon;
 mod bls;
+mod committee;
 mod entry;
 mod genesis;
 mod hex_bytes;
@@ -15,8 +16,9 @@ mod verdict;
 
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
+pub use committee::{Committee, SignatureError};
 pub use entry::{Block, BlockRef, Entry, Finding, Hello, Pass, Reading, Report, Signed, Statement};
-pub use genesis::{Committee, Genesis, GenesisError, Member, SignatureError};
+pub use genesis::{Genesis, GenesisError, Member};
 pub use hex_bytes::{Digest, HexBytes, Signature};
 pub use keys::{Identity, Secret};
 pub use proof::{Finality, Header, Proof, ProofError, VoteKind};
