@@ -19,7 +19,7 @@ use lattice_api::{client::Client, wire::ProvedVerdict};
 use lattice_protocol::{Genesis, ValidatorId};
 use meter::Tally;
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -49,6 +49,7 @@ pub struct Observer {
     genesis: Genesis,
     clock: ScenarioClock,
     nodes: Vec<Node>,
+    tallies_file: PathBuf,
     sightings: Mutex<Sightings>,
     /// Every verdict, as it was first served, by many different nodes.
     history: Mutex<Vec<ProvedVerdict>>,
@@ -67,11 +68,13 @@ impl Observer {
         out: &Path,
     ) -> Result<Arc<Self>> {
         let pool = Client::new("");
+        let tallies_file = out.join(files::TALLIES);
+        let mut earlier = meter::recall(&tallies_file);
         let node = |(id, url): (_, String)| Node {
             id,
             api: pool.at(&url),
             is_healthy: true.into(),
-            tally: Mutex::default(),
+            tally: Mutex::new(earlier.next().unwrap_or_default()),
         };
         Ok(Arc::new(Self {
             genesis: files::read_json(&out.join(files::GENESIS))?,
@@ -79,6 +82,7 @@ impl Observer {
             sightings: Mutex::new(Sightings::open(&plan, &out.join(files::SIGHTINGS))?),
             history: Mutex::default(),
             estimates: Mutex::default(),
+            tallies_file,
             plan,
             clock,
         }))
@@ -107,6 +111,7 @@ impl Observer {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().produce(units_per_s));
         tasks.spawn(self.clone().meter());
+        tasks.spawn(self.clone().save_tallies());
         tasks.spawn(self.clone().collect_verdicts());
         tasks.spawn(self.clone().collect_reports());
         tasks.spawn(progress::show(self.clone()));

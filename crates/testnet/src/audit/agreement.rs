@@ -19,6 +19,7 @@ pub fn disagreements(records: &Records) -> Vec<String> {
     }
     let Some(served) = &records.served else { return breaches };
     breaches.extend(changed_since_sighted(&records.verdicts, served));
+    breaches.extend(nobody_left(records, served));
     breaches.extend(nodes_behind(records, served, connected));
     match History::new(records, served) {
         Err(cause) => breaches.push(format!("the genesis is unusable: {cause}")),
@@ -66,6 +67,15 @@ fn changed_since_sighted(verdicts: &[Verdict], served: &Served) -> Vec<String> {
 fn vanished(records: &Records) -> Vec<String> {
     let gone = records.outcomes().into_iter().filter(|(b, v)| b.final_s.is_some() && v.is_none());
     gone.map(|(block, _)| about(block.shard, block.slot, "its verdict is gone")).collect()
+}
+
+/// Silence excuses a node, but a network that never came back from a fault must not pass for it.
+fn nobody_left(records: &Records, served: &Served) -> Option<String> {
+    let end_s = records.measurements.end_s;
+    let is_expected = !Availability::promised(&records.plan, &[]).quorum_at(end_s).is_empty();
+    let has_answered = served.answers.iter().any(|answer| answer.at_s >= end_s);
+    (is_expected && !has_answered)
+        .then(|| "no validator answered after the drain, so the verdicts may be lost".into())
 }
 
 /// A node that is stopped or cut off owes nothing. Every other must have all verdicts.

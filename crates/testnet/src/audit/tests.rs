@@ -151,6 +151,19 @@ fn p2_one_node_differs_lags_or_is_mute() {
 }
 
 #[test]
+fn p2_no_node_comes_back_from_a_fault_outside_the_scenario() {
+    let mut records = SMALL.clone();
+    serve(&mut records, QUORUM);
+    let until_s = records.measurements.end_s;
+    let silence = |validator| Silence { validator, from_s: 30.0, until_s };
+    records.measurements.silences = (0..40).map(silence).collect();
+    records.served.as_mut().unwrap().answers.truncate(1);
+    assert_eq!(Audit::of(&records).broken(), []);
+    records.served.as_mut().unwrap().answers.clear();
+    assert_eq!(Audit::of(&records).broken(), [P2]);
+}
+
+#[test]
 fn p2_one_node_has_another_past_behind_the_same_last_verdict() {
     let mut fork = SMALL.clone();
     fork.verdicts[0].closed_us += 1;

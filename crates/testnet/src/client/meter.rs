@@ -1,16 +1,18 @@
 //! Polls every node's status, for what it uses and for whether it can be reached.
 
 use super::{CONCURRENCY, Node, Observer, locked};
-use crate::records::{Silence, Usage};
+use crate::records::{Silence, Usage, files};
 use futures::{StreamExt, future::join_all, stream};
 use lattice_api::wire::Status;
 use lattice_protocol::ValidatorId;
+use serde::{Deserialize, Serialize};
 use std::{
     ops::Range,
+    path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const INTERVAL_S: f64 = 4.0;
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,7 +21,7 @@ const STALE_MS: u64 = 5000;
 /// How long a restarted process may take to answer.
 const RESTART_S: f64 = 10.0;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tally {
     /// The counters of the node's current process, and its uptime.
     latest: (Usage, u64),
@@ -27,6 +29,12 @@ pub struct Tally {
     heard_s: f64,
     is_silent: bool,
     silences: Vec<Range<f64>>,
+}
+
+/// The tallies that this run's client saved before it died. Without them, a node that is silent
+/// when the client returns would count as silent since the start.
+pub fn recall(file: &Path) -> impl Iterator<Item = Tally> + use<> {
+    files::read_json::<Vec<Tally>>(file).unwrap_or_default().into_iter()
 }
 
 fn counters(status: &Status) -> Usage {
@@ -89,6 +97,15 @@ impl Observer {
         Ok(())
     }
 
+    pub(super) async fn save_tallies(self: Arc<Self>) -> anyhow::Result<()> {
+        loop {
+            sleep(Duration::from_secs_f64(INTERVAL_S)).await;
+            let tallies: Vec<_> =
+                self.nodes.iter().map(|node| locked(&node.tally).clone()).collect();
+            files::write_json(&self.tallies_file, &tallies)?;
+        }
+    }
+
     async fn meter_node(&self, node: &Node) {
         let phase_s = INTERVAL_S * f64::from(node.id) / self.nodes.len() as f64;
         loop {
@@ -131,6 +148,20 @@ impl Observer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_restarted_client_keeps_old_silences_and_excuses_no_more() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join(files::TALLIES);
+        assert_eq!(recall(&file).count(), 0);
+        let tally =
+            Tally { heard_s: 290.0, silences: vec![10.0..30.0, 50.0..60.0], ..Tally::default() };
+        files::write_json(&file, &[tally]).unwrap();
+        let recalled = Tally { is_silent: true, ..recall(&file).next().unwrap() };
+        let spans: Vec<_> =
+            recalled.silences(0, 310.0).iter().map(|s| s.from_s..s.until_s).collect();
+        assert_eq!(spans, [10.0..30.0, 50.0..60.0, 290.0..310.0]);
+    }
 
     #[test]
     fn usage_adds_up_over_a_restart_and_leaves_out_the_start_up() {

@@ -29,7 +29,9 @@ pub const REPORT: &str = "report.html";
 pub const START: &str = "start.json";
 /// Exists only while a run on several machines is going.
 pub const SESSION: &str = "session.json";
-const ALL: [&str; 12] = [
+/// What the client has learnt of each node so far, in case it is restarted.
+pub const TALLIES: &str = "tallies.json";
+const ALL: [&str; 13] = [
     SCENARIO,
     CLUSTER,
     GENESIS,
@@ -42,6 +44,7 @@ const ALL: [&str; 12] = [
     REPORT,
     START,
     SESSION,
+    TALLIES,
 ];
 
 const FORMAT: u32 = 1;
