@@ -28,6 +28,9 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "small-third-down",
     "small-silent-third",
     "small-bad-links",
+    "outside-faults",
+    "spread-100",
+    "spread-250",
 ];
 
 impl BuiltIn {
