@@ -4,7 +4,7 @@ use crate::Ballot;
 use lattice_protocol::{Committee, Digest, ValidatorId, VoteKind};
 use std::sync::Arc;
 
-/// Views that one leader serves in a row: about four seconds. A dead leader costs one timeout a
+/// Views that one leader serves in a row: about five seconds. A dead leader costs one timeout a
 /// term.
 pub const TERM_VIEWS: u64 = 8;
 
