@@ -8,6 +8,7 @@ from checker.checks.history import History
 from checker.formats import Json
 
 FULL_STAKE = 1_000_000_000
+MADE_UP_MARK_US = 777
 
 
 def check(history: History, findings: Findings) -> None:
@@ -53,7 +54,12 @@ def _check_answer(history: History, block: Json, verdict: Json, findings: Findin
 
 def _may_be_a_lie(history: History, block: Json, report: Json) -> bool:
     bad = block["truth"] != "good"
-    if bad and report["role"] == "backer":
+    is_made_up_vouch = (
+        report["finding"] == "valid"
+        and report["estimate_us"] <= history.rules["back_limit_us"]
+        and report["time_us"] % 1000 == MADE_UP_MARK_US
+    )
+    if bad and (report["role"] == "backer" or is_made_up_vouch):
         return True
     fits = {
         "false-timeouts": not bad and report["finding"] == "timeout",

@@ -48,7 +48,11 @@ def _check_one_version(name: str, posts: list[Exchange], findings: Findings) -> 
         if post.body != first.body:
             holds = not is_in(post)
         else:
-            counted_again = receipt(post) == "counted" and post.sent > first.received
+            # A node that lags cannot know that another has counted the same bytes.
+            counted_again = receipt(post) == "counted" and any(
+                is_in(told) and told.node == post.node and told.received < post.sent
+                for told in posts
+            )
             holds = not counted_again and receipt(post) != "conflicting" and post.status != 409
         findings.expect(name, holds, f"{first} was {receipt(first)}, yet {post} {receipt(post)}")
 

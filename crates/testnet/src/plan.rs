@@ -84,7 +84,12 @@ impl Plan {
 
     /// Whether the scenario made this report on `block` a lie. P6 protects all others.
     pub fn is_lie(&self, block: &PlannedBlock, report: &Evidence) -> bool {
-        self.would_lie(block, report.validator, report.role, report.finding)
+        // A liar drawn to back on a branch that lost has its vouch counted in another role.
+        let is_made_up_vouch = block.truth != Truth::Good
+            && report.finding == Finding::Valid
+            && report.estimate_us <= self.rules().back_limit_us
+            && report.time_us % 1000 == MADE_UP_MARK_US;
+        is_made_up_vouch || self.would_lie(block, report.validator, report.role, report.finding)
     }
 
     pub(crate) fn would_lie(
@@ -105,6 +110,9 @@ impl Plan {
         (role == Role::Backer && !is_good) || self.events_on(validator, block).any(falsifies)
     }
 }
+
+/// The last three digits of the time in a report that was made up, not measured.
+pub(crate) const MADE_UP_MARK_US: u64 = 777;
 
 fn fill_groups(scenario: &Scenario, slowness: &[f64]) -> BTreeMap<String, Vec<ValidatorId>> {
     let mut free: Vec<ValidatorId> = (0..scenario.rules.validators).collect();

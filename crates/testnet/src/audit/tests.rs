@@ -263,6 +263,23 @@ fn p5_a_verdict_is_reached_without_a_quorum() {
 }
 
 #[test]
+fn p6_a_measured_quick_report_on_a_slow_block_is_slashed() {
+    let broken_by_time = |time_us| {
+        broken_by_network(|records| {
+            let verdict = dispute(records, Truth::Slow);
+            let report = verdict.reports.last_mut().unwrap();
+            (report.finding, report.time_us, report.ratio_ppm) =
+                (lattice_protocol::Finding::Valid, time_us, 1_000_000);
+            report.estimate_us = time_us;
+            verdict.slashed.push(report.validator);
+            verdict.slashed.sort_unstable();
+        })
+    };
+    assert!(broken_by_time(600_778).contains(&P6));
+    assert!(!broken_by_time(600_777).contains(&P6));
+}
+
+#[test]
 fn p6_an_honest_outlier_is_slashed() {
     let broken = broken_by_network(|records| {
         let verdict = dispute(records, Truth::Good);
