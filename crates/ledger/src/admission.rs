@@ -7,7 +7,7 @@ use lattice_protocol::{
 use lattice_rules::{RATIO_RANGE_PPM, refutes};
 
 /// Undisputed open blocks that a shard may have while the lanes have room.
-const ROUTINE_BLOCKS_MAX: usize = 6;
+pub const ROUTINE_BLOCKS_MAX: usize = 6;
 /// Open blocks that a shard may have, disputed ones included.
 const OPEN_BLOCKS_MAX: usize = 24;
 

@@ -23,7 +23,7 @@ mod shard;
 mod sharing;
 mod suspicion;
 
-pub use admission::{Refusal, Standing};
+pub use admission::{ROUTINE_BLOCKS_MAX, Refusal, Standing};
 pub use agenda::{Agenda, Call, Duty, DutyKind};
 pub use alarms::{AlarmKind, AlarmRecord};
 pub use block::{Answer, Dispute, OpenBlock, Phase, Seat};

@@ -1,7 +1,7 @@
 //! Entries that peers have sent a leader, and which of them go into its next batch.
 
 use crate::body::MAX_ENTRIES;
-use lattice_ledger::Ledger;
+use lattice_ledger::{Ledger, ROUTINE_BLOCKS_MAX};
 use lattice_protocol::{Committee, Entry, ValidatorId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -72,6 +72,15 @@ fn subject(entry: &Entry) -> (u8, ValidatorId, u16, u32) {
     }
 }
 
+/// While a shard has room for one block, the ledger wants each of any number. A batch takes no more
+/// than could open, or one producer's flood would go ahead of every dispute's reports.
+fn fits_its_shard(entry: &Entry, blocks: &mut BTreeMap<u16, usize>) -> bool {
+    let Entry::Block(block) = entry else { return true };
+    let count = blocks.entry(block.message.shard).or_default();
+    *count += 1;
+    *count <= ROUTINE_BLOCKS_MAX
+}
+
 impl Pool {
     pub fn add(&mut self, from: ValidatorId, entries: Vec<Entry>) {
         let limit = if self.size < ROOMY { MAX_PER_PEER } else { FAIR_SHARE };
@@ -129,7 +138,9 @@ impl Pool {
         ranked.sort_by_key(|&(rank, ..)| rank);
         let (mut subjects, mut chosen) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let distinct = ranked.into_iter().filter(|(.., entry)| subjects.insert(subject(entry)));
-        for (taken, ((urgency, ..), peer, entry)) in distinct.take(limit).enumerate() {
+        let mut blocks = BTreeMap::new();
+        let fitting = distinct.filter(|(.., entry)| fits_its_shard(entry, &mut blocks));
+        for (taken, ((urgency, ..), peer, entry)) in fitting.take(limit).enumerate() {
             if urgency < Urgency::Straggler || taken < CALM_ENTRIES {
                 chosen.entry(peer).or_default().push(*entry);
             }

@@ -1,5 +1,6 @@
 use super::{COMMITTEE, block, ledger};
 use crate::{body::MAX_ENTRIES, pool::Pool};
+use lattice_ledger::ROUTINE_BLOCKS_MAX;
 use lattice_protocol::Entry;
 
 #[test]
@@ -24,13 +25,21 @@ fn a_forger_is_named_and_cannot_crowd_out_the_true_entry() {
 }
 
 #[test]
-fn a_flood_is_bounded_and_does_not_delay_another_peers_entry() {
+fn a_flood_of_blocks_neither_fills_a_batch_nor_delays_another_peers_entry() {
     let (mut pool, honest) = (Pool::default(), block(1, 1, 1));
     let flood: Vec<_> = (0..1500).map(|slot| block(0, slot, 1)).collect();
     (0..30).for_each(|peer| pool.add(peer, flood.clone()));
     pool.add(30, vec![honest]);
     let ledger = ledger(1, &[]);
     assert!(pool.select(&ledger, &COMMITTEE, 31).entries.contains(&honest));
-    let kept = pool.select(&ledger, &COMMITTEE, MAX_ENTRIES).entries.len();
-    assert!(kept <= 1024, "{kept}");
+    assert_eq!(pool.select(&ledger, &COMMITTEE, MAX_ENTRIES).entries.len(), ROUTINE_BLOCKS_MAX);
+}
+
+#[test]
+fn a_peers_queue_is_bounded() {
+    let (mut pool, ledger) = (Pool::default(), ledger(1, &[]));
+    pool.add(1, (0..1500).map(|slot| block(0, slot, 1)).collect());
+    let batch_size = || pool.select(&ledger, &COMMITTEE, MAX_ENTRIES).entries.len();
+    let kept: usize = std::iter::repeat_with(batch_size).take_while(|&size| size > 0).sum();
+    assert_eq!(kept, 1024);
 }
