@@ -65,13 +65,16 @@ impl Outbox {
         }
     }
 
-    /// Tells a client whose entry this final height counted. Others with a copy hear "repeat".
+    /// Tells a client whose entry this final height counted. Others with a copy hear "repeat", as
+    /// does one whose copy never left here: the log had it from elsewhere.
     pub fn note_final(&mut self, entries: &[Entry], standings: &[Standing]) {
         if self.pending.iter().all(|pending| pending.reply.is_none()) {
             return;
         }
         for (entry, standing) in entries.iter().zip(standings) {
-            let waits = |pending: &&mut Pending| pending.reply.is_some() && pending.entry == *entry;
+            let waits = |pending: &&mut Pending| {
+                pending.reply.is_some() && pending.sent.is_some() && pending.entry == *entry
+            };
             if *standing == Standing::Admissible
                 && let Some(reply) =
                     self.pending.iter_mut().find(waits).and_then(|p| p.reply.take())

@@ -29,6 +29,7 @@ fn clients_are_answered_only_from_final_state_and_one_copy_counts() {
     let (mut outbox, entry) = (Outbox::default(), block(0, 1, 1));
     let mut clients = [entry, entry, block(0, 1, 2)].map(|entry| submit(&mut outbox, entry));
     let (empty, logged) = (ledger(1, &[]), ledger(2, &[entry]));
+    outbox.due(1, &empty, Instant::now());
     outbox.review(&empty, &logged);
     assert!(clients.iter_mut().all(|client| client.try_recv() == Err(TryRecvError::Empty)));
 
@@ -37,6 +38,16 @@ fn clients_are_answered_only_from_final_state_and_one_copy_counts() {
     let standings = clients.map(|mut client| client.try_recv().unwrap());
     assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Refusal::OtherBlock.into()]);
     assert_eq!(outbox.len(), 0);
+}
+
+#[test]
+fn a_copy_that_comes_between_its_logging_and_its_finality_is_a_repeat() {
+    let (mut outbox, entry) = (Outbox::default(), block(0, 1, 1));
+    let (mut client, logged) = (submit(&mut outbox, entry), ledger(1, &[entry]));
+    assert_eq!(outbox.due(1, &logged, Instant::now()), []);
+    outbox.note_final(&[entry], &[Standing::Admissible]);
+    outbox.review(&logged, &logged);
+    assert_eq!(client.try_recv(), Ok(Standing::Repeat));
 }
 
 #[test]
