@@ -6,7 +6,7 @@ use crate::{
     job::{Execution, Job, Ratio},
 };
 use lattice_ledger::{Agenda, Call, Duty, DutyKind};
-use lattice_protocol::{BlockRef, Finding, Reading, Rules};
+use lattice_protocol::{BlockRef, Reading, Rules};
 use std::collections::VecDeque;
 
 /// Executions of one block after which the lane stays silent.
@@ -175,9 +175,7 @@ impl<M: Meter> Lane<M> {
         let job = &mut self.jobs[index];
         job.settled = true;
         self.figures.ratio_ppm = reading.ratio_ppm.into();
-        let vouches =
-            reading.finding == Finding::Valid && reading.estimate_us() <= self.rules.back_limit_us;
-        if job.duty.kind == DutyKind::Back && !vouches {
+        if job.duty.kind == DutyKind::Back && !reading.is_vouch(&self.rules) {
             return Output::Pass(job.duty.reference);
         }
         self.readings.truncate(REMEMBERED - 1);

@@ -187,10 +187,8 @@ impl Ledger {
         let Report { validator, reading, .. } = *report;
         let checks = open.checkers.iter().any(|seat| seat.validator == validator);
         let unfinished = reading.finding == Finding::Unfinished;
-        let vouches =
-            reading.finding == Finding::Valid && reading.estimate_us() <= self.rules.back_limit_us;
         // A vouch makes its author a backer even if the block was backed without it.
-        if vouches && open.awaits_backer(validator) {
+        if reading.is_vouch(&self.rules) && open.awaits_backer(validator) {
             let may_back = open.dispute().is_some() || !self.is_benched(validator);
             return may_back.then_some(Role::Backer).ok_or(Refusal::Benched);
         }

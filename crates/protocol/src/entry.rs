@@ -1,6 +1,6 @@
 //! The signed statements that make up the log.
 
-use crate::{Digest, HexBytes, Signature, ValidatorId};
+use crate::{Digest, HexBytes, Rules, Signature, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -104,6 +104,11 @@ impl Reading {
     pub fn estimate_us(&self) -> u64 {
         let estimate = (u128::from(self.time_us) * 1_000_000).checked_div(self.ratio_ppm.into());
         estimate.and_then(|us| us.try_into().ok()).unwrap_or(u64::MAX)
+    }
+
+    /// Whether a backer may report it.
+    pub fn is_vouch(&self, rules: &Rules) -> bool {
+        self.finding == Finding::Valid && self.estimate_us() <= rules.back_limit_us
     }
 
     pub(crate) fn to_bytes(self) -> Vec<u8> {
