@@ -1,6 +1,7 @@
 //! The simulator: the real rules, ledger, calibration, lane and lies in virtual time, over an ideal
 //! log. The same scenario and pace always give the same records.
 
+mod client;
 mod command;
 mod faults;
 mod log;
@@ -15,15 +16,15 @@ pub use machine::MEDIAN_PROBE_NS;
 use crate::{
     conduct::Objections,
     plan::Plan,
-    records::{BlockRecord, Estimates, Measurements, Records, Usage},
+    records::Records,
     scenario::{Disk, VERDICT_LIMIT},
 };
+use client::Client;
 use faults::{Condition, conditions};
 use lattice_ledger::{Effects, Ledger};
-use lattice_protocol::{BlockRef, Entry, Verdict};
+use lattice_protocol::Entry;
 use log::Log;
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -113,67 +114,4 @@ fn micros(duration: Duration) -> u64 {
 /// The scenario's time at a virtual time, which is also the log time until the first outage.
 pub fn since_start(virtual_us: u64) -> Duration {
     Duration::from_micros(virtual_us.saturating_sub(START_US))
-}
-
-/// Records what a client would see.
-struct Client<'a> {
-    plan: &'a Plan,
-    /// In the plan's order.
-    blocks: Vec<BlockRecord>,
-    verdicts: Vec<Verdict>,
-    estimates: Estimates,
-    other_alarms: BTreeMap<String, usize>,
-}
-
-impl<'a> Client<'a> {
-    fn new(plan: &'a Plan) -> Self {
-        Self {
-            plan,
-            blocks: plan.blocks.iter().map(BlockRecord::from).collect(),
-            verdicts: Vec::new(),
-            estimates: Estimates::default(),
-            other_alarms: BTreeMap::new(),
-        }
-    }
-
-    fn awaits_verdicts(&self) -> bool {
-        self.verdicts.len() < self.blocks.len()
-    }
-
-    fn record_of(&mut self, block: BlockRef) -> &mut BlockRecord {
-        let key = |record: &BlockRecord| (record.slot, record.shard);
-        let index = self.blocks.binary_search_by_key(&(block.slot, block.shard), key);
-        &mut self.blocks[index.expect("only planned blocks are submitted")]
-    }
-
-    fn note(&mut self, final_at: Duration, effects: Effects) {
-        let at_s = Some(micros(final_at) as f64 / 1e6);
-        for (block, report) in effects.counted {
-            let author = (report.validator, report.role, report.finding);
-            self.estimates.add(self.plan, (block.shard, block.slot), author, report.estimate_us);
-        }
-        for block in effects.opened {
-            self.record_of(block).disputed_s = at_s;
-        }
-        for verdict in effects.verdicts {
-            self.record_of(verdict.block()).final_s = at_s;
-            self.verdicts.push(verdict);
-        }
-        for alarm in effects.alarms.iter().filter(|alarm| alarm.block.is_none()) {
-            let name = serde_plain::to_string(&alarm.kind).expect("a kind is a plain name");
-            *self.other_alarms.entry(name).or_default() += 1;
-        }
-    }
-
-    fn into_records(self, end: Duration, usage: Vec<Usage>) -> Records {
-        let Self { plan, blocks, verdicts, estimates, other_alarms } = self;
-        let measurements = Measurements {
-            end_s: end.as_secs_f64(),
-            estimates: estimates.windows(),
-            other_alarms,
-            usage,
-            ..Measurements::default()
-        };
-        Records { plan: plan.clone(), blocks, verdicts, measurements, served: None }
-    }
 }

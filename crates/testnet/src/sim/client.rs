@@ -1,0 +1,72 @@
+//! Records what a client would see.
+
+use super::micros;
+use crate::{
+    plan::Plan,
+    records::{BlockRecord, Estimates, Measurements, Records, Usage},
+};
+use lattice_api::view::word;
+use lattice_ledger::Effects;
+use lattice_protocol::{BlockRef, Verdict};
+use std::{collections::BTreeMap, time::Duration};
+
+pub(super) struct Client<'a> {
+    plan: &'a Plan,
+    /// In the plan's order.
+    blocks: Vec<BlockRecord>,
+    verdicts: Vec<Verdict>,
+    estimates: Estimates,
+    other_alarms: BTreeMap<String, usize>,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(plan: &'a Plan) -> Self {
+        Self {
+            plan,
+            blocks: plan.blocks.iter().map(BlockRecord::from).collect(),
+            verdicts: Vec::new(),
+            estimates: Estimates::default(),
+            other_alarms: BTreeMap::new(),
+        }
+    }
+
+    pub fn awaits_verdicts(&self) -> bool {
+        self.verdicts.len() < self.blocks.len()
+    }
+
+    fn record_of(&mut self, block: BlockRef) -> &mut BlockRecord {
+        let key = |record: &BlockRecord| (record.slot, record.shard);
+        let index = self.blocks.binary_search_by_key(&(block.slot, block.shard), key);
+        &mut self.blocks[index.expect("only planned blocks are submitted")]
+    }
+
+    pub fn note(&mut self, final_at: Duration, effects: Effects) {
+        let at_s = Some(micros(final_at) as f64 / 1e6);
+        for (block, report) in effects.counted {
+            let author = (report.validator, report.role, report.finding);
+            self.estimates.add(self.plan, (block.shard, block.slot), author, report.estimate_us);
+        }
+        for block in effects.opened {
+            self.record_of(block).disputed_s = at_s;
+        }
+        for verdict in effects.verdicts {
+            self.record_of(verdict.block()).final_s = at_s;
+            self.verdicts.push(verdict);
+        }
+        for alarm in effects.alarms.iter().filter(|alarm| alarm.block.is_none()) {
+            *self.other_alarms.entry(word(&alarm.kind)).or_default() += 1;
+        }
+    }
+
+    pub fn into_records(self, end: Duration, usage: Vec<Usage>) -> Records {
+        let Self { plan, blocks, verdicts, estimates, other_alarms } = self;
+        let measurements = Measurements {
+            end_s: end.as_secs_f64(),
+            estimates: estimates.windows(),
+            other_alarms,
+            usage,
+            ..Measurements::default()
+        };
+        Records { plan: plan.clone(), blocks, verdicts, measurements, served: None }
+    }
+}
