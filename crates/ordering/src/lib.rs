@@ -16,9 +16,7 @@ mod schedule;
 mod verifier;
 
 pub use engine::{BlobWrite, DigestReply, Engine, EngineEvent, EngineInput, Request};
-pub use link::{
-    DATAGRAM_BYTES, Link, MAX_MESSAGE_BYTES, Socket, Traffic, UdpSocket, claimed_sender,
-};
+pub use link::{DATAGRAM_BYTES, Link, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
 pub use overlay::{Action, Overlay};
 pub use schedule::{Schedule, TERM_VIEWS};

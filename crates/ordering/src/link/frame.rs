@@ -44,11 +44,6 @@ impl Origin {
     }
 }
 
-/// Who a datagram says it is from, before any check.
-pub fn claimed_sender(datagram: &[u8]) -> Option<ValidatorId> {
-    Origin::read(datagram).map(|origin| origin.sender)
-}
-
 /// Fragment `index` of the `count` in message `id`. A `count` of zero marks a repair request.
 #[derive(Clone, Copy, Debug)]
 pub struct Place {

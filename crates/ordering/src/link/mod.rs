@@ -9,7 +9,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 
-pub use frame::{DATAGRAM_BYTES, claimed_sender};
+pub use frame::DATAGRAM_BYTES;
 pub use socket::{Socket, UdpSocket};
 
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use std::{
 };
 use tokio::time::Instant;
 
-pub const MAX_MESSAGE_BYTES: usize = 512 << 10;
+const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(PAYLOAD_BYTES) as u16;
 /// Datagrams that one peer may send, or have sent again, in a second.
 const PEER_ALLOWANCE: u32 = 4000;
