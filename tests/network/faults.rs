@@ -27,7 +27,7 @@ fn start_heights(run: &Run, validator: u16) -> Vec<u64> {
     let height = |line: &str| line.split_once(" height=")?.1.split(' ').next()?.parse().ok();
     log(run, validator)
         .lines()
-        .filter(|line| line.contains(" started "))
+        .filter(|line| line.contains(" recovered "))
         .filter_map(height)
         .collect()
 }

@@ -130,7 +130,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         validator = me,
         height = header.height,
         verdicts = header.verdict_count,
-        "started"
+        "recovered"
     );
     Ok((handle, node))
 }
