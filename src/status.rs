@@ -12,7 +12,7 @@ use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{fmt, process::ExitCode, time::Duration};
 
-/// A healthy log finalizes about two heights a second.
+/// A healthy log finalizes more than one height a second.
 const STALL_MS: u64 = 30_000;
 
 #[derive(clap::Args)]

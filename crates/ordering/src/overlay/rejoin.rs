@@ -3,7 +3,8 @@
 //! It cannot tell an old disk from a current one, so it may have voted and forgotten. To vote in a
 //! view it needed a quorum's certificate on the view or term before, and any quorum that it asks
 //! now includes an honest signer of that certificate. So no forgotten vote lies past the first
-//! view of the term after the highest view that a quorum reports.
+//! view of the term after the highest view that a quorum reports. A node that has lost votes and not
+//! yet caught up, this one included, is no honest signer here: it counts among the faults.
 
 use crate::{Progress, TERM_VIEWS, schedule::next_term_start};
 use lattice_protocol::{Signers, ValidatorId};
@@ -56,7 +57,7 @@ impl Rejoin {
         if progress.finalized >= horizon || progress.view >= horizon + TERM_VIEWS {
             *self = Self::Voting { joined, from: progress.view };
         } else if now - moved.max(since) >= STUCK_AFTER {
-            // Only here can a rolled-back node contradict itself, and count as one of the faults.
+            // A rolled-back node may now contradict itself, and so stays one of the faults.
             tracing::info!(view = progress.view, "the network is stuck without us: voting");
             *self = Self::Voting { joined, from: progress.view };
         }
