@@ -1,0 +1,41 @@
+# Heights a second, and the length of a leader's term
+
+## Pace
+
+With the storm rules in, `steady` met its waits but used 19.1 protocol cores against a target of 16. A profile
+showed that most of a validator's work is by the height, whatever the height holds: two certificate checks (28%),
+two vote signatures (6%), two syncs and the engine.
+
+One constant was changed between builds. `lattice run steady --duration 110s --seed 21`, 900 processes, one run each:
+
+| Pace | Protocol cores | Undisputed p99 | Dispute p99 |
+|---|---|---|---|
+| 350 ms | 21.7 | 5.2 s | 6.3 s |
+| 500 ms (`41996b1`) | 19.1 | 4.8 s | 4.9 s |
+| 700 ms | 13.3 | 4.8 s | 6.2 s |
+
+We expected a faster pace to shorten waits. It did not: the host then has no idle time between heights, so each
+height takes longer, and most of a wait is execution anyway. We chose 650 ms.
+
+The 4.9 s is not the pace's doing. In the other two runs a checker also took 8.5 s, not 6.5 s, to reach its timeout,
+so the lanes themselves were about 1.3 times slower. The likely cause is that the host slowed down after the
+reference probe was set, which lengthens every depth in real time. We did not record the ratios to confirm it.
+
+Not built: finalizing only every other calm height, and sending each finalize vote with the next notarize vote.
+Each would save a quarter to a half of the pairings, and add a third to a half of a second to every verdict.
+
+## Terms
+
+A censor holds entries back for its whole term, and a dead leader costs a 1.5 s timeout each term. We built three
+lengths by changing `TERM_VIEWS` and ran 45 processes for 2 minutes, with 8 invalid blocks a minute, one run each:
+
+| Views | 12 censor: undisputed p99 | dispute p99 | punished | 12 dead: undisputed p99 | Protocol cores, censors |
+|---|---|---|---|---|---|
+| 2 | 7.0 s | 2.7 s | 15 of 15 | 11.3 s | 0.43 |
+| 8 (kept) | 13.1 s | 2.7 s | 14 of 15 | 13.2 s | 0.43 |
+| 13 | 19.4 s | 11.7 s | 14 of 15 | 9.1 s | 0.43 |
+
+The length makes no difference to CPU, and short terms are plainly better against censors. With dead leaders these
+runs, of 60 blocks each, show only noise. By arithmetic, with a third dead the log stands still for 14% of the time
+at 8 views and 40% at 2. `third-down` meets its 30 s by less than a second at 8, and we did not run it at 2 with 900
+processes, so 8 stays. That run is the one to make next: if it holds, a shorter term is the better default.
