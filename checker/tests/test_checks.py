@@ -5,8 +5,8 @@ from checker.checks.suite import check_record
 from checker.checks.timing import outages
 from checker.record import BadInput
 from checker.scenario import Fault
-from checker.tests.doctors import DOCTORS
-from checker.tests.sample import Sample, get, status
+from checker.tests.doctors import DOCTORS, quorum_signs
+from checker.tests.sample import Sample, evidence, get, report, status, verdicts
 
 
 class Checks(unittest.TestCase):
@@ -39,6 +39,22 @@ class Checks(unittest.TestCase):
             at = {"secs": start, "nanos": 0}
             event = {"at": at, "until": None, "group": "liars", "kind": "equivocate"}
             sample.setup.scenario["events"].append(event)
+            broken = check_record(sample.record(), []).broken()
+            self.assertEqual("honest-spared" not in broken, excused)
+
+    def test_only_another_node_may_say_counted_again(self) -> None:
+        for node, excused in ((0, False), (1, True)):
+            sample = Sample()
+            sample.exchanges["report again"].answer["status"] = "counted"
+            sample.exchanges["report again"].node = node
+            broken = check_record(sample.record(), []).broken()
+            self.assertEqual("one-version" not in broken, excused)
+
+    def test_a_vouch_in_another_role_is_a_lie_only_if_it_is_marked(self) -> None:
+        for time_us, excused in ((300_777, True), (300_778, False), (1_000_777, False)):
+            sample = Sample()
+            vouch = evidence("escalation", report(0, "valid", time_us))
+            quorum_signs(1, reports=[vouch, *verdicts()[1]["reports"][1:]])(sample)
             broken = check_record(sample.record(), []).broken()
             self.assertEqual("honest-spared" not in broken, excused)
 
