@@ -9,7 +9,7 @@ pub use objections::Objections;
 
 use crate::{
     machine::{Clock, Hardware, Machine},
-    plan::{MADE_UP_MARK_US, Plan, PlannedBlock, Truth},
+    plan::{MADE_UP_MARK_US, Plan, Truth},
     scenario::{Event, Kind},
 };
 use lattice_execution::{
@@ -18,7 +18,6 @@ use lattice_execution::{
 };
 use lattice_ledger::{Agenda, Duty, DutyKind, Ledger};
 use lattice_protocol::{BlockRef, Finding, Reading, Rules, ValidatorId};
-use rand::RngExt;
 use std::{io, sync::Arc};
 use tokio::sync::mpsc::Sender;
 
@@ -89,7 +88,7 @@ impl<M: Meter, C: Clock> Conduct<M, C> {
             return Course::Ignore;
         }
         if block.truth != Truth::Good && (duty.kind == DutyKind::Back || does(Kind::CoverUp)) {
-            return Course::Claim(Finding::Valid, self.quick_estimate_us(block));
+            return Course::Claim(Finding::Valid, self.plan.false_claim_us(block, self.me));
         }
         match self.objections.by(self.me, &duty.reference) {
             Some(Finding::Timeout) => {
@@ -98,12 +97,6 @@ impl<M: Meter, C: Clock> Conduct<M, C> {
             Some(finding) => Course::Claim(finding, block.work.as_micros() as u64),
             None => Course::Execute,
         }
-    }
-
-    fn quick_estimate_us(&self, block: &PlannedBlock) -> u64 {
-        let index = u64::from(block.slot) << 32 | u64::from(block.shard) << 16 | u64::from(self.me);
-        let limit_us = self.plan.rules().back_limit_us;
-        self.plan.scenario.rng("claim", index).random_range(limit_us / 2..=limit_us)
     }
 
     fn forge(&self, duty: &Duty, finding: Finding, estimate_us: u64) -> Option<Reading> {

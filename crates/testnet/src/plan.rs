@@ -10,7 +10,7 @@ pub use machines::{HardwareChange, PlannedMachine};
 
 use crate::scenario::{EVERYONE, Event, Kind, Pick, Scenario};
 use lattice_protocol::{Digest, Evidence, Finding, Role, Rules, ValidatorId};
-use rand::{SeedableRng, seq::SliceRandom};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 
@@ -87,9 +87,18 @@ impl Plan {
         // A liar drawn to back on a branch that lost has its vouch counted in another role.
         let is_made_up_vouch = block.truth != Truth::Good
             && report.finding == Finding::Valid
-            && report.estimate_us <= self.rules().back_limit_us
+            && report.estimate_us.abs_diff(self.false_claim_us(block, report.validator))
+                <= MARKING_US
             && report.time_us % 1000 == MADE_UP_MARK_US;
         is_made_up_vouch || self.would_lie(block, report.validator, report.role, report.finding)
+    }
+
+    /// The estimate that `validator` claims if it vouches for this bad block.
+    pub(crate) fn false_claim_us(&self, block: &PlannedBlock, validator: ValidatorId) -> u64 {
+        let index =
+            u64::from(block.slot) << 32 | u64::from(block.shard) << 16 | u64::from(validator);
+        let limit_us = self.rules().back_limit_us;
+        self.scenario.rng("claim", index).random_range(limit_us / 2..=limit_us)
     }
 
     pub(crate) fn would_lie(
@@ -113,6 +122,8 @@ impl Plan {
 
 /// The last three digits of the time in a report that was made up, not measured.
 pub(crate) const MADE_UP_MARK_US: u64 = 777;
+/// How far the mark can move an estimate, at the smallest ratio.
+const MARKING_US: u64 = 10_020;
 
 fn fill_groups(scenario: &Scenario, slowness: &[f64]) -> BTreeMap<String, Vec<ValidatorId>> {
     let mut free: Vec<ValidatorId> = (0..scenario.rules.validators).collect();

@@ -264,10 +264,13 @@ fn p5_a_verdict_is_reached_without_a_quorum() {
 
 #[test]
 fn p6_a_measured_quick_report_on_a_slow_block_is_slashed() {
-    let broken_by_time = |time_us| {
+    let broken_by_time = |offset_us| {
         broken_by_network(|records| {
+            let plan = records.plan.clone();
             let verdict = dispute(records, Truth::Slow);
+            let block = plan.block(verdict.shard, verdict.slot).unwrap();
             let report = verdict.reports.last_mut().unwrap();
+            let time_us = plan.false_claim_us(block, report.validator) / 1000 * 1000 + offset_us;
             (report.finding, report.time_us, report.ratio_ppm) =
                 (lattice_protocol::Finding::Valid, time_us, 1_000_000);
             report.estimate_us = time_us;
@@ -275,8 +278,9 @@ fn p6_a_measured_quick_report_on_a_slow_block_is_slashed() {
             verdict.slashed.sort_unstable();
         })
     };
-    assert!(broken_by_time(600_778).contains(&P6));
-    assert!(!broken_by_time(600_777).contains(&P6));
+    assert!(broken_by_time(778).contains(&P6));
+    assert!(broken_by_time(20_777).contains(&P6));
+    assert!(!broken_by_time(777).contains(&P6));
 }
 
 #[test]

@@ -20,6 +20,7 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "cheap-storm",
     "overload",
     "third-down",
+    "over-a-third-down",
     "silent-third",
     "chaos",
     "cartel",
