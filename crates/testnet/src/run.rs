@@ -200,6 +200,7 @@ impl Site {
             self.write_cluster(&fleet)?;
             clock.set(-self.layout.notice().as_secs_f64())?;
         }
+        eprintln!("Watch it live at {}", self.layout.api(0));
         let observed = tokio::spawn(observer.observe(session.units_per_s));
         let mut records: Records = faults::inject_during(self, &mut fleet, observed).await???;
         fleet.explain_silences(&mut records.measurements);
