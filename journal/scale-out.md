@@ -45,3 +45,15 @@ every validator rightly stopped with an I/O error. The lab now uses `nsenter` an
 In that run the log also stalled for 9 and 10 s right after the wall clocks jumped, and I suspected
 the engine's clock. It is monotonic, and neither later run stalled there. The machine's load was over
 400 at the time, which is the likelier cause; I did not prove it.
+
+## The run that missed
+
+Only 268 machines could be had, so 1,000 validators ran three or four to a core at share 0.1, as the
+100 had on 30 machines. The longest dispute wait was 10.6 s against an aim of 10, and the run was not
+repeated. Both long waits (9.1 and 10.6 s) are runaway blocks that opened within 4 s of each other
+as 99 validators died, at the end of a burst of four. The same pair took 5.9 and 6.0 s with 250 validators.
+
+The log stood still for only 2.1 s, and otherwise made a height every 0.65 s, so ordering explains
+about 1.5 s. The rest is probably the lanes: each dispute is shared among a crew, and the dead members'
+places are filled only once they have been silent for a while. I did not confirm that. The simulator
+with a crash at that moment is the place to start.
