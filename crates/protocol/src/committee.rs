@@ -8,6 +8,7 @@ use blst::{MultiPoint, blst_p2_affine, min_sig};
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
+use std::collections::HashMap;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SignatureError {
@@ -28,6 +29,8 @@ pub struct Committee {
     id: Digest,
     signing_keys: Vec<VerifyingKey>,
     producer_keys: Vec<VerifyingKey>,
+    /// Both of those, as the other Ed25519 library takes them.
+    dalek_keys: HashMap<VerifyingKey, ed25519::PublicKey>,
     voting_keys: Vec<min_sig::PublicKey>,
     voting_key_sum: min_sig::AggregatePublicKey,
 }
@@ -52,6 +55,37 @@ fn decode_signature(signature: &Signature) -> signing::Signature {
     signing::Signature::decode(signature.0.to_vec()).expect("any 64 bytes decode")
 }
 
+/// Commonware's own curve code needs AVX-512 on x86, where curve25519-dalek makes do with AVX2.
+/// Both follow ZIP 215, so validators agree whichever each one uses.
+fn is_dalek_faster() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return !is_x86_feature_detected!("avx512ifma");
+    #[cfg(not(target_arch = "x86_64"))]
+    return false;
+}
+
+fn verify_batch<'a, K: BatchVerifier>(
+    claims: &[Claim<'a>],
+    convert: impl Fn(&'a VerifyingKey) -> &'a K,
+) -> bool {
+    let decode = |claim: &Claim| K::Signature::decode(claim.signature.to_vec());
+    let signed: Vec<_> = claims
+        .iter()
+        .map(|claim| (claim, convert(claim.key), decode(claim).expect("any 64 bytes decode")))
+        .collect();
+    K::verify_batch(
+        &mut rand::rng(),
+        &signed,
+        |_, (claim, public_key, signature)| BatchEntry {
+            namespace: claim.namespace,
+            message: &claim.message,
+            public_key: *public_key,
+            signature,
+        },
+        &commonware_parallel::Sequential,
+    )
+}
+
 fn sum(keys: impl Iterator<Item = min_sig::PublicKey>) -> Option<min_sig::AggregatePublicKey> {
     let points: Vec<blst_p2_affine> = keys.map(Into::into).collect();
     (!points.is_empty()).then(|| points.add().into())
@@ -61,16 +95,21 @@ impl Committee {
     /// Checks all but the proofs of possession: see [`Genesis::check_possession`].
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.validate()?;
-        let decode = |owner, (index, key): (usize, &HexBytes<32>)| {
-            // A `VerifyingKey` takes any bytes, and only fails each signature later.
-            let point = ed25519::PublicKey::decode(key.0.to_vec());
-            point
-                .and(VerifyingKey::decode(key.0.to_vec()))
-                .map_err(|_| GenesisError::Key(owner, index))
+        let mut dalek_keys = HashMap::new();
+        let mut decode = |owner, (index, bytes): (usize, &HexBytes<32>)| {
+            // Only this library checks that the key is a point. The other takes any bytes.
+            let point = ed25519::PublicKey::decode(bytes.0.to_vec());
+            let point = point.map_err(|_| GenesisError::Key(owner, index))?;
+            let key = VerifyingKey::decode(bytes.0.to_vec()).expect("any 32 bytes decode");
+            dalek_keys.insert(key.clone(), point);
+            Ok(key)
         };
         let identities = || genesis.validators.iter().map(|member| &member.identity);
         let signing_keys = identities().map(|identity| &identity.signing_key).enumerate();
+        let signing_keys = signing_keys.map(|key| decode("validator", key));
+        let signing_keys = signing_keys.collect::<Result<_, GenesisError>>()?;
         let producer_keys = genesis.producers.iter().enumerate().map(|key| decode("shard", key));
+        let producer_keys = producer_keys.collect::<Result<_, GenesisError>>()?;
         let voting_keys = identities().enumerate().map(|(index, identity)| {
             min_sig::PublicKey::uncompress(&identity.voting_key.0)
                 .map_err(|_| GenesisError::Key("validator", index))
@@ -78,10 +117,9 @@ impl Committee {
         let voting_keys: Vec<_> = voting_keys.collect::<Result<_, _>>()?;
         Ok(Self {
             id: genesis.id(),
-            signing_keys: signing_keys
-                .map(|key| decode("validator", key))
-                .collect::<Result<_, _>>()?,
-            producer_keys: producer_keys.collect::<Result<_, _>>()?,
+            signing_keys,
+            producer_keys,
+            dalek_keys,
             voting_key_sum: sum(voting_keys.iter().copied()).expect("at least four validators"),
             voting_keys,
             genesis,
@@ -165,17 +203,11 @@ impl Committee {
             entries.iter().map(|entry| self.entry_claim(entry)).collect();
         let Ok(claims) = claims else { return false };
         claims.is_empty()
-            || VerifyingKey::verify_batch(
-                &mut rand::rng(),
-                &claims,
-                |_, claim| BatchEntry {
-                    namespace: claim.namespace,
-                    message: &claim.message,
-                    public_key: claim.key,
-                    signature: &claim.signature,
-                },
-                &commonware_parallel::Sequential,
-            )
+            || if is_dalek_faster() {
+                verify_batch(&claims, |key| &self.dalek_keys[key])
+            } else {
+                verify_batch(&claims, |key| key)
+            }
     }
 
     pub fn verify_vote(&self, voter: ValidatorId, message: &[u8], vote: &VoteSignature) -> bool {
@@ -215,5 +247,27 @@ impl Committee {
             key.sub_aggregate(&others);
         }
         Some(key.to_public_key())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Hello;
+
+    #[test]
+    fn both_libraries_give_one_answer_whichever_bit_of_a_signature_is_wrong() {
+        let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
+        let committee = Committee::new(Genesis::for_test(1, rules, |_| String::new())).unwrap();
+        for flipped in (0..512).map(Some).chain([None]) {
+            let mut hellos = [0, 1, 2].map(|validator| {
+                let hello = Hello { validator, seen_us: 0, probe_ns: 1 };
+                Secret::test_validator(1, validator).sign(committee.id(), hello)
+            });
+            flipped.inspect(|bit| hellos[1].signature.0[bit / 8] ^= 1 << (bit % 8));
+            let claims = hellos.map(|hello| committee.entry_claim(&Entry::Hello(hello)).unwrap());
+            assert_eq!(verify_batch(&claims, |key| key), flipped.is_none());
+            assert_eq!(verify_batch(&claims, |key| &committee.dalek_keys[key]), flipped.is_none());
+        }
     }
 }
