@@ -45,8 +45,18 @@ At five disputes a minute that saving is 0.2 cores. At 60 it is 2.7, and logging
 ([overload.md](overload.md)) got about as much with no new format. So each report keeps its signature.
 
 The chosen library is marked alpha by its makers. It is pinned, follows ZIP 215 like the one it replaced, and our
-test vectors and the Python checker verify its signatures with another implementation. We did not time it on a
-processor without AVX-512; a validator with a core to itself spends about 2% of it on all signatures.
+test vectors and the Python checker verify its signatures with another implementation.
+
+We first used it on every processor, and that was a mistake. On a second 32-core host, which has no AVX-512 IFMA,
+`steady` took 19.5 to 20.6 protocol cores where the baseline took 15.6 to 16.6, although it makes fewer heights. The
+library has no AVX2 code. Batches now go to curve25519-dalek on such processors. Three alternating runs there:
+
+| Signers | `496aead`, commonware only | `a83f9a2`, dalek without IFMA |
+|---|---|---|
+| 130 | 3,977 to 3,986 µs | 2,200 to 2,297 µs |
+| 900 | 22,247 to 22,324 µs | 12,807 to 13,789 µs |
+
+On such a host an aggregate would win by more: from about 60 like reports in a batch.
 
 ## Wrong guesses
 
