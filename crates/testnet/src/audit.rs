@@ -2,10 +2,13 @@
 //! with the verdict rule, so that a mistake there is not repeated here.
 
 mod agreement;
+mod lies;
 mod slashing;
 #[cfg(test)]
 mod tests;
 mod timeliness;
+
+pub use lies::is_lie;
 
 use crate::records::Records;
 use serde::{Deserialize, Serialize};

@@ -9,13 +9,13 @@ pub use period::Period;
 pub use text::verdict_table;
 
 use crate::{
-    audit::{Audit, Promise},
+    audit::{Audit, Promise, is_lie},
     availability::{Availability, time_with_quorum},
     plan::Truth,
     records::{Records, Usage},
     scenario::Kind,
 };
-use figures::{closest_honest_report, estimate_shift, round};
+use figures::{closest_honest_report, estimate_shift, round, seconds_estimated};
 use lattice_protocol::Alarm;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -50,6 +50,9 @@ pub struct Summary {
     pub false_objections_slashed: usize,
     pub closest_honest_report: Option<Headroom>,
     pub estimate_shift: Option<f64>,
+    /// The seconds of the scenario that `estimate_shift` covers. It cannot show a shift in the rest.
+    #[serde(default)]
+    pub estimate_shift_over_s: f64,
     pub executions: u64,
     pub executions_repeated: u64,
     pub executions_withheld: u64,
@@ -98,7 +101,8 @@ fn objections_to_good_blocks(records: &Records) -> Vec<(bool, bool)> {
     let good = records.planned_verdicts().filter(|(block, _)| block.truth == Truth::Good);
     let objections = good.flat_map(|(block, verdict)| {
         let objections = verdict.reports.iter().filter(|report| report.finding.is_objection());
-        objections.map(|r| (records.plan.is_lie(block, r), verdict.slashed.contains(&r.validator)))
+        objections
+            .map(|r| (is_lie(&records.plan, block, r), verdict.slashed.contains(&r.validator)))
     });
     objections.collect()
 }
@@ -146,6 +150,7 @@ impl Summary {
             false_objections_slashed: objections.iter().filter(|&&o| o == (true, true)).count(),
             closest_honest_report: closest_honest_report(records),
             estimate_shift: estimate_shift(&measured.estimates),
+            estimate_shift_over_s: seconds_estimated(&measured.estimates, duration_s),
             executions: total(|usage| usage.executions),
             executions_repeated: total(|usage| usage.repeated),
             executions_withheld: total(|usage| usage.withheld),

@@ -1,6 +1,6 @@
 //! P1, P3, P4 and P6: what each verdict says, against the reports that it carries.
 
-use super::about;
+use super::{about, is_lie};
 use crate::records::{Records, Seen};
 use lattice_protocol::{
     Alarm, Committee, Decision, Entry, Evidence, Finding, Role, Rules, ValidatorId, Verdict,
@@ -108,20 +108,23 @@ pub fn miscounted_reports(records: &Records) -> Vec<String> {
     breaches
 }
 
-/// P6. Honest is whoever did not lie about that block.
+/// P6. Honest is whoever did not lie about that block, and nobody lies about another client's.
 pub fn honest_slashed(records: &Records) -> Vec<String> {
-    let mut breaches = Vec::new();
-    for (block, verdict) in records.planned_verdicts() {
+    let (plan, mut breaches) = (&records.plan, Vec::new());
+    for verdict in &records.verdicts {
+        let block = plan.block(verdict.shard, verdict.slot);
         for &validator in &verdict.slashed {
             let what = match report_of(verdict, validator) {
-                Some(report) if records.plan.is_lie(block, report) => continue,
+                Some(report) if block.is_some_and(|block| is_lie(plan, block, report)) => continue,
                 Some(Evidence { finding, estimate_us, .. }) => {
-                    let (ms, work) = (estimate_us / 1000, block.work.as_millis());
-                    format!("honest {validator} is slashed: {finding:?} at {ms} ms, of {work} ms")
+                    let ms = estimate_us / 1000;
+                    let work = block.map(|block| format!(", of {} ms", block.work.as_millis()));
+                    let work = work.unwrap_or_default();
+                    format!("honest {validator} is slashed: {finding:?} at {ms} ms{work}")
                 }
                 None => format!("{validator} is slashed, and made no report"),
             };
-            breaches.push(about(block.shard, block.slot, what));
+            breaches.push(about(verdict.shard, verdict.slot, what));
         }
     }
     breaches

@@ -2,15 +2,17 @@
 
 use super::{Promise::*, *};
 use crate::{
+    conduct::false_version,
     plan::{Plan, Truth},
     records::{Answer, Seen, Served, Sighting, Silence},
     scenario::{BuiltIn, Disk, EVERYONE, Event, Kind},
     sim::{Pace, simulate},
+    summary::Summary,
 };
 use lattice_api::wire::CountedReport;
 use lattice_protocol::{
     Alarm, Certificate, Decision, Digest, Evidence, Finality, Finding, Genesis, Header, Proof,
-    Role, Secret, Verdict, VoteKind, merkle,
+    Reading, Role, Secret, Verdict, VoteKind, merkle,
 };
 use std::{collections::BTreeMap, convert::Infallible, sync::LazyLock, time::Duration};
 
@@ -96,6 +98,11 @@ fn stop_everyone(records: &mut Records, at_s: u64, until_s: u64) {
     records.plan.scenario.events.push(Event { at, until, group: Some(EVERYONE.into()), kind });
 }
 
+fn everyone_does(plan: &mut Plan, kind: Kind) {
+    let event = Event { at: Duration::ZERO, until: None, group: Some(EVERYONE.into()), kind };
+    plan.scenario.events.push(event);
+}
+
 #[test]
 fn undoctored_records_pass() {
     assert_eq!(broken_by_network(|_| ()), []);
@@ -105,6 +112,7 @@ fn undoctored_records_pass() {
 fn p1_a_liar_within_the_factor_is_slashed() {
     let slash_at = |claim_us| {
         broken_by_network(|records| {
+            everyone_does(&mut records.plan, Kind::Misreport { factor: 0.5 });
             for report in &mut dispute(records, Truth::Invalid).reports {
                 report.finding = Finding::Valid;
                 report.estimate_us = if report.role == Role::Backer { claim_us } else { 1_000_000 };
@@ -262,25 +270,111 @@ fn p5_a_verdict_is_reached_without_a_quorum() {
     assert_eq!(broken_by_network(|records| stop_everyone(records, 10, 25)), [P5]);
 }
 
+/// Whether P6 breaks once `doctor` has changed the first slashed report on a block of this truth.
+fn is_blamed(truth: Truth, doctor: impl FnOnce(&mut Evidence, &mut Plan)) -> bool {
+    let (mut records, mut plan) = (SMALL.clone(), SMALL.plan.clone());
+    let Verdict { reports, slashed, .. } = dispute(&mut records, truth);
+    let report = reports.iter_mut().find(|report| slashed.contains(&report.validator)).unwrap();
+    doctor(report, &mut plan);
+    report.estimate_us = report.reading().estimate_us();
+    Audit::of(&Records { plan, ..records }).broken().contains(&P6)
+}
+
 #[test]
-fn p6_a_measured_quick_report_on_a_slow_block_is_slashed() {
-    let broken_by_time = |offset_us| {
-        broken_by_network(|records| {
-            let plan = records.plan.clone();
-            let verdict = dispute(records, Truth::Slow);
-            let block = plan.block(verdict.shard, verdict.slot).unwrap();
-            let report = verdict.reports.last_mut().unwrap();
-            let time_us = plan.false_claim_us(block, report.validator) / 1000 * 1000 + offset_us;
-            (report.finding, report.time_us, report.ratio_ppm) =
-                (lattice_protocol::Finding::Valid, time_us, 1_000_000);
-            report.estimate_us = time_us;
-            verdict.slashed.push(report.validator);
-            verdict.slashed.sort_unstable();
+fn p6_excuses_the_planned_vouch_in_any_role_and_no_other_report() {
+    for role in [Role::Backer, Role::Checker, Role::Escalation] {
+        let off_by = |us| {
+            is_blamed(Truth::Slow, |report, _| {
+                *report = Evidence { role, time_us: report.time_us + us, ..*report };
+            })
+        };
+        assert_eq!([0, 1, 1000, 20_000].map(off_by), [false, true, true, true], "{role:?}");
+    }
+}
+
+#[test]
+fn p6_a_lying_backer_is_excused_on_its_own_block_only() {
+    let mut records = SMALL.clone();
+    let vouch = dispute(&mut records, Truth::Slow).reports[0];
+    for truth in [Truth::Good, Truth::Invalid] {
+        let mut records = records.clone();
+        let verdict = dispute(&mut records, truth);
+        verdict.reports.insert(0, vouch);
+        verdict.slashed = vec![vouch.validator];
+        assert_eq!(Audit::of(&records).breach_count(P6), 1, "{truth:?}");
+    }
+}
+
+#[test]
+fn p6_a_false_objector_is_excused_only_for_its_made_up_report_in_its_span() {
+    assert!(!is_blamed(Truth::Good, |_, _| ()));
+    assert!(is_blamed(Truth::Good, |report, _| report.time_us += 1));
+    assert!(is_blamed(Truth::Good, |report, _| report.finding = Finding::Invalid));
+    assert!(is_blamed(Truth::Good, |_, plan| {
+        plan.scenario.events.iter_mut().for_each(|event| event.until = Some(event.at));
+    }));
+}
+
+#[test]
+fn p6_a_group_excuses_a_measured_report_only_if_it_scales_it() {
+    let blamed_under = |truth, kind| {
+        is_blamed(truth, |report, plan| {
+            report.time_us += 1;
+            everyone_does(plan, kind);
         })
     };
-    assert!(broken_by_time(778).contains(&P6));
-    assert!(broken_by_time(20_777).contains(&P6));
-    assert!(!broken_by_time(777).contains(&P6));
+    assert!(blamed_under(Truth::Slow, Kind::CoverUp));
+    assert!(blamed_under(Truth::Slow, Kind::Equivocate));
+    assert!(blamed_under(Truth::Good, Kind::Equivocate));
+    assert!(blamed_under(Truth::Good, Kind::Misreport { factor: 1.0 }));
+    assert!(!blamed_under(Truth::Good, Kind::Misreport { factor: 3.0 }));
+}
+
+#[test]
+fn p6_excuses_both_false_versions_of_an_equivocator() {
+    for finding in [Finding::Valid, Finding::Invalid] {
+        assert!(!is_blamed(Truth::Slow, |report, plan| {
+            let twin = false_version(Reading { finding, ..report.reading() }, plan.rules());
+            (report.finding, report.time_us) = (twin.finding, twin.time_us);
+            everyone_does(plan, Kind::Equivocate);
+        }));
+    }
+}
+
+#[test]
+fn p6_excuses_a_false_invalidity_report_only_at_the_planned_time() {
+    let mut records = SMALL.clone();
+    let Verdict { shard, slot, .. } = *dispute(&mut records, Truth::Good);
+    let work_us = records.plan.block(shard, slot).unwrap().work.as_micros() as u64;
+    let blamed_at = |time_us| {
+        is_blamed(Truth::Good, |report, plan| {
+            *report =
+                Evidence { finding: Finding::Invalid, time_us, ratio_ppm: 2_000_000, ..*report };
+            everyone_does(plan, Kind::FalseInvalid { per_minute: 1.0 });
+        })
+    };
+    assert_eq!([2 * work_us, 2 * work_us + 1].map(blamed_at), [false, true]);
+}
+
+#[test]
+fn p6_covers_blocks_from_outside_the_scenario() {
+    let mut records = SMALL.clone();
+    dispute(&mut records, Truth::Good).slot = 1_000_000;
+    assert_eq!(Audit::of(&records).breach_count(P6), 1);
+}
+
+#[test]
+fn a_measured_timeout_of_a_liar_is_an_honest_objection_in_the_summary() {
+    let figures = |records: &Records| {
+        let summary = Summary::of(records);
+        let is_outside = summary.closest_honest_report.unwrap().factor < 1.0;
+        (summary.honest_objections, summary.false_objections, summary.honest_slashed, is_outside)
+    };
+    let mut records = SMALL.clone();
+    assert_eq!(figures(&records), (0, 1, 0, false));
+    let reports = &mut dispute(&mut records, Truth::Good).reports;
+    reports.iter_mut().find(|report| report.finding.is_objection()).unwrap().time_us += 1;
+    assert_eq!(figures(&records), (1, 0, 1, true));
 }
 
 #[test]

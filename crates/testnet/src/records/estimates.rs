@@ -3,7 +3,7 @@
 use crate::plan::{Plan, Truth};
 use lattice_protocol::{Finding, Role, ValidatorId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 const WINDOW_S: u64 = 30;
 
@@ -13,6 +13,12 @@ pub struct EstimateWindow {
     pub reports: usize,
     /// Of estimate ÷ work.
     pub median: f32,
+}
+
+impl EstimateWindow {
+    pub fn span_s(&self) -> Range<f64> {
+        self.from_s as f64..self.from_s.saturating_add(WINDOW_S) as f64
+    }
 }
 
 /// Collects counted reports by the window in which their block was due.

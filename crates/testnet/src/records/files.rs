@@ -1,7 +1,10 @@
 //! The records as files.
 
 use super::{Records, Served};
-use crate::{plan::Plan, scenario::Scenario};
+use crate::{
+    plan::{Plan, PlannedBlock, Truth},
+    scenario::Scenario,
+};
 use anyhow::{Context, Result, bail, ensure};
 use lattice_protocol::{Proof, Verdict, text};
 use serde::{
@@ -19,6 +22,7 @@ pub const SCENARIO: &str = "scenario.json";
 pub const CLUSTER: &str = "cluster.json";
 pub const GENESIS: &str = "genesis.json";
 pub const BLOCKS: &str = "blocks.jsonl";
+pub const CLAIMS: &str = "claims.jsonl";
 pub const VERDICTS: &str = "verdicts.jsonl";
 pub const SIGHTINGS: &str = "sightings.jsonl";
 pub const ANSWERS: &str = "answers.jsonl";
@@ -31,11 +35,12 @@ pub const START: &str = "start.json";
 pub const SESSION: &str = "session.json";
 /// What the client has learnt of each node so far, in case it is restarted.
 pub const TALLIES: &str = "tallies.json";
-const ALL: [&str; 13] = [
+const ALL: [&str; 14] = [
     SCENARIO,
     CLUSTER,
     GENESIS,
     BLOCKS,
+    CLAIMS,
     VERDICTS,
     SIGHTINGS,
     ANSWERS,
@@ -62,6 +67,24 @@ struct VerdictLine<'a> {
     verdict: Cow<'a, Verdict>,
     #[serde(skip_serializing_if = "Option::is_none")]
     proof: Option<Cow<'a, Proof>>,
+}
+
+/// Lets a checker that cannot work out the plan tell a made-up vouch from a measured one.
+#[derive(Serialize)]
+struct ClaimsLine {
+    shard: u16,
+    slot: u32,
+    /// For each validator, the estimate that it claims if it vouches for this bad block.
+    claims_us: Vec<u64>,
+}
+
+fn claims_lines(plan: &Plan) -> impl Iterator<Item = ClaimsLine> {
+    let line = |block: &PlannedBlock| ClaimsLine {
+        shard: block.shard,
+        slot: block.slot,
+        claims_us: (0..plan.rules().validators).map(|v| plan.false_claim_us(block, v)).collect(),
+    };
+    plan.blocks.iter().filter(|block| block.truth != Truth::Good).map(line)
 }
 
 /// Makes the folder, unless it holds someone else's file under the name of a record: that could be
@@ -119,6 +142,7 @@ impl Records {
         write_scenario(folder, &self.plan.scenario)?;
         write_json(&folder.join(MEASUREMENTS), &self.measurements)?;
         write_lines(&folder.join(BLOCKS), &self.blocks)?;
+        write_lines(&folder.join(CLAIMS), claims_lines(&self.plan))?;
         let mut proofs = self.served.iter().flat_map(|served| &served.proofs).map(Cow::Borrowed);
         let line = |verdict| VerdictLine { verdict: Cow::Borrowed(verdict), proof: proofs.next() };
         write_lines(&folder.join(VERDICTS), self.verdicts.iter().map(line))?;

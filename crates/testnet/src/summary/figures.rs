@@ -1,6 +1,9 @@
 //! The statistics in a summary.
 
-use crate::records::{EstimateWindow, Records};
+use crate::{
+    audit::is_lie,
+    records::{EstimateWindow, Records},
+};
 use lattice_protocol::ValidatorId;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -65,7 +68,7 @@ pub fn closest_honest_report(records: &Records) -> Option<Headroom> {
         let Some(bounds) = lattice_rules::judge(plan.rules(), &verdict.reports).bounds else {
             continue;
         };
-        for report in verdict.reports.iter().filter(|report| !plan.is_lie(block, report)) {
+        for report in verdict.reports.iter().filter(|report| !is_lie(plan, block, report)) {
             let span = lattice_rules::Claim::from(report).span(plan.rules());
             headrooms.extend(bounds.headroom(span).map(|(_, factor)| Headroom {
                 factor: round(factor),
@@ -78,9 +81,17 @@ pub fn closest_honest_report(records: &Records) -> Option<Headroom> {
     headrooms.into_iter().min_by(|a, b| a.factor.total_cmp(&b.factor))
 }
 
+fn telling(windows: &[EstimateWindow]) -> impl Iterator<Item = &EstimateWindow> {
+    windows.iter().filter(|window| window.reports >= FEWEST_REPORTS)
+}
+
+pub fn seconds_estimated(windows: &[EstimateWindow], duration_s: f64) -> f64 {
+    let spans: Vec<_> = telling(windows).map(EstimateWindow::span_s).collect();
+    round(seconds_covered(&spans, &(0.0..duration_s)))
+}
+
 pub fn estimate_shift(windows: &[EstimateWindow]) -> Option<f64> {
-    let telling = windows.iter().filter(|window| window.reports >= FEWEST_REPORTS);
-    let medians: Vec<f64> = telling.map(|window| window.median.into()).collect();
+    let medians: Vec<f64> = telling(windows).map(|window| window.median.into()).collect();
     let first = medians.first()?;
     medians.iter().map(|median| round((median / first).max(first / median))).reduce(f64::max)
 }
@@ -114,6 +125,13 @@ mod tests {
         let window = |(reports, median)| EstimateWindow { from_s: 0, reports, median };
         let windows = [(99, 1.0), (99, 1.2), (99, 0.5), (1, 9.0)].map(window);
         assert_eq!(estimate_shift(&windows), Some(2.0));
+    }
+
+    #[test]
+    fn the_shift_covers_no_window_that_is_missing_or_thin() {
+        let window = |(from_s, reports)| EstimateWindow { from_s, reports, median: 1.0 };
+        let windows = [(0, 99), (30, 1), (90, 99)].map(window);
+        assert_eq!(seconds_estimated(&windows, 100.0), 40.0);
     }
 
     #[test]

@@ -80,6 +80,12 @@ impl Summary {
                 (near.factor, near.validator, near.shard, near.slot);
             format!("{factor:.2}x from a bound (validator {validator}, shard {shard} slot {slot})")
         });
+        let shift = self.estimate_shift.map(|shift| match self.estimate_shift_over_s {
+            over_s if over_s < self.duration_s => {
+                format!("{shift:.2}x, in only {over_s} s of the run")
+            }
+            _ => format!("{shift:.2}x"),
+        });
         let (lies, slashed) = (self.false_objections, self.false_objections_slashed);
         let (repeated, withheld) = (self.executions_repeated, self.executions_withheld);
         let mut rows = vec![
@@ -103,7 +109,7 @@ impl Summary {
             ),
             ("Alarms", alarms.join(", ")),
             ("Closest honest report", or_dash(closest)),
-            ("Estimate shift", or_dash(self.estimate_shift.map(|shift| format!("{shift:.2}x")))),
+            ("Estimate shift", or_dash(shift)),
             (
                 "Executions",
                 format!("{}, {repeated} repeated, {withheld} withheld", self.executions),
