@@ -57,10 +57,11 @@ class Event:
 
 @dataclass
 class End:
-    """`blocks` is the run's blocks.jsonl, and empty if the recording stopped before the run."""
+    """The run's blocks.jsonl and claims.jsonl. Empty if the recording stopped before the run."""
 
     at: float
     blocks: list[Json]
+    claims: list[Json] = field(default_factory=list)
 
 
 Line = Setup | Exchange | Event | End

@@ -21,6 +21,7 @@ class Fault:
     end: float
     members: frozenset[int]
     one_way: bool = False
+    factor: float = 1.0
 
     def covers(self, moment: float) -> bool:
         return self.start <= moment < self.end
@@ -34,7 +35,8 @@ def faults(setup: Setup) -> list[Fault]:
         [(name, options)] = tagged.items()
         end = seconds(event["until"]) if event["until"] else inf
         members = frozenset(setup.groups[event["group"]] if event["group"] else ())
-        found.append(Fault(name, seconds(event["at"]), end, members, options.get("one_way", False)))
+        one_way, factor = options.get("one_way", False), options.get("factor", 1.0)
+        found.append(Fault(name, seconds(event["at"]), end, members, one_way, factor))
     return found
 
 

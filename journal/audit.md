@@ -44,3 +44,22 @@ client already read every counted report for `estimate_shift` (10,772 in those 4
 each block's first objection and any second count.
 
 Which of two versions of a report came first is still invisible to a client that only watches.
+
+## Which reports are lies
+
+P6 needs the audit to tell a liar's report from a measured one. Each rule below replaced the one above it.
+
+| A slash is excused for | What was wrong with it |
+|---|---|
+| A backer of a bad block, or a member of a lying group | In `chaos` it blamed three liars who had been drawn to back on a branch that lost, and were counted in another role. |
+| Also any quick vouch whose time ends in 777 | One measured vouch in 1,000 ends so. |
+| Also such a vouch only within 10 ms of the planned claim | The first rule still stood beside it. Any backer of a bad block was excused, and so was a false objector's real timeout: in `upgrade-wave`, that of 60 validators in 900, which also hid it from `honest_objections`. An equivocator's true report was excused too, and slashes on other clients' blocks were not read at all. |
+| Only the planned reading, to the microsecond, or a scaled one | A measurement can still hit that one microsecond. |
+
+A made-up time follows from the plan and the report's own ratio, so the last rule needed no new mark,
+and older records pass it. The checker cannot work out the plan without copying the random number
+generator, so a run writes the claims down.
+
+The checker's `approvals` first asked for `checkers` reports in the checker's role, and failed on 27 of
+87 blocks of `small-chaos`. The check was wrong: a spare backer that has yet to vouch can be drawn to
+check too, and its one report fills both seats. It now counts the approvals logged after the backing.

@@ -10,6 +10,8 @@ from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.formats import Json
 
+ALARMS_KEPT = 256
+
 
 @dataclass(frozen=True)
 class Span:
@@ -56,8 +58,27 @@ def check(history: History, findings: Findings) -> None:
         else:
             blank = not (verdict["slashed"] or verdict["alarm"] or verdict["reports"])
             findings.expect("rule", blank, f"{block} is undisputed but has {served} or reports")
+    _check_alarm_lists(history, findings)
     _check_acceptance(history, findings)
     _check_counted_once(history, findings)
+
+
+def _check_alarm_lists(history: History, findings: Findings) -> None:
+    """A list has no alarm but its verdict's, and all of those that its node had served by then."""
+    for exchange in history.answered("/v1/alarms"):
+        alarms = exchange.answer["alarms"]
+        listed = {formats.place(a["block"]): a["kind"] for a in alarms if a["block"]}
+        blocks = listed.keys() & history.first_seen.keys()
+        if len(alarms) < ALARMS_KEPT:
+            blocks |= {
+                formats.place(seen.verdict)
+                for seen in history.sightings
+                if seen.verdict["alarm"]
+                and seen.source.node == exchange.node
+                and seen.source.received < exchange.sent
+            }
+        wrong = [b for b in blocks if listed.get(b) != history.first_seen[b].verdict["alarm"]]
+        findings.expect("rule", not wrong, f"{exchange} has not the verdicts' alarms on {wrong}")
 
 
 def _check_slashes(history: History, verdict: Json, findings: Findings) -> None:

@@ -1,6 +1,6 @@
 """Runs every check on a record."""
 
-from checker.checks import agreement, events, honesty, proofs, receipts, rule, timing
+from checker.checks import agreement, events, honesty, procedure, proofs, receipts, rule, timing
 from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.record import BadInput, Record
@@ -11,7 +11,7 @@ def check_record(record: Record, outside_outages: list[timing.Period]) -> Findin
     if not history.sightings:
         raise BadInput("no node served a verdict in this record, so it shows no promise to hold")
     findings = Findings()
-    for module in (proofs, agreement, rule, receipts, events, honesty):
+    for module in (proofs, agreement, rule, procedure, receipts, events, honesty):
         module.check(history, findings)
     timing.check(history, outside_outages, findings)
     return findings

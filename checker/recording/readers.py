@@ -86,8 +86,9 @@ class Readers:
             lambda: self._read(node, self._final[start]),
             lambda: client.get(node, f"/v1/verdicts?from={start}&limit=10&reports=false"),
             lambda: client.get(node, "/v1/validators"),
+            lambda: client.get(node, "/v1/alarms"),
         ]
-        random.choices(reads, weights=[50, 40, 9, 1])[0]()
+        random.choices(reads, weights=[50, 38, 9, 1, 2])[0]()
 
     def _read(self, node: int, block: Place) -> None:
         if self._client.get(node, verdict_path(block)):

@@ -36,9 +36,16 @@ def record(folder: Path, target: Path, wait_s: float) -> None:
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, lambda *_: client.stopping.set())
         _drive(client, folder)
-        blocks = folder / "blocks.jsonl"
-        lines = blocks.read_text().splitlines() if _has_ended(folder) else []
-        writer.write(End(client.now(), [json.loads(line) for line in lines]))
+        end = End(client.now(), [])
+        if _has_ended(folder):
+            end.blocks = _read_lines(folder / "blocks.jsonl")
+            if (claims := folder / "claims.jsonl").exists():
+                end.claims = _read_lines(claims)
+        writer.write(end)
+
+
+def _read_lines(path: Path) -> list[Json]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
 
 
 def _has_ended(folder: Path) -> bool:

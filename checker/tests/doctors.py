@@ -1,10 +1,13 @@
 """Ways to spoil the sample record, each with the check that must notice."""
 
 from collections.abc import Callable
+from typing import cast
 
 from checker import formats
 from checker.formats import Json
 from checker.tests.sample import (
+    CLAIMS_US,
+    VOUCH_US,
     Sample,
     block,
     evidence,
@@ -48,6 +51,15 @@ def adds(*extra: Json) -> Doctor:
     return lambda sample: sample.exchanges.update({str(i): e for i, e in enumerate(extra)})
 
 
+def feed(sample: Sample) -> list[Json]:
+    """The vouch and the approval behind the undisputed block."""
+    return cast(list[Json], sample.exchanges["feed"].answer["reports"])
+
+
+def stake(validator: int, left: int) -> Doctor:
+    return lambda s: s.exchanges["stakes"].answer["validators"][validator].update(stake=left)
+
+
 def fork(**changes: Json) -> Doctor:
     """One node serves another verdict, well proved at a height of its own."""
     first, second = verdicts()[:2]
@@ -66,7 +78,7 @@ def stalls(sample: Sample) -> None:
 FINAL = verdicts()
 REPORTS = FINAL[1]["reports"]
 FORGED_REPORT = report(3, "valid") | {"signature": "00" * 64}
-OBJECTION = {"shard": 0, "slot": 0, "validator": 2, "role": "checker", "finding": "timeout"}
+OBJECTION = {"height": 2, "shard": 0, "slot": 0} | evidence("checker", report(2, "timeout"))
 OTHER_SIGNATURE = proved(FINAL, 0)["proof"]["finality"]["certificate"]["signature"]
 
 DOCTORS: dict[str, dict[str, Doctor]] = {
@@ -106,6 +118,29 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "a liar spared": quorum_signs(1, slashed=[]),
         "no alarm": quorum_signs(2, alarm=None),
         "a slash without a dispute": quorum_signs(0, slashed=[1]),
+        "an alarm not listed": answers("alarms", alarms=[]),
+        "an alarm made up": lambda s: (
+            s.exchanges["alarms"]
+            .answer["alarms"]
+            .append({"kind": "inconclusive", "block": formats.reference(FINAL[1])})
+        ),
+    },
+    "approvals": {
+        "no backer": lambda s: feed(s).pop(0),
+        "no checker": lambda s: feed(s).pop(1),
+        "a spare's vouch from before the draw": lambda s: feed(s)[1].update(
+            role="backer", height=1
+        ),
+    },
+    "window": {"closed early": quorum_signs(2, closed_us=35_000_001)},
+    "admission": {
+        "an escalation without a dispute": lambda s: feed(s)[1].update(role="escalation"),
+        "unfinished without a dispute": lambda s: feed(s)[1].update(finding="unfinished"),
+        "a vouch over the limit": lambda s: feed(s)[0].update(estimate_us=1_000_001),
+        "a wild ratio": lambda s: feed(s)[1].update(ratio_ppm=99_999),
+        "stopped too soon": quorum_signs(
+            1, reports=[*REPORTS[:3], evidence("escalation", report(3, "unfinished", 2 * VOUCH_US))]
+        ),
     },
     "acceptance": {
         "with a slashed backer": quorum_signs(1, decision="accept"),
@@ -119,7 +154,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "a checker escalates": quorum_signs(
             1, reports=[*REPORTS, evidence("escalation", report(1, "timeout"))]
         ),
-        "replaced": answers("feed", reports=[REPORTS[1] | OBJECTION | {"slot": 1}]),
+        "replaced": answers("feed", reports=[OBJECTION | {"slot": 1, "validator": 1}]),
     },
     "one-version": {
         "both counted": adds(post(5, report(3, "invalid", 310_000), "counted")),
@@ -141,7 +176,10 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "a verdict": becomes("last read", sent=50.0, received=50.1),
         "a receipt": adds(post(50, block(3), "counted")),
     },
-    "honest-spared": {"the block was good": lambda s: s.blocks[0].update(truth="good")},
+    "honest-spared": {
+        "the block was good": lambda s: s.blocks[0].update(truth="good"),
+        "another validator's claim": lambda s: s.claims[0].update(claims_us=CLAIMS_US[::-1]),
+    },
     "right-answer": {
         "a good block unbacked": quorum_signs(0, decision="reject"),
         "a bad block unnoticed": quorum_signs(
@@ -149,9 +187,9 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         ),
     },
     "stakes": {
-        "lost without a verdict": lambda s: (
-            s.exchanges["stakes"].answer["validators"][2].update(stake=5)
-        ),
+        "lost without a verdict": stake(2, 5),
+        "kept through a slash": stake(0, 1_000_000_000),
+        "the other side's penalty": stake(0, 900_000_000),
     },
     "one-block": {
         "both counted": adds(post(1, block(0, "ff"), "counted")),

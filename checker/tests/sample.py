@@ -19,6 +19,8 @@ RULES = dict(
     )
 )
 VOTING_SECRETS = (11, 13, 17, 19)
+CLAIMS_US = [600_900, 700_000, 800_000, 900_000]
+VOUCH_US = 600_777
 
 
 def bls_signature(secret: int, message: bytes, tag: bytes) -> str:
@@ -83,13 +85,14 @@ def verdicts() -> list[Json]:
     plain |= {"disputed": False, "logged_us": 1, "disputed_us": None, "closed_us": 3}
     rejected = plain | {"decision": "reject", "disputed": True, "disputed_us": 2}
     reports = [
-        evidence("backer", report(0, "valid")),
+        evidence("backer", report(0, "valid", VOUCH_US)),
         evidence("checker", report(1, "invalid")),
         evidence("escalation", report(2, "invalid")),
         evidence("escalation", report(3, "invalid")),
     ]
     punished = rejected | {"slashed": [0], "reports": reports}
-    bodies = [plain, punished, rejected | {"alarm": "no-quorum"}, plain]
+    expired = rejected | {"alarm": "no-quorum", "closed_us": 35_000_002}
+    bodies = [plain | {"closed_us": 2}, punished, expired, plain]
     return [body | reference(block(slot)) | {"sequence": slot} for slot, body in enumerate(bodies)]
 
 
@@ -149,7 +152,12 @@ def exchanges(final: list[Json]) -> dict[str, Exchange]:
         if entry["validator"] in final[1]["slashed"]:
             entry |= {"slashes": 1, "stake": 0}
     page = {"verdicts": [proved(final[:3], index) for index in range(3)], "total": 3}
-    counted = {"shard": 0, "slot": 0, "validator": 1, "role": "checker", "finding": "valid"}
+    counted = [
+        {"height": 1 + validator, "shard": 0, "slot": 0}
+        | evidence(role, report(validator, "valid", slot=0))
+        for validator, role in enumerate(("backer", "checker"))
+    ]
+    alarm = {"kind": "no-quorum", "block": formats.reference(final[2])}
     return {
         "block": post(1, block(0), "counted"),
         "rival block": post(1, block(0, "ff"), 409),
@@ -158,8 +166,9 @@ def exchanges(final: list[Json]) -> dict[str, Exchange]:
         "rival report": post(5, report(3, "invalid", 310_000), "conflicting"),
         "report again": post(6, report(3, "invalid"), "repeat"),
         "backer again": post(6, report(0, "invalid"), "conflicting"),
-        "feed": get(0, 7, "/v1/reports?after=0", {"reports": [counted]}),
+        "feed": get(0, 7, "/v1/reports?after=0", {"reports": counted, "next": 3, "complete": True}),
         "page": get(0, 10, "/v1/verdicts?from=0&proofs=true", page),
+        "alarms": get(0, 11, "/v1/alarms", {"alarms": [alarm]}),
         "read": get(1, 11, "/v1/verdicts/0/1", proved(final[:3], 1)),
         "status": status(1, 12, 3, uptime_s=20),
         "stakes": get(1, 12, "/v1/validators", {"height": 3, "validators": stakes}),
@@ -200,7 +209,12 @@ class Sample:
         }
         apis = [f"http://127.0.0.1:{port}" for port in range(1, 5)]
         self.setup = Setup(deepcopy(GENESIS), {"events": [crash]}, {"down": [2, 3]}, apis)
-        self.blocks: list[Json] = [{"shard": 0, "slot": 1, "truth": "invalid", "submitted_s": 2}]
+        self.blocks: list[Json] = [
+            {"shard": 0, "slot": 1, "truth": "invalid", "work_ms": 300.0, "submitted_s": 2}
+        ]
+        self.claims: list[Json] = [{"shard": 0, "slot": 1, "claims_us": CLAIMS_US}]
 
     def record(self) -> Record:
-        return Record(self.setup, End(110, self.blocks), [*self.exchanges.values()], self.events)
+        return Record(
+            self.setup, End(110, self.blocks, self.claims), [*self.exchanges.values()], self.events
+        )

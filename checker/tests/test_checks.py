@@ -1,12 +1,24 @@
 import unittest
+from itertools import product
 
 from checker.checks.findings import CHECKS
 from checker.checks.suite import check_record
 from checker.checks.timing import outages
+from checker.formats import Json
 from checker.record import BadInput
 from checker.scenario import Fault
 from checker.tests.doctors import DOCTORS, quorum_signs
-from checker.tests.sample import Sample, evidence, get, report, status, verdicts
+from checker.tests.sample import (
+    VOUCH_US,
+    Sample,
+    block,
+    evidence,
+    get,
+    post,
+    report,
+    status,
+    verdicts,
+)
 
 
 class Checks(unittest.TestCase):
@@ -31,17 +43,6 @@ class Checks(unittest.TestCase):
         with self.assertRaisesRegex(BadInput, "no node served a verdict"):
             check_record(sample.record(), [])
 
-    def test_a_lie_excuses_a_slash_only_while_its_event_is_on(self) -> None:
-        for start, excused in ((0, True), (3, False)):
-            sample = Sample()
-            sample.blocks[0]["truth"] = "good"
-            sample.setup.groups["liars"] = [0]
-            at = {"secs": start, "nanos": 0}
-            event = {"at": at, "until": None, "group": "liars", "kind": "equivocate"}
-            sample.setup.scenario["events"].append(event)
-            broken = check_record(sample.record(), []).broken()
-            self.assertEqual("honest-spared" not in broken, excused)
-
     def test_only_another_node_may_say_counted_again(self) -> None:
         for node, excused in ((0, False), (1, True)):
             sample = Sample()
@@ -50,13 +51,72 @@ class Checks(unittest.TestCase):
             broken = check_record(sample.record(), []).broken()
             self.assertEqual("one-version" not in broken, excused)
 
-    def test_a_vouch_in_another_role_is_a_lie_only_if_it_is_marked(self) -> None:
-        for time_us, excused in ((300_777, True), (300_778, False), (1_000_777, False)):
+    def test_a_vouch_after_the_backing_may_fill_a_checkers_seat(self) -> None:
+        sample = Sample()
+        sample.exchanges["feed"].answer["reports"][1]["role"] = "backer"
+        self.assertEqual(check_record(sample.record(), []).broken(), [])
+
+    def test_approvals_are_owed_only_where_every_report_was_read(self) -> None:
+        for change in ({"complete": False}, {"next": 0}):
             sample = Sample()
-            vouch = evidence("escalation", report(0, "valid", time_us))
-            quorum_signs(1, reports=[vouch, *verdicts()[1]["reports"][1:]])(sample)
-            broken = check_record(sample.record(), []).broken()
-            self.assertEqual("honest-spared" not in broken, excused)
+            sample.exchanges["feed"].answer |= {"reports": []} | change
+            self.assertEqual(check_record(sample.record(), []).broken(), [])
+
+
+def slashed_for(finding: str, time_us: int, role: str = "checker") -> Sample:
+    """Validator 0 is slashed on the invalid block for this report."""
+    reports = [evidence(role, report(0, finding, time_us)), *verdicts()[1]["reports"][1:]]
+    sample = Sample()
+    quorum_signs(1, reports=reports)(sample)
+    return sample
+
+
+def is_excused(sample: Sample, lie: Json = None, start_s: int = 0) -> bool:
+    if lie:
+        sample.setup.groups["liars"] = [0]
+        at = {"secs": start_s, "nanos": 0}
+        event = {"at": at, "until": None, "group": "liars", "kind": lie}
+        sample.setup.scenario["events"].append(event)
+    return "honest-spared" not in check_record(sample.record(), []).broken()
+
+
+class Lies(unittest.TestCase):
+    def test_only_the_planned_vouch_is_a_lie_whatever_its_role(self) -> None:
+        for role, lie in product(("backer", "escalation"), (None, "cover-up")):
+            times = (VOUCH_US, VOUCH_US + 1, VOUCH_US + 1000, VOUCH_US - 1000)
+            excused = [is_excused(slashed_for("valid", time, role), lie) for time in times]
+            self.assertEqual(excused, [True, False, False, False])
+
+    def test_without_claims_a_vouch_needs_the_mark_and_their_range(self) -> None:
+        for time_us, excused in (
+            (499_777, True),
+            (498_777, False),
+            (600_778, False),
+            (1_000_777, False),
+        ):
+            sample = slashed_for("valid", time_us, "backer")
+            sample.claims = []
+            self.assertEqual(is_excused(sample), excused)
+
+    def test_a_group_excuses_only_its_made_up_report_while_its_event_is_on(self) -> None:
+        for lie, finding, time_us in (
+            ("false-timeouts", "timeout", 12_000_000),
+            ("false-invalid", "invalid", 300_000),
+            ("equivocate", "timeout", 12_000_000),
+            ("equivocate", "valid", 500_000),
+        ):
+            for extra_us, start_s, excused in ((0, 0, True), (1, 0, False), (0, 3, False)):
+                with self.subTest(lie=lie, extra_us=extra_us, start_s=start_s):
+                    sample = slashed_for(finding, time_us + extra_us)
+                    sample.blocks[0]["truth"] = "good"
+                    self.assertEqual(is_excused(sample, lie, start_s), excused)
+
+    def test_a_scaled_report_is_a_lie_but_not_on_the_checkers_own_block(self) -> None:
+        for factor, is_ours, excused in ((3, False, True), (1, False, False), (3, True, False)):
+            sample = slashed_for("valid", 900_000)
+            if is_ours:
+                sample.blocks, sample.exchanges["ours"] = [], post(1, block(1), "counted")
+            self.assertEqual(is_excused(sample, {"misreport": {"factor": factor}}), excused)
 
 
 class Outages(unittest.TestCase):
