@@ -76,3 +76,19 @@ fn the_python_example_gets_a_proved_verdict() {
     let printed = follow_the_manual(&Folder::new(), &step);
     assert!(printed.contains("slot 2: accept, and the proof holds"), "{printed}");
 }
+
+#[test]
+fn a_node_whose_log_cannot_be_written_carries_on() {
+    let printed = follow_the_manual(
+        &Folder::new(),
+        r#"
+        kill $!
+        wait $!
+        lattice node --config dave/node.toml 2> /dev/full &
+        lattice status --node 127.0.0.1:7703 --wait 1m || true
+        kill $!
+        wait $!
+        "#,
+    );
+    assert!(printed.contains("validator  3 of 4, ready"), "{printed}");
+}

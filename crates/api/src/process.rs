@@ -27,6 +27,8 @@ pub enum LogFormat {
 /// Sends logs to standard error. Call it once.
 pub fn init_logs(format: LogFormat, level: Level) {
     let logs = tracing_subscriber::fmt().with_writer(io::stderr).with_max_level(level);
+    // It would report a failed write with `eprintln!`, whose panic ends the validator.
+    let logs = logs.log_internal_errors(false);
     match format {
         LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),
