@@ -13,6 +13,7 @@ use crate::{
     plan::Plan,
     records::{BlockRecord, Estimates, Measurements, Records, Served, Silence, files},
     scenario::VERDICT_LIMIT,
+    tell,
 };
 use anyhow::Result;
 use lattice_api::{client::Client, wire::ProvedVerdict};
@@ -126,7 +127,7 @@ impl Observer {
         }
         tasks.shutdown().await;
         let end_s = self.now_s();
-        eprintln!("{end_s:>5.0} s  comparing every node's verdicts");
+        tell!("{end_s:>5.0} s  comparing every node's verdicts");
         self.poll_all().await;
         self.complete_history().await;
         let (answers, unreachable) = self.examine(end_s).await;

@@ -15,6 +15,7 @@ use crate::{
     plan::Plan,
     records::{Cluster, Records, files},
     scenario::{ScenarioArgs, VERDICT_LIMIT},
+    tell,
 };
 use anyhow::Result;
 use fleet::Fleet;
@@ -137,7 +138,7 @@ impl Site {
         Ok(match ending? {
             Ending::Audited { promises_held } => outcome::exit_code(promises_held),
             Ending::Interrupted => {
-                eprintln!("The run was stopped early. Logs are in {}", self.folders.out.display());
+                tell!("The run was stopped early. Logs are in {}", self.folders.out.display());
                 ExitCode::from(128 + 2)
             }
         })
@@ -156,7 +157,7 @@ impl Site {
     fn interrupted_session(&self) -> Option<Session> {
         let time_s = self.clock().seconds().filter(|&time_s| time_s < self.limit_s())?;
         let session = Session::recall(&self.folders.out, &self.layout.digest(&self.plan.scenario))?;
-        eprintln!("Rejoining the run at {time_s:.0} s");
+        tell!("Rejoining the run at {time_s:.0} s");
         Some(session)
     }
 
@@ -190,7 +191,7 @@ impl Site {
         let (clock, validators) = (self.clock(), self.plan.rules().validators);
         announcer.announce(session, clock.clone());
         let (share, out) = (session.cpu_share, self.folders.out.display());
-        eprintln!("Starting {validators} validators at CPU share {share}. Records go to {out}");
+        tell!("Starting {validators} validators at CPU share {share}. Records go to {out}");
         let mut fleet = Fleet::new(self, &session, clock.clone())?;
         let urls = (0..validators).map(|validator| self.layout.api(validator));
         let observer = Observer::new(self.plan.clone(), clock.clone(), urls, &self.folders.out)?;
@@ -200,7 +201,7 @@ impl Site {
             self.write_cluster(&fleet)?;
             clock.set(-self.layout.notice().as_secs_f64())?;
         }
-        eprintln!("Watch it live at {}", self.layout.api(0));
+        tell!("Watch it live at {}", self.layout.api(0));
         let observed = tokio::spawn(observer.observe(session.units_per_s));
         let mut records: Records = faults::inject_during(self, &mut fleet, observed).await???;
         fleet.explain_silences(&mut records.measurements);
@@ -224,17 +225,13 @@ impl Site {
             // A host that comes late must know the time before it starts what should be down.
             follower.keep_time(&session, &clock).await?;
             let mut fleet = Fleet::new(self, &session, clock.clone())?;
-            eprintln!(
-                "Running validators {:?} at CPU share {}",
-                fleet.validators(),
-                session.cpu_share
-            );
+            tell!("Running validators {:?} at CPU share {}", fleet.validators(), session.cpu_share);
             let followed = tokio::spawn(follower.clone().follow(session, clock, self.limit_s()));
             if let Some(ending) = faults::inject_during(self, &mut fleet, followed).await??? {
-                eprintln!("The run has ended. Its summary is on {}", self.layout.first());
+                tell!("The run has ended. Its summary is on {}", self.layout.first());
                 return Ok(ending);
             }
-            eprintln!("The first host has begun another run");
+            tell!("The first host has begun another run");
         }
     }
 }

@@ -1,7 +1,10 @@
 //! Plays every shard's producer.
 
 use super::{Observer, RETRY_PAUSE, locked};
-use crate::plan::{PlannedBlock, Truth};
+use crate::{
+    plan::{PlannedBlock, Truth},
+    tell,
+};
 use anyhow::Result;
 use lattice_api::wire::Outcome;
 use lattice_protocol::{Block, Secret, Signed};
@@ -83,10 +86,7 @@ impl Observer {
                     pause = FIRST_PATIENCE.min(2 * pause);
                 }
                 Ok(Err(error)) => {
-                    eprintln!(
-                        "warning: validator {} refused block {shard}/{slot}: {error}",
-                        node.id
-                    );
+                    tell!("warning: validator {} refused block {shard}/{slot}: {error}", node.id);
                     sleep(LONGEST_PATIENCE).await;
                 }
             }

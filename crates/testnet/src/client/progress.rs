@@ -1,7 +1,7 @@
 //! Tells the user how the run is going, on standard error.
 
 use super::{Observer, locked};
-use crate::records::BlockRecord;
+use crate::{records::BlockRecord, tell};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -26,7 +26,7 @@ async fn show_events(observer: &Observer) {
     lines.sort_by_key(|(time, _)| *time);
     for (time, line) in lines {
         observer.sleep_until(time.as_secs_f64()).await;
-        eprintln!("{:>5} s  {line}", time.as_secs());
+        tell!("{:>5} s  {line}", time.as_secs());
     }
 }
 
@@ -42,7 +42,7 @@ async fn show_counts(observer: &Observer) {
         let done = count(&|block| block.final_s.is_some());
         let disputed = count(&|block| block.disputed_s.is_some());
         let open = count(&|block| block.disputed_s.is_some() && block.final_s.is_none());
-        eprintln!(
+        tell!(
             "{time_s:>5} s  {done} of {due} blocks final, {disputed} disputed ({open} open), \
              {healthy} nodes in step"
         );

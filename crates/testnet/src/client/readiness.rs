@@ -1,7 +1,7 @@
 //! Waits for a new network to be whole before its scenario starts.
 
 use super::{Observer, locked};
-use crate::run::StartError;
+use crate::{run::StartError, tell};
 use anyhow::{Result, bail};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -35,14 +35,14 @@ impl Observer {
             let state = format!("{ready} of {total} validators are ready");
             let missing = || format!("{state}, but not {:?}", &waiting[..waiting.len().min(20)]);
             if is_spread && ready >= quorum && progressed.elapsed() > PATIENCE_WITH_QUORUM {
-                eprintln!("warning: {}; starting without them", missing());
+                tell!("warning: {}; starting without them", missing());
                 break;
             }
             if progressed.elapsed() > if is_spread { PATIENCE_FOR_HOSTS } else { PATIENCE } {
                 bail!(StartError(format!("{}; see their logs", missing())));
             }
             if reported.elapsed() > REPORT_INTERVAL {
-                eprintln!("{state}");
+                tell!("{state}");
                 reported = Instant::now();
             }
         }
@@ -66,6 +66,6 @@ impl Observer {
             }
             sleep(PAUSE).await;
         }
-        eprintln!("warning: only {known} of {expected} validators have a ratio");
+        tell!("warning: only {known} of {expected} validators have a ratio");
     }
 }

@@ -7,6 +7,7 @@ use super::{
 use crate::{
     plan::Plan,
     scenario::{Disk, Event, Kind},
+    tell,
 };
 use anyhow::Result;
 use lattice_protocol::ValidatorId;
@@ -40,7 +41,7 @@ pub(super) async fn inject_during<T>(
     let mut before = fleet.clock.now();
     tokio::pin!(work);
     loop {
-        fleet.reap()?.iter().for_each(|ended| eprintln!("warning: {ended}"));
+        fleet.reap()?.iter().for_each(|ended| tell!("warning: {ended}"));
         let now = fleet.clock.now();
         let has_come = |moment: Duration| before < Some(moment) && Some(moment) <= now;
         let mut pids_changed = false;

@@ -4,7 +4,7 @@ use super::{Site, StartError, session::Session};
 use crate::{
     clock::ScenarioClock,
     records::{Measurements, NodeRecord},
-    validator,
+    tell, validator,
 };
 use anyhow::{Context, Result, bail};
 use lattice_protocol::ValidatorId;
@@ -197,7 +197,7 @@ impl<'a> Fleet<'a> {
 impl Drop for Fleet<'_> {
     fn drop(&mut self) {
         if let Err(error) = self.steer(|_| State::Down) {
-            eprintln!("warning: cannot stop the validators: {error:#}");
+            tell!("warning: cannot stop the validators: {error:#}");
         }
     }
 }

@@ -2,7 +2,7 @@
 //! Each works out its own processes and faults from the scenario, so no command crosses the network.
 
 use super::{StartError, layout::Layout, session::Session};
-use crate::{clock::ScenarioClock, scenario::Scenario};
+use crate::{clock::ScenarioClock, scenario::Scenario, tell};
 use anyhow::{Context, Result, bail, ensure};
 use axum::{Json, Router, routing::get};
 use lattice_protocol::Digest;
@@ -106,7 +106,7 @@ impl Follower {
 
     /// Waits for the first host to have a run.
     pub async fn join(&self) -> Result<Session> {
-        eprintln!("Waiting for {}", self.url);
+        tell!("Waiting for {}", self.url);
         let deadline = Instant::now() + JOIN_LIMIT;
         while Instant::now() < deadline {
             if let Some(Notice { session, ending: None, .. }) = self.ask().await {
