@@ -94,12 +94,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     capacity::allow_many_connections()?;
     let out = match &args.out {
-        Some(out) => std::path::absolute(out)?,
+        Some(out) => out.clone(),
         None => tempfile::Builder::new().prefix("lattice-run-").tempdir()?.keep(),
     };
-    let _lock = files::lock(&out)?;
-    let data = std::path::absolute(args.data.clone().unwrap_or(out.join("data")))?;
-    let site = Site { plan, layout, folders: Folders { out, data }, args };
+    let folders = Folders::lock(&out, args.data.as_deref(), plan.rules().validators)?;
+    let site = Site { plan, layout, folders, args };
     // The fleet blocks its thread at times, so the client, which keeps time, gets others.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;

@@ -1,19 +1,56 @@
 //! Where a run keeps its validators' data and logs.
 
 use crate::records::files;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use lattice_protocol::ValidatorId;
-use std::{fs, path::PathBuf};
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf, absolute},
+};
 
 /// No real validator's folder is likely to be named so, and a run deletes those that are.
 const DATA_PREFIX: &str = "test-validator-";
 
 pub struct Folders {
     pub out: PathBuf,
-    pub data: PathBuf,
+    data: PathBuf,
+    /// False for a folder that the user made and gave as `--data`.
+    owns_data_folder: bool,
+    _locks: Vec<File>,
+}
+
+fn create(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))
 }
 
 impl Folders {
+    /// Makes both folders, and keeps other runs out of them until it is dropped.
+    pub fn lock(out: &Path, data: Option<&Path>, validators: u16) -> Result<Self> {
+        let owns_data_folder = data.is_none_or(|data| !data.exists());
+        let out = absolute(out)?;
+        let data = data.map_or(Ok(out.join("data")), absolute)?;
+        let mut locks = vec![files::lock(&out)?];
+        create(&data)?;
+        if data.canonicalize()? != out.canonicalize()? {
+            let lock = File::open(&data)?;
+            lock.try_lock().with_context(|| format!("another run is using {}", data.display()))?;
+            locks.push(lock);
+        }
+        let folders = Self { out, data, owns_data_folder, _locks: locks };
+        folders.refuse_foreign_logs(validators)?;
+        Ok(folders)
+    }
+
+    /// This run would write to them, and the next would delete them.
+    fn refuse_foreign_logs(&self, validators: u16) -> Result<()> {
+        let is_ours = self.out.join(files::SCENARIO).exists();
+        let mut logs = (0..validators).map(|validator| self.log(validator));
+        match logs.find(|log| !is_ours && log.exists()) {
+            Some(log) => bail!("no run wrote {}; choose another --out", log.display()),
+            None => Ok(()),
+        }
+    }
+
     pub fn data(&self, validator: ValidatorId) -> PathBuf {
         self.data.join(format!("{DATA_PREFIX}{validator}"))
     }
@@ -31,17 +68,13 @@ impl Folders {
         self.data(validator).with_extension(format!("old-{event}"))
     }
 
-    /// Makes the folders, without what an earlier run left in them.
+    /// Removes what an earlier run left.
     pub fn reset(&self) -> Result<()> {
         let earlier = files::read_scenario(&self.out).map_or(0, |run| run.rules.validators);
         (0..earlier).try_for_each(|validator| files::remove(&self.log(validator)))?;
         files::clear(&self.out)?;
         self.delete_data()?;
-        for folder in [self.logs(), self.data.clone()] {
-            fs::create_dir_all(&folder)
-                .with_context(|| format!("cannot create {}", folder.display()))?;
-        }
-        Ok(())
+        create(&self.logs())
     }
 
     pub fn delete_data(&self) -> Result<()> {
@@ -51,8 +84,6 @@ impl Folders {
                 files::remove(&entry.path())?;
             }
         }
-        // This fails, as it should, if the folder holds anything else.
-        _ = fs::remove_dir(&self.data);
         Ok(())
     }
 
@@ -75,5 +106,51 @@ impl Folders {
             fs::rename(backup, data)?;
         }
         Ok(())
+    }
+}
+
+impl Drop for Folders {
+    fn drop(&mut self) {
+        if self.owns_data_folder {
+            // This fails, as it should, if the folder holds anything.
+            _ = fs::remove_dir(&self.data);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(out: &Path, data: Option<&Path>) -> String {
+        Folders::lock(out, data, 4).err().unwrap().to_string()
+    }
+
+    #[test]
+    fn two_runs_cannot_share_a_data_folder() {
+        let root = tempfile::tempdir().unwrap();
+        let [first, second, data] = ["first", "second", "data"].map(|name| root.path().join(name));
+        let running = Folders::lock(&first, Some(&data), 4).unwrap();
+        running.reset().unwrap();
+        assert!(refusal(&second, Some(&data)).contains("another run is using"));
+    }
+
+    #[test]
+    fn data_may_lie_beside_the_records() {
+        let out = tempfile::tempdir().unwrap();
+        let folders = Folders::lock(out.path(), Some(&out.path().join(".")), 4).unwrap();
+        assert_eq!(folders.data(0).parent(), Some(out.path()));
+    }
+
+    #[test]
+    fn the_users_own_data_folder_and_logs_stay() {
+        let (out, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let folders = Folders::lock(out.path(), Some(data.path()), 4).unwrap();
+        folders.reset().unwrap();
+        folders.delete_data().unwrap();
+        fs::write(folders.log(3), "a real validator's").unwrap();
+        drop(folders);
+        assert!(data.path().exists());
+        assert!(refusal(out.path(), None).contains("validator-3.log"));
     }
 }
