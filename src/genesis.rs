@@ -1,7 +1,7 @@
 use crate::{files, key_files::PublicFile, output::Output};
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use lattice_protocol::{Committee, Digest, Genesis, Member, PROTOCOL_VERSION, Rules};
-use lattice_testnet::scenario::RulesTable;
+use lattice_testnet::scenario::{RulesTable, check_rules};
 use serde::Serialize;
 use std::{
     collections::BTreeMap,
@@ -73,7 +73,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         validators: args.members()?,
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,
     };
-    let committee = Committee::new(genesis).context("these do not make a network")?;
+    let committee = check_rules(&genesis.rules).map_err(|cause| anyhow!(cause));
+    let committee = committee.and_then(|()| Ok(Committee::new(genesis)?));
+    let committee = committee.context("these do not make a network")?;
     files::create_json(&args.out, 0o644, committee.genesis())?;
     let (network, rules) = (*committee.id(), committee.rules());
     args.output.print(&Written { file: &args.out, network, quorum: rules.quorum(), rules })?;

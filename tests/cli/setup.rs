@@ -70,7 +70,7 @@ fn files_saved_on_windows_give_the_same_network() {
 #[test]
 fn genesis_names_what_is_wrong_with_its_input() {
     let folder = keys();
-    folder.says(&GENESIS.replace(" v3.pub", ""), 2, "validators must be from 4");
+    folder.says(&GENESIS.replace(" v3.pub", ""), 2, "from 4 to 2000 (validators is 3)");
     folder.says(&GENESIS.replace("v3.pub", "v0.pub"), 2, "same address");
     folder.says(&GENESIS.replace("v3.pub", "p.pub"), 2, "p.pub has no address");
     folder.says(&GENESIS.replace("v3.pub", "v3.key"), 2, "v3.key is not a public key file");

@@ -2,6 +2,7 @@
 
 mod built_in;
 mod file;
+mod rules;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -9,6 +10,7 @@ mod values;
 
 pub use built_in::{BUILT_IN, BuiltIn};
 pub use file::{RulesTable, ScenarioError};
+pub use rules::check_rules;
 pub use source::ScenarioArgs;
 pub use values::parse_period;
 

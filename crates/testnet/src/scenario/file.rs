@@ -1,7 +1,7 @@
 //! Reads a scenario's TOML.
 
 use super::{
-    Disk, EVERYONE, Event, Group, Hardware, Kind, Scenario, Traffic,
+    Disk, EVERYONE, Event, Group, Hardware, Kind, Scenario, Traffic, check_rules,
     values::{Fraction, Multiplier, Offset, Period, Rate, Time},
 };
 use lattice_protocol::{Factor, Rules};
@@ -11,6 +11,8 @@ use toml::Spanned;
 
 /// Every validator process holds the whole plan.
 const MOST_BLOCKS: u128 = 2_000_000;
+/// A file given by mistake may be one line of megabytes.
+const QUOTED_CHARACTERS: usize = 200;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("line {line}: {cause}\n    {text}")]
@@ -113,7 +115,8 @@ impl Scenario {
             .map_err(|error| (error.span().unwrap_or(0..0), error.message().to_owned()));
         file.and_then(|file| file.into_scenario(text)).map_err(|(span, cause)| {
             let line = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
-            let text = text.lines().nth(line).unwrap_or_default().trim().to_owned();
+            let text = text.lines().nth(line).unwrap_or_default().trim();
+            let text = text.chars().take(QUOTED_CHARACTERS).collect();
             ScenarioError { line: line + 1, text, cause }
         })
     }
@@ -136,9 +139,9 @@ impl File {
         let (network_span, network) = unwrap_table(self.network);
         let (rules_span, rules) = unwrap_table(self.rules);
         let sized = network.rules();
-        sized.validate().map_err(|cause| (network_span, cause.to_string()))?;
+        check_rules(&sized).map_err(|cause| (network_span, cause))?;
         let rules = rules.amend(sized);
-        rules.validate().map_err(|cause| (rules_span, cause.to_string()))?;
+        check_rules(&rules).map_err(|cause| (rules_span, cause))?;
 
         let as_written = |name: Spanned<String>| {
             let value = text[name.span()].parse::<toml::Value>().and_then(toml::Value::try_into);

@@ -45,6 +45,8 @@ fn errors_name_the_line_and_the_cause() {
         ("duration = \"0s\"".into(), 1, "at least 1ms"),
         ("duration = \"7d\"".into(), 1, "blocks"),
         ("\n[network]\nvalidators = 10".into(), 2, "must not exceed validators"),
+        ("network.validators = 20".into(), 1, "backers is 3, checkers is 30"),
+        ("rules.slash_factor = 3".into(), 1, "back_limit is 1s, depth is 2.5s"),
         ("\n\n[rules]\ndepth = \"1s\"".into(), 3, "depth must exceed"),
         ("[hardware]\njitter = nan".into(), 2, "not from 0 to 2"),
         ("[groups]\na = { count = 600 }\nb = { count = 301 }".into(), 3, "901 of 900"),
@@ -79,4 +81,9 @@ fn a_shortened_scenario_ends_its_faults() {
     scenario.end_at(Duration::from_secs(50));
     let last = scenario.events.last().unwrap();
     assert_eq!((last.at.as_secs(), last.until), (45, Some(scenario.duration)));
+}
+
+#[test]
+fn an_error_quotes_only_the_start_of_a_long_line() {
+    assert_eq!(Scenario::parse(&"é".repeat(100_000)).unwrap_err().text, "é".repeat(200));
 }
