@@ -9,6 +9,7 @@ pub use blocks::{PlannedBlock, Truth};
 pub use machines::{HardwareChange, PlannedMachine};
 
 use crate::scenario::{EVERYONE, Event, Kind, Pick, Scenario};
+use blocks::Order;
 use lattice_protocol::{Digest, Evidence, Finding, Role, Rules, ValidatorId};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -55,6 +56,16 @@ impl Plan {
         let mut blocks: Vec<_> = self.blocks.iter().collect();
         blocks.sort_by_key(|block| block.due);
         blocks
+    }
+
+    /// A note for the user, if the scenario calls for more bad blocks than there are slots.
+    pub fn shortfall(&self) -> Option<String> {
+        let orders = self.scenario.events.iter().filter_map(|e| Order::of(&self.scenario, e));
+        let wanted: usize = orders.map(|order| order.count).sum();
+        let placed = self.blocks.iter().filter(|block| block.truth != Truth::Good).count();
+        (placed < wanted).then(|| {
+            format!("only {placed} of {wanted} bad blocks fit, since each takes a shard's slot")
+        })
     }
 
     /// The members of the event's group, sorted.

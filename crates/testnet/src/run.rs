@@ -83,7 +83,7 @@ struct Site {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let plan = Arc::new(Plan::new(args.scenario.load()?));
+    let plan = Arc::new(args.scenario.plan()?);
     let layout = match &args.host {
         Some(host) => Layout::across(&args.hosts, host, plan.rules().validators)?,
         None => Layout::on_loopback(plan.rules().validators)?,

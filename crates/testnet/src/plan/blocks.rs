@@ -1,6 +1,6 @@
 //! Every block that a scenario calls for.
 
-use crate::scenario::{Kind, Scenario};
+use crate::scenario::{Event, Kind, Scenario};
 use lattice_protocol::HexBytes;
 use rand::{RngExt, distr::weighted::WeightedIndex};
 use rand_distr::{Exp1, StandardNormal};
@@ -35,6 +35,29 @@ impl PlannedBlock {
     }
 }
 
+/// The bad blocks that one event calls for.
+pub(super) struct Order {
+    pub count: usize,
+    truth: Truth,
+    /// `None` keeps the work of the block that is replaced.
+    work: Option<Duration>,
+    span: Duration,
+}
+
+impl Order {
+    pub fn of(scenario: &Scenario, event: &Event) -> Option<Self> {
+        let (per_minute, truth, work) = match event.kind {
+            Kind::SlowBlocks { per_minute, work } => (per_minute, Truth::Slow, Some(work)),
+            Kind::InvalidBlocks { per_minute } => (per_minute, Truth::Invalid, None),
+            _ => return None,
+        };
+        let end = event.until.map_or(scenario.duration, |until| until.min(scenario.duration));
+        let span = end.saturating_sub(event.at);
+        let count = (per_minute * span.as_secs_f64() / 60.0).round() as usize;
+        Some(Self { count, truth, work, span })
+    }
+}
+
 pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
     let zipf = |rank| f64::from(rank).powf(-scenario.traffic.skew);
     let weights: Vec<f64> = (1..=scenario.rules.shards).map(zipf).collect();
@@ -42,14 +65,7 @@ pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
     let mut blocks: Vec<_> = blocks.take_while(|block| block.due < scenario.duration).collect();
     let shards = WeightedIndex::new(&weights).expect("weights are positive");
     for (index, event) in scenario.events.iter().enumerate() {
-        let (per_minute, truth, work) = match event.kind {
-            Kind::SlowBlocks { per_minute, work } => (per_minute, Truth::Slow, Some(work)),
-            Kind::InvalidBlocks { per_minute } => (per_minute, Truth::Invalid, None),
-            _ => continue,
-        };
-        let end = event.until.map_or(scenario.duration, |until| until.min(scenario.duration));
-        let span = end.saturating_sub(event.at);
-        let count = (per_minute * span.as_secs_f64() / 60.0).round() as usize;
+        let Some(Order { count, truth, work, span }) = Order::of(scenario, event) else { continue };
         let mut rng = scenario.rng("bad-blocks", index as u64);
         // A moment whose slot has no good block left is drawn again, but not for ever.
         let placed = (0..100 * count.min(blocks.len())).filter_map(|_| {

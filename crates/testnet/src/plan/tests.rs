@@ -39,10 +39,12 @@ fn good_work_has_the_stated_median_and_cap() {
 }
 
 #[test]
-fn more_bad_blocks_than_slots_spoil_them_all() {
+fn more_bad_blocks_than_slots_spoil_them_all_and_are_noted() {
     let text = "[[event]]\nat = \"0s\"\nkind = \"invalid-blocks\"\nper_minute = 9999";
     let plan = Plan::new(Scenario::parse(text).unwrap());
     assert!(plan.blocks.iter().all(|block| block.truth == Truth::Invalid));
+    assert!(plan.shortfall().unwrap().starts_with("only 400 of 9999 bad blocks fit"));
+    assert_eq!(self::plan("cheap-storm").shortfall(), None);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Chooses a scenario on the command line, and adjusts it.
 
 use super::{BUILT_IN, BuiltIn, Scenario, values::parse_period};
+use crate::{plan::Plan, tell};
 use anyhow::{Context, anyhow};
 use std::{path::PathBuf, time::Duration};
 
@@ -21,7 +22,15 @@ pub struct ScenarioArgs {
 }
 
 impl ScenarioArgs {
-    pub fn load(&self) -> anyhow::Result<Scenario> {
+    pub fn plan(&self) -> anyhow::Result<Plan> {
+        let plan = Plan::new(self.load()?);
+        if let Some(shortfall) = plan.shortfall() {
+            tell!("note: {shortfall}");
+        }
+        Ok(plan)
+    }
+
+    fn load(&self) -> anyhow::Result<Scenario> {
         let mut scenario = self.read()?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         if let Some(validators) = self.validators {

@@ -3,7 +3,6 @@
 use super::{Pace, faults::has_no_effect, simulate};
 use crate::{
     outcome,
-    plan::Plan,
     records::{Cluster, files},
     scenario::ScenarioArgs,
     summary::Summary,
@@ -42,7 +41,7 @@ fn parse_pace(text: &str) -> Result<Duration, String> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let plan = Plan::new(args.scenario.load()?);
+    let plan = args.scenario.plan()?;
     let kinds = plan.scenario.events.iter().map(|event| event.kind);
     for name in kinds.filter(has_no_effect).map(|kind| kind.name()).collect::<BTreeSet<_>>() {
         eprintln!("note: `{name}` has no effect on an ideal log; `lattice run` tests it");
