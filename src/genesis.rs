@@ -6,6 +6,7 @@ use serde::Serialize;
 use std::{
     collections::BTreeMap,
     fmt,
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -99,7 +100,7 @@ impl Args {
     }
 
     fn members(&self) -> anyhow::Result<Vec<Member>> {
-        let mut owners = BTreeMap::new();
+        let (mut owners, mut ip_versions) = (BTreeMap::new(), BTreeMap::new());
         let member = |path: &PathBuf| {
             let (PublicFile { address, identity, .. }, name) =
                 (PublicFile::read(path)?, path.display());
@@ -108,6 +109,12 @@ impl Args {
             };
             if let Some(first) = owners.insert(address.to_ascii_lowercase(), name.to_string()) {
                 bail!("{first} and {name} have the same address, {address}");
+            }
+            if let Ok(socket) = address.parse::<SocketAddr>() {
+                if let Some(other) = ip_versions.get(&!socket.is_ipv4()) {
+                    bail!("{other} and {name} mix IPv4 and IPv6, and a node speaks only one");
+                }
+                ip_versions.insert(socket.is_ipv4(), name.to_string());
             }
             Ok(Member { address, identity })
         };

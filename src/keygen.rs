@@ -6,7 +6,7 @@ use crate::{
 use anyhow::ensure;
 use lattice_protocol::{HexBytes, Secret};
 use serde::Serialize;
-use std::{fmt, path::PathBuf, process::ExitCode};
+use std::{fmt, net::SocketAddr, path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -17,7 +17,7 @@ pub struct Args {
     /// Writes the secret to NAME.key and the public keys to NAME.pub
     name: PathBuf,
     /// Where other validators reach this one over UDP; a producer needs none
-    #[arg(long, value_name = "HOST:PORT", value_parser = key_files::parse_address)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_reachable)]
     address: Option<String>,
     #[command(flatten)]
     output: Output,
@@ -28,6 +28,14 @@ struct Written {
     secret_file: PathBuf,
     public_file: PathBuf,
     signing_key: HexBytes<32>,
+}
+
+fn parse_reachable(address: &str) -> anyhow::Result<String> {
+    ensure!(
+        !address.parse().is_ok_and(|socket: SocketAddr| socket.ip().is_unspecified()),
+        "that is for `node --listen`; give the address to which other validators send"
+    );
+    key_files::parse_address(address)
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {

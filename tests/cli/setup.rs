@@ -45,6 +45,7 @@ fn an_address_needs_a_host_and_a_port() {
     for address in ["192.0.2.1", "192.0.2.1:0", ":7600", "http://a.example:7600", "::1:7600"] {
         folder.says(&format!("keygen k --address {address}"), 2, "is not an address like");
     }
+    folder.says("keygen k --address 0.0.0.0:7600", 2, "that is for `node --listen`");
     folder.run("keygen k --address [::1]:7600", 0);
 }
 
@@ -74,6 +75,8 @@ fn genesis_names_what_is_wrong_with_its_input() {
     folder.says(&GENESIS.replace("v3.pub", "v0.pub"), 2, "same address");
     folder.says(&GENESIS.replace("v3.pub", "p.pub"), 2, "p.pub has no address");
     folder.says(&GENESIS.replace("v3.pub", "v3.key"), 2, "v3.key is not a public key file");
+    folder.run("keygen six --address [::1]:7603", 0);
+    folder.says(&GENESIS.replace("v3.pub", "six.pub"), 2, "v2.pub and six.pub mix IPv4 and IPv6");
     folder.write("rules.toml", "\ndeep = \"3s\"");
     folder.says(&format!("{GENESIS} --rules rules.toml"), 2, "line 2");
     folder.edit_json("v2.pub", |file| file["identity"]["link_key"] = "11".repeat(32).into());
