@@ -2,13 +2,14 @@
 
 use crate::{exit::Unavailable, files, genesis, remote::Remote};
 use anyhow::{Context, ensure};
-use lattice_api::wire::ProvedVerdict;
+use lattice_api::wire::{ProvedVerdict, VerdictPage};
 use lattice_protocol::{Committee, Entry, Verdict};
+use serde::de::{DeserializeOwned, IgnoredAny};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Source {
-    /// SHARD/SLOT to fetch from a node, or a file of verdicts with proofs; "-" is standard input
+    /// SHARD/SLOT to fetch from a node, or a file of verdicts or API pages with proofs; "-" is standard input
     verdict: String,
     /// The network's genesis file: the only thing that is trusted
     #[arg(long, value_name = "FILE", default_value = genesis::DEFAULT_FILE)]
@@ -39,12 +40,21 @@ impl Source {
 
 fn read(path: &Path) -> anyhow::Result<Vec<ProvedVerdict>> {
     let (text, name) = (files::read_text(path)?, files::name(path));
-    let verdicts = files::json_values(&text).map(|value| value.map(|(_, verdict)| verdict));
-    let verdicts: Vec<_> = verdicts
-        .collect::<Result<_, _>>()
-        .with_context(|| format!("{name} does not hold verdicts with proofs"))?;
+    let is_paged =
+        matches!(files::json_values::<VerdictPage<IgnoredAny>>(&text).next(), Some(Ok(_)));
+    let verdicts: Vec<_> = if is_paged {
+        let pages = all::<VerdictPage<ProvedVerdict>>(&text)
+            .with_context(|| format!("{name} does not hold pages fetched with proofs=true"))?;
+        pages.into_iter().flat_map(|page| page.verdicts).collect()
+    } else {
+        all(&text).with_context(|| format!("{name} does not hold verdicts with proofs"))?
+    };
     ensure!(!verdicts.is_empty(), "{name} is empty");
     Ok(verdicts)
+}
+
+fn all<T: DeserializeOwned>(text: &str) -> anyhow::Result<Vec<T>> {
+    files::json_values(text).map(|value| value.map(|(_, value)| value)).collect()
 }
 
 /// Checks the proof, and for a dispute that the verdict follows from rightly signed reports.

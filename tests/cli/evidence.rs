@@ -104,3 +104,14 @@ fn of_many_verdicts_the_slash_is_explained() {
     folder.write("many", [certified(undisputed), certified(|_| ())].join("\n"));
     assert_eq!(folder.json("explain 0 many", 0)["reason"], "too-low");
 }
+
+#[test]
+fn pages_from_the_api_are_checked_verdict_by_verdict() {
+    let (folder, mut verdict) = (folder(), vectors()["verdict"].take());
+    let page = |verdict: &Value| json!({"verdicts": [verdict, verdict], "next": 2, "total": 4});
+    folder.write("pages", page(&verdict).to_string().repeat(2));
+    assert_eq!(folder.run("verify pages", 0).matches("final: 3 signed").count(), 4);
+    verdict.as_object_mut().unwrap().remove("proof");
+    folder.write("pages", page(&verdict).to_string());
+    folder.says("verify pages", 2, "proofs=true");
+}
