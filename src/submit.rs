@@ -49,7 +49,7 @@ pub struct Args {
     /// Return once the block is in the log, without its verdict
     #[arg(long)]
     no_wait: bool,
-    /// How long to keep trying
+    /// How long to keep trying, once the block is made
     #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_period)]
     timeout: Duration,
     /// The network's genesis file
@@ -103,8 +103,24 @@ impl Args {
         let units = self.work.map_or(self.units, |work| Speed::measure().units(work));
         let place = Digest::of(&[&committee.id().0, &shard.to_be_bytes(), &slot.to_be_bytes()]);
         let salt = self.salt.unwrap_or(place);
-        let result = self.result.unwrap_or_else(|| result_of(units, &salt));
+        let result = self.result.map_or_else(|| self.execute(committee, units, &salt), Ok)?;
         Ok(Block { shard, slot, units, salt, result })
+    }
+
+    fn execute(
+        &self,
+        committee: &Committee,
+        units: u64,
+        salt: &HexBytes<32>,
+    ) -> anyhow::Result<HexBytes<32>> {
+        let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
+        ensure!(
+            units <= Speed::measure().units(limit),
+            "finding the result of {units} units would take over {}; give --result, or a longer \
+             --timeout",
+            humantime::format_duration(limit)
+        );
+        Ok(result_of(units, salt))
     }
 }
 

@@ -144,3 +144,9 @@ fn only_a_producer_can_submit() {
     folder.says("submit --key v0.key --slot 1", 2, "not a producer's key");
     folder.says("submit --key p.key --slot 1 --shard 1", 2, "produces for shards [0]");
 }
+
+#[test]
+fn a_block_too_long_to_execute_is_refused_at_once() {
+    let submit = format!("submit --key p.key --slot 1 --units {}", u64::MAX);
+    network().says(&submit, 2, "would take over 1m 30s; give --result");
+}
