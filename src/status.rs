@@ -50,8 +50,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, ready)).await;
         }
         let status = client.status().await?;
-        let all = if status.ready { client.validators().await?.validators } else { Vec::new() };
-        let standing = all.into_iter().find(|entry| entry.validator == status.validator);
+        let standing = match status.ready {
+            true => Some(client.validator(status.validator).await?.entry),
+            false => None,
+        };
         Ok(Overview { warnings: warnings(&status, standing.as_ref()), status, standing })
     })?;
     args.output.print(&overview)?;

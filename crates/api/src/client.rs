@@ -23,6 +23,8 @@ pub enum ClientError {
     Transport(#[from] reqwest::Error),
     #[error(transparent)]
     Node(#[from] ErrorBody),
+    #[error("no answer from the node: a proxy says {0}")]
+    Gateway(StatusCode),
     #[error("the answer is not a Lattice node's: {0}")]
     Unexpected(String),
 }
@@ -35,7 +37,8 @@ impl ClientError {
 
     /// Whether the same request may succeed later, or on another node.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Transport(_)) || self.code().is_some_and(ErrorCode::is_transient)
+        matches!(self, Self::Transport(_) | Self::Gateway(_))
+            || self.code().is_some_and(ErrorCode::is_transient)
     }
 }
 
@@ -191,6 +194,22 @@ async fn decode<T: DeserializeOwned>(response: Response) -> Result<T, ClientErro
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8], status: StatusCode) -> Result<T, ClientError> {
-    serde_json::from_slice(body)
-        .map_err(|cause| ClientError::Unexpected(format!("status {status}, {cause}")))
+    serde_json::from_slice(body).map_err(|cause| match status {
+        StatusCode::BAD_GATEWAY | StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT => {
+            ClientError::Gateway(status)
+        }
+        _ => ClientError::Unexpected(format!("status {status}, {cause}")),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxy_without_its_node_is_worth_asking_again_and_another_server_is_not() {
+        let error = |status| parse::<ErrorBody>(b"<html>", status).unwrap_err();
+        assert!(error(StatusCode::BAD_GATEWAY).is_transient());
+        assert!(!error(StatusCode::NOT_FOUND).is_transient());
+    }
 }
