@@ -1,7 +1,13 @@
 use crate::{files, output};
 use anyhow::Context;
-use lattice_rules::Case;
-use std::{path::PathBuf, process::ExitCode};
+use lattice_protocol::Rules;
+use lattice_rules::{Case, CaseReport, CaseRules};
+use lattice_testnet::tell;
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::{Map, Value, json};
+use std::{collections::BTreeMap, path::PathBuf, process::ExitCode};
+
+const USED_RULES: &str = "validators, slash_factor, check_limit_us and floor_us";
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
@@ -20,12 +26,35 @@ pub struct Args {
     json: bool,
 }
 
+/// A [`Case`] that keeps the names of the rules which it ignores.
+#[derive(Deserialize)]
+struct WrittenCase {
+    rules: WrittenRules,
+    reports: Vec<CaseReport>,
+}
+
+#[derive(Deserialize)]
+struct WrittenRules {
+    #[serde(flatten)]
+    used: CaseRules,
+    #[serde(flatten)]
+    ignored: BTreeMap<String, IgnoredAny>,
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Unknown keys are ignored, so a rule in other letter case would silently take its default.
     let text = files::read_text(&args.file)?.to_ascii_lowercase();
     let name = files::name(&args.file);
-    for case in files::json_values::<Case>(&text) {
-        let (line, case) = case.with_context(|| name.clone())?;
+    // A genesis file's rules may be pasted in whole, so only other names deserve a warning.
+    let mut familiar: Map<_, _> = serde_json::from_value(json!(Rules::default()))?;
+    for case in files::json_values(&text) {
+        let (line, WrittenCase { rules, reports }) = case.with_context(|| name.clone())?;
+        for key in rules.ignored.into_keys() {
+            if familiar.insert(key.clone(), Value::Null).is_none() {
+                tell!("warning: {name}: line {line}: ignoring {key:?}; the rules are {USED_RULES}");
+            }
+        }
+        let case = Case { rules: rules.used, reports };
         output::print_json(&case.judge().with_context(|| format!("{name}: line {line}"))?)?;
     }
     Ok(ExitCode::SUCCESS)

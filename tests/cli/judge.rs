@@ -37,3 +37,12 @@ fn a_bad_case_is_refused_with_its_line_and_cause() {
     }
     folder.says("judge absent", 2, "cannot read absent");
 }
+
+#[test]
+fn a_misspelt_rule_gets_one_warning() {
+    let folder = Folder::new();
+    let case = r#"{"rules": {"validators": 4, "shards": 1, "check_limit": "6s"}, "reports": []}"#;
+    folder.write("cases", [case; 3].join("\n"));
+    assert_eq!(folder.run("judge cases", 0).matches("warning").count(), 1);
+    folder.says("judge cases", 0, r#"line 1: ignoring "check_limit""#);
+}
