@@ -2,7 +2,7 @@
 
 use crate::{
     Certificate, Digest, Entry, Genesis, GenesisError, HexBytes, Rules, Secret, Signature, Signed,
-    Signers, Statement, ValidatorId, VoteSignature, bls, keys::signed_bytes,
+    Signers, Statement, ValidatorId, bls, keys::signed_bytes,
 };
 use blst::{MultiPoint, blst_p2_affine, min_sig};
 use commonware_codec::DecodeExt;
@@ -208,11 +208,6 @@ impl Committee {
             } else {
                 verify_batch(&claims, |key| key)
             }
-    }
-
-    pub fn verify_vote(&self, voter: ValidatorId, message: &[u8], vote: &VoteSignature) -> bool {
-        let key = self.voting_keys.get(usize::from(voter));
-        key.is_some_and(|key| bls::verify(&vote.0, bls::SIGNING_DOMAIN, message, key))
     }
 
     /// Whether the signers, however few, signed `message`.

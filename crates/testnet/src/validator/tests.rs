@@ -4,7 +4,9 @@ use lattice_node::{Message, Tap};
 use lattice_ordering::{
     self as ordering, Ballot, Batch, DATAGRAM_BYTES, Proposal, Schedule, Socket,
 };
-use lattice_protocol::{BlockRef, Digest, Entry, Finding, Header, Reading, Report, VoteKind};
+use lattice_protocol::{
+    BlockRef, Certificate, Digest, Entry, Finding, Header, Reading, Report, VoteKind,
+};
 use std::{
     collections::BTreeSet,
     future::poll_fn,
@@ -132,7 +134,8 @@ fn a_double_signer_proposes_and_votes_for_two_headers_in_one_view() {
         for (to, sent) in traitor.outbound((0..10).collect(), Message::Ordering(message)) {
             let Message::Ordering(sent) = sent else { panic!("{sent:?}") };
             let vote = vote_in(sent).unwrap();
-            assert!(committee.verify_vote(leader, &vote.ballot.message(network), &vote.signature));
+            let alone = Certificate::aggregate(&[(leader, vote.signature)]).unwrap();
+            assert!(committee.verify_aggregate(&vote.ballot.message(network), &alone));
             headers.extend(to.iter().map(|_| vote.ballot.header));
         }
         assert_eq!(headers.len(), 2);
