@@ -89,6 +89,25 @@ async fn only_one_version_of_a_report_counts_and_the_other_is_kept_as_evidence()
 }
 
 #[tokio::test]
+async fn a_copy_that_waits_while_its_report_closes_the_dispute_is_a_repeat_and_not_late() {
+    let network = Network::ready().await;
+    let (block, [.., witness, last]) = network.dispute(1, 300).await;
+    network.count(witness, block, reading(Finding::Valid, 300)).await;
+
+    let report = network.report(last, block, reading(Finding::Valid, 300));
+    let submit = || {
+        eventually(async || {
+            let status = network.client(0).submit_report(&report).await.unwrap().status;
+            (status != Outcome::Pending).then_some(status)
+        })
+    };
+    let statuses = <[_; 2]>::from(tokio::join!(submit(), submit()));
+    assert_eq!(network.verdict(0, block).await.verdict.reports[3].report(block), report);
+    assert!(statuses.contains(&Outcome::Repeat), "{statuses:?}");
+    assert!(!statuses.contains(&Outcome::Late), "{statuses:?}");
+}
+
+#[tokio::test]
 async fn without_a_quorum_a_submission_stays_pending() {
     let network = Network::ready().await;
     network.stop(2);
