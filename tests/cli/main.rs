@@ -3,6 +3,7 @@
 mod evidence;
 mod help;
 mod judge;
+mod released;
 mod setup;
 mod walkthrough;
 
