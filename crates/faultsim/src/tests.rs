@@ -74,6 +74,20 @@ fn slow_censors_cannot_hold_the_log_for_long() {
 }
 
 #[test]
+fn minutes_of_heights_that_a_liar_kept_from_finality_become_final_at_the_healing() {
+    let crash = |down_for| Crash { moment: Moment::Now, aftermath: Aftermath::PowerCut, down_for };
+    let faults = vec![
+        (10_000, Fault::Crash(0, crash(Millis::MAX))),
+        (120_000, Fault::Crash(1, crash(2000))),
+    ];
+    let mut plan = Plan { style: Style::Chaos, ..plan(4, 240_000, faults) };
+    plan.hosts[3].lies = Some(Lies { tricks: vec![Trick::NeverFinalize], gang: vec![3] });
+    let summary = run(&plan).unwrap();
+    // Past two snapshot heights, and far more than a node keeps ledgers for.
+    assert!(summary.longest_leap > 128, "{summary:?}");
+}
+
+#[test]
 fn one_double_signer_past_the_fault_budget_forks_the_log_and_the_checks_see_it() {
     let error = run(&with_two_liars(plan(4, 120_000, Vec::new()), Trick::DoubleSign)).unwrap_err();
     let error = format!("{error:#}");

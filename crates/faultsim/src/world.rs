@@ -36,6 +36,8 @@ pub struct Summary {
     pub disks_tested: u64,
     pub liars_shunned: u64,
     pub longest_term_ms: u64,
+    /// The most heights that one finalization made final.
+    pub longest_leap: u64,
     /// From the healing until the whole quorum served a verdict on every block.
     pub recovery_ms: u64,
 }
@@ -104,6 +106,7 @@ impl<'a> World<'a> {
             disputes: verdicts.iter().filter(|verdict| verdict.disputed).count() as u64,
             liars_shunned: self.conduct.liars_shunned,
             longest_term_ms: self.history.longest_term_us() / 1000,
+            longest_leap: self.history.longest_leap(),
             recovery_ms: self.now - healed_at,
             ..self.summary
         })

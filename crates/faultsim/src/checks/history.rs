@@ -44,6 +44,12 @@ impl History {
         terms.map(|term| term[term.len() - 1].time_us - term[0].time_us).max().unwrap_or(0)
     }
 
+    /// The most heights that one finalization made final.
+    pub fn longest_leap(&self) -> u64 {
+        let earlier = [&0].into_iter().chain(self.checked.keys());
+        self.checked.keys().zip(earlier).map(|(height, before)| height - before).max().unwrap_or(0)
+    }
+
     pub fn new_reader(&self) -> Reader {
         Reader { owed: self.height(), ..Reader::default() }
     }

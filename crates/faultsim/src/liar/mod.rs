@@ -7,7 +7,7 @@ use crate::{Millis, Rng, keys::Keys};
 use double_signing::DoubleSigner;
 use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
 use std::sync::Arc;
 
@@ -41,10 +41,13 @@ pub enum Trick {
     Flood,
     /// Changes bytes of its messages at random.
     Garble,
+    /// Neither sends nor collects finalize votes. Seeds do not draw it, since it matters only while
+    /// no quorum is up without the liar.
+    NeverFinalize,
 }
 
 impl Trick {
-    pub const ALL: [Self; 10] = [
+    pub const DRAWN: [Self; 10] = [
         Self::DoubleSign,
         Self::Mispropose,
         Self::Censor,
@@ -120,6 +123,7 @@ impl Liar {
                 return flood.chain([(to, message)]).collect();
             }
             (Trick::Garble, message) if self.rng.random_bool(0.05) => self.garble(message),
+            (Trick::NeverFinalize, message) if is_finalize_vote(&message) => return Vec::new(),
             (_, message) => message,
         };
         vec![(to, message)]
@@ -133,6 +137,11 @@ impl Liar {
     }
 }
 
+fn is_finalize_vote(message: &Message) -> bool {
+    let Message::Ordering(ordering::Message::Vote(vote)) = message else { return false };
+    vote.ballot.kind == VoteKind::Finalize
+}
+
 impl Tap for Liar {
     fn inbound(&mut self, from: ValidatorId, message: Message) -> Option<Message> {
         if self.plays(Trick::DoubleSign) {
@@ -144,7 +153,8 @@ impl Tap for Liar {
         self.heard.push(message.clone());
         let censors = self.plays(Trick::Censor) || self.plays(Trick::Dawdle);
         let is_censored = censors && matches!(message, Message::Entries(_));
-        (!is_censored).then_some(message)
+        let is_uncollected = self.plays(Trick::NeverFinalize) && is_finalize_vote(&message);
+        (!is_censored && !is_uncollected).then_some(message)
     }
 
     /// It tells itself the truth, so that it stays alive to lie.

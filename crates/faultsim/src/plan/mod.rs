@@ -140,7 +140,7 @@ fn draw_hosts(style: Style, validators: u16, rng: &mut Rng) -> Vec<Host> {
     for &liar in liars {
         let has_twin = rng.random_bool(0.3);
         let trick_count = rng.random_range(usize::from(!has_twin)..=2);
-        let tricks = Trick::ALL.sample(rng, trick_count).copied().collect();
+        let tricks = Trick::DRAWN.sample(rng, trick_count).copied().collect();
         let host = &mut hosts[usize::from(liar)];
         (host.lies, host.may_lose_disk) = (Some(Lies { tricks, gang: liars.to_vec() }), true);
         let twin = has_twin.then(|| host.clone());

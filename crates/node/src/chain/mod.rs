@@ -20,6 +20,8 @@ pub const SNAPSHOT_HEIGHTS: u64 = 64;
 /// Bounds the batches kept for peers that are a little behind. Those since the latest snapshot
 /// are always kept.
 const RECENT_BYTES: usize = 2 << 20;
+/// Ledgers kept for batches that are not final. Any other is worked out again from the batches.
+pub const UNSETTLED_STATES: usize = 32;
 
 /// The ledger at a snapshot height, with that height's batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,7 +47,8 @@ pub struct Chain {
     tip: Arc<State>,
     /// Unsettled batches, and when each arrived.
     held: BTreeMap<Digest, (Batch, Instant)>,
-    states: BTreeMap<Digest, Arc<State>>,
+    /// In the order of their execution.
+    states: VecDeque<Arc<State>>,
     /// Settled batches, oldest first.
     recent: VecDeque<(Digest, Batch)>,
     /// The latest first. The one before is kept for peers that are still fetching it.
@@ -59,7 +62,7 @@ impl Chain {
             tip: settled.clone(),
             settled,
             held: BTreeMap::new(),
-            states: BTreeMap::new(),
+            states: VecDeque::new(),
             recent: VecDeque::new(),
             snapshots: VecDeque::new(),
         }
@@ -133,7 +136,7 @@ impl Chain {
     }
 
     pub fn state(&self, digest: &Digest) -> Option<&Arc<State>> {
-        self.states.get(digest).or(Some(&self.settled).filter(|settled| settled.digest == *digest))
+        self.states.iter().chain([&self.settled]).find(|state| state.digest == *digest)
     }
 
     pub fn insert(&mut self, state: State) -> Arc<State> {
@@ -141,8 +144,17 @@ impl Chain {
         if state.header.view >= self.tip.header.view {
             self.tip = state.clone();
         }
-        self.states.insert(state.digest, state.clone());
+        if self.states.len() == UNSETTLED_STATES {
+            self.states.pop_front();
+        }
+        self.states.push_back(state.clone());
         state
+    }
+
+    /// The state at the end of a [`Lineage::Whole`], executed from the last one that is at hand.
+    pub fn execute_lineage(&mut self, way: &[Digest]) -> Result<Arc<State>, NodeError> {
+        let start = way.iter().rposition(|digest| self.state(digest).is_some()).unwrap_or(0);
+        way[start..].iter().try_fold(self.settled.clone(), |_, next| self.execute_certified(next))
     }
 
     /// Executes the next batch of a [`Lineage::Whole`] that a quorum has approved. That quorum
@@ -187,7 +199,7 @@ impl Chain {
     fn move_to(&mut self, state: Arc<State>, batch: Batch) {
         let view = state.header.view;
         self.held.retain(|_, (batch, _)| batch.header.view > view);
-        self.states.retain(|_, state| state.header.view > view);
+        self.states.retain(|state| state.header.view > view);
         if self.tip.header.view <= view {
             self.tip = state.clone();
         }

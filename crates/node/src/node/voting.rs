@@ -32,10 +32,7 @@ impl Node {
             | Request::Certify { digest: needed, .. }) = request;
             let waiting = match self.chain.lineage(needed) {
                 Lineage::Whole(way) => {
-                    let mut state = self.chain.settled().clone();
-                    for digest in &way {
-                        state = self.chain.execute_certified(digest)?;
-                    }
+                    let state = self.chain.execute_lineage(&way)?;
                     self.answer(request, &state)
                 }
                 Lineage::Broken { missing, .. } => {

@@ -1,6 +1,7 @@
 //! The node's parts, each on its own. `crates/faultsim` tests whole nodes.
 
 mod catch_up;
+mod chain;
 mod decoding;
 mod outbox;
 mod pool;
