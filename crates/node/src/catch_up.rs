@@ -82,6 +82,9 @@ impl CatchUp {
         if self.asked.as_ref().is_some_and(|asked| is_waiting(asked) && is_same(asked)) {
             return None;
         }
+        if let Some(again) = anchor.and_then(|_| self.ask_again_for_piece(now)) {
+            return Some(again);
+        }
         let mut patience = BATCH_PATIENCE;
         if let Some(anchor) = anchor {
             patience = BULK_PATIENCE;
@@ -106,6 +109,22 @@ impl CatchUp {
     ) -> (ValidatorId, Fetch) {
         self.asked = Some(Asked { fetch, peer, until, tries });
         (peer, fetch)
+    }
+
+    /// A peer serves only so many pieces a second and ignores the next request. To turn to another
+    /// peer for that would be to start again, and a large snapshot would never arrive.
+    fn ask_again_for_piece(&mut self, now: Instant) -> Option<(ValidatorId, Fetch)> {
+        let Asked { fetch: fetch @ Fetch::Snapshot { offset: 1.., .. }, peer, tries: 1, .. } =
+            *self.asked.as_ref()?
+        else {
+            return None;
+        };
+        let until = self.piece_due(now);
+        (now < until).then(|| self.ask(peer, fetch, 2, until))
+    }
+
+    fn piece_due(&self, now: Instant) -> Instant {
+        self.snapshot_tries.map_or(now, |(_, deadline)| deadline.min(now + BULK_PATIENCE))
     }
 
     /// The batches that continue the chain from the one asked for. A late answer counts too.
@@ -160,8 +179,7 @@ impl CatchUp {
         self.snapshot.extend_from_slice(piece);
         if !is_last {
             let more = Fetch::Snapshot { digest, offset: self.snapshot.len() };
-            let deadline = self.snapshot_tries.map_or(now, |(_, deadline)| deadline);
-            return Piece::More(self.ask(from, more, 1, deadline.min(now + BULK_PATIENCE)).1);
+            return Piece::More(self.ask(from, more, 1, self.piece_due(now)).1);
         }
         self.asked = None;
         let bytes = Bytes::from(std::mem::take(&mut self.snapshot));

@@ -5,6 +5,7 @@
 //! unchanged in a simulation. Only the `node` module does IO.
 
 mod body;
+mod budget;
 mod catch_up;
 mod chain;
 mod error;

@@ -10,37 +10,9 @@ use bytes::Bytes;
 use lattice_ordering::Batch;
 use lattice_protocol::{Digest, ValidatorId};
 use rand::seq::IteratorRandom;
-use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
-const ANSWERS_A_SECOND: u32 = 100;
-const ANSWERS_A_SECOND_PER_PEER: u32 = 20;
 const MAX_PAGE_VERDICTS: usize = 2000;
-
-/// Keeps the answering of peers from holding up this node's votes.
-pub struct Budget {
-    since: Instant,
-    answers: BTreeMap<ValidatorId, u32>,
-}
-
-impl Budget {
-    pub fn new(now: Instant) -> Self {
-        Self { since: now, answers: BTreeMap::new() }
-    }
-
-    fn allows(&mut self, peer: ValidatorId, now: Instant) -> bool {
-        if now - self.since >= Duration::from_secs(1) {
-            *self = Self::new(now);
-        }
-        let total: u32 = self.answers.values().sum();
-        let answers = self.answers.entry(peer).or_default();
-        // A peer's first request is always answered, or a few greedy ones could starve the rest.
-        let is_allowed =
-            *answers == 0 || (*answers < ANSWERS_A_SECOND_PER_PEER && total < ANSWERS_A_SECOND);
-        *answers += u32::from(is_allowed);
-        is_allowed
-    }
-}
 
 impl Node {
     pub(super) fn fetch(&mut self, gap: Option<Gap>, now: Instant) {

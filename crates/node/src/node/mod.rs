@@ -9,6 +9,7 @@ mod voting;
 
 use crate::{
     Handle, Message, NodeError, Stats, Tap,
+    budget::Budget,
     catch_up::CatchUp,
     chain::{Chain, State},
     handle::Submission,
@@ -59,7 +60,7 @@ pub struct Node {
 
     chain: Chain,
     catch_up: CatchUp,
-    serving: fetching::Budget,
+    serving: Budget,
     journal: Journal,
     archive: Archive,
     /// The height of the snapshot that the journal starts with.
@@ -111,7 +112,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         journal_height: chain.snapshot_height(),
         chain,
         catch_up: CatchUp::default(),
-        serving: fetching::Budget::new(now),
+        serving: Budget::new(now),
         journal,
         archive,
         pool: Pool::default(),

@@ -1,6 +1,7 @@
 use super::{SECOND, empty_chain, grow};
 use crate::{
     Fetch,
+    budget::Budget,
     catch_up::{CatchUp, Gap, PIECE_BYTES, Piece},
     chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, Snapshot},
 };
@@ -109,6 +110,41 @@ fn a_snapshot_comes_in_whole_pieces_from_one_peer_and_must_match() {
         let whole = laggard.add(PEER, PIECE_BYTES, last, true);
         assert_eq!(matches!(whole, Piece::Whole(whole) if whole == bytes), is_true);
     }
+}
+
+#[test]
+fn a_snapshot_of_more_pieces_than_a_peer_serves_in_a_second_arrives_over_a_fast_link() {
+    let bytes = vec![7; 16 << 20];
+    let mut laggard = wanting_snapshot(&bytes);
+    let (mut budget, mut asked) = (Budget::new(laggard.now), None);
+    // The network takes a newer snapshot after 64 heights, and the fetching then starts again.
+    let superseded = laggard.now + 30 * SECOND;
+    while laggard.now < superseded {
+        laggard.now += SECOND / 200;
+        let fetch = asked.take().or_else(|| laggard.next(0));
+        let Some(Fetch::Snapshot { offset, .. }) = fetch else { continue };
+        if budget.allows(0, laggard.now) {
+            let end = offset + PIECE_BYTES;
+            match laggard.add(PEER, offset, &bytes[offset..end], end == bytes.len()) {
+                Piece::More(fetch) => asked = Some(fetch),
+                Piece::Whole(whole) => return assert!(whole == bytes),
+                Piece::Useless => panic!("the piece at {offset} was refused"),
+            }
+        }
+    }
+    panic!("the snapshot never arrived");
+}
+
+#[test]
+fn a_piece_is_asked_for_twice_before_its_peer_is_given_up() {
+    let mut laggard = wanting_snapshot(b"true");
+    laggard.add(PEER, 0, &vec![0; PIECE_BYTES], false);
+    let offsets = [(); 2].map(|()| {
+        laggard.now += SECOND * 3 / 2;
+        let Some(Fetch::Snapshot { offset, .. }) = laggard.next(0) else { return None };
+        Some(offset)
+    });
+    assert_eq!(offsets, [Some(PIECE_BYTES), Some(0)]);
 }
 
 #[test]
