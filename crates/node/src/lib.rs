@@ -22,4 +22,4 @@ mod tests;
 pub use error::NodeError;
 pub use handle::{Applied, Busy, Handle, Settled, Stats};
 pub use message::{Fetch, Fetched, Message, Tap};
-pub use node::{Node, Setup, start};
+pub use node::{Node, PACE, Setup, start};

@@ -46,7 +46,7 @@ pub struct Pace {
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { height_interval: Duration::from_millis(500), vote_round: Duration::from_millis(150) }
+        Self { height_interval: lattice_node::PACE, vote_round: Duration::from_millis(150) }
     }
 }
 

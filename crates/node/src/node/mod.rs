@@ -7,6 +7,8 @@ mod network;
 mod settling;
 mod voting;
 
+pub use voting::PACE;
+
 use crate::{
     Handle, Message, NodeError, Stats, Tap,
     budget::Budget,

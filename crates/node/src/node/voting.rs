@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 /// The least time from one proposal to the next. Most of a validator's work is by the height, and
 /// most of a block's wait is execution, so a faster pace costs much and gains little.
-const PACE: Duration = Duration::from_millis(650);
+pub const PACE: Duration = Duration::from_millis(650);
 
 impl Node {
     /// Answers the requests that it can. Returns a batch that another one waits for.

@@ -23,7 +23,7 @@ pub struct Args {
     /// Write the records to this folder
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// The time between the ideal log's heights, from 10ms to 5s [default: 500ms]
+    /// The time between the ideal log's heights, from 10ms to 5s [default: 650ms, as nodes do]
     #[arg(long, value_name = "TIME", value_parser = parse_pace)]
     height_interval: Option<Duration>,
     /// From a proposal until lanes see it, and again until it is final [default: 150ms]
