@@ -1,8 +1,8 @@
 //! One block's execution, which may be interrupted and may serve several duties in turn.
 
 use crate::{LocalError, Meter};
-use lattice_ledger::Duty;
-use lattice_protocol::{Finding, Rules};
+use lattice_ledger::{Call, Duty, DutyKind};
+use lattice_protocol::{Finding, Reading, Rules};
 
 /// The lane looks at its agenda this often.
 const SLICE_US: u64 = 200_000;
@@ -16,11 +16,33 @@ pub(crate) struct Job<R> {
     /// Executions thrown away so far.
     pub failures: u8,
     pub execution: Option<Execution<R>>,
+    /// What a head start found, with the probe of that moment. It is deep enough for the duty.
+    pub held: Option<Reading>,
 }
 
 impl<R> Job<R> {
     pub fn new(duty: Duty) -> Self {
-        Self { duty, settled: false, failures: 0, execution: None }
+        Self { duty, settled: false, failures: 0, execution: None, held: None }
+    }
+
+    /// The job for a later duty on the same block, with all the progress that can serve it.
+    pub fn carry_over(self, duty: Duty) -> Self {
+        // A seat's report must not claim more time than has passed since it was drawn (C6).
+        let is_newly_seated = self.duty.kind == DutyKind::HeadStart && duty.call == Call::Seated;
+        if is_newly_seated || (self.settled && self.duty.kind != duty.kind) {
+            return Self::new(duty);
+        }
+        let is_deep_enough = |reading: &Reading| {
+            let ratio = Ratio { ppm: reading.ratio_ppm };
+            self.execution.as_ref().is_some_and(|run| run.time_left_us(&duty, ratio) == 0)
+        };
+        Self { duty, held: self.held.filter(is_deep_enough), ..self }
+    }
+
+    pub fn needs_lane(&self) -> bool {
+        (self.duty.call != Call::Begun || self.execution.is_some())
+            && !self.settled
+            && (self.held.is_none() || self.duty.kind != DutyKind::HeadStart)
     }
 }
 

@@ -75,6 +75,8 @@ enum Doubt {
 /// The lane's order of work, first to last.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
+    /// Its reading only has to be sent.
+    Ready,
     Urgent,
     Routine,
     /// Routine, but already longer than a good block should be.
@@ -110,18 +112,22 @@ impl<M: Meter> Lane<M> {
             time_us > 0 && ratio.is_ok_and(|ratio| time_us > ratio.time_us(estimate_us))
         };
         match job.duty.call {
+            _ if job.held.is_some() => Tier::Ready,
             Call::Urgent => Tier::Urgent,
             Call::Seated if !has_run(self.rules.back_limit_us) => Tier::Routine,
             Call::Seated if !has_run(self.rules.refuting_us()) => Tier::Overlong,
             Call::Seated if job.duty.kind == DutyKind::Check => Tier::Runaway,
             Call::Seated | Call::Booked => Tier::Booked,
-            Call::Spare => Tier::Spare,
+            Call::Spare | Call::Begun => Tier::Spare,
         }
     }
 
     fn work_on(&mut self, index: usize) -> Turn {
         let job = &mut self.jobs[index];
         let block = job.duty.reference;
+        if let Some(reading) = job.held.take() {
+            return Turn { hold_us: 0, output: self.answer(index, reading) };
+        }
         if job.execution.is_none() && job.failures == 0 {
             if let Some(&(_, reading)) = self.readings.iter().find(|(read, _)| *read == block) {
                 job.settled = true;
@@ -131,7 +137,7 @@ impl<M: Meter> Lane<M> {
         }
         let mut hold_us = 0;
         let output = match self.measure(index, &mut hold_us) {
-            Ok(reading) => reading.map(|reading| self.answer(index, reading)),
+            Ok(reading) => reading.and_then(|reading| self.answer(index, reading)),
             Err(doubt) => self.repeat_or_withhold(index, &doubt),
         };
         Turn { hold_us, output }
@@ -171,16 +177,20 @@ impl<M: Meter> Lane<M> {
         Ok(Some(Reading { finding, time_us, ratio_ppm: ratio.ppm, probe_ns: gauge.probe_ns() }))
     }
 
-    fn answer(&mut self, index: usize, reading: Reading) -> Output {
+    fn answer(&mut self, index: usize, reading: Reading) -> Option<Output> {
         let job = &mut self.jobs[index];
+        if job.duty.kind == DutyKind::HeadStart {
+            job.held = Some(reading);
+            return None;
+        }
         job.settled = true;
         self.figures.ratio_ppm = reading.ratio_ppm.into();
         if job.duty.kind == DutyKind::Back && !reading.is_vouch(&self.rules) {
-            return Output::Pass(job.duty.reference);
+            return Some(Output::Pass(job.duty.reference));
         }
         self.readings.truncate(REMEMBERED - 1);
         self.readings.push_front((job.duty.reference, reading));
-        Output::Report(job.duty.reference, reading)
+        Some(Output::Report(job.duty.reference, reading))
     }
 
     /// A backer that gives up passes, so that it is replaced at once.
@@ -192,9 +202,13 @@ impl<M: Meter> Lane<M> {
             self.figures.repeated += 1;
             return None;
         }
+        job.settled = true;
+        // Nothing is withheld yet: a dispute would bring new attempts.
+        if job.duty.kind == DutyKind::HeadStart {
+            return None;
+        }
         let block = job.duty.reference;
         tracing::warn!(shard = block.shard, slot = block.slot, %doubt, "not reporting on a block");
-        job.settled = true;
         self.figures.withheld += 1;
         (job.duty.kind == DutyKind::Back).then_some(Output::Pass(block))
     }
@@ -209,17 +223,11 @@ impl<M: Meter> Schedule for Lane<M> {
         self.hello_due = agenda.hello_due;
         self.hello_said &= agenda.hello_due;
         let mut old = std::mem::take(&mut self.jobs);
-        let carry_over = |duty: Duty| {
-            let Some(index) = old.iter().position(|job| job.duty.reference == duty.reference)
-            else {
-                return Job::new(duty);
+        let carry_over =
+            |duty: Duty| match old.iter().position(|job| job.duty.reference == duty.reference) {
+                Some(index) => old.swap_remove(index).carry_over(duty),
+                None => Job::new(duty),
             };
-            let job = old.swap_remove(index);
-            if job.settled && job.duty.kind != duty.kind {
-                return Job::new(duty);
-            }
-            Job { duty, ..job }
-        };
         self.jobs = agenda.duties.into_iter().map(carry_over).collect();
     }
 
@@ -229,7 +237,7 @@ impl<M: Meter> Schedule for Lane<M> {
             self.gauge.probe(&mut self.meter);
             return Some(Output::Hello { probe_ns: self.probe_ns() }.into());
         }
-        let waiting = self.jobs.iter().enumerate().filter(|(_, job)| !job.settled);
+        let waiting = self.jobs.iter().enumerate().filter(|(_, job)| job.needs_lane());
         let Some((index, _)) = waiting.min_by_key(|(_, job)| (self.tier(job), job.duty.rank))
         else {
             self.gauge.note_idle();
@@ -239,7 +247,7 @@ impl<M: Meter> Schedule for Lane<M> {
     }
 
     fn figures(&self) -> LaneFigures {
-        let queue_depth = self.jobs.iter().filter(|job| !job.settled).count() as u64;
+        let queue_depth = self.jobs.iter().filter(|job| job.needs_lane()).count() as u64;
         LaneFigures { queue_depth, probe_ns: self.probe_ns().into(), ..self.figures }
     }
 }

@@ -32,6 +32,8 @@ pub enum DutyKind {
     Back,
     Check,
     Dispute,
+    /// Like a dispute, but the reading is held back until the dispute calls for it.
+    HeadStart,
 }
 
 /// How much the block depends on this validator.
@@ -45,6 +47,8 @@ pub enum Call {
     Booked,
     /// It joins the dispute when it has nothing else to do.
     Spare,
+    /// It goes on only with a run that it has begun.
+    Begun,
 }
 
 impl Ledger {
@@ -65,14 +69,44 @@ impl Ledger {
             Phase::Checking if open.awaits_checker(me) => {
                 routine(DutyKind::Check, self.rules.check_limit_us)
             }
+            Phase::Checking => {
+                let depth = self.head_start(open).filter(|_| !open.has_reported(me))?;
+                (
+                    DutyKind::HeadStart,
+                    Call::Spare,
+                    depth,
+                    u64::MAX / 2 + self.head_start_rank(open, me),
+                )
+            }
             Phase::Disputed(dispute) if !open.has_reported(me) => {
                 let crew = self.workplan.crew(&dispute);
+                let mut kind = DutyKind::Dispute;
                 let (call, rank) = match crew.call(me) {
                     Some(Call::Urgent) => (Call::Urgent, crew.rank()),
                     _ if open.awaits_checker(me) => (Call::Seated, open.logged_us),
+                    None if crate::head_start::k("K_KEEP", 1) > 0
+                        && (crew.is_long() || crate::head_start::k("K_ALL", 0) == 1) =>
+                    {
+                        if crate::head_start::k("K_KEEP", 1) == 1 {
+                            kind = DutyKind::HeadStart;
+                        }
+                        let rank = if crate::head_start::k("K_LAST", 0) == 1 {
+                            u64::MAX / 4 * 3
+                        } else {
+                            0
+                        };
+                        (
+                            if crate::head_start::k("K_KEEP", 1) == 3 {
+                                Call::Begun
+                            } else {
+                                Call::Spare
+                            },
+                            rank + crew.rank(),
+                        )
+                    }
                     call => (call?, crew.rank()),
                 };
-                (DutyKind::Dispute, call, crew.depth, rank)
+                (kind, call, crew.depth, rank)
             }
             _ => return None,
         };

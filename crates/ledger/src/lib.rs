@@ -13,6 +13,7 @@ mod closing;
 mod demand;
 mod draw_sizes;
 mod forecast;
+mod head_start;
 mod ledger;
 mod lifecycle;
 mod offences;

@@ -74,6 +74,10 @@ impl Crew {
         Some(if self.is_urgent { Call::Urgent } else { Call::Booked })
     }
 
+    pub fn is_long(&self) -> bool {
+        self.queue == Queue::Long
+    }
+
     pub fn rank(&self) -> u64 {
         (self.queue as u64) << 60 | self.turn
     }

@@ -163,6 +163,8 @@ impl<M: Meter, C: Clock> Schedule for Conduct<M, C> {
                 None => match self.course(duty) {
                     Course::Execute => return true,
                     Course::Ignore => None,
+                    // A made-up report needs no head start, and would not count yet.
+                    Course::Claim(..) if duty.kind == DutyKind::HeadStart => None,
                     Course::Claim(finding, estimate_us) => self
                         .forge(duty, finding, estimate_us)
                         .map(|reading| (duty.reference, reading, false)),
