@@ -40,9 +40,12 @@ impl<R> Job<R> {
     }
 
     pub fn needs_lane(&self) -> bool {
-        (self.duty.call != Call::Begun || self.execution.is_some())
-            && !self.settled
-            && (self.held.is_none() || self.duty.kind != DutyKind::HeadStart)
+        let is_parked = match self.duty.call {
+            Call::Early => self.held.is_some(),
+            Call::Unasked => self.execution.is_none(),
+            _ => false,
+        };
+        !self.settled && !is_parked
     }
 }
 

@@ -85,6 +85,7 @@ enum Tier {
     /// A check that has refuted the backers. It needs only one idle checker to reach the timeout.
     Runaway,
     Spare,
+    Early,
 }
 
 impl<M: Meter> Lane<M> {
@@ -118,7 +119,8 @@ impl<M: Meter> Lane<M> {
             Call::Seated if !has_run(self.rules.refuting_us()) => Tier::Overlong,
             Call::Seated if job.duty.kind == DutyKind::Check => Tier::Runaway,
             Call::Seated | Call::Booked => Tier::Booked,
-            Call::Spare | Call::Begun => Tier::Spare,
+            Call::Spare | Call::Unasked => Tier::Spare,
+            Call::Early => Tier::Early,
         }
     }
 

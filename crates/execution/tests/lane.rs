@@ -172,3 +172,73 @@ fn a_machine_too_slow_to_count_stays_silent() {
     assert_eq!(bench.drain(), []);
     assert_eq!(bench.lane.figures().withheld, 1);
 }
+
+fn early(units: u64) -> Duty {
+    Duty { kind: HeadStart, call: Call::Early, ..shallow(units) }
+}
+
+#[test]
+fn a_head_start_is_reported_only_in_the_dispute_and_then_before_any_other_work() {
+    for (units, finding) in [(u64::MAX, Finding::Unfinished), (2_500_000, Finding::Valid)] {
+        let mut bench = Bench::with(&[early(units)]);
+        assert_eq!(bench.drain(), []);
+        bench.assign(&[duty(Check, 1, 300_000), Duty { call: Call::Unasked, ..shallow(units) }]);
+        let turn = bench.lane.turn().unwrap();
+        let Some(Output::Report(_, reading)) = turn.output else { panic!("{turn:?}") };
+        assert_eq!((reading.finding, reading.estimate_us()), (finding, 2_500_000));
+        assert_eq!(turn.hold_us, 0);
+    }
+}
+
+#[test]
+fn a_head_start_goes_on_if_the_dispute_is_deeper() {
+    let mut bench = Bench::with(&[early(u64::MAX)]);
+    bench.drain();
+    bench.assign(&[Duty { depth_us: 4 * SECOND, reach_us: 6 * SECOND, ..shallow(u64::MAX) }]);
+    assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (4 * SECOND, 4 * SECOND));
+}
+
+#[test]
+fn a_head_start_waits_for_all_other_work() {
+    let spare = Duty { call: Call::Spare, ..duty(Dispute, 1, 300_000) };
+    assert_eq!(Bench::with(&[early(u64::MAX), spare]).run_for(300_000).len(), 1);
+}
+
+#[test]
+fn a_held_reading_stays_true_when_the_hardware_changes() {
+    for slowness in [0.25, 1.2, 4.0] {
+        let mut bench = Bench::with(&[early(2 * SECOND)]);
+        bench.drain();
+        bench.script().slowness = slowness;
+        bench.assign(&[shallow(2 * SECOND)]);
+        assert_eq!(bench.only_reading().estimate_us(), 2 * SECOND);
+    }
+}
+
+#[test]
+fn a_lane_that_is_drawn_after_its_head_start_begins_again() {
+    let mut bench = Bench::with(&[early(2 * SECOND)]);
+    bench.drain();
+    bench.assign(&[duty(Check, 0, 2 * SECOND)]);
+    assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (2 * SECOND, 4 * SECOND));
+}
+
+#[test]
+fn a_failed_head_start_does_not_cost_the_report() {
+    let mut bench = Bench::with(&[early(300_000)]);
+    bench.script().errors = 4;
+    assert_eq!(bench.drain(), []);
+    bench.assign(&[shallow(300_000)]);
+    assert_eq!((bench.only_reading().finding, bench.lane.figures().withheld), (Finding::Valid, 0));
+}
+
+#[test]
+fn a_lane_that_is_not_asked_finishes_a_run_but_begins_none() {
+    let unasked = Duty { call: Call::Unasked, ..shallow(u64::MAX) };
+    let mut bench = Bench::with(&[unasked]);
+    assert_eq!((bench.drain(), bench.held_us), (vec![], 0));
+    bench.assign(&[early(u64::MAX)]);
+    bench.run_for(SECOND);
+    bench.assign(&[unasked]);
+    assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (2_500_000, 2_500_000));
+}

@@ -32,7 +32,7 @@ pub enum DutyKind {
     Back,
     Check,
     Dispute,
-    /// Like a dispute, but the reading is held back until the dispute calls for it.
+    /// Work for a dispute that has not opened. Its reading is held back until then.
     HeadStart,
 }
 
@@ -47,8 +47,10 @@ pub enum Call {
     Booked,
     /// It joins the dispute when it has nothing else to do.
     Spare,
-    /// It goes on only with a run that it has begun.
-    Begun,
+    /// The dispute has its crew. It joins only with a run that it has begun.
+    Unasked,
+    /// The block may soon be disputed.
+    Early,
 }
 
 impl Ledger {
@@ -69,44 +71,18 @@ impl Ledger {
             Phase::Checking if open.awaits_checker(me) => {
                 routine(DutyKind::Check, self.rules.check_limit_us)
             }
-            Phase::Checking => {
-                let depth = self.head_start(open).filter(|_| !open.has_reported(me))?;
-                (
-                    DutyKind::HeadStart,
-                    Call::Spare,
-                    depth,
-                    u64::MAX / 2 + self.head_start_rank(open, me),
-                )
+            Phase::Checking if self.merits_head_start(open) && !open.has_reported(me) => {
+                let rank = self.head_start_rank(open, me);
+                (DutyKind::HeadStart, Call::Early, self.full_depth(open), rank)
             }
             Phase::Disputed(dispute) if !open.has_reported(me) => {
                 let crew = self.workplan.crew(&dispute);
-                let mut kind = DutyKind::Dispute;
                 let (call, rank) = match crew.call(me) {
-                    Some(Call::Urgent) => (Call::Urgent, crew.rank()),
+                    Call::Urgent => (Call::Urgent, crew.rank()),
                     _ if open.awaits_checker(me) => (Call::Seated, open.logged_us),
-                    None if crate::head_start::k("K_KEEP", 1) > 0
-                        && (crew.is_long() || crate::head_start::k("K_ALL", 0) == 1) =>
-                    {
-                        if crate::head_start::k("K_KEEP", 1) == 1 {
-                            kind = DutyKind::HeadStart;
-                        }
-                        let rank = if crate::head_start::k("K_LAST", 0) == 1 {
-                            u64::MAX / 4 * 3
-                        } else {
-                            0
-                        };
-                        (
-                            if crate::head_start::k("K_KEEP", 1) == 3 {
-                                Call::Begun
-                            } else {
-                                Call::Spare
-                            },
-                            rank + crew.rank(),
-                        )
-                    }
-                    call => (call?, crew.rank()),
+                    call => (call, crew.rank()),
                 };
-                (kind, call, crew.depth, rank)
+                (DutyKind::Dispute, call, crew.depth, rank)
             }
             _ => return None,
         };

@@ -96,9 +96,6 @@ impl Ledger {
         else {
             return Step::Close(Decision::Accept);
         };
-        if crate::head_start::k("K_OPEN", 0) == 1 && self.looks_runaway(open) {
-            return Step::Escalate;
-        }
         let age_us = self.now_us - open.logged_us;
         if age_us >= ROUTINE_LIMIT_US
             || (age_us >= UNDECIDED_US && self.open_disputes() < DISPUTES_TO_WAIT_FOR)

@@ -67,15 +67,11 @@ impl Workplan {
 
 impl Crew {
     /// What the dispute asks of a validator that has not reported.
-    pub fn call(&self, validator: ValidatorId) -> Option<Call> {
+    pub fn call(&self, validator: ValidatorId) -> Call {
         if self.members.binary_search(&validator).is_err() {
-            return self.takes_spares.then_some(Call::Spare);
+            return if self.takes_spares { Call::Spare } else { Call::Unasked };
         }
-        Some(if self.is_urgent { Call::Urgent } else { Call::Booked })
-    }
-
-    pub fn is_long(&self) -> bool {
-        self.queue == Queue::Long
+        if self.is_urgent { Call::Urgent } else { Call::Booked }
     }
 
     pub fn rank(&self) -> u64 {

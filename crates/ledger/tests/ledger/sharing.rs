@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{Call, Duty};
+use lattice_ledger::{Call, Duty, DutyKind};
 use lattice_protocol::*;
 
 const VALIDATORS: u16 = 90;
@@ -60,9 +60,8 @@ fn the_lanes_that_one_dispute_leaves_free_go_first_on_the_next() {
     let spares = called(&net, first, Call::Spare);
     assert!((25..30).contains(&spares.len()));
     let (second, ..) = net.disputed();
-    assert!(
-        spares.iter().all(|&v| net.open(second).has_reported(v) || duty(&net, v, second).is_some())
-    );
+    let is_asked = |v| duty(&net, v, second).is_some_and(|duty| duty.call <= Call::Booked);
+    assert!(spares.iter().all(|&v| net.open(second).has_reported(v) || is_asked(v)));
 }
 
 #[test]
@@ -132,4 +131,50 @@ fn stragglers_are_waited_for_only_in_a_lone_dispute() {
     let mut settle = |block| net.report_all(&net.unreported(block)[..59], block, unfinished());
     assert_eq!((settle(first).verdicts.len(), settle(second).verdicts.len()), (1, 0));
     assert_eq!(net.wait(1).verdicts.len(), 1);
+}
+
+#[test]
+fn lanes_without_a_seat_start_early_on_a_block_whose_checkers_are_silent() {
+    let mut net = Net::new(VALIDATORS, 1, 10);
+    let (block, _) = net.backed();
+    net.wait(1);
+    assert_eq!(called(&net, block, Call::Early), [0; 0]);
+    net.wait(1);
+    let early = called(&net, block, Call::Early);
+    assert_eq!(early.len(), usize::from(VALIDATORS) - 1 - 10);
+    let duty = duty(&net, early[0], block).unwrap();
+    assert_eq!((duty.kind, duty.depth_us), (DutyKind::HeadStart, 2_500_000));
+}
+
+#[test]
+fn a_third_of_the_checkers_can_neither_prevent_nor_cause_a_head_start() {
+    for (approvals, starts_early) in [(4, true), (8, false)] {
+        let mut net = Net::new(VALIDATORS, 1, 12);
+        let (block, _) = net.backed();
+        net.report_all(&net.checkers(block)[..approvals], block, valid(400));
+        net.wait(2);
+        assert_eq!(!called(&net, block, Call::Early).is_empty(), starts_early);
+    }
+}
+
+#[test]
+fn silence_on_many_blocks_at_once_starts_nothing() {
+    for (blocks, starts_early) in [(8, true), (9, false)] {
+        let mut net = net();
+        let blocks: Vec<_> = (0..blocks).map(|_| net.backed().0).collect();
+        net.wait(2);
+        assert_eq!(!called(&net, blocks[0], Call::Early).is_empty(), starts_early);
+    }
+}
+
+#[test]
+fn lanes_divide_themselves_between_two_suspects() {
+    let mut net = net();
+    let ((first, _), (second, _)) = (net.backed(), net.backed());
+    net.wait(2);
+    let favours = |block| {
+        let next = (0..VALIDATORS).filter_map(|v| net.ledger.agenda(v).duties.first().copied());
+        next.filter(|duty| duty.reference == block).count()
+    };
+    assert!(favours(first) >= 30 && favours(second) >= 30);
 }
