@@ -150,3 +150,12 @@ fn a_block_too_long_to_execute_is_refused_at_once() {
     let submit = format!("submit --key p.key --slot 1 --units {}", u64::MAX);
     network().says(&submit, 2, "would take over 1m 30s; give --result");
 }
+
+#[test]
+fn a_genesis_made_in_a_simulations_folder_is_kept() {
+    let (folder, sim) = (keys(), "sim --duration 1s --out .");
+    folder.run(sim, 0);
+    folder.run(GENESIS, 0);
+    folder.says(sim, 2, "genesis.json that no run wrote");
+    folder.run(CHECK, 0);
+}

@@ -25,8 +25,10 @@ fn ctrl_c_leaves_no_process_and_no_data() {
 fn a_second_run_is_kept_out_and_a_killed_supervisor_leaves_no_process() {
     let folder = tempfile::tempdir().unwrap();
     let run = run_with_a_paused_validator(folder.path());
-    let second = lattice().args(["run", "--out"]).arg(&run.out).output().unwrap();
-    assert_eq!(second.status.code(), Some(2));
-    assert!(String::from_utf8_lossy(&second.stderr).contains("another run is using"));
+    for command in ["run", "sim"] {
+        let second = lattice().args([command, "--out"]).arg(&run.out).output().unwrap();
+        assert_eq!(second.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&second.stderr).contains("another run is using"));
+    }
     run.kill();
 }

@@ -6,7 +6,7 @@ use crate::{
     scenario::Scenario,
 };
 use anyhow::{Context, Result, bail, ensure};
-use lattice_protocol::{Proof, Verdict, text};
+use lattice_protocol::{Genesis, Proof, Verdict, text};
 use serde::{
     Deserialize, Serialize,
     de::{DeserializeOwned, IgnoredAny},
@@ -92,7 +92,10 @@ fn claims_lines(plan: &Plan) -> impl Iterator<Item = ClaimsLine> {
 fn claim(folder: &Path) -> Result<()> {
     fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     let is_ours = read_json::<ScenarioFile<IgnoredAny>>(&folder.join(SCENARIO)).is_ok();
-    match ALL.into_iter().find(|name| !is_ours && folder.join(name).exists()) {
+    // A simulation writes no genesis, so a real one may have been made in its folder since.
+    let is_real = read_json(&folder.join(GENESIS)).is_ok_and(|genesis: Genesis| !genesis.testnet);
+    let is_foreign = |name| !is_ours || (name == GENESIS && is_real);
+    match ALL.into_iter().find(|&name| is_foreign(name) && folder.join(name).exists()) {
         Some(name) => bail!("{} holds a {name} that no run wrote", folder.display()),
         None => Ok(()),
     }

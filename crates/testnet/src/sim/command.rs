@@ -6,6 +6,7 @@ use crate::{
     records::{Cluster, files},
     scenario::ScenarioArgs,
     summary::Summary,
+    tell,
 };
 use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, time::Duration};
 
@@ -44,8 +45,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plan = args.scenario.plan()?;
     let kinds = plan.scenario.events.iter().map(|event| event.kind);
     for name in kinds.filter(has_no_effect).map(|kind| kind.name()).collect::<BTreeSet<_>>() {
-        eprintln!("note: `{name}` has no effect on an ideal log; `lattice run` tests it");
+        tell!("note: `{name}` has no effect on an ideal log; `lattice run` tests it");
     }
+    let _lock = args.out.as_deref().map(files::lock).transpose()?;
     if let Some(folder) = &args.out {
         files::clear(folder)?;
         files::write_scenario(folder, &plan.scenario)?;
