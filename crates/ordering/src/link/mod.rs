@@ -3,6 +3,7 @@
 //! Each pair of validators shares a key through the link keys in the genesis file, so there is no
 //! handshake and no connection to lose. Nothing is encrypted: the log is public.
 
+mod addresses;
 mod frame;
 mod reassembly;
 mod socket;

@@ -1,15 +1,15 @@
 //! Datagrams to and from validators.
 
-use super::DATAGRAM_BYTES;
+use super::{DATAGRAM_BYTES, addresses::Addresses};
 use lattice_protocol::{Genesis, ValidatorId};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use std::{
     collections::VecDeque,
     io::{self, IoSliceMut},
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     task::{Context, Poll, ready},
 };
-use tokio::io::Interest;
+use tokio::{io::Interest, net::lookup_host};
 
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
@@ -34,7 +34,7 @@ pub trait Socket: Send {
 pub struct UdpSocket {
     socket: tokio::net::UdpSocket,
     state: UdpSocketState,
-    peers: Vec<SocketAddr>,
+    peers: Addresses,
     buffer: Vec<u8>,
     /// Bursts that the kernel had no room for.
     backlog: VecDeque<(SocketAddr, Vec<u8>)>,
@@ -42,23 +42,14 @@ pub struct UdpSocket {
 }
 
 impl UdpSocket {
-    /// Listens on `address` and resolves every validator's. Call it inside a Tokio runtime.
+    /// Listens on `address`. Call it inside a Tokio runtime.
     pub fn bind(address: SocketAddr, genesis: &Genesis) -> io::Result<Self> {
-        let explain = |what: String, cause: io::Error| {
-            io::Error::new(cause.kind(), format!("{what}: {cause}"))
-        };
-        let resolve = |peer: &str| {
-            let same_family = peer.to_socket_addrs()?.find(|a| a.is_ipv4() == address.is_ipv4());
-            same_family
-                .ok_or(io::Error::other(format!("it is of another IP version than {address}")))
-        };
-        let peers = genesis.validators.iter().map(|member| {
-            let peer = &member.address;
-            resolve(peer).map_err(|cause| explain(format!("cannot use the address {peer}"), cause))
-        });
-        let peers = peers.collect::<io::Result<_>>()?;
-        let socket = std::net::UdpSocket::bind(address)
-            .map_err(|cause| explain(format!("cannot listen on UDP {address}"), cause))?;
+        let peers = genesis.validators.iter().map(|member| member.address.clone());
+        let look_up = |peer| async { Ok(lookup_host(peer).await?.collect()) };
+        let peers = Addresses::new(address, peers, look_up)?;
+        let socket = std::net::UdpSocket::bind(address).map_err(|cause| {
+            io::Error::new(cause.kind(), format!("cannot listen on UDP {address}: {cause}"))
+        })?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
@@ -96,7 +87,7 @@ impl UdpSocket {
 
 impl Socket for UdpSocket {
     fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
-        let destination = self.peers[usize::from(to)];
+        let Some(destination) = self.peers.of(to.into()) else { return };
         let burst_datagrams = self.state.max_gso_segments().min(MAX_BURST_DATAGRAMS);
         for burst in datagrams.chunks(burst_datagrams * DATAGRAM_BYTES) {
             let is_sent = self.backlog.is_empty() && self.try_send(destination, burst);
