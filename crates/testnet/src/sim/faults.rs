@@ -44,6 +44,7 @@ pub(super) fn conditions(plan: &Plan, now: Duration) -> Vec<Condition> {
             match event.kind {
                 Kind::Crash { disk } => condition.crashed = Some(disk),
                 Kind::Pause => condition.paused = true,
+                Kind::Lag { loss: 1.0.., .. } => condition.cut_off = true,
                 Kind::Lag { delay, loss } => (condition.delay, condition.loss) = (delay, loss),
                 Kind::Censor => condition.censors = true,
                 _ => {}

@@ -59,10 +59,12 @@ fn a_sixth_that_fails_or_lies_changes_no_outcome() {
 
 #[test]
 fn nothing_is_final_without_a_quorum() {
-    let records = with_event("group = 'many'\nkind = 'crash'\nuntil = '70s'");
-    let mut finals = records.blocks.iter().map(|block| block.final_s.unwrap());
-    assert!(finals.all(|at_s| !(11.0..70.0).contains(&at_s)));
-    assert!(Summary::of(&records).promises_held);
+    for keys in ["kind = 'crash'", "kind = 'lag'\ndelay = '1s'\nloss = 1.0"] {
+        let records = with_event(&format!("group = 'many'\nuntil = '70s'\n{keys}"));
+        let mut finals = records.blocks.iter().map(|block| block.final_s.unwrap());
+        assert!(finals.all(|at_s| !(11.0..70.0).contains(&at_s)), "{keys}");
+        assert!(Summary::of(&records).promises_held, "{keys}");
+    }
 }
 
 #[test]
