@@ -32,7 +32,7 @@ pub struct Genesis {
 pub enum GenesisError {
     #[error("it is for protocol version {0}, and this build speaks version {PROTOCOL_VERSION}")]
     Version(u16),
-    #[error("bad rules: {0}")]
+    #[error("bad rules")]
     Rules(#[from] RulesError),
     #[error("the rules say {stated} {what}, but {listed} are listed")]
     Count { what: &'static str, stated: u16, listed: usize },
