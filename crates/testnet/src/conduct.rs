@@ -9,7 +9,7 @@ pub use objections::Objections;
 
 use crate::{
     machine::{Clock, Hardware, Machine},
-    plan::{MADE_UP_MARK_US, Plan, Truth},
+    plan::{Plan, Truth, marked},
     scenario::{Event, Kind},
 };
 use lattice_execution::{
@@ -103,12 +103,8 @@ impl<M: Meter, C: Clock> Conduct<M, C> {
         let probe_ns = self.lane.probe_ns();
         let ratio_ppm = duty.calibration.ratio_ppm(probe_ns)?;
         let time_us = estimate_us * u64::from(ratio_ppm) / 1_000_000;
-        let time_us = match finding {
-            Finding::Valid => {
-                time_us.saturating_sub(MADE_UP_MARK_US) / 1000 * 1000 + MADE_UP_MARK_US
-            }
-            _ => time_us,
-        };
+        let is_vouch = finding == Finding::Valid;
+        let time_us = if is_vouch { marked(time_us.into()) as u64 } else { time_us };
         Some(Reading { finding, time_us, ratio_ppm, probe_ns })
     }
 

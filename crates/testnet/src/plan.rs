@@ -8,9 +8,9 @@ mod tests;
 pub use blocks::{PlannedBlock, Truth};
 pub use machines::{HardwareChange, PlannedMachine};
 
-use crate::scenario::{EVERYONE, Event, Kind, Pick, Scenario};
+use crate::scenario::{EVERYONE, Event, Pick, Scenario};
 use blocks::Order;
-use lattice_protocol::{Digest, Evidence, Finding, Role, Rules, ValidatorId};
+use lattice_protocol::{Digest, Rules, ValidatorId};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
@@ -93,17 +93,6 @@ impl Plan {
         self.events_of(validator).filter(move |event| event.covers(due))
     }
 
-    /// Whether the scenario made this report on `block` a lie. P6 protects all others.
-    pub fn is_lie(&self, block: &PlannedBlock, report: &Evidence) -> bool {
-        // A liar drawn to back on a branch that lost has its vouch counted in another role.
-        let is_made_up_vouch = block.truth != Truth::Good
-            && report.finding == Finding::Valid
-            && report.estimate_us.abs_diff(self.false_claim_us(block, report.validator))
-                <= MARKING_US
-            && report.time_us % 1000 == MADE_UP_MARK_US;
-        is_made_up_vouch || self.would_lie(block, report.validator, report.role, report.finding)
-    }
-
     /// The estimate that `validator` claims if it vouches for this bad block.
     pub(crate) fn false_claim_us(&self, block: &PlannedBlock, validator: ValidatorId) -> u64 {
         let index =
@@ -111,30 +100,13 @@ impl Plan {
         let limit_us = self.rules().back_limit_us;
         self.scenario.rng("claim", index).random_range(limit_us / 2..=limit_us)
     }
-
-    pub(crate) fn would_lie(
-        &self,
-        block: &PlannedBlock,
-        validator: ValidatorId,
-        role: Role,
-        finding: Finding,
-    ) -> bool {
-        let is_good = block.truth == Truth::Good;
-        let falsifies = |event: &Event| match event.kind {
-            Kind::FalseTimeouts { .. } => is_good && finding == Finding::Timeout,
-            Kind::FalseInvalid { .. } => is_good && finding == Finding::Invalid,
-            Kind::CoverUp => !is_good,
-            Kind::Misreport { .. } | Kind::CoScale { .. } | Kind::Equivocate => true,
-            _ => false,
-        };
-        (role == Role::Backer && !is_good) || self.events_on(validator, block).any(falsifies)
-    }
 }
 
-/// The last three digits of the time in a report that was made up, not measured.
-pub(crate) const MADE_UP_MARK_US: u64 = 777;
-/// How far the mark can move an estimate, at the smallest ratio.
-const MARKING_US: u64 = 10_020;
+/// The time of a made-up vouch: the longest up to `time_us` that ends in 777, which tells it from
+/// one that was measured.
+pub(crate) fn marked(time_us: u128) -> u128 {
+    time_us.saturating_sub(777) / 1000 * 1000 + 777
+}
 
 fn fill_groups(scenario: &Scenario, slowness: &[f64]) -> BTreeMap<String, Vec<ValidatorId>> {
     let mut free: Vec<ValidatorId> = (0..scenario.rules.validators).collect();

@@ -10,6 +10,7 @@ use clap::Parser;
 use exposure::Exposure;
 use lattice_protocol::{Decision, Factor, Role};
 use lattice_testnet::{
+    audit::is_lie,
     plan::{Plan, Truth},
     sim::{Pace, simulate_with},
     summary::Summary,
@@ -69,7 +70,7 @@ fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
     for (block, verdict) in records.planned_verdicts() {
         if block.truth == Truth::Good && verdict.decision == Decision::Reject {
             let backers = verdict.reports.iter().filter(|report| report.role == Role::Backer);
-            let mut liars = backers.filter(|backer| plan.is_lie(block, backer));
+            let mut liars = backers.filter(|backer| is_lie(&plan, block, backer));
             unbacked += usize::from(!verdict.disputed);
             betrayed += usize::from(liars.any(|liar| verdict.slashed.contains(&liar.validator)));
         }

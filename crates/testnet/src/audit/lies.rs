@@ -5,7 +5,7 @@
 //! microsecond.
 
 use crate::{
-    plan::{MADE_UP_MARK_US, Plan, PlannedBlock, Truth},
+    plan::{Plan, PlannedBlock, Truth, marked},
     scenario::{Event, Kind},
 };
 use lattice_protocol::{Evidence, Finding};
@@ -27,10 +27,4 @@ pub fn is_lie(plan: &Plan, block: &PlannedBlock, report: &Evidence) -> bool {
     let vouch_us = || marked(time_us(plan.false_claim_us(block, report.validator)));
     (!is_good && says(Finding::Valid, vouch_us()))
         || plan.events_on(report.validator, block).any(is_its_lie)
-}
-
-/// The longest time up to this one that ends in the mark.
-fn marked(time_us: u128) -> u128 {
-    let mark = u128::from(MADE_UP_MARK_US);
-    time_us.saturating_sub(mark) / 1000 * 1000 + mark
 }

@@ -36,8 +36,8 @@ impl Observer {
             let node = self.some_node();
             if let Ok(Ok(page)) = timeout(QUIET_LIMIT, node.api.reports(height)).await {
                 for report in page.reports {
-                    let CountedReport { shard, slot, validator, role, finding, .. } = report;
-                    let (block, by) = ((shard, slot), (validator, role, finding));
+                    let CountedReport { shard, slot, validator, finding, .. } = report;
+                    let (block, by) = ((shard, slot), (validator, finding));
                     locked(&self.estimates).add(&self.plan, block, by, report.estimate_us);
                     if let Some(seen) = blocks.entry(block).or_default().add(report) {
                         self.sight(node.id, seen)?;

@@ -1,7 +1,10 @@
 //! Follows how honest estimates compare with the work that blocks really hold.
 
-use crate::plan::{Plan, Truth};
-use lattice_protocol::{Finding, Role, ValidatorId};
+use crate::{
+    plan::{Plan, Truth},
+    scenario::{Event, Kind},
+};
+use lattice_protocol::{Finding, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
 
@@ -31,12 +34,15 @@ impl Estimates {
         &mut self,
         plan: &Plan,
         (shard, slot): (u16, u32),
-        (validator, role, finding): (ValidatorId, Role, Finding),
+        (validator, finding): (ValidatorId, Finding),
         estimate_us: u64,
     ) {
         let Some(block) = plan.block(shard, slot) else { return };
         let is_approval = block.truth == Truth::Good && finding == Finding::Valid;
-        if is_approval && !plan.would_lie(block, validator, role, finding) {
+        let distorts = |event: &Event| {
+            matches!(event.kind, Kind::Misreport { .. } | Kind::CoScale { .. } | Kind::Equivocate)
+        };
+        if is_approval && !plan.events_on(validator, block).any(distorts) {
             let window = self.0.entry(block.due.as_secs() / WINDOW_S).or_default();
             window.push(estimate_us as f32 / block.work.as_micros().max(1) as f32);
         }

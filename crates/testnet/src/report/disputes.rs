@@ -1,6 +1,7 @@
 //! The run's disputes, each of which opens into its plot.
 
 use crate::{
+    audit::is_lie,
     plan::Truth,
     records::{BlockRecord, Records},
 };
@@ -16,7 +17,7 @@ fn went_wrong(records: &Records, block: &BlockRecord, verdict: &Verdict) -> bool
     let slashed =
         verdict.reports.iter().filter(|report| verdict.slashed.contains(&report.validator));
     let mut honest =
-        slashed.filter(|report| planned.is_some_and(|at| !records.plan.is_lie(at, report)));
+        slashed.filter(|report| planned.is_none_or(|at| !is_lie(&records.plan, at, report)));
     verdict.alarm.is_some()
         || (block.truth == Truth::Good) != (verdict.decision == Decision::Accept)
         || honest.next().is_some()

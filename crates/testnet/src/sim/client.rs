@@ -43,7 +43,7 @@ impl<'a> Client<'a> {
     pub fn note(&mut self, final_at: Duration, effects: Effects) {
         let at_s = Some(micros(final_at) as f64 / 1e6);
         for (block, report) in effects.counted {
-            let author = (report.validator, report.role, report.finding);
+            let author = (report.validator, report.finding);
             self.estimates.add(self.plan, (block.shard, block.slot), author, report.estimate_us);
         }
         for block in effects.opened {
