@@ -35,7 +35,9 @@ impl Liar {
             Message::Ordering(ordering::Message::Proposal { proposal, .. })
                 if self.rng.random() =>
             {
-                self.redo(proposal, |_, batch| batch.header.time_us += 1);
+                self.redo(proposal, |_, batch| {
+                    batch.header.time_us = batch.header.time_us.wrapping_add(1)
+                });
             }
             Message::Ordering(ordering::Message::Quorum(quorum)) => {
                 to.retain(|&peer| quorum.certificate.signers.contains(peer));
@@ -105,5 +107,33 @@ impl Liar {
             let sends = self.double_sign(self.others(), Message::Ordering(quorum));
             self.waiting.extend(sends);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Rng,
+        keys::Keys,
+        liar::{Lies, Trick},
+    };
+    use lattice_protocol::Header;
+    use rand::SeedableRng;
+    use std::{collections::BTreeSet, sync::Arc};
+
+    #[test]
+    fn a_misproposal_at_the_end_of_time_also_gets_two_versions() {
+        let keys = Arc::new(Keys::new(0, 4));
+        let me = keys.schedule.leader(1);
+        let lies = Lies { tricks: vec![Trick::Mispropose, Trick::DoubleSign], gang: vec![me] };
+        let mut liar = Liar::new(keys.clone(), me, lies, Rng::seed_from_u64(0));
+        let header = Header { view: 1, time_us: u64::MAX, ..Header::default() };
+        let vote = liar.sign_vote(Ballot { kind: VoteKind::Notarize, ..Ballot::nullify(1) });
+        let vote = keys.secret(me).sign(keys.network(), vote);
+        let proposal = Box::new(Proposal { vote, batch: Batch { header, body: <_>::default() } });
+        let message = Message::Ordering(ordering::Message::Proposal { proposal, relay_to: vec![] });
+        let sends = (0..20).flat_map(|_| liar.double_sign(Vec::new(), message.clone()));
+        assert_eq!(sends.map(|(_, sent)| sent.encode()).collect::<BTreeSet<_>>().len(), 2);
     }
 }
