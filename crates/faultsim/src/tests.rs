@@ -67,6 +67,16 @@ fn a_hello_that_was_not_heard_for_a_minute_is_said_again() {
 }
 
 #[test]
+fn a_node_that_sleeps_from_its_hello_until_it_is_absent_says_hello_again() {
+    let mut plan = plan(7, 90_000, Vec::new());
+    let sleeper = Keys::new(plan.seed, plan.validators).schedule.leader(5 * TERM_VIEWS).into();
+    plan.healed = (0..5).map(|step| (sleeper + step) % 7).collect();
+    // Its hello has left by then, and is not logged yet.
+    plan.faults = vec![(4450, Fault::Pause { machine: sleeper, lasts: 80_000, clock_runs: true })];
+    assert!(run(&plan).unwrap().verdicts > 0);
+}
+
+#[test]
 fn slow_censors_cannot_hold_the_log_for_long() {
     let plan = with_two_liars(plan(7, 60_000, Vec::new()), Trick::Dawdle);
     let longest_ms = run(&plan).unwrap().longest_term_ms;

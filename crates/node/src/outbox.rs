@@ -1,7 +1,7 @@
 //! Entries, our own and our clients', that are offered to leader after leader until they are final.
 
 use lattice_ledger::{Ledger, Standing};
-use lattice_protocol::{Entry, Hello, ValidatorId};
+use lattice_protocol::{Entry, ValidatorId};
 use std::time::Duration;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -34,11 +34,8 @@ impl Outbox {
         self.pending.iter().filter(|pending| pending.is_own).map(|pending| &pending.entry)
     }
 
-    pub fn own_hello(&self) -> Option<Hello> {
-        self.own().find_map(|entry| match entry {
-            Entry::Hello(hello) => Some(hello.message),
-            _ => None,
-        })
+    pub fn has_own_hello(&self) -> bool {
+        self.own().any(|entry| matches!(entry, Entry::Hello(_)))
     }
 
     pub fn add_own(&mut self, entry: Entry, now_us: u64) {

@@ -10,6 +10,8 @@ use tokio::time::Instant;
 
 /// How often the outbox is looked at while nothing changes, for the sake of retries.
 const TENDED_AT_LEAST_EVERY: Duration = Duration::from_millis(350);
+/// How long the lane gets to say a hello that is due. Its probe is fresher than the last one.
+const HELLO_PATIENCE: Duration = Duration::from_secs(5);
 
 /// All that decides what becomes of the outbox's entries, but for time.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +36,9 @@ impl Node {
     pub(super) fn on_output(&mut self, first: Output) -> Result<(), NodeError> {
         let (mut next, now_us) = (Some(first), self.chain.tip().header.time_us);
         while let Some(output) = next {
+            if let Output::Hello { probe_ns } = output {
+                self.last_probe_ns = Some(probe_ns);
+            }
             if let Some(entry) = self.sign(output, now_us) {
                 self.journal.append(&Record::Signed(entry).encode());
                 self.outbox.add_own(entry, now_us);
@@ -75,7 +80,7 @@ impl Node {
         let is_current =
             |(situation, at)| situation == self.situation() && now - at < TENDED_AT_LEAST_EVERY;
         if !self.tended.is_some_and(is_current) {
-            self.review_outbox()?;
+            self.review_outbox(now)?;
             self.offer_entries(now);
             self.tended = Some((self.situation(), now));
         }
@@ -96,15 +101,26 @@ impl Node {
         self.may_advance = true;
     }
 
-    fn review_outbox(&mut self) -> Result<(), NodeError> {
+    fn review_outbox(&mut self, now: Instant) -> Result<(), NodeError> {
         if !self.is_ready() {
             return Ok(());
         }
-        let (hello, tip) = (self.outbox.own_hello(), &self.chain.tip().ledger);
-        self.outbox.review(&self.chain.settled().ledger, tip);
-        // The lane says hello once, but that can grow too old while the node is cut off.
-        match hello.filter(|_| self.outbox.own_hello().is_none() && tip.agenda(self.me).hello_due) {
-            Some(Hello { probe_ns, .. }) => self.on_output(Output::Hello { probe_ns }),
+        self.outbox.review(&self.chain.settled().ledger, &self.chain.tip().ledger);
+        self.repeat_hello_if_overdue(now)
+    }
+
+    /// The lane says hello only when it sees one become due. That hello can grow too old while the
+    /// node is cut off, and a node that jumps ahead can show the lane no gap between two absences.
+    fn repeat_hello_if_overdue(&mut self, now: Instant) -> Result<(), NodeError> {
+        let tip = &self.chain.tip().ledger;
+        // An agenda is dear, so the roster is asked first.
+        let is_missing = tip.validators()[usize::from(self.me)].hello_from_us().is_some()
+            && !self.outbox.has_own_hello()
+            && tip.agenda(self.me).hello_due;
+        self.hello_missed = is_missing.then(|| self.hello_missed.unwrap_or(now));
+        let is_overdue = self.hello_missed.is_some_and(|since| now - since >= HELLO_PATIENCE);
+        match self.last_probe_ns.filter(|_| is_overdue) {
+            Some(probe_ns) => self.on_output(Output::Hello { probe_ns }),
             None => Ok(()),
         }
     }

@@ -75,6 +75,10 @@ pub struct Node {
     outputs: mpsc::Receiver<Output>,
     /// The last state that the lane was shown.
     shown: Digest,
+    /// From the lane's last hello.
+    last_probe_ns: Option<u32>,
+    /// Since when the ledger has awaited a hello that is not in the outbox.
+    hello_missed: Option<Instant>,
     /// What the outbox was last tended for, and when.
     tended: Option<(entries::Situation, Instant)>,
     /// Something happened that may let the chain, a request or an entry move on.
@@ -123,6 +127,8 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         worker,
         outputs,
         shown: Digest::default(),
+        last_probe_ns: None,
+        hello_missed: None,
         tended: None,
         may_advance: true,
     };
