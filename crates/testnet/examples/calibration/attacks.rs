@@ -80,8 +80,8 @@ fn flipping(kind: &str, group: &str, factor: f64, period_s: u64) -> String {
 /// 900 validators for 20 minutes, with runaway blocks and false timeouts by the cartel.
 fn attack(name: &str, tables: &str, groups: &str, events: &str, lie: Option<Lie>) -> Attack {
     let objections = event("false-timeouts", CARTEL, 0, "per_minute = 2");
-    // A factor of 1 changes nothing, but tells the audit that these reports are not honest.
-    let marker = lie.map(|_| event("misreport", CARTEL, 0, "factor = 1.0"));
+    // This factor moves no time by a microsecond, but tells the audit that these reports are not honest.
+    let marker = lie.map(|_| event("misreport", CARTEL, 0, "factor = 1.000000000001"));
     let toml = format!(
         "duration = '{DURATION_S}s'\n{tables}\n[groups]\n{groups}\n{events}{objections}{}\
          [[event]]\nkind = 'slow-blocks'\nat = '0s'\nper_minute = 1\nwork = '30s'\n",
