@@ -28,7 +28,8 @@ impl<R> Job<R> {
     /// The job for a later duty on the same block, with all the progress that can serve it.
     pub fn carry_over(self, duty: Duty) -> Self {
         // A seat's report must not claim more time than has passed since it was drawn (C6).
-        let is_newly_seated = self.duty.kind == DutyKind::HeadStart && duty.call == Call::Seated;
+        let was_early = self.duty.kind == DutyKind::HeadStart;
+        let is_newly_seated = was_early && duty.call == Call::Seated;
         if is_newly_seated || (self.settled && self.duty.kind != duty.kind) {
             return Self::new(duty);
         }
@@ -36,7 +37,8 @@ impl<R> Job<R> {
             let ratio = Ratio { ppm: reading.ratio_ppm };
             self.execution.as_ref().is_some_and(|run| run.time_left_us(&duty, ratio) == 0)
         };
-        Self { duty, held: self.held.filter(is_deep_enough), ..self }
+        let failures = if was_early && duty.kind == DutyKind::Dispute { 0 } else { self.failures };
+        Self { duty, failures, held: self.held.filter(is_deep_enough), ..self }
     }
 
     pub fn needs_lane(&self) -> bool {

@@ -233,6 +233,18 @@ fn a_failed_head_start_does_not_cost_the_report() {
 }
 
 #[test]
+fn a_head_start_uses_up_none_of_the_attempts_in_the_dispute() {
+    for early_errors in 1..4 {
+        let mut bench = Bench::with(&[early(300_000)]);
+        bench.script().errors = early_errors;
+        bench.run_for(1);
+        bench.script().errors = 3;
+        bench.assign(&[shallow(300_000)]);
+        assert_eq!(bench.only_reading().finding, Finding::Valid);
+    }
+}
+
+#[test]
 fn a_lane_that_is_not_asked_finishes_a_run_but_begins_none() {
     let unasked = Duty { call: Call::Unasked, ..shallow(u64::MAX) };
     let mut bench = Bench::with(&[unasked]);
