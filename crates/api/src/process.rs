@@ -43,7 +43,8 @@ pub fn run(
     build: impl FnOnce() -> anyhow::Result<(Setup, Arc<LaneStats>)>,
 ) -> anyhow::Result<()> {
     exit_on_panic();
-    runtime()?.block_on(async {
+    let runtime = runtime()?;
+    let outcome = runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (setup, lane) = build()?;
@@ -61,7 +62,10 @@ pub fn run(
         };
         tracing::info!(signal, "stopped");
         Ok(())
-    })
+    });
+    // Dropping it would wait for the look-ups of peers' names, which can hang.
+    runtime.shutdown_background();
+    outcome
 }
 
 fn runtime() -> io::Result<Runtime> {
