@@ -26,8 +26,8 @@ impl Ledger {
     }
 
     /// Whether a median machine would have reported on any block that may be backed, and still
-    /// under two-fifths of the first checkers have. A third that covers for it is too few to hide
-    /// that, and a third that is silent too few to fake it.
+    /// under two-fifths of the first checkers have. A third of the seats is too few to hide that by
+    /// covering for the block, or to fake it by staying silent.
     fn is_suspect(&self, open: &OpenBlock) -> bool {
         let Some(first) = open.checkers.first() else { return false };
         let seats = open.checkers.iter().take_while(|seat| seat.drawn_us == first.drawn_us);
