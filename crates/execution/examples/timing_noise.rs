@@ -12,7 +12,7 @@ use std::{
 };
 
 const SHARE: f64 = 0.01;
-const WORK_MS: [u64; 3] = [100, 300, 2500];
+const WORK_MS: [u64; 3] = [40, 100, 300];
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -26,20 +26,22 @@ struct Sample {
 fn sample(speed: Speed, share: CpuShare, until: Instant) -> Vec<Sample> {
     let mut stopwatch = Stopwatch::new(Workload, share);
     let time_block = |work_ms| {
-        // Lanes sleep between turns, so each run starts on a cold core.
-        thread::sleep(Duration::from_millis(20));
         let units = speed.units(share.cpu_time(Duration::from_millis(work_ms)));
         let zero = HexBytes([0; 32]);
         let block = Block { shard: 0, slot: 0, units, salt: zero, result: zero };
         let mut run = stopwatch.begin(&block).expect("the workload cannot fail");
         let probe_ns = stopwatch.probe().into();
-        let (start, mut time_us, mut doubt_us) = (thread_cpu_time(), 0.0, 0.0);
+        let (mut plain_us, mut chunked_us, mut doubt_us) = (0.0, 0.0, 0.0);
         loop {
+            // Lanes sleep for about 10 ms at the least between slices.
+            thread::sleep(Duration::from_millis(10));
+            let start = thread_cpu_time();
             let slice = stopwatch.run(&mut run, 200_000).expect("the workload cannot fail");
-            time_us += slice.time_us as f64;
+            plain_us += share.lane_time(thread_cpu_time() - start).as_micros() as f64;
+            chunked_us += slice.time_us as f64;
             doubt_us += slice.doubt_us as f64;
             if slice.valid.is_some() {
-                let plain_us = share.lane_time(thread_cpu_time() - start).as_micros() as f64;
+                let time_us = chunked_us - slice.noise_us as f64;
                 return Sample { work_ms, time_us, doubt_us, plain_us, probe_ns };
             }
         }
@@ -74,7 +76,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let of_size = || samples.iter().filter(move |sample| sample.work_ms == work_ms);
         let sure = of_size().filter(|sample| sample.doubt_us <= sample.time_us / 4.0);
         print_spread(&format!("{work_ms} ms, plain sum, µs"), of_size().map(|s| s.plain_us));
-        print_spread(&format!("{work_ms} ms, quartile, µs"), of_size().map(|s| s.time_us));
+        print_spread(&format!("{work_ms} ms, capped, µs"), of_size().map(|s| s.time_us));
         print_spread(&format!("{work_ms} ms, not in doubt, µs"), sure.map(|s| s.time_us));
     }
     print_spread("probe, ns", samples.iter().map(|sample| sample.probe_ns));

@@ -68,7 +68,9 @@ pub(crate) struct Execution<R> {
     run: R,
     /// The gauge's epoch when it began.
     pub epoch: u64,
+    /// Without noise, so it can fall when a slice shows that an earlier one was disturbed.
     pub time_us: u64,
+    sliced_us: u64,
     doubt_us: u64,
     units_done: u64,
     valid: Option<bool>,
@@ -76,7 +78,7 @@ pub(crate) struct Execution<R> {
 
 impl<R> Execution<R> {
     pub fn new(run: R, epoch: u64) -> Self {
-        Self { run, epoch, time_us: 0, doubt_us: 0, units_done: 0, valid: None }
+        Self { run, epoch, time_us: 0, sliced_us: 0, doubt_us: 0, units_done: 0, valid: None }
     }
 
     /// The time still to run. A block on course to end within the duty's reach runs past its
@@ -99,7 +101,8 @@ impl<R> Execution<R> {
         time_left_us: u64,
     ) -> Result<u64, LocalError> {
         let slice = meter.run(&mut self.run, time_left_us.clamp(SHORTEST_SLICE_US, SLICE_US))?;
-        self.time_us += slice.time_us;
+        self.sliced_us += slice.time_us;
+        self.time_us = self.sliced_us.saturating_sub(slice.noise_us);
         self.doubt_us += slice.doubt_us;
         (self.units_done, self.valid) = (slice.units_done, slice.valid);
         Ok(slice.time_us)

@@ -22,6 +22,8 @@ pub struct Slice {
     pub time_us: u64,
     /// How much longer it may have been, going by how unevenly its chunks ran.
     pub doubt_us: u64,
+    /// How much of the time of all slices so far was noise, going by how they compare.
+    pub noise_us: u64,
     /// The block's units that are done, this slice's included.
     pub units_done: u64,
     /// Once the block has ended: whether it gave the result that it claims.

@@ -10,6 +10,10 @@ use std::time::Duration;
 pub const CHUNKS: usize = 16;
 /// The most CPU between two looks at the agenda.
 const LONGEST_SLICE: Duration = Duration::from_millis(20);
+/// A run has at least this many slices, since a burst of interrupts can slow a whole one.
+const FEWEST_SLICES: u64 = 4;
+/// But no shorter ones than this, in which the clock's own cost would count.
+const FINEST_SLICE: Duration = Duration::from_micros(100);
 /// How fast chunks may grow, so that one false reading cannot make the next chunk endless.
 const GROWTH: f64 = 8.0;
 
@@ -37,9 +41,11 @@ pub struct TimedRun<R> {
     units_done: u64,
     claim: HexBytes<32>,
     pace: Pace,
+    /// Of even units, fastest first.
+    slices: Vec<Pace>,
 }
 
-/// A batch and its time. It sizes the next batch and never enters a reading.
+/// A batch and its time.
 #[derive(Clone, Copy)]
 struct Pace {
     units: u64,
@@ -52,6 +58,10 @@ impl Pace {
     fn units_in(self, budget: Duration) -> u64 {
         let scale = budget.div_duration_f64(self.time).min(GROWTH);
         ((self.units as f64 * scale) as u64).max(1)
+    }
+
+    fn time_for(self, units: u64) -> Duration {
+        self.time.mul_f64(units as f64 / self.units as f64)
     }
 }
 
@@ -95,6 +105,22 @@ fn without_noise(times: &mut [Duration]) -> (Duration, Duration) {
     (time, capped_at(times[times.len() / 2]) - time)
 }
 
+/// Adds a slice to those of its run, and returns how much longer they all took than at the pace
+/// of the fastest third of their units.
+fn noise_among(slices: &mut Vec<Pace>, new: Pace) -> Duration {
+    if new.units > 0 {
+        slices.insert(slices.partition_point(|slice| slice.time <= new.time_for(slice.units)), new);
+    }
+    let (third, mut faster) = (slices.iter().map(|slice| slice.units).sum::<u64>() / 3, 0);
+    let Some(calm) = slices.iter().find(|slice| {
+        faster += slice.units;
+        faster > third
+    }) else {
+        return Duration::ZERO;
+    };
+    slices.iter().map(|slice| slice.time.saturating_sub(calm.time_for(slice.units))).sum()
+}
+
 impl<E: Executor> Meter for Stopwatch<E> {
     type Run = TimedRun<E::Run>;
 
@@ -109,20 +135,22 @@ impl<E: Executor> Meter for Stopwatch<E> {
     }
 
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
-        let (run, pace) = (self.executor.begin(block)?, self.pace);
-        Ok(TimedRun { run, units: block.units, units_done: 0, claim: block.result, pace })
+        let (run, pace, slices) = (self.executor.begin(block)?, self.pace, Vec::new());
+        Ok(TimedRun { run, units: block.units, units_done: 0, claim: block.result, pace, slices })
     }
 
     fn run(&mut self, timed: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
         let budget = self.share.cpu_time(Duration::from_micros(budget_us)).min(LONGEST_SLICE);
         let done_before = timed.units_done;
-        let planned = timed.pace.units_in(budget);
+        let part = timed.units.div_ceil(FEWEST_SLICES).max(timed.pace.units_in(FINEST_SLICE));
+        let planned = timed.pace.units_in(budget).min(part);
         let units = planned.min(timed.units - done_before);
         let mut times = self.batch(timed, units, budget)?;
-        let (time, doubt) = if E::EVEN_UNITS {
-            without_noise(&mut times)
+        let (time, doubt, noise) = if E::EVEN_UNITS {
+            let (time, doubt) = without_noise(&mut times);
+            (time, doubt, noise_among(&mut timed.slices, Pace { units, time }))
         } else {
-            (times.iter().sum(), Duration::ZERO)
+            (times.iter().sum(), Duration::ZERO, Duration::ZERO)
         };
         // A block's last few units are too short a batch to size the next block's by.
         if units == planned {
@@ -135,6 +163,7 @@ impl<E: Executor> Meter for Stopwatch<E> {
         Ok(Slice {
             time_us: self.share.lane_time(time).as_micros() as u64,
             doubt_us: self.share.lane_time(doubt).as_micros() as u64,
+            noise_us: self.share.lane_time(noise).as_micros() as u64,
             units_done: timed.units_done,
             valid: ended.then(|| self.executor.result(&timed.run) == timed.claim),
         })
@@ -173,6 +202,59 @@ mod tests {
         let slices: Vec<_> = (0..20).map(|_| stopwatch.run(&mut run, 1000).unwrap()).collect();
         assert!(slices.iter().all(|slice| slice.valid.is_none()));
         assert!(slices.is_sorted_by(|a, b| a.units_done < b.units_done));
+    }
+
+    #[test]
+    fn a_slow_slice_is_noise_wherever_it_falls_and_a_false_fast_one_sets_no_pace() {
+        let noise_us = |slices: &[(u64, u64)]| {
+            let paces =
+                slices.iter().map(|&(units, us)| Pace { units, time: Duration::from_micros(us) });
+            let mut earlier = Vec::new();
+            paces.map(|pace| noise_among(&mut earlier, pace)).fold(0, |_, noise| noise.as_micros())
+        };
+        let (calm, slow) = ((1000, 500), (1000, 1100));
+        assert_eq!(noise_us(&[slow, calm, calm, calm]), 600);
+        assert_eq!(noise_us(&[calm, slow, calm, slow]), 1200);
+        assert_eq!(noise_us(&[calm, (1000, 0), calm, calm, (2, 0)]), 0);
+        assert_eq!(noise_us(&[(0, 0)]), 0);
+    }
+
+    /// Its second slice takes fifty times the work, as under a burst of interrupts.
+    struct Disturbed;
+
+    impl Executor for Disturbed {
+        type Run = (crate::Chain, usize);
+        const EVEN_UNITS: bool = true;
+
+        fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
+            Ok((Workload.begin(block)?, 0))
+        }
+
+        fn advance(
+            &mut self,
+            (chain, chunks): &mut Self::Run,
+            units: u64,
+        ) -> Result<(), LocalError> {
+            chain.advance(if *chunks / CHUNKS == 1 { 50 * units } else { units });
+            *chunks += 1;
+            Ok(())
+        }
+
+        fn result(&mut self, (chain, _): &Self::Run) -> HexBytes<32> {
+            Workload.result(chain)
+        }
+
+        fn probe(&mut self) {}
+    }
+
+    #[test]
+    fn a_block_that_fits_one_slice_is_cut_so_that_a_disturbed_part_shows() {
+        let mut stopwatch = Stopwatch::new(Disturbed, CpuShare::FULL);
+        stopwatch.pace = Pace { units: 640_000, time: Duration::from_millis(2) };
+        let mut run = stopwatch.begin(&block(640_000, HexBytes([0; 32]))).unwrap();
+        let slices = [(); 4].map(|()| stopwatch.run(&mut run, 200_000).unwrap());
+        assert_eq!((slices[0].units_done, slices[1].units_done), (160_000, 320_000));
+        assert!(slices[3].noise_us > slices[1].time_us / 2, "{slices:?}");
     }
 
     #[test]

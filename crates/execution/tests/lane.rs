@@ -157,6 +157,13 @@ fn a_passing_throttle_is_no_timeout() {
 }
 
 #[test]
+fn time_that_a_later_slice_shows_to_be_noise_is_not_reported() {
+    let mut bench = Bench::with(&[duty(Check, 0, 500_000)]);
+    bench.script().burst_us = 600_000;
+    assert_eq!(bench.only_reading().estimate_us(), 500_000);
+}
+
+#[test]
 fn a_wild_probe_changes_nothing() {
     let mut bench = Bench::with(&[duty(Check, 0, 300_000)]);
     bench.run_for(1);

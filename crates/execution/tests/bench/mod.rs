@@ -37,6 +37,8 @@ pub struct Script {
     pub noisy_runs: u32,
     /// How many of the next probes read three times too long.
     pub wild_probes: u32,
+    /// Added to the next slice, and owned up to by those after it.
+    pub burst_us: u64,
 }
 
 pub struct Scripted(Rc<RefCell<Script>>);
@@ -45,6 +47,7 @@ pub struct Run {
     block: Block,
     units_done: u64,
     noisy: bool,
+    noise_us: u64,
 }
 
 fn take_one(count: &mut u32) -> bool {
@@ -62,7 +65,7 @@ impl Meter for Scripted {
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         let noisy = take_one(&mut self.0.borrow_mut().noisy_runs);
-        Ok(Run { block: *block, units_done: 0, noisy })
+        Ok(Run { block: *block, units_done: 0, noisy, noise_us: 0 })
     }
 
     fn run(&mut self, run: &mut Run, budget_us: u64) -> Result<Slice, LocalError> {
@@ -73,11 +76,14 @@ impl Meter for Scripted {
         let units = (budget_us as f64 / script.slowness).ceil() as u64;
         let units = units.min(run.block.units - run.units_done);
         run.units_done += units;
-        let time_us = (units as f64 * script.slowness) as u64;
+        let (noise_us, burst_us) = (run.noise_us, std::mem::take(&mut script.burst_us));
+        run.noise_us += burst_us;
+        let time_us = (units as f64 * script.slowness) as u64 + burst_us;
         let ended = run.units_done == run.block.units;
         Ok(Slice {
             time_us,
             doubt_us: if run.noisy { time_us } else { 0 },
+            noise_us,
             units_done: run.units_done,
             valid: ended.then_some(run.block.result == HexBytes([0; 32])),
         })
@@ -97,6 +103,7 @@ impl Bench {
             errors: 0,
             noisy_runs: 0,
             wild_probes: 0,
+            burst_us: 0,
         }));
         let lane = Lane::new(Scripted(script.clone()), Rules::default());
         let mut bench = Self { lane, held_us: 0, script };

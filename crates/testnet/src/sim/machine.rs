@@ -47,6 +47,7 @@ impl<C: Clock> Meter for VirtualMachine<C> {
         Ok(Slice {
             time_us: (units as f64 * us_per_unit) as u64,
             doubt_us: 0,
+            noise_us: 0,
             units_done: run.units_done,
             valid: (run.units_done == run.units).then_some(run.valid),
         })
