@@ -14,6 +14,7 @@ mod log_time;
 mod message;
 mod node;
 mod outbox;
+mod pace;
 mod pool;
 mod record;
 #[cfg(test)]
@@ -22,4 +23,5 @@ mod tests;
 pub use error::NodeError;
 pub use handle::{Applied, Busy, Handle, Settled, Stats};
 pub use message::{Fetch, Fetched, Message, Tap};
-pub use node::{Node, PACE, Setup, start};
+pub use node::{Node, Setup, start};
+pub use pace::pace;

@@ -39,14 +39,15 @@ const START_US: u64 = 3_000_000;
 /// How fast the ideal log is.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
-    pub height_interval: Duration,
+    /// `None` for the pace that nodes keep.
+    pub height_interval: Option<Duration>,
     /// From a proposal until lanes see it, and from there until it is final.
     pub vote_round: Duration,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { height_interval: lattice_node::PACE, vote_round: Duration::from_millis(150) }
+        Self { height_interval: None, vote_round: Duration::from_millis(150) }
     }
 }
 
@@ -75,7 +76,10 @@ pub fn simulate_with(
     let (mut log, mut client) = (Log::new(&plan), Client::new(&plan));
     let mut unsent = plan.blocks_by_due_time().into_iter().peekable();
 
-    let (step_us, round_us) = (micros(pace.height_interval), micros(pace.vote_round));
+    let step_after = |ledger: &Ledger| {
+        micros(pace.height_interval.unwrap_or_else(|| lattice_node::pace(ledger)))
+    };
+    let (mut step_us, round_us) = (step_after(&log.ledger), micros(pace.vote_round));
     let end_us = START_US + micros(plan.scenario.duration + VERDICT_LIMIT);
     let mut now_us = 0;
     while now_us < end_us
@@ -92,6 +96,7 @@ pub fn simulate_with(
             watch(&log.ledger, &effects);
             client.note(since_start(now_us + 2 * round_us), effects);
         }
+        step_us = step_after(&log.ledger);
         let (ledger, span_us) =
             (log.ledger.clone(), (now_us + round_us, now_us + round_us + step_us));
         for (validator, &condition) in validators.iter_mut().zip(&conditions) {

@@ -7,8 +7,6 @@ mod network;
 mod settling;
 mod voting;
 
-pub use voting::PACE;
-
 use crate::{
     Handle, Message, NodeError, Stats, Tap,
     budget::Budget,

@@ -7,16 +7,13 @@ use crate::{
     catch_up::Gap,
     chain::{Lineage, State},
     log_time::Step,
+    pace,
     pool::Selection,
 };
 use lattice_ordering::{Batch, Request};
 use lattice_protocol::Digest;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 use tokio::time::Instant;
-
-/// The least time from one proposal to the next. Most of a validator's work is by the height, and
-/// most of a block's wait is execution, so a faster pace costs much and gains little.
-pub const PACE: Duration = Duration::from_millis(650);
 
 impl Node {
     /// Answers the requests that it can. Returns a batch that another one waits for.
@@ -60,8 +57,8 @@ impl Node {
             }
             Request::Propose { view, .. } if !self.overlay.may_vote(view) => {}
             Request::Propose { view, .. } if state.ends_term_before(view) => {}
-            Request::Propose { .. } if now < state.drift.seen + PACE => {
-                self.propose_at = Some(state.drift.seen + PACE);
+            Request::Propose { .. } if now < state.drift.seen + pace(&state.ledger) => {
+                self.propose_at = Some(state.drift.seen + pace(&state.ledger));
                 return Some(request);
             }
             Request::Propose { view, reply, .. } => reply.send(self.propose(view, state, now)),

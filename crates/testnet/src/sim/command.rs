@@ -24,7 +24,7 @@ pub struct Args {
     /// Write the records to this folder
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// The time between the ideal log's heights, from 10ms to 5s [default: 650ms, as nodes do]
+    /// The time between the ideal log's heights, from 10ms to 5s [default: as nodes do]
     #[arg(long, value_name = "TIME", value_parser = parse_pace)]
     height_interval: Option<Duration>,
     /// From a proposal until lanes see it, and again until it is final [default: 150ms]
@@ -55,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let usual = Pace::default();
     let pace = Pace {
-        height_interval: args.height_interval.unwrap_or(usual.height_interval),
+        height_interval: args.height_interval,
         vote_round: args.vote_round.unwrap_or(usual.vote_round),
     };
     let records = simulate(plan, pace);
