@@ -14,9 +14,7 @@ const BRISK_FOR_US: u64 = 4_000_000;
 pub fn pace(ledger: &Ledger) -> Duration {
     let mut disputes = ledger.open_blocks().filter_map(OpenBlock::dispute);
     match (disputes.next(), disputes.next()) {
-        (Some(lone), None) if ledger.now_us() < lone.opened_us + BRISK_FOR_US => {
-            std::env::var("K_PACE").map_or(BRISK, |ms| Duration::from_millis(ms.parse().unwrap()))
-        }
+        (Some(lone), None) if ledger.now_us() < lone.opened_us + BRISK_FOR_US => BRISK,
         _ => USUAL,
     }
 }
