@@ -24,6 +24,21 @@ reference probe was set, which lengthens every depth in real time. We did not re
 Not built: finalizing only every other calm height, and sending each finalize vote with the next notarize vote.
 Each would save a quarter to a half of the pairings, and add a third to a half of a second to every verdict.
 
+### A brisker pace for a lone dispute
+
+With [head starts](head-start.md), a dispute over a runaway block is three heights: one for the reports and two for
+the stragglers' second. So the pace matters again, but only then. `K_PACE` at commit `7ba9cef` sets it for the first
+4 s of a lone dispute.
+
+| Pace | Simulated p50 / p99, six hours | 900 processes, 140 s, seed 51 | Seed 52 | Protocol cores |
+|---|---|---|---|---|
+| 650 ms | 1.95 / 3.5 s | 1.9 / 2.5 s | 2.1 / 3.2 s | 11.0, 10.5 |
+| **500 ms** | 1.5 / 3.2 s | 1.5 / 2.1 s | 1.9 / 2.8 s | 11.0, 10.7 |
+| 340 ms | 1.7 / 3.3 s | not run | not run | |
+
+The 500 ms run of seed 52 also had the finer timing slices. 340 ms is worse than 500, probably because reports need
+about 0.45 s to come back and so miss the first height.
+
 ## Terms
 
 A censor holds entries back for its whole term, and a dead leader costs a 1.5 s timeout each term. We built three
