@@ -127,3 +127,12 @@ fn the_lanes_recover_from_the_backlog_of_an_outage() {
     assert!(promises_held && outage_s >= 80.0);
     assert_eq!((whole.bad_punished, whole.good_rejected), (whole.bad_blocks, 0));
 }
+
+#[test]
+fn a_lone_runaway_block_waits_only_for_the_log_once_it_is_disputed() {
+    let text = "duration = '30s'\n[[event]]\nat = '10s'\nkind = 'slow-blocks'\nper_minute = 3\nwork = '30s'";
+    let Summary { whole, .. } = Summary::of(&records_of(Scenario::parse(text).unwrap()));
+    assert_eq!((whole.disputes, whole.bad_punished), (1, 1));
+    // In virtual time: one brisk height for the held readings, and two for the stragglers.
+    assert_eq!(whole.dispute_wait_s.unwrap().max, 1.5);
+}
