@@ -46,6 +46,8 @@ enum Command {
     Run(lattice_testnet::run::Args),
     /// Simulate a scenario in virtual time, with the real rules, ledger and lanes
     Sim(lattice_testnet::sim::Args),
+    /// Simulate a scenario on many seeds, and total the figures
+    Sweep(lattice_testnet::sweep::Args),
     /// List the built-in scenarios, or print one
     Scenarios(lattice_testnet::commands::ScenariosArgs),
     /// Check a run's records against the promises
@@ -76,6 +78,7 @@ fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
         Command::Run(args) => lattice_testnet::run::run(args),
         Command::Sim(args) => lattice_testnet::sim::run(args),
+        Command::Sweep(args) => lattice_testnet::sweep::run(args),
         Command::Scenarios(args) => lattice_testnet::commands::scenarios(args),
         Command::Audit(args) => lattice_testnet::commands::audit(args),
         Command::TestValidator(args) => lattice_testnet::validator::run(args),

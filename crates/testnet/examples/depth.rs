@@ -11,7 +11,7 @@ use lattice_protocol::{
 use lattice_testnet::{
     plan::Plan,
     scenario::Scenario,
-    sim::{Pace, simulate_with},
+    sim::{Timing, simulate_with},
 };
 use rayon::prelude::*;
 use std::time::Duration;
@@ -94,7 +94,7 @@ fn cell(args: &Args, work_ms: u64, colluders: u16) -> anyhow::Result<String> {
         };
         *entry = lie.unwrap_or(*entry);
     };
-    let mut verdicts = simulate_with(plan, Pace::default(), tamper, |_, _| {}).verdicts;
+    let mut verdicts = simulate_with(plan, Timing::default(), tamper, |_, _| {}).verdicts;
     verdicts.retain(|verdict| verdict.disputed);
     let percent = |test: fn(&&Verdict) -> bool| {
         100 * verdicts.iter().filter(test).count() / verdicts.len().max(1)

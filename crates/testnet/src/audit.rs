@@ -2,13 +2,17 @@
 //! with the verdict rule, so that a mistake there is not repeated here.
 
 mod agreement;
+mod answers;
+mod faulty;
 mod lies;
 mod slashing;
 #[cfg(test)]
 mod tests;
 mod timeliness;
 
+pub use answers::Answers;
 pub use lies::is_lie;
+pub use timeliness::{longest_wait_after_heal_s, longest_wait_s};
 
 use crate::records::Records;
 use serde::{Deserialize, Serialize};
@@ -17,7 +21,7 @@ use std::fmt;
 /// More breaches of one promise than this are only counted.
 const BREACHES_KEPT: usize = 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     P1,
     P2,
@@ -25,10 +29,12 @@ pub enum Promise {
     P4,
     P5,
     P6,
+    P7,
 }
 
 impl Promise {
-    pub const ALL: [Self; 6] = [Self::P1, Self::P2, Self::P3, Self::P4, Self::P5, Self::P6];
+    pub const ALL: [Self; 7] =
+        [Self::P1, Self::P2, Self::P3, Self::P4, Self::P5, Self::P6, Self::P7];
 
     pub(crate) fn gist(self) -> &'static str {
         match self {
@@ -38,6 +44,7 @@ impl Promise {
             Self::P4 => "one report counts for each validator",
             Self::P5 => "final within 60 s with a quorum, and never without one",
             Self::P6 => "no honest validator is slashed",
+            Self::P7 => "bad blocks are never accepted, and good ones are unless P3 forbids it",
         }
     }
 
@@ -49,6 +56,7 @@ impl Promise {
             Self::P4 => slashing::miscounted_reports(records),
             Self::P5 => timeliness::late_or_guessed(records),
             Self::P6 => slashing::honest_slashed(records),
+            Self::P7 => Answers::of(records).breaches,
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     scenario::{Event, Kind},
 };
 use lattice_protocol::ValidatorId;
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 pub struct Availability<'a> {
     plan: &'a Plan,
@@ -30,46 +30,44 @@ impl<'a> Availability<'a> {
     pub fn quorum_at(&self, time_s: f64) -> Vec<ValidatorId> {
         let time = Duration::try_from_secs_f64(time_s).unwrap_or_default();
         let active: Vec<_> = self.plan.scenario.events.iter().filter(|e| e.covers(time)).collect();
-        let mut up: BTreeMap<ValidatorId, Vec<bool>> =
-            (0..self.plan.rules().validators).map(|validator| (validator, Vec::new())).collect();
-        for silence in self.silences.iter().filter(|s| (s.from_s..=s.until_s).contains(&time_s)) {
-            up.remove(&silence.validator);
+        let mut is_up = vec![true; self.plan.rules().validators.into()];
+        let silent = self.silences.iter().filter(|s| (s.from_s..=s.until_s).contains(&time_s));
+        let stopped = active.iter().filter(|event| self.silences_members(event));
+        let stopped = stopped.flat_map(|event| self.plan.members(event)).copied();
+        for validator in silent.map(|silence| silence.validator).chain(stopped) {
+            is_up.get_mut(usize::from(validator)).into_iter().for_each(|is_up| *is_up = false);
         }
-        for event in active {
-            if self.silences_members(event) {
-                up.retain(|&validator, _| !self.plan.is_member(event, validator));
-            } else if matches!(event.kind, Kind::Partition { one_way } if !one_way || self.needs_both_ways)
-            {
-                up.iter_mut().for_each(|(&v, sides)| sides.push(self.plan.is_member(event, v)));
-            }
-        }
-        let mut islands: BTreeMap<Vec<bool>, Vec<ValidatorId>> = BTreeMap::new();
-        for (validator, sides) in up {
-            islands.entry(sides).or_default().push(validator);
-        }
-        let quorum = self.plan.rules().quorum();
-        islands.into_values().find(|island| island.len() >= quorum).unwrap_or_default()
+        let divides = |event: &&Event| matches!(event.kind, Kind::Partition { one_way } if !one_way || self.needs_both_ways);
+        let partitions: Vec<_> = active.into_iter().filter(divides).collect();
+        let up = (0..).zip(is_up).filter_map(|(validator, is_up)| is_up.then_some(validator));
+        let island = self.plan.largest_island(&partitions, up);
+        if island.len() >= self.plan.rules().quorum() { island } else { Vec::new() }
     }
 
     fn silences_members(&self, event: &Event) -> bool {
         event.kind.stops_process() || matches!(event.kind, Kind::Lag { loss, .. } if loss >= 1.0)
     }
 
-    /// The spans before `end_s` without a connected quorum, in order and apart.
-    pub fn outages(&self, end_s: f64) -> Vec<Range<f64>> {
+    /// The spans before `end_s` in which no event and no silence begins or ends, in order.
+    pub fn steady_spans(&self, end_s: f64) -> Vec<Range<f64>> {
         let planned = self.plan.scenario.events.iter().flat_map(|e| [Some(e.at), e.until]);
         let observed = self.silences.iter().flat_map(|silence| [silence.from_s, silence.until_s]);
-        let edges = planned.flatten().map(|edge| edge.as_secs_f64()).chain(observed);
+        let edges = planned.flatten().map(|edge| edge.as_secs_f64()).chain(observed).chain([0.0]);
         let mut edges: Vec<f64> = edges.filter(|&edge| edge < end_s).chain([end_s]).collect();
         edges.sort_by(f64::total_cmp);
         edges.dedup();
+        edges.windows(2).map(|pair| pair[0]..pair[1]).collect()
+    }
+
+    /// The spans before `end_s` without a connected quorum, in order and apart.
+    pub fn outages(&self, end_s: f64) -> Vec<Range<f64>> {
         let mut outages: Vec<Range<f64>> = Vec::new();
-        for span in
-            edges.windows(2).filter(|span| self.quorum_at(span[0].midpoint(span[1])).is_empty())
-        {
+        let lacks_quorum =
+            |span: &Range<f64>| self.quorum_at(span.start.midpoint(span.end)).is_empty();
+        for span in self.steady_spans(end_s).into_iter().filter(lacks_quorum) {
             match outages.last_mut() {
-                Some(last) if last.end == span[0] => last.end = span[1],
-                _ => outages.push(span[0]..span[1]),
+                Some(last) if last.end == span.start => last.end = span.end,
+                _ => outages.push(span),
             }
         }
         outages
@@ -96,6 +94,19 @@ mod tests {
         let outages = Availability::promised(&plan("chaos"), &[]).outages(400.0);
         assert_eq!(outages, [120.0..200.0, 270.0..275.0]);
         assert_eq!(time_with_quorum(&outages, 110.0..272.0), 80.0);
+    }
+
+    #[test]
+    fn two_sites_that_lose_each_other_are_connected_while_a_third_reaches_both() {
+        let plan = plan("cut-cable");
+        assert_eq!(Availability::promised(&plan, &[]).quorum_at(100.0).len(), 900);
+        let is_bridge =
+            |v: &u16| !["east", "west"].iter().any(|&side| plan.groups[side].contains(v));
+        let silence = |validator| Silence { validator, from_s: 50.0, until_s: 70.0 };
+        let silences: Vec<_> = (0..900).filter(is_bridge).map(silence).collect();
+        let outages = |silences| Availability::promised(&plan, silences).outages(400.0);
+        assert_eq!(outages(&silences[1..]), []);
+        assert_eq!(outages(&silences).pop(), Some(60.0..70.0));
     }
 
     #[test]

@@ -9,7 +9,7 @@ pub use objections::Objections;
 
 use crate::{
     machine::{Clock, Hardware, Machine},
-    plan::{Plan, Truth, marked},
+    plan::{Plan, marked},
     scenario::{Event, Kind},
 };
 use lattice_execution::{
@@ -83,18 +83,25 @@ impl<M: Meter, C: Clock> Conduct<M, C> {
         let Some(block) = self.plan.block(duty.block.shard, duty.block.slot) else {
             return Course::Execute;
         };
-        let does = |kind| self.plan.events_on(self.me, block).any(|event| event.kind == kind);
-        if does(Kind::Withhold) {
+        let does =
+            |test: fn(&Kind) -> bool| self.plan.events_on(self.me, block).any(|e| test(&e.kind));
+        if does(|kind| *kind == Kind::Withhold) {
             return Course::Ignore;
         }
-        if block.truth != Truth::Good && (duty.kind == DutyKind::Back || does(Kind::CoverUp)) {
-            return Course::Claim(Finding::Valid, self.plan.false_claim_us(block, self.me));
+        let is_silent = does(Kind::only_objects);
+        let vouches = duty.kind == DutyKind::Back || self.plan.covers_up(block, self.me);
+        if vouches
+            && !is_silent
+            && let Some(claim_us) = self.plan.false_claim_us(block, self.me)
+        {
+            return Course::Claim(Finding::Valid, claim_us);
         }
         match self.objections.by(self.me, &duty.reference) {
             Some(Finding::Timeout) => {
                 Course::Claim(Finding::Timeout, self.plan.rules().check_limit_us)
             }
             Some(finding) => Course::Claim(finding, block.work.as_micros() as u64),
+            None if is_silent => Course::Ignore,
             None => Course::Execute,
         }
     }

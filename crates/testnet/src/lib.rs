@@ -15,5 +15,6 @@ pub mod run;
 pub mod scenario;
 pub mod sim;
 pub mod summary;
+pub mod sweep;
 mod tell;
 pub mod validator;

@@ -1,6 +1,7 @@
 //! Everything that a scenario's seed decides. Each process of a run works out the same plan.
 
 mod blocks;
+mod links;
 mod machines;
 #[cfg(test)]
 mod tests;
@@ -8,7 +9,7 @@ mod tests;
 pub use blocks::{PlannedBlock, Truth};
 pub use machines::{HardwareChange, PlannedMachine};
 
-use crate::scenario::{EVERYONE, Event, Pick, Scenario};
+use crate::scenario::{EVERYONE, Event, Kind, Pick, Scenario};
 use blocks::Order;
 use lattice_protocol::{Digest, Rules, ValidatorId};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
@@ -93,12 +94,39 @@ impl Plan {
         self.events_of(validator).filter(move |event| event.covers(due))
     }
 
-    /// The estimate that `validator` claims if it vouches for this bad block.
-    pub(crate) fn false_claim_us(&self, block: &PlannedBlock, validator: ValidatorId) -> u64 {
+    fn spoiler(&self, block: &PlannedBlock) -> Option<&Event> {
+        self.scenario.events.get(block.spoiled_by?)
+    }
+
+    /// Whether `validator`, if it is drawn to back this block, vouches for it falsely.
+    pub(crate) fn backs_falsely(&self, block: &PlannedBlock, validator: ValidatorId) -> bool {
+        let event = self.spoiler(block);
+        event.is_some_and(|event| event.group.is_none() || self.is_member(event, validator))
+    }
+
+    /// Whether `validator` approves this block falsely in any role.
+    pub(crate) fn covers_up(&self, block: &PlannedBlock, validator: ValidatorId) -> bool {
+        block.truth != Truth::Good
+            && self.events_on(validator, block).any(|event| event.kind == Kind::CoverUp)
+    }
+
+    /// The estimate that `validator` claims if it vouches for this bad block. `None` if it never
+    /// would.
+    pub(crate) fn false_claim_us(
+        &self,
+        block: &PlannedBlock,
+        validator: ValidatorId,
+    ) -> Option<u64> {
+        if !self.backs_falsely(block, validator) && !self.covers_up(block, validator) {
+            return None;
+        }
+        if let Kind::SlowBlocks { claim: Some(claim), .. } = self.spoiler(block)?.kind {
+            return Some(claim.as_micros() as u64);
+        }
         let index =
             u64::from(block.slot) << 32 | u64::from(block.shard) << 16 | u64::from(validator);
         let limit_us = self.rules().back_limit_us;
-        self.scenario.rng("claim", index).random_range(limit_us / 2..=limit_us)
+        Some(self.scenario.rng("claim", index).random_range(limit_us / 2..=limit_us))
     }
 }
 

@@ -5,11 +5,14 @@ pub mod files;
 
 pub use estimates::{EstimateWindow, Estimates};
 
-use crate::plan::{Plan, PlannedBlock, Truth};
+use crate::{
+    availability::Availability,
+    plan::{Plan, PlannedBlock, Truth},
+};
 use lattice_api::wire::{CountedReport, VerdictSummary};
 use lattice_protocol::{Digest, Genesis, Proof, Rules, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, ops::Range, path::PathBuf};
 
 /// All that the audit and the summary read.
 #[derive(Clone, Debug)]
@@ -166,6 +169,17 @@ impl Records {
             self.verdicts.iter().map(|verdict| ((verdict.shard, verdict.slot), verdict)).collect();
         let verdict_of = |block: &BlockRecord| verdicts.get(&(block.shard, block.slot)).copied();
         self.blocks.iter().map(|block| (block, verdict_of(block))).collect()
+    }
+
+    /// From the block's submission to its verdict, or to the end of the run.
+    pub fn life(&self, block: &BlockRecord) -> Range<f64> {
+        block.submitted_s..block.final_s.unwrap_or(self.measurements.end_s)
+    }
+
+    /// The times for which P5 promises nothing.
+    pub fn outages(&self) -> Vec<Range<f64>> {
+        let Measurements { silences, end_s, .. } = &self.measurements;
+        Availability::promised(&self.plan, silences).outages(*end_s)
     }
 
     /// What nodes announced during a run.

@@ -35,7 +35,7 @@ Examples:
   lattice run chaos --validators 60              The same faults on a smaller network
   lattice run my.toml --hosts a,b,c --host b     On each of three machines, naming itself
 
-Exit codes: 0 if promises P1 to P6 held, 1 if one broke, 2 for bad input, 3 if the network did
+Exit codes: 0 if promises P1 to P7 held, 1 if one broke, 2 for bad input, 3 if the network did
 not start or the first host is lost.";
 
 /// How long after the drain's limit a host goes on without word from the first.

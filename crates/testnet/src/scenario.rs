@@ -113,8 +113,11 @@ pub struct Event {
     pub at: Duration,
     /// `None` lasts to the end of the run, the drain included.
     pub until: Option<Duration>,
-    /// Whom it concerns. `None` for the kinds that make bad blocks.
+    /// Whom it concerns. `None` only for bad blocks that any backer vouches for.
     pub group: Option<String>,
+    /// The other side of a partition. `None` for everyone outside `group`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
     pub kind: Kind,
 }
 
@@ -128,28 +131,93 @@ impl Event {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
-    SlowBlocks { per_minute: f64, work: Duration },
-    InvalidBlocks { per_minute: f64 },
-    FalseTimeouts { per_minute: f64 },
-    FalseInvalid { per_minute: f64 },
+    SlowBlocks {
+        per_minute: f64,
+        work: Duration,
+        /// What its lying backers claim. `None` for 50 to 100% of `back_limit`.
+        #[serde(default)]
+        claim: Option<Duration>,
+    },
+    InvalidBlocks {
+        per_minute: f64,
+    },
+    FalseTimeouts {
+        per_minute: f64,
+        #[serde(default)]
+        silent: bool,
+    },
+    FalseInvalid {
+        per_minute: f64,
+        #[serde(default)]
+        silent: bool,
+    },
     CoverUp,
-    Misreport { factor: f64 },
-    CoScale { factor: f64 },
+    Misreport {
+        factor: f64,
+    },
+    CoScale {
+        factor: f64,
+    },
     Equivocate,
     Withhold,
     DoubleSign,
     Censor,
-    HardwareChange { factor: f64 },
-    Crash { disk: Disk },
+    HardwareChange {
+        factor: f64,
+    },
+    Crash {
+        disk: Disk,
+    },
     Pause,
-    Partition { one_way: bool },
-    Lag { delay: Duration, loss: f64 },
-    ClockSkew { offset_s: f64 },
+    Partition {
+        one_way: bool,
+    },
+    Lag {
+        delay: Duration,
+        loss: f64,
+    },
+    ClockSkew {
+        offset_s: f64,
+    },
 }
 
 impl Kind {
     pub fn stops_process(&self) -> bool {
         matches!(self, Self::Crash { .. } | Self::Pause)
+    }
+
+    pub fn makes_bad_blocks(&self) -> bool {
+        matches!(self, Self::SlowBlocks { .. } | Self::InvalidBlocks { .. })
+    }
+
+    /// Whether members make no report but their objections.
+    pub fn only_objects(&self) -> bool {
+        matches!(
+            self,
+            Self::FalseTimeouts { silent: true, .. } | Self::FalseInvalid { silent: true, .. }
+        )
+    }
+
+    /// Whether its group's members break the protocol on purpose.
+    pub fn is_dishonest(&self) -> bool {
+        match *self {
+            Self::SlowBlocks { .. }
+            | Self::InvalidBlocks { .. }
+            | Self::FalseTimeouts { .. }
+            | Self::FalseInvalid { .. }
+            | Self::CoverUp
+            | Self::Equivocate
+            | Self::Withhold
+            | Self::DoubleSign
+            | Self::Censor => true,
+            Self::Misreport { factor } | Self::CoScale { factor } => factor != 1.0,
+            Self::HardwareChange { .. }
+            | Self::Crash { .. }
+            | Self::Pause
+            | Self::Partition { .. }
+            | Self::Lag { .. }
+            | Self::ClockSkew { .. } => false,
+        }
     }
 
     /// As scenario files spell it.

@@ -1,5 +1,5 @@
 //! The simulator: the real rules, ledger, calibration, lane and lies in virtual time, over an ideal
-//! log. The same scenario and pace always give the same records.
+//! log. The same scenario and timing always give the same records.
 
 mod client;
 mod command;
@@ -11,6 +11,7 @@ mod tests;
 mod validator;
 
 pub use command::{Args, run};
+pub(crate) use command::{TimingArgs, note_events_without_effect};
 pub use machine::MEDIAN_PROBE_NS;
 
 use crate::{
@@ -38,28 +39,28 @@ const START_US: u64 = 3_000_000;
 
 /// How fast the ideal log is.
 #[derive(Clone, Copy, Debug)]
-pub struct Pace {
+pub struct Timing {
     /// `None` for the pace that nodes keep.
     pub height_interval: Option<Duration>,
     /// From a proposal until lanes see it, and from there until it is final.
     pub vote_round: Duration,
 }
 
-impl Default for Pace {
+impl Default for Timing {
     fn default() -> Self {
         Self { height_interval: None, vote_round: Duration::from_millis(150) }
     }
 }
 
-pub fn simulate(plan: Plan, pace: Pace) -> Records {
-    simulate_with(plan, pace, |_, _| {}, |_, _| {})
+pub fn simulate(plan: Plan, timing: Timing) -> Records {
+    simulate_with(plan, timing, |_, _| {}, |_, _| {})
 }
 
 /// Also lets `tamper` rewrite each entry before its validator signs it, for lies that a scenario
 /// cannot express, and shows `watch` the ledger after each height.
 pub fn simulate_with(
     plan: Plan,
-    pace: Pace,
+    timing: Timing,
     tamper: impl Fn(&Ledger, &mut Entry),
     mut watch: impl FnMut(&Ledger, &Effects),
 ) -> Records {
@@ -77,9 +78,9 @@ pub fn simulate_with(
     let mut unsent = plan.blocks_by_due_time().into_iter().peekable();
 
     let step_after = |ledger: &Ledger| {
-        micros(pace.height_interval.unwrap_or_else(|| lattice_node::pace(ledger)))
+        micros(timing.height_interval.unwrap_or_else(|| lattice_node::pace(ledger)))
     };
-    let (mut step_us, round_us) = (step_after(&log.ledger), micros(pace.vote_round));
+    let (mut step_us, round_us) = (step_after(&log.ledger), micros(timing.vote_round));
     let end_us = START_US + micros(plan.scenario.duration + VERDICT_LIMIT);
     let mut now_us = 0;
     while now_us < end_us

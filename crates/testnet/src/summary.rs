@@ -9,11 +9,10 @@ pub use period::Period;
 pub use text::verdict_table;
 
 use crate::{
-    audit::{Audit, Promise, is_lie},
-    availability::{Availability, time_with_quorum},
+    audit::{self, Answers, Audit, Promise, is_lie},
+    availability::time_with_quorum,
     plan::Truth,
     records::{Records, Usage},
-    scenario::Kind,
 };
 use figures::{closest_honest_report, estimate_shift, round, seconds_estimated};
 use lattice_protocol::Alarm;
@@ -41,6 +40,20 @@ pub struct Summary {
     pub alarms: BTreeMap<String, usize>,
     /// Seconds without a connected quorum. The waits include them.
     pub outage_s: f64,
+    /// The longest from a submission to its verdict, less time without a quorum: what P5 limits.
+    #[serde(default)]
+    pub longest_wait_s: Option<f64>,
+    /// The same from an outage's end, for the blocks that were waiting then.
+    #[serde(default)]
+    pub longest_wait_after_heal_s: Option<f64>,
+    /// Verdicts that break P7.
+    #[serde(default)]
+    pub wrong_verdicts: usize,
+    /// Good blocks whose rejection P7 allows: forced by P3, or with more than `n − q` faulty.
+    #[serde(default)]
+    pub good_rejected_forced: usize,
+    #[serde(default)]
+    pub good_rejected_past_budget: usize,
 
     pub honest_slashed: usize,
     /// Timeout and invalidity reports on good blocks that were not lies.
@@ -76,10 +89,7 @@ pub struct Summary {
 
 fn attack_spans(records: &Records) -> Vec<Range<f64>> {
     let scenario = &records.plan.scenario;
-    let attacks = scenario
-        .events
-        .iter()
-        .filter(|event| matches!(event.kind, Kind::SlowBlocks { .. } | Kind::InvalidBlocks { .. }));
+    let attacks = scenario.events.iter().filter(|event| event.kind.makes_bad_blocks());
     let end = |until: Option<_>| until.unwrap_or(scenario.duration).min(scenario.duration);
     let mut spans: Vec<_> =
         attacks.map(|e| e.at.as_secs_f64()..end(e.until).as_secs_f64()).collect();
@@ -116,8 +126,7 @@ impl Summary {
         let period = |span| Period::new(&outcomes, &attacks, span);
         let minute = |index: u32| f64::from(index * 60)..duration_s.min(f64::from(index * 60 + 60));
         let objections = objections_to_good_blocks(records);
-        let outages =
-            Availability::promised(&records.plan, &measured.silences).outages(measured.end_s);
+        let (outages, answers) = (records.outages(), Answers::of(records));
 
         let total = |field: fn(&Usage) -> u64| measured.usage.iter().map(field).sum::<u64>();
         let protocol_us = |usage: &Usage| usage.cpu_us.saturating_sub(usage.lane_cpu_us);
@@ -144,6 +153,11 @@ impl Summary {
             minutes: (0..(duration_s / 60.0).ceil() as u32).map(minute).map(period).collect(),
             alarms: count_alarms(records),
             outage_s: round(measured.end_s - time_with_quorum(&outages, 0.0..measured.end_s)),
+            longest_wait_s: audit::longest_wait_s(records).map(round),
+            longest_wait_after_heal_s: audit::longest_wait_after_heal_s(records).map(round),
+            wrong_verdicts: answers.breaches.len(),
+            good_rejected_forced: answers.forced,
+            good_rejected_past_budget: answers.past_budget,
             honest_slashed: promises.breach_count(Promise::P6),
             honest_objections: objections.iter().filter(|(is_lie, _)| !is_lie).count(),
             false_objections: objections.iter().filter(|(is_lie, _)| *is_lie).count(),

@@ -12,7 +12,7 @@ use lattice_protocol::{Decision, Factor, Role};
 use lattice_testnet::{
     audit::is_lie,
     plan::{Plan, Truth},
-    sim::{Pace, simulate_with},
+    sim::{Timing, simulate_with},
     summary::Summary,
 };
 use rayon::prelude::*;
@@ -62,7 +62,7 @@ fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
     let mut survey = exposure::Survey::new(&plan);
     let records = simulate_with(
         plan.clone(),
-        Pace::default(),
+        Timing::default(),
         |ledger, entry| attack.tamper(&plan, ledger, entry),
         |ledger, _| survey.observe(ledger),
     );

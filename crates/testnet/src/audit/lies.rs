@@ -24,7 +24,7 @@ pub fn is_lie(plan: &Plan, block: &PlannedBlock, report: &Evidence) -> bool {
         Kind::Misreport { factor } | Kind::CoScale { factor } => factor != 1.0,
         _ => false,
     };
-    let vouch_us = || marked(time_us(plan.false_claim_us(block, report.validator)));
-    (!is_good && says(Finding::Valid, vouch_us()))
+    let claim_us = plan.false_claim_us(block, report.validator);
+    claim_us.is_some_and(|claim_us| says(Finding::Valid, marked(time_us(claim_us))))
         || plan.events_on(report.validator, block).any(is_its_lie)
 }

@@ -11,6 +11,12 @@ fn report_of(verdict: &Verdict, validator: ValidatorId) -> Option<&Evidence> {
     verdict.reports.iter().find(|report| report.validator == validator)
 }
 
+/// A checker that stops at `overrun` reports a timeout too, though by another name.
+pub fn is_objection(rules: &Rules, report: &Evidence) -> bool {
+    let overran = report.finding == Finding::Unfinished && report.estimate_us >= rules.overrun_us;
+    report.finding.is_objection() || (report.role == Role::Checker && overran)
+}
+
 /// The least and the most that the reporter's estimate can be, in microseconds.
 fn estimate_range(rules: &Rules, report: &Evidence) -> (u128, u128) {
     let (estimate, endless) = (report.estimate_us.max(rules.floor_us).into(), u64::MAX.into());

@@ -1,12 +1,14 @@
 //! The audit must be able to fail: each test doctors the records of a run that kept its promises.
 
+mod answers;
+
 use super::{Promise::*, *};
 use crate::{
     conduct::false_version,
     plan::{Plan, Truth},
     records::{Answer, Seen, Served, Sighting, Silence},
     scenario::{BuiltIn, Disk, EVERYONE, Event, Kind},
-    sim::{Pace, simulate},
+    sim::{Timing, simulate},
     summary::Summary,
 };
 use lattice_api::wire::CountedReport;
@@ -19,7 +21,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::LazyLock, time::Dura
 const QUORUM: u16 = 27;
 
 static SMALL: LazyLock<Records> = LazyLock::new(|| {
-    simulate(Plan::new(BuiltIn::find("small").unwrap().scenario()), Pace::default())
+    simulate(Plan::new(BuiltIn::find("small").unwrap().scenario()), Timing::default())
 });
 
 /// Signs and serves the verdicts, whatever they say, as a network of this many signers would.
@@ -95,11 +97,18 @@ fn dispute(records: &mut Records, truth: Truth) -> &mut Verdict {
 fn stop_everyone(records: &mut Records, at_s: u64, until_s: u64) {
     let (at, until) = (Duration::from_secs(at_s), Some(Duration::from_secs(until_s)));
     let kind = Kind::Crash { disk: Disk::Kept };
-    records.plan.scenario.events.push(Event { at, until, group: Some(EVERYONE.into()), kind });
+    records.plan.scenario.events.push(Event {
+        at,
+        until,
+        group: Some(EVERYONE.into()),
+        from: None,
+        kind,
+    });
 }
 
 fn everyone_does(plan: &mut Plan, kind: Kind) {
-    let event = Event { at: Duration::ZERO, until: None, group: Some(EVERYONE.into()), kind };
+    let event =
+        Event { at: Duration::ZERO, until: None, group: Some(EVERYONE.into()), from: None, kind };
     plan.scenario.events.push(event);
 }
 
@@ -133,7 +142,7 @@ fn p2_one_signer_too_few() {
 
 #[test]
 fn p2_a_verdict_changes_disappears_or_lacks_its_proof() {
-    assert_eq!(broken_afterwards(|verdicts, _| verdicts[0].decision = Decision::Reject), [P2]);
+    assert_eq!(broken_afterwards(|verdicts, _| verdicts[0].decision = Decision::Reject), [P2, P7]);
     assert_eq!(broken_afterwards(|verdicts, _| _ = verdicts.pop()), [P2]);
     assert_eq!(broken_afterwards(|_, served| _ = served.proofs.pop()), [P2]);
     assert_eq!(broken_by_network(|records| _ = records.verdicts.pop()), [P2]);
@@ -182,7 +191,10 @@ fn p2_one_node_has_another_past_behind_the_same_last_verdict() {
 
 #[test]
 fn p3_accepted_with_a_backer_slashed_or_an_objector_spared() {
-    assert_eq!(broken_by_network(|r| dispute(r, Truth::Slow).decision = Decision::Accept), [P3]);
+    assert_eq!(
+        broken_by_network(|r| dispute(r, Truth::Slow).decision = Decision::Accept),
+        [P3, P7]
+    );
     assert_eq!(broken_by_network(|r| dispute(r, Truth::Good).slashed.clear()), [P3]);
 }
 
@@ -197,7 +209,7 @@ fn p3_too_few_reports_must_mean_a_rejection_an_alarm_and_no_slash() {
         })
     };
     assert_eq!(with_too_few(Decision::Reject, Some(Alarm::NoQuorum), false), []);
-    assert_eq!(with_too_few(Decision::Accept, Some(Alarm::NoQuorum), false), [P3]);
+    assert_eq!(with_too_few(Decision::Accept, Some(Alarm::NoQuorum), false), [P3, P7]);
     assert_eq!(with_too_few(Decision::Reject, Some(Alarm::NoQuorum), true), [P3]);
     assert_eq!(with_too_few(Decision::Reject, None, false), [P3]);
 }
@@ -350,7 +362,7 @@ fn p6_excuses_a_false_invalidity_report_only_at_the_planned_time() {
         is_blamed(Truth::Good, |report, plan| {
             *report =
                 Evidence { finding: Finding::Invalid, time_us, ratio_ppm: 2_000_000, ..*report };
-            everyone_does(plan, Kind::FalseInvalid { per_minute: 1.0 });
+            everyone_does(plan, Kind::FalseInvalid { per_minute: 1.0, silent: false });
         })
     };
     assert_eq!([2 * work_us, 2 * work_us + 1].map(blamed_at), [false, true]);

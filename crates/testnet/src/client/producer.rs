@@ -53,7 +53,7 @@ impl Observer {
         let secret = |shard| Secret::test_producer(scenario.seed, shard);
         let secrets: Vec<_> = (0..scenario.rules.shards).map(secret).collect();
         for planned in self.plan.blocks_by_due_time() {
-            let PlannedBlock { shard, slot, due, truth, work } = *planned;
+            let PlannedBlock { shard, slot, due, truth, work, .. } = *planned;
             if locked(&self.sightings).has_seen(shard, slot) {
                 continue;
             }

@@ -47,8 +47,8 @@ impl Objections {
     pub fn new(plan: Arc<Plan>, member: Option<ValidatorId>) -> Self {
         let campaigns = plan.scenario.events.iter().enumerate().filter_map(|(index, event)| {
             let (finding, per_minute) = match event.kind {
-                Kind::FalseTimeouts { per_minute } => (Finding::Timeout, per_minute),
-                Kind::FalseInvalid { per_minute } => (Finding::Invalid, per_minute),
+                Kind::FalseTimeouts { per_minute, .. } => (Finding::Timeout, per_minute),
+                Kind::FalseInvalid { per_minute, .. } => (Finding::Invalid, per_minute),
                 _ => return None,
             };
             let concerns = member.is_none_or(|member| plan.is_member(event, member));

@@ -27,6 +27,8 @@ pub struct PlannedBlock {
     pub truth: Truth,
     /// Its time on the median machine.
     pub work: Duration,
+    /// The index of the event that made it bad.
+    pub spoiled_by: Option<usize>,
 }
 
 impl PlannedBlock {
@@ -47,7 +49,7 @@ pub(super) struct Order {
 impl Order {
     pub fn of(scenario: &Scenario, event: &Event) -> Option<Self> {
         let (per_minute, truth, work) = match event.kind {
-            Kind::SlowBlocks { per_minute, work } => (per_minute, Truth::Slow, Some(work)),
+            Kind::SlowBlocks { per_minute, work, .. } => (per_minute, Truth::Slow, Some(work)),
             Kind::InvalidBlocks { per_minute } => (per_minute, Truth::Invalid, None),
             _ => return None,
         };
@@ -74,7 +76,8 @@ pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
             let row = blocks.chunks_mut(weights.len()).nth(slot)?;
             let (before, from) = row.split_at_mut(rng.sample(&shards).min(row.len()));
             let block = from.iter_mut().chain(before).find(|block| block.truth == Truth::Good)?;
-            *block = PlannedBlock { due, truth, work: work.unwrap_or(block.work), ..*block };
+            let (work, spoiled_by) = (work.unwrap_or(block.work), Some(index));
+            *block = PlannedBlock { due, truth, work, spoiled_by, ..*block };
             Some(())
         });
         placed.take(count).for_each(drop);
@@ -97,7 +100,7 @@ fn good_blocks(scenario: &Scenario, weights: &[f64], slot: u32) -> Vec<PlannedBl
     order.sort_by(|a, b| a.0.total_cmp(&b.0));
     let block = |((_, shard), work): ((f64, u16), Duration)| {
         let due = scenario.slot * slot + scenario.slot * shard.into() / shards.into();
-        PlannedBlock { shard, slot, due, truth: Truth::Good, work }
+        PlannedBlock { shard, slot, due, truth: Truth::Good, work, spoiled_by: None }
     };
     let mut blocks: Vec<_> = order.into_iter().zip(works.into_iter().rev()).map(block).collect();
     blocks.sort_by_key(|block| block.shard);

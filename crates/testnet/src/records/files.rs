@@ -74,8 +74,9 @@ struct VerdictLine<'a> {
 struct ClaimsLine {
     shard: u16,
     slot: u32,
-    /// For each validator, the estimate that it claims if it vouches for this bad block.
-    claims_us: Vec<u64>,
+    /// For each validator, the estimate that it claims if it vouches for this bad block. Null for
+    /// one that never would.
+    claims_us: Vec<Option<u64>>,
 }
 
 fn claims_lines(plan: &Plan) -> impl Iterator<Item = ClaimsLine> {

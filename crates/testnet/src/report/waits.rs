@@ -108,8 +108,8 @@ fn settings(kind: Kind) -> String {
     match kind {
         Kind::SlowBlocks { per_minute, .. }
         | Kind::InvalidBlocks { per_minute }
-        | Kind::FalseTimeouts { per_minute }
-        | Kind::FalseInvalid { per_minute } => format!(", {per_minute} a minute"),
+        | Kind::FalseTimeouts { per_minute, .. }
+        | Kind::FalseInvalid { per_minute, .. } => format!(", {per_minute} a minute"),
         Kind::Misreport { factor } | Kind::CoScale { factor } | Kind::HardwareChange { factor } => {
             format!(" ×{factor}")
         }

@@ -74,8 +74,11 @@ struct EventTable {
     until: Option<Spanned<Time>>,
     kind: Spanned<KindName>,
     group: Option<Spanned<String>>,
+    from: Option<Spanned<String>>,
     per_minute: Option<Spanned<Rate>>,
     work: Option<Spanned<Period>>,
+    claim: Option<Spanned<Period>>,
+    silent: Option<Spanned<bool>>,
     factor: Option<Spanned<Multiplier>>,
     disk: Option<Spanned<Disk>>,
     one_way: Option<Spanned<bool>>,
@@ -221,24 +224,59 @@ fn optional<T>(key: &mut Option<Spanned<T>>) -> Option<T> {
     key.take().map(Spanned::into_inner)
 }
 
+fn known_group(name: Spanned<String>, scenario: &Scenario) -> Result<String, Flaw> {
+    let known: Vec<_> = scenario.groups.keys().map(String::as_str).chain([EVERYONE]).collect();
+    if !known.contains(&name.get_ref().as_str()) {
+        return Err((name.span(), format!("no such group; there are: {}", known.join(", "))));
+    }
+    Ok(name.into_inner())
+}
+
+fn other_side(
+    from: Spanned<String>,
+    group: Option<&str>,
+    scenario: &Scenario,
+) -> Result<String, Flaw> {
+    let (span, from) = (from.span(), known_group(from, scenario)?);
+    if from == EVERYONE || group == Some(EVERYONE) || group == Some(&from) {
+        return Err((span, "`from` and `group` must have no validator in common".into()));
+    }
+    Ok(from)
+}
+
+fn check_claim(claim: Spanned<Period>, rules: &Rules) -> Result<Duration, Flaw> {
+    let limit = Duration::from_micros(rules.back_limit_us);
+    if claim.get_ref().0 > limit {
+        return Err((
+            claim.span(),
+            format!("no vouch counts above back_limit, which is {limit:?}"),
+        ));
+    }
+    Ok(claim.get_ref().0)
+}
+
 impl EventTable {
     fn into_event(mut self, scenario: &Scenario) -> Result<Event, Flaw> {
-        let (at, kind) = (self.at.get_ref().0, self.take_kind()?);
+        let (at, kind) = (self.at.get_ref().0, self.take_kind(&scenario.rules)?);
         if at >= scenario.duration {
             return Err((self.at.span(), "`at` must be before the end of `duration`".into()));
         }
         if let Some(until) = self.until.as_ref().filter(|until| until.get_ref().0 <= at) {
             return Err((until.span(), "`until` must be after `at`".into()));
         }
-        let makes_blocks = matches!(kind, Kind::SlowBlocks { .. } | Kind::InvalidBlocks { .. });
-        let group = if makes_blocks { None } else { Some(self.take_group(scenario)?) };
+        let group = self.group.take().map(|name| known_group(name, scenario)).transpose()?;
+        if group.is_none() && !kind.makes_bad_blocks() {
+            return Err((self.kind.span(), "this kind of event needs `group`".into()));
+        }
+        let from = self.from.take_if(|_| matches!(kind, Kind::Partition { .. }));
+        let from = from.map(|from| other_side(from, group.as_deref(), scenario)).transpose()?;
         if let Some(span) = self.unused_key() {
             return Err((span, format!("a {} event does not take this key", kind.name())));
         }
-        Ok(Event { at, until: self.until.map(|until| until.get_ref().0), group, kind })
+        Ok(Event { at, until: self.until.map(|until| until.get_ref().0), group, from, kind })
     }
 
-    fn take_kind(&mut self) -> Result<Kind, Flaw> {
+    fn take_kind(&mut self, rules: &Rules) -> Result<Kind, Flaw> {
         let needs = |key| (self.kind.span(), format!("this kind of event needs {key}"));
         let mut rate = || optional(&mut self.per_minute).map(|r| r.0).ok_or(needs("`per_minute`"));
         let mut factor = || optional(&mut self.factor).map(|f| f.0).ok_or(needs("`factor`"));
@@ -246,10 +284,17 @@ impl EventTable {
             KindName::SlowBlocks => Kind::SlowBlocks {
                 per_minute: rate()?,
                 work: optional(&mut self.work).ok_or(needs("`work`"))?.0,
+                claim: self.claim.take().map(|claim| check_claim(claim, rules)).transpose()?,
             },
             KindName::InvalidBlocks => Kind::InvalidBlocks { per_minute: rate()? },
-            KindName::FalseTimeouts => Kind::FalseTimeouts { per_minute: rate()? },
-            KindName::FalseInvalid => Kind::FalseInvalid { per_minute: rate()? },
+            KindName::FalseTimeouts => Kind::FalseTimeouts {
+                per_minute: rate()?,
+                silent: optional(&mut self.silent).unwrap_or_default(),
+            },
+            KindName::FalseInvalid => Kind::FalseInvalid {
+                per_minute: rate()?,
+                silent: optional(&mut self.silent).unwrap_or_default(),
+            },
             KindName::CoverUp => Kind::CoverUp,
             KindName::Misreport => Kind::Misreport { factor: factor()? },
             KindName::CoScale => Kind::CoScale { factor: factor()? },
@@ -276,19 +321,11 @@ impl EventTable {
         })
     }
 
-    fn take_group(&mut self, scenario: &Scenario) -> Result<String, Flaw> {
-        let missing = (self.kind.span(), "this kind of event needs `group`".into());
-        let group = self.group.take().ok_or(missing)?;
-        let known: Vec<_> = scenario.groups.keys().map(String::as_str).chain([EVERYONE]).collect();
-        if !known.contains(&group.get_ref().as_str()) {
-            return Err((group.span(), format!("no such group; there are: {}", known.join(", "))));
-        }
-        Ok(group.into_inner())
-    }
-
     fn unused_key(&self) -> Option<Range<usize>> {
         let spans = [
-            self.group.as_ref().map(Spanned::span),
+            self.from.as_ref().map(Spanned::span),
+            self.claim.as_ref().map(Spanned::span),
+            self.silent.as_ref().map(Spanned::span),
             self.per_minute.as_ref().map(Spanned::span),
             self.work.as_ref().map(Spanned::span),
             self.factor.as_ref().map(Spanned::span),

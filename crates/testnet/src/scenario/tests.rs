@@ -57,6 +57,12 @@ fn errors_name_the_line_and_the_cause() {
         (event("kind = \"pause\"\ngroup = \"all\"\nfactor = 2"), 5, "does not take"),
         (event("kind = \"slow-blocks\"\nper_minute = 1"), 3, "needs `work`"),
         (event("kind = \"pause\"\ngroup = \"all\"\nuntil = \"1s\""), 5, "after `at`"),
+        (event("kind = 'slow-blocks'\nper_minute = 1\nwork = '9s'\nclaim = '2s'"), 6, "is 1s"),
+        (event("kind = 'invalid-blocks'\nper_minute = 1\ngroup = 'x'"), 5, "no such group"),
+        (event("kind = 'withhold'\ngroup = 'all'\nsilent = true"), 5, "does not take"),
+        (event("kind = 'pause'\ngroup = 'all'\nfrom = 'all'"), 5, "does not take"),
+        (event("kind = 'partition'\ngroup = 'all'\nfrom = 'x'"), 5, "no such group"),
+        (event("kind = 'partition'\ngroup = 'all'\nfrom = 'all'"), 5, "in common"),
         (event("kind = \"lag\"\ngroup = \"all\"\nloss = 5"), 5, "not from 0 to 1"),
     ];
     for (text, line, cause) in cases {

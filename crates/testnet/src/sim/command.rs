@@ -1,10 +1,10 @@
 //! `lattice sim`.
 
-use super::{Pace, faults::has_no_effect, simulate};
+use super::{Timing, faults::has_no_effect, simulate};
 use crate::{
     outcome,
     records::{Cluster, files},
-    scenario::ScenarioArgs,
+    scenario::{Scenario, ScenarioArgs},
     summary::Summary,
     tell,
 };
@@ -24,41 +24,53 @@ pub struct Args {
     /// Write the records to this folder
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// The time between the ideal log's heights, from 10ms to 5s [default: as nodes do]
-    #[arg(long, value_name = "TIME", value_parser = parse_pace)]
-    height_interval: Option<Duration>,
-    /// From a proposal until lanes see it, and again until it is final [default: 150ms]
-    #[arg(long, value_name = "TIME", value_parser = parse_pace)]
-    vote_round: Option<Duration>,
+    #[command(flatten)]
+    timing: TimingArgs,
     /// Print the summary as JSON
     #[arg(long)]
     json: bool,
 }
 
-fn parse_pace(text: &str) -> Result<Duration, String> {
+#[derive(Debug, clap::Args)]
+pub(crate) struct TimingArgs {
+    /// The time between the ideal log's heights, from 10ms to 5s [default: as nodes do]
+    #[arg(long, value_name = "TIME", value_parser = parse_step)]
+    height_interval: Option<Duration>,
+    /// From a proposal until lanes see it, and again until it is final [default: 150ms]
+    #[arg(long, value_name = "TIME", value_parser = parse_step)]
+    vote_round: Option<Duration>,
+}
+
+impl TimingArgs {
+    pub fn timing(&self) -> Timing {
+        let vote_round = self.vote_round.unwrap_or(Timing::default().vote_round);
+        Timing { height_interval: self.height_interval, vote_round }
+    }
+}
+
+fn parse_step(text: &str) -> Result<Duration, String> {
     let time = humantime::parse_duration(&text.to_lowercase()).map_err(|e| e.to_string())?;
     let usable = (Duration::from_millis(10)..=Duration::from_secs(5)).contains(&time);
     usable.then_some(time).ok_or_else(|| "it must be from 10ms to 5s".into())
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let plan = args.scenario.plan()?;
-    let kinds = plan.scenario.events.iter().map(|event| event.kind);
+pub(crate) fn note_events_without_effect(scenario: &Scenario) {
+    let kinds = scenario.events.iter().map(|event| event.kind);
     for name in kinds.filter(has_no_effect).map(|kind| kind.name()).collect::<BTreeSet<_>>() {
         tell!("note: `{name}` has no effect on an ideal log; `lattice run` tests it");
     }
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let plan = args.scenario.plan()?;
+    note_events_without_effect(&plan.scenario);
     let _lock = args.out.as_deref().map(files::lock).transpose()?;
     if let Some(folder) = &args.out {
         files::clear(folder)?;
         files::write_scenario(folder, &plan.scenario)?;
         files::write_json(&folder.join(files::CLUSTER), &Cluster::new(&plan, Vec::new()))?;
     }
-    let usual = Pace::default();
-    let pace = Pace {
-        height_interval: args.height_interval,
-        vote_round: args.vote_round.unwrap_or(usual.vote_round),
-    };
-    let records = simulate(plan, pace);
+    let records = simulate(plan, args.timing.timing());
     let summary = match &args.out {
         Some(folder) => outcome::save(&records, folder)?,
         None => Summary::of(&records),

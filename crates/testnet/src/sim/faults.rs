@@ -28,18 +28,13 @@ impl Condition {
     }
 }
 
-/// Indexed by validator. Of a partition's two sides, the larger extends the log if it can.
+/// Indexed by validator. Of the islands that partitions leave, the largest extends the log if it
+/// can.
 pub(super) fn conditions(plan: &Plan, now: Duration) -> Vec<Condition> {
     let mut conditions = vec![Condition::default(); plan.rules().validators.into()];
-    for event in plan.scenario.events.iter().filter(|event| event.covers(now)) {
-        let members = plan.members(event);
-        if let Kind::Partition { .. } = event.kind {
-            let group_is_cut = 2 * members.len() <= conditions.len();
-            for (validator, condition) in (0..).zip(&mut conditions) {
-                condition.cut_off |= plan.is_member(event, validator) == group_is_cut;
-            }
-        }
-        for &member in members {
+    let active = || plan.scenario.events.iter().filter(|event| event.covers(now));
+    for event in active() {
+        for &member in plan.members(event) {
             let condition = &mut conditions[usize::from(member)];
             match event.kind {
                 Kind::Crash { disk } => condition.crashed = Some(disk),
@@ -49,6 +44,15 @@ pub(super) fn conditions(plan: &Plan, now: Duration) -> Vec<Condition> {
                 Kind::Censor => condition.censors = true,
                 _ => {}
             }
+        }
+    }
+    let partitions: Vec<_> =
+        active().filter(|e| matches!(e.kind, Kind::Partition { .. })).collect();
+    if !partitions.is_empty() {
+        let up = (0..).zip(&conditions).filter_map(|(v, each)| each.takes_part().then_some(v));
+        let island = plan.largest_island(&partitions, up);
+        for (validator, condition) in (0..).zip(&mut conditions) {
+            condition.cut_off |= island.binary_search(&validator).is_err();
         }
     }
     conditions

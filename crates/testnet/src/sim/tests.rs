@@ -1,9 +1,10 @@
 use super::*;
 use crate::{
+    plan::Truth,
     scenario::{BuiltIn, Scenario},
     summary::Summary,
 };
-use lattice_protocol::{Decision, Finding};
+use lattice_protocol::{Decision, Finding, Role};
 
 const NETWORK: &str = "
     duration = '90s'
@@ -21,7 +22,7 @@ const NETWORK: &str = "
 ";
 
 fn records_of(scenario: Scenario) -> Records {
-    simulate(Plan::new(scenario), Pace::default())
+    simulate(Plan::new(scenario), Timing::default())
 }
 
 fn with_event(keys: &str) -> Records {
@@ -72,6 +73,43 @@ fn false_objections_keep_to_their_rate() {
     let summary =
         Summary::of(&with_event("group = 'many'\nkind = 'false-invalid'\nper_minute = 3"));
     assert_eq!((summary.false_objections, summary.false_objections_slashed), (4, 4));
+}
+
+#[test]
+fn only_a_group_vouches_for_its_bad_blocks_and_it_claims_what_it_is_told() {
+    let records = with_event(
+        "kind = 'slow-blocks'\ngroup = 'many'\nper_minute = 15\nwork = '9s'\nclaim = '400ms'",
+    );
+    let slow = records.planned_verdicts().filter(|(block, _)| block.truth == Truth::Slow);
+    let reports = slow.flat_map(|(_, verdict)| &verdict.reports);
+    let vouches: Vec<_> = reports.filter(|report| report.role == Role::Backer).collect();
+    assert!(!vouches.is_empty() && Summary::of(&records).promises_held);
+    for vouch in vouches {
+        assert!(records.plan.groups["many"].contains(&vouch.validator));
+        assert!((390_000..=400_000).contains(&vouch.estimate_us), "{vouch:?}");
+    }
+}
+
+#[test]
+fn silent_objectors_report_nothing_but_their_objections() {
+    let reports_by_few = |silent| {
+        let keys =
+            format!("group = 'few'\nkind = 'false-invalid'\nper_minute = 3\nsilent = {silent}");
+        let records = with_event(&keys);
+        let reports = records.verdicts.iter().flat_map(|verdict| &verdict.reports);
+        let own = reports.filter(|report| records.plan.groups["few"].contains(&report.validator));
+        (own.count(), Summary::of(&records).false_objections)
+    };
+    assert_eq!(reports_by_few(true), (4, 4));
+    assert!(reports_by_few(false).0 > 4);
+}
+
+#[test]
+fn a_cut_between_two_groups_stops_nothing_while_others_reach_both() {
+    let records = with_event("group = 'many'\nkind = 'partition'\nfrom = 'few'");
+    let summary = Summary::of(&records);
+    assert!(summary.promises_held && summary.outage_s == 0.0, "{summary}");
+    assert_eq!(summary.whole.verdicts, summary.whole.blocks);
 }
 
 #[test]

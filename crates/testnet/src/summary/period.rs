@@ -22,6 +22,9 @@ pub struct Period {
     pub bad_blocks: usize,
     /// Rejected, with every backer slashed.
     pub bad_punished: usize,
+    /// Rejected without a dispute, as when too few vouch for it.
+    #[serde(default)]
+    pub bad_unbacked: usize,
     pub bad_accepted: usize,
     pub good_rejected: usize,
     /// Over the part of the span in which bad blocks were made.
@@ -61,6 +64,7 @@ impl Period {
             disputed_wait_s: waits(true, |block| Some(block.submitted_s)),
             bad_blocks: due.iter().filter(|(block, _)| block.truth != Truth::Good).count(),
             bad_punished,
+            bad_unbacked: count(false, |v| v.decision == Decision::Reject && !v.disputed),
             bad_accepted: count(false, |verdict| verdict.decision == Decision::Accept),
             good_rejected: count(true, |verdict| verdict.decision == Decision::Reject),
             punished_per_minute: round(bad_punished as f64 * 60.0 / attack_s.max(1.0)),

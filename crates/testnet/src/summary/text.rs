@@ -72,6 +72,20 @@ impl Summary {
         self.outcome_rows().into_iter().chain(self.process_rows().into_iter().flatten())
     }
 
+    fn longest_waits(&self) -> String {
+        let whole = or_dash(self.longest_wait_s.map(|s| format!("{s:.1} s from submission")));
+        let healed = self.longest_wait_after_heal_s.map(|s| format!(", {s:.1} s from a heal"));
+        whole + &healed.unwrap_or_default()
+    }
+
+    fn rejections(&self) -> String {
+        let (forced, past_budget) = (self.good_rejected_forced, self.good_rejected_past_budget);
+        match self.whole.good_rejected {
+            0 => "0".into(),
+            all => format!("{all} ({forced} forced by P3, {past_budget} with over a third faulty)"),
+        }
+    }
+
     fn outcome_rows(&self) -> Vec<(&'static str, String)> {
         let (whole, attacks) = (&self.whole, &self.attacks);
         let alarms: Vec<_> = self.alarms.iter().map(|(kind, n)| format!("{n} {kind}")).collect();
@@ -96,13 +110,14 @@ impl Summary {
             ("Dispute to verdict", or_dash(whole.dispute_wait_s)),
             ("Submission, undisputed", or_dash(whole.undisputed_wait_s)),
             ("Submission, disputed", or_dash(whole.disputed_wait_s)),
+            ("Longest, with a quorum", self.longest_waits()),
             ("Bad blocks", punishments(whole)),
         ];
         rows.extend(attacks.iter().filter(|_| attacks.len() > 1).map(|attack| {
             ("", format!("{} s to {} s: {}", attack.from_s, attack.until_s, punishments(attack)))
         }));
         rows.extend([
-            ("Good blocks rejected", whole.good_rejected.to_string()),
+            ("Good blocks rejected", self.rejections()),
             (
                 "Objections to good blocks",
                 format!("{} honest, {lies} false ({slashed} slashed)", self.honest_objections),
@@ -159,6 +174,9 @@ impl Summary {
             ("cpu_share", or_dash(self.cpu_share)),
             ("protocol_cpu_cores", or_dash(self.protocol_cpu_cores)),
             ("rss_mib_max", or_dash(self.rss_mib_max)),
+            ("bad_accepted", whole.bad_accepted.to_string()),
+            ("wrong_verdicts", self.wrong_verdicts.to_string()),
+            ("longest_wait_s", or_dash(self.longest_wait_s)),
         ];
         pairs.map(|(key, value)| format!("{key}={value}")).join(" ")
     }

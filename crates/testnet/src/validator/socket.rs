@@ -41,14 +41,9 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
     fn path(&self, to: ValidatorId) -> (Duration, f64) {
         let (now, mut delay, mut arriving) = ((self.clock)(), Duration::ZERO, 1.0);
         for event in self.plan.scenario.events.iter().filter(|event| event.covers(now)) {
-            let is_member = |validator| self.plan.is_member(event, validator);
             match event.kind {
-                Kind::Partition { one_way }
-                    if is_member(self.me) != is_member(to) && (is_member(self.me) || !one_way) =>
-                {
-                    arriving = 0.0;
-                }
-                Kind::Lag { delay: more, loss } if is_member(self.me) => {
+                _ if self.plan.cuts(event, self.me, to) => arriving = 0.0,
+                Kind::Lag { delay: more, loss } if self.plan.is_member(event, self.me) => {
                     (delay, arriving) = (delay + more, arriving * (1.0 - loss));
                 }
                 _ => {}

@@ -22,9 +22,11 @@ const AFTER: fn() -> Duration = || Duration::from_secs(10);
 
 /// Ten validators, of which the first `members` have this event in the first ten seconds.
 fn plan(members: u16, event: &str) -> Arc<Plan> {
+    let next = (10 - members) / 2;
     let text = format!(
         "network = {{ validators = 10, shards = 1, checkers = 3 }}
          groups.some = {{ count = {members}, pick = \"first\" }}
+         groups.then = {{ count = {next}, pick = \"first\" }}
          event = [{{ at = \"0s\", until = \"10s\", group = \"some\", {event} }}]"
     );
     Arc::new(Plan::new(Scenario::parse(&text).unwrap()))
@@ -67,7 +69,12 @@ async fn sent(event: &str, from: u16, to: u16, clock: fn() -> Duration) -> Optio
 #[tokio::test(start_paused = true)]
 async fn a_partition_cuts_only_the_links_that_cross_it_while_it_lasts() {
     let (both, one_way) = ("kind = \"partition\"", "kind = \"partition\", one_way = true");
+    let bridged = "kind = \"partition\", from = \"then\"";
     for (event, from, to, clock, arrives) in [
+        (bridged, 0, 3, DURING, false),
+        (bridged, 3, 0, DURING, false),
+        (bridged, 0, 9, DURING, true),
+        (bridged, 9, 3, DURING, true),
         (both, 0, 9, DURING, false),
         (both, 9, 0, DURING, false),
         (both, 0, 1, DURING, true),

@@ -1,0 +1,147 @@
+//! P7: each verdict against the truth about its block.
+
+use super::{about, faulty::Faulty, is_lie, slashing::is_objection};
+use crate::{
+    plan::{Plan, PlannedBlock, Truth},
+    records::Records,
+    scenario::{Event, Kind},
+};
+use lattice_api::view::word;
+use lattice_protocol::{Decision, Evidence, Role, ValidatorId, Verdict};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A valid block up to this share of `back_limit` is good.
+const GOOD_SHARE: f64 = 0.8;
+/// A block from this multiple of `overrun` is overlong: 4 s by default.
+const OVERLONG_MULTIPLE: f64 = 4.0 / 3.0;
+/// How far a third that lies from the start can move the reference machine.
+const MOST_REFERENCE_SHIFT: f64 = 1.7;
+
+/// The wrong verdicts of a run, and the rejections of good blocks that P7 allows.
+#[derive(Debug, Default)]
+pub struct Answers {
+    pub breaches: Vec<String>,
+    /// Rejections that P3 forced, each through a liar of its own.
+    pub forced: usize,
+    /// Rejections while liars and the missing were more than `n − q`.
+    pub past_budget: usize,
+}
+
+impl Answers {
+    pub fn of(records: &Records) -> Self {
+        let (plan, rules) = (&records.plan, records.plan.rules());
+        let (faulty, scale) = (Faulty::of(records), reference_scale(records));
+        let budget = usize::from(rules.validators) - rules.quorum();
+        let (mut answers, mut blame) = (Self::default(), Blame::default());
+        for (record, verdict) in records.outcomes() {
+            let Some((block, verdict)) = plan.block(record.shard, record.slot).zip(verdict) else {
+                continue;
+            };
+            let (time_us, ms) = (block.work.as_micros() as f64 * scale, block.work.as_millis());
+            let is_valid = block.truth != Truth::Invalid;
+            let is_good = is_valid && time_us <= rules.back_limit_us as f64 * GOOD_SHARE;
+            let is_overlong = time_us >= (rules.overrun_us as f64 * OVERLONG_MULTIPLE).floor();
+            let flaw = match verdict.decision {
+                Decision::Accept if !is_valid => "accepted, though it is invalid".into(),
+                Decision::Accept if is_overlong => format!("accepted, though it takes {ms} ms"),
+                Decision::Reject if is_good => {
+                    let count = faulty.most_during(&records.life(record));
+                    if count > budget {
+                        answers.past_budget += 1;
+                        continue;
+                    }
+                    let culprits = culprits(plan, block, verdict);
+                    let why = match culprits.first() {
+                        None => "no liar forced that".into(),
+                        Some(liar) => format!("liar {liar} has forced a rejection already"),
+                    };
+                    if blame.place(culprits) {
+                        answers.forced += 1;
+                        continue;
+                    }
+                    let how = manner(verdict);
+                    format!("good, of {ms} ms, but rejected ({how}) with {count} faulty, and {why}")
+                }
+                _ => continue,
+            };
+            answers.breaches.push(about(block.shard, block.slot, flaw));
+        }
+        answers
+    }
+}
+
+/// A block's time on the ledger's reference machine ÷ its planned work. That is 1 unless some
+/// validators lie about their speed, or are missing, when the reference is first taken.
+fn reference_scale(records: &Records) -> f64 {
+    let moves_it = |event: &Event| {
+        let hides = event.kind.stops_process() || matches!(event.kind, Kind::Partition { .. });
+        event.at.is_zero() && (hides || matches!(event.kind, Kind::CoScale { .. }))
+    };
+    let may_have_moved = records.plan.scenario.events.iter().any(moves_it);
+    let medians = records.measurements.estimates.iter().map(|window| f64::from(window.median));
+    let furthest =
+        medians.filter(|_| may_have_moved).max_by(|a, b| a.ln().abs().total_cmp(&b.ln().abs()));
+    furthest.unwrap_or(1.0).clamp(1.0 / MOST_REFERENCE_SHIFT, MOST_REFERENCE_SHIFT)
+}
+
+fn manner(verdict: &Verdict) -> String {
+    if !verdict.disputed {
+        return "undisputed".into();
+    }
+    let alarm = verdict.alarm.map_or("no alarm".into(), |alarm| word(&alarm));
+    format!("{} reports, {alarm}", verdict.reports.len())
+}
+
+/// The liars because of whom P3 forbids accepting: objectors who are not slashed, and backers who
+/// are.
+fn culprits(plan: &Plan, block: &PlannedBlock, verdict: &Verdict) -> Vec<ValidatorId> {
+    let forbids = |report: &&Evidence| match verdict.slashed.contains(&report.validator) {
+        true => report.role == Role::Backer,
+        false => is_objection(plan.rules(), report),
+    };
+    let lies = verdict.reports.iter().filter(forbids).filter(|r| is_lie(plan, block, r));
+    lies.map(|lie| lie.validator).collect()
+}
+
+/// Gives each forced rejection a liar of its own: a bipartite matching, since several liars may
+/// have had a hand in one.
+#[derive(Default)]
+struct Blame {
+    /// For each liar that is taken, the culprits of the rejection that it answers for.
+    taken: BTreeMap<ValidatorId, Vec<ValidatorId>>,
+}
+
+impl Blame {
+    fn place(&mut self, culprits: Vec<ValidatorId>) -> bool {
+        self.place_avoiding(culprits, &mut BTreeSet::new())
+    }
+
+    fn place_avoiding(
+        &mut self,
+        culprits: Vec<ValidatorId>,
+        tried: &mut BTreeSet<ValidatorId>,
+    ) -> bool {
+        let can_be_freed = |liar: &ValidatorId| {
+            tried.insert(*liar)
+                && self
+                    .taken
+                    .get(liar)
+                    .cloned()
+                    .is_none_or(|other| self.place_avoiding(other, tried))
+        };
+        let liar = culprits.iter().copied().find(can_be_freed);
+        liar.map(|liar| self.taken.insert(liar, culprits)).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rejection_with_two_culprits_leaves_either_for_another() {
+        let mut blame = Blame::default();
+        let placed = [vec![1, 2], vec![1], vec![2], vec![], vec![2, 3]].map(|c| blame.place(c));
+        assert_eq!(placed, [true, true, false, false, true]);
+    }
+}

@@ -1,0 +1,136 @@
+//! P7, and the waits that the summary takes from the audit.
+
+use super::*;
+use crate::{records::EstimateWindow, scenario::Group};
+use lattice_protocol::ValidatorId;
+
+/// Breaches, forced rejections, and rejections past the fault budget.
+fn tally(doctor: impl FnOnce(&mut Records)) -> (usize, usize, usize) {
+    let mut records = SMALL.clone();
+    doctor(&mut records);
+    let Answers { breaches, forced, past_budget } = Answers::of(&records);
+    (breaches.len(), forced, past_budget)
+}
+
+/// Gives the first block, which is good and undisputed, another truth, time and decision.
+fn recast_first(records: &mut Records, truth: Truth, ms: u64, decision: Decision) {
+    let block = &mut records.plan.blocks[0];
+    (block.truth, block.work) = (truth, Duration::from_millis(ms));
+    let verdict = records.verdicts.iter_mut().find(|v| (v.shard, v.slot) == (0, 0)).unwrap();
+    verdict.decision = decision;
+}
+
+fn add_event(
+    records: &mut Records,
+    members: impl Iterator<Item = ValidatorId>,
+    at_s: u64,
+    kind: Kind,
+) {
+    let (plan, members) = (&mut records.plan, members.collect::<Vec<_>>());
+    let name = format!("group {}", plan.groups.len());
+    plan.scenario
+        .groups
+        .insert(name.clone(), Group { count: members.len() as u16, pick: <_>::default() });
+    plan.groups.insert(name.clone(), members);
+    let at = Duration::from_secs(at_s);
+    plan.scenario.events.push(Event { at, until: None, group: Some(name), from: None, kind });
+}
+
+#[test]
+fn only_the_times_between_good_and_overlong_may_go_either_way() {
+    use Decision::{Accept, Reject};
+    for (truth, ms, decision, breaches) in [
+        (Truth::Invalid, 300, Accept, 1),
+        (Truth::Invalid, 300, Reject, 0),
+        (Truth::Slow, 4000, Accept, 1),
+        (Truth::Slow, 3999, Accept, 0),
+        (Truth::Slow, 801, Reject, 0),
+        (Truth::Good, 800, Reject, 1),
+    ] {
+        let found = tally(|records| recast_first(records, truth, ms, decision));
+        assert_eq!(found, (breaches, 0, 0), "{truth:?} {ms} {decision:?}");
+    }
+}
+
+#[test]
+fn a_rejection_is_excused_once_liars_and_the_missing_together_pass_a_third() {
+    let with = |down: u16, liars: std::ops::Range<u16>, liars_from_s| {
+        tally(|records| {
+            recast_first(records, Truth::Good, 300, Decision::Reject);
+            add_event(records, 0..down, 0, Kind::Pause);
+            add_event(records, liars, liars_from_s, Kind::Withhold);
+            records.measurements.estimates.clear();
+        })
+    };
+    assert_eq!(with(6, 6..13, 0), (1, 0, 0));
+    assert_eq!(with(6, 6..14, 0), (0, 0, 1));
+    assert_eq!(with(7, 6..13, 0), (1, 0, 0), "one that is both counts once");
+    assert_eq!(with(6, 6..14, 20), (1, 0, 0), "later liars excuse nothing");
+}
+
+#[test]
+fn an_outage_excuses_no_rejection() {
+    let found = tally(|records| {
+        recast_first(records, Truth::Good, 300, Decision::Reject);
+        stop_everyone(records, 1, 2);
+        records.blocks[0].final_s = Some(4.0);
+    });
+    assert_eq!(found, (1, 0, 0));
+}
+
+/// Rejects the falsely disputed block with its objector spared, and returns that verdict.
+fn force(records: &mut Records) -> &mut Verdict {
+    let verdict = dispute(records, Truth::Good);
+    (verdict.decision, verdict.slashed) = (Decision::Reject, Vec::new());
+    verdict
+}
+
+#[test]
+fn a_liar_may_force_one_rejection_and_no_more() {
+    assert_eq!(tally(|records| _ = force(records)), (0, 1, 0));
+    let twice = tally(|records| {
+        let first = force(records).clone();
+        everyone_does(&mut records.plan, Kind::FalseTimeouts { per_minute: 1.0, silent: false });
+        let objector = first.reports.iter().find(|r| r.finding.is_objection()).unwrap().validator;
+        records.plan.groups.insert(EVERYONE.into(), vec![objector]);
+        let second = &mut records.verdicts[0];
+        *second = Verdict { shard: second.shard, slot: second.slot, ..first };
+    });
+    assert_eq!(twice, (1, 1, 0));
+}
+
+#[test]
+fn an_objection_forces_nothing_if_it_is_slashed_or_honest() {
+    assert_eq!(
+        tally(|records| dispute(records, Truth::Good).decision = Decision::Reject),
+        (1, 0, 0)
+    );
+    let honest = tally(|records| {
+        force(records).reports.iter_mut().for_each(|report| report.time_us += 1);
+    });
+    assert_eq!(honest, (1, 0, 0));
+}
+
+#[test]
+fn only_a_lie_from_the_start_moves_the_reference_and_only_so_far() {
+    let with = |ms, lie_from_s, median| {
+        tally(|records| {
+            recast_first(records, Truth::Good, ms, Decision::Reject);
+            add_event(records, 0..13, lie_from_s, Kind::CoScale { factor: 3.0 });
+            records.measurements.estimates =
+                vec![EstimateWindow { from_s: 0, reports: 99, median }];
+        })
+    };
+    assert_eq!([with(600, 0, 1.5), with(500, 0, 1.5)], [(0, 0, 0), (1, 0, 0)]);
+    assert_eq!([with(600, 1, 1.5), with(450, 0, 3.0)], [(1, 0, 0); 2]);
+}
+
+#[test]
+fn waits_count_from_the_submission_and_from_the_heal() {
+    let mut records = SMALL.clone();
+    assert_eq!(longest_wait_after_heal_s(&records), None);
+    stop_everyone(&mut records, 50, 80);
+    (records.blocks[0].final_s, records.measurements.end_s) = (Some(87.0), 100.0);
+    assert_eq!(longest_wait_s(&records), Some(57.0));
+    assert_eq!(longest_wait_after_heal_s(&records), Some(7.0));
+}
