@@ -33,6 +33,7 @@ FINDINGS = ["valid", "unfinished", "timeout", "invalid"]
 ROLES = ["backer", "checker", "escalation"]
 DECISIONS = ["accept", "reject"]
 ALARMS = [None, "no-quorum", "inconclusive"]
+SIDES = ["too-low", "too-high"]
 RULES = (
     "validators shards backers checkers slash_factor back_limit_us check_limit_us overrun_us "
     "depth_us floor_us window_us low_penalty_percent high_penalty_percent"
@@ -89,6 +90,13 @@ def report_bytes(report: Json) -> bytes:
     return pack("HBBQIIQ", report["validator"], *codes, *numbers) + raw(report["signature"])
 
 
+def penalties_bytes(verdict: Json) -> bytes:
+    if "penalties" not in verdict:  # Protocol 1
+        return b""
+    fields = [(p["validator"], SIDES.index(p["side"]), p["lost"]) for p in verdict["penalties"]]
+    return pack("I", len(fields)) + b"".join(pack("HBQ", *penalty) for penalty in fields)
+
+
 def leaf(verdict: Json) -> bytes:
     slashed, reports, disputed_us = verdict["slashed"], verdict["reports"], verdict["disputed_us"]
     return sha256(
@@ -99,6 +107,7 @@ def leaf(verdict: Json) -> bytes:
         pack("QQQ", verdict["logged_us"], disputed_us or 0, verdict["closed_us"]),
         pack(f"I{len(slashed)}HI", len(slashed), *slashed, len(reports)),
         *map(report_bytes, reports),
+        penalties_bytes(verdict),
     )
 
 
@@ -115,8 +124,10 @@ def root(own: bytes, index: int, size: int, path: list[bytes]) -> bytes:
 
 def finalize_vote(network: bytes, finality: Json) -> bytes:
     header = finality["header"]
+    version = header.get("version", 1)
     digest = sha256(
         b"lattice-header",
+        b"" if version == 1 else pack("H", version),
         pack("QQQ", header["height"], header["view"], header["time_us"]),
         raw(header["parent"] + header["body"] + header["snapshot"]),
         pack("Q", header["verdict_count"]),

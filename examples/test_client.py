@@ -7,7 +7,9 @@ from pathlib import Path
 
 import client
 
-VECTORS = json.loads((Path(__file__).parent.parent / "docs/vectors.json").read_bytes())
+DOCS = Path(__file__).parent.parent / "docs"
+VECTORS = json.loads((DOCS / "vectors.json").read_bytes())
+VECTORS_V1 = json.loads((DOCS / "vectors-v1.json").read_bytes())
 
 
 class VectorTest(unittest.TestCase):
@@ -25,6 +27,10 @@ class VectorTest(unittest.TestCase):
         other_view, other_signers = (copy.deepcopy(VECTORS["verdict"]) for _ in range(2))
         other_view["proof"]["finality"]["parent_view"] += 1
         other_signers["proof"]["finality"]["certificate"]["signers"] = "15"
-        for forged in (VECTORS["verdict"] | {"slashed": [1]}, other_view, other_signers):
+        edited = [VECTORS["verdict"] | change for change in ({"slashed": [1]}, {"penalties": []})]
+        for forged in (*edited, other_view, other_signers):
             with self.assertRaises(client.ProofError):
                 client.verify(VECTORS["genesis"], forged)
+
+    def test_a_proof_of_protocol_1_still_verifies(self) -> None:
+        client.verify(VECTORS_V1["genesis"], VECTORS_V1["verdict"])

@@ -3,7 +3,8 @@
 use crate::{exit::Unavailable, files, genesis, remote::Remote};
 use anyhow::{Context, ensure};
 use lattice_api::wire::{ProvedVerdict, VerdictPage};
-use lattice_protocol::{Committee, Entry, Verdict};
+use lattice_protocol::{Committee, Entry, Rules, Verdict};
+use lattice_rules::Claim;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::path::{Path, PathBuf};
 
@@ -67,13 +68,30 @@ pub fn check(committee: &Committee, proved: &ProvedVerdict) -> anyhow::Result<()
         let is_derived = report.estimate_us == report.reading().estimate_us();
         ensure!(is_derived, "validator {validator}'s estimate is not its time ÷ ratio");
     }
-    let Verdict { decision, slashed, alarm, .. } = verdict;
     if verdict.disputed {
-        let due = lattice_rules::judge(committee.rules(), &verdict.reports);
-        let follows = (&due.decision, &due.slashed, &due.alarm) == (decision, slashed, alarm);
-        ensure!(follows, "the verdict does not follow from its reports");
+        ensure!(
+            follows_from_reports(committee.rules(), verdict),
+            "the verdict does not follow from its reports"
+        );
     } else {
-        ensure!(slashed.is_empty(), "the verdict slashes without a dispute");
+        ensure!(verdict.slashed.is_empty(), "the verdict slashes without a dispute");
     }
     Ok(())
+}
+
+/// By the rule of the protocol that reached it. What a slash took depends on earlier verdicts.
+fn follows_from_reports(rules: &Rules, verdict: &Verdict) -> bool {
+    let Verdict { decision, slashed, alarm, reports, .. } = verdict;
+    let Some(penalties) = &verdict.penalties else {
+        let due = lattice_ledger_v1::judge(rules, reports);
+        return (&due.decision, &due.slashed, &due.alarm) == (decision, slashed, alarm);
+    };
+    let due = lattice_rules::judge(rules, reports);
+    let side_of = |&validator| {
+        let report = reports.iter().find(|report| report.validator == validator)?;
+        Some((validator, due.bounds?.excludes(Claim::from(report).span(rules))?))
+    };
+    let sides = penalties.iter().map(|penalty| Some((penalty.validator, penalty.side)));
+    (&due.decision, &due.slashed, &due.alarm) == (decision, slashed, alarm)
+        && sides.eq(slashed.iter().map(side_of))
 }

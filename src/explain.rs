@@ -36,6 +36,8 @@ struct Explanation {
     slashed: bool,
     reason: Reason,
     penalty_percent: u8,
+    /// Null unless it was slashed under protocol 2 or later.
+    lost: Option<u64>,
     report: Option<Evidence>,
     span: Option<Span>,
     bounds: Option<Bounds>,
@@ -91,11 +93,13 @@ impl Explanation {
                 Some(Side::TooHigh) => (Reason::TooHigh, rules.high_penalty_percent),
             },
         };
+        let mut penalties = verdict.penalties.iter().flatten();
         Self {
             validator,
             slashed: verdict.slashed.contains(&validator),
             reason,
             penalty_percent,
+            lost: penalties.find(|penalty| penalty.validator == validator).map(|p| p.lost),
             report: report.copied(),
             span,
             bounds,
@@ -145,6 +149,9 @@ impl fmt::Display for Explanation {
         };
         writeln!(f, "Validator {} {fate}: {}.", self.validator, self.why())?;
         writeln!(f, "  verdict      {}", describe(&self.verdict))?;
+        if let Some(lost) = self.lost {
+            writeln!(f, "  stake lost   {lost}")?;
+        }
         if let Some((report, span)) = self.report.zip(self.span) {
             write_report(f, &report, span)?;
         }

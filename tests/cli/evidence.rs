@@ -1,7 +1,9 @@
 //! `verify` and `explain`, on the dispute in the published vectors.
 
 use crate::{Folder, repository, vectors};
-use lattice_protocol::{Certificate, Digest, Finality, Header, Proof, Secret, Verdict, VoteKind};
+use lattice_protocol::{
+    Certificate, Digest, Finality, Header, Proof, Secret, Side, Verdict, VoteKind,
+};
 use serde_json::{Value, json};
 use std::fs;
 
@@ -30,6 +32,7 @@ fn certified(change: impl FnOnce(&mut Verdict)) -> String {
 
 fn undisputed(verdict: &mut Verdict) {
     (verdict.disputed, verdict.slashed, verdict.reports) = (false, Vec::new(), Vec::new());
+    verdict.penalties = Some(Vec::new());
 }
 
 #[test]
@@ -61,6 +64,8 @@ fn a_signed_verdict_must_still_follow_from_signed_reports() {
     let folder = folder();
     for (verdict, cause) in [
         (certified(|verdict| verdict.slashed.push(1)), "does not follow"),
+        (certified(|verdict| verdict.penalties = Some(Vec::new())), "does not follow"),
+        (certified(|v| v.penalties.as_mut().unwrap()[0].side = Side::TooHigh), "does not follow"),
         (certified(|verdict| verdict.reports[0].time_us += 1), "not that of validator 0"),
         (certified(|verdict| verdict.reports[0].estimate_us += 1), "time ÷ ratio"),
         (certified(|verdict| verdict.disputed = false), "without a dispute"),
@@ -89,6 +94,7 @@ fn every_way_of_not_being_slashed_has_its_reason() {
     };
     let no_quorum = certified(|verdict| {
         verdict.reports.truncate(2);
+        verdict.penalties = Some(Vec::new());
         (verdict.slashed, verdict.alarm) = (Vec::new(), Some(lattice_protocol::Alarm::NoQuorum));
     });
     assert_eq!(reason(2, certified(|_| ())), "within-bounds");

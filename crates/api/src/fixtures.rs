@@ -29,6 +29,7 @@ pub fn verdict(sequence: u64, report_count: u16) -> Verdict {
         digest: Digest::default(),
         decision: Decision::Accept,
         slashed: Vec::new(),
+        penalties: Some(Vec::new()),
         alarm: None,
         disputed: report_count > 0,
         logged_us: 0,

@@ -103,10 +103,12 @@ impl Roster {
     }
 
     /// V1
-    pub(crate) fn slash(&mut self, id: ValidatorId, percent: u8) {
+    pub(crate) fn slash(&mut self, id: ValidatorId, percent: u8) -> u64 {
         let validator = self.get_mut(id);
-        validator.stake -= validator.stake * u64::from(percent) / 100;
+        let lost = validator.stake * u64::from(percent) / 100;
+        validator.stake -= lost;
         validator.slashes = validator.slashes.saturating_add(1);
+        lost
     }
 
     /// V2

@@ -1,7 +1,7 @@
 //! A block's verdict, and what follows from it for stakes, the bench and ratios.
 
 use crate::{BenchCause, Effects, Ledger, OpenBlock};
-use lattice_protocol::{BlockRef, Decision, Role, Verdict};
+use lattice_protocol::{BlockRef, Decision, Penalty, Role, Verdict};
 use lattice_rules::{Bounds, Claim, Judgement, Side, judge};
 use std::sync::Arc;
 
@@ -14,15 +14,15 @@ impl Ledger {
     ) {
         let open = self.take_open(block);
         let judgement = Judgement { decision, slashed: Vec::new(), alarm: None, bounds: None };
-        self.record(&open, judgement, effects);
+        self.record(&open, judgement, Vec::new(), effects);
     }
 
     pub(crate) fn close_dispute(&mut self, block: &BlockRef, effects: &mut Effects) {
         let open = self.take_open(block);
         let claims: Vec<Claim> = open.evidence.iter().map(Claim::from).collect();
         let judgement = judge(&self.rules, claims.iter().copied());
-        self.penalize(&claims, judgement.bounds);
-        self.record(&open, judgement, effects);
+        let penalties = self.penalize(&claims, judgement.bounds);
+        self.record(&open, judgement, penalties, effects);
     }
 
     fn take_open(&mut self, block: &BlockRef) -> Arc<OpenBlock> {
@@ -31,15 +31,20 @@ impl Ledger {
     }
 
     /// V1 and V2. With exactly a quorum up R3 can slash no one, so a simple majority benches too.
-    fn penalize(&mut self, claims: &[Claim], slashing: Option<Bounds>) {
+    fn penalize(&mut self, claims: &[Claim], slashing: Option<Bounds>) -> Vec<Penalty> {
+        let mut penalties = Vec::new();
         let rules = &self.rules;
         let majority = Bounds::at_rank(rules, claims, usize::from(rules.validators) / 2 + 1);
         for claim in claims {
             let excluded_by = |bounds: Option<Bounds>| bounds?.excludes(claim.span(rules));
             match excluded_by(slashing) {
-                Some(Side::TooLow) => self.roster.slash(claim.validator, rules.low_penalty_percent),
-                Some(Side::TooHigh) => {
-                    self.roster.slash(claim.validator, rules.high_penalty_percent)
+                Some(side) => {
+                    let percent = match side {
+                        Side::TooLow => rules.low_penalty_percent,
+                        Side::TooHigh => rules.high_penalty_percent,
+                    };
+                    let lost = self.roster.slash(claim.validator, percent);
+                    penalties.push(Penalty { validator: claim.validator, side, lost });
                 }
                 None if claim.is_party() && excluded_by(majority).is_some() => {}
                 None => continue,
@@ -51,9 +56,17 @@ impl Ledger {
             };
             self.roster.bench(claim.validator, cause);
         }
+        penalties.sort_by_key(|penalty| penalty.validator);
+        penalties
     }
 
-    fn record(&mut self, open: &OpenBlock, judgement: Judgement, effects: &mut Effects) {
+    fn record(
+        &mut self,
+        open: &OpenBlock,
+        judgement: Judgement,
+        penalties: Vec<Penalty>,
+        effects: &mut Effects,
+    ) {
         let Judgement { decision, slashed, alarm, .. } = judgement;
         if decision == Decision::Accept {
             self.learn_trims(open);
@@ -79,6 +92,7 @@ impl Ledger {
             digest: open.reference.digest,
             decision,
             slashed,
+            penalties: Some(penalties),
             alarm,
             disputed: disputed_us.is_some(),
             logged_us: open.logged_us,

@@ -16,7 +16,7 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// The protocol version.
+    /// The protocol with which the network began. Each header names the one in force.
     pub version: u16,
     pub name: String,
     /// Whether the secrets behind these keys are derived from a scenario's seed, and so public.
@@ -30,7 +30,7 @@ pub struct Genesis {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("it is for protocol version {0}, and this build speaks version {PROTOCOL_VERSION}")]
+    #[error("it is for protocol version {0}, and this build knows 1 to {PROTOCOL_VERSION}")]
     Version(u16),
     #[error("bad rules")]
     Rules(#[from] RulesError),
@@ -84,10 +84,11 @@ impl Genesis {
     }
 
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {
-        if self.version != PROTOCOL_VERSION {
-            return Err(GenesisError::Version(self.version));
+        match self.version {
+            1 => self.rules.validate_v1()?,
+            PROTOCOL_VERSION => self.rules.validate()?,
+            unknown => return Err(GenesisError::Version(unknown)),
         }
-        self.rules.validate()?;
         for (what, stated, listed) in [
             ("validators", self.rules.validators, self.validators.len()),
             ("shards", self.rules.shards, self.producers.len()),

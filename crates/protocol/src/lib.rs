@@ -6,6 +6,7 @@ mod bls;
 mod committee;
 mod entry;
 mod genesis;
+mod header;
 mod hex_bytes;
 mod keys;
 pub mod merkle;
@@ -13,20 +14,22 @@ mod proof;
 mod rules;
 pub mod text;
 mod verdict;
+mod versioned;
 
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use committee::{Committee, SignatureError};
 pub use entry::{Block, BlockRef, Entry, Finding, Hello, Pass, Reading, Report, Signed, Statement};
 pub use genesis::{Genesis, GenesisError, Member};
+pub use header::Header;
 pub use hex_bytes::{Digest, HexBytes, Signature};
 pub use keys::{Identity, Secret};
-pub use proof::{Finality, Header, Proof, ProofError, VoteKind};
+pub use proof::{Finality, Proof, ProofError, VoteKind};
 pub use rules::{Factor, Rules, RulesError};
-pub use verdict::{Alarm, Decision, Evidence, Role, Verdict};
+pub use verdict::{Alarm, Decision, Evidence, Penalty, Role, Side, Verdict};
 
 /// A validator's position in the genesis file.
 pub type ValidatorId = u16;
 
-/// Changes whenever nodes of two builds could not work together.
-pub const PROTOCOL_VERSION: u16 = 1;
+/// The rules by which this build extends the log. It replays and proves heights of earlier ones.
+pub const PROTOCOL_VERSION: u16 = 2;

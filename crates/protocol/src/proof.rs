@@ -1,6 +1,6 @@
 //! What validators sign at each height, and how it proves a verdict to a client.
 
-use crate::{Certificate, Committee, Digest, Verdict, merkle};
+use crate::{Certificate, Committee, Digest, Header, PROTOCOL_VERSION, Verdict, merkle};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,46 +25,6 @@ impl VoteKind {
     }
 }
 
-/// One height of the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Header {
-    pub height: u64,
-    /// The consensus view in which it was proposed.
-    pub view: u64,
-    /// Log time.
-    pub time_us: u64,
-    /// The digest of the header before.
-    #[schema(value_type = String)]
-    pub parent: Digest,
-    /// The digest of this height's entries.
-    #[schema(value_type = String)]
-    pub body: Digest,
-    /// The digest of the latest snapshot of the ledger.
-    #[schema(value_type = String)]
-    pub snapshot: Digest,
-    /// How many verdicts there are, up to and including this height.
-    pub verdict_count: u64,
-    /// The root of their Merkle tree.
-    #[schema(value_type = String)]
-    pub verdict_root: Digest,
-}
-
-impl Header {
-    pub fn digest(&self) -> Digest {
-        Digest::of(&[
-            b"lattice-header",
-            &self.height.to_be_bytes(),
-            &self.view.to_be_bytes(),
-            &self.time_us.to_be_bytes(),
-            &self.parent.0,
-            &self.body.0,
-            &self.snapshot.0,
-            &self.verdict_count.to_be_bytes(),
-            &self.verdict_root.0,
-        ])
-    }
-}
-
 /// A header and a quorum's finalize votes on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Finality {
@@ -82,6 +42,8 @@ pub enum ProofError {
     Signature,
     #[error("the verdict is not in the tree that the header commits to")]
     NotIncluded,
+    #[error("the header is of protocol {0}, and this build knows none after {PROTOCOL_VERSION}")]
+    Version(u16),
 }
 
 impl Finality {
@@ -108,8 +70,11 @@ pub struct Proof {
 
 impl Proof {
     pub fn verify(&self, committee: &Committee, verdict: &Verdict) -> Result<(), ProofError> {
+        let Header { version, verdict_count, verdict_root, .. } = self.finality.header;
+        if version > PROTOCOL_VERSION {
+            return Err(ProofError::Version(version));
+        }
         self.finality.verify(committee)?;
-        let Header { verdict_count, verdict_root, .. } = self.finality.header;
         let root =
             merkle::root_from_path(verdict.leaf(), verdict.sequence, verdict_count, &self.path);
         (root == Some(verdict_root)).then_some(()).ok_or(ProofError::NotIncluded)

@@ -106,8 +106,14 @@ impl Rules {
         estimate_us.saturating_mul(self.slash_factor.0.into()) / 1000 + 1
     }
 
-    /// Whether a network can run on these rules.
+    /// Whether a new network can run on these rules.
     pub fn validate(&self) -> Result<(), RulesError> {
+        self.validate_v1()
+    }
+
+    /// All that protocol 1 required. A network that began with it cannot change its rules, so this
+    /// list never grows.
+    pub(crate) fn validate_v1(&self) -> Result<(), RulesError> {
         let seats = u32::from(self.backers) + u32::from(self.checkers);
         let requirements = [
             ((4..=2000).contains(&self.validators), "validators must be from 4 to 2000"),

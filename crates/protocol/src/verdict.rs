@@ -1,7 +1,14 @@
 //! A block's verdict and the signed reports behind it.
 
-use crate::{BlockRef, Digest, Finding, Reading, Report, Signature, Signed, ValidatorId, merkle};
-use serde::{Deserialize, Serialize};
+use crate::{
+    BlockRef, Digest, Finding, Reading, Report, Signature, Signed, ValidatorId, merkle,
+    versioned::{Versioned, next, serde_by_version},
+};
+use serde::{
+    Deserialize, Serialize,
+    de::{Error, SeqAccess},
+    ser::SerializeTuple,
+};
 use utoipa::ToSchema;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -63,8 +70,27 @@ impl Evidence {
     }
 }
 
+/// The slashing bound that a report lies beyond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+#[schema(as = PenaltySide)]
+pub enum Side {
+    TooLow = 0,
+    TooHigh = 1,
+}
+
+/// What a slash cost a validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Penalty {
+    pub validator: ValidatorId,
+    pub side: Side,
+    /// The stake taken, which is 0 if it had none left.
+    pub lost: u64,
+}
+
 /// A rejection that is not `disputed` means that the block found no backers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Verdict {
     /// The verdict's position among all verdicts, from 0.
     pub sequence: u64,
@@ -76,6 +102,10 @@ pub struct Verdict {
     pub decision: Decision,
     /// Sorted.
     pub slashed: Vec<ValidatorId>,
+    /// One for each of `slashed`, in its order. Only a verdict of protocol 1 lacks this key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub penalties: Option<Vec<Penalty>>,
     pub alarm: Option<Alarm>,
     pub disputed: bool,
     /// The log time at which the block was logged.
@@ -89,6 +119,11 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    /// The protocol whose rules reached it.
+    pub fn version(&self) -> u16 {
+        if self.penalties.is_some() { 2 } else { 1 }
+    }
+
     pub fn block(&self) -> BlockRef {
         BlockRef { shard: self.shard, slot: self.slot, digest: self.digest }
     }
@@ -112,6 +147,59 @@ impl Verdict {
             bytes.extend(report.estimate_us.to_be_bytes());
             bytes.extend(report.signature.0);
         }
+        if let Some(penalties) = &self.penalties {
+            bytes.extend((penalties.len() as u32).to_be_bytes());
+            for penalty in penalties {
+                bytes.extend(penalty.validator.to_be_bytes());
+                bytes.push(penalty.side as u8);
+                bytes.extend(penalty.lost.to_be_bytes());
+            }
+        }
         merkle::leaf(&bytes)
     }
 }
+
+impl Versioned for Verdict {
+    fn version_and_count(&self) -> (u16, u64) {
+        (self.version(), self.sequence)
+    }
+
+    fn write_rest<S: SerializeTuple>(&self, out: &mut S) -> Result<(), S::Error> {
+        let Self { shard, slot, digest, decision, slashed, alarm, .. } = self;
+        out.serialize_element(&(shard, slot, digest, decision, slashed, alarm))?;
+        let Self { disputed, logged_us, disputed_us, closed_us, reports, .. } = self;
+        out.serialize_element(&(disputed, logged_us, disputed_us, closed_us, reports))?;
+        self.penalties.iter().try_for_each(|penalties| out.serialize_element(penalties))
+    }
+
+    fn read_rest<'de, A: SeqAccess<'de>>(
+        version: u16,
+        sequence: u64,
+        input: &mut A,
+    ) -> Result<Self, A::Error> {
+        let (shard, slot, digest, decision, slashed, alarm) = next(input)?;
+        let (disputed, logged_us, disputed_us, closed_us, reports) = next(input)?;
+        let penalties = match version {
+            1 => None,
+            2 => Some(next(input)?),
+            _ => return Err(Error::custom("a verdict of an unknown protocol")),
+        };
+        Ok(Self {
+            sequence,
+            shard,
+            slot,
+            digest,
+            decision,
+            slashed,
+            penalties,
+            alarm,
+            disputed,
+            logged_us,
+            disputed_us,
+            closed_us,
+            reports,
+        })
+    }
+}
+
+serde_by_version!(Verdict);

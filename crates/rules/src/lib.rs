@@ -9,5 +9,6 @@ mod verdict;
 
 pub use calibration::{Calibration, RATIO_RANGE_PPM};
 pub use case::{Case, CaseError, CaseReport, CaseRules};
+pub use lattice_protocol::Side;
 pub use log_scale::Log2;
-pub use verdict::{Bounds, Claim, Judgement, Side, Span, judge, refutes};
+pub use verdict::{Bounds, Claim, Judgement, Span, judge, refutes};

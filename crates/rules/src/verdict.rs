@@ -1,6 +1,8 @@
 //! The verdict rule, R1 to R5.
 
-use lattice_protocol::{Alarm, Decision, Evidence, Factor, Finding, Role, Rules, ValidatorId};
+use lattice_protocol::{
+    Alarm, Decision, Evidence, Factor, Finding, Role, Rules, Side, ValidatorId,
+};
 use serde::Serialize;
 
 /// The part of a report that the verdict rule reads.
@@ -49,13 +51,6 @@ pub struct Span {
 /// Whether `higher_us` is strictly beyond `lower_us × factor`.
 pub fn refutes(higher_us: u64, lower_us: u64, factor: Factor) -> bool {
     u128::from(higher_us) * 1000 > u128::from(lower_us) * u128::from(factor.thousandths())
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Side {
-    TooLow,
-    TooHigh,
 }
 
 /// Two quantiles of a dispute's reports, and the factor that makes slashing bounds of them.

@@ -50,6 +50,7 @@ fn verdict(sequence: u64, disputes: u64) -> Verdict {
         digest: Digest::of(&[&sequence.to_be_bytes()]),
         decision: if disputed { Decision::Reject } else { Decision::Accept },
         slashed: if disputed { vec![17, 204, 611] } else { Vec::new() },
+        penalties: Some(Vec::new()),
         alarm: None,
         disputed,
         logged_us: time_us,

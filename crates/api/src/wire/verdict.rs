@@ -1,6 +1,6 @@
 //! The forms in which verdicts are served.
 
-use lattice_protocol::{Alarm, Decision, Digest, Proof, ValidatorId, Verdict};
+use lattice_protocol::{Alarm, Decision, Digest, Penalty, Proof, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -22,6 +22,10 @@ pub struct VerdictSummary {
     pub digest: Digest,
     pub decision: Decision,
     pub slashed: Vec<ValidatorId>,
+    /// Only a verdict of protocol 1 lacks this key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub penalties: Option<Vec<Penalty>>,
     pub alarm: Option<Alarm>,
     pub disputed: bool,
     pub logged_us: u64,
@@ -40,6 +44,7 @@ impl From<&Verdict> for VerdictSummary {
             digest: verdict.digest,
             decision: verdict.decision,
             slashed: verdict.slashed.clone(),
+            penalties: verdict.penalties.clone(),
             alarm: verdict.alarm,
             disputed: verdict.disputed,
             logged_us: verdict.logged_us,

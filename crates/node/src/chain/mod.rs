@@ -1,5 +1,6 @@
 //! The batches that a node holds, and the ledger after each.
 
+mod protocol_1;
 mod state;
 
 pub use state::State;
@@ -168,7 +169,7 @@ impl Chain {
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
         let drift = parent.drift.after_certified(step_us, *seen);
         let state = Body::decode(body)
-            .map(|body| parent.child(header.view, header.time_us, header.body, body, drift))
+            .and_then(|body| parent.certified_child(header, body, drift))
             .filter(|state| state.digest == *digest)
             .ok_or(NodeError::Diverged(header.height))?;
         Ok(self.insert(state))
@@ -190,9 +191,9 @@ impl Chain {
         if Digest::of(&[&bytes]) != batch.header.snapshot {
             return Err(NodeError::Snapshot);
         }
-        let (ledger, verdicts) = postcard::from_bytes(&bytes)?;
+        let state = State::decode(batch.header, &bytes, now)?;
         (self.snapshots, self.recent) = ([snapshot].into(), VecDeque::new());
-        self.move_to(Arc::new(State::at(batch.header, ledger, verdicts, now)), batch);
+        self.move_to(Arc::new(state), batch);
         Ok(())
     }
 

@@ -1,6 +1,9 @@
 //! What executing one batch gives: the ledger, and the header that commits to it.
 
-use super::SNAPSHOT_HEIGHTS;
+use super::{
+    SNAPSHOT_HEIGHTS,
+    protocol_1::{self, LedgerV1},
+};
 use crate::{
     body::{Body, MAX_ENTRIES, next_entry_limit},
     log_time::Drift,
@@ -8,7 +11,8 @@ use crate::{
 use bytes::Bytes;
 use lattice_ledger::{Effects, Ledger};
 use lattice_ordering::TERM_VIEWS;
-use lattice_protocol::{Committee, Digest, Entry, Header, merkle::Frontier};
+use lattice_protocol::{Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier};
+use serde::Serialize;
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -20,7 +24,10 @@ const LONGEST_TERM_US: u64 = 9_000_000;
 pub struct State {
     pub header: Header,
     pub digest: Digest,
+    /// At a height of protocol 1, the ledger that the next protocol would take over.
     pub ledger: Arc<Ledger>,
+    /// At a height of protocol 1, the ledger that its header commits to.
+    ledger_v1: Option<LedgerV1>,
     pub entries: Vec<Entry>,
     pub effects: Arc<Effects>,
     pub drift: Drift,
@@ -33,19 +40,51 @@ pub struct State {
     pub(super) encoded: Option<Bytes>,
 }
 
+/// The ledger as a header commits to it.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Hashed {
+    V1(LedgerV1),
+    Current(Ledger),
+}
+
 impl State {
     pub fn genesis(committee: &Committee, now: Instant) -> Self {
         let verdicts = Frontier::default();
-        let header =
-            Header { parent: *committee.id(), verdict_root: verdicts.root(), ..<_>::default() };
-        Self::at(header, Ledger::new(committee.rules()), verdicts, now)
+        let (version, rules) = (committee.genesis().version, committee.rules());
+        let header = Header {
+            version,
+            parent: *committee.id(),
+            verdict_root: verdicts.root(),
+            ..<_>::default()
+        };
+        let ledger = match version {
+            1 => Hashed::V1(LedgerV1::new(rules)),
+            _ => Hashed::Current(Ledger::new(rules)),
+        };
+        Self::at(header, ledger, verdicts, now)
     }
 
-    pub(super) fn at(header: Header, ledger: Ledger, verdicts: Frontier, now: Instant) -> Self {
+    /// From the bytes that `header.snapshot` names.
+    pub(super) fn decode(header: Header, bytes: &[u8], now: Instant) -> postcard::Result<Self> {
+        let (ledger, rest) = match header.version {
+            1 => postcard::take_from_bytes(bytes).map(|(ledger, rest)| (Hashed::V1(ledger), rest)),
+            _ => postcard::take_from_bytes(bytes)
+                .map(|(ledger, rest)| (Hashed::Current(ledger), rest)),
+        }?;
+        Ok(Self::at(header, ledger, postcard::from_bytes(rest)?, now))
+    }
+
+    fn at(header: Header, ledger: Hashed, verdicts: Frontier, now: Instant) -> Self {
+        let (ledger, ledger_v1) = match ledger {
+            Hashed::V1(old) => (protocol_1::take_over(&old), Some(old)),
+            Hashed::Current(ledger) => (ledger, None),
+        };
         Self {
             header,
             digest: header.digest(),
             ledger: Arc::new(ledger),
+            ledger_v1,
             entries: Vec::new(),
             effects: Arc::default(),
             drift: Drift::none(now),
@@ -74,19 +113,52 @@ impl State {
         body: Body,
         drift: Drift,
     ) -> Self {
-        let (mut ledger, mut verdicts) = (Ledger::clone(&self.ledger), self.verdicts.clone());
+        let mut ledger = Ledger::clone(&self.ledger);
         let effects = ledger.apply(time_us, &body.seed(), &body.entries);
+        let header =
+            Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };
+        self.followed_by(header, Hashed::Current(ledger), effects, body, drift)
+    }
+
+    /// The child that a quorum approved, by the protocol that its header names. `None` if that
+    /// protocol cannot follow this height's.
+    pub(super) fn certified_child(
+        &self,
+        header: &Header,
+        body: Body,
+        drift: Drift,
+    ) -> Option<Self> {
+        if header.version == PROTOCOL_VERSION {
+            return Some(self.child(header.view, header.time_us, header.body, body, drift));
+        }
+        let parent = self.ledger_v1.as_ref().filter(|_| header.version == 1)?;
+        let (ledger, effects) = protocol_1::apply(parent, header.time_us, &body);
+        Some(self.followed_by(*header, Hashed::V1(ledger), effects, body, drift))
+    }
+
+    /// Takes from `proposed` only what a leader chooses: the version, view, time and body.
+    fn followed_by(
+        &self,
+        proposed: Header,
+        ledger: Hashed,
+        effects: Effects,
+        body: Body,
+        drift: Drift,
+    ) -> Self {
+        let (Header { version, view, time_us, .. }, mut verdicts) =
+            (proposed, self.verdicts.clone());
         effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
         let height = self.header.height + 1;
         let encoded = height.is_multiple_of(SNAPSHOT_HEIGHTS).then(|| {
             Bytes::from(postcard::to_stdvec(&(&ledger, &verdicts)).expect("a ledger is plain data"))
         });
         let header = Header {
+            version,
             height,
             view,
             time_us,
             parent: self.digest,
-            body: body_digest,
+            body: proposed.body,
             snapshot: encoded.as_ref().map_or(self.header.snapshot, |bytes| Digest::of(&[bytes])),
             verdict_count: verdicts.size(),
             verdict_root: verdicts.root(),

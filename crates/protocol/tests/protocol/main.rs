@@ -2,10 +2,12 @@ mod genesis;
 mod proofs;
 mod statements;
 mod vectors;
+mod versions;
 
 use lattice_protocol::{
     Block, Certificate, Committee, Decision, Digest, Evidence, Finality, Finding, Genesis, Header,
-    HexBytes, Proof, Reading, Report, Role, Rules, Secret, Signed, ValidatorId, Verdict, VoteKind,
+    HexBytes, Penalty, Proof, Reading, Report, Role, Rules, Secret, Side, Signed, ValidatorId,
+    Verdict, VoteKind,
     merkle::{self, Frontier},
 };
 use std::collections::BTreeMap;
@@ -47,6 +49,7 @@ fn dispute(network: &Digest) -> Verdict {
         digest: block(network).message.reference().digest,
         decision: Decision::Reject,
         slashed: vec![0],
+        penalties: Some(vec![Penalty { validator: 0, side: Side::TooLow, lost: 1_000_000_000 }]),
         alarm: None,
         disputed: true,
         logged_us: 1_000_000,
@@ -70,6 +73,7 @@ fn prove(network: &Digest, verdict: &Verdict, kind: VoteKind, signers: &[Validat
         frontier.push(leaf, |at, hash| _ = nodes.insert(at, hash));
     }
     let header = Header {
+        version: verdict.version(),
         height: 10,
         view: 12,
         time_us: 6_000_000,
@@ -119,6 +123,7 @@ fn other_text(text: &str) -> String {
         "reject" => "accept".into(),
         "valid" | "invalid" => "timeout".into(),
         "backer" | "escalation" => "checker".into(),
+        "too-low" => "too-high".into(),
         "checker" => "backer".into(),
         _ => format!("{}{}", &text[..text.len() - 1], u8::from(text.ends_with('0'))),
     }

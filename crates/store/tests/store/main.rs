@@ -37,6 +37,7 @@ fn verdict(sequence: u64) -> Verdict {
         digest: Digest::of(&[&sequence.to_be_bytes()]),
         decision: Decision::Accept,
         slashed: Vec::new(),
+        penalties: Some(Vec::new()),
         alarm: None,
         disputed,
         logged_us: sequence,

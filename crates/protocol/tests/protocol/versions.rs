@@ -1,0 +1,64 @@
+//! What protocol 1 signed and stored keeps its meaning, and cannot pass for protocol 2's.
+
+use crate::{committee, dispute, prove};
+use lattice_protocol::{Committee, Digest, Header, Proof, ProofError, Verdict, VoteKind};
+use serde_json::{Value, from_value, json};
+use std::{fs, path::Path};
+
+/// Of the verdict and proof below, as release 0.1.0 encodes them in postcard.
+const STORED_DIGEST: &str = "184f0d6f4e318b2795d5f929f52be4bf7ccd3246367238bc75db1f0f541dec98";
+
+/// Release 0.1.0's vectors.
+fn published() -> (Value, Committee, Verdict, Proof) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/vectors-v1.json");
+    let vectors: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let committee = Committee::new(from_value(vectors["genesis"].clone()).unwrap()).unwrap();
+    let verdict = from_value(vectors["verdict"].clone()).unwrap();
+    let proof = from_value(vectors["verdict"]["proof"].clone()).unwrap();
+    (vectors, committee, verdict, proof)
+}
+
+#[test]
+fn an_old_genesis_verdict_and_proof_keep_their_id_json_and_stored_bytes() {
+    let (vectors, committee, verdict, proof) = published();
+    assert_eq!(json!(committee.id()), vectors["network"]);
+    assert_eq!((verdict.version(), proof.finality.header.version), (1, 1));
+    assert_eq!(proof.verify(&committee, &verdict), Ok(()));
+    let mut served = json!(verdict);
+    served["proof"] = json!(proof);
+    assert_eq!(served, vectors["verdict"]);
+    let stored = postcard::to_stdvec(&(verdict, proof)).unwrap();
+    assert_eq!(Digest::of(&[&stored]).to_string(), STORED_DIGEST);
+}
+
+#[test]
+fn a_proof_does_not_carry_over_to_the_other_protocol() {
+    let (_, committee, old, mut proof) = published();
+    let with_penalties = Verdict { penalties: Some(Vec::new()), ..old.clone() };
+    assert_eq!(proof.verify(&committee, &with_penalties), Err(ProofError::NotIncluded));
+    proof.finality.header.version = 2;
+    assert_eq!(proof.verify(&committee, &old), Err(ProofError::Signature));
+
+    let new = dispute(committee.id());
+    let mut proof = prove(committee.id(), &new, VoteKind::Finalize, &[0, 1, 2]);
+    let without = Verdict { penalties: None, ..new.clone() };
+    assert_eq!(proof.verify(&committee, &without), Err(ProofError::NotIncluded));
+    proof.finality.header.version = 1;
+    assert_eq!(proof.verify(&committee, &new), Err(ProofError::Signature));
+    proof.finality.header.version = 3;
+    assert_eq!(proof.verify(&committee, &new), Err(ProofError::Version(3)));
+}
+
+#[test]
+fn both_protocols_are_read_back_from_one_stream() {
+    let (old, new) = (published().2, dispute(committee(4).id()));
+    let verdicts = vec![old.clone(), new.clone(), Verdict { sequence: u64::MAX, ..old }, new];
+    let headers = [(1, 0), (2, 0), (1, u64::MAX), (0, 7), (3, 7)].map(|(version, height)| Header {
+        version,
+        height,
+        view: 9,
+        ..Header::default()
+    });
+    let stream = (verdicts, headers);
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&stream).unwrap()), Ok(stream));
+}
