@@ -3,7 +3,7 @@
 use crate::{files, genesis};
 use anyhow::Context;
 use clap::ValueEnum;
-use lattice_api::process::{Level, LogFormat};
+use lattice_process::{Level, LogFormat};
 use serde::{Deserialize, Deserializer, de::Error};
 use std::{
     net::SocketAddr,

@@ -4,10 +4,7 @@ use crate::{
     verify::Checked,
 };
 use anyhow::ensure;
-use lattice_api::{
-    view::word,
-    wire::{ProvedVerdict, VerdictSummary},
-};
+use lattice_api::wire::{ProvedVerdict, VerdictSummary, word};
 use lattice_protocol::{Evidence, Rules, ValidatorId, Verdict};
 use lattice_rules::{Bounds, Claim, Side, Span};
 use serde::Serialize;

@@ -4,7 +4,6 @@ use crate::{
     genesis, key_files,
 };
 use anyhow::{Context, ensure};
-use lattice_api::process;
 use lattice_execution::{CpuShare, Workload};
 use lattice_node::Setup;
 use lattice_ordering::UdpSocket;
@@ -57,7 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
 
-    process::init_logs(config.log_format, config.log_level);
+    lattice_process::init_logs(config.log_format, config.log_level);
     let build = || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
         let socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
@@ -68,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (committee, worker, seed) = (committee.clone(), Box::new(worker), rand::random());
         Ok((Setup { committee, secret, disk, socket, tap: None, worker, outputs, seed }, lane))
     };
-    process::run(config.api, build).map_err(|error| Unavailable(format!("{error:#}")))?;
+    lattice_process::run(config.api, build).map_err(|error| Unavailable(format!("{error:#}")))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,6 +1,6 @@
 //! Results for people, or with `--json` for programs.
 
-use lattice_api::{view::word, wire::VerdictSummary};
+use lattice_api::wire::{VerdictSummary, word};
 use lattice_protocol::Decision;
 use serde::Serialize;
 use std::{

@@ -4,10 +4,7 @@ use crate::{
     remote::{Remote, repeat},
 };
 use lattice_api::client::ClientError;
-use lattice_api::{
-    view::word,
-    wire::{Margin, Status, ValidatorEntry},
-};
+use lattice_api::wire::{Margin, Status, ValidatorEntry, word};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{fmt, process::ExitCode, time::Duration};

@@ -4,6 +4,6 @@ import globals from "globals";
 
 export default [
   js.configs.recommended,
-  { files: ["crates/api/assets/*.js"], languageOptions: { globals: globals.browser } },
+  { files: ["crates/pages/assets/*.js"], languageOptions: { globals: globals.browser } },
   { files: ["tests/browser/*.js"], languageOptions: { globals: globals.node } },
 ];

@@ -11,11 +11,11 @@ use lattice_store::StoreError;
 use std::fmt::Display;
 
 impl ErrorCode {
-    pub(crate) fn because(self, cause: impl Display) -> ErrorBody {
+    pub fn because(self, cause: impl Display) -> ErrorBody {
         ErrorBody { code: self, error: cause.to_string() }
     }
 
-    pub(crate) fn status(self) -> StatusCode {
+    pub fn status(self) -> StatusCode {
         match self {
             Self::BadRequest => StatusCode::BAD_REQUEST,
             Self::BadSignature => StatusCode::FORBIDDEN,

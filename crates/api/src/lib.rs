@@ -1,5 +1,5 @@
-//! A validator's HTTP API (`docs/api.md`), its live page, and the [`process`] that runs both and
-//! the node. [`client`] is the Rust client, and [`wire`] holds what the two exchange.
+//! A validator's HTTP API (`docs/api.md`). [`client`] is the Rust client, and [`wire`] holds what
+//! the two exchange. Routes from other crates read the node through [`Api`].
 
 pub mod client;
 mod error;
@@ -10,15 +10,14 @@ mod history;
 pub mod limits;
 mod margin;
 mod metrics;
-mod page;
-pub mod plot;
-pub mod process;
 mod recent;
 mod routes;
 mod server;
 mod state;
-pub mod view;
 pub mod wire;
 
-pub use routes::{openapi, router};
+pub use history::History;
+pub use recent::{Recent, VERDICTS_PER_SHARD};
+pub use routes::{extract::Path, openapi, router};
 pub use server::serve;
+pub use state::Api;

@@ -1,9 +1,6 @@
 //! Prometheus metrics. `docs/monitoring.md` lists them.
 
-use crate::{
-    view::word,
-    wire::{Status, ValidatorEntry},
-};
+use crate::wire::{Status, ValidatorEntry, word};
 use lattice_ledger::{AlarmKind, Effects};
 use lattice_protocol::{Decision, ValidatorId};
 use prometheus::{

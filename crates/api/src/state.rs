@@ -7,8 +7,7 @@ use crate::{
     metrics::Totals,
     recent::Recent,
     server::Pool,
-    view::word,
-    wire::{ErrorBody, ErrorCode, ProcessStatus, Status},
+    wire::{ErrorBody, ErrorCode, ProcessStatus, Status, word},
 };
 use lattice_execution::LaneStats;
 use lattice_ledger::Effects;
@@ -28,8 +27,8 @@ pub type Api = Arc<Shared>;
 
 pub struct Shared {
     pub node: Handle,
-    pub totals: Totals,
-    pub event_streams: Pool,
+    pub(crate) totals: Totals,
+    pub(crate) event_streams: Pool,
     lane: Arc<LaneStats>,
     started: Instant,
     last_final: Mutex<Option<Instant>>,

@@ -4,7 +4,7 @@ mod disputes;
 mod waits;
 
 use crate::{audit::Audit, records::Records, summary::Summary};
-use lattice_api::view::{STYLE, figures};
+use lattice_pages::view::{STYLE, figures};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:";

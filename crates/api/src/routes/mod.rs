@@ -8,7 +8,7 @@ mod submit;
 mod verdicts;
 
 use crate::{
-    limits, page,
+    limits,
     server::{Admission, admit},
     state::{Api, follow},
     wire::{ErrorBody, ErrorCode},
@@ -81,10 +81,10 @@ async fn get_openapi() -> Json<&'static openapi::OpenApi> {
     Json(&DESCRIPTION)
 }
 
-/// Everything that a node serves, for [`crate::serve`]. Call it inside the node's runtime.
-pub fn router(node: Handle, lane: Arc<LaneStats>) -> Router {
+/// The API and `pages`, under the same limits, for [`crate::serve`]. Call it inside the node's runtime.
+pub fn router(node: Handle, lane: Arc<LaneStats>, pages: Router<Api>) -> Router {
     Router::from(documented())
-        .merge(page::routes())
+        .merge(pages)
         .fallback(async |uri: Uri| {
             ErrorCode::NotFound.because(format!("there is no {}; see /v1/openapi.json", uri.path()))
         })

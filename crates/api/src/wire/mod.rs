@@ -14,3 +14,8 @@ pub use state::{
 };
 pub use status::{Health, Margin, ProcessStatus, Side, Status};
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};
+
+/// A plain enum's name, as in JSON.
+pub fn word(value: &impl serde::Serialize) -> String {
+    serde_plain::to_string(value).expect("a unit variant has a name")
+}

@@ -100,7 +100,7 @@ pub struct ReportPage {
 }
 
 impl ValidatorEntry {
-    pub(crate) fn all(ledger: &Ledger) -> Vec<Self> {
+    pub fn all(ledger: &Ledger) -> Vec<Self> {
         let entry = |(validator, state): (ValidatorId, &lattice_ledger::Validator)| Self {
             validator,
             stake: state.stake,

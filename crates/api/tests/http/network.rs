@@ -96,7 +96,8 @@ impl Network {
             .unwrap();
             let listener = TcpListener::bind(ANY_PORT).await.unwrap();
             let address = listener.local_addr().unwrap();
-            let router = lattice_api::router(handle.clone(), Arc::default());
+            let router =
+                lattice_api::router(handle.clone(), Arc::default(), lattice_pages::routes());
             tokio::spawn(lattice_api::serve(listener, router));
             let client = Client::new(&format!("http://{address}"));
             members.push(Member { client, address, handle, node: tokio::spawn(node.run()) });

@@ -125,7 +125,7 @@ impl Observer {
                 if !matches!(alarm.kind, AlarmKind::NoQuorum | AlarmKind::Inconclusive) {
                     locked(&self.sightings)
                         .alarms
-                        .insert((lattice_api::view::word(&alarm.kind), alarm.at_us));
+                        .insert((lattice_api::wire::word(&alarm.kind), alarm.at_us));
                 }
                 return Ok(());
             }

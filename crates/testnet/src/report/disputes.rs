@@ -5,7 +5,8 @@ use crate::{
     plan::Truth,
     records::{BlockRecord, Records},
 };
-use lattice_api::view::{self, alarm_badge, decision_badge, duration, word};
+use lattice_api::wire::word;
+use lattice_pages::view::{self, alarm_badge, decision_badge, duration};
 use lattice_protocol::{Decision, Verdict};
 use maud::{Markup, html};
 

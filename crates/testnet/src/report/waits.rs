@@ -4,9 +4,9 @@ use crate::{
     records::{BlockRecord, Records},
     scenario::{Event, Kind},
 };
-use lattice_api::{
-    plot::{Mark, Scale, WIDTH, canvas, colour, dots, horizontal, label, legend, vertical},
-    view::word,
+use lattice_api::wire::word;
+use lattice_pages::plot::{
+    Mark, Scale, WIDTH, canvas, colour, dots, horizontal, label, legend, vertical,
 };
 use maud::{Markup, html};
 

@@ -5,7 +5,7 @@ use crate::{
     plan::Plan,
     records::{BlockRecord, Estimates, Measurements, Records, Usage},
 };
-use lattice_api::view::word;
+use lattice_api::wire::word;
 use lattice_ledger::Effects;
 use lattice_protocol::{BlockRef, Verdict};
 use std::{collections::BTreeMap, time::Duration};

@@ -2,7 +2,7 @@
 
 use super::{Period, Spread, Summary, Waits};
 use crate::records::{BlockRecord, Records};
-use lattice_api::view::word;
+use lattice_api::wire::word;
 use lattice_protocol::Verdict;
 use std::fmt::{self, Display};
 

@@ -3,11 +3,10 @@
 use super::{Content, frame};
 use crate::{
     plot,
-    state::Api,
     view::{headings, ratio},
-    wire::ValidatorEntry,
 };
 use axum::{extract::State, response::Response};
+use lattice_api::{Api, wire::ValidatorEntry};
 use lattice_ledger::INITIAL_STAKE;
 use maud::html;
 

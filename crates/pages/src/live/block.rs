@@ -2,17 +2,17 @@
 
 use super::{Content, block_path, frame};
 use crate::{
-    history::History,
     plot,
-    routes::extract::Path,
-    state::Api,
-    view::{self, alarm_badge, decision_badge, duration, figures, word},
-    wire::{self, ErrorBody, ErrorCode},
+    view::{self, alarm_badge, decision_badge, duration, figures},
 };
 use axum::{
     extract::State,
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
+};
+use lattice_api::{
+    Api, History, Path,
+    wire::{self, ErrorBody, ErrorCode, word},
 };
 use lattice_ledger::{Ledger, OpenBlock};
 use lattice_protocol::{Decision, Rules, Verdict};

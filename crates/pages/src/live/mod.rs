@@ -4,13 +4,14 @@ mod block;
 mod overview;
 mod validators;
 
-use crate::{state::Api, view::STYLE, wire::ErrorBody};
+use crate::view::STYLE;
 use axum::{
     Router,
     http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE},
     response::{IntoResponse, Response},
     routing::get,
 };
+use lattice_api::{Api, wire::ErrorBody};
 use maud::{DOCTYPE, Markup, html};
 
 const SCRIPT: &str = include_str!("../../assets/live.js");

@@ -1,7 +1,8 @@
 //! A dispute's reports on a log axis, with the quantiles, the bounds, and who fell outside.
 
 use super::{Mark, Scale, WIDTH, canvas, colour, dots, horizontal, label, legend, vertical};
-use crate::view::{claim, duration, word};
+use crate::view::{claim, duration};
+use lattice_api::wire::word;
 use lattice_protocol::{Evidence, Finding, Role, Rules};
 use lattice_rules::{Bounds, Claim, judge};
 use maud::{Markup, html};
@@ -194,11 +195,17 @@ fn key(reports: &[Evidence], outside: usize) -> Vec<(Mark, &'static str, String)
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{valid, verdict};
+    use lattice_protocol::{Signature, ValidatorId};
+
+    fn valid(validator: ValidatorId, role: Role, estimate_us: u64) -> Evidence {
+        let (finding, signature) = (Finding::Valid, Signature::default());
+        let (time_us, ratio_ppm, probe_ns) = (estimate_us, 1_000_000, 1);
+        Evidence { validator, role, finding, estimate_us, time_us, ratio_ppm, probe_ns, signature }
+    }
 
     #[test]
     fn absurd_estimates_and_empty_disputes_stay_on_the_canvas() {
-        let mut reports = verdict(0, 898).reports;
+        let mut reports: Vec<_> = (0..898).map(|v| valid(v, Role::Escalation, 300_000)).collect();
         reports.extend([valid(898, Role::Backer, 0), valid(899, Role::Checker, u64::MAX)]);
         let unanimous: Vec<_> = (0..900).map(|v| valid(v, Role::Checker, u64::MAX)).collect();
         for (reports, outside) in [(&reports[..], 2), (&unanimous, 0), (&[], 0)] {

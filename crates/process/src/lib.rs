@@ -53,7 +53,7 @@ pub fn run(
         let api = listener.local_addr()?;
         let (handle, node) = lattice_node::start(setup)?;
         let (validator, network) = (handle.validator(), *handle.committee().id());
-        spawn_http(listener, crate::router(handle, lane))?;
+        spawn_http(listener, lattice_api::router(handle, lane, lattice_pages::routes()))?;
         tracing::info!(validator, %network, %api, "started");
         let signal = tokio::select! {
             error = node.run() => return Err(anyhow::Error::from(error).context("the node stopped")),
@@ -79,7 +79,7 @@ fn spawn_http(listener: TcpListener, router: axum::Router) -> io::Result<()> {
         let _inside = runtime.enter();
         tokio::net::TcpListener::from_std(listener)?
     };
-    let serve = move || runtime.block_on(crate::serve(listener, router));
+    let serve = move || runtime.block_on(lattice_api::serve(listener, router));
     thread::Builder::new().name("http".into()).spawn(serve).map(drop)
 }
 

@@ -1,7 +1,7 @@
 //! Every validator's ratio, on a log axis.
 
 use super::{Mark, Scale, WIDTH, canvas, colour, dots, horizontal, label, legend};
-use crate::wire::ValidatorEntry;
+use lattice_api::wire::ValidatorEntry;
 use lattice_protocol::ValidatorId;
 use lattice_rules::RATIO_RANGE_PPM;
 use maud::{Markup, html};

@@ -1,20 +1,15 @@
 //! Wording and HTML shared by the live page and the run report. `maud` escapes all text.
 
 use crate::plot;
+use lattice_api::wire::word;
 use lattice_protocol::{Alarm, Decision, Evidence, Finding, Rules, Verdict};
 use lattice_rules::{Claim, Side, judge};
 use maud::{Markup, html};
-use serde::Serialize;
 
 pub const STYLE: &str = include_str!("../assets/style.css");
 
 /// A verdict can slash hundreds. Beyond this many, its JSON has the rest.
 const SLASHED_ROWS: usize = 40;
-
-/// A plain enum's name, as in JSON.
-pub fn word(value: &impl Serialize) -> String {
-    serde_plain::to_string(value).expect("a unit variant has a name")
-}
 
 /// To about three digits, without trailing zeros.
 pub fn duration(us: u64) -> String {

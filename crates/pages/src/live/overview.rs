@@ -3,12 +3,13 @@
 use super::{Content, block_link, block_path, frame};
 use crate::{
     plot::{self, colour},
-    recent::{Recent, VERDICTS_PER_SHARD},
-    state::Api,
-    view::{alarm_badge, decision_badge, duration, figures, headings, ratio, word},
-    wire::{Status, ValidatorEntry},
+    view::{alarm_badge, decision_badge, duration, figures, headings, ratio},
 };
 use axum::{extract::State, response::Response};
+use lattice_api::{
+    Api, Recent, VERDICTS_PER_SHARD,
+    wire::{Status, ValidatorEntry, word},
+};
 use lattice_ledger::Ledger;
 use lattice_protocol::{Decision, Rules};
 use maud::{Markup, html};

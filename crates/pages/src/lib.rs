@@ -1,0 +1,8 @@
+//! What people look at: a validator's live pages, and the plots and HTML that they share with a
+//! run's report.
+
+mod live;
+pub mod plot;
+pub mod view;
+
+pub use live::routes;
