@@ -2,8 +2,8 @@
 
 use lattice_protocol::{Digest, PROTOCOL_VERSION, ValidatorId};
 
-/// Fits an MTU of 1500 with IPv6 and a tunnel's headers.
-pub const DATAGRAM_BYTES: usize = 1400;
+/// Fits the least MTU that IPv6 allows, 1,280, with the IPv6 and UDP headers.
+pub const DATAGRAM_BYTES: usize = 1232;
 pub const PAYLOAD_BYTES: usize = DATAGRAM_BYTES - ORIGIN_BYTES - PLACE_BYTES - TAG_BYTES;
 const ORIGIN_BYTES: usize = 8;
 const PLACE_BYTES: usize = 8;

@@ -154,7 +154,7 @@ fn a_flooder_is_held_to_its_allowance_and_costs_others_nothing() {
 fn unfinished_messages_displace_only_their_senders() {
     let ([mut us, mut flooder, mut honest], now) = (links(), Instant::now());
     let mut message = send(&mut honest, vec![7; 5000]);
-    let last = message.split_off(3);
+    let last = message.split_off(4);
     receive(&mut us, &message, now);
     for id in 0..10 {
         let indexes = 1..MAX_FRAGMENTS;
