@@ -6,7 +6,7 @@ use crate::{
     records::Records,
     scenario::{Event, Kind},
 };
-use lattice_api::view::word;
+use lattice_api::wire::word;
 use lattice_protocol::{Decision, Evidence, Role, ValidatorId, Verdict};
 use std::collections::{BTreeMap, BTreeSet};
 
