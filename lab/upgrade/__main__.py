@@ -1,0 +1,166 @@
+"""The command line: python -m lab.upgrade OLD NEW FOLDER."""
+
+import argparse
+import json
+import random
+import shutil
+import sys
+import time
+from pathlib import Path
+
+from checker import formats
+from checker.formats import Json
+from lab.upgrade.nodes import BrokenError, Nodes, eventually
+from lab.upgrade.traffic import Traffic
+
+INITIAL_STAKE = 1_000_000_000
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(
+        prog="python -m lab.upgrade",
+        description="Kill a network of an old build during a dispute, and restart it on a new one.",
+        epilog="Exit codes: 0 if nothing was lost or misjudged, 1 otherwise, 2 for bad input.",
+    )
+    top.add_argument("old", type=Path, help="the earlier release's lattice program")
+    top.add_argument("new", type=Path, help="today's")
+    top.add_argument(
+        "folder", type=Path, help="a new folder; what the old build left is in stored/"
+    )
+    top.add_argument("--validators", type=int, default=4)
+    top.add_argument("--seed", type=int, default=1, help="for the moments of the kills and starts")
+    top.add_argument("--calm", type=float, help="seconds before the lies [default: 2 to 60]")
+    return top
+
+
+def require(holds: bool, otherwise: str) -> None:
+    if not holds:
+        raise BrokenError(otherwise)
+
+
+def write_lines(path: Path, verdicts: list[Json]) -> None:
+    path.write_text("".join(json.dumps(verdict) + "\n" for verdict in verdicts))
+
+
+def without_proofs(verdicts: list[Json]) -> list[Json]:
+    return [verdict | {"proof": None} for verdict in verdicts]
+
+
+def kill_in_a_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random) -> list[Json]:
+    """Returns the verdicts that the old build had served."""
+    open_blocks = traffic.lie_until_disputed()
+    time.sleep(rng.uniform(0, 0.5) ** 2 * 4)
+    served, gap_s = nodes.history(0), rng.choice([0, 0, 0.01, 1]) / nodes.count
+    for validator in rng.sample(range(nodes.count), nodes.count):
+        nodes.kill(validator)
+        time.sleep(gap_s)
+    write_lines(nodes.folder / "verdicts.jsonl", served)
+    (nodes.folder / "blocks.json").write_text(json.dumps(open_blocks))
+    shutil.copytree(nodes.folder, nodes.folder.parent / "stored")
+    return served
+
+
+def check_verdicts(verdicts: list[Json], traffic: Traffic) -> None:
+    for verdict in verdicts:
+        place, slashed = formats.place(verdict), verdict["slashed"]
+        is_right = (verdict["decision"] == "accept") == traffic.is_good[place]
+        require(is_right or "penalties" not in verdict, f"the wrong decision on {place}")
+        require(set(slashed) <= set(traffic.liars), f"{place} slashes the honest: {slashed}")
+    are_new = ["penalties" in verdict for verdict in verdicts]
+    require(are_new == sorted(are_new) and are_new[-1], "the protocols are out of order")
+
+
+def check_stakes(nodes: Nodes, verdicts: list[Json], liars: range) -> None:
+    stakes = [INITIAL_STAKE] * nodes.count
+    for verdict in verdicts:
+        for liar in verdict["slashed"]:
+            stakes[liar] -= stakes[liar] // (10 if verdict["decision"] == "accept" else 1)
+    validators = nodes.get(0, "/v1/validators")["validators"]
+    require([own["stake"] for own in validators] == stakes, f"the stakes are not {stakes}")
+    for own in validators[: liars.start]:
+        require(not own["benched"] and not own["double_report"], f"an honest validator is {own}")
+
+
+def await_verdicts(nodes: Nodes, traffic: Traffic) -> list[Json]:
+    traffic.is_over.set()
+    traffic.producer.join()
+    time.sleep(3)
+    eventually("every verdict", lambda: nodes.get(0, "/v1/blocks")["blocks"] == [] or None)
+    verdicts = nodes.history(0)
+    lost = traffic.logged - set(map(formats.place, verdicts))
+    require(not lost, f"logged blocks have no verdict: {lost}")
+    return verdicts
+
+
+def check_history(nodes: Nodes, validator: int, verdicts: list[Json]) -> None:
+    nodes.get(validator, "/v1/verdicts/{}/{}".format(*formats.place(verdicts[-1])))
+    own = nodes.history(validator)[: len(verdicts)]
+    require(without_proofs(own) == without_proofs(verdicts), f"{validator} has other verdicts")
+    write_lines(nodes.folder / "proved.jsonl", own)
+    nodes.run("verify proved.jsonl")
+
+
+def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Json:
+    rng, everyone = random.Random(arguments.seed), range(nodes.count)
+    for validator in everyone:
+        nodes.start(validator)
+    nodes.get(0, "/health")
+    traffic.producer.start()
+    time.sleep(arguments.calm or rng.uniform(2, 60))
+    served = kill_in_a_dispute(nodes, traffic, rng)
+
+    nodes.lattice, gap_s = str(arguments.new.absolute()), rng.choice([0, 1, 20]) / nodes.count
+    for validator in rng.sample(everyone, nodes.count):
+        time.sleep(gap_s)
+        nodes.start(validator)
+    started = time.monotonic()
+    for validator in everyone:
+        nodes.get(validator, "/health")
+    ready_s = time.monotonic() - started
+    time.sleep(5)
+
+    verdicts = await_verdicts(nodes, traffic)
+    nodes.run("verify verdicts.jsonl")
+    require(without_proofs(verdicts[: len(served)]) == without_proofs(served), "a verdict changed")
+    check_verdicts(verdicts, traffic)
+    check_stakes(nodes, verdicts, traffic.liars)
+    emptied = rng.choice(everyone)
+    nodes.kill(emptied)
+    shutil.rmtree(nodes.folder / f"data{emptied}")
+    nodes.start(emptied)
+    for validator in everyone:
+        check_history(nodes, validator, verdicts)
+
+    stopped_us = json.loads((nodes.folder / "blocks.json").read_text())["time_us"]
+    carried = [own for own in verdicts if "penalties" in own and own["logged_us"] <= stopped_us]
+    return {
+        "old_verdicts": sum("penalties" not in verdict for verdict in verdicts),
+        "blocks_carried": len(carried),
+        "disputes_carried": sum(verdict["disputed"] for verdict in carried),
+        "ready_s": round(ready_s, 1),
+    }
+
+
+def main() -> int:
+    command_line = parser()
+    arguments = command_line.parse_args()
+    if arguments.folder.exists():
+        command_line.error(f"{arguments.folder} exists")
+    (arguments.folder / "live").mkdir(parents=True)
+    count = arguments.validators
+    nodes = Nodes(str(arguments.old.absolute()), arguments.folder / "live", count)
+    liars = range(count - (count - 1) // 3, count)
+    traffic = Traffic(nodes, liars, random.Random(arguments.seed))
+    try:
+        print(json.dumps(upgrade(nodes, traffic, arguments)))
+    except BrokenError as broken:
+        print(f"broken: {broken}")
+        return 1
+    finally:
+        traffic.is_over.set()
+        for validator in list(nodes.processes):
+            nodes.kill(validator)
+    return 0
+
+
+sys.exit(main())

@@ -1,0 +1,69 @@
+"""Good and invalid blocks, and false reports on them, signed with the network's key files."""
+
+import json
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from checker import formats
+from checker.formats import Json, Place
+from lab.upgrade.nodes import SHARDS, BrokenError, Nodes, eventually
+
+BLOCK_GAP_S = 0.8
+UNITS = 100_000_000
+"""About a quarter of a second, so that a liar's report comes before its own node's."""
+
+
+class Traffic:
+    def __init__(self, nodes: Nodes, liars: range, rng: random.Random) -> None:
+        self.nodes, self.liars, self.rng = nodes, liars, rng
+        self.network = formats.network_id(json.loads((nodes.folder / "genesis.json").read_text()))
+        self.is_good: dict[Place, bool] = {}
+        self.logged: set[Place] = set()
+        self.is_over = threading.Event()
+        self.producer = threading.Thread(target=self.produce)
+
+    def produce(self) -> None:
+        with ThreadPoolExecutor(64) as pool:
+            while not self.is_over.wait(BLOCK_GAP_S):
+                slot, shard = divmod(len(self.is_good), SHARDS)
+                self.is_good[shard, slot] = self.rng.random() < 0.7
+                pool.submit(self.submit, (shard, slot), self.rng.randrange(self.nodes.count))
+
+    def submit(self, place: Place, via: int) -> None:
+        shard, slot = place
+        block = f"--key shard{shard}.key --slot {slot} --units {UNITS}"
+        result = "" if self.is_good[place] else f"--result {bytes(32).hex()}"
+        sending = f"--no-wait --timeout 3s --node {self.nodes.address(via)}"
+        try:
+            self.nodes.run(f"submit {block} {result} {sending}")
+        except BrokenError:
+            return
+        self.logged.add(place)
+
+    def lie_until_disputed(self) -> Json:
+        """Returns the open blocks, as they were served with a dispute among them."""
+        return eventually("a dispute", self.lie_once)
+
+    def lie_once(self) -> Json:
+        via = self.rng.randrange(self.nodes.count)
+        served = self.nodes.get(via, "/v1/blocks")
+        if any(block["phase"] == "disputed" for block in served["blocks"]):
+            return served
+        for block in served["blocks"]:
+            lie = self.lie(self.rng.choice(self.liars), block)
+            threading.Thread(target=self.nodes.ask, args=(via, "/v1/reports", lie)).start()
+        return None
+
+    def lie(self, liar: int, block: Json) -> Json:
+        """Objects to a good block, and vouches for a bad one."""
+        finding = "invalid" if self.is_good[formats.place(block)] else "valid"
+        reading = {"finding": finding, "time_us": 250_000, "ratio_ppm": 10**6, "probe_ns": 20_000}
+        message = {"validator": liar, "block": formats.reference(block), "reading": reading}
+        secret = json.loads((self.nodes.folder / f"v{liar}.key").read_text())["secret"]
+        seed = formats.sha256(b"lattice-signing-key" + bytes.fromhex(secret))
+        signed_bytes = formats.signed_bytes(self.network, message)
+        signature = Ed25519PrivateKey.from_private_bytes(seed).sign(signed_bytes)
+        return {"message": message, "signature": signature.hex()}
