@@ -7,6 +7,7 @@
 
 use lattice_execution::{CpuShare, Executor, LocalError, Output, Worker, spawn};
 use lattice_ledger::Ledger;
+use lattice_planner::Planner;
 use lattice_protocol::{Block, Digest, Entry, Hello, HexBytes, Pass, Report, Rules, Secret};
 use std::{
     error::Error,
@@ -73,15 +74,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     let producer = Secret::test_producer(0, 0);
     let mut entries = Vec::from([right, wrong].map(|b| Entry::Block(producer.sign(&network, b))));
 
-    let start = Instant::now();
+    let (start, mut planner) = (Instant::now(), Planner::default());
     while ledger.verdict_count() < 2 {
         let (now_us, beacon) = (start.elapsed().as_micros() as u64, HexBytes(rand::random()));
-        for verdict in ledger.apply(now_us, &beacon, &std::mem::take(&mut entries)).verdicts {
+        let effects = ledger.apply(now_us, &beacon, &std::mem::take(&mut entries));
+        planner.follow(&ledger, &effects);
+        for verdict in effects.verdicts {
             println!("slot {}: {:?}", verdict.slot, verdict.decision);
         }
         std::thread::sleep(Duration::from_millis(20));
         for (validator, worker, outputs) in &mut lanes {
-            worker.observe(&ledger);
+            worker.observe(&ledger, &planner);
             while let Ok(output) = outputs.try_recv() {
                 entries.push(sign(*validator, output, &network, ledger.now_us()));
             }

@@ -1,7 +1,7 @@
 //! One block's execution, which may be interrupted and may serve several duties in turn.
 
 use crate::{LocalError, Meter};
-use lattice_ledger::{Call, Duty, DutyKind};
+use lattice_planner::{Duty, DutyKind, Priority};
 use lattice_protocol::{Finding, Reading, Rules};
 
 /// The lane looks at its agenda this often.
@@ -29,7 +29,7 @@ impl<R> Job<R> {
     pub fn carry_over(self, duty: Duty) -> Self {
         // A seat's report must not claim more time than has passed since it was drawn (C6).
         let was_early = self.duty.kind == DutyKind::HeadStart;
-        let is_newly_seated = was_early && duty.call == Call::Seated;
+        let is_newly_seated = was_early && duty.priority == Priority::Seated;
         if is_newly_seated || (self.settled && self.duty.kind != duty.kind) {
             return Self::new(duty);
         }
@@ -42,9 +42,9 @@ impl<R> Job<R> {
     }
 
     pub fn needs_lane(&self) -> bool {
-        let is_parked = match self.duty.call {
-            Call::Early => self.held.is_some(),
-            Call::Unasked => self.execution.is_none(),
+        let is_parked = match self.duty.priority {
+            Priority::Early => self.held.is_some(),
+            Priority::IfBegun => self.execution.is_none(),
             _ => false,
         };
         !self.settled && !is_parked

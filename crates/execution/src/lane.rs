@@ -5,7 +5,7 @@ use crate::{
     gauge::Gauge,
     job::{Execution, Job, Ratio},
 };
-use lattice_ledger::{Agenda, Call, Duty, DutyKind};
+use lattice_planner::{Agenda, Duty, DutyKind, Priority};
 use lattice_protocol::{BlockRef, Reading, Rules};
 use std::collections::VecDeque;
 
@@ -72,22 +72,6 @@ enum Doubt {
     Local(#[from] LocalError),
 }
 
-/// The lane's order of work, first to last.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Tier {
-    /// Its reading only has to be sent.
-    Ready,
-    Urgent,
-    Routine,
-    /// Routine, but already longer than a good block should be.
-    Overlong,
-    Booked,
-    /// A check that has refuted the backers. It needs only one idle checker to reach the timeout.
-    Runaway,
-    Spare,
-    Early,
-}
-
 impl<M: Meter> Lane<M> {
     pub fn new(mut meter: M, rules: Rules) -> Self {
         Self {
@@ -106,22 +90,14 @@ impl<M: Meter> Lane<M> {
         self.gauge.probe_ns()
     }
 
-    fn tier(&self, job: &Job<M::Run>) -> Tier {
+    /// The least goes first: `None` is a reading that only has to be sent.
+    fn order(&self, job: &Job<M::Run>) -> Option<(Priority, u64)> {
         let has_run = |estimate_us| {
             let ratio = ratio(&job.duty, &self.gauge);
             let time_us = job.execution.as_ref().map_or(0, |execution| execution.time_us);
             time_us > 0 && ratio.is_ok_and(|ratio| time_us > ratio.time_us(estimate_us))
         };
-        match job.duty.call {
-            _ if job.held.is_some() => Tier::Ready,
-            Call::Urgent => Tier::Urgent,
-            Call::Seated if !has_run(self.rules.back_limit_us) => Tier::Routine,
-            Call::Seated if !has_run(self.rules.refuting_us()) => Tier::Overlong,
-            Call::Seated if job.duty.kind == DutyKind::Check => Tier::Runaway,
-            Call::Seated | Call::Booked => Tier::Booked,
-            Call::Spare | Call::Unasked => Tier::Spare,
-            Call::Early => Tier::Early,
-        }
+        job.held.is_none().then(|| job.duty.order(&self.rules, has_run))
     }
 
     fn work_on(&mut self, index: usize) -> Turn {
@@ -240,8 +216,7 @@ impl<M: Meter> Schedule for Lane<M> {
             return Some(Output::Hello { probe_ns: self.probe_ns() }.into());
         }
         let waiting = self.jobs.iter().enumerate().filter(|(_, job)| job.needs_lane());
-        let Some((index, _)) = waiting.min_by_key(|(_, job)| (self.tier(job), job.duty.rank))
-        else {
+        let Some((index, _)) = waiting.min_by_key(|(_, job)| self.order(job)) else {
             self.gauge.note_idle();
             return None;
         };

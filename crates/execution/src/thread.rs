@@ -1,7 +1,8 @@
 //! The lane's thread.
 
 use crate::{CpuShare, Executor, Lane, LaneFigures, LaneStats, Output, Schedule, Stopwatch};
-use lattice_ledger::{Agenda, Ledger};
+use lattice_ledger::Ledger;
+use lattice_planner::{Agenda, Planner};
 use lattice_protocol::{Rules, ValidatorId};
 use std::{
     io,
@@ -16,8 +17,8 @@ const NICENESS: i32 = 5;
 
 /// The node's view of whatever executes blocks for it.
 pub trait Worker: Send {
-    /// Called on the core thread with each new notarized ledger.
-    fn observe(&mut self, ledger: &Ledger);
+    /// Called on the core thread with each new notarized ledger, and the plan for it.
+    fn observe(&mut self, ledger: &Ledger, planner: &Planner);
 }
 
 /// Starts a validator's lane. It ends when the worker or the receiver of `outputs` is dropped, and
@@ -104,8 +105,8 @@ struct Handle {
 }
 
 impl Worker for Handle {
-    fn observe(&mut self, ledger: &Ledger) {
-        let agenda = Some(ledger.agenda(self.me));
+    fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
+        let agenda = Some(planner.agenda(ledger, self.me));
         if agenda != self.latest {
             self.mailbox.lock().agenda = agenda.clone();
             self.mailbox.changed.notify_one();

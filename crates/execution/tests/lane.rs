@@ -4,7 +4,7 @@ mod bench;
 
 use bench::{Bench, SECOND, duty};
 use lattice_execution::{Output, Schedule};
-use lattice_ledger::{Agenda, Call, Duty, DutyKind::*};
+use lattice_planner::{Agenda, Duty, DutyKind::*, Priority};
 use lattice_protocol::{Finding, HexBytes};
 
 fn shallow(units: u64) -> Duty {
@@ -120,11 +120,11 @@ fn a_run_past_a_lowered_depth_is_reported_at_once() {
 
 #[test]
 fn calls_are_served_in_order_whatever_their_rank() {
-    let on_call = |call, slot| Duty { call, ..duty(Dispute, slot, 500_000) };
-    let (runaway, booked) = (duty(Check, 1, 5 * SECOND), on_call(Call::Booked, 2));
+    let on_call = |priority, slot| Duty { priority, ..duty(Dispute, slot, 500_000) };
+    let (runaway, booked) = (duty(Check, 1, 5 * SECOND), on_call(Priority::Booked, 2));
     let mut bench = Bench::with(&[runaway]);
     bench.run_for(3 * SECOND);
-    let (spare, urgent) = (on_call(Call::Spare, 0), on_call(Call::Urgent, 4));
+    let (spare, urgent) = (on_call(Priority::Spare, 0), on_call(Priority::Urgent, 4));
     bench.assign(&[spare, runaway, booked, duty(Check, 3, 500_000), urgent]);
     let slot = |output| match output {
         Output::Report(block, _) => block.slot,
@@ -181,7 +181,7 @@ fn a_machine_too_slow_to_count_stays_silent() {
 }
 
 fn early(units: u64) -> Duty {
-    Duty { kind: HeadStart, call: Call::Early, ..shallow(units) }
+    Duty { kind: HeadStart, priority: Priority::Early, ..shallow(units) }
 }
 
 #[test]
@@ -189,7 +189,10 @@ fn a_head_start_is_reported_only_in_the_dispute_and_then_before_any_other_work()
     for (units, finding) in [(u64::MAX, Finding::Unfinished), (2_500_000, Finding::Valid)] {
         let mut bench = Bench::with(&[early(units)]);
         assert_eq!(bench.drain(), []);
-        bench.assign(&[duty(Check, 1, 300_000), Duty { call: Call::Unasked, ..shallow(units) }]);
+        bench.assign(&[
+            duty(Check, 1, 300_000),
+            Duty { priority: Priority::IfBegun, ..shallow(units) },
+        ]);
         let turn = bench.lane.turn().unwrap();
         let Some(Output::Report(_, reading)) = turn.output else { panic!("{turn:?}") };
         assert_eq!((reading.finding, reading.estimate_us()), (finding, 2_500_000));
@@ -207,7 +210,7 @@ fn a_head_start_goes_on_if_the_dispute_is_deeper() {
 
 #[test]
 fn a_head_start_waits_for_all_other_work() {
-    let spare = Duty { call: Call::Spare, ..duty(Dispute, 1, 300_000) };
+    let spare = Duty { priority: Priority::Spare, ..duty(Dispute, 1, 300_000) };
     assert_eq!(Bench::with(&[early(u64::MAX), spare]).run_for(300_000).len(), 1);
 }
 
@@ -253,7 +256,7 @@ fn a_head_start_uses_up_none_of_the_attempts_in_the_dispute() {
 
 #[test]
 fn a_lane_that_is_not_asked_finishes_a_run_but_begins_none() {
-    let unasked = Duty { call: Call::Unasked, ..shallow(u64::MAX) };
+    let unasked = Duty { priority: Priority::IfBegun, ..shallow(u64::MAX) };
     let mut bench = Bench::with(&[unasked]);
     assert_eq!((bench.drain(), bench.held_us), (vec![], 0));
     bench.assign(&[early(u64::MAX)]);

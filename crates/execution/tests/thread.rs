@@ -2,6 +2,7 @@
 
 use lattice_execution::{CpuShare, Executor, LocalError, Output, Worker, Workload, spawn};
 use lattice_ledger::Ledger;
+use lattice_planner::Planner;
 use lattice_protocol::{Block, HexBytes, Rules};
 use tokio::sync::mpsc::channel;
 
@@ -9,7 +10,7 @@ use tokio::sync::mpsc::channel;
 fn a_new_lane_says_hello_and_ends_with_its_worker() {
     let (sender, mut outputs) = channel(8);
     let (mut worker, stats) = spawn(0, Rules::default(), Workload, CpuShare::FULL, sender).unwrap();
-    worker.observe(&Ledger::new(&Rules::default()));
+    worker.observe(&Ledger::new(&Rules::default()), &Planner::default());
     assert!(matches!(outputs.blocking_recv(), Some(Output::Hello { probe_ns: 1.. })));
     assert!(stats.snapshot().cpu_ns > 0);
     drop(worker);
@@ -42,6 +43,6 @@ impl Executor for Broken {
 fn a_panic_in_the_executor_closes_the_outputs() {
     let (sender, mut outputs) = channel(8);
     let (mut worker, _) = spawn(0, Rules::default(), Broken, CpuShare::FULL, sender).unwrap();
-    worker.observe(&Ledger::new(&Rules::default()));
+    worker.observe(&Ledger::new(&Rules::default()), &Planner::default());
     assert_eq!(outputs.blocking_recv(), None);
 }

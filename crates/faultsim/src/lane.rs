@@ -1,7 +1,8 @@
 //! The real [`Lane`] on a machine where a block takes as many microseconds as it has units.
 
 use lattice_execution::{Lane, LocalError, Meter, Output, Schedule, Slice, Worker};
-use lattice_ledger::{Agenda, DutyKind, Ledger};
+use lattice_ledger::Ledger;
+use lattice_planner::{Agenda, DutyKind, Planner};
 use lattice_protocol::{Block, HexBytes, Rules, ValidatorId};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
@@ -48,8 +49,8 @@ struct CarelessBacker {
 }
 
 impl Worker for CarelessBacker {
-    fn observe(&mut self, ledger: &Ledger) {
-        let mut agenda = ledger.agenda(self.me);
+    fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
+        let mut agenda = planner.agenda(ledger, self.me);
         for duty in agenda.duties.iter_mut().filter(|duty| duty.kind == DutyKind::Back) {
             duty.block.units = duty.block.units.min(VOUCHED_US);
             duty.block.result = RIGHT_RESULT;

@@ -241,7 +241,7 @@ impl<'a> World<'a> {
         let blocks = self.clients.blocks.len() as u64;
         self.plan.healed.iter().all(|&index| {
             let takes_part = |node: &Handle| {
-                node.is_ready() && !node.settled().ledger.agenda(node.validator()).hello_due
+                node.is_ready() && !node.settled().ledger.awaits_hello(node.validator())
             };
             self.readers[index].verdicts == blocks
                 && self.machines[index].serving().is_some_and(|p| takes_part(&p.handle))

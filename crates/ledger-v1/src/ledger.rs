@@ -21,7 +21,7 @@ pub struct Ledger {
     pub roster: Roster,
     pub ratios: Ratios,
     pub(crate) workplan: Arc<Workplan>,
-    pub(crate) offences: Arc<Offences>,
+    pub offences: Arc<Offences>,
     pub alarms: Arc<Vec<AlarmRecord>>,
 }
 

@@ -42,7 +42,7 @@ pub struct Dispute {
     /// The end of its window.
     pub deadline_us: u64,
     /// When the missing reports ceased to matter to its parties.
-    pub settled_us: Option<u64>,
+    pub decided_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use crate::{Dispute, Effects, Ledger, OpenBlock, Phase, SECOND_US, Validator};
 use lattice_protocol::BlockRef;
 use lattice_rules::{Bounds, Claim};
 
-/// How long stragglers get once the outcome is settled, so that lying witnesses are caught too.
+/// How long stragglers get once the outcome is decided, so that lying witnesses are caught too.
 /// While another dispute is open, they have better things to do.
 const STRAGGLER_WAIT_US: u64 = SECOND_US;
 
@@ -13,14 +13,14 @@ impl Ledger {
         let open = &self.open[&(block.shard, block.slot)];
         let Phase::Disputed(mut dispute) = open.phase else { return };
         let all_reported = open.evidence.len() == usize::from(self.rules.validators);
-        let settled_us =
-            self.is_settled(open, &dispute).then(|| dispute.settled_us.unwrap_or(self.now_us));
+        let decided_us =
+            self.is_decided(open, &dispute).then(|| dispute.decided_us.unwrap_or(self.now_us));
         let wait_us = if self.open_disputes() == 1 { STRAGGLER_WAIT_US } else { 0 };
-        let waited = settled_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
+        let waited = decided_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
         if all_reported || waited || self.now_us >= dispute.deadline_us {
             self.close_dispute(block, effects);
-        } else if settled_us != dispute.settled_us {
-            dispute.settled_us = settled_us;
+        } else if decided_us != dispute.decided_us {
+            dispute.decided_us = decided_us;
             self.open_mut(block).phase = Phase::Disputed(dispute);
         }
     }
@@ -41,7 +41,7 @@ impl Ledger {
     ///
     /// More reports only draw the bounds in. They are tightest if every missing report is extreme,
     /// which lowers each quantile's rank among the present reports by the number missing.
-    fn is_settled(&self, open: &OpenBlock, dispute: &Dispute) -> bool {
+    fn is_decided(&self, open: &OpenBlock, dispute: &Dispute) -> bool {
         let (rules, quorum) = (&self.rules, self.rules.quorum());
         if open.evidence.len() < quorum {
             return false;

@@ -1,12 +1,15 @@
 //! The state, and the order in which a height changes it.
 
 use crate::{
-    AlarmRecord, Offence, OpenBlock, Standing, Validator, admission::Action, alarms::Alarms,
-    offences::Offences, ratios::Ratios, roster::Roster, shard::Shard, sharing::Workplan,
+    AlarmRecord, Dispute, Offence, OpenBlock, Standing, Validator, admission::Action,
+    alarms::Alarms, offences::Offences, ratios::Ratios, roster::Roster, shard::Shard,
 };
-use lattice_protocol::{BlockRef, Digest, Entry, Evidence, Rules, Verdict};
+use lattice_protocol::{BlockRef, Digest, Entry, Evidence, Rules, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
+
+/// The most that one height may hold: about 20 ms of signature checks.
+pub const MAX_ENTRIES: usize = 1500;
 
 /// Cheap to clone: the large parts are shared until written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +23,6 @@ pub struct Ledger {
     pub(crate) open: BTreeMap<(u16, u32), Arc<OpenBlock>>,
     pub(crate) roster: Roster,
     pub(crate) ratios: Ratios,
-    pub(crate) workplan: Arc<Workplan>,
     pub(crate) offences: Arc<Offences>,
     pub(crate) alarms: Arc<Alarms>,
 }
@@ -49,7 +51,6 @@ impl Ledger {
             open: BTreeMap::new(),
             roster: Roster::new(rules),
             ratios: Ratios::new(rules),
-            workplan: Arc::new(Workplan::new(rules)),
             offences: Arc::default(),
             alarms: Arc::default(),
         }
@@ -70,7 +71,6 @@ impl Ledger {
         }
         self.advance_reference(&mut effects);
         self.advance_blocks(beacon, &mut effects);
-        self.share_work(&effects);
         effects
     }
 
@@ -131,6 +131,20 @@ impl Ledger {
     /// Indexed by validator.
     pub fn validators(&self) -> &[Validator] {
         self.roster.validators()
+    }
+
+    pub fn validator(&self, id: ValidatorId) -> &Validator {
+        &self.validators()[usize::from(id)]
+    }
+
+    /// Whether a hello from this validator would count now.
+    pub fn awaits_hello(&self, id: ValidatorId) -> bool {
+        self.validator(id).hello_from_us().is_some_and(|from_us| from_us <= self.now_us)
+    }
+
+    /// The open disputes, by shard and slot.
+    pub fn disputes(&self) -> impl Iterator<Item = (&OpenBlock, Dispute)> + Clone {
+        self.open_blocks().filter_map(|open| Some((open, *open.dispute()?)))
     }
 
     /// Blocks without a verdict, by shard and slot.

@@ -6,14 +6,10 @@
 //! Call [`Ledger::apply`] once for each height, with or without entries. Everything else only reads.
 
 mod admission;
-mod agenda;
 mod alarms;
 mod block;
 mod closing;
-mod demand;
 mod draw_sizes;
-mod forecast;
-mod head_start;
 mod ledger;
 mod lifecycle;
 mod offences;
@@ -21,14 +17,12 @@ mod ratios;
 mod roster;
 mod settlement;
 mod shard;
-mod sharing;
 mod suspicion;
 
 pub use admission::{ROUTINE_BLOCKS_MAX, Refusal, Standing};
-pub use agenda::{Agenda, Call, Duty, DutyKind};
 pub use alarms::{AlarmKind, AlarmRecord};
 pub use block::{Answer, Dispute, OpenBlock, Phase, Seat};
-pub use ledger::{Effects, Ledger};
+pub use ledger::{Effects, Ledger, MAX_ENTRIES};
 pub use offences::{Offence, OffenceKind};
 pub use roster::{Absence, BenchCause, INITIAL_STAKE, Validator};
 

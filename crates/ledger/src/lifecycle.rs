@@ -145,7 +145,7 @@ impl Ledger {
         let window_end_us = opened_us + self.rules.window_us;
         let open = self.open_mut(block);
         let deadline_us = window_end_us.min(open.logged_us + AGE_LIMIT_US);
-        open.phase = Phase::Disputed(Dispute { number, opened_us, deadline_us, settled_us: None });
+        open.phase = Phase::Disputed(Dispute { number, opened_us, deadline_us, decided_us: None });
         effects.opened.push(*block);
     }
 }

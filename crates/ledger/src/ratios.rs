@@ -73,7 +73,7 @@ impl Ledger {
         self.ratios.calibration(validator, self.ratios.reference())
     }
 
-    pub(crate) fn calibration_for(&self, open: &OpenBlock, me: ValidatorId) -> Option<Calibration> {
+    pub fn calibration_for(&self, open: &OpenBlock, me: ValidatorId) -> Option<Calibration> {
         self.ratios.calibration(me, open.reference_probe)
     }
 

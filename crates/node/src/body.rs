@@ -1,6 +1,7 @@
 //! The entries of one height, as they travel and are stored.
 
 use bytes::Bytes;
+use lattice_ledger::MAX_ENTRIES;
 use lattice_protocol::{
     Beacon, BlockRef, Committee, Digest, Entry, Reading, Report, Secret, Signature, Signed,
     ValidatorId,
@@ -8,20 +9,7 @@ use lattice_protocol::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// About 20 ms of signature checks.
-pub const MAX_ENTRIES: usize = 1500;
 pub const MAX_BODY_BYTES: usize = 256 << 10;
-/// Enough for two seconds of routine entries on 40 shards.
-const LEAST_ENTRY_LIMIT: usize = 600;
-/// Well inside the timeout for a notarization.
-const SLOWEST_HEIGHT_US: u64 = 1_500_000;
-
-/// How many entries a leader should take after a height that had this limit and took `step_us`. A
-/// batch that the voters cannot check in time is abandoned, and all their work on it is lost.
-pub fn next_entry_limit(limit: usize, step_us: u64) -> usize {
-    let affordable = limit as u64 * SLOWEST_HEIGHT_US / step_us.max(1);
-    (affordable as usize).min(limit + limit / 4).clamp(LEAST_ENTRY_LIMIT, MAX_ENTRIES)
-}
 
 pub struct Body {
     beacon: Beacon,

@@ -14,8 +14,6 @@ mod log_time;
 mod message;
 mod node;
 mod outbox;
-mod pace;
-mod pool;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -24,4 +22,3 @@ pub use error::NodeError;
 pub use handle::{Applied, Busy, Handle, Settled, Stats};
 pub use message::{Fetch, Fetched, Message, Tap};
 pub use node::{Node, Setup, start};
-pub use pace::pace;

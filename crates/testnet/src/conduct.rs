@@ -16,7 +16,8 @@ use lattice_execution::{
     CpuShare, Lane, LaneFigures, LaneStats, Meter, Output, Schedule, Stopwatch, Turn, Worker,
     spawn_schedule,
 };
-use lattice_ledger::{Agenda, Duty, DutyKind, Ledger};
+use lattice_ledger::Ledger;
+use lattice_planner::{Agenda, Duty, DutyKind, Planner};
 use lattice_protocol::{BlockRef, Finding, Reading, Rules, ValidatorId};
 use std::{io, sync::Arc};
 use tokio::sync::mpsc::Sender;
@@ -44,9 +45,9 @@ struct Plotter<W> {
 }
 
 impl<W: Worker> Worker for Plotter<W> {
-    fn observe(&mut self, ledger: &Ledger) {
+    fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         self.objections.observe(ledger);
-        self.lane.observe(ledger);
+        self.lane.observe(ledger, planner);
     }
 }
 

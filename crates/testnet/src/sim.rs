@@ -23,6 +23,7 @@ use crate::{
 use client::Client;
 use faults::{Condition, conditions};
 use lattice_ledger::{Effects, Ledger};
+use lattice_planner::Planner;
 use lattice_protocol::Entry;
 use log::Log;
 use std::{
@@ -77,9 +78,10 @@ pub fn simulate_with(
     let (mut log, mut client) = (Log::new(&plan), Client::new(&plan));
     let mut unsent = plan.blocks_by_due_time().into_iter().peekable();
 
-    let step_after = |ledger: &Ledger| {
-        micros(timing.height_interval.unwrap_or_else(|| lattice_node::pace(ledger)))
-    };
+    let mut planner = Planner::default();
+    let settings = planner.settings;
+    let step_after =
+        |ledger: &Ledger| micros(timing.height_interval.unwrap_or_else(|| settings.pace(ledger)));
     let (mut step_us, round_us) = (step_after(&log.ledger), micros(timing.vote_round));
     let end_us = START_US + micros(plan.scenario.duration + VERDICT_LIMIT);
     let mut now_us = 0;
@@ -93,6 +95,7 @@ pub fn simulate_with(
         let conditions = conditions(&plan, since_start(now_us));
         log.forget(|id| conditions[usize::from(id)].crashed.is_some_and(|disk| disk != Disk::Kept));
         if let Some(effects) = log.extend(now_us, step_us, &conditions) {
+            planner.follow(&log.ledger, &effects);
             objections.observe(&log.ledger);
             watch(&log.ledger, &effects);
             client.note(since_start(now_us + 2 * round_us), effects);
@@ -105,7 +108,7 @@ pub fn simulate_with(
                 tamper(&ledger, &mut entry);
                 log.send(at_us, entry, condition);
             };
-            validator.work(&ledger, condition, span_us, set_time, send);
+            validator.work((&ledger, &planner), condition, span_us, set_time, send);
         }
         now_us += step_us;
     }

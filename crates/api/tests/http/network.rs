@@ -27,8 +27,8 @@ struct Greeter {
 }
 
 impl Worker for Greeter {
-    fn observe(&mut self, ledger: &Ledger) {
-        let is_due = ledger.agenda(self.me).hello_due;
+    fn observe(&mut self, ledger: &Ledger, _: &lattice_planner::Planner) {
+        let is_due = ledger.awaits_hello(self.me);
         if is_due && !self.was_due {
             self.outputs.try_send(Output::Hello { probe_ns: 1_000_000 }).unwrap();
         }

@@ -1,7 +1,7 @@
 //! A lane on a machine that does what a test tells it.
 
 use lattice_execution::{Lane, LocalError, Meter, Output, Schedule, Slice};
-use lattice_ledger::{Agenda, Call, Duty, DutyKind};
+use lattice_planner::{Agenda, Duty, DutyKind, Priority};
 use lattice_protocol::{Block, HexBytes, Reading, Rules};
 use lattice_rules::{Calibration, Log2, calibration::Profile};
 use std::{
@@ -21,7 +21,7 @@ pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
         block,
         reference: block.reference(),
         kind,
-        call: if kind == DutyKind::Dispute { Call::Booked } else { Call::Seated },
+        priority: if kind == DutyKind::Dispute { Priority::Booked } else { Priority::Seated },
         depth_us,
         reach_us: depth_us,
         rank: slot.into(),

@@ -92,10 +92,10 @@ fn late_hellos_correct_the_reference_but_not_under_an_open_block() {
     net.log(&[0, 1, 2, 3].map(|v| net.hello(v, PROBE_NS * if v < 2 { 1 } else { 4 })));
     let (block, _) = net.backed();
     let checker = net.checkers(block)[0];
-    let before = net.ledger.agenda(checker);
+    let before = net.agenda(checker);
     net.greet([4, 5]);
     assert_near(reference(&net), 1.0);
-    assert_eq!(net.ledger.agenda(checker), before);
+    assert_eq!(net.agenda(checker), before);
     assert_near(before.duties[0].calibration.reference.scale(1) as f64, 2e6);
 }
 

@@ -1,5 +1,6 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, BenchCause, Call, DutyKind, INITIAL_STAKE};
+use lattice_ledger::{AlarmKind, BenchCause, INITIAL_STAKE};
+use lattice_planner::{DutyKind, Priority};
 use lattice_protocol::*;
 
 #[test]
@@ -28,8 +29,8 @@ fn everyone_who_has_not_reported_is_asked_to() {
     let mut net = Net::new(30, 3, 5);
     let (block, ..) = net.disputed();
     let is_asked = |&v: &ValidatorId| {
-        let duties = net.ledger.agenda(v).duties;
-        duties.iter().any(|duty| duty.kind == DutyKind::Dispute && duty.call <= Call::Spare)
+        let duties = net.agenda(v).duties;
+        duties.iter().any(|duty| duty.kind == DutyKind::Dispute && duty.priority <= Priority::Spare)
     };
     assert_eq!((0..30).filter(is_asked).collect::<Vec<_>>(), net.unreported(block));
 }

@@ -1,6 +1,7 @@
 //! A ledger with shorthand for feeding it. Signatures are blank, since it does not check them.
 
 use lattice_ledger::{Answer, Effects, Ledger, OpenBlock, Seat, Standing};
+use lattice_planner::{Agenda, Planner};
 use lattice_protocol::*;
 
 pub const SECOND: u64 = 1_000_000;
@@ -40,6 +41,7 @@ pub fn rules(validators: u16, backers: u16, checkers: u16) -> Rules {
 
 pub struct Net {
     pub ledger: Ledger,
+    planner: Planner,
     next_slot: u32,
 }
 
@@ -47,7 +49,7 @@ impl Net {
     /// No one has said hello.
     pub fn cold(rules: Rules) -> Self {
         rules.validate().unwrap();
-        Self { ledger: Ledger::new(&rules), next_slot: 0 }
+        Self { ledger: Ledger::new(&rules), planner: Planner::default(), next_slot: 0 }
     }
 
     pub fn new(validators: u16, backers: u16, checkers: u16) -> Self {
@@ -67,7 +69,13 @@ impl Net {
 
     pub fn after(&mut self, step_us: u64, entries: &[Entry]) -> Effects {
         let now_us = self.ledger.now_us() + step_us;
-        self.ledger.apply(now_us, &Digest::of(&[&now_us.to_be_bytes()]), entries)
+        let effects = self.ledger.apply(now_us, &Digest::of(&[&now_us.to_be_bytes()]), entries);
+        self.planner.follow(&self.ledger, &effects);
+        effects
+    }
+
+    pub fn agenda(&self, validator: ValidatorId) -> Agenda {
+        self.planner.agenda(&self.ledger, validator)
     }
 
     pub fn log(&mut self, entries: &[Entry]) -> Effects {

@@ -6,4 +6,3 @@ mod harness;
 mod hostile;
 mod roster;
 mod routine;
-mod sharing;

@@ -60,11 +60,11 @@ fn the_absent_return_by_a_fresh_hello_and_repeaters_wait() {
     net.wait(600);
     silence_until_absent(&mut net, 0);
     assert_eq!(net.log_one(stale), Standing::Late);
-    assert!(net.ledger.agenda(0).hello_due);
+    assert!(net.agenda(0).hello_due);
     assert_eq!(net.greet([0, 0]).standings, [Standing::Admissible, Standing::Repeat]);
 
     silence_until_absent(&mut net, 0);
-    assert!(!net.ledger.agenda(0).hello_due);
+    assert!(!net.agenda(0).hello_due);
     assert_eq!(net.greet([0]).standings, [Standing::Late]);
     net.wait(5);
     assert_eq!(net.greet([0]).standings, [Standing::Admissible]);

@@ -1,5 +1,6 @@
 use crate::harness::*;
-use lattice_ledger::{DutyKind, Phase, Standing};
+use lattice_ledger::{Phase, Standing};
+use lattice_planner::DutyKind;
 use lattice_protocol::*;
 
 #[test]
@@ -24,11 +25,11 @@ fn blocks_wait_for_the_start_and_late_starters_join() {
     assert!(net.backers(block).is_empty());
     net.greet([3]);
     let backer = net.backers(block)[0];
-    assert_eq!(net.ledger.agenda(backer).duties[0].kind, DutyKind::Back);
-    assert!(backer < 4 && net.ledger.agenda(5).hello_due);
+    assert_eq!(net.agenda(backer).duties[0].kind, DutyKind::Back);
+    assert!(backer < 4 && net.agenda(5).hello_due);
 
     net.log_one(net.hello(5, 3 * PROBE_NS));
-    assert!(net.ledger.validators()[5].can_be_drawn() && !net.ledger.agenda(5).hello_due);
+    assert!(net.ledger.validators()[5].can_be_drawn() && !net.agenda(5).hello_due);
     assert!(net.ledger.ratio_ppm(5).unwrap().abs_diff(3_000_000) < 1000);
 }
 

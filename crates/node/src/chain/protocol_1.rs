@@ -16,7 +16,9 @@ pub fn apply(parent: &LedgerV1, time_us: u64, body: &Body) -> (LedgerV1, Effects
 }
 
 pub fn take_over(ledger: &LedgerV1) -> Ledger {
-    recode(ledger)
+    let LedgerV1 { rules, now_us, verdict_count, dispute_count, shards, open, .. } = ledger;
+    let rest = (&ledger.roster, &ledger.ratios, &ledger.offences, &ledger.alarms);
+    recode(&(rules, now_us, verdict_count, dispute_count, shards, open, rest))
 }
 
 fn recode<T: serde::de::DeserializeOwned>(old: &impl serde::Serialize) -> T {

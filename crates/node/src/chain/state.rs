@@ -4,13 +4,11 @@ use super::{
     SNAPSHOT_HEIGHTS,
     protocol_1::{self, LedgerV1},
 };
-use crate::{
-    body::{Body, MAX_ENTRIES, next_entry_limit},
-    log_time::Drift,
-};
+use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
-use lattice_ledger::{Effects, Ledger};
+use lattice_ledger::{Effects, Ledger, MAX_ENTRIES};
 use lattice_ordering::TERM_VIEWS;
+use lattice_planner::Planner;
 use lattice_protocol::{Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier};
 use serde::Serialize;
 use std::sync::Arc;
@@ -31,7 +29,9 @@ pub struct State {
     pub entries: Vec<Entry>,
     pub effects: Arc<Effects>,
     pub drift: Drift,
-    /// For this node's own proposals. Like the drift, it is no part of the agreed state.
+    /// Like the drift, it is no part of the agreed state.
+    pub planner: Planner,
+    /// For this node's own proposals.
     pub entry_limit: usize,
     /// The log time of the first height of this leader's term, or of a snapshot within it.
     term_began_us: u64,
@@ -85,6 +85,7 @@ impl State {
             digest: header.digest(),
             ledger: Arc::new(ledger),
             ledger_v1,
+            planner: Planner::default(),
             entries: Vec::new(),
             effects: Arc::default(),
             drift: Drift::none(now),
@@ -163,9 +164,13 @@ impl State {
             verdict_count: verdicts.size(),
             verdict_root: verdicts.root(),
         };
+        let state = Self::at(header, ledger, verdicts, drift.seen);
+        let mut planner = self.planner.clone();
+        planner.follow(&state.ledger, &effects);
         let (entries, effects) = (body.entries, Arc::new(effects));
-        let entry_limit =
-            next_entry_limit(self.entry_limit, time_us.saturating_sub(self.header.time_us));
+        let entry_limit = planner
+            .settings
+            .next_entry_limit(self.entry_limit, time_us.saturating_sub(self.header.time_us));
         Self {
             entries,
             effects,
@@ -173,7 +178,8 @@ impl State {
             entry_limit,
             term_began_us: if self.shares_term(view) { self.term_began_us } else { time_us },
             encoded,
-            ..Self::at(header, ledger, verdicts, drift.seen)
+            planner,
+            ..state
         }
     }
 }

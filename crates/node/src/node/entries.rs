@@ -29,7 +29,7 @@ impl Node {
         let tip = self.chain.tip();
         if tip.digest != self.shown && self.is_ready() {
             self.shown = tip.digest;
-            self.worker.observe(&tip.ledger);
+            self.worker.observe(&tip.ledger, &tip.planner);
         }
     }
 
@@ -113,10 +113,7 @@ impl Node {
     /// node is cut off, and a node that jumps ahead can show the lane no gap between two absences.
     fn repeat_hello_if_overdue(&mut self, now: Instant) -> Result<(), NodeError> {
         let tip = &self.chain.tip().ledger;
-        // An agenda is dear, so the roster is asked first.
-        let is_missing = tip.validators()[usize::from(self.me)].hello_from_us().is_some()
-            && !self.outbox.has_own_hello()
-            && tip.agenda(self.me).hello_due;
+        let is_missing = tip.awaits_hello(self.me) && !self.outbox.has_own_hello();
         self.hello_missed = is_missing.then(|| self.hello_missed.unwrap_or(now));
         let is_overdue = self.hello_missed.is_some_and(|since| now - since >= HELLO_PATIENCE);
         match self.last_probe_ns.filter(|_| is_overdue) {

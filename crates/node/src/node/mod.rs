@@ -14,12 +14,12 @@ use crate::{
     chain::{Chain, State},
     handle::Submission,
     outbox::Outbox,
-    pool::Pool,
     record::Record,
 };
 use journal::Recovered;
 use lattice_execution::{Output, Worker};
 use lattice_ordering::{Action, Engine, EngineEvent, Link, Overlay, Request, Socket, Verifier};
+use lattice_planner::Pool;
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, Journal, Store};
 use network::Network;

@@ -7,10 +7,9 @@ use crate::{
     catch_up::Gap,
     chain::{Lineage, State},
     log_time::Step,
-    pace,
-    pool::Selection,
 };
 use lattice_ordering::{Batch, Request};
+use lattice_planner::Selection;
 use lattice_protocol::Digest;
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -57,8 +56,11 @@ impl Node {
             }
             Request::Propose { view, .. } if !self.overlay.may_vote(view) => {}
             Request::Propose { view, .. } if state.ends_term_before(view) => {}
-            Request::Propose { .. } if now < state.drift.seen + pace(&state.ledger) => {
-                self.propose_at = Some(state.drift.seen + pace(&state.ledger));
+            Request::Propose { .. }
+                if now < state.drift.seen + state.planner.settings.pace(&state.ledger) =>
+            {
+                self.propose_at =
+                    Some(state.drift.seen + state.planner.settings.pace(&state.ledger));
                 return Some(request);
             }
             Request::Propose { view, reply, .. } => reply.send(self.propose(view, state, now)),
@@ -67,8 +69,12 @@ impl Node {
     }
 
     fn propose(&mut self, view: u64, parent: &State, now: Instant) -> Digest {
-        let Selection { entries, forgers } =
-            self.pool.select(&parent.ledger, &self.committee, parent.entry_limit);
+        let Selection { entries, forgers } = self.pool.select(
+            &parent.ledger,
+            &parent.planner.settings,
+            parent.entry_limit,
+            |entries| self.committee.verify_entries(entries),
+        );
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
         let bytes = Body::encode(self.committee.id(), view, &self.secret, &entries);
         let body = Body::decode(&bytes).expect("the most entries fit the largest body");

@@ -3,9 +3,10 @@
 use super::{COMMITTEE, block, body, empty_chain, grow};
 use crate::{
     Fetch, Fetched, Message,
-    body::{Body, MAX_BODY_BYTES, MAX_ENTRIES},
+    body::{Body, MAX_BODY_BYTES},
     record::Record,
 };
+use lattice_ledger::MAX_ENTRIES;
 use lattice_ordering::{self as ordering, Ballot, Progress, Proposal, Quorum};
 use lattice_protocol::{
     BlockRef, Certificate, Entry, Finality, Finding, Hello, HexBytes, Pass, Proof, Reading, Report,

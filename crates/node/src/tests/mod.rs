@@ -4,7 +4,6 @@ mod catch_up;
 mod chain;
 mod decoding;
 mod outbox;
-mod pool;
 
 use crate::{
     body::Body,

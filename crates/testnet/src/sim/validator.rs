@@ -9,7 +9,8 @@ use crate::{
     scenario::Kind,
 };
 use lattice_execution::{Output, Schedule};
-use lattice_ledger::{Agenda, Ledger};
+use lattice_ledger::Ledger;
+use lattice_planner::{Agenda, Planner};
 use lattice_protocol::{Entry, Hello, HexBytes, Pass, Report, Signed, ValidatorId};
 use std::sync::Arc;
 
@@ -67,7 +68,7 @@ impl<C: Clock> Validator<C> {
     /// and `send` with each entry and the time at which it is signed.
     pub fn work(
         &mut self,
-        ledger: &Ledger,
+        (ledger, planner): (&Ledger, &Planner),
         condition: Condition,
         (from_us, until_us): (u64, u64),
         set_time: impl Fn(u64),
@@ -86,7 +87,7 @@ impl<C: Clock> Validator<C> {
             Conduct::new(plan, self.id, machine, clock, self.objections.clone())
         });
         if !condition.cut_off {
-            let agenda = ledger.agenda(self.id);
+            let agenda = planner.agenda(ledger, self.id);
             if agenda != self.agenda {
                 lane.observe(agenda.clone());
                 (self.agenda, self.idle) = (agenda, false);

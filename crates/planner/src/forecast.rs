@@ -1,16 +1,15 @@
 //! When each lane will be free, and which lanes can be counted on (W4, W5).
 
-use crate::{Ledger, SECOND_US};
+use crate::Settings;
+use lattice_ledger::Ledger;
 use lattice_protocol::ValidatorId;
 use lattice_rules::RATIO_RANGE_PPM;
-use serde::{Deserialize, Serialize};
 
 const ONE_PPM: u64 = 1_000_000;
-/// A lane has stalled when a report takes twice its forecast and this much more.
-const STALL_GRACE_US: u64 = 3 * SECOND_US;
+const SECOND_US: u64 = 1_000_000;
 
-/// What the ledger remembers of a lane from one height to the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What the planner remembers of a lane from one height to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LaneState {
     /// The number of the dispute that it should be running, and since when.
     running: Option<(u64, u64)>,
@@ -29,6 +28,7 @@ pub(crate) struct Task {
 /// Built anew in each height. Tasks must be booked in the order in which lanes serve them.
 pub(crate) struct Forecast {
     now_us: u64,
+    stall_grace_us: u64,
     lanes: Vec<Outlook>,
 }
 
@@ -36,7 +36,7 @@ struct Outlook {
     state: LaneState,
     is_present: bool,
     /// The time that passes while it does a median machine's second of a task.
-    pace_us: u64,
+    second_us: u64,
     /// `None` while nothing is booked.
     free_us: Option<u64>,
 }
@@ -47,22 +47,24 @@ impl Outlook {
     }
 
     fn cost_us(&self, task: Task) -> u64 {
-        task.work_us * self.pace_us / SECOND_US
+        task.work_us * self.second_us / SECOND_US
     }
 }
 
 impl Forecast {
-    pub fn new(ledger: &Ledger, states: Vec<LaneState>) -> Self {
+    pub fn new(settings: &Settings, ledger: &Ledger, states: Vec<LaneState>) -> Self {
         let outlook = |(id, state): (ValidatorId, LaneState)| {
-            let (ratio, validator) = (ledger.ratio_ppm(id), &ledger.validators()[usize::from(id)]);
+            let (ratio, validator) = (ledger.ratio_ppm(id), ledger.validator(id));
             let ratio_ppm = ratio.map_or(ONE_PPM, |ppm| ppm.min(*RATIO_RANGE_PPM.end()).into());
-            // Routine duties take about an eighth of a median lane, and more of a slower one.
-            let routine_ppm = if validator.can_be_drawn() { ratio_ppm / 8 } else { 0 };
-            let pace_us = ratio_ppm * SECOND_US / (ONE_PPM - routine_ppm.min(ONE_PPM / 2));
+            // Routine duties take more of a slower lane.
+            let routine_ppm =
+                if validator.can_be_drawn() { settings.routine_load.of(ratio_ppm) } else { 0 };
+            let second_us = ratio_ppm * SECOND_US / (ONE_PPM - routine_ppm.min(ONE_PPM / 2));
             let is_present = ratio.is_some() && validator.absent.is_none();
-            Outlook { state, is_present, pace_us, free_us: None }
+            Outlook { state, is_present, second_us, free_us: None }
         };
-        Self { now_us: ledger.now_us, lanes: (0..).zip(states).map(outlook).collect() }
+        let lanes = (0..).zip(states).map(outlook).collect();
+        Self { now_us: ledger.now_us(), stall_grace_us: settings.stall_grace_us, lanes }
     }
 
     pub fn into_states(self) -> Vec<LaneState> {
@@ -87,7 +89,7 @@ impl Forecast {
             let running = lane.state.running.filter(|&(dispute, _)| dispute == task.dispute);
             let since_us = running.map_or(self.now_us, |(_, since_us)| since_us);
             lane.state.running = Some((task.dispute, since_us));
-            lane.state.has_stalled |= self.now_us > since_us + 2 * cost_us + STALL_GRACE_US;
+            lane.state.has_stalled |= self.now_us > since_us + 2 * cost_us + self.stall_grace_us;
             lane.free_us = Some(self.now_us.max(since_us + cost_us));
         }
         lane.is_reliable()

@@ -1,11 +1,11 @@
-//! What a dispute asks of the lanes: how deep, how long, and how many more reports (W1 to W3).
+//! What a dispute asks of the lanes: how deep, how long, and how many more reports (W1 to W4).
 
-use crate::{Ledger, OpenBlock};
+use crate::Settings;
+use lattice_ledger::{Ledger, OpenBlock};
 use lattice_protocol::{Evidence, Finding, Role, Rules};
 use lattice_rules::{Claim, refutes};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Depth {
     pub depth_us: u64,
     pub reach_us: u64,
@@ -16,32 +16,29 @@ impl Depth {
         Self { depth_us, reach_us: depth_us }
     }
 
-    /// Half as far again is more than honest estimates differ by. So where some lanes stop at the
-    /// reach, those that finish refute the backers too.
-    fn reaching(rules: &Rules, depth_us: u64) -> Self {
-        Self { depth_us, reach_us: (depth_us * 3 / 2).min(rules.check_limit_us) }
+    fn reaching(settings: &Settings, rules: &Rules, depth_us: u64) -> Self {
+        Self { depth_us, reach_us: settings.reach.of(depth_us).min(rules.check_limit_us) }
+    }
+
+    /// W1: the rules' depth, or enough to refute the highest approval that can be refuted. The
+    /// benched are left out, since they may have no stake left to make the work worthwhile.
+    pub fn full(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> Self {
+        let rules = ledger.rules();
+        let approvals = open.reports_as(Role::Checker).filter(|r| r.finding == Finding::Valid);
+        let refuting = approvals
+            .filter(|report| ledger.validator(report.validator).benched.is_none())
+            .filter(|report| refutes(rules.check_limit_us, report.estimate_us, rules.slash_factor))
+            .map(|report| rules.estimate_refuting(report.estimate_us));
+        Self::reaching(settings, rules, refuting.fold(rules.depth_us, u64::max))
     }
 
     /// W2: for when lanes have no time to spare. A depth of `check_limit` asks for the plain rule.
-    pub fn hurried(rules: &Rules) -> Self {
+    pub fn hurried(settings: &Settings, rules: &Rules) -> Self {
         if rules.depth_us == rules.check_limit_us {
-            return Self::reaching(rules, rules.depth_us);
+            return Self::reaching(settings, rules, rules.depth_us);
         }
-        Self::reaching(rules, (rules.depth_us * 4 / 5).max(rules.refuting_us()))
-    }
-}
-
-impl Ledger {
-    /// W1: the rules' depth, or enough to refute the highest approval that can be refuted. The
-    /// benched are left out, since they may have no stake left to make the work worthwhile.
-    pub(crate) fn full_depth(&self, open: &OpenBlock) -> Depth {
-        let rules = &self.rules;
-        let approvals = open.reports_as(Role::Checker).filter(|r| r.finding == Finding::Valid);
-        let refuting = approvals
-            .filter(|report| !self.is_benched(report.validator))
-            .filter(|report| refutes(rules.check_limit_us, report.estimate_us, rules.slash_factor))
-            .map(|report| rules.estimate_refuting(report.estimate_us));
-        Depth::reaching(rules, refuting.fold(rules.depth_us, u64::max))
+        let depth_us = settings.hurried_depth.of(rules.depth_us).max(rules.refuting_us());
+        Self::reaching(settings, rules, depth_us)
     }
 }
 
@@ -61,11 +58,13 @@ pub(crate) fn work_us(open: &OpenBlock, depth: Depth) -> u64 {
     }
 }
 
-/// The reports for the backers or against them, whichever are more. A verdict needs a quorum of one.
-pub(crate) fn agreeing_reports(rules: &Rules, open: &OpenBlock) -> usize {
+/// W4: how many more reports a dispute needs to have enough, which is a quorum and some spares on
+/// one side, for the backers or against them.
+pub(crate) fn reports_lacking(settings: &Settings, rules: &Rules, open: &OpenBlock) -> usize {
     let backed_us = open.backed_estimate_us().max(rules.floor_us);
     let spans = open.evidence.iter().map(|report| Claim::from(report).span(rules));
     let against =
         spans.filter(|span| refutes(span.lower_us, backed_us, rules.slash_factor)).count();
-    against.max(open.evidence.len() - against)
+    let enough = rules.quorum() + settings.spare_reports.of_validators(rules);
+    enough.saturating_sub(against.max(open.evidence.len() - against))
 }

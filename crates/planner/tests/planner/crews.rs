@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{Call, Duty, DutyKind};
+use lattice_planner::{Duty, DutyKind, Priority};
 use lattice_protocol::*;
 
 const VALIDATORS: u16 = 90;
@@ -13,15 +13,17 @@ fn unfinished() -> Reading {
 }
 
 fn duty(net: &Net, validator: ValidatorId, block: BlockRef) -> Option<Duty> {
-    net.ledger.agenda(validator).duties.into_iter().find(|duty| duty.reference == block)
+    net.agenda(validator).duties.into_iter().find(|duty| duty.reference == block)
 }
 
-fn called(net: &Net, block: BlockRef, call: Call) -> Vec<ValidatorId> {
-    (0..VALIDATORS).filter(|&v| duty(net, v, block).is_some_and(|d| d.call == call)).collect()
+fn called(net: &Net, block: BlockRef, priority: Priority) -> Vec<ValidatorId> {
+    (0..VALIDATORS)
+        .filter(|&v| duty(net, v, block).is_some_and(|d| d.priority == priority))
+        .collect()
 }
 
 fn booked_duty(net: &Net, block: BlockRef) -> Duty {
-    duty(net, called(net, block, Call::Booked)[0], block).unwrap()
+    duty(net, called(net, block, Priority::Booked)[0], block).unwrap()
 }
 
 #[test]
@@ -57,10 +59,10 @@ fn lanes_go_deeper_only_for_an_approval_that_they_can_refute() {
 fn the_lanes_that_one_dispute_leaves_free_go_first_on_the_next() {
     let mut net = net();
     let (first, ..) = net.disputed();
-    let spares = called(&net, first, Call::Spare);
+    let spares = called(&net, first, Priority::Spare);
     assert!((25..30).contains(&spares.len()));
     let (second, ..) = net.disputed();
-    let is_asked = |v| duty(&net, v, second).is_some_and(|duty| duty.call <= Call::Booked);
+    let is_asked = |v| duty(&net, v, second).is_some_and(|duty| duty.priority <= Priority::Booked);
     assert!(spares.iter().all(|&v| net.open(second).has_reported(v) || is_asked(v)));
 }
 
@@ -73,14 +75,31 @@ fn a_quick_dispute_goes_before_an_older_long_one() {
 }
 
 #[test]
+fn a_covered_up_dispute_that_turns_out_long_keeps_its_turn() {
+    let mut net = net();
+    for _ in 0..3 {
+        let (quick, _) = net.backed();
+        net.log_one(report(net.checkers(quick)[0], quick, reading(Finding::Invalid, 300)));
+        net.report_all(&net.unreported(quick), quick, reading(Finding::Invalid, 300));
+    }
+    let (covered, _) = net.backed();
+    let checkers = net.checkers(covered);
+    net.log_one(report(checkers[0], covered, reading(Finding::Invalid, 300)));
+    let (later, ..) = net.disputed();
+    net.report_all(&net.unreported(covered)[..5], covered, unfinished());
+    assert!(booked_duty(&net, covered).rank < booked_duty(&net, later).rank);
+}
+
+#[test]
 fn others_are_booked_in_place_of_lanes_that_stall() {
     let mut net = net();
     let (block, ..) = net.disputed();
-    let (crew, spares) = (called(&net, block, Call::Booked), called(&net, block, Call::Spare));
+    let (crew, spares) =
+        (called(&net, block, Priority::Booked), called(&net, block, Priority::Spare));
     net.report_all(&crew[10..], block, unfinished());
-    assert_eq!(called(&net, block, Call::Spare), spares);
+    assert_eq!(called(&net, block, Priority::Spare), spares);
     net.wait(10);
-    assert!(called(&net, block, Call::Spare).len() <= spares.len() - 10);
+    assert!(called(&net, block, Priority::Spare).len() <= spares.len() - 10);
 }
 
 #[test]
@@ -88,16 +107,16 @@ fn the_last_reports_of_an_ageing_dispute_are_urgent() {
     let mut net = net();
     let (block, ..) = net.disputed();
     net.report_all(&net.unreported(block)[..55], block, unfinished());
-    assert_eq!(called(&net, block, Call::Urgent), [0; 0]);
+    assert_eq!(called(&net, block, Priority::Urgent), [0; 0]);
     net.wait(12);
-    assert!(called(&net, block, Call::Urgent).len() >= 3);
+    assert!(called(&net, block, Priority::Urgent).len() >= 3);
 }
 
 #[test]
 fn past_the_ceiling_the_newest_disputes_get_no_crew() {
     let mut net = net();
     let blocks: Vec<_> = (0..30).map(|_| net.disputed().0).collect();
-    let has_crew = |&block: &BlockRef| !called(&net, block, Call::Booked).is_empty();
+    let has_crew = |&block: &BlockRef| !called(&net, block, Priority::Booked).is_empty();
     assert!(blocks[..10].iter().all(has_crew));
     assert!(!blocks[25..].iter().any(has_crew));
 }
@@ -138,9 +157,9 @@ fn lanes_without_a_seat_start_early_on_a_block_whose_checkers_are_silent() {
     let mut net = Net::new(VALIDATORS, 1, 10);
     let (block, _) = net.backed();
     net.wait(1);
-    assert_eq!(called(&net, block, Call::Early), [0; 0]);
+    assert_eq!(called(&net, block, Priority::Early), [0; 0]);
     net.wait(1);
-    let early = called(&net, block, Call::Early);
+    let early = called(&net, block, Priority::Early);
     assert_eq!(early.len(), usize::from(VALIDATORS) - 1 - 10);
     let duty = duty(&net, early[0], block).unwrap();
     assert_eq!((duty.kind, duty.depth_us), (DutyKind::HeadStart, 2_500_000));
@@ -153,7 +172,7 @@ fn a_third_of_the_checkers_can_neither_prevent_nor_cause_a_head_start() {
         let (block, _) = net.backed();
         net.report_all(&net.checkers(block)[..approvals], block, valid(400));
         net.wait(2);
-        assert_eq!(!called(&net, block, Call::Early).is_empty(), starts_early);
+        assert_eq!(!called(&net, block, Priority::Early).is_empty(), starts_early);
     }
 }
 
@@ -163,7 +182,7 @@ fn silence_on_many_blocks_at_once_starts_nothing() {
         let mut net = net();
         let blocks: Vec<_> = (0..blocks).map(|_| net.backed().0).collect();
         net.wait(2);
-        assert_eq!(!called(&net, blocks[0], Call::Early).is_empty(), starts_early);
+        assert_eq!(!called(&net, blocks[0], Priority::Early).is_empty(), starts_early);
     }
 }
 
@@ -173,7 +192,7 @@ fn lanes_divide_themselves_between_two_suspects() {
     let ((first, _), (second, _)) = (net.backed(), net.backed());
     net.wait(2);
     let favours = |block| {
-        let next = (0..VALIDATORS).filter_map(|v| net.ledger.agenda(v).duties.first().copied());
+        let next = (0..VALIDATORS).filter_map(|v| net.agenda(v).duties.first().copied());
         next.filter(|duty| duty.reference == block).count()
     };
     assert!(favours(first) >= 30 && favours(second) >= 30);

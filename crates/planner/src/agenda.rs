@@ -1,0 +1,126 @@
+//! What a validator should execute, how deep, and in what order.
+
+use crate::{Planner, demand::Depth, head_start};
+use lattice_ledger::{Ledger, OpenBlock, Phase};
+use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
+use lattice_rules::Calibration;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Agenda {
+    /// Most urgent first.
+    pub duties: Vec<Duty>,
+    /// The ledger awaits a hello from this validator.
+    pub hello_due: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Duty {
+    pub block: Block,
+    pub reference: BlockRef,
+    pub kind: DutyKind,
+    pub priority: Priority,
+    /// The estimate at which execution may stop.
+    pub depth_us: u64,
+    /// A run that is on course to end by this estimate goes on past the depth.
+    pub reach_us: u64,
+    /// Among duties with the same priority, the lower goes first.
+    pub rank: u64,
+    pub calibration: Calibration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DutyKind {
+    Back,
+    Check,
+    Dispute,
+    /// Work for a dispute that has not opened. Its reading is held back until then.
+    HeadStart,
+}
+
+/// A lane's order of work, first to last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// It is one of the last few whose reports an ageing dispute lacks.
+    Urgent,
+    /// It was drawn as a backer or checker.
+    Seated,
+    /// It was drawn, and has already run for longer than a good block takes.
+    Overlong,
+    /// It is in the dispute's crew.
+    Booked,
+    /// A check that has refuted the backers. It needs only one idle checker to reach the timeout.
+    Runaway,
+    /// It joins the dispute when it has nothing else to do.
+    Spare,
+    /// The dispute has its crew. It joins only with a run that it has begun.
+    IfBegun,
+    /// The block may soon be disputed.
+    Early,
+}
+
+impl Duty {
+    /// A lane serves the least of these first. `has_run` says whether this duty's execution has
+    /// passed an estimate.
+    pub fn order(&self, rules: &Rules, has_run: impl Fn(u64) -> bool) -> (Priority, u64) {
+        let priority = match self.priority {
+            Priority::Seated if !has_run(rules.back_limit_us) => Priority::Seated,
+            Priority::Seated if !has_run(rules.refuting_us()) => Priority::Overlong,
+            Priority::Seated if self.kind == DutyKind::Check => Priority::Runaway,
+            Priority::Seated => Priority::Booked,
+            Priority::IfBegun => Priority::Spare,
+            priority => priority,
+        };
+        (priority, self.rank)
+    }
+}
+
+impl Planner {
+    /// `ledger` is the one that was last followed.
+    pub fn agenda(&self, ledger: &Ledger, me: ValidatorId) -> Agenda {
+        let duties = ledger.open_blocks().filter_map(|open| self.duty(ledger, open, me));
+        let mut duties: Vec<Duty> = duties.collect();
+        duties.sort_by_key(|duty| (duty.priority, duty.rank));
+        Agenda { duties, hello_due: ledger.awaits_hello(me) }
+    }
+
+    fn duty(&self, ledger: &Ledger, open: &OpenBlock, me: ValidatorId) -> Option<Duty> {
+        let rules = ledger.rules();
+        let routine =
+            |kind, limit_us| (kind, Priority::Seated, Depth::exactly(limit_us), open.logged_us);
+        let (kind, priority, depth, rank) = match open.phase {
+            Phase::Backing if open.awaits_backer(me) && ledger.validator(me).benched.is_none() => {
+                routine(DutyKind::Back, rules.back_limit_us)
+            }
+            Phase::Checking if open.awaits_checker(me) => {
+                routine(DutyKind::Check, rules.check_limit_us)
+            }
+            Phase::Checking
+                if self.head_starts.contains(&open.reference) && !open.has_reported(me) =>
+            {
+                let depth = Depth::full(&self.settings, ledger, open);
+                (DutyKind::HeadStart, Priority::Early, depth, head_start::rank(rules, open, me))
+            }
+            Phase::Disputed(dispute) if !open.has_reported(me) => {
+                let crew = self.crews.of(&dispute)?;
+                let (priority, rank) = match crew.priority(me) {
+                    Priority::Urgent => (Priority::Urgent, crew.rank()),
+                    _ if open.awaits_checker(me) => (Priority::Seated, open.logged_us),
+                    priority => (priority, crew.rank()),
+                };
+                (DutyKind::Dispute, priority, crew.depth, rank)
+            }
+            _ => return None,
+        };
+        let (OpenBlock { block, reference, .. }, Depth { depth_us, reach_us }) = (open, depth);
+        Some(Duty {
+            block: *block,
+            reference: *reference,
+            kind,
+            priority,
+            depth_us,
+            reach_us,
+            rank,
+            calibration: ledger.calibration_for(open, me)?,
+        })
+    }
+}

@@ -1,0 +1,44 @@
+//! The planner decides who works on what first: each lane's [`Agenda`], and a leader's next batch.
+//! The numbers in comments (W1, W2, ...) are those of `docs/storms.md`.
+//!
+//! It only reads the ledger, and no verdict depends on it: a report counts whether or not its
+//! author was asked for it. Nodes that follow the same log have the same plan. A different one costs
+//! only time, so [`Settings`] can change from one release to the next without a new protocol.
+
+mod agenda;
+mod crews;
+mod demand;
+mod forecast;
+mod head_start;
+mod pace;
+mod pool;
+mod settings;
+
+pub use agenda::{Agenda, Duty, DutyKind, Priority};
+pub use pool::{Pool, Selection};
+pub use settings::{Fraction, Settings};
+
+use crews::Crews;
+use lattice_ledger::{Effects, Ledger};
+use lattice_protocol::BlockRef;
+
+/// Call [`Planner::follow`] after each height. A new planner may start at any height.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Planner {
+    pub settings: Settings,
+    crews: Crews,
+    /// The blocks that idle lanes start on before they are disputed.
+    head_starts: Vec<BlockRef>,
+}
+
+impl Planner {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, ..Self::default() }
+    }
+
+    /// Plans anew for `ledger`, whose last height had these `effects`.
+    pub fn follow(&mut self, ledger: &Ledger, effects: &Effects) {
+        self.crews.follow(&self.settings, ledger, effects);
+        self.head_starts = head_start::blocks(&self.settings, ledger);
+    }
+}

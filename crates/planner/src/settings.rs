@@ -1,0 +1,100 @@
+//! Everything about the order of work that can be tuned.
+
+use lattice_protocol::Rules;
+
+/// `.0` ÷ `.1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fraction(pub u64, pub u64);
+
+impl Fraction {
+    /// Rounded down.
+    pub fn of(self, whole: u64) -> u64 {
+        whole * self.0 / self.1
+    }
+
+    pub(crate) fn of_window(self, rules: &Rules) -> u64 {
+        self.of(rules.window_us)
+    }
+
+    pub(crate) fn of_validators(self, rules: &Rules) -> usize {
+        self.of(rules.validators.into()) as usize
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// W1, of the depth: a run that is on course to end by here goes on. It is more than honest
+    /// estimates differ by, so where some lanes stop, those that finish refute the backers too.
+    pub reach: Fraction,
+    /// W2, of the rules' depth: where lanes stop when they have no time to spare.
+    pub hurried_depth: Fraction,
+    /// W2, of the window: lanes hurry when this much is left.
+    pub hurry_before_deadline: Fraction,
+    /// W4, of all validators: reports sought beyond a quorum, since forecasts are rough.
+    pub spare_reports: Fraction,
+    /// W4, of the window: the age at which idle lanes join one of several disputes. Every node
+    /// must verify each report, and in a storm that is the next bottleneck.
+    pub idle_lanes_join_after: Fraction,
+    /// W4: a quorum that has not decided a dispute in this time shows that any report may matter.
+    pub book_everyone_after_us: u64,
+    /// W4: how much of a median lane backing and checking take.
+    pub routine_load: Fraction,
+    /// W5: a lane has stalled when a report takes twice its forecast and this much more.
+    pub stall_grace_us: u64,
+    /// W6, of the window: a long dispute gets a crew if that would finish with this much left.
+    pub admission_margin: Fraction,
+    /// W7, of the window: the age from which a dispute's last reports are urgent.
+    pub urgent_after: Fraction,
+    /// W7, of all validators: how many reports are a dispute's last.
+    pub urgent_reports: Fraction,
+    /// W8: how long past `back_limit` checkers get before their silence counts. It is for a seat
+    /// to reach its holder, and the report to reach the log.
+    pub head_start_grace_us: u64,
+    /// W8: a block gets a head start while less than this of its first checkers have reported. A
+    /// third of the seats can neither hide that by covering for it, nor fake it by staying silent.
+    pub head_start_below: Fraction,
+    /// W8: with more blocks than this silent or disputed, the log is at fault or no lane is idle.
+    pub head_start_blocks_max: usize,
+
+    /// The least time between proposals. Most of a validator's work is by the height, and most of a
+    /// block's wait is execution, so a faster pace costs much and gains little.
+    pub usual_pace_us: u64,
+    /// The pace during a lone dispute, which waits mostly for heights.
+    pub brisk_pace_us: u64,
+    /// An older dispute waits for lanes, and gets the usual pace.
+    pub brisk_for_us: u64,
+    /// Batches shrink when a height takes longer. It is well inside the timeout for a notarization.
+    pub slowest_height_us: u64,
+    /// They shrink no further: two seconds of routine entries on 40 shards.
+    pub least_entry_limit: usize,
+    /// Entries that no outcome needs fill a batch only up to this size. Every validator checks
+    /// every entry, and they are a third of a dispute's reports.
+    pub calm_batch_entries: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            reach: Fraction(3, 2),
+            hurried_depth: Fraction(4, 5),
+            hurry_before_deadline: Fraction(1, 3),
+            spare_reports: Fraction(1, 45),
+            idle_lanes_join_after: Fraction(1, 7),
+            book_everyone_after_us: 3_000_000,
+            routine_load: Fraction(1, 8),
+            stall_grace_us: 3_000_000,
+            admission_margin: Fraction(2, 7),
+            urgent_after: Fraction(1, 3),
+            urgent_reports: Fraction(1, 20),
+            head_start_grace_us: 800_000,
+            head_start_below: Fraction(2, 5),
+            head_start_blocks_max: 8,
+            usual_pace_us: 650_000,
+            brisk_pace_us: 500_000,
+            brisk_for_us: 4_000_000,
+            slowest_height_us: 1_500_000,
+            least_entry_limit: 600,
+            calm_batch_entries: 500,
+        }
+    }
+}

@@ -1,0 +1,5 @@
+mod crews;
+#[allow(dead_code, reason = "the ledger's own tests use the rest")]
+#[path = "../../../ledger/tests/ledger/harness.rs"]
+mod harness;
+mod pool;
