@@ -15,6 +15,7 @@ FINDINGS = ("valid", "unfinished", "timeout", "invalid")
 OBJECTIONS = ("timeout", "invalid")
 ROLES = ("backer", "checker", "escalation")
 DECISIONS = ("accept", "reject")
+SIDES = ("too-low", "too-high")
 ALARMS = (None, "no-quorum", "inconclusive")
 RULES = (
     "validators",
@@ -48,6 +49,11 @@ def factor_thousandths(rules: Json) -> int:
 
 def place(block: Json) -> Place:
     return block["shard"], block["slot"]
+
+
+def protocol(verdict: Json) -> int:
+    """The version of the rule that gave a whole verdict."""
+    return 1 if verdict.get("penalties") is None else 2
 
 
 def reference(block: Json) -> Json:
@@ -125,6 +131,12 @@ def leaf(verdict: Json) -> bytes:
             struct.pack(">Q", report["estimate_us"]),
             bytes.fromhex(report["signature"]),
         ]
+    if protocol(verdict) >= 2:
+        parts.append(struct.pack(">I", len(verdict["penalties"])))
+        parts += [
+            struct.pack(">HBQ", penalty["validator"], SIDES.index(penalty["side"]), penalty["lost"])
+            for penalty in verdict["penalties"]
+        ]
     return sha256(b"".join(parts))
 
 
@@ -144,9 +156,15 @@ def root_from_path(node: bytes, index: int, size: int, path: list[bytes]) -> byt
     return below and sha256(b"\x01" + path[-1] + below)
 
 
+def header_version(header: Json) -> int:
+    return int(header.get("version", 1))
+
+
 def header_digest(header: Json) -> bytes:
+    version = header_version(header)
     return sha256(
         b"lattice-header"
+        + (struct.pack(">H", version) if version >= 2 else b"")
         + struct.pack(">QQQ", header["height"], header["view"], header["time_us"])
         + bytes.fromhex(header["parent"] + header["body"] + header["snapshot"])
         + struct.pack(">Q", header["verdict_count"])

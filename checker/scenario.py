@@ -1,6 +1,6 @@
 """What a run's scenario.json says about its faults and lies."""
 
-from collections import Counter
+from collections import defaultdict
 from dataclasses import dataclass
 from math import inf
 
@@ -8,6 +8,8 @@ from checker.formats import Json
 from checker.record import Setup
 
 LIES = ("false-timeouts", "false-invalid", "cover-up", "misreport", "co-scale", "equivocate")
+BAD_BLOCKS = ("slow-blocks", "invalid-blocks")
+DISHONEST = (*LIES, *BAD_BLOCKS, "withhold", "double-sign", "censor")
 
 
 def seconds(duration: Json) -> float:
@@ -22,6 +24,23 @@ class Fault:
     members: frozenset[int]
     one_way: bool = False
     factor: float = 1.0
+    opposite: frozenset[int] | None = None
+    """The other side of a partition, if that is not everyone else."""
+    delay_s: float = 0.0
+    loss: float = 0.0
+
+    def sides(self, validator: int) -> tuple[bool, bool]:
+        """Whether it is in a partition's group, and whether it is on the other side."""
+        inside = validator in self.members
+        return inside, not inside if self.opposite is None else validator in self.opposite
+
+    def separates(self, one: int, other: int) -> bool:
+        first, second = self.sides(one), self.sides(other)
+        return (first[0] and second[1]) or (first[1] and second[0])
+
+    def is_dishonest(self) -> bool:
+        scales = self.kind in ("misreport", "co-scale")
+        return self.factor != 1 if scales else self.kind in DISHONEST
 
     def covers(self, moment: float) -> bool:
         return self.start <= moment < self.end
@@ -35,8 +54,19 @@ def faults(setup: Setup) -> list[Fault]:
         [(name, options)] = tagged.items()
         end = seconds(event["until"]) if event["until"] else inf
         members = frozenset(setup.groups[event["group"]] if event["group"] else ())
-        one_way, factor = options.get("one_way", False), options.get("factor", 1.0)
-        found.append(Fault(name, seconds(event["at"]), end, members, one_way, factor))
+        found.append(
+            Fault(
+                name,
+                seconds(event["at"]),
+                end,
+                members,
+                one_way=options.get("one_way", False),
+                factor=options.get("factor", 1.0),
+                opposite=frozenset(setup.groups[event["from"]]) if event.get("from") else None,
+                delay_s=seconds(options["delay"]) if "delay" in options else 0.0,
+                loss=options.get("loss", 0.0),
+            )
+        )
     return found
 
 
@@ -44,9 +74,22 @@ def members(all_faults: list[Fault], kinds: tuple[str, ...]) -> set[int]:
     return {member for fault in all_faults if fault.kind in kinds for member in fault.members}
 
 
-def largest_side(validators: int, active: list[Fault]) -> int:
-    """How many validators are up and can all reach each other."""
-    down = members(active, ("crash", "pause"))
-    cuts = [fault.members for fault in active if fault.kind == "partition"]
-    sides = Counter(tuple(v in cut for cut in cuts) for v in range(validators) if v not in down)
-    return max(sides.values(), default=0)
+def largest_island(validators: int, active: list[Fault]) -> set[int]:
+    """The most validators that are up and reach each other, directly or through others."""
+    down = members(active, ("crash", "pause")) | members(
+        [f for f in active if f.loss >= 1], ("lag",)
+    )
+    cuts = [fault for fault in active if fault.kind == "partition"]
+    sites: defaultdict[object, list[int]] = defaultdict(list)
+    for validator in set(range(validators)) - down:
+        sites[tuple(cut.sides(validator) for cut in cuts)].append(validator)
+    islands: list[list[list[int]]] = []
+    for site in sites.values():
+        joined, apart = [site], []
+        for island in islands:
+            if any(not any(cut.separates(site[0], s[0]) for cut in cuts) for s in island):
+                joined += island
+            else:
+                apart.append(island)
+        islands = [*apart, joined]
+    return max(({v for site in island for v in site} for island in islands), key=len, default=set())

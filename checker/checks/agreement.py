@@ -50,7 +50,8 @@ def _check_sameness(history: History, findings: Findings) -> None:
         same_verdict(f"the verdict on {block}", outline(verdict), source)
         same_verdict(f"the block of verdict {verdict['sequence']}", block, source)
         if "reports" in verdict:
-            same_verdict(f"the evidence on {block}", verdict["reports"], source)
+            evidence = verdict["reports"], verdict.get("penalties")
+            same_verdict(f"the evidence on {block}", evidence, source)
         if "proof" in verdict:
             header = verdict["proof"]["finality"]["header"]
             state = header["time_us"], header["verdict_count"]

@@ -73,6 +73,14 @@ class History:
         pattern = re.compile(path_pattern)
         return [e for e in self.exchanges if e.status == 200 and pattern.fullmatch(e.path)]
 
+    def known_blocks(self) -> dict[Place, Json]:
+        """The scenario's blocks and the checker's own, in the form of blocks.jsonl."""
+        known = {formats.place(block): block for block in self.record.end.blocks}
+        for post in sorted(self.blocks, key=lambda post: post.sent):
+            own = {"truth": "good", "work_ms": 0.0, "submitted_s": post.sent}
+            known.setdefault(formats.place(post.body["message"]), own)
+        return known
+
     def disputes(self) -> list[Json]:
         return [verdict for verdict in self.verdicts.values() if verdict["disputed"]]
 

@@ -1,8 +1,9 @@
-"""Verdicts against the scenario's truth: who may be slashed, and which answer is right."""
+"""Verdicts against the scenario's truth: who may be slashed, and what that takes."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 from fractions import Fraction
+from itertools import takewhile
 from math import prod
 from statistics import median
 
@@ -11,16 +12,13 @@ from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.lies import Lies
 from checker.checks.rule import span
-from checker.formats import Json, Place
+from checker.formats import Place
 
 FULL_STAKE = 1_000_000_000
 
 
 def check(history: History, findings: Findings) -> None:
-    lies = Lies(history)
-    planned = {formats.place(block): block for block in history.record.end.blocks}
-    for post in history.blocks:
-        planned[formats.place(post.body["message"])] = {"truth": "good", "submitted_s": post.sent}
+    lies, planned = Lies(history), history.known_blocks()
     for verdict in history.disputes():
         block = planned.get(formats.place(verdict))
         for report in verdict["reports"]:
@@ -31,33 +29,31 @@ def check(history: History, findings: Findings) -> None:
                     f"validator {report['validator']} is slashed on {formats.place(verdict)}, a "
                     f"{block['truth']} block: {report['finding']}, {report['estimate_us']} us",
                 )
-    for place, verdict in history.verdicts.items():
-        if place in planned:
-            _check_answer(history, lies, planned[place], verdict, findings)
+    _check_losses(history, findings)
     _check_stakes(history, findings)
 
 
-def _check_answer(
-    history: History, lies: Lies, block: Json, verdict: Json, findings: Findings
-) -> None:
-    accepted = verdict["decision"] == "accept"
-    if block["truth"] == "good":
-        objections = (r for r in verdict["reports"] if r["finding"] != "valid")
-        holds = accepted or any(lies.is_lie(verdict, r) for r in objections)
-    elif block["truth"] == "invalid" or block["work_ms"] * 1000 > history.rules["check_limit_us"]:
-        # Lying checkers can pass a bad block by chance, and on a small network often do.
-        holds = not accepted or any(
-            fault.kind in ("cover-up", "equivocate") and fault.covers(block["submitted_s"])
-            for fault in history.faults
-        )
-    else:
-        return
-    findings.expect(
-        "right-answer",
-        holds,
-        f"{formats.place(verdict)} is {block['truth']}, due at {block['submitted_s']:.1f} s: "
-        f"{verdict['decision']}, alarm {verdict['alarm']}, {len(verdict['reports'])} reports",
-    )
+def _check_losses(history: History, findings: Findings) -> None:
+    """What verdicts say that each slash took, as far as the record has every verdict."""
+    by_sequence = {seen.verdict["sequence"]: seen.verdict for seen in history.first_seen.values()}
+    stakes = [FULL_STAKE] * history.rules["validators"]
+    percents = dict(_penalties(history))
+    for sequence in takewhile(lambda s: s in by_sequence, range(len(by_sequence))):
+        verdict = by_sequence[sequence]
+        block = formats.place(verdict)
+        if verdict["slashed"] and block not in history.verdicts:
+            return
+        penalties = history.verdicts.get(block, {}).get("penalties") or []
+        stated = {penalty["validator"]: penalty["lost"] for penalty in penalties}
+        for validator in verdict["slashed"]:
+            if (block, validator) not in percents:
+                continue
+            due = Fraction(stakes[validator] * percents[block, validator], 100)
+            lost = stated.get(validator, int(due))
+            if validator in stated:
+                flaw = f"{block} says that {validator} lost {lost} of {stakes[validator]}"
+                findings.expect("stakes", abs(lost - due) <= 1, flaw)
+            stakes[validator] -= lost
 
 
 def _check_stakes(history: History, findings: Findings) -> None:

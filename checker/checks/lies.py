@@ -41,6 +41,8 @@ class Lies:
     def _is_made_up_vouch(self, block: Json, report: Json) -> bool:
         if claims := self._claims.get(formats.place(block)):
             least = most = claims[report["validator"]]
+            if least is None:
+                return False
         else:
             # A run that wrote no claims leaves only their range to go by.
             least, most = self._rules["back_limit_us"] // 2, self._rules["back_limit_us"]

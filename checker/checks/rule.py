@@ -29,21 +29,45 @@ def span(rules: Json, report: Json) -> Span:
     return Span(rules["check_limit_us"], inf)
 
 
-def judge(rules: Json, reports: list[Json]) -> Json:
-    firsts: dict[int, Json] = {}
-    for report in reports:
-        firsts.setdefault(report["validator"], report)
-    q, factor = formats.quorum(rules), Fraction(formats.factor_thousandths(rules), 1000)
-    if len(firsts) < q:
+def is_objection(rules: Json, report: Json, protocol: int) -> bool:
+    if protocol >= 2 and report["role"] == "checker" and report["finding"] == "unfinished":
+        return bool(report["estimate_us"] >= rules["overrun_us"])
+    return report["finding"] in formats.OBJECTIONS
+
+
+class Tally:
+    """R2 and R3, on each validator's first report. There must be a quorum of them."""
+
+    def __init__(self, rules: Json, reports: list[Json]) -> None:
+        q, factor = formats.quorum(rules), Fraction(formats.factor_thousandths(rules), 1000)
+        spans = {report["validator"]: span(rules, report) for report in reports}
+        low = sorted((s.lower for s in spans.values()), reverse=True)[q - 1]
+        self.ceiling = sorted(s.upper for s in spans.values())[q - 1] * factor
+        self.sides = {
+            validator: "too-low" if s.upper * factor < low else "too-high"
+            for validator, s in sorted(spans.items())
+            if s.upper * factor < low or s.lower > self.ceiling
+        }
+
+
+def first_reports(reports: list[Json]) -> list[Json]:
+    return list({report["validator"]: report for report in reversed(reports)}.values())
+
+
+def judge(rules: Json, reports: list[Json], protocol: int) -> Json:
+    reports = first_reports(reports)
+    if len(reports) < formats.quorum(rules):
         return {"decision": "reject", "slashed": [], "alarm": "no-quorum"}
-    spans = {validator: span(rules, report) for validator, report in firsts.items()}
-    low = sorted((s.lower for s in spans.values()), reverse=True)[q - 1]
-    high = sorted(s.upper for s in spans.values())[q - 1]
-    slashed = sorted(
-        v for v, s in spans.items() if s.upper * factor < low or s.lower > high * factor
-    )
-    backer_slashed = any(firsts[validator]["role"] == "backer" for validator in slashed)
-    if not backer_slashed and high * factor < rules["check_limit_us"]:
+    tally = Tally(rules, reports)
+    slashed = list(tally.sides)
+    backers_stand = not any(r["role"] == "backer" and r["validator"] in slashed for r in reports)
+    if protocol == 1:
+        approved = tally.ceiling < rules["check_limit_us"]
+    else:
+        objectors = {r["validator"] for r in reports if is_objection(rules, r, protocol)}
+        quick = sum(span(rules, report).upper <= rules["overrun_us"] for report in reports)
+        approved = objectors <= tally.sides.keys() and 2 * quick > rules["validators"]
+    if backers_stand and approved:
         return {"decision": "accept", "slashed": slashed, "alarm": None}
     return {"decision": "reject", "slashed": slashed, "alarm": None if slashed else "inconclusive"}
 
@@ -52,15 +76,36 @@ def check(history: History, findings: Findings) -> None:
     for block, verdict in history.verdicts.items():
         served = {key: verdict[key] for key in ("decision", "slashed", "alarm")}
         if verdict["disputed"]:
-            expected = judge(history.rules, verdict["reports"])
+            expected = judge(history.rules, verdict["reports"], formats.protocol(verdict))
             findings.expect("rule", served == expected, f"{block} has {served}, not {expected}")
             _check_slashes(history, verdict, findings)
         else:
             blank = not (verdict["slashed"] or verdict["alarm"] or verdict["reports"])
             findings.expect("rule", blank, f"{block} is undisputed but has {served} or reports")
+        _check_sides(history, verdict, findings)
+    _check_versions(history, findings)
     _check_alarm_lists(history, findings)
     _check_acceptance(history, findings)
     _check_counted_once(history, findings)
+
+
+def _check_sides(history: History, verdict: Json, findings: Findings) -> None:
+    if formats.protocol(verdict) == 1:
+        return
+    reports = first_reports(verdict["reports"])
+    sides = Tally(history.rules, reports).sides if len(reports) >= history.quorum else {}
+    stated = [(penalty["validator"], penalty["side"]) for penalty in verdict["penalties"]]
+    flaw = f"{formats.place(verdict)} has the penalties {stated}, not {sides}"
+    findings.expect("rule", stated == list(sides.items()), flaw)
+
+
+def _check_versions(history: History, findings: Findings) -> None:
+    """The old rule is only for the verdicts of an old network, from before its upgrade."""
+    protocol = min(history.genesis["version"], 2)
+    for verdict in sorted(history.verdicts.values(), key=lambda verdict: verdict["sequence"]):
+        flaw = f"{formats.place(verdict)} has the form of protocol 1, after protocol 2 began"
+        findings.expect("rule", formats.protocol(verdict) >= protocol, flaw)
+        protocol = max(protocol, formats.protocol(verdict))
 
 
 def _check_alarm_lists(history: History, findings: Findings) -> None:
@@ -112,7 +157,9 @@ def _check_acceptance(history: History, findings: Findings) -> None:
             slashed = set(verdict["slashed"])
             backers = {r["validator"] for r in reports[block] if r["role"] == "backer"}
             objectors = {
-                r["validator"] for r in reports[block] if r["finding"] in formats.OBJECTIONS
+                r["validator"]
+                for r in reports[block]
+                if is_objection(history.rules, r, formats.protocol(verdict))
             }
             findings.expect(
                 "acceptance",

@@ -24,7 +24,7 @@ def outages(validators: int, q: int, faults: list[Fault]) -> list[Period]:
     edges = sorted({edge for fault in faults for edge in (fault.start, fault.end)})
     periods: list[Period] = []
     for start, end in pairwise(edges):
-        if scenario.largest_side(validators, [f for f in faults if f.covers(start)]) < q:
+        if len(scenario.largest_island(validators, [f for f in faults if f.covers(start)])) < q:
             joins = periods and periods[-1][1] == start
             periods.append((periods.pop()[0] if joins else start, end))
     return periods
@@ -35,7 +35,7 @@ def check(history: History, outside_outages: list[Period], findings: Findings) -
     everyone = frozenset(range(validators))
     declared = [Fault("crash", start, end, everyone) for start, end in outside_outages]
 
-    excused = outages(validators, history.quorum, [*history.faults, *declared, *_silences(history)])
+    excused = outages(validators, history.quorum, [*history.faults, *declared, *silences(history)])
     for block, start in _submissions(history).items():
         seen = history.first_seen.get(block)
         end = seen.source.received if seen else history.last_answered
@@ -65,7 +65,7 @@ def _submissions(history: History) -> dict[Place, float]:
     return times
 
 
-def _silences(history: History) -> Iterator[Fault]:
+def silences(history: History) -> Iterator[Fault]:
     """On many machines, a node that does not answer is down from its last answer to its next."""
     if len({urlsplit(api).hostname for api in history.record.setup.apis}) == 1:
         return

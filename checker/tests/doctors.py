@@ -7,6 +7,7 @@ from checker import formats
 from checker.formats import Json
 from checker.tests.sample import (
     CLAIMS_US,
+    PENALTY,
     VOUCH_US,
     Sample,
     block,
@@ -95,11 +96,16 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "a phantom signer": certificate(signers="13"),
         "a signer who did not sign": certificate(signers="0f"),
         "another header's signature": certificate(signature=OTHER_SIGNATURE),
+        "the old protocol's header": lambda s: (
+            s.exchanges["read"].answer["proof"]["finality"]["header"].pop("version")
+        ),
         "not a point": certificate(signature="11" * 48),
     },
     "merkle-path": {
         "an altered verdict": answers("read", closed_us=4),
         "a short path": lambda s: s.exchanges["read"].answer["proof"]["path"].pop(),
+        "another loss": answers("read", penalties=[PENALTY | {"lost": 1}]),
+        "another version": lambda s: s.exchanges["read"].answer.pop("penalties"),
         "no proof": lambda s: s.exchanges["read"].answer.pop("proof"),
     },
     "same-verdict": {
@@ -116,6 +122,9 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     "rejoined": {"ready too soon": adds(status(3, 102, 1, uptime_s=2))},
     "rule": {
         "a liar spared": quorum_signs(1, slashed=[]),
+        "the wrong side": quorum_signs(1, penalties=[PENALTY | {"side": "too-high"}]),
+        "a penalty left out": quorum_signs(1, penalties=[]),
+        "the old rule after the upgrade": quorum_signs(3, penalties=None),
         "no alarm": quorum_signs(2, alarm=None),
         "a slash without a dispute": quorum_signs(0, slashed=[1]),
         "an alarm not listed": answers("alarms", alarms=[]),
@@ -178,6 +187,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     },
     "honest-spared": {
         "the block was good": lambda s: s.blocks[0].update(truth="good"),
+        "no claim to make": lambda s: s.claims[0].update(claims_us=[None] * 4),
         "another validator's claim": lambda s: s.claims[0].update(claims_us=CLAIMS_US[::-1]),
     },
     "right-answer": {
@@ -187,6 +197,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         ),
     },
     "stakes": {
+        "a loss misstated": quorum_signs(1, penalties=[PENALTY | {"lost": 5}]),
         "lost without a verdict": stake(2, 5),
         "kept through a slash": stake(0, 1_000_000_000),
         "the other side's penalty": stake(0, 900_000_000),

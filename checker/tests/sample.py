@@ -21,6 +21,7 @@ RULES = dict(
 VOTING_SECRETS = (11, 13, 17, 19)
 CLAIMS_US = [600_900, 700_000, 800_000, 900_000]
 VOUCH_US = 600_777
+PENALTY = {"validator": 0, "side": "too-low", "lost": FULL_STAKE}
 
 
 def bls_signature(secret: int, message: bytes, tag: bytes) -> str:
@@ -80,9 +81,13 @@ def evidence(role: str, signed: Json) -> Json:
 
 
 def verdicts() -> list[Json]:
-    """An undisputed block, a lying backer, a dispute without a quorum, and one after an outage."""
-    plain: Json = {"decision": "accept", "slashed": [], "alarm": None, "reports": []}
-    plain |= {"disputed": False, "logged_us": 1, "disputed_us": None, "closed_us": 3}
+    """An undisputed block, a lying backer, a dispute without a quorum, and one after an outage.
+
+    The first is from before the network's upgrade to protocol 2.
+    """
+    old: Json = {"decision": "accept", "slashed": [], "alarm": None, "reports": []}
+    old |= {"disputed": False, "logged_us": 1, "disputed_us": None, "closed_us": 3}
+    plain = old | {"penalties": []}
     rejected = plain | {"decision": "reject", "disputed": True, "disputed_us": 2}
     reports = [
         evidence("backer", report(0, "valid", VOUCH_US)),
@@ -90,9 +95,9 @@ def verdicts() -> list[Json]:
         evidence("escalation", report(2, "invalid")),
         evidence("escalation", report(3, "invalid")),
     ]
-    punished = rejected | {"slashed": [0], "reports": reports}
+    punished = rejected | {"slashed": [0], "penalties": [PENALTY], "reports": reports}
     expired = rejected | {"alarm": "no-quorum", "closed_us": 35_000_002}
-    bodies = [plain | {"closed_us": 2}, punished, expired, plain]
+    bodies = [old | {"closed_us": 2}, punished, expired, plain]
     return [body | reference(block(slot)) | {"sequence": slot} for slot, body in enumerate(bodies)]
 
 
@@ -113,6 +118,8 @@ def proved(all_verdicts: list[Json], index: int, signers: tuple[int, ...] = (0, 
     count = len(all_verdicts)
     header: Json = dict.fromkeys(("height", "view", "time_us", "verdict_count"), count)
     header |= dict.fromkeys(("parent", "body", "snapshot", "verdict_root"), root.hex())
+    if formats.protocol(all_verdicts[-1]) == 2:
+        header["version"] = 2
     finality: Json = {"header": header, "parent_view": 0}
     secret = sum(VOTING_SECRETS[signer] for signer in signers)
     finality["certificate"] = {

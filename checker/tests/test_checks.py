@@ -131,6 +131,12 @@ class Outages(unittest.TestCase):
             cut = Fault("partition", 1, 2, frozenset(range(size)))
             self.assertEqual(outages(30, 20, [cut]), expected)
 
+    def test_two_sites_that_lose_each_other_are_joined_by_any_third(self) -> None:
+        cut = Fault("partition", 1, 9, frozenset(range(14)), opposite=frozenset(range(14, 28)))
+        for bridges_down, expected in (([28], []), ([28, 29], [(3, 4)])):
+            crash = Fault("crash", 3, 4, frozenset(bridges_down))
+            self.assertEqual(outages(30, 20, [cut, crash]), expected)
+
     def test_a_declared_outage_excuses_delay_and_forbids_progress(self) -> None:
         sample = Sample()
         sample.setup.scenario["events"] = []

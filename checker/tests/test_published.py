@@ -34,4 +34,5 @@ class Published(unittest.TestCase):
         self.assertTrue(lines)
         for case in map(json.loads, lines):
             with self.subTest(case["name"]):
-                self.assertEqual(rule.judge(case["rules"], case["reports"]), case["expect"])
+                rules = {"overrun_us": 3_000_000} | case["rules"]
+                self.assertEqual(rule.judge(rules, case["reports"], 2), case["expect"])

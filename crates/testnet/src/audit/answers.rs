@@ -16,6 +16,8 @@ const GOOD_SHARE: f64 = 0.8;
 const OVERLONG_MULTIPLE: f64 = 4.0 / 3.0;
 /// How far a third that lies from the start can move the reference machine.
 const MOST_REFERENCE_SHIFT: f64 = 1.7;
+/// With this many `checkers`, the sampling bound of (15/8)^-checkers is below one in a million.
+const SURE_SAMPLE: u16 = 22;
 
 /// The wrong verdicts of a run, and the rejections of good blocks that P7 allows.
 #[derive(Debug, Default)]
@@ -42,6 +44,11 @@ impl Answers {
             let is_good = is_valid && time_us <= rules.back_limit_us as f64 * GOOD_SHARE;
             let is_overlong = time_us >= (rules.overrun_us as f64 * OVERLONG_MULTIPLE).floor();
             let flaw = match verdict.decision {
+                Decision::Accept
+                    if (!is_valid || is_overlong) && may_slip_through(plan, block, verdict) =>
+                {
+                    continue;
+                }
                 Decision::Accept if !is_valid => "accepted, though it is invalid".into(),
                 Decision::Accept if is_overlong => format!("accepted, though it takes {ms} ms"),
                 Decision::Reject if is_good => {
@@ -82,6 +89,21 @@ fn reference_scale(records: &Records) -> f64 {
     let furthest =
         medians.filter(|_| may_have_moved).max_by(|a, b| a.ln().abs().total_cmp(&b.ln().abs()));
     furthest.unwrap_or(1.0).clamp(1.0 / MOST_REFERENCE_SHIFT, MOST_REFERENCE_SHIFT)
+}
+
+/// Whether the sampling bound says too little to call this acceptance wrong: more than `n − q` would
+/// approve the block falsely, or some would and the sample is small.
+fn may_slip_through(plan: &Plan, block: &PlannedBlock, verdict: &Verdict) -> bool {
+    let approves = |event: &&Event| match event.kind {
+        Kind::CoverUp | Kind::Equivocate => event.covers(block.due),
+        Kind::Misreport { factor } => factor < 1.0 && event.covers(block.due),
+        _ => false,
+    };
+    let events = plan.scenario.events.iter().filter(approves);
+    let liars = events.flat_map(|event| plan.members(event)).collect::<BTreeSet<_>>().len();
+    let rules = plan.rules();
+    liars > usize::from(rules.validators) - rules.quorum()
+        || (liars > 0 && rules.checkers < SURE_SAMPLE && !verdict.disputed)
 }
 
 fn manner(verdict: &Verdict) -> String {

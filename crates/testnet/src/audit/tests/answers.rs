@@ -53,6 +53,19 @@ fn only_the_times_between_good_and_overlong_may_go_either_way() {
 }
 
 #[test]
+fn a_bad_block_may_slip_only_through_a_small_sample_or_past_a_third_that_covers_it() {
+    let breaches = |checkers, liars| {
+        let doctor = |records: &mut Records| {
+            recast_first(records, Truth::Invalid, 300, Decision::Accept);
+            add_event(records, 0..liars, 0, Kind::CoverUp);
+            records.plan.scenario.rules.checkers = checkers;
+        };
+        tally(doctor).0
+    };
+    assert_eq!([breaches(8, 0), breaches(8, 1), breaches(22, 13), breaches(22, 14)], [1, 0, 1, 0]);
+}
+
+#[test]
 fn a_rejection_is_excused_once_liars_and_the_missing_together_pass_a_third() {
     let with = |down: u16, liars: std::ops::Range<u16>, liars_from_s| {
         tally(|records| {

@@ -1,0 +1,121 @@
+"""P7: each verdict against the truth about its block, as docs/promises.md words it."""
+
+from checker import formats, scenario
+from checker.checks.findings import Findings
+from checker.checks.history import History
+from checker.checks.lies import Lies
+from checker.checks.rule import is_objection
+from checker.checks.timing import silences
+from checker.formats import Json, Place
+from checker.scenario import Fault
+
+GOOD_SHARE_OF_BACK_LIMIT = 0.8
+MOST_REFERENCE_SHIFT = 1.7
+# From this many checkers on, the sampling bound is below one in a million.
+SURE_SAMPLE = 22
+MISSING_DELAY_S = 1.0
+MISSING_LOSS = 0.5
+
+
+class Truths:
+    """What a block's verdict must be, and who was faulty in its life."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._rules = history.rules
+        self._budget = history.rules["validators"] - history.quorum
+        self.blocks, self.lies = history.known_blocks(), Lies(history)
+        self._faults = [*history.faults, *silences(history)]
+        self._liars = [fault for fault in history.faults if fault.is_dishonest()]
+        for place, verdict in history.verdicts.items():
+            if place in self.blocks and self.blocks[place]["truth"] != "good":
+                told = (r for r in verdict["reports"] if self.lies.is_lie(verdict, r))
+                backers = frozenset(report["validator"] for report in told)
+                self._liars.append(Fault("cover-up", *self._life(place), backers))
+        hides = ("co-scale", "crash", "pause", "partition")
+        moved = any(fault.start == 0 and fault.kind in hides for fault in history.faults)
+        pinned = history.genesis.get("reference_probe_ns") is not None
+        self._shift = MOST_REFERENCE_SHIFT if moved and not pinned else 1.0
+
+    def _life(self, place: Place) -> tuple[float, float]:
+        return self.blocks[place]["submitted_s"], self._history.first_seen[place].source.received
+
+    def is_good(self, block: Json) -> bool:
+        longest_us = GOOD_SHARE_OF_BACK_LIMIT * self._rules["back_limit_us"] / self._shift
+        return bool(block["truth"] != "invalid" and block["work_ms"] * 1000 <= longest_us)
+
+    def is_bad(self, block: Json) -> bool:
+        shortest_us = self._rules["overrun_us"] * 4 // 3 * self._shift
+        return bool(block["truth"] == "invalid" or block["work_ms"] * 1000 >= shortest_us)
+
+    def may_slip_through(self, block: Json, verdict: Json) -> bool:
+        """The sampling bound needs a large sample, and at most n - q who approve falsely."""
+        active = [f for f in self._history.faults if f.covers(block["submitted_s"])]
+        liars = scenario.members(active, ("cover-up", "equivocate"))
+        liars |= scenario.members([f for f in active if f.factor < 1], ("misreport",))
+        is_chancy = self._rules["checkers"] < SURE_SAMPLE and not verdict["disputed"]
+        return len(liars) > (0 if is_chancy else self._budget)
+
+    def is_past_budget(self, place: Place) -> bool:
+        """Whether liars and the missing were ever over n - q in its life, while a quorum was up."""
+        start, end = self._life(place)
+        liars = {v for f in self._liars if f.start <= end and start < f.end for v in f.members}
+        edges = {edge for f in self._faults for edge in (f.start, f.end) if start < edge < end}
+        for moment in (start, *edges):
+            active = [fault for fault in self._faults if fault.covers(moment)]
+            up = scenario.largest_island(self._rules["validators"], active)
+            slow = [f for f in active if f.delay_s >= MISSING_DELAY_S or f.loss >= MISSING_LOSS]
+            honest = up - liars - scenario.members(slow, ("lag",))
+            if len(honest) < self._history.quorum <= len(up):
+                return True
+        return False
+
+    def culprits(self, verdict: Json) -> list[int]:
+        """The liars that leave P3 no choice: backers who are slashed, and objectors who are not."""
+        return [
+            report["validator"]
+            for report in verdict["reports"]
+            if self.lies.is_lie(verdict, report)
+            and (
+                report["role"] == "backer"
+                if report["validator"] in verdict["slashed"]
+                else is_objection(self._rules, report, formats.protocol(verdict))
+            )
+        ]
+
+
+def take_liar(culprits: list[int], taken: dict[int, list[int]], tried: set[int]) -> bool:
+    """Finds a rejection a liar of its own, moving earlier rejections to their other culprits."""
+    for liar in culprits:
+        if liar not in tried:
+            tried.add(liar)
+            if liar not in taken or take_liar(taken[liar], taken, tried):
+                taken[liar] = culprits
+                return True
+    return False
+
+
+def check(history: History, findings: Findings) -> None:
+    truths = Truths(history)
+    taken: dict[int, list[int]] = {}
+    for place, verdict in sorted(history.verdicts.items(), key=lambda item: item[1]["sequence"]):
+        if (block := truths.blocks.get(place)) is None:
+            continue
+        accepted = verdict["decision"] == "accept"
+        if truths.is_bad(block):
+            holds = not accepted or truths.may_slip_through(block, verdict)
+        elif truths.is_good(block):
+            holds = (
+                accepted
+                or truths.is_past_budget(place)
+                or take_liar(truths.culprits(verdict), taken, set())
+            )
+        else:
+            continue
+        findings.expect(
+            "right-answer",
+            holds,
+            f"{place} is {block['truth']}, of {block['work_ms']:g} ms, due at "
+            f"{block['submitted_s']:.1f} s: {verdict['decision']}, alarm {verdict['alarm']}, "
+            f"{len(verdict['reports'])} reports, liars to blame {truths.culprits(verdict)}",
+        )

@@ -1,0 +1,107 @@
+"""P7 and the new R4, on the verdicts that protocol 1 used to give."""
+
+import unittest
+
+from checker.checks.answers import take_liar
+from checker.checks.rule import judge
+from checker.checks.suite import check_record
+from checker.formats import Json
+from checker.tests.sample import RULES, VOUCH_US, Sample, evidence, report, verdicts
+
+Told = tuple[str, str, int]
+"""A role, a finding and an estimate."""
+
+OVERLONG: list[Told] = [
+    ("backer", "valid", VOUCH_US),
+    ("checker", "valid", 4_000_000),
+    ("escalation", "valid", 4_000_000),
+]
+OBJECTED: list[Told] = [
+    ("backer", "valid", 300_000),
+    ("checker", "invalid", 300_000),
+    ("escalation", "valid", 300_000),
+]
+
+
+def reports_of(told: list[Told], slot: int = 1) -> list[Json]:
+    return [
+        evidence(role, report(validator, finding, time_us, slot))
+        for validator, (role, finding, time_us) in enumerate(told)
+    ]
+
+
+def old_network(disputes: dict[int, list[Told]], truth: str, work_ms: float) -> Sample:
+    """A network of protocol 1, which has judged these slots rightly by its own rule."""
+    final = [verdict | {"penalties": None} for verdict in verdicts()]
+    for slot, told in disputes.items():
+        reports = reports_of(told, slot)
+        final[slot] |= judge(RULES, reports, 1) | {"reports": reports}
+    sample = Sample(final)
+    block = {"shard": 0, "truth": truth, "work_ms": work_ms, "submitted_s": 2}
+    sample.blocks = [block | {"slot": slot} for slot in disputes]
+    return sample
+
+
+def add_event(sample: Sample, kind: Json, members: list[int], at_s: int = 1) -> None:
+    name = f"group {len(sample.setup.groups)}"
+    sample.setup.groups[name] = members
+    at, until = {"secs": at_s, "nanos": 0}, {"secs": 19, "nanos": 0}
+    sample.setup.scenario["events"].append({"at": at, "until": until, "group": name, "kind": kind})
+
+
+def wrong_answers(sample: Sample) -> int:
+    return len(check_record(sample.record(), []).failures["right-answer"])
+
+
+class OldBehaviour(unittest.TestCase):
+    def test_an_overlong_block_accepted_with_exactly_a_quorum_up(self) -> None:
+        for work_ms, wrong in ((4000, 1), (3999, 0)):
+            sample = old_network({1: OVERLONG}, "slow", work_ms)
+            self.assertEqual(sample.final[1]["decision"], "accept")
+            self.assertEqual(wrong_answers(sample), wrong)
+
+    def test_that_acceptance_follows_the_old_rule_and_breaks_the_new(self) -> None:
+        old = old_network({1: OVERLONG}, "slow", 4000)
+        new = Sample([verdict | {"penalties": []} for verdict in old.final])
+        self.assertNotIn("rule", check_record(old.record(), []).broken())
+        self.assertIn("rule", check_record(new.record(), []).broken())
+
+    def test_one_objector_rejects_good_blocks_again_and_again(self) -> None:
+        for slots, wrong in (([1], 0), ([1, 2], 1)):
+            sample = old_network(dict.fromkeys(slots, OBJECTED), "good", 300)
+            add_event(sample, "false-invalid", [1])
+            self.assertEqual(wrong_answers(sample), wrong)
+
+    def test_a_wild_approval_rejects_a_good_block(self) -> None:
+        told = [OBJECTED[0], ("checker", "valid", 30_000_000), OBJECTED[2]]
+        sample = old_network({1: told}, "good", 300)
+        add_event(sample, {"misreport": {"factor": 100}}, [1])
+        self.assertEqual(wrong_answers(sample), 1)
+
+    def test_censors_starve_a_good_block_of_reports(self) -> None:
+        sample = old_network({1: OBJECTED[:1]}, "good", 300)
+        add_event(sample, "censor", [3])
+        self.assertEqual(wrong_answers(sample), 1)
+
+
+class Excuses(unittest.TestCase):
+    def test_an_honest_objection_forces_nothing(self) -> None:
+        self.assertEqual(wrong_answers(old_network({1: OBJECTED}, "good", 300)), 1)
+
+    def test_liars_and_the_missing_count_together_and_once(self) -> None:
+        for paused, at_s, wrong in ((2, 1, 0), (3, 1, 1), (2, 15, 1)):
+            sample = old_network({1: OBJECTED[:1]}, "good", 300)
+            add_event(sample, "withhold", [3])
+            add_event(sample, "pause", [paused], at_s)
+            self.assertEqual(wrong_answers(sample), wrong)
+
+    def test_only_a_lie_from_the_start_moves_the_reference(self) -> None:
+        for work_ms, at_s, wrong in ((480, 0, 0), (470, 0, 1), (480, 1, 1)):
+            sample = old_network({1: OBJECTED[:1]}, "good", work_ms)
+            add_event(sample, {"co-scale": {"factor": 3}}, [3], at_s)
+            self.assertEqual(wrong_answers(sample), wrong)
+
+    def test_a_rejection_with_two_culprits_leaves_either_for_another(self) -> None:
+        taken: dict[int, list[int]] = {}
+        placed = [take_liar(culprits, taken, set()) for culprits in ([1, 2], [1], [2], [], [2, 3])]
+        self.assertEqual(placed, [True, True, False, False, True])
