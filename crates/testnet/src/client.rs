@@ -68,12 +68,12 @@ impl Observer {
         urls: impl Iterator<Item = String>,
         out: &Path,
     ) -> Result<Arc<Self>> {
-        let pool = Client::new("");
+        let connections = Client::new("");
         let tallies_file = out.join(files::TALLIES);
         let mut earlier = meter::recall(&tallies_file);
         let node = |(id, url): (_, String)| Node {
             id,
-            api: pool.at(&url),
+            api: connections.at(&url),
             is_healthy: true.into(),
             tally: Mutex::new(earlier.next().unwrap_or_default()),
         };

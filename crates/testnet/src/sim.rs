@@ -23,7 +23,6 @@ use crate::{
 use client::Client;
 use faults::{Condition, conditions};
 use lattice_ledger::{Effects, Ledger};
-use lattice_planner::Planner;
 use lattice_protocol::Entry;
 use log::Log;
 use std::{
@@ -78,11 +77,7 @@ pub fn simulate_with(
     let (mut log, mut client) = (Log::new(&plan), Client::new(&plan));
     let mut unsent = plan.blocks_by_due_time().into_iter().peekable();
 
-    let mut planner = Planner::default();
-    let settings = planner.settings;
-    let step_after =
-        |ledger: &Ledger| micros(timing.height_interval.unwrap_or_else(|| settings.pace(ledger)));
-    let (mut step_us, round_us) = (step_after(&log.ledger), micros(timing.vote_round));
+    let round_us = micros(timing.vote_round);
     let end_us = START_US + micros(plan.scenario.duration + VERDICT_LIMIT);
     let mut now_us = 0;
     while now_us < end_us
@@ -94,22 +89,23 @@ pub fn simulate_with(
         }
         let conditions = conditions(&plan, since_start(now_us));
         log.forget(|id| conditions[usize::from(id)].crashed.is_some_and(|disk| disk != Disk::Kept));
-        if let Some(effects) = log.extend(now_us, step_us, &conditions) {
-            planner.follow(&log.ledger, &effects);
+        if let Some(effects) = log.extend(now_us, &conditions) {
             objections.observe(&log.ledger);
             watch(&log.ledger, &effects);
             client.note(since_start(now_us + 2 * round_us), effects);
         }
-        step_us = step_after(&log.ledger);
-        let (ledger, span_us) =
-            (log.ledger.clone(), (now_us + round_us, now_us + round_us + step_us));
+        let Log { ledger, planner, .. } = &log;
+        let step_us =
+            micros(timing.height_interval.unwrap_or_else(|| planner.settings.pace(ledger)));
+        let (span_us, mut sent) = ((now_us + round_us, now_us + round_us + step_us), Vec::new());
         for (validator, &condition) in validators.iter_mut().zip(&conditions) {
             let send = |at_us, mut entry| {
-                tamper(&ledger, &mut entry);
-                log.send(at_us, entry, condition);
+                tamper(ledger, &mut entry);
+                sent.push((at_us, entry, condition));
             };
-            validator.work((&ledger, &planner), condition, span_us, set_time, send);
+            validator.work((ledger, planner), condition, span_us, set_time, send);
         }
+        sent.into_iter().for_each(|(at_us, entry, condition)| log.send(at_us, entry, condition));
         now_us += step_us;
     }
     let usage = validators.into_iter().map(Validator::into_usage).collect();

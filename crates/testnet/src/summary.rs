@@ -55,6 +55,11 @@ pub struct Summary {
     #[serde(default)]
     pub good_rejected_past_budget: usize,
 
+    #[serde(default)]
+    pub slashes: usize,
+    /// Those that took nothing, since the validator had no stake left.
+    #[serde(default)]
+    pub slashes_without_stake: usize,
     pub honest_slashed: usize,
     /// Timeout and invalidity reports on good blocks that were not lies.
     pub honest_objections: usize,
@@ -125,6 +130,7 @@ impl Summary {
         let (outcomes, attacks) = (records.outcomes(), attack_spans(records));
         let period = |span| Period::new(&outcomes, &attacks, span);
         let minute = |index: u32| f64::from(index * 60)..duration_s.min(f64::from(index * 60 + 60));
+        let penalties = records.verdicts.iter().flat_map(|v| v.penalties.iter().flatten());
         let objections = objections_to_good_blocks(records);
         let (outages, answers) = (records.outages(), Answers::of(records));
 
@@ -158,6 +164,8 @@ impl Summary {
             wrong_verdicts: answers.breaches.len(),
             good_rejected_forced: answers.forced,
             good_rejected_past_budget: answers.past_budget,
+            slashes: records.verdicts.iter().map(|verdict| verdict.slashed.len()).sum(),
+            slashes_without_stake: penalties.filter(|penalty| penalty.lost == 0).count(),
             honest_slashed: promises.breach_count(Promise::P6),
             honest_objections: objections.iter().filter(|(is_lie, _)| !is_lie).count(),
             false_objections: objections.iter().filter(|(is_lie, _)| *is_lie).count(),

@@ -113,6 +113,24 @@ fn a_cut_between_two_groups_stops_nothing_while_others_reach_both() {
 }
 
 #[test]
+fn a_second_lie_about_a_bad_block_takes_nothing() {
+    let summary = Summary::of(&with_event("group = 'few'\nkind = 'cover-up'"));
+    let losers = summary.slashes - summary.slashes_without_stake;
+    assert!(summary.slashes_without_stake >= 20 && (10..=30).contains(&losers), "{summary}");
+}
+
+#[test]
+fn no_batch_is_larger_than_a_node_may_make() {
+    let text =
+        "duration = '12s'\nevent = [{ at = '0s', kind = 'invalid-blocks', per_minute = 400 }]";
+    let timing = Timing { height_interval: Some(Duration::from_millis(1400)), ..Timing::default() };
+    let mut largest = 0;
+    let watch = |_: &Ledger, effects: &Effects| largest = effects.standings.len().max(largest);
+    simulate_with(Plan::new(Scenario::parse(text).unwrap()), timing, |_, _| {}, watch);
+    assert_eq!(largest, lattice_ledger::MAX_ENTRIES);
+}
+
+#[test]
 fn sudden_hardware_changes_slash_no_one_and_silence_no_one() {
     let objections =
         "[[event]]\nat = '10s'\nkind = 'false-timeouts'\ngroup = 'few'\nper_minute = 6";

@@ -1,18 +1,18 @@
 //! One simulated validator: the real lane and conduct, on a virtual machine.
 
-use super::{faults::Condition, machine::VirtualMachine};
+use super::{faults::Condition, log::OFFERED_US, machine::VirtualMachine};
 use crate::{
     conduct::{Conduct, Objections, false_version},
     machine::{Clock, Hardware},
     plan::Plan,
     records::Usage,
-    scenario::Kind,
+    scenario::{Disk, Kind},
 };
 use lattice_execution::{Output, Schedule};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
-use lattice_protocol::{Entry, Hello, HexBytes, Pass, Report, Signed, ValidatorId};
-use std::sync::Arc;
+use lattice_protocol::{BlockRef, Entry, Hello, HexBytes, Pass, Report, Signed, ValidatorId};
+use std::{collections::VecDeque, sync::Arc};
 
 pub(super) struct Validator<C: Clock> {
     id: ValidatorId,
@@ -26,6 +26,8 @@ pub(super) struct Validator<C: Clock> {
     /// When the lane's current turn ends, and what it will then say.
     busy_until_us: u64,
     held: Option<Output>,
+    /// The blocks that it has lately reported on, with the log time. A node signs no second report.
+    reported: VecDeque<(u64, BlockRef)>,
     /// What its stopped lanes did.
     usage: Usage,
 }
@@ -47,6 +49,7 @@ impl<C: Clock> Validator<C> {
             idle: true,
             busy_until_us: 0,
             held: None,
+            reported: VecDeque::new(),
             usage: Usage::default(),
         }
     }
@@ -74,8 +77,9 @@ impl<C: Clock> Validator<C> {
         set_time: impl Fn(u64),
         mut send: impl FnMut(u64, Entry),
     ) {
-        if condition.crashed.is_some() {
+        if let Some(disk) = condition.crashed {
             self.stop();
+            self.reported.retain(|_| disk == Disk::Kept);
         }
         if !condition.runs() {
             return;
@@ -95,7 +99,9 @@ impl<C: Clock> Validator<C> {
         }
         self.busy_until_us = self.busy_until_us.max(from_us);
         while !self.idle && self.busy_until_us < until_us {
-            if let Some(output) = self.held.take() {
+            let is_first =
+                |output: &Output| note_report(&mut self.reported, output, ledger.now_us());
+            if let Some(output) = self.held.take().filter(is_first) {
                 for entry in entries(&self.plan, self.id, ledger, output) {
                     send(self.busy_until_us, entry);
                 }
@@ -110,6 +116,15 @@ impl<C: Clock> Validator<C> {
             }
         }
     }
+}
+
+/// False for a report on a block that has one already.
+fn note_report(reported: &mut VecDeque<(u64, BlockRef)>, output: &Output, now_us: u64) -> bool {
+    let Output::Report(block, _) = *output else { return true };
+    while reported.pop_front_if(|(signed_us, _)| *signed_us + OFFERED_US <= now_us).is_some() {}
+    let is_first = reported.iter().all(|(_, earlier)| *earlier != block);
+    reported.extend(is_first.then_some((now_us, block)));
+    is_first
 }
 
 /// What the node signs for an output: one entry, or an equivocator's two.

@@ -122,6 +122,10 @@ impl Summary {
                 "Objections to good blocks",
                 format!("{} honest, {lies} false ({slashed} slashed)", self.honest_objections),
             ),
+            (
+                "Slashes",
+                format!("{}, of which {} took nothing", self.slashes, self.slashes_without_stake),
+            ),
             ("Alarms", alarms.join(", ")),
             ("Closest honest report", or_dash(closest)),
             ("Estimate shift", or_dash(shift)),

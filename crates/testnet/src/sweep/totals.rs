@@ -59,6 +59,8 @@ impl From<&Summary> for Totals {
             ("false_objections", count(run.false_objections)),
             ("objections_unslashed", count(run.false_objections - run.false_objections_slashed)),
             ("honest_objections", count(run.honest_objections)),
+            ("slashes", count(run.slashes)),
+            ("slashes_without_stake", count(run.slashes_without_stake)),
             ("honest_slashed", count(run.honest_slashed)),
             ("closest_honest_report", Least(run.closest_honest_report.map(|near| near.factor))),
             ("longest_wait_s", Most(run.longest_wait_s)),
