@@ -12,6 +12,7 @@ mod timeliness;
 
 pub use answers::Answers;
 pub use lies::is_lie;
+pub(crate) use slashing::{is_objection, objects};
 pub use timeliness::{longest_wait_after_heal_s, longest_wait_s};
 
 use crate::records::Records;

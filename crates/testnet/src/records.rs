@@ -12,7 +12,11 @@ use crate::{
 use lattice_api::wire::{CountedReport, VerdictSummary};
 use lattice_protocol::{Digest, Genesis, Proof, Rules, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Range, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    path::PathBuf,
+};
 
 /// All that the audit and the summary read.
 #[derive(Clone, Debug)]
@@ -93,6 +97,9 @@ pub struct Measurements {
     pub silences: Vec<Silence>,
     /// Validators whose process ended by itself.
     pub failed: Vec<ValidatorId>,
+    /// Those that were on the bench at any time. Only a simulation records them.
+    #[serde(default)]
+    pub benched: Option<BTreeSet<ValidatorId>>,
 }
 
 /// What one validator used up to `end_s`, over all its restarts. A simulation fills in executions.

@@ -92,7 +92,7 @@ pub fn simulate_with(
         if let Some(effects) = log.extend(now_us, &conditions) {
             objections.observe(&log.ledger);
             watch(&log.ledger, &effects);
-            client.note(since_start(now_us + 2 * round_us), effects);
+            client.note(since_start(now_us + 2 * round_us), &log.ledger, effects);
         }
         let Log { ledger, planner, .. } = &log;
         let step_us =

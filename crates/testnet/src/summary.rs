@@ -61,7 +61,10 @@ pub struct Summary {
     #[serde(default)]
     pub slashes_without_stake: usize,
     pub honest_slashed: usize,
-    /// Timeout and invalidity reports on good blocks that were not lies.
+    /// Validators that were benched though no verdict holds a lie of theirs. Only a simulation knows.
+    #[serde(default)]
+    pub honest_benched: Option<usize>,
+    /// Objections to good blocks that were not lies.
     pub honest_objections: usize,
     /// Objections to good blocks that were lies, and how many of them were slashed.
     pub false_objections: usize,
@@ -115,11 +118,26 @@ fn count_alarms(records: &Records) -> BTreeMap<String, usize> {
 fn objections_to_good_blocks(records: &Records) -> Vec<(bool, bool)> {
     let good = records.planned_verdicts().filter(|(block, _)| block.truth == Truth::Good);
     let objections = good.flat_map(|(block, verdict)| {
-        let objections = verdict.reports.iter().filter(|report| report.finding.is_objection());
+        let objections = verdict
+            .reports
+            .iter()
+            .filter(|r| audit::is_objection(records.plan.rules(), verdict, r));
         objections
             .map(|r| (is_lie(&records.plan, block, r), verdict.slashed.contains(&r.validator)))
     });
     objections.collect()
+}
+
+fn count_honest_benched(records: &Records) -> Option<usize> {
+    let mut honest = records.measurements.benched.clone()?;
+    for (block, verdict) in records.planned_verdicts() {
+        for report in &verdict.reports {
+            if honest.contains(&report.validator) && is_lie(&records.plan, block, report) {
+                honest.remove(&report.validator);
+            }
+        }
+    }
+    Some(honest.len())
 }
 
 impl Summary {
@@ -167,6 +185,7 @@ impl Summary {
             slashes: records.verdicts.iter().map(|verdict| verdict.slashed.len()).sum(),
             slashes_without_stake: penalties.filter(|penalty| penalty.lost == 0).count(),
             honest_slashed: promises.breach_count(Promise::P6),
+            honest_benched: count_honest_benched(records),
             honest_objections: objections.iter().filter(|(is_lie, _)| !is_lie).count(),
             false_objections: objections.iter().filter(|(is_lie, _)| *is_lie).count(),
             false_objections_slashed: objections.iter().filter(|&&o| o == (true, true)).count(),

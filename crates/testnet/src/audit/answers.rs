@@ -119,7 +119,7 @@ fn manner(verdict: &Verdict) -> String {
 fn culprits(plan: &Plan, block: &PlannedBlock, verdict: &Verdict) -> Vec<ValidatorId> {
     let forbids = |report: &&Evidence| match verdict.slashed.contains(&report.validator) {
         true => report.role == Role::Backer,
-        false => is_objection(plan.rules(), report),
+        false => is_objection(plan.rules(), verdict, report),
     };
     let lies = verdict.reports.iter().filter(forbids).filter(|r| is_lie(plan, block, r));
     lies.map(|lie| lie.validator).collect()

@@ -12,9 +12,15 @@ fn report_of(verdict: &Verdict, validator: ValidatorId) -> Option<&Evidence> {
 }
 
 /// A checker that stops at `overrun` reports a timeout too, though by another name.
-pub fn is_objection(rules: &Rules, report: &Evidence) -> bool {
-    let overran = report.finding == Finding::Unfinished && report.estimate_us >= rules.overrun_us;
-    report.finding.is_objection() || (report.role == Role::Checker && overran)
+pub fn objects(rules: &Rules, role: Role, finding: Finding, estimate_us: u64) -> bool {
+    let overran = finding == Finding::Unfinished && estimate_us >= rules.overrun_us;
+    matches!(finding, Finding::Timeout | Finding::Invalid) || (role == Role::Checker && overran)
+}
+
+/// In protocol 1, whose verdicts have no penalties, `unfinished` was never an objection.
+pub fn is_objection(rules: &Rules, verdict: &Verdict, report: &Evidence) -> bool {
+    objects(rules, report.role, report.finding, report.estimate_us)
+        && (verdict.penalties.is_some() || report.finding != Finding::Unfinished)
 }
 
 /// The least and the most that the reporter's estimate can be, in microseconds.
@@ -51,7 +57,7 @@ pub fn slashed_though_close(records: &Records) -> Vec<String> {
 
 /// P3.
 pub fn wrong_decisions(records: &Records) -> Vec<String> {
-    let quorum = records.plan.rules().quorum();
+    let (rules, quorum) = (records.plan.rules(), records.plan.rules().quorum());
     let objector = |seen: &Seen| match seen {
         Seen::Objection(report) => Some(((report.shard, report.slot), report.validator)),
         _ => None,
@@ -62,7 +68,7 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
         let reports = || verdict.reports.iter();
         let is_accepted = verdict.decision == Decision::Accept;
         let reporters = reports().map(|report| report.validator).collect::<BTreeSet<_>>().len();
-        let objectors = reports().filter(|r| r.finding.is_objection()).map(|r| &r.validator);
+        let objectors = reports().filter(|r| is_objection(rules, verdict, r)).map(|r| &r.validator);
         let mut objectors = objectors.chain(first_objectors.get(&(verdict.shard, verdict.slot)));
         let lacks_quorum = verdict.disputed && reporters < quorum;
         if is_accepted && reports().filter(is_slashed).any(|report| report.role == Role::Backer) {

@@ -199,6 +199,20 @@ fn p3_accepted_with_a_backer_slashed_or_an_objector_spared() {
 }
 
 #[test]
+fn p3_a_checker_that_stops_at_overrun_has_objected_but_not_in_protocol_1() {
+    let breaches = |estimate_us, penalties| {
+        let mut records = SMALL.clone();
+        let verdict = dispute(&mut records, Truth::Good);
+        let report = verdict.reports.iter_mut().find(|r| r.finding == Finding::Timeout).unwrap();
+        (report.finding, report.estimate_us) = (Finding::Unfinished, estimate_us);
+        (verdict.slashed, verdict.penalties) = (Vec::new(), penalties);
+        Audit::of(&records).breach_count(P3)
+    };
+    assert_eq!([3_000_000, 2_999_999].map(|us| breaches(us, Some(Vec::new()))), [1, 0]);
+    assert_eq!(breaches(3_000_000, None), 0);
+}
+
+#[test]
 fn p3_too_few_reports_must_mean_a_rejection_an_alarm_and_no_slash() {
     let with_too_few = |decision, alarm, slashes: bool| {
         broken_by_network(|records| {
@@ -384,8 +398,10 @@ fn a_measured_timeout_of_a_liar_is_an_honest_objection_in_the_summary() {
     };
     let mut records = SMALL.clone();
     assert_eq!(figures(&records), (0, 1, 0, false));
+    assert_eq!(Summary::of(&records).honest_benched, Some(0));
     let reports = &mut dispute(&mut records, Truth::Good).reports;
     reports.iter_mut().find(|report| report.finding.is_objection()).unwrap().time_us += 1;
+    assert_eq!(Summary::of(&records).honest_benched, Some(1));
     assert_eq!(figures(&records), (1, 0, 1, true));
 }
 

@@ -5,10 +5,10 @@ use super::{
     Observer, locked,
     watcher::{COLLECT_INTERVAL, QUIET_LIMIT},
 };
-use crate::records::Seen;
+use crate::{audit::objects, records::Seen};
 use anyhow::Result;
 use lattice_api::wire::CountedReport;
-use lattice_protocol::Signers;
+use lattice_protocol::{Rules, Signers};
 use std::{collections::HashMap, sync::Arc};
 use tokio::time::{sleep, timeout};
 
@@ -19,11 +19,12 @@ struct Counted {
 }
 
 impl Counted {
-    fn add(&mut self, report: CountedReport) -> Option<Seen> {
+    fn add(&mut self, rules: &Rules, report: CountedReport) -> Option<Seen> {
         if !self.reporters.insert(report.validator) {
             return Some(Seen::Recount(report));
         }
-        let is_first_objection = report.finding.is_objection() && !self.has_objection;
+        let is_first_objection =
+            objects(rules, report.role, report.finding, report.estimate_us) && !self.has_objection;
         self.has_objection |= is_first_objection;
         is_first_objection.then_some(Seen::Objection(report))
     }
@@ -39,7 +40,9 @@ impl Observer {
                     let CountedReport { shard, slot, validator, finding, .. } = report;
                     let (block, by) = ((shard, slot), (validator, finding));
                     locked(&self.estimates).add(&self.plan, block, by, report.estimate_us);
-                    if let Some(seen) = blocks.entry(block).or_default().add(report) {
+                    if let Some(seen) =
+                        blocks.entry(block).or_default().add(self.plan.rules(), report)
+                    {
                         self.sight(node.id, seen)?;
                     }
                 }

@@ -6,9 +6,12 @@ use crate::{
     records::{BlockRecord, Estimates, Measurements, Records, Usage},
 };
 use lattice_api::wire::word;
-use lattice_ledger::Effects;
-use lattice_protocol::{BlockRef, Verdict};
-use std::{collections::BTreeMap, time::Duration};
+use lattice_ledger::{Effects, Ledger};
+use lattice_protocol::{BlockRef, ValidatorId, Verdict};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub(super) struct Client<'a> {
     plan: &'a Plan,
@@ -17,6 +20,7 @@ pub(super) struct Client<'a> {
     verdicts: Vec<Verdict>,
     estimates: Estimates,
     other_alarms: BTreeMap<String, usize>,
+    benched: BTreeSet<ValidatorId>,
 }
 
 impl<'a> Client<'a> {
@@ -27,6 +31,7 @@ impl<'a> Client<'a> {
             verdicts: Vec::new(),
             estimates: Estimates::default(),
             other_alarms: BTreeMap::new(),
+            benched: BTreeSet::new(),
         }
     }
 
@@ -40,7 +45,9 @@ impl<'a> Client<'a> {
         &mut self.blocks[index.expect("only planned blocks are submitted")]
     }
 
-    pub fn note(&mut self, final_at: Duration, effects: Effects) {
+    pub fn note(&mut self, final_at: Duration, ledger: &Ledger, effects: Effects) {
+        let benched = (0..).zip(ledger.validators()).filter(|(_, each)| each.benched.is_some());
+        self.benched.extend(benched.map(|(validator, _)| validator));
         let at_s = Some(micros(final_at) as f64 / 1e6);
         for (block, report) in effects.counted {
             let author = (report.validator, report.finding);
@@ -59,12 +66,13 @@ impl<'a> Client<'a> {
     }
 
     pub fn into_records(self, end: Duration, usage: Vec<Usage>) -> Records {
-        let Self { plan, blocks, verdicts, estimates, other_alarms } = self;
+        let Self { plan, blocks, verdicts, estimates, other_alarms, benched } = self;
         let measurements = Measurements {
             end_s: end.as_secs_f64(),
             estimates: estimates.windows(),
             other_alarms,
             usage,
+            benched: Some(benched),
             ..Measurements::default()
         };
         Records { plan: plan.clone(), blocks, verdicts, measurements, served: None }

@@ -62,6 +62,7 @@ impl From<&Summary> for Totals {
             ("slashes", count(run.slashes)),
             ("slashes_without_stake", count(run.slashes_without_stake)),
             ("honest_slashed", count(run.honest_slashed)),
+            ("honest_benched", count(run.honest_benched.unwrap_or(0))),
             ("closest_honest_report", Least(run.closest_honest_report.map(|near| near.factor))),
             ("longest_wait_s", Most(run.longest_wait_s)),
             ("after_heal_s", Most(run.longest_wait_after_heal_s)),
