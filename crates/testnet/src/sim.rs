@@ -77,10 +77,7 @@ pub fn simulate_with(
     let (mut log, mut client) = (Log::new(&plan), Client::new(&plan));
     let mut unsent = plan.blocks_by_due_time().into_iter().peekable();
 
-    let step_after = |ledger: &Ledger| {
-        micros(timing.height_interval.unwrap_or_else(|| lattice_node::pace(ledger)))
-    };
-    let (mut step_us, round_us) = (step_after(&log.ledger), micros(timing.vote_round));
+    let round_us = micros(timing.vote_round);
     let end_us = START_US + micros(plan.scenario.duration + VERDICT_LIMIT);
     let mut now_us = 0;
     while now_us < end_us
@@ -92,21 +89,23 @@ pub fn simulate_with(
         }
         let conditions = conditions(&plan, since_start(now_us));
         log.forget(|id| conditions[usize::from(id)].crashed.is_some_and(|disk| disk != Disk::Kept));
-        if let Some(effects) = log.extend(now_us, step_us, &conditions) {
+        if let Some(effects) = log.extend(now_us, &conditions) {
             objections.observe(&log.ledger);
             watch(&log.ledger, &effects);
-            client.note(since_start(now_us + 2 * round_us), effects);
+            client.note(since_start(now_us + 2 * round_us), &log.ledger, effects);
         }
-        step_us = step_after(&log.ledger);
-        let (ledger, span_us) =
-            (log.ledger.clone(), (now_us + round_us, now_us + round_us + step_us));
+        let Log { ledger, planner, .. } = &log;
+        let step_us =
+            micros(timing.height_interval.unwrap_or_else(|| planner.settings.pace(ledger)));
+        let (span_us, mut sent) = ((now_us + round_us, now_us + round_us + step_us), Vec::new());
         for (validator, &condition) in validators.iter_mut().zip(&conditions) {
             let send = |at_us, mut entry| {
-                tamper(&ledger, &mut entry);
-                log.send(at_us, entry, condition);
+                tamper(ledger, &mut entry);
+                sent.push((at_us, entry, condition));
             };
-            validator.work(&ledger, condition, span_us, set_time, send);
+            validator.work((ledger, planner), condition, span_us, set_time, send);
         }
+        sent.into_iter().for_each(|(at_us, entry, condition)| log.send(at_us, entry, condition));
         now_us += step_us;
     }
     let usage = validators.into_iter().map(Validator::into_usage).collect();
