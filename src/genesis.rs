@@ -54,11 +54,11 @@ struct Written<'a> {
     rules: &'a Rules,
 }
 
-/// Reads a genesis file and checks all of it, proofs of possession included.
+/// Reads a genesis file and checks all of it, keys and proofs of possession included.
 pub fn load(path: &Path) -> anyhow::Result<Committee> {
     let genesis: Genesis = files::read_json(path, "a genesis file")?;
     let committee = Committee::new(genesis).and_then(|committee| {
-        committee.genesis().check_possession()?;
+        committee.genesis().check_keys()?;
         Ok(committee)
     });
     committee.with_context(|| format!("cannot use the genesis file {}", files::name(path)))

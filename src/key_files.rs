@@ -2,7 +2,7 @@
 
 use crate::files;
 use anyhow::{Context, anyhow, ensure};
-use lattice_protocol::{HexBytes, Identity, Secret};
+use lattice_protocol::{HexBytes, Identity, IdentityError, Secret};
 use serde::{Deserialize, Serialize};
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
@@ -57,7 +57,10 @@ impl PublicFile {
         let file: Self = files::read_json(path, "a public key file")?;
         let name = path.display();
         check_version(path, file.version)?;
-        ensure!(file.identity.proves_possession(), "the proof of possession in {name} is wrong");
+        file.identity.check().map_err(|error| match error {
+            IdentityError::Possession => anyhow!("the proof of possession in {name} is wrong"),
+            IdentityError::Key(key) => anyhow!("the {key} in {name} is not a valid public key"),
+        })?;
         if let Some(address) = &file.address {
             parse_address(address).with_context(|| name.to_string())?;
         }

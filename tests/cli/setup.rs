@@ -111,6 +111,15 @@ fn a_node_checks_every_proof_of_possession() {
 }
 
 #[test]
+fn a_producers_key_for_which_anyone_can_sign_is_refused() {
+    let folder = network();
+    for key in ["00".repeat(32), format!("01{}", "00".repeat(31)), "ff".repeat(32)] {
+        folder.edit_json("genesis.json", |genesis| genesis["producers"][0] = key.into());
+        folder.says(CHECK, 2, "the key of shard 0 is not a valid public key");
+    }
+}
+
+#[test]
 fn a_node_leaves_loopback_only_when_told() {
     let folder = network();
     folder.says(CHECK, 0, "api = \"127.0.0.1:7700\"");

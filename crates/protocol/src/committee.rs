@@ -92,7 +92,7 @@ fn sum(keys: impl Iterator<Item = min_sig::PublicKey>) -> Option<min_sig::Aggreg
 }
 
 impl Committee {
-    /// Checks all but the proofs of possession: see [`Genesis::check_possession`].
+    /// Checks all but what is slow: see [`Genesis::check_keys`].
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let mut dalek_keys = HashMap::new();

@@ -1,6 +1,9 @@
 //! The genesis file: a network's rules and keys.
 
-use crate::{Digest, HexBytes, Identity, PROTOCOL_VERSION, Rules, RulesError, Secret, ValidatorId};
+use crate::{
+    Digest, HexBytes, Identity, IdentityError, PROTOCOL_VERSION, Rules, RulesError, Secret,
+    ValidatorId, points,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use utoipa::ToSchema;
@@ -38,6 +41,8 @@ pub enum GenesisError {
     Count { what: &'static str, stated: u16, listed: usize },
     #[error("the key of {0} {1} is not a valid public key")]
     Key(&'static str, usize),
+    #[error("the {0} of validator {1} is not a valid public key")]
+    Part(&'static str, usize),
     #[error("validators {0} and {1} have the same key")]
     SharedKey(usize, usize),
     #[error("the proof of possession of validator {0} is wrong")]
@@ -76,11 +81,17 @@ impl Genesis {
         ])
     }
 
-    /// Checks every proof of possession, at about a millisecond each. A certificate means nothing
-    /// under a genesis that has not passed this.
-    pub fn check_possession(&self) -> Result<(), GenesisError> {
-        let wrong = self.validators.iter().position(|member| !member.identity.proves_possession());
-        wrong.map_or(Ok(()), |index| Err(GenesisError::Possession(index)))
+    /// Checks every key and proof of possession, at about a millisecond a validator. A signature or
+    /// certificate means nothing under a genesis that has not passed this.
+    pub fn check_keys(&self) -> Result<(), GenesisError> {
+        for (index, member) in self.validators.iter().enumerate() {
+            member.identity.check().map_err(|error| match error {
+                IdentityError::Possession => GenesisError::Possession(index),
+                IdentityError::Key(name) => GenesisError::Part(name, index),
+            })?;
+        }
+        let wrong = self.producers.iter().position(|key| !points::is_signing_key(key));
+        wrong.map_or(Ok(()), |shard| Err(GenesisError::Key("shard", shard)))
     }
 
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {

@@ -1,6 +1,8 @@
 //! One 32-byte secret gives a validator its four keys; a shard's producer uses only the first.
 
-use crate::{Beacon, BlsSignature, Digest, HexBytes, Signed, Statement, VoteSignature, bls};
+use crate::{
+    Beacon, BlsSignature, Digest, HexBytes, Signed, Statement, VoteSignature, bls, points,
+};
 use commonware_codec::DecodeExt;
 use commonware_cryptography_curve25519::signing::SigningKey;
 use serde::{Deserialize, Serialize};
@@ -31,12 +33,31 @@ pub struct Identity {
     pub possession: BlsSignature,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IdentityError {
+    #[error("its proof of possession is wrong")]
+    Possession,
+    #[error("its {0} is not a valid public key")]
+    Key(&'static str),
+}
+
 impl Identity {
     pub(crate) fn keys(&self) -> Vec<u8> {
         [&self.signing_key.0[..], &self.voting_key.0, &self.link_key.0, &self.draw_key.0].concat()
     }
 
-    pub fn proves_possession(&self) -> bool {
+    /// Checks the proof of possession, and that each key is one that a secret gives.
+    pub fn check(&self) -> Result<(), IdentityError> {
+        let checks = [
+            (self.proves_possession(), IdentityError::Possession),
+            (points::is_signing_key(&self.signing_key), IdentityError::Key("signing_key")),
+            (points::is_link_key(&self.link_key), IdentityError::Key("link_key")),
+            (points::is_draw_key(&self.draw_key), IdentityError::Key("draw_key")),
+        ];
+        checks.into_iter().try_for_each(|(holds, error)| holds.then_some(()).ok_or(error))
+    }
+
+    fn proves_possession(&self) -> bool {
         blst::min_sig::PublicKey::key_validate(&self.voting_key.0).is_ok_and(|key| {
             bls::verify(&self.possession.0, bls::POSSESSION_DOMAIN, &self.keys(), &key)
         })
@@ -140,4 +161,32 @@ impl fmt::Debug for Secret {
 
 pub(crate) fn signed_bytes(network: &Digest, message: &impl Statement) -> Vec<u8> {
     [&network.0[..], &message.to_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Genesis, GenesisError, Rules};
+
+    #[test]
+    fn a_true_proof_of_possession_does_not_excuse_a_bad_key() {
+        let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
+        let good = Genesis::for_test(1, rules, |_| String::new());
+        let one = std::array::from_fn(|index| u8::from(index == 0));
+        for name in ["signing_key", "link_key", "draw_key"] {
+            for bad in [[0; 32], one, [0xff; 32]] {
+                let mut genesis = good.clone();
+                let identity = &mut genesis.validators[2].identity;
+                match name {
+                    "signing_key" => identity.signing_key.0 = bad,
+                    "link_key" => identity.link_key.0 = bad,
+                    _ => identity.draw_key.0 = bad,
+                }
+                let voting = Secret::test_validator(1, 2).voting;
+                let proof = voting.sign(&identity.keys(), bls::POSSESSION_DOMAIN, &[]);
+                identity.possession = HexBytes(proof.compress());
+                assert_eq!(genesis.check_keys(), Err(GenesisError::Part(name, 2)), "{bad:?}");
+            }
+        }
+    }
 }

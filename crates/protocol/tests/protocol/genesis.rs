@@ -18,11 +18,11 @@ fn the_id_covers_all_but_addresses_and_proofs_of_possession() {
 
 #[test]
 fn a_proof_of_possession_binds_every_key() {
-    assert_eq!(genesis(4).check_possession(), Ok(()));
+    assert_eq!(genesis(4).check_keys(), Ok(()));
     for (field, identity) in single_changes(&secret(2).identity()) {
         let mut genesis = genesis(4);
         genesis.validators[2].identity = identity;
-        assert_eq!(genesis.check_possession(), Err(GenesisError::Possession(2)), "{field}");
+        assert_eq!(genesis.check_keys(), Err(GenesisError::Possession(2)), "{field}");
     }
 }
 

@@ -105,7 +105,7 @@ struct History {
 impl History {
     fn new(records: &Records, served: &Served) -> anyhow::Result<Self> {
         anyhow::ensure!(served.genesis.rules == *records.plan.rules(), "it has other rules");
-        served.genesis.check_possession()?;
+        served.genesis.check_keys()?;
         let leaves: Vec<_> = records.verdicts.iter().map(Verdict::leaf).collect();
         let mut frontier = merkle::Frontier::default();
         let mut roots = vec![frontier.root()];
