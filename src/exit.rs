@@ -5,7 +5,7 @@ use lattice_testnet::{run::StartError, tell};
 use std::{io, process::ExitCode};
 
 const BAD_INPUT: u8 = 2;
-const UNAVAILABLE: u8 = 3;
+pub const UNAVAILABLE: u8 = 3;
 /// What a shell reports for a program that SIGPIPE ended.
 const OUTPUT_CLOSED: u8 = 128 + 13;
 

@@ -1,6 +1,6 @@
 use crate::{
     config::{Choices, Config},
-    exit::Unavailable,
+    exit::{UNAVAILABLE, Unavailable},
     genesis, key_files,
 };
 use anyhow::{Context, ensure};
@@ -27,7 +27,7 @@ Examples:
   lattice node --key alice.key --print-config > node.toml
 
 Exits 0 after SIGTERM or SIGINT, 2 if a key, the genesis or a setting is wrong, and 3 if it cannot
-use its sockets or data folder, or fails later.")]
+use its sockets or data folder, or fails later. It ignores SIGHUP.")]
 pub struct Args {
     /// A TOML file with any of the settings below, such as key = "alice.key"; flags win
     #[arg(long, value_name = "FILE")]
@@ -67,7 +67,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (committee, worker, seed) = (committee.clone(), Box::new(worker), rand::random());
         Ok((Setup { committee, secret, disk, socket, tap: None, worker, outputs, seed }, lane))
     };
-    lattice_process::run(config.api, build).map_err(|error| Unavailable(format!("{error:#}")))?;
+    lattice_process::run(config.api, build).map_err(|error| {
+        lattice_process::exit_soon(UNAVAILABLE);
+        Unavailable(format!("{error:#}"))
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 

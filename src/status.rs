@@ -4,7 +4,7 @@ use crate::{
     remote::{Remote, repeat},
 };
 use lattice_api::client::ClientError;
-use lattice_api::wire::{Margin, Status, ValidatorEntry, word};
+use lattice_api::wire::{FROZEN_MS, Margin, Status, ValidatorEntry, word};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{fmt, process::ExitCode, time::Duration};
@@ -21,7 +21,7 @@ Examples:
 
 Exits 0 if all is well, 1 if there is a warning, and 3 if the node does not answer.")]
 pub struct Args {
-    /// First wait up to this long for the node to start and catch up
+    /// First wait up to this long for the node to start, catch up and vote
     #[arg(long, value_name = "TIME", value_parser = parse_period)]
     wait: Option<Duration>,
     #[command(flatten)]
@@ -42,9 +42,9 @@ struct Overview {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overview = args.remote.ask(async |client| {
         if let Some(patience) = args.wait {
-            let ready = async || Ok(client.status().await?.ready.then_some(()));
+            let voting = async || Ok(is_voting(&client.status().await?).then_some(()));
             // However the wait ends, the status below says how the node is.
-            _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, ready)).await;
+            _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, voting)).await;
         }
         let status = client.status().await?;
         let standing = match status.ready {
@@ -57,9 +57,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(exit::answer(overview.warnings.is_empty()))
 }
 
+fn is_frozen(status: &Status) -> bool {
+    status.process.last_turn_ms > FROZEN_MS
+}
+
+fn is_voting(status: &Status) -> bool {
+    status.ready && status.node.voting == 1 && !is_frozen(status)
+}
+
 fn warnings(status: &Status, standing: Option<&ValidatorEntry>) -> Vec<String> {
     let is = |flag: fn(&ValidatorEntry) -> bool| standing.is_some_and(flag);
     let conditions = [
+        (is_frozen(status), "the node's loop has stopped: check its disk, and restart it"),
         (!status.ready, "the node is catching up, or cannot reach a quorum"),
         (
             status.final_age_ms.is_some_and(|age_ms| age_ms > STALL_MS),

@@ -14,7 +14,14 @@ use lattice_execution::{Speed, result_of};
 use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Signed};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
-use std::{fmt, path::PathBuf, process::ExitCode, time::Duration};
+use std::{
+    fmt,
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
+
+const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -49,7 +56,7 @@ pub struct Args {
     /// Return once the block is in the log, without its verdict
     #[arg(long)]
     no_wait: bool,
-    /// How long to keep trying, once the block is made
+    /// How long to keep trying, once the block is made, even if the node restarts
     #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_period)]
     timeout: Duration,
     /// The network's genesis file
@@ -129,15 +136,24 @@ async fn follow(
     block: &Signed<Block>,
     no_wait: bool,
 ) -> Result<Answer, ClientError> {
-    // A node that gives no answer at all is more likely a wrong address than worth a wait.
-    let is_busy = |error: &ClientError| error.is_transient() && error.code().is_some();
+    await_node(client).await?;
     let is_logged = |status| (status != Outcome::Pending).then_some(());
-    repeat(is_busy, async || Ok(is_logged(client.submit_block(block).await?.status))).await?;
+    let submit = async || Ok(is_logged(client.submit_block(block).await?.status));
+    repeat(ClientError::is_transient, submit).await?;
     if no_wait {
         return Ok(Answer::Logged(block.message));
     }
     let Block { shard, slot, .. } = block.message;
-    Ok(Answer::Decided(repeat(is_busy, async || client.verdict(shard, slot).await).await?.into()))
+    let verdict = repeat(ClientError::is_transient, async || client.verdict(shard, slot).await);
+    Ok(Answer::Decided(verdict.await?.into()))
+}
+
+/// A node that has answered once is worth waiting for. One that never has may be restarting, or
+/// the address may be wrong.
+async fn await_node(client: &Client) -> Result<(), ClientError> {
+    let deadline = Instant::now() + FIRST_ANSWER_PATIENCE;
+    let may_be_restarting = |error: &ClientError| error.is_transient() && Instant::now() < deadline;
+    repeat(may_be_restarting, async || client.health().await.map(Some)).await.map(drop)
 }
 
 impl fmt::Display for Answer {

@@ -92,3 +92,65 @@ fn a_node_whose_log_cannot_be_written_carries_on() {
     );
     assert!(printed.contains("validator  3 of 4, ready"), "{printed}");
 }
+
+#[test]
+fn a_stuck_log_reader_costs_only_lines_and_is_told_so() {
+    let printed = follow_the_manual(
+        &Folder::new(),
+        r#"
+        kill %3 $!
+        wait %3 $!
+        mkfifo stuck
+        exec 3<> stuck
+        fill() { timeout 1 yes > stuck || true; }
+        fill
+        lattice node --config dave/node.toml --log-level debug 2> stuck &
+        lattice status --node 127.0.0.1:7703 --wait 1m || true
+        # At the debug level, each of these is worth a line.
+        for _ in {1..1200}; do echo "?" > /dev/tcp/127.0.0.1/7703; done
+        lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7703
+        grep --max-count 1 "were dropped" <&3
+        fill
+        kill $!
+        wait $!
+        "#,
+    );
+    assert!(printed.contains("slot 2: accept"), "{printed}");
+    assert!(printed.contains(r#""message":"log lines were dropped","lines":"#), "{printed}");
+}
+
+#[test]
+fn sighup_is_noted_and_changes_nothing() {
+    let printed = follow_the_manual(
+        &Folder::new(),
+        r#"
+        kill -HUP $!
+        until grep "SIGHUP" dave/log; do kill -0 $!; sleep 0.1; done
+        lattice verify 0/1 --node 127.0.0.1:7703
+        "#,
+    );
+    assert!(printed.contains("ignored SIGHUP"), "{printed}");
+}
+
+#[test]
+fn submit_outlasts_a_restart_and_status_waits_for_a_vote() {
+    let printed = follow_the_manual(
+        &Folder::new(),
+        r#"
+        dave=$!
+        kill -STOP %2 %3
+        lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7703 &
+        submit=$!
+        sleep 3
+        kill -KILL $dave
+        # Longer than it would wait for a node that had never answered.
+        sleep 11
+        kill -CONT %2 %3
+        lattice node --config dave/node.toml 2> dave/log &
+        lattice status --node 127.0.0.1:7703 --wait 1m --json || true
+        wait $submit
+        "#,
+    );
+    assert!(printed.contains("slot 2: accept"), "{printed}");
+    assert!(printed.contains(r#""voting":1"#), "{printed}");
+}

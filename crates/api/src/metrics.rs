@@ -139,6 +139,8 @@ fn readings(status: &Status, own: &ValidatorEntry) -> Vec<Reading> {
         ("lattice_lane_repeated_total", "Executions begun again for a doubtful measurement.", whole(lane.repeated)),
         ("lattice_lane_withheld_total", "Blocks on which the lane stayed silent.", whole(lane.withheld)),
         ("lattice_lane_cpu_seconds_total", "The lane's CPU time.", Some(lane.cpu_ns as f64 / 1e9)),
+        ("lattice_last_turn_seconds", "Time since the node's loop last turned.", Some(process.last_turn_ms as f64 / 1e3)),
+        ("lattice_log_lines_dropped_total", "Lines that standard error did not take.", whole(process.log_lines_dropped)),
         ("lattice_peak_resident_bytes", "The most memory that the process has held.", whole(process.peak_rss_bytes)),
         ("process_cpu_seconds_total", "The process's CPU time, the lane's included.", Some(seconds(process.cpu_us))),
     ]

@@ -7,7 +7,7 @@ use crate::{
     metrics::Totals,
     recent::Recent,
     server::Pool,
-    wire::{ErrorBody, ErrorCode, ProcessStatus, Status, word},
+    wire::{ErrorBody, ErrorCode, FROZEN_MS, Health, ProcessStatus, Status, word},
 };
 use lattice_execution::LaneStats;
 use lattice_ledger::Effects;
@@ -30,6 +30,7 @@ pub struct Shared {
     pub(crate) totals: Totals,
     pub(crate) event_streams: Pool,
     lane: Arc<LaneStats>,
+    dropped_log_lines: fn() -> u64,
     started: Instant,
     last_final: Mutex<Option<Instant>>,
     /// The node's thread writes here, so readers copy what they need and let go.
@@ -38,13 +39,14 @@ pub struct Shared {
 
 /// Starts following the node on the current runtime. That is the node's own, so a height wakes no
 /// other thread.
-pub fn follow(node: Handle, lane: Arc<LaneStats>) -> Api {
+pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64) -> Api {
     let heights = node.subscribe();
     let api = Arc::new(Shared {
         node,
         totals: Totals::default(),
         event_streams: Pool::new(limits::EVENT_STREAMS),
         lane,
+        dropped_log_lines,
         started: Instant::now(),
         last_final: Mutex::default(),
         recent: Mutex::default(),
@@ -74,6 +76,17 @@ impl Shared {
             ErrorCode::CatchingUp
                 .because(format!("the node is catching up{}", hint.unwrap_or_default()))
         })
+    }
+
+    pub fn health(&self) -> Health {
+        let last_turn_ms = self.node.since_last_turn().as_millis() as u64;
+        if last_turn_ms > FROZEN_MS {
+            Health::Frozen { last_turn_ms }
+        } else if self.node.is_ready() {
+            Health::Ready
+        } else {
+            Health::CatchingUp { mismatch: self.node.refusal() }
+        }
     }
 
     pub fn status(&self) -> Status {
@@ -108,6 +121,8 @@ impl Shared {
             cpu_us: (usage.user_time() + usage.system_time()).num_microseconds() as u64,
             peak_rss_bytes: usage.max_rss() as u64 * RSS_UNIT_BYTES,
             uptime_ms: self.started.elapsed().as_millis() as u64,
+            last_turn_ms: self.node.since_last_turn().as_millis() as u64,
+            log_lines_dropped: (self.dropped_log_lines)(),
         }
     }
 

@@ -13,7 +13,7 @@ fn references<'a>(value: &'a Value, found: &mut Vec<&'a str>) {
 
 #[test]
 fn the_published_description_is_current() {
-    let generated = lattice_api::openapi().to_pretty_json().unwrap() + "\n";
+    let generated = lattice_api::openapi() + "\n";
     if env::var_os("UPDATE_OPENAPI").is_some() {
         fs::write(FILE, &generated).unwrap();
     }
@@ -23,10 +23,19 @@ fn the_published_description_is_current() {
 
 #[test]
 fn every_reference_resolves() {
-    let description = serde_json::to_value(lattice_api::openapi()).unwrap();
+    let description: Value = serde_json::from_str(&lattice_api::openapi()).unwrap();
     let mut found = Vec::new();
     references(&description, &mut found);
     assert!(!found.is_empty());
     found.retain(|reference| description.pointer(&reference[1..]).is_none());
     assert_eq!(found, [""; 0]);
+}
+
+#[test]
+fn integers_are_described_with_their_sign_and_width() {
+    let description: Value = serde_json::from_str(&lattice_api::openapi()).unwrap();
+    let block = &description["components"]["schemas"]["OpenBlock"]["properties"];
+    let formats = ["shard", "slot", "logged_us"].map(|key| &block[key]["format"]);
+    assert_eq!(formats, ["uint16", "uint32", "uint64"]);
+    assert!(!description.to_string().contains(r#""format":"int"#));
 }

@@ -4,8 +4,14 @@ use lattice_ledger::{Effects, Ledger, Standing};
 use lattice_protocol::{Committee, Entry, Finality, Header, ValidatorId};
 use lattice_store::Archive;
 use serde::{Deserialize, Serialize};
-use std::sync::{Arc, Mutex, MutexGuard};
-use tokio::sync::{broadcast, mpsc, oneshot};
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+use tokio::{
+    sync::{broadcast, mpsc, oneshot},
+    time::Instant,
+};
 
 const WAITING_SUBMISSIONS: usize = 512;
 const UNREAD_HEIGHTS: usize = 128;
@@ -78,6 +84,7 @@ pub struct Handle {
     validator: ValidatorId,
     archive: Archive,
     published: Arc<Mutex<Published>>,
+    last_turn: Arc<Mutex<Instant>>,
     applied: broadcast::Sender<Arc<Applied>>,
     submissions: mpsc::Sender<Submission>,
 }
@@ -95,7 +102,8 @@ impl Handle {
         let published = Arc::new(Mutex::new(published));
         let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
         let applied = broadcast::Sender::new(UNREAD_HEIGHTS);
-        (Self { committee, validator, archive, published, applied, submissions }, inbox)
+        let last_turn = Arc::new(Mutex::new(Instant::now()));
+        (Self { committee, validator, archive, published, last_turn, applied, submissions }, inbox)
     }
 
     pub fn committee(&self) -> &Arc<Committee> {
@@ -144,6 +152,15 @@ impl Handle {
 
     pub(crate) fn published(&self) -> MutexGuard<'_, Published> {
         self.published.lock().expect("no holder panics")
+    }
+
+    /// The loop turns on every tick, unless something holds up its thread.
+    pub fn since_last_turn(&self) -> Duration {
+        self.last_turn.lock().expect("no holder panics").elapsed()
+    }
+
+    pub(crate) fn note_turn(&self, now: Instant) {
+        *self.last_turn.lock().expect("no holder panics") = now;
     }
 
     pub(crate) fn announce(&self, applied: Applied) {

@@ -14,17 +14,18 @@ use crate::{
     wire::{ErrorBody, ErrorCode},
 };
 use axum::{
-    Json, Router,
+    Router,
     extract::DefaultBodyLimit,
-    http::{Method, Uri},
+    http::{Method, Uri, header::CONTENT_TYPE},
     middleware::from_fn_with_state,
+    response::IntoResponse,
 };
 use lattice_execution::LaneStats;
 use lattice_node::Handle;
 use std::sync::{Arc, LazyLock};
 use utoipa::{
     OpenApi,
-    openapi::{self, Content, Ref, ResponseBuilder},
+    openapi::{Content, Ref, ResponseBuilder},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -58,8 +59,8 @@ fn documented() -> OpenApiRouter<Api> {
         .routes(routes!(get_openapi))
 }
 
-/// The API's OpenAPI description.
-pub fn openapi() -> openapi::OpenApi {
+/// The API's OpenAPI description, as JSON.
+pub fn openapi() -> String {
     let failure = ResponseBuilder::new()
         .description("A failure that any request can meet, such as `rate-limited` or `catching-up`")
         .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
@@ -69,20 +70,27 @@ pub fn openapi() -> openapi::OpenApi {
     for operation in paths.flat_map(|path| [&mut path.get, &mut path.post]).flatten() {
         operation.responses.responses.insert("default".into(), failure.clone().into());
     }
-    description
+    // utoipa writes `u-int64` where OpenAPI's registry of formats has `uint64`.
+    let json = description.to_pretty_json().expect("its keys are strings");
+    json.replace(r#""format": "u-int"#, r#""format": "uint"#)
 }
 
 /// This description
 #[utoipa::path(get, path = "/v1/openapi.json", tag = "node",
     responses((status = 200, description = "OpenAPI 3.1", body = Object)),
 )]
-async fn get_openapi() -> Json<&'static openapi::OpenApi> {
-    static DESCRIPTION: LazyLock<openapi::OpenApi> = LazyLock::new(openapi);
-    Json(&DESCRIPTION)
+async fn get_openapi() -> impl IntoResponse {
+    static DESCRIPTION: LazyLock<String> = LazyLock::new(openapi);
+    ([(CONTENT_TYPE, "application/json")], DESCRIPTION.as_str())
 }
 
 /// The API and `pages`, under the same limits, for [`crate::serve`]. Call it inside the node's runtime.
-pub fn router(node: Handle, lane: Arc<LaneStats>, pages: Router<Api>) -> Router {
+pub fn router(
+    node: Handle,
+    lane: Arc<LaneStats>,
+    dropped_log_lines: fn() -> u64,
+    pages: Router<Api>,
+) -> Router {
     Router::from(documented())
         .merge(pages)
         .fallback(async |uri: Uri| {
@@ -93,5 +101,5 @@ pub fn router(node: Handle, lane: Arc<LaneStats>, pages: Router<Api>) -> Router 
         })
         .layer(DefaultBodyLimit::max(limits::BODY_BYTES))
         .layer(from_fn_with_state(Arc::new(Admission::new()), admit))
-        .with_state(follow(node, lane))
+        .with_state(follow(node, lane, dropped_log_lines))
 }

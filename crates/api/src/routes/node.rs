@@ -26,15 +26,13 @@ pub async fn get_status(State(api): State<Api>) -> Json<Status> {
 #[utoipa::path(get, path = "/health", tag = "node",
     responses(
         (status = 200, description = "`ready`", body = Health),
-        (status = 503, description = "`catching-up`", body = Health),
+        (status = 503, description = "`catching-up` or `frozen`", body = Health),
     ),
 )]
 pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<Health>) {
-    if api.node.is_ready() {
-        (StatusCode::OK, Json(Health::Ready))
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, Json(Health::CatchingUp { mismatch: api.node.refusal() }))
-    }
+    let health = api.health();
+    let is_well = health == Health::Ready;
+    (if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(health))
 }
 
 /// The genesis file that this node runs on

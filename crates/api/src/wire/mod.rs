@@ -12,7 +12,7 @@ pub use state::{
     AlarmList, CountedReport, OpenBlock, OpenBlockList, Phase, ReportPage, ValidatorDetail,
     ValidatorEntry, ValidatorList,
 };
-pub use status::{Health, Margin, ProcessStatus, Side, Status};
+pub use status::{FROZEN_MS, Health, Margin, ProcessStatus, Side, Status};
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};
 
 /// A plain enum's name, as in JSON.

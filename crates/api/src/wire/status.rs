@@ -6,6 +6,9 @@ use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
+pub const FROZEN_MS: u64 = 10_000;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "kebab-case")]
 pub enum Health {
@@ -13,6 +16,10 @@ pub enum Health {
     CatchingUp {
         /// As in the status: a likely reason why it cannot.
         mismatch: Option<String>,
+    },
+    /// The node's loop has stopped turning, so it neither votes nor learns.
+    Frozen {
+        last_turn_ms: u64,
     },
 }
 
@@ -53,6 +60,12 @@ pub struct ProcessStatus {
     pub cpu_us: u64,
     pub peak_rss_bytes: u64,
     pub uptime_ms: u64,
+    /// How long ago the node's loop last turned.
+    #[serde(default)]
+    pub last_turn_ms: u64,
+    /// Lines that standard error did not take.
+    #[serde(default)]
+    pub log_lines_dropped: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -97,7 +97,7 @@ impl Network {
             let listener = TcpListener::bind(ANY_PORT).await.unwrap();
             let address = listener.local_addr().unwrap();
             let router =
-                lattice_api::router(handle.clone(), Arc::default(), lattice_pages::routes());
+                lattice_api::router(handle.clone(), Arc::default(), || 0, lattice_pages::routes());
             tokio::spawn(lattice_api::serve(listener, router));
             let client = Client::new(&format!("http://{address}"));
             members.push(Member { client, address, handle, node: tokio::spawn(node.run()) });

@@ -1,6 +1,6 @@
 //! Requests that must fail, and say why.
 
-use crate::network::{Network, reading};
+use crate::network::{Network, eventually, reading};
 use lattice_api::wire::{ErrorBody, ErrorCode, Health};
 use lattice_protocol::{Block, Finding, Report, Signed};
 use serde_json::{Value, json};
@@ -82,9 +82,20 @@ async fn a_node_that_is_catching_up_speaks_only_of_itself() {
     assert_eq!(&client.genesis().await.unwrap(), network.committee.genesis());
     assert!(network.ask("GET", "/metrics", "").await.1.contains("\nlattice_ready 0\n"));
     let (_, description) = network.ask("GET", "/v1/openapi.json", "").await;
-    assert_eq!(description, lattice_api::openapi().to_json().unwrap());
+    assert_eq!(description, lattice_api::openapi());
 
     let (status, page) = network.ask("GET", "/", "").await;
     assert!(status == 503 && page.contains("catching up"));
     assert!(page.contains("&lt;b&gt;north &amp; south") && !page.contains("<b>north"));
+}
+
+#[tokio::test]
+async fn a_node_whose_loop_has_stopped_is_not_healthy() {
+    let network = Network::ready().await;
+    network.stop(0);
+    let is_frozen =
+        async |node| matches!(network.client(node).health().await, Ok(Health::Frozen { .. }));
+    eventually(async || is_frozen(0).await.then_some(())).await;
+    assert_eq!(network.ask("GET", "/health", "").await.0, 503);
+    assert_eq!(network.client(1).health().await.unwrap(), Health::Ready);
 }

@@ -204,6 +204,7 @@ impl Node {
     }
 
     fn tick(&mut self, now: Instant) {
+        self.handle.note_turn(now);
         self.network.tick(now);
         self.overlay.tick(now);
     }

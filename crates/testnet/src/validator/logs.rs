@@ -42,7 +42,7 @@ impl FormatTime for Timestamps {
 pub fn init(plan: Arc<Plan>, me: ValidatorId, clock: ScenarioClock) {
     let level = std::env::var(LEVEL).ok().and_then(|level| level.parse().ok());
     tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(|| lattice_process::LogWriter)
         .with_ansi(false)
         .with_max_level(level.unwrap_or(Level::INFO))
         .with_timer(Timestamps { plan, me, clock })
