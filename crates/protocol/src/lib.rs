@@ -10,6 +10,7 @@ mod header;
 mod hex_bytes;
 mod keys;
 pub mod merkle;
+mod points;
 mod proof;
 mod rules;
 pub mod text;
@@ -23,7 +24,7 @@ pub use entry::{Block, BlockRef, Entry, Finding, Hello, Pass, Reading, Report, S
 pub use genesis::{Genesis, GenesisError, Member};
 pub use header::Header;
 pub use hex_bytes::{Digest, HexBytes, Signature};
-pub use keys::{Identity, Secret};
+pub use keys::{Identity, IdentityError, Secret};
 pub use proof::{Finality, Proof, ProofError, VoteKind};
 pub use rules::{Factor, Rules, RulesError};
 pub use verdict::{Alarm, Decision, Evidence, Penalty, Role, Side, Verdict};
