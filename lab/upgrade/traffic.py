@@ -21,6 +21,7 @@ class Traffic:
         self.nodes, self.liars, self.rng = nodes, liars, rng
         self.network = formats.network_id(json.loads((nodes.folder / "genesis.json").read_text()))
         self.is_good: dict[Place, bool] = {}
+        self.lies_about_good = rng.random() < 0.5
         self.logged: set[Place] = set()
         self.is_over = threading.Event()
         self.producer = threading.Thread(target=self.produce)
@@ -53,13 +54,14 @@ class Traffic:
         if any(block["phase"] == "disputed" for block in served["blocks"]):
             return served
         for block in served["blocks"]:
-            lie = self.lie(self.rng.choice(self.liars), block)
-            threading.Thread(target=self.nodes.ask, args=(via, "/v1/reports", lie)).start()
+            if self.is_good[formats.place(block)] == self.lies_about_good:
+                lie = self.lie(self.rng.choice(self.liars), block)
+                threading.Thread(target=self.nodes.ask, args=(via, "/v1/reports", lie)).start()
         return None
 
     def lie(self, liar: int, block: Json) -> Json:
         """Objects to a good block, and vouches for a bad one."""
-        finding = "invalid" if self.is_good[formats.place(block)] else "valid"
+        finding = "invalid" if self.lies_about_good else "valid"
         reading = {"finding": finding, "time_us": 250_000, "ratio_ppm": 10**6, "probe_ns": 20_000}
         message = {"validator": liar, "block": formats.reference(block), "reading": reading}
         secret = json.loads((self.nodes.folder / f"v{liar}.key").read_text())["secret"]

@@ -1,8 +1,14 @@
 //! Today's nodes on the data that a release stored (`released/README.md`).
 
 use crate::{Folder, LATTICE, repository};
-use lattice_api::{client::Client, wire::ProvedVerdict};
-use lattice_protocol::Committee;
+use lattice_api::{
+    client::Client,
+    wire::{OpenBlock, OpenBlockList, ProvedVerdict},
+};
+use lattice_protocol::{
+    Decision::{self, Accept, Reject},
+    Side, ValidatorId, Verdict,
+};
 use std::{
     fs::File,
     net::{Ipv4Addr, TcpListener, UdpSocket},
@@ -68,38 +74,115 @@ fn start_nodes(folder: &Folder) -> [Node; 4] {
     })
 }
 
+/// A release's folders, with today's nodes started on them.
+struct Upgraded {
+    nodes: [Node; 4],
+    folder: Folder,
+    /// What the release had served.
+    old: Vec<Verdict>,
+}
+
+impl Upgraded {
+    fn start(archive: &str) -> Self {
+        let (folder, archive) =
+            (Folder::new(), repository(&format!("tests/cli/released/{archive}")));
+        let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&folder.0).status();
+        assert!(unpacked.unwrap().success());
+        let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
+        let old: Vec<_> = folder.read("verdicts.jsonl").lines().map(parse).collect();
+        assert_eq!(folder.run("verify verdicts.jsonl", 0).matches("(final: ").count(), old.len());
+        Self { nodes: start_nodes(&folder), folder, old }
+    }
+
+    /// Waits for a verdict on one more block and on all that are open. Every node must then prove
+    /// the same history: the old verdicts, and after them the new ones, which are returned.
+    async fn carry_on(&mut self) -> Vec<Verdict> {
+        let Self { nodes, folder, old } = self;
+        let url = nodes[0].client.url();
+        folder
+            .run(&format!("submit --key shard0.key --slot 99 --units 9 --no-wait --node {url}"), 0);
+        let mut histories = Vec::new();
+        for node in nodes {
+            let is_done = async |api: &Client| {
+                api.verdict(0, 99).await.ok()??;
+                api.open_blocks().await.ok()?.blocks.is_empty().then_some(())
+            };
+            node.eventually(folder, is_done).await;
+            let page =
+                node.eventually(folder, async |api| api.proved_verdicts(0, 100).await.ok()).await;
+            folder.write("page.json", serde_json::to_string(&page).unwrap());
+            folder.run("verify page.json", 0);
+            histories.push(Vec::from_iter(page.verdicts.into_iter().map(|proved| proved.verdict)));
+        }
+        histories.dedup();
+        let [history] = &histories[..] else { panic!("the nodes differ: {histories:?}") };
+        assert_eq!(history[..old.len()], old[..]);
+        assert!(history.is_sorted_by_key(Verdict::version));
+        history[old.len()..].to_vec()
+    }
+
+    /// How the blocks that the release left open have ended, by shard and slot.
+    fn outcomes(&self, new: &[Verdict]) -> Vec<(Decision, Vec<ValidatorId>)> {
+        let left: OpenBlockList = serde_json::from_str(&self.folder.read("blocks.json")).unwrap();
+        let outcome = |open: &OpenBlock| {
+            let verdict = new.iter().find(|verdict| verdict.digest == open.digest).unwrap();
+            assert_eq!(
+                (verdict.version(), verdict.logged_us, verdict.alarm),
+                (2, open.logged_us, None)
+            );
+            assert!(open.disputed_us.is_none() || verdict.disputed_us == open.disputed_us);
+            (verdict.decision, verdict.slashed.clone())
+        };
+        left.blocks.iter().map(outcome).collect()
+    }
+
+    async fn assert_stakes(&mut self, expected: [u64; 4]) {
+        for node in &mut self.nodes {
+            let list = node.eventually(&self.folder, async |api| api.validators().await.ok()).await;
+            assert_eq!(Vec::from_iter(list.validators.iter().map(|own| own.stake)), expected);
+        }
+    }
+}
+
+const WHOLE: u64 = 1_000_000_000;
+
+fn penalties(verdicts: &[Verdict]) -> Vec<(ValidatorId, Side, u64)> {
+    let all = verdicts.iter().flat_map(|verdict| verdict.penalties.iter().flatten());
+    all.map(|penalty| (penalty.validator, penalty.side, penalty.lost)).collect()
+}
+
 #[tokio::test]
 async fn a_network_stopped_by_the_first_release_keeps_its_verdicts_and_goes_on() {
-    let (folder, archive) = (Folder::new(), repository("tests/cli/released/0.1.0.tar.gz"));
-    let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&folder.0).status();
-    assert!(unpacked.unwrap().success());
-    assert_eq!(folder.run("verify verdicts.jsonl", 0).matches("(final: ").count(), 25);
-    let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
-    let stored = folder.read("verdicts.jsonl");
-    let stored: Vec<_> = stored.lines().map(parse).collect();
-    let committee = Committee::new(serde_json::from_str(&folder.read("genesis.json")).unwrap());
-    let committee = committee.unwrap();
-    let proved = |ProvedVerdict { verdict, proof }| {
-        assert_eq!(proof.verify(&committee, &verdict), Ok(()));
-        verdict
-    };
-
-    let mut nodes = start_nodes(&folder);
-    for node in &mut nodes {
-        let page = node.eventually(&folder, async |api| api.proved_verdicts(0, 100).await.ok());
-        assert_eq!(page.await.verdicts.into_iter().map(proved).collect::<Vec<_>>(), stored);
-        let validators = node.client.validators().await.unwrap().validators;
-        let stakes: Vec<_> = validators.iter().map(|validator| validator.stake).collect();
-        assert_eq!(stakes, [1_000_000_000, 1_000_000_000, 0, 900_000_000]);
-        let first = node.client.verdict(0, 1).await.unwrap().map(proved);
-        assert_eq!(first.as_ref(), stored.first());
+    let mut network = Upgraded::start("0.1.0.tar.gz");
+    assert_eq!(network.old.len(), 25);
+    network.folder.says("explain 2 verdicts.jsonl", 0, "was slashed 100% of its stake");
+    network.folder.says("explain 3 verdicts.jsonl", 0, "was slashed 10% of its stake");
+    let new = network.carry_on().await;
+    assert_eq!(Vec::from_iter(new.iter().map(|own| (own.sequence, own.version()))), [(25, 2)]);
+    network.assert_stakes([WHOLE, WHOLE, 0, WHOLE / 10 * 9]).await;
+    for node in &network.nodes {
+        let first = node.client.verdict(0, 1).await.unwrap().map(|proved| proved.verdict);
+        assert_eq!(first.as_ref(), network.old.first());
     }
+}
 
-    // Any decision will do: a machine ten times off the stored reference speed backs nothing.
-    let url = nodes[0].client.url();
-    folder.run(&format!("submit --key shard0.key --slot 26 --units 9 --no-wait --node {url}"), 0);
-    for node in &mut nodes {
-        let served = node.eventually(&folder, async |api| api.verdict(0, 26).await.ok()?).await;
-        assert_eq!(proved(served).sequence, 25);
-    }
+#[tokio::test]
+async fn a_false_backer_is_slashed_although_the_old_build_was_killed_in_the_dispute() {
+    let mut network = Upgraded::start("0.1.0-killed-early.tar.gz");
+    let new = network.carry_on().await;
+    let (punished, accepted) = ((Reject, vec![3]), (Accept, vec![]));
+    assert_eq!(network.outcomes(&new), [punished.clone(), punished, accepted.clone(), accepted]);
+    assert_eq!(penalties(&new), [(3, Side::TooLow, WHOLE), (3, Side::TooLow, 0)]);
+    network.assert_stakes([WHOLE, WHOLE, WHOLE, 0]).await;
+}
+
+#[tokio::test]
+async fn open_blocks_in_an_old_snapshot_and_journal_get_the_right_verdicts() {
+    let mut network = Upgraded::start("0.1.0-killed-after-snapshot.tar.gz");
+    let new = network.carry_on().await;
+    let (decisions, slashed): (Vec<_>, Vec<_>) = network.outcomes(&new).into_iter().unzip();
+    assert_eq!(decisions, [Accept, Accept, Accept, Accept, Reject]);
+    assert_eq!(slashed.concat(), [3]);
+    assert_eq!(penalties(&new), [(3, Side::TooHigh, WHOLE / 10)]);
+    network.assert_stakes([WHOLE, WHOLE, WHOLE, WHOLE / 10 * 9]).await;
 }

@@ -147,7 +147,21 @@ fn digest_of_log(seed: u64, rules: Rules, heights: u32) -> String {
 }
 
 fn rules(validators: u16, shards: u16, backers: u16, checkers: u16) -> Rules {
-    Rules { validators, shards, backers, checkers, ..Rules::default() }
+    Rules {
+        validators,
+        shards,
+        backers,
+        checkers,
+        slash_factor: Factor::from_thousandths(2000),
+        back_limit_us: 1_000_000,
+        check_limit_us: 12_000_000,
+        overrun_us: 3_000_000,
+        depth_us: 2_500_000,
+        floor_us: 100_000,
+        window_us: 35_000_000,
+        low_penalty_percent: 100,
+        high_penalty_percent: 10,
+    }
 }
 
 #[test]
@@ -164,5 +178,5 @@ fn small_networks_reach_the_released_states() {
 
 #[test]
 fn nine_hundred_validators_reach_the_released_states() {
-    assert_eq!(digest_of_log(4, Rules::default(), 800), "0f77b59bd013bf64");
+    assert_eq!(digest_of_log(4, rules(900, 40, 3, 30), 800), "0f77b59bd013bf64");
 }
