@@ -25,6 +25,11 @@ pub struct Choices {
     /// The data folder, made if need be [default: data]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// A small file, outside the data folder, that keeps the node from contradicting its own votes
+    /// [default: beside the key]
+    #[arg(long, value_name = "FILE")]
+    #[serde(alias = "signing-record")]
+    signing_record: Option<PathBuf>,
     /// The UDP socket for other validators [default: the genesis address, if it is on loopback]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -54,6 +59,7 @@ pub struct Config {
     pub key: PathBuf,
     pub genesis: PathBuf,
     pub data: PathBuf,
+    pub signing_record: Option<PathBuf>,
     pub listen: Option<SocketAddr>,
     pub api: SocketAddr,
     pub log_format: LogFormat,
@@ -73,6 +79,7 @@ impl Config {
             key: key.context("a node needs its secret key: give --key, or `key` in --config")?,
             genesis: flags.genesis.unwrap_or(at_home(file.genesis, genesis::DEFAULT_FILE)),
             data: flags.data.unwrap_or(at_home(file.data, "data")),
+            signing_record: flags.signing_record.or(file.signing_record.map(|at| home.join(at))),
             listen: flags.listen.or(file.listen),
             api: flags.api.or(file.api).unwrap_or(DEFAULT_API.parse()?),
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
@@ -93,6 +100,8 @@ impl Config {
             ("log_format", format.get_name().into()),
             ("log_level", self.log_level.as_str().to_ascii_lowercase()),
         ];
-        Ok(settings.into_iter().map(|(key, value)| (key.into(), value.into())).collect())
+        let record = self.signing_record.as_ref().map(absolute).transpose()?;
+        let settings = settings.into_iter().chain(record.map(|path| ("signing_record", path)));
+        Ok(settings.map(|(key, value)| (key.into(), value.into())).collect())
     }
 }

@@ -13,6 +13,8 @@ mod keygen;
 mod node;
 mod output;
 mod remote;
+mod reset;
+mod signing_record;
 mod status;
 mod submit;
 mod verify;
@@ -60,6 +62,8 @@ enum Command {
     Genesis(genesis::Args),
     /// Run a validator
     Node(node::Args),
+    /// Make a stopped validator forget its history and its votes, to start a network afresh
+    Reset(reset::Args),
     /// Sign and submit a block, and wait for its verdict
     Submit(submit::Args),
     /// Show a node's state, and warn if its estimates near a slashing bound
@@ -83,6 +87,7 @@ fn main() -> ExitCode {
         Command::Keygen(args) => keygen::run(args),
         Command::Genesis(args) => genesis::run(args),
         Command::Node(args) => node::run(args),
+        Command::Reset(args) => reset::run(args),
         Command::Submit(args) => submit::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),

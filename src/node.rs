@@ -1,7 +1,7 @@
 use crate::{
     config::{Choices, Config},
     exit::{UNAVAILABLE, Unavailable},
-    genesis, key_files,
+    genesis, key_files, signing_record,
 };
 use anyhow::{Context, ensure};
 use lattice_execution::{CpuShare, Workload};
@@ -59,13 +59,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     lattice_process::init_logs(config.log_format, config.log_level);
     let build = || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
+        let signing = Arc::new(signing_record::open(&config, committee.id())?.1);
         let socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
         let rules = committee.rules().clone();
         let (worker, lane) =
             lattice_execution::spawn(me, rules, Workload, CpuShare::FULL, lane_outputs)?;
         let (committee, worker, seed) = (committee.clone(), Box::new(worker), rand::random());
-        Ok((Setup { committee, secret, disk, socket, tap: None, worker, outputs, seed }, lane))
+        Ok((
+            Setup { committee, secret, disk, signing, socket, tap: None, worker, outputs, seed },
+            lane,
+        ))
     };
     lattice_process::run(config.api, build).map_err(|error| {
         lattice_process::exit_soon(UNAVAILABLE);

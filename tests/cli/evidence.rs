@@ -19,7 +19,7 @@ fn certified(change: impl FnOnce(&mut Verdict)) -> String {
     verdict.sequence = 0;
     change(&mut verdict);
     let header = Header { verdict_count: 1, verdict_root: verdict.leaf(), ..Header::default() };
-    let vote = VoteKind::Finalize.message(&network, 0, 0, &header.digest());
+    let vote = VoteKind::Finalize.message(1, &network, 0, 0, &header.digest());
     let votes = [0, 1, 2].map(|voter| (voter, Secret::test_validator(1, voter).vote(&vote)));
     let certificate = Certificate::aggregate(&votes).unwrap();
     let mut served = json!(verdict);

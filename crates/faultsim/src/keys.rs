@@ -1,6 +1,5 @@
 //! The committee of a run, with every secret.
 
-use lattice_ordering::Schedule;
 use lattice_protocol::{Committee, Digest, Genesis, Rules, Secret, ValidatorId};
 use std::sync::Arc;
 
@@ -8,7 +7,6 @@ pub const SHARDS: u16 = 3;
 
 pub struct Keys {
     pub committee: Arc<Committee>,
-    pub schedule: Schedule,
     validators: Vec<Secret>,
     pub producers: Vec<Secret>,
 }
@@ -25,7 +23,6 @@ impl Keys {
         let genesis = Genesis::for_test(seed, rules, |_| String::new());
         let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));
         Self {
-            schedule: Schedule::new(&committee),
             committee,
             validators: (0..validators).map(|id| Secret::test_validator(seed, id)).collect(),
             producers: (0..SHARDS).map(|shard| Secret::test_producer(seed, shard)).collect(),

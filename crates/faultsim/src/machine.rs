@@ -11,7 +11,7 @@ use crate::{
 use anyhow::{Result, bail};
 use lattice_node::{NodeError, Tap};
 use lattice_protocol::ValidatorId;
-use lattice_store::MemoryDisk;
+use lattice_store::{MemoryDisk, MemorySigningDisk};
 use rand::{RngExt, SeedableRng};
 use std::{sync::Arc, time::Duration};
 
@@ -22,6 +22,7 @@ pub struct Machine {
     pub host: Host,
     pub disk: Arc<MemoryDisk>,
     backup: MemoryDisk,
+    signing: Arc<MemorySigningDisk>,
     pub process: Option<Process>,
     /// When it is next started, if it is down.
     pub start_at: Millis,
@@ -45,11 +46,12 @@ pub struct Step {
 
 impl Machine {
     pub fn new(host: Host, rng: Rng) -> Self {
-        let (disk, backup, missed) = <_>::default();
+        let (disk, backup, signing, missed) = <_>::default();
         Self {
             host,
             disk,
             backup,
+            signing,
             process: None,
             start_at: 0,
             pause: None,
@@ -134,7 +136,7 @@ impl Machine {
             Box::new(Liar::new(keys.clone(), me, lies, Rng::from_rng(&mut self.rng)))
                 as Box<dyn Tap>
         });
-        Process::start(keys, me, self.disk.clone(), liar, self.rng.random())
+        Process::start(keys, me, (self.disk.clone(), self.signing.clone()), liar, self.rng.random())
     }
 
     /// Only a write that was made to fail may stop a node.

@@ -9,7 +9,7 @@ use lattice_ledger::Standing;
 use lattice_node::{Applied, Handle, NodeError, Setup, Tap};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Entry, ValidatorId};
-use lattice_store::MemoryDisk;
+use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{
     io,
     sync::{Arc, mpsc as queue},
@@ -87,7 +87,7 @@ impl Process {
     pub fn start(
         keys: &Keys,
         me: ValidatorId,
-        disk: Arc<MemoryDisk>,
+        (disk, signing): (Arc<MemoryDisk>, Arc<MemorySigningDisk>),
         liar: Option<Box<dyn Tap>>,
         seed: [u8; 32],
     ) -> Result<Self, NodeError> {
@@ -103,14 +103,9 @@ impl Process {
             committee: keys.committee.clone(),
             secret: keys.secret(me).clone(),
             disk: disk.clone(),
+            signing,
             socket: Box::new(socket),
-            tap: Some(Box::new(Witness {
-                me,
-                schedule: keys.schedule.clone(),
-                disk,
-                notebook: notebook.clone(),
-                liar,
-            })),
+            tap: Some(Box::new(Witness { me, disk, notebook: notebook.clone(), liar })),
             worker: Box::new(lane::spawn(
                 me,
                 keys.committee.rules().clone(),

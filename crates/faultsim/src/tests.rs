@@ -8,7 +8,6 @@ use crate::{
     process::Process,
     run,
 };
-use lattice_ordering::TERM_VIEWS;
 use std::time::Duration;
 
 /// Honest machines with true clocks. The lowest numbers are healed.
@@ -21,10 +20,8 @@ fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan 
     Plan { seed: 0, style, validators, hosts, faults, heal_at, healed, liars_stay: true }
 }
 
-/// They lead one after the other.
 fn with_two_liars(mut plan: Plan, trick: Trick) -> Plan {
-    let schedule = Keys::new(plan.seed, plan.validators).schedule;
-    let gang: Vec<_> = schedule.successors(1).skip(2).take(2).collect();
+    let gang = vec![1, 2];
     for &liar in &gang {
         plan.hosts[usize::from(liar)].lies = Some(Lies { tricks: vec![trick], gang: gang.clone() });
     }
@@ -56,10 +53,8 @@ fn an_empty_disk_catches_up_from_a_snapshot_and_is_then_needed() {
 
 #[test]
 fn a_hello_that_was_not_heard_for_a_minute_is_said_again() {
-    // So many that it does not lead within the minute, or its own batch would take its hello.
     let mut plan = plan(18, 70_000, Vec::new());
-    let last = Keys::new(plan.seed, plan.validators).schedule.leader(18 * TERM_VIEWS);
-    let last = usize::from(last);
+    let last = 17;
     plan.healed = (0..12).map(|step| (last + step) % 18).collect();
     let cut = (0..18).map(|peer| (last, peer)).collect();
     plan.faults = vec![(2000, Fault::Partition { cut, lasts: 70_000 })];
@@ -69,7 +64,7 @@ fn a_hello_that_was_not_heard_for_a_minute_is_said_again() {
 #[test]
 fn a_node_that_sleeps_from_its_hello_until_it_is_absent_says_hello_again() {
     let mut plan = plan(7, 90_000, Vec::new());
-    let sleeper = Keys::new(plan.seed, plan.validators).schedule.leader(5 * TERM_VIEWS).into();
+    let sleeper = 5;
     plan.healed = (0..5).map(|step| (sleeper + step) % 7).collect();
     // Its hello has left by then, and is not logged yet.
     plan.faults = vec![(4450, Fault::Pause { machine: sleeper, lasts: 80_000, clock_runs: true })];

@@ -1,7 +1,7 @@
 //! The tap on every process: it notes what the node says, and can cut the power as it does.
 
 use lattice_node::{Message, Tap};
-use lattice_ordering::{self as ordering, Ballot, Schedule};
+use lattice_ordering::{self as ordering, Ballot};
 use lattice_protocol::{Entry, ValidatorId, VoteKind};
 use lattice_store::MemoryDisk;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,7 +43,6 @@ impl Notebook {
 
 pub struct Witness {
     pub me: ValidatorId,
-    pub schedule: Schedule,
     pub disk: Arc<MemoryDisk>,
     pub notebook: Notebook,
     pub liar: Option<Box<dyn Tap>>,
@@ -57,8 +56,8 @@ impl Witness {
                 Some((Fuse::Vote(vote.ballot.kind), vec![Deed::Voted(vote.ballot)]))
             }
             Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
-                let is_own = self.schedule.leader(proposal.ballot().view) == self.me;
-                is_own.then(|| (Fuse::Proposal, vec![Deed::Voted(*proposal.ballot())]))
+                let is_own = proposal.leader() == self.me;
+                is_own.then(|| (Fuse::Proposal, Vec::new()))
             }
             Message::Entries(entries) => {
                 let own = entries.iter().filter(|entry| entry.validator() == Some(self.me));

@@ -211,8 +211,8 @@ impl<'a> World<'a> {
 
     fn check_signers(&mut self, finality: Finality) -> Result<()> {
         let Finality { header, parent_view, certificate } = finality;
-        let (kind, view) = (VoteKind::Finalize, header.view);
-        let ballot = Ballot { kind, view, parent_view, header: header.digest() };
+        let kind = VoteKind::Finalize;
+        let ballot = Ballot { kind, ..Ballot::notarize(&header, parent_view) };
         let finalization = Quorum { ballot, certificate };
         self.conduct.check_backing(self.plan, self.keys.quorum(), &finalization)?;
         if self.plan.style == Style::Rolling || !self.rng.random_bool(DURABILITY_CHANCE) {

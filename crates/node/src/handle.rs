@@ -1,5 +1,6 @@
 //! What other threads can see of a node, and ask of it.
 
+use crate::Wait;
 use lattice_ledger::{Effects, Ledger, Standing};
 use lattice_protocol::{Committee, Entry, Finality, Header, ValidatorId};
 use lattice_store::Archive;
@@ -38,16 +39,20 @@ pub struct Stats {
     pub height: u64,
     /// The current consensus view.
     pub view: u64,
-    /// The leader of that view.
+    /// The leader of that view, or the last that the node knew of.
     pub leader: u64,
-    /// 1 once the node votes, 0 while it sits out after a start.
+    /// 1 once the node votes, 0 while it joins or catches up after a start.
     pub voting: u64,
     /// Terms that ended because their leader was down or slow.
     pub terms_abandoned: u64,
-    /// Syncs of the journal.
+    /// Time since the last finalization, or since the start.
+    pub final_age_us: u64,
+    /// Syncs of the journal and the signing record.
     pub syncs: u64,
     /// Time spent in those syncs.
     pub sync_us: u64,
+    /// What a sync has lately taken.
+    pub recent_sync_us: u64,
     /// Bytes sent to validators.
     pub bytes_sent: u64,
     /// Bytes received from validators.
@@ -76,6 +81,7 @@ pub(crate) struct Published {
     pub is_ready: bool,
     pub stats: Stats,
     pub refusal: Option<String>,
+    pub wait: Option<Wait>,
 }
 
 #[derive(Clone)]
@@ -97,8 +103,13 @@ impl Handle {
         ledger: Arc<Ledger>,
     ) -> (Self, mpsc::Receiver<Submission>) {
         let settled = Arc::new(Settled { finality: None, ledger });
-        let published =
-            Published { settled, is_ready: false, stats: <_>::default(), refusal: None };
+        let published = Published {
+            settled,
+            is_ready: false,
+            stats: <_>::default(),
+            refusal: None,
+            wait: None,
+        };
         let published = Arc::new(Mutex::new(published));
         let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
         let applied = broadcast::Sender::new(UNREAD_HEIGHTS);
@@ -131,6 +142,11 @@ impl Handle {
     /// If a peer with another genesis or protocol version was heard just now, what differs.
     pub fn refusal(&self) -> Option<String> {
         self.published().refusal.clone()
+    }
+
+    /// What keeps the node from voting, if it is more than catching up.
+    pub fn wait(&self) -> Option<Wait> {
+        self.published().wait
     }
 
     pub fn settled(&self) -> Arc<Settled> {

@@ -2,7 +2,7 @@
 //!
 //! [`start`] gives a [`Node`], which runs on one thread, and a [`Handle`] for other threads. The
 //! disk, the socket and the lane are passed in, and the only clock is Tokio's, so whole nodes run
-//! unchanged in a simulation. Only the `node` module does IO.
+//! unchanged in a simulation. Only the `node` and `memory` modules do IO.
 
 mod body;
 mod budget;
@@ -11,17 +11,21 @@ mod chain;
 mod error;
 mod handle;
 mod log_time;
+mod memory;
 mod message;
 mod node;
 mod outbox;
 mod pace;
 mod pool;
 mod record;
+mod released_votes;
 #[cfg(test)]
 mod tests;
+mod wait;
 
 pub use error::NodeError;
 pub use handle::{Applied, Busy, Handle, Settled, Stats};
 pub use message::{Fetch, Fetched, Message, Tap};
 pub use node::{Node, Setup, start};
 pub use pace::pace;
+pub use wait::Wait;

@@ -1,7 +1,10 @@
 //! What the journal holds. The store versions the format, these records included.
 
-use crate::chain::Snapshot;
-use lattice_ordering::{Batch, BlobWrite, Quorum};
+use crate::{
+    chain::Snapshot,
+    released_votes::{EngineWrite, ReleasedQuorum},
+};
+use lattice_ordering::{Batch, Quorum};
 use lattice_protocol::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -10,10 +13,12 @@ pub enum Record {
     /// Starts a journal. The archive durably holds every verdict up to it.
     Snapshot(Snapshot),
     Batch(Batch),
-    Quorum(Quorum),
-    Engine(Vec<BlobWrite>),
+    /// Only release 0.1.0 wrote this and the next.
+    ReleasedQuorum(ReleasedQuorum),
+    ReleasedEngine(Vec<EngineWrite>),
     /// An entry that this validator signed.
     Signed(Entry),
+    Quorum(Quorum),
 }
 
 impl Record {

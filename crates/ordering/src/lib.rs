@@ -1,23 +1,23 @@
 //! BFT ordering of Lattice's log (`docs/ordering.md`).
 //!
-//! - [`Engine`] is `commonware-consensus` (Simplex), unpatched. It decides how to vote.
-//! - [`Overlay`] carries those votes with linear traffic, and makes certificates of them.
+//! - [`SigningRecord`] holds the two voting rules on which safety rests.
+//! - [`Overlay`] draws leaders, carries votes with linear traffic, and makes certificates of them.
 //! - [`Link`] authenticates datagrams and repairs large messages, over any [`Socket`].
 //!
-//! `Overlay` and `Link` do no IO and are told the time. The node connects the three.
+//! None of them does IO, and they are told the time. The node connects them.
 
-mod engine;
 #[cfg(test)]
 mod fixtures;
 mod link;
 mod message;
 mod overlay;
-mod schedule;
-mod verifier;
+mod signing_record;
+mod term;
+mod ticket;
 
-pub use engine::{BlobWrite, DigestReply, Engine, EngineEvent, EngineInput, Request};
 pub use link::{DATAGRAM_BYTES, Link, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
 pub use overlay::{Action, Overlay};
-pub use schedule::{Schedule, TERM_VIEWS};
-pub use verifier::Verifier;
+pub use signing_record::SigningRecord;
+pub use term::{TERM_VIEWS, next_term_start, term_of};
+pub use ticket::Ticket;

@@ -1,5 +1,6 @@
 //! What validators send one another to agree on the log.
 
+use crate::{Ticket, next_term_start, term::last_view_of_term, term_of};
 use bytes::Bytes;
 use lattice_protocol::{
     Certificate, Committee, Digest, Header, Secret, Signed, Statement, ValidatorId, VoteKind,
@@ -7,9 +8,14 @@ use lattice_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+/// Protocol 1's nullify votes were also promises not to finalize, so ours must not pass for them.
+const NULLIFY_PROTOCOL: u16 = 2;
+
 /// What a vote is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
+    /// The version of the header, which picks the namespace of the vote.
+    pub protocol: u16,
     pub kind: VoteKind,
     pub view: u64,
     pub parent_view: u64,
@@ -17,16 +23,40 @@ pub struct Ballot {
 }
 
 impl Ballot {
+    pub fn notarize(header: &Header, parent_view: u64) -> Self {
+        let (kind, view) = (VoteKind::Notarize, header.view);
+        Self { protocol: 1, kind, view, parent_view, header: header.digest() }
+    }
+
+    /// To end the term that `view` is in. It is the same from every view of the term.
     pub fn nullify(view: u64) -> Self {
-        Self { kind: VoteKind::Nullify, view, parent_view: 0, header: Digest::default() }
+        let (kind, view) = (VoteKind::Nullify, last_view_of_term(view));
+        Self { protocol: NULLIFY_PROTOCOL, kind, view, parent_view: 0, header: Digest::default() }
+    }
+
+    /// The view that a quorum on this ballot opens.
+    pub fn opens(&self) -> u64 {
+        match self.kind {
+            VoteKind::Nullify => next_term_start(self.view),
+            VoteKind::Notarize | VoteKind::Finalize => self.view.saturating_add(1),
+        }
     }
 
     pub fn message(&self, network: &Digest) -> Vec<u8> {
-        self.kind.message(network, self.view, self.parent_view, &self.header)
+        self.kind.message(self.protocol, network, self.view, self.parent_view, &self.header)
     }
 
     pub fn sign(self, network: &Digest, secret: &Secret) -> Vote {
         Vote { ballot: self, signature: secret.vote(&self.message(network)) }
+    }
+}
+
+/// A leader signs its proposal with Ed25519, which a relay checks forty times as fast as a vote.
+impl Statement for Ballot {
+    const NAMESPACE: &'static [u8] = b"lattice-proposal";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        self.message(&Digest::default())
     }
 }
 
@@ -37,21 +67,17 @@ pub struct Vote {
     pub signature: VoteSignature,
 }
 
-/// A leader's vote is relayed, so it also gets an Ed25519 signature, which a relay checks forty
-/// times as fast as the vote's own.
-impl Statement for Vote {
-    const NAMESPACE: &'static [u8] = b"lattice-proposal";
-
-    fn to_bytes(&self) -> Vec<u8> {
-        [&self.ballot.message(&Digest::default())[..], &self.signature.0].concat()
-    }
-}
-
 /// A quorum's votes on one ballot: a notarization, nullification or finalization.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quorum {
     pub ballot: Ballot,
     pub certificate: Certificate,
+}
+
+impl Quorum {
+    pub fn is_valid(&self, committee: &Committee) -> bool {
+        committee.verify_certificate(&self.ballot.message(committee.id()), &self.certificate)
+    }
 }
 
 /// One height of the log: its header and its encoded entries.
@@ -70,21 +96,37 @@ impl Batch {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
-    pub vote: Signed<Vote>,
+    /// Its holder is the proposer.
+    pub ticket: Ticket,
+    pub ballot: Signed<Ballot>,
+    /// Certifies the batch before, unless that is the genesis.
+    pub parent: Option<Quorum>,
     pub batch: Batch,
 }
 
 impl Proposal {
     pub fn ballot(&self) -> &Ballot {
-        &self.vote.message.ballot
+        &self.ballot.message
     }
 
-    pub(crate) fn is_by(&self, leader: ValidatorId, committee: &Committee) -> bool {
-        let ballot = self.ballot();
-        ballot.kind == VoteKind::Notarize
-            && self.batch.header.view == ballot.view
+    pub fn leader(&self) -> ValidatorId {
+        self.ticket.holder
+    }
+
+    /// Whether its parts agree and its leader signed it. The ticket and the parent's certificate
+    /// are most often known already, so they are checked apart.
+    pub(crate) fn is_authentic(&self, committee: &Committee) -> bool {
+        let (ballot, header) = (self.ballot(), &self.batch.header);
+        let is_parent = |Quorum { ballot: parent, .. }: &Quorum| {
+            parent.kind != VoteKind::Nullify
+                && (parent.view, parent.header) == (ballot.parent_view, header.parent)
+        };
+        *ballot == Ballot::notarize(header, ballot.parent_view)
+            && ballot.parent_view < ballot.view
+            && self.ticket.term == term_of(ballot.view)
+            && self.parent.as_ref().map_or(ballot.parent_view == 0, is_parent)
             && self.batch.is(&ballot.header)
-            && committee.verify_statement(leader, &self.vote).is_ok()
+            && committee.verify_statement(self.leader(), &self.ballot).is_ok()
     }
 }
 
@@ -93,7 +135,17 @@ impl Proposal {
 pub struct Progress {
     /// The highest view that a certificate opens.
     pub view: u64,
+    /// The highest view whose batch is notarized or final.
+    pub notarized: u64,
     pub finalized: u64,
+}
+
+impl Progress {
+    pub(crate) fn is_ahead_of(&self, other: &Self) -> bool {
+        self.view > other.view
+            || self.notarized > other.notarized
+            || self.finalized > other.finalized
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +157,7 @@ pub enum Message {
     },
     Vote(Vote),
     Quorum(Quorum),
-    /// The leader still lacks the recipient's vote.
+    /// The sender collects such votes, and still lacks the recipient's.
     Prod {
         kind: VoteKind,
         view: u64,
@@ -124,6 +176,6 @@ pub enum Message {
         progress: Progress,
         quorums: Vec<Quorum>,
     },
-    /// The engine's own requests for old certificates, and their answers.
-    Resolver(Bytes),
+    /// The best that the sender knows for that term.
+    Ticket(Ticket),
 }

@@ -15,13 +15,18 @@ impl VoteKind {
     /// The bytes that such a vote signs. A nullify vote has a zero `parent_view` and `header`.
     pub fn message(
         self,
+        protocol: u16,
         network: &Digest,
         view: u64,
         parent_view: u64,
         header: &Digest,
     ) -> Vec<u8> {
         let (view, parent_view) = (view.to_be_bytes(), parent_view.to_be_bytes());
-        [&b"lattice-vote"[..], &network.0, &[self as u8], &view, &parent_view, &header.0].concat()
+        let namespace = match protocol {
+            1 => b"lattice-vote".to_vec(),
+            later => [&b"lattice-ballot"[..], &later.to_be_bytes()].concat(),
+        };
+        [&namespace[..], &network.0, &[self as u8], &view, &parent_view, &header.0].concat()
     }
 }
 
@@ -91,8 +96,13 @@ impl Finality {
         if signers < quorum {
             return Err(ProofError::TooFewSigners { signers, quorum });
         }
-        let message =
-            VoteKind::Finalize.message(committee.id(), header.view, *parent_view, &header.digest());
+        let message = VoteKind::Finalize.message(
+            1,
+            committee.id(),
+            header.view,
+            *parent_view,
+            &header.digest(),
+        );
         committee.verify_aggregate(&message, certificate).then_some(()).ok_or(ProofError::Signature)
     }
 }

@@ -24,6 +24,14 @@ pub enum StoreError {
          node will catch up from its peers"
     )]
     Corrupt { file: DataFile, detail: String },
+    #[error("cannot use the signing record {}: {cause}", path.display())]
+    SigningFile { path: PathBuf, cause: io::Error },
+    #[error("another process is signing with this key: it holds {}", .0.display())]
+    KeyInUse(PathBuf),
+    #[error("the signing record belongs to validator {validator} of network {network}")]
+    OtherSigner { network: Digest, validator: ValidatorId },
+    #[error("the disk failed on the signing record: {0}")]
+    Signing(io::Error),
     #[error("verdict {offered} cannot follow the {held} in the archive")]
     Gap { offered: u64, held: u64 },
     #[error("there is no verdict {sequence} in a tree of {tree_size}; the archive holds {held}")]

@@ -10,6 +10,7 @@ mod index;
 mod journal;
 mod memory;
 mod page;
+mod signing;
 
 pub use archive::Archive;
 pub use disk::{DataFile, Disk};
@@ -17,6 +18,7 @@ pub use error::StoreError;
 pub use folder::FolderDisk;
 pub use journal::Journal;
 pub use memory::MemoryDisk;
+pub use signing::{Found, MemorySigningDisk, SigningDisk, SigningFile, SigningStore};
 
 use journal::Owner;
 use lattice_protocol::{Digest, ValidatorId};

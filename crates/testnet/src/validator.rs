@@ -15,7 +15,7 @@ use lattice_execution::CpuShare;
 use lattice_node::Setup;
 use lattice_ordering::UdpSocket;
 use lattice_protocol::{Committee, Genesis, Secret, ValidatorId};
-use lattice_store::FolderDisk;
+use lattice_store::{FolderDisk, SigningFile};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, process::ExitCode, sync::Arc};
 
@@ -86,6 +86,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             committee,
             secret: Secret::test_validator(plan.scenario.seed, me),
             disk: Arc::new(FolderDisk::open(&args.data)?),
+            signing: Arc::new(SigningFile::open(args.data.with_extension("signed"))?),
             socket: Box::new(FaultySocket::new(socket, plan, me, clock)),
             tap: traitor.map(|traitor| Box::new(traitor) as _),
             worker,

@@ -12,7 +12,7 @@ use lattice_protocol::{
     Block, BlockRef, Committee, Finding, Genesis, HexBytes, Reading, Report, Rules, Secret, Signed,
     ValidatorId,
 };
-use lattice_store::MemoryDisk;
+use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinHandle};
 
@@ -87,6 +87,7 @@ impl Network {
                 committee: committee.clone(),
                 secret: Secret::test_validator(SEED, me),
                 disk: Arc::new(MemoryDisk::new()),
+                signing: Arc::new(MemorySigningDisk::default()),
                 socket: Box::new(socket),
                 tap: None,
                 worker: Box::new(Greeter { me, outputs: sender, was_due: false }),

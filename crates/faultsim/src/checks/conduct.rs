@@ -50,9 +50,14 @@ impl Conduct {
             Deed::Voted(ballot) => {
                 let first = *memory.votes.entry((ballot.view, ballot.kind)).or_insert(ballot);
                 ensure!(first == ballot, "conflicting votes: {first:?}, then {ballot:?}");
-                let has = |kind| memory.votes.contains_key(&(ballot.view, kind));
-                if has(VoteKind::Nullify) && has(VoteKind::Finalize) {
-                    bail!("conflicting votes: both nullify and finalize in view {}", ballot.view);
+                // A finalize vote for a view, and a notarize vote that passes that view over.
+                let clash = |a: &Ballot, b: &Ballot| {
+                    (a.kind, b.kind) == (VoteKind::Finalize, VoteKind::Notarize)
+                        && (b.parent_view + 1..b.view).contains(&a.view)
+                };
+                let mut votes = memory.votes.values();
+                if let Some(other) = votes.find(|v| clash(v, &ballot) || clash(&ballot, v)) {
+                    bail!("conflicting votes: {other:?}, then {ballot:?}");
                 }
                 self.cast.insert((by, ballot));
                 self.first_votes.entry(ballot.view).or_insert(now);

@@ -17,8 +17,8 @@ pub fn check_durable(
     finalization: &Quorum,
     verdicts: &[Verdict],
 ) -> Result<()> {
-    let mut process =
-        Process::start(keys, signer, Arc::new(disk), None, [0; 32]).context("durability")?;
+    let mut process = Process::start(keys, signer, (Arc::new(disk), <_>::default()), None, [0; 32])
+        .context("durability")?;
     let peer = (signer + 1) % keys.validators();
     let (mut socket, cable) = MemorySocket::new();
     let message = Message::Ordering(ordering::Message::Quorum(finalization.clone()));

@@ -17,10 +17,7 @@ impl Liar {
                 quorum.ballot.header.0[0] ^= 1;
             }
             Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
-                // Relays check only the outer signature.
-                let mut vote = proposal.vote.message;
-                vote.signature = HexBytes([0; 96]);
-                proposal.vote = self.keys.secret(self.me).sign(self.keys.network(), vote);
+                proposal.ballot.signature.0[0] ^= 1;
             }
             Message::Entries(entries) => {
                 for entry in entries {
@@ -39,7 +36,8 @@ impl Liar {
         match &mut message {
             Message::Ordering(ordering::Message::Answer { progress, quorums, .. }) => {
                 let view = if coin { 1 } else { u64::MAX };
-                (*progress, *quorums) = (Progress { view, finalized: view - 1 }, Vec::new());
+                (*progress, *quorums) =
+                    (Progress { view, notarized: view - 1, finalized: view - 1 }, Vec::new());
             }
             Message::Fetched(Fetched::Batches(batches)) if coin => batches.truncate(1),
             Message::Fetched(Fetched::Batches(batches)) => {
@@ -87,7 +85,8 @@ impl Liar {
         let [view, other] = [(); 2].map(|()| *extremes.choose(&mut self.rng).expect("extremes"));
         let kinds = [VoteKind::Notarize, VoteKind::Nullify, VoteKind::Finalize];
         let kind = *kinds.choose(&mut self.rng).expect("kinds");
-        let (progress, digest) = (Progress { view, finalized: other }, HexBytes(self.rng.random()));
+        let progress = Progress { view, notarized: other, finalized: other };
+        let digest = HexBytes(self.rng.random());
         Message::Ordering(match self.rng.random_range(0..10) {
             0 => ordering::Message::Vote(self.sign_vote(Ballot::nullify(view))),
             1 => ordering::Message::Prod { kind, view },

@@ -20,12 +20,11 @@ impl Liar {
     /// Its own proposal, changed and signed again.
     fn redo(&self, proposal: &mut Proposal, change: impl FnOnce(&mut Ballot, &mut Batch)) {
         let mut ballot = *proposal.ballot();
-        if self.keys.schedule.leader(ballot.view) == self.me {
+        if proposal.leader() == self.me {
             change(&mut ballot, &mut proposal.batch);
             proposal.batch.header.body = Digest::of(&[&proposal.batch.body]);
             ballot.header = proposal.batch.header.digest();
-            let vote = self.sign_vote(ballot);
-            proposal.vote = self.keys.secret(self.me).sign(self.keys.network(), vote);
+            proposal.ballot = self.keys.secret(self.me).sign(self.keys.network(), ballot);
         }
     }
 
@@ -76,7 +75,7 @@ impl Liar {
             Message::Ordering(ordering::Message::Vote(vote)) => self.count(from, vote),
             Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
                 let ballot = *proposal.ballot();
-                let leader = vec![self.keys.schedule.leader(ballot.view)];
+                let leader = vec![proposal.leader()];
                 let finalize = Ballot { kind: VoteKind::Finalize, ..ballot };
                 for (to, ballot) in [
                     (leader.clone(), ballot),
@@ -125,13 +124,14 @@ mod tests {
     #[test]
     fn a_misproposal_at_the_end_of_time_also_gets_two_versions() {
         let keys = Arc::new(Keys::new(0, 4));
-        let me = keys.schedule.leader(1);
+        let me = 1;
         let lies = Lies { tricks: vec![Trick::Mispropose, Trick::DoubleSign], gang: vec![me] };
         let mut liar = Liar::new(keys.clone(), me, lies, Rng::seed_from_u64(0));
         let header = Header { view: 1, time_us: u64::MAX, ..Header::default() };
-        let vote = liar.sign_vote(Ballot { kind: VoteKind::Notarize, ..Ballot::nullify(1) });
-        let vote = keys.secret(me).sign(keys.network(), vote);
-        let proposal = Box::new(Proposal { vote, batch: Batch { header, body: <_>::default() } });
+        let ballot = keys.secret(me).sign(keys.network(), Ballot::notarize(&header, 0));
+        let ticket = ordering::Ticket::draw(&keys.committee, me, keys.secret(me), 1).unwrap();
+        let batch = Batch { header, body: <_>::default() };
+        let proposal = Box::new(Proposal { ticket, ballot, parent: None, batch });
         let message = Message::Ordering(ordering::Message::Proposal { proposal, relay_to: vec![] });
         let sends = (0..20).flat_map(|_| liar.double_sign(Vec::new(), message.clone()));
         assert_eq!(sends.map(|(_, sent)| sent.encode()).collect::<BTreeSet<_>>().len(), 2);

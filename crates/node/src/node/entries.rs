@@ -19,6 +19,7 @@ pub struct Situation {
     settled: Digest,
     tip: Digest,
     next_proposal: u64,
+    leader: Option<ValidatorId>,
     pending: usize,
 }
 
@@ -40,13 +41,13 @@ impl Node {
                 self.last_probe_ns = Some(probe_ns);
             }
             if let Some(entry) = self.sign(output, now_us) {
-                self.journal.append(&Record::Signed(entry).encode());
+                self.memory.append(&Record::Signed(entry));
                 self.outbox.add_own(entry, now_us);
             }
             next = self.outputs.try_recv().ok();
         }
         self.may_advance = true;
-        self.sync()
+        self.memory.sync()
     }
 
     /// `None` for a block that this validator has already answered in that way.
@@ -92,6 +93,7 @@ impl Node {
             settled: self.chain.settled().digest,
             tip: self.chain.tip().digest,
             next_proposal: self.overlay.next_proposal(),
+            leader: self.overlay.leader(self.overlay.next_proposal()),
             pending: self.outbox.len(),
         }
     }
@@ -136,7 +138,7 @@ impl Node {
         // After an abandoned term the tip may be lost, and with it the entries that it holds.
         let view = self.overlay.next_proposal();
         let parent = if tip.header.view + 2 >= view { tip } else { settled };
-        let leader = self.overlay.leader(view);
+        let Some(leader) = self.overlay.leader(view) else { return };
         let entries = self.outbox.due(leader, &parent.ledger, now);
         if !entries.is_empty() {
             self.network.send(vec![leader], Message::Entries(entries));
@@ -151,6 +153,6 @@ impl Node {
 
     fn leads_soon(&self) -> bool {
         let view = self.overlay.progress().view;
-        [view, view + TERM_VIEWS].iter().any(|&view| self.overlay.leader(view) == self.me)
+        [view, view + TERM_VIEWS].iter().any(|&view| self.overlay.leader(view) == Some(self.me))
     }
 }

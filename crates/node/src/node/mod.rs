@@ -13,15 +13,16 @@ use crate::{
     catch_up::CatchUp,
     chain::{Chain, State},
     handle::Submission,
+    memory::{Memory, Recovered},
     outbox::Outbox,
     pool::Pool,
     record::Record,
+    wait::Standstill,
 };
-use journal::Recovered;
 use lattice_execution::{Output, Worker};
-use lattice_ordering::{Action, Engine, EngineEvent, Link, Overlay, Request, Socket, Verifier};
+use lattice_ordering::{Action, Link, Overlay, Quorum, Socket};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
-use lattice_store::{Archive, Disk, Journal, Store};
+use lattice_store::{Archive, Disk, SigningDisk, Store};
 use network::Network;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
@@ -34,6 +35,8 @@ pub struct Setup {
     pub committee: Arc<Committee>,
     pub secret: Secret,
     pub disk: Arc<dyn Disk>,
+    /// Apart from `disk`, so that losing or restoring that leaves it as it is.
+    pub signing: Arc<dyn SigningDisk>,
     pub socket: Box<dyn Socket>,
     pub tap: Option<Box<dyn Tap>>,
     pub worker: Box<dyn Worker>,
@@ -52,19 +55,15 @@ pub struct Node {
     stats: Stats,
 
     network: Network,
-    engine: Engine,
     overlay: Overlay,
-    /// What the engine waits for.
-    requests: Vec<Request>,
     propose_at: Option<Instant>,
 
     chain: Chain,
     catch_up: CatchUp,
     serving: Budget,
-    journal: Journal,
+    memory: Memory,
     archive: Archive,
-    /// The height of the snapshot that the journal starts with.
-    journal_height: u64,
+    standstill: Standstill,
 
     pool: Pool,
     outbox: Outbox,
@@ -79,24 +78,30 @@ pub struct Node {
     hello_missed: Option<Instant>,
     /// What the outbox was last tended for, and when.
     tended: Option<(entries::Situation, Instant)>,
-    /// Something happened that may let the chain, a request or an entry move on.
+    /// Something happened that may let the chain, a vote or an entry move on.
     may_advance: bool,
 }
 
 /// Opens the disk and recovers from it. Call it inside a current-thread Tokio runtime.
 pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
-    let Setup { committee, secret, disk, socket, tap, worker, outputs, seed } = setup;
+    let Setup { committee, secret, disk, signing, socket, tap, worker, outputs, seed } = setup;
     let me = committee.validator_of(&secret).ok_or(NodeError::NotAValidator)?;
     let Store { journal, records, archive } = lattice_store::open(disk, committee.id(), me)?;
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let genesis = chain.settled().digest;
-    let Recovered { quorums, engine_writes, signed } = journal::recover(records, &mut chain, now)?;
-    let verifier = Verifier::new(committee.clone());
-    let mut overlay = Overlay::new(verifier.clone(), secret.clone(), me, rng.random(), now);
-    overlay.recover(quorums, now);
-    let engine = Engine::start(verifier, secret.clone(), me, genesis, &engine_writes, rng.random());
+    let (memory, Recovered { quorums, signed, record }) =
+        Memory::recover((journal, records), signing, (committee.id(), me), &mut chain, now)?;
+    let is_forgotten = |lock: &&Quorum| {
+        lock.ballot.view > chain.settled().header.view && chain.batch(&lock.ballot.header).is_none()
+    };
+    let forgotten = record.lock.as_ref().filter(is_forgotten).map(|lock| lock.ballot.view);
+    if let Some(view) = forgotten {
+        tracing::warn!(view, "the data folder is empty or older than this validator's last vote");
+    }
+    let standstill = Standstill::new(forgotten, now);
+    let overlay =
+        Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random());
     let ledger = chain.settled().ledger.clone();
     let (handle, submissions) = Handle::new(committee.clone(), me, archive.clone(), ledger);
@@ -109,15 +114,13 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         handle: handle.clone(),
         stats: Stats::default(),
         network: Network::new(me, link, socket, tap),
-        engine,
         overlay,
-        requests: Vec::new(),
         propose_at: None,
-        journal_height: chain.snapshot_height(),
         chain,
         catch_up: CatchUp::default(),
         serving: Budget::new(now),
-        journal,
+        memory,
+        standstill,
         archive,
         pool: Pool::default(),
         outbox: Outbox::default(),
@@ -155,7 +158,6 @@ impl Node {
         loop {
             tokio::select! {
                 biased;
-                event = self.engine.next_event() => self.on_engine_event(event)?,
                 () = &mut alarm => {
                     let now = Instant::now();
                     if now >= next_tick {
@@ -180,10 +182,9 @@ impl Node {
 
     fn follow_through(&mut self) -> Result<(), NodeError> {
         loop {
-            let now = Instant::now();
-            self.overlay.take_actions().into_iter().for_each(|action| self.perform(action, now));
+            self.perform_actions()?;
             if let Some((from, message)) = self.network.next_message() {
-                self.on_message(from, message, now)?;
+                self.on_message(from, message, Instant::now())?;
             } else if std::mem::take(&mut self.may_advance) {
                 self.advance()?;
             } else {
@@ -194,9 +195,11 @@ impl Node {
 
     fn advance(&mut self) -> Result<(), NodeError> {
         let final_gap = self.settle()?;
-        let request_gap = self.answer_requests()?;
-        let now = Instant::now();
-        self.fetch(final_gap.or(request_gap), now);
+        let vote_gap = self.vote()?;
+        self.perform_actions()?;
+        let (now, gap) = (Instant::now(), final_gap.or(vote_gap));
+        self.standstill.note(self.overlay.progress(), gap.is_some(), now);
+        self.fetch(gap, now);
         self.publish(now);
         self.show_lane();
         self.tend_entries(now)?;
@@ -207,29 +210,6 @@ impl Node {
         self.handle.note_turn(now);
         self.network.tick(now);
         self.overlay.tick(now);
-    }
-
-    fn on_engine_event(&mut self, event: EngineEvent) -> Result<(), NodeError> {
-        match event {
-            EngineEvent::Request(request) => {
-                self.requests.push(request);
-                self.may_advance = true;
-            }
-            EngineEvent::Vote(vote) => {
-                self.sync()?;
-                self.overlay.cast(vote, self.chain.batch(&vote.ballot.header), Instant::now());
-            }
-            EngineEvent::Quorum(quorum) => self.overlay.learn(quorum, Instant::now()),
-            EngineEvent::Resolver { to, message } => {
-                self.network
-                    .send(to, Message::Ordering(lattice_ordering::Message::Resolver(message)));
-            }
-            EngineEvent::Misbehaved(peer) => {
-                self.network.shun(peer, "broke the voting rules", Instant::now())
-            }
-            EngineEvent::Stopped => return Err(NodeError::TaskDied("consensus engine")),
-        }
-        Ok(())
     }
 
     fn on_message(
@@ -247,18 +227,26 @@ impl Node {
         Ok(())
     }
 
-    fn perform(&mut self, action: Action, now: Instant) {
-        match action {
-            Action::Send { to, message } => self.network.send(to, Message::Ordering(message)),
-            Action::Feed(input) => self.engine.feed(input),
-            Action::Hold(batch) => self.hold(batch, now),
-            Action::Advanced(quorum) => {
-                tracing::debug!(kind = ?quorum.ballot.kind, view = quorum.ballot.view, "certificate");
-                self.stats.terms_abandoned += u64::from(quorum.ballot.kind == VoteKind::Nullify);
-                self.journal.append(&Record::Quorum(quorum).encode());
-                self.may_advance = true;
+    fn perform_actions(&mut self) -> Result<(), NodeError> {
+        for action in self.overlay.take_actions() {
+            let now = Instant::now();
+            match action {
+                Action::Send { to, message } => self.network.send(to, Message::Ordering(message)),
+                Action::Hold(batch) => self.hold(batch, now),
+                Action::Advanced(quorum) => {
+                    let ballot = quorum.ballot;
+                    tracing::debug!(kind = ?ballot.kind, view = ballot.view, "certificate");
+                    self.stats.terms_abandoned += u64::from(ballot.kind == VoteKind::Nullify);
+                    self.memory.append(&Record::Quorum(quorum));
+                    self.may_advance = true;
+                }
+                Action::MakeDurable(record) => {
+                    self.memory.prepare_to_vote(record.as_ref())?;
+                    self.overlay.set_sync_time(self.memory.recent_sync());
+                }
+                Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
             }
-            Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
         }
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Making batches final, and showing the result to other threads.
 
 use super::Node;
-use crate::{Applied, NodeError, Settled, Stats, catch_up::Gap, chain::Lineage};
+use crate::{Applied, NodeError, Settled, Stats, Wait, catch_up::Gap, chain::Lineage};
 use lattice_ordering::Quorum;
 use lattice_protocol::Finality;
 use std::{sync::Arc, time::Duration};
@@ -65,11 +65,20 @@ impl Node {
             tracing::info!(height, "{}", if is_ready { "caught up" } else { "catching up" });
         }
         published.refusal = self.network.link.refusal(REFUSAL_SHOWN_FOR, now);
+        let needed = self.committee.rules().quorum() as u64;
+        let joining = |answered| Wait::Quorum { answered: answered as u64, needed };
+        let wait = self.overlay.answers().map(joining).or(self.standstill.wait(now));
+        if let Some(wait @ Wait::History { .. }) = wait.filter(|_| published.wait != wait) {
+            tracing::warn!("{wait}");
+        }
+        published.wait = wait;
+        self.memory.fill_in(&mut self.stats);
         published.stats = Stats {
             height,
             view,
-            leader: self.overlay.leader(view).into(),
-            voting: self.overlay.may_vote(view).into(),
+            leader: self.overlay.leader(view).map_or(published.stats.leader, u64::from),
+            voting: is_ready.into(),
+            final_age_us: self.standstill.final_age(now).as_micros() as u64,
             bytes_sent: traffic.bytes_sent,
             bytes_received: traffic.bytes_received,
             datagrams_dropped: traffic.datagrams_dropped,

@@ -1,4 +1,4 @@
-//! Answers the engine: builds a batch, checks one, or executes a notarized one.
+//! The node's part in a view: execute the notarized batch, then build on it or check a proposal.
 
 use super::Node;
 use crate::{
@@ -10,63 +10,58 @@ use crate::{
     pace,
     pool::Selection,
 };
-use lattice_ordering::{Batch, Request};
-use lattice_protocol::Digest;
+use lattice_ordering::Batch;
+use lattice_protocol::{Digest, ValidatorId};
 use std::sync::Arc;
 use tokio::time::Instant;
 
+/// Whether this node can work out the ledger after a certified batch.
+enum Reach {
+    Held(Arc<State>),
+    Lacking(Gap),
+    /// It does not descend from the final batches.
+    Lost,
+}
+
 impl Node {
-    /// Answers the requests that it can. Returns a batch that another one waits for.
-    pub(super) fn answer_requests(&mut self) -> Result<Option<Gap>, NodeError> {
-        let (mut requests, mut gap) = (std::mem::take(&mut self.requests), None);
-        requests.retain(|request| !request.is_abandoned());
-        // A batch that is already notarized need not have its signatures checked.
-        requests.sort_by_key(|request| !matches!(request, Request::Certify { .. }));
+    /// Casts the votes that it can. Returns a batch that another one waits for.
+    pub(super) fn vote(&mut self) -> Result<Option<Gap>, NodeError> {
         self.propose_at = None;
-        for request in requests {
-            let (Request::Propose { parent: needed, .. }
-            | Request::Verify { parent: needed, .. }
-            | Request::Certify { digest: needed, .. }) = request;
-            let waiting = match self.chain.lineage(needed) {
-                Lineage::Whole(way) => {
-                    let state = self.chain.execute_lineage(&way)?;
-                    self.answer(request, &state)
-                }
-                Lineage::Broken { missing, .. } => {
-                    gap.get_or_insert(Gap { missing, anchor: None });
-                    Some(request)
-                }
-                // The engine will abandon it when it sees the finalization that we have seen.
-                Lineage::Stale => Some(request),
-            };
-            self.requests.extend(waiting);
-        }
-        Ok(gap)
+        let notarized = self.overlay.notarization().map(|quorum| quorum.ballot.header);
+        let reach = self.reach(notarized.unwrap_or(self.chain.settled().digest))?;
+        self.overlay.set_fit_to_lead(matches!(reach, Reach::Held(_)));
+        let tip = match reach {
+            Reach::Held(tip) => tip,
+            Reach::Lacking(gap) => return Ok(Some(gap)),
+            Reach::Lost => return Ok(None),
+        };
+        self.overlay.finalize();
+        self.propose_if_due(&tip, Instant::now());
+        self.check_proposal()
     }
 
-    /// Gives the request back if it must wait.
-    fn answer(&mut self, request: Request, state: &Arc<State>) -> Option<Request> {
-        let now = Instant::now();
-        match request {
-            Request::Certify { reply, .. } => _ = reply.send(true),
-            Request::Verify { view, parent, digest, reply } => {
-                match self.verify(view, state, &digest, now) {
-                    Some(is_valid) => _ = reply.send(is_valid),
-                    None => return Some(Request::Verify { view, parent, digest, reply }),
-                }
-            }
-            Request::Propose { view, .. } if !self.overlay.may_vote(view) => {}
-            Request::Propose { view, .. } if state.ends_term_before(view) => {}
-            Request::Propose { .. } if now < state.drift.seen + pace(&state.ledger) => {
-                self.propose_at = Some(state.drift.seen + pace(&state.ledger));
-                return Some(request);
-            }
-            Request::Propose { view, reply, .. } => reply.send(self.propose(view, state, now)),
-        }
-        None
+    fn reach(&mut self, digest: Digest) -> Result<Reach, NodeError> {
+        Ok(match self.chain.lineage(digest) {
+            Lineage::Whole(way) => Reach::Held(self.chain.execute_lineage(&way)?),
+            Lineage::Broken { missing, .. } => Reach::Lacking(Gap { missing, anchor: None }),
+            Lineage::Stale => Reach::Lost,
+        })
     }
 
-    fn propose(&mut self, view: u64, parent: &State, now: Instant) -> Digest {
+    fn propose_if_due(&mut self, parent: &State, now: Instant) {
+        let Some(view) = self.overlay.view_to_propose(now) else { return };
+        let due = parent.drift.seen + pace(&parent.ledger);
+        if parent.ends_term_before(view) {
+            self.overlay.resign(now);
+        } else if now < due {
+            self.propose_at = Some(due);
+        } else {
+            let batch = self.build(view, parent, now);
+            self.overlay.propose(batch, now);
+        }
+    }
+
+    fn build(&mut self, view: u64, parent: &State, now: Instant) -> Batch {
         let Selection { entries, forgers } =
             self.pool.select(&parent.ledger, &self.committee, parent.entry_limit);
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
@@ -77,17 +72,47 @@ impl Node {
         let state =
             self.chain.insert(parent.child(view, time_us, Digest::of(&[&bytes]), body, drift));
         tracing::debug!(view, height = state.header.height, entries = entries.len(), "proposing");
-        self.hold(Batch { header: state.header, body: bytes }, now);
-        state.digest
+        Batch { header: state.header, body: bytes }
+    }
+
+    fn check_proposal(&mut self) -> Result<Option<Gap>, NodeError> {
+        let Some(proposal) = self.overlay.undecided_proposal() else { return Ok(None) };
+        let (ballot, leader) = (*proposal.ballot(), proposal.leader());
+        // Our own is not held until it has left.
+        let Some(batch) = self.chain.batch(&ballot.header).cloned() else { return Ok(None) };
+        // Only a certified parent is worth executing or fetching, and the genesis needs neither.
+        let settled = self.chain.settled();
+        let reach = match ballot.parent_view {
+            0 if (batch.header.parent, 0) != (settled.digest, settled.header.view) => Reach::Lost,
+            _ => self.reach(batch.header.parent)?,
+        };
+        let now = Instant::now();
+        let is_valid = match reach {
+            Reach::Held(parent) => self.verify(&batch, leader, &parent, now),
+            Reach::Lacking(gap) => return Ok(Some(gap)),
+            Reach::Lost => Some(false),
+        };
+        match is_valid {
+            Some(true) => self.overlay.notarize(),
+            Some(false) => self.overlay.refuse(now),
+            None => {}
+        }
+        Ok(None)
     }
 
     /// `None` if it is too early to say.
-    fn verify(&mut self, view: u64, parent: &State, digest: &Digest, now: Instant) -> Option<bool> {
-        let Batch { header, body } = self.chain.batch(digest)?;
-        if header.view != view || header.parent != parent.digest || parent.ends_term_before(view) {
+    fn verify(
+        &mut self,
+        Batch { header, body }: &Batch,
+        leader: ValidatorId,
+        parent: &State,
+        now: Instant,
+    ) -> Option<bool> {
+        let (view, digest) = (header.view, header.digest());
+        if parent.ends_term_before(view) {
             return Some(false);
         }
-        if self.chain.state(digest).is_some() {
+        if self.chain.state(&digest).is_some() {
             return Some(true);
         }
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
@@ -98,9 +123,9 @@ impl Node {
         }
         let drift = parent.drift.after(step_us, now);
         let state = Body::decode(body)
-            .filter(|body| body.is_rightly_signed(&self.committee, view, self.overlay.leader(view)))
+            .filter(|body| body.is_rightly_signed(&self.committee, view, leader))
             .map(|body| parent.child(view, header.time_us, header.body, body, drift))
-            .filter(|state| state.digest == *digest);
+            .filter(|state| state.digest == digest);
         Some(state.map(|state| self.chain.insert(state)).is_some())
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     body::{Body, MAX_BODY_BYTES, MAX_ENTRIES},
     record::Record,
 };
-use lattice_ordering::{self as ordering, Ballot, Progress, Proposal, Quorum};
+use lattice_ordering::{self as ordering, Ballot, Progress, Proposal, Quorum, Ticket};
 use lattice_protocol::{
     BlockRef, Certificate, Entry, Finality, Finding, Hello, HexBytes, Pass, Proof, Reading, Report,
     Secret, Signed, Verdict, VoteKind,
@@ -62,8 +62,8 @@ fn proved_verdict() -> (Verdict, Proof, Quorum) {
         grow(&mut chain);
     }
     let (header, verdict) = (chain.settled().header, chain.settled().effects.verdicts[0].clone());
-    let (kind, view, parent_view) = (VoteKind::Finalize, header.view, header.view - 1);
-    let ballot = Ballot { kind, view, parent_view, header: header.digest() };
+    let parent_view = header.view - 1;
+    let ballot = Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, parent_view) };
     let sign = |v| (v, ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, v)).signature);
     let certificate = Certificate::aggregate(&[0, 1, 2].map(sign)).unwrap();
     let finality = Finality { header, parent_view, certificate: certificate.clone() };
@@ -75,13 +75,15 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
     let ((verdict, _, quorum), batch) = (proved_verdict(), grow(&mut empty_chain()));
     let (secret, digest) = (Secret::test_validator(0, 0), quorum.ballot.header);
     let vote = quorum.ballot.sign(COMMITTEE.id(), &secret);
-    let proposal = Proposal { vote: secret.sign(COMMITTEE.id(), vote), batch: batch.clone() };
-    let progress = Progress { view: u64::MAX, finalized: u64::MAX };
+    let ticket = Ticket::draw(&COMMITTEE, 0, &secret, 1).unwrap();
+    let (ballot, parent) = (secret.sign(COMMITTEE.id(), vote.ballot), Some(quorum.clone()));
+    let proposal = Proposal { ticket, ballot, parent, batch: batch.clone() };
+    let progress = Progress { view: u64::MAX, notarized: u64::MAX, finalized: u64::MAX };
     let ordering = [
         ordering::Message::Proposal { proposal: Box::new(proposal), relay_to: vec![1, 2] },
         ordering::Message::Vote(vote),
         ordering::Message::Answer { nonce: 1, progress, quorums: vec![quorum] },
-        ordering::Message::Resolver("request".into()),
+        ordering::Message::Ticket(ticket),
     ];
     for message in ordering.map(Message::Ordering).into_iter().chain([
         Message::Entries(longest_entries(1).to_vec()),

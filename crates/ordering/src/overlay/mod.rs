@@ -1,32 +1,39 @@
-//! Carries the engine's votes with traffic that is linear in the number of validators.
+//! Agrees on the log with traffic that is linear in the number of validators.
 //!
+//! - The holder of the best ticket leads a term (`lottery.rs`).
 //! - A proposal goes from its leader to about √n relays, and from each to about √n more.
 //! - Notarize and finalize votes go to the leader, who prods the silent until it has a quorum.
-//! - Nullify votes go to the next few leaders, and to more of them at each retry.
+//! - Nullify votes go to the next leader, and to whoever volunteers to collect them.
 //! - Whoever completes a certificate sends it to all.
 //! - A node whose view stands still compares certificates with random peers (`sync.rs`).
 
-mod lead;
+mod certificates;
+mod collecting;
+mod giving_up;
+mod leading;
+mod lottery;
+mod proposals;
 mod rejoin;
 mod sync;
 mod tally;
 #[cfg(test)]
 mod tests;
-mod votes;
+mod timeouts;
+mod voting;
 
-use crate::{
-    Ballot, Batch, EngineInput, Message, Progress, Proposal, Quorum, Schedule, TERM_VIEWS,
-    Verifier, Vote, schedule::view_after,
-};
-use lattice_protocol::{Secret, ValidatorId, VoteKind};
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use crate::{Ballot, Batch, Message, Progress, Quorum, SigningRecord, TERM_VIEWS, Vote, term_of};
+use certificates::Certificates;
+use collecting::Collection;
+use giving_up::GivenUp;
+use lattice_protocol::{Committee, Secret, ValidatorId, VoteKind};
+use lottery::Lottery;
+use proposals::Held;
+use rand::{SeedableRng, rngs::StdRng};
 use rejoin::Rejoin;
-use std::collections::BTreeMap;
-use tally::Tally;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use sync::Asking;
+use timeouts::Timeouts;
 use tokio::time::Instant;
-
-/// Votes and proposals further than this from the current view are dropped.
-const WINDOW_VIEWS: u64 = 2 * TERM_VIEWS;
 
 /// What the node must do, in order.
 #[derive(Debug)]
@@ -36,90 +43,75 @@ pub enum Action {
         to: Vec<ValidatorId>,
         message: Message,
     },
-    Feed(EngineInput),
     /// A leader proposed this batch.
     Hold(Batch),
-    /// A certificate took us further. It must be on disk before our next vote leaves.
+    /// A certificate took us further.
     Advanced(Quorum),
+    /// A vote follows. Every held batch must be on disk first, and so must this record, if any.
+    MakeDurable(Option<SigningRecord>),
     Misbehaved {
         peer: ValidatorId,
         how: &'static str,
     },
 }
 
-struct OwnVote {
-    vote: Vote,
-    sent: Option<Instant>,
-    attempts: usize,
-}
-
-/// Votes of one kind in one view.
-#[derive(Default)]
-struct Topic {
-    own: Option<OwnVote>,
-    tally: Tally,
-    is_certified: bool,
-    /// When we, as the leader, last asked for these votes.
-    prodded: Option<Instant>,
-}
+/// A view, and a kind of vote in it.
+type Topic = (u64, VoteKind);
 
 pub struct Overlay {
     me: ValidatorId,
     secret: Secret,
-    verifier: Verifier,
-    schedule: Schedule,
+    committee: Arc<Committee>,
     rng: StdRng,
+    record: SigningRecord,
+    /// The `voted` of the record on disk, which can be a view ahead of the truth.
+    saved_voted: u64,
     rejoin: Rejoin,
-    /// Marks answers to this run's questions.
-    nonce: u64,
-    topics: BTreeMap<(u64, VoteKind), Topic>,
-    /// The first proposal seen in each view.
-    proposals: BTreeMap<u64, Proposal>,
-    /// Those who lack our latest proposal.
-    wanting: Vec<ValidatorId>,
-    /// The certificate that opens the current view.
-    opening: Option<Quorum>,
-    finalization: Option<Quorum>,
-    moved: Instant,
-    next_ask: Instant,
-    asks: u32,
+    asking: Asking,
+    certificates: Certificates,
+    lottery: Lottery,
+    timeouts: Timeouts,
+    proposals: BTreeMap<u64, Held>,
+    own_votes: BTreeMap<Topic, Vote>,
+    collections: BTreeMap<Topic, Collection>,
+    /// Set once we have voted to end the current term.
+    given_up: Option<GivenUp>,
+    /// Whether the node holds the state that a proposal would build on.
+    is_fit_to_lead: bool,
     actions: Vec<Action>,
 }
 
 impl Overlay {
+    /// `record` is on disk, and `quorums` were in the journal.
     pub fn new(
-        verifier: Verifier,
-        secret: Secret,
-        me: ValidatorId,
+        committee: Arc<Committee>,
+        (me, secret): (ValidatorId, Secret),
+        record: SigningRecord,
+        quorums: &[Quorum],
         seed: [u8; 32],
         now: Instant,
     ) -> Self {
-        let mut rng = StdRng::from_seed(seed);
+        let (mut rng, mut certificates) = (StdRng::from_seed(seed), Certificates::default());
+        quorums.iter().chain(&record.lock).for_each(|quorum| certificates.add(quorum));
         Self {
             me,
             secret,
-            schedule: Schedule::new(verifier.committee()),
-            verifier,
-            nonce: rng.next_u64(),
-            rng,
+            committee,
+            saved_voted: record.voted,
+            record,
             rejoin: Rejoin::new(me),
-            topics: BTreeMap::new(),
+            asking: Asking::new(&mut rng, now),
+            rng,
+            certificates,
+            lottery: Lottery::default(),
+            timeouts: Timeouts::new(now),
             proposals: BTreeMap::new(),
-            wanting: Vec::new(),
-            opening: None,
-            finalization: None,
-            moved: now,
-            next_ask: now,
-            asks: 0,
+            own_votes: BTreeMap::new(),
+            collections: BTreeMap::new(),
+            given_up: None,
+            is_fit_to_lead: false,
             actions: Vec::new(),
         }
-    }
-
-    /// Takes the certificates that were in the journal. Call it first: no answer to a rejoining
-    /// peer may claim less progress than this node has voted on.
-    pub fn recover(&mut self, quorums: Vec<Quorum>, now: Instant) {
-        quorums.into_iter().rev().for_each(|quorum| self.learn(quorum, now));
-        self.actions.retain(|action| matches!(action, Action::Feed(_)));
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
@@ -127,19 +119,21 @@ impl Overlay {
     }
 
     pub fn progress(&self) -> Progress {
-        Progress {
-            view: self.opening.as_ref().map_or(1, |quorum| view_after(&quorum.ballot)),
-            finalized: self.finalization.as_ref().map_or(0, |quorum| quorum.ballot.view),
-        }
+        self.certificates.progress()
+    }
+
+    /// Certifies the batch that the next one builds on, unless that is the genesis.
+    pub fn notarization(&self) -> Option<&Quorum> {
+        self.certificates.notarization()
     }
 
     pub fn finalization(&self) -> Option<&Quorum> {
-        self.finalization.as_ref()
+        self.certificates.finalization()
     }
 
-    /// The certificates that prove [`Self::progress`].
+    /// The certificates that prove [`Self::progress`]. That of the newest batch comes last.
     pub fn proofs(&self) -> impl Iterator<Item = &Quorum> {
-        self.finalization.iter().chain(&self.opening)
+        self.certificates.beyond(Progress { view: 0, notarized: 0, finalized: 0 }).into_iter()
     }
 
     /// The view that the network had reached when this node started, once a quorum has said.
@@ -147,12 +141,14 @@ impl Overlay {
         self.rejoin.joined()
     }
 
-    pub fn may_vote(&self, view: u64) -> bool {
-        self.rejoin.may_vote(view)
+    /// Until then, how many have said, this node included.
+    pub fn answers(&self) -> Option<usize> {
+        self.rejoin.answers()
     }
 
-    pub fn leader(&self, view: u64) -> ValidatorId {
-        self.schedule.leader(view)
+    /// As far as this node knows.
+    pub fn leader(&self, view: u64) -> Option<ValidatorId> {
+        self.lottery.best(term_of(view)).map(|ticket| ticket.holder)
     }
 
     /// The view of the next proposal to be made.
@@ -161,34 +157,24 @@ impl Overlay {
         view + u64::from(self.proposals.contains_key(&view))
     }
 
-    /// Takes a certificate that has been verified.
-    pub fn learn(&mut self, quorum: Quorum, now: Instant) {
-        if !self.is_news(&quorum.ballot) {
-            return;
-        }
-        let (Ballot { kind, view, .. }, before) = (quorum.ballot, self.progress());
-        let topic = self.topics.entry((view, kind)).or_default();
-        (topic.is_certified, topic.tally) = (true, Tally::default());
-        self.actions.push(Action::Feed(EngineInput::Quorum(quorum.clone())));
-        if kind == VoteKind::Finalize {
-            self.finalization = Some(quorum.clone());
-        }
-        if view_after(&quorum.ballot) > before.view {
-            (self.opening, self.moved) = (Some(quorum.clone()), now);
-        }
-        let progress = self.progress();
-        if progress != before {
-            self.actions.push(Action::Advanced(quorum));
-        }
-        let oldest = (progress.finalized + 1).max(progress.view.saturating_sub(WINDOW_VIEWS));
-        self.topics = self.topics.split_off(&(oldest, VoteKind::Notarize));
-        self.proposals = self.proposals.split_off(&oldest);
-        self.rejoin.observe(progress, self.moved, now);
+    /// A slow disk makes this node patient, since a quorum may have such disks.
+    pub fn set_sync_time(&mut self, sync: Duration) {
+        self.timeouts.sync = sync;
+    }
+
+    /// Turns from a certified batch that contradicts this node's final ones, which only more
+    /// faults than the budget can bring about, and goes back to its `own` finalization.
+    pub fn disown(&mut self, rival: &Ballot, own: Option<&Quorum>) {
+        self.certificates.disown(rival.header);
+        self.record.lock.take_if(|lock| lock.ballot.header == rival.header);
+        own.into_iter().chain(&self.record.lock).for_each(|quorum| self.certificates.add(quorum));
     }
 
     pub fn receive(&mut self, from: ValidatorId, message: Message, now: Instant) {
         match message {
-            Message::Proposal { proposal, relay_to } => self.on_proposal(from, *proposal, relay_to),
+            Message::Proposal { proposal, relay_to } => {
+                self.on_proposal(from, *proposal, relay_to, now);
+            }
             Message::Vote(vote) => self.on_vote(from, vote, now),
             Message::Quorum(quorum) => self.on_quorum(from, quorum, now),
             Message::Prod { kind, view } => self.on_prod(from, kind, view),
@@ -197,76 +183,79 @@ impl Overlay {
             Message::Answer { nonce, progress, quorums } => {
                 self.on_answer(from, nonce, progress, quorums, now);
             }
-            Message::Resolver(bytes) => {
-                self.actions.push(Action::Feed(EngineInput::Resolver(from, bytes)));
-            }
+            Message::Ticket(ticket) => self.on_ticket(from, ticket),
         }
     }
 
     /// Call it about ten times a second.
     pub fn tick(&mut self, now: Instant) {
-        self.rejoin.observe(self.progress(), self.moved, now);
-        self.send_due_votes(now);
-        self.repair_as_leader(now);
         self.ask_if_due(now);
+        if self.joined().is_some() {
+            self.show_tickets(now);
+            self.give_up_if_overdue(now);
+            self.resend_proposal(now);
+            self.prod_the_silent(now);
+        }
     }
 
     fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
         self.actions.push(Action::Send { to, message });
     }
 
+    fn blame(&mut self, peer: ValidatorId, how: &'static str) {
+        self.actions.push(Action::Misbehaved { peer, how });
+    }
+
     fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         let me = self.me;
-        (0..self.verifier.committee().rules().validators).filter(move |&peer| peer != me)
-    }
-
-    fn is_near(&self, view: u64) -> bool {
-        let progress = self.progress();
-        view > progress.finalized && view.abs_diff(progress.view) <= WINDOW_VIEWS
-    }
-
-    fn is_news(&self, ballot: &Ballot) -> bool {
-        let topic = self.topics.get(&(ballot.view, ballot.kind));
-        let progress = self.progress();
-        let matters = ballot.kind == VoteKind::Finalize
-            || ballot.view.saturating_add(WINDOW_VIEWS) >= progress.view;
-        matters
-            && ballot.view > progress.finalized
-            && !topic.is_some_and(|topic| topic.is_certified)
-    }
-
-    fn on_proposal(&mut self, from: ValidatorId, proposal: Proposal, relay_to: Vec<ValidatorId>) {
-        let view = proposal.ballot().view;
-        let leader = self.leader(view);
-        if leader == self.me || !self.is_near(view) {
-            return;
-        }
-        let committee = self.verifier.committee();
-        let is_relayable = relay_to.len() <= lead::MAX_RELAYED
-            && relay_to.iter().all(|&peer| peer < committee.rules().validators);
-        let is_known = self.proposals.get(&view) == Some(&proposal);
-        if !is_relayable || !(is_known || proposal.is_by(leader, committee)) {
-            return self.actions.push(Action::Misbehaved { peer: from, how: "forged a proposal" });
-        }
-        if from == leader && !relay_to.is_empty() {
-            let proposal = Box::new(proposal.clone());
-            self.send(relay_to, Message::Proposal { proposal, relay_to: Vec::new() });
-        }
-        if !self.proposals.contains_key(&view) {
-            self.actions.push(Action::Hold(proposal.batch.clone()));
-            self.actions.push(Action::Feed(EngineInput::LeaderVote(leader, proposal.vote.message)));
-            self.proposals.insert(view, proposal);
-        }
+        (0..self.committee.rules().validators).filter(move |&peer| peer != me)
     }
 
     fn on_quorum(&mut self, from: ValidatorId, quorum: Quorum, now: Instant) {
-        if !self.is_news(&quorum.ballot) {
+        if !self.certificates.is_news(&quorum.ballot) {
             return;
         }
-        if self.verifier.verify(&quorum) {
+        if quorum.is_valid(&self.committee) {
             self.learn(quorum, now);
         } else {
-            self.actions.push(Action::Misbehaved { peer: from, how: "forged a certificate" });
+            self.blame(from, "forged a certificate");
         }
+    }
+
+    /// Takes a certificate that has been verified.
+    fn learn(&mut self, quorum: Quorum, now: Instant) {
+        if !self.certificates.is_news(&quorum.ballot) {
+            return;
+        }
+        let (ballot, before) = (quorum.ballot, self.progress());
+        self.certificates.add(&quorum);
+        self.actions.push(Action::Advanced(quorum));
+        let progress = self.progress();
+        if ballot.kind != VoteKind::Nullify {
+            self.timeouts.heard_leader(ballot.view);
+            if progress.view > before.view {
+                self.timeouts.view_was_notarized(now);
+            }
+        }
+        if ballot.kind == VoteKind::Finalize {
+            self.timeouts.finalized(now);
+        }
+        if term_of(progress.view) > term_of(before.view) {
+            self.given_up = None;
+            self.timeouts.restart(now);
+        }
+        self.forget_the_past(progress);
+    }
+
+    fn forget_the_past(&mut self, progress: Progress) {
+        let oldest = (progress.finalized + 1).max(progress.view.saturating_sub(TERM_VIEWS));
+        let is_open = |&(view, kind): &Topic| match kind {
+            VoteKind::Notarize | VoteKind::Nullify => view >= progress.view,
+            VoteKind::Finalize => view >= oldest,
+        };
+        self.own_votes.retain(|topic, _| is_open(topic));
+        self.collections.retain(|topic, _| is_open(topic));
+        self.proposals = self.proposals.split_off(&oldest);
+        self.lottery.forget_before(term_of(oldest));
     }
 }

@@ -1,10 +1,10 @@
 //! Comparing certificates with peers: with a quorum at start-up, and with one at a time whenever
 //! the view stands still, which spreads a certificate that its collector gave to only a few.
 
-use super::{Action, Overlay};
+use super::Overlay;
 use crate::{Message, Progress, Quorum};
 use lattice_protocol::ValidatorId;
-use rand::seq::IteratorRandom;
+use rand::{Rng, seq::IteratorRandom};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -14,36 +14,52 @@ const ASK_EVERY: Duration = Duration::from_millis(290);
 const ASKED_AT_ONCE: usize = 200;
 /// After this many rounds most peers are taken to be down, and are asked four times more slowly.
 const EAGER_ROUNDS: u32 = 10;
+/// One of each kind.
+const MOST_CERTIFICATES: usize = 3;
+
+pub struct Asking {
+    /// Marks answers to this run's questions.
+    pub nonce: u64,
+    next: Instant,
+    rounds: u32,
+}
+
+impl Asking {
+    pub fn new(rng: &mut impl Rng, now: Instant) -> Self {
+        Self { nonce: rng.next_u64(), next: now, rounds: 0 }
+    }
+}
 
 impl Overlay {
     pub(super) fn ask(&mut self, to: Vec<ValidatorId>) {
-        self.send(to, Message::Ask { nonce: self.nonce, progress: self.progress() });
+        self.send(to, Message::Ask { nonce: self.asking.nonce, progress: self.progress() });
+    }
+
+    fn is_still(&self, now: Instant) -> bool {
+        now - self.timeouts.view_began() >= STILL_AFTER
     }
 
     pub(super) fn ask_if_due(&mut self, now: Instant) {
-        if now < self.next_ask {
+        if now < self.asking.next {
             return;
         }
-        if self.rejoin.joined().is_none() {
+        if self.joined().is_none() {
             let awaited = self.others().filter(|&peer| self.rejoin.awaits(peer));
             let peers = awaited.sample(&mut self.rng, ASKED_AT_ONCE);
             self.ask(peers);
-            self.asks += 1;
-            self.next_ask = now + ASK_EVERY * if self.asks < EAGER_ROUNDS { 1 } else { 4 };
-        } else if now - self.moved >= STILL_AFTER {
+            self.asking.rounds += 1;
+            let slowdown = if self.asking.rounds < EAGER_ROUNDS { 1 } else { 4 };
+            self.asking.next = now + ASK_EVERY * slowdown;
+        } else if self.is_still(now) {
             let peer = self.others().sample(&mut self.rng, 1);
             self.ask(peer);
-            self.next_ask = now + ASK_EVERY;
+            self.asking.next = now + ASK_EVERY;
         }
     }
 
     pub(super) fn on_ask(&mut self, from: ValidatorId, nonce: u64, theirs: Progress) {
-        let progress = self.progress();
-        let finalization =
-            self.finalization.iter().filter(|_| progress.finalized > theirs.finalized);
-        let opening = self.opening.iter().filter(|_| progress.view > theirs.view);
-        let quorums = finalization.chain(opening).cloned().collect();
-        self.send(vec![from], Message::Answer { nonce, progress, quorums });
+        let quorums = self.certificates.beyond(theirs).into_iter().cloned().collect();
+        self.send(vec![from], Message::Answer { nonce, progress: self.progress(), quorums });
     }
 
     pub(super) fn on_answer(
@@ -54,22 +70,24 @@ impl Overlay {
         quorums: Vec<Quorum>,
         now: Instant,
     ) {
-        if quorums.len() > 2 {
-            return self.actions.push(Action::Misbehaved { peer: from, how: "sent a bad answer" });
+        if quorums.len() > MOST_CERTIFICATES {
+            return self.blame(from, "sent a bad answer");
         }
         quorums.into_iter().for_each(|quorum| self.on_quorum(from, quorum, now));
-        let view = self.progress().view;
-        if nonce != self.nonce || theirs.view > view {
+        if nonce != self.asking.nonce {
             return;
         }
-        if self.rejoin.joined().is_none() {
-            let quorum = self.verifier.committee().rules().quorum();
-            self.rejoin.answered(from, quorum, view, now);
-        } else if theirs.view < view
-            && now - self.moved >= STILL_AFTER
-            && let Some(opening) = self.opening.clone()
+        let (progress, quorum) = (self.progress(), self.committee.rules().quorum());
+        if self.joined().is_some() && self.is_still(now) {
+            let lacking: Vec<_> = self.certificates.beyond(theirs).into_iter().cloned().collect();
+            lacking.into_iter().for_each(|quorum| self.send(vec![from], Message::Quorum(quorum)));
+        } else if !theirs.is_ahead_of(&progress)
+            && self.rejoin.answered(from, quorum, progress.view)
         {
-            self.send(vec![from], Message::Quorum(opening));
+            // The record may have gone back in time with the whole machine. Then the votes that it
+            // forgot are most likely within what the quorum has shown.
+            self.record.raise(progress.view, self.certificates.notarization());
+            self.timeouts.restart(now);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Turns votes of one kind and view into a certificate.
 
-use crate::{Ballot, Quorum, Verifier, Vote};
+use crate::{Ballot, Quorum, Vote};
 use lattice_protocol::{Certificate, Committee, Signers, ValidatorId, VoteSignature};
 use std::collections::BTreeMap;
 
@@ -25,18 +25,18 @@ impl Tally {
     }
 
     /// Keeps each voter's first vote. Votes are checked only as a sum, once there are enough.
-    pub fn add(&mut self, voter: ValidatorId, vote: Vote, verifier: &Verifier) -> Count {
+    pub fn add(&mut self, voter: ValidatorId, vote: Vote, committee: &Committee) -> Count {
         let mut count = Count::default();
         if !self.voters.insert(voter) {
             return count;
         }
-        let (committee, ballot) = (verifier.committee(), vote.ballot);
+        let ballot = vote.ballot;
         let votes = self.ballots.entry(ballot).or_default();
         votes.push((voter, vote.signature));
         if votes.len() >= committee.rules().quorum() {
             let sum =
                 Certificate::aggregate(votes).map(|certificate| Quorum { ballot, certificate });
-            count.quorum = sum.filter(|quorum| verifier.verify(quorum));
+            count.quorum = sum.filter(|quorum| quorum.is_valid(committee));
             if count.quorum.is_none() {
                 find_forgers(committee, &ballot.message(committee.id()), votes, &mut count.forgers);
                 votes.retain(|(voter, _)| !count.forgers.contains(voter));

@@ -79,7 +79,7 @@ fn prove(network: &Digest, verdict: &Verdict, kind: VoteKind, signers: &[Validat
         verdict_count: frontier.size(),
         verdict_root: frontier.root(),
     };
-    let message = kind.message(network, header.view, 11, &header.digest());
+    let message = kind.message(1, network, header.view, 11, &header.digest());
     let votes: Vec<_> = signers.iter().map(|&by| (by, secret(by).vote(&message))).collect();
     let certificate = Certificate::aggregate(&votes).unwrap();
     let path = merkle::path(verdict.sequence, 7, |at| nodes.get(&at).copied().ok_or(())).unwrap();

@@ -16,7 +16,7 @@ fn vectors() -> Value {
     let (network, verdict) = (committee.id(), dispute(committee.id()));
     let proof = prove(network, &verdict, VoteKind::Finalize, &[0, 2, 3]);
     let (header, parent_view) = (proof.finality.header, proof.finality.parent_view);
-    let vote = VoteKind::Finalize.message(network, header.view, parent_view, &header.digest());
+    let vote = VoteKind::Finalize.message(1, network, header.view, parent_view, &header.digest());
     let mut served = json!(verdict);
     served["proof"] = json!(proof);
     let pass = Pass { validator: 2, block: verdict.block() };

@@ -41,7 +41,7 @@ fn serve(records: &mut Records, signers: u16) {
     let total = frontier.size();
     let header =
         Header { verdict_count: total, verdict_root: frontier.root(), ..Header::default() };
-    let message = VoteKind::Finalize.message(&network, 0, 0, &header.digest());
+    let message = VoteKind::Finalize.message(1, &network, 0, 0, &header.digest());
     let votes: Vec<_> =
         (0..signers).zip(&secrets).map(|(id, key)| (id, key.vote(&message))).collect();
     let finality =

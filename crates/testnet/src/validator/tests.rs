@@ -1,12 +1,8 @@
 use super::*;
 use crate::scenario::Scenario;
 use lattice_node::{Message, Tap};
-use lattice_ordering::{
-    self as ordering, Ballot, Batch, DATAGRAM_BYTES, Proposal, Schedule, Socket,
-};
-use lattice_protocol::{
-    BlockRef, Certificate, Digest, Entry, Finding, Header, Reading, Report, VoteKind,
-};
+use lattice_ordering::{self as ordering, Ballot, Batch, DATAGRAM_BYTES, Proposal, Socket, Ticket};
+use lattice_protocol::{BlockRef, Certificate, Digest, Entry, Finding, Header, Reading, Report};
 use std::{
     collections::BTreeSet,
     future::poll_fn,
@@ -108,6 +104,8 @@ fn an_equivocator_sends_two_rightly_signed_versions_to_different_peers() {
     let plan = plan(3, "kind = \"equivocate\"");
     let committee = committee(&plan);
     let mut traitor = Traitor::new(plan, &committee, 0, DURING).unwrap();
+    let next_leader = Ticket::draw(&committee, 2, &Secret::test_validator(1, 2), 2).unwrap();
+    traitor.inbound(2, Message::Ordering(ordering::Message::Ticket(next_leader)));
     let sends = traitor.outbound(vec![4], Message::Entries(vec![report(&committee, 0)]));
     let [(to, Message::Entries(first)), (other, Message::Entries(second))] = &sends[..] else {
         panic!("{sends:?}");
@@ -120,32 +118,39 @@ fn an_equivocator_sends_two_rightly_signed_versions_to_different_peers() {
 fn a_double_signer_proposes_and_votes_for_two_headers_in_one_view() {
     let plan = plan(10, "kind = \"double-sign\"");
     let committee = committee(&plan);
-    let (network, leader) = (committee.id(), Schedule::new(&committee).leader(1));
+    let (network, leader) = (committee.id(), 1);
     let secret = Secret::test_validator(1, leader);
     let header = Header { view: 1, ..Header::default() };
-    let ballot =
-        Ballot { kind: VoteKind::Notarize, view: 1, parent_view: 0, header: header.digest() };
+    let ballot = Ballot::notarize(&header, 0);
     let (vote, batch) = (ballot.sign(network, &secret), Batch { header, body: <_>::default() });
-    let proposal = Box::new(Proposal { vote: secret.sign(network, vote), batch });
+    let ticket = Ticket::draw(&committee, leader, &secret, 1).unwrap();
+    let ballot = secret.sign(network, ballot);
+    let proposal = Box::new(Proposal { ticket, ballot, parent: None, batch });
     let mut traitor = Traitor::new(plan, &committee, leader, DURING).unwrap();
     let proposal = ordering::Message::Proposal { proposal, relay_to: Vec::new() };
     for message in [proposal, ordering::Message::Vote(vote)] {
         let mut headers = BTreeSet::new();
         for (to, sent) in traitor.outbound((0..10).collect(), Message::Ordering(message)) {
             let Message::Ordering(sent) = sent else { panic!("{sent:?}") };
-            let vote = vote_in(sent).unwrap();
-            let alone = Certificate::aggregate(&[(leader, vote.signature)]).unwrap();
-            assert!(committee.verify_aggregate(&vote.ballot.message(network), &alone));
-            headers.extend(to.iter().map(|_| vote.ballot.header));
+            let ballot = signed_ballot(&committee, leader, sent);
+            headers.extend(to.iter().map(|_| ballot.header));
         }
         assert_eq!(headers.len(), 2);
     }
 }
 
-fn vote_in(message: ordering::Message) -> Option<ordering::Vote> {
+/// Checks that `signer` signed this vote or proposal.
+fn signed_ballot(committee: &Committee, signer: u16, message: ordering::Message) -> Ballot {
     match message {
-        ordering::Message::Vote(vote) => Some(vote),
-        ordering::Message::Proposal { proposal, .. } => Some(proposal.vote.message),
-        _ => None,
+        ordering::Message::Vote(vote) => {
+            let alone = Certificate::aggregate(&[(signer, vote.signature)]).unwrap();
+            assert!(committee.verify_aggregate(&vote.ballot.message(committee.id()), &alone));
+            vote.ballot
+        }
+        ordering::Message::Proposal { proposal, .. } => {
+            committee.verify_statement(signer, &proposal.ballot).unwrap();
+            *proposal.ballot()
+        }
+        other => panic!("{other:?}"),
     }
 }

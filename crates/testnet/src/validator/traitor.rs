@@ -2,7 +2,7 @@
 
 use crate::{conduct::false_version, machine::Clock, plan::Plan, scenario::Kind};
 use lattice_node::{Message, Tap};
-use lattice_ordering::{self as ordering, Ballot, Proposal, Schedule, Vote};
+use lattice_ordering::{self as ordering, Ballot, Proposal, Ticket, Vote};
 use lattice_protocol::{Committee, Digest, Entry, Report, Secret, ValidatorId, VoteKind};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -17,10 +17,9 @@ pub struct Traitor<C> {
     clock: C,
     secret: Secret,
     network: Digest,
-    schedule: Schedule,
     rng: ChaCha8Rng,
-    /// The view of the node's latest vote.
-    view: u64,
+    /// The best that it has seen for the latest term.
+    ticket: Option<Ticket>,
 }
 
 impl<C: Clock> Traitor<C> {
@@ -31,9 +30,8 @@ impl<C: Clock> Traitor<C> {
         is_traitor.then(|| Self {
             secret: Secret::test_validator(plan.scenario.seed, me),
             network: *committee.id(),
-            schedule: Schedule::new(committee),
             rng: plan.scenario.rng("traitor", me.into()),
-            view: 0,
+            ticket: None,
             plan,
             me,
             clock,
@@ -65,7 +63,7 @@ impl<C: Clock> Traitor<C> {
                 others.push(other);
             }
         }
-        let next = self.schedule.successors(self.view).find(|leader| !to.contains(leader));
+        let next = self.ticket.map(|ticket| ticket.holder).filter(|leader| !to.contains(leader));
         let next = next.filter(|_| !others.is_empty());
         let second = next.map(|next| (vec![next], Message::Entries(others)));
         [(to, Message::Entries(entries))].into_iter().chain(second).collect()
@@ -82,7 +80,7 @@ impl<C: Clock> Traitor<C> {
         let mut twin = proposal.clone();
         twin.batch.header.time_us += 1;
         let ballot = Ballot { header: twin.batch.header.digest(), ..*proposal.ballot() };
-        twin.vote = self.secret.sign(&self.network, ballot.sign(&self.network, &self.secret));
+        twin.ballot = self.secret.sign(&self.network, ballot);
         let one_in = if ballot.view.is_multiple_of(4) { 2 } else { 5 };
         let (misled, rest) =
             to.into_iter().partition(|&peer| peer % one_in == 0 && peer != self.me);
@@ -116,6 +114,11 @@ impl<C: Clock> Traitor<C> {
 
 impl<C: Clock> Tap for Traitor<C> {
     fn inbound(&mut self, _from: ValidatorId, mut message: Message) -> Option<Message> {
+        if let Message::Ordering(ordering::Message::Ticket(ticket)) = message
+            && self.ticket.is_none_or(|best| ticket.term > best.term || ticket.beats(&best))
+        {
+            self.ticket = Some(ticket);
+        }
         if let Message::Entries(entries) = &mut message
             && self.does(Kind::Censor)
         {
@@ -125,15 +128,12 @@ impl<C: Clock> Tap for Traitor<C> {
     }
 
     fn outbound(&mut self, to: Vec<ValidatorId>, message: Message) -> Sends {
-        if let Message::Ordering(ordering::Message::Vote(vote)) = &message {
-            self.view = self.view.max(vote.ballot.view);
-        }
         match message {
             Message::Entries(entries) => self.equivocate(to, entries),
             _ if !self.does(Kind::DoubleSign) => vec![(to, message)],
             Message::Ordering(ordering::Message::Vote(vote)) => self.vote_twice(to, vote),
             Message::Ordering(ordering::Message::Proposal { proposal, relay_to })
-                if self.schedule.leader(proposal.ballot().view) == self.me =>
+                if proposal.leader() == self.me =>
             {
                 self.propose_twice(to, &proposal, &relay_to)
             }

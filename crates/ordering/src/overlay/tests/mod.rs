@@ -1,3 +1,5 @@
 mod guards;
-mod rejoin;
+mod network;
+mod safety;
 mod tally;
+mod timeouts;

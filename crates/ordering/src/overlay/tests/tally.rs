@@ -1,5 +1,5 @@
 use crate::{
-    Ballot, Quorum, Verifier,
+    Ballot, Quorum,
     fixtures::{certify, committee, vote},
     overlay::tally::Tally,
 };
@@ -10,8 +10,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 fn exactly_two_thirds_certify_and_repeats_do_not_count() {
     for (validators, quorum) in [(4, 3), (5, 4), (6, 4), (9, 6)] {
         let (committee, ballot) = (committee(validators), Ballot::nullify(3));
-        let (verifier, mut tally) = (Verifier::new(committee.clone()), Tally::default());
-        let mut add = |voter| tally.add(voter, vote(&committee, voter, ballot), &verifier).quorum;
+        let mut tally = Tally::default();
+        let mut add = |voter| tally.add(voter, vote(&committee, voter, ballot), &committee).quorum;
         assert!((0..quorum - 1).chain(0..quorum - 1).all(|voter| add(voter).is_none()));
         assert_eq!(add(quorum - 1), Some(certify(&committee, quorum, ballot)));
     }
@@ -20,18 +20,17 @@ fn exactly_two_thirds_certify_and_repeats_do_not_count() {
 #[test]
 fn a_voter_counts_only_for_its_first_ballot() {
     let (committee, mut tally) = (committee(4), Tally::default());
-    let verifier = Verifier::new(committee.clone());
     for (voter, header) in [(0, 1), (1, 1), (2, 2), (2, 1), (0, 2), (1, 2)] {
         let header = HexBytes([header; 32]);
-        let ballot = Ballot { kind: VoteKind::Notarize, view: 1, parent_view: 0, header };
-        assert_eq!(tally.add(voter, vote(&committee, voter, ballot), &verifier).quorum, None);
+        let ballot = Ballot { kind: VoteKind::Notarize, header, ..Ballot::nullify(1) };
+        assert_eq!(tally.add(voter, vote(&committee, voter, ballot), &committee).quorum, None);
     }
 }
 
 #[test]
 fn forgers_are_named_and_cannot_keep_the_honest_from_a_quorum() {
     let (committee, ballot) = (committee(9), Ballot::nullify(3));
-    let (verifier, mut rng) = (Verifier::new(committee.clone()), StdRng::seed_from_u64(1));
+    let mut rng = StdRng::seed_from_u64(1);
     for _ in 0..12 {
         let (mut voters, mut tally) = (Vec::from_iter(0..9), Tally::default());
         voters.shuffle(&mut rng);
@@ -41,12 +40,12 @@ fn forgers_are_named_and_cannot_keep_the_honest_from_a_quorum() {
             if voter >= 6 {
                 forged.push(voter);
                 cast.signature = match rng.random_range(0..3) {
-                    0 => vote(&committee, voter, Ballot::nullify(4)).signature,
+                    0 => vote(&committee, voter, Ballot::nullify(40)).signature,
                     1 => vote(&committee, 0, ballot).signature,
                     _ => HexBytes([rng.random(); 96]),
                 };
             }
-            let count = tally.add(voter, cast, &verifier);
+            let count = tally.add(voter, cast, &committee);
             named.extend(count.forgers);
             count.quorum
         });
@@ -57,9 +56,9 @@ fn forgers_are_named_and_cannot_keep_the_honest_from_a_quorum() {
 #[test]
 fn a_certificate_holds_only_for_its_own_signers_and_ballot() {
     let committee = committee(6);
-    let (verifier, ballot) = (Verifier::new(committee.clone()), Ballot::nullify(3));
+    let ballot = Ballot::nullify(3);
     let (true_one, short) = (certify(&committee, 4, ballot), certify(&committee, 3, ballot));
-    assert!(verifier.verify(&true_one) && !verifier.verify(&short));
+    assert!(true_one.is_valid(&committee) && !short.is_valid(&committee));
     let claiming = |quorum: &Quorum, signers| {
         let mut forged = quorum.clone();
         forged.certificate.signers = signers;
@@ -75,6 +74,6 @@ fn a_certificate_holds_only_for_its_own_signers_and_ballot() {
         Quorum { ballot: Ballot::nullify(u64::MAX), ..true_one.clone() },
         Quorum { ballot: Ballot { kind: VoteKind::Finalize, ..ballot }, ..true_one.clone() },
     ] {
-        assert!(!verifier.verify(&forged), "{:?}", forged.ballot);
+        assert!(!forged.is_valid(&committee), "{:?}", forged.ballot);
     }
 }

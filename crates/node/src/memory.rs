@@ -1,0 +1,128 @@
+//! What the node must not forget in a crash: its journal and its signing record.
+
+use crate::{NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles};
+use lattice_ordering::{Quorum, SigningRecord};
+use lattice_protocol::{Digest, Entry, ValidatorId};
+use lattice_store::{Found, Journal, SigningDisk, SigningStore, StoreError};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+pub struct Memory {
+    journal: Journal,
+    signing: SigningStore,
+    /// The height of the snapshot that the journal starts with.
+    pub journal_height: u64,
+    holds_unsynced_batch: bool,
+    syncs: u64,
+    time_in_syncs: Duration,
+    /// Rises at once with a slow sync, and falls by a quarter with each quick one.
+    recent_sync: Duration,
+}
+
+#[derive(Default)]
+pub struct Recovered {
+    pub quorums: Vec<Quorum>,
+    pub signed: Vec<Entry>,
+    pub record: SigningRecord,
+}
+
+impl Memory {
+    /// Puts the journal's snapshot and batches into `chain`, and returns the rest.
+    pub fn recover(
+        (journal, records): (Journal, Vec<Vec<u8>>),
+        signing: Arc<dyn SigningDisk>,
+        (network, me): (&Digest, ValidatorId),
+        chain: &mut Chain,
+        now: Instant,
+    ) -> Result<(Self, Recovered), NodeError> {
+        let (mut recovered, mut engine_files) = (Recovered::default(), EngineFiles::default());
+        for record in records {
+            match postcard::from_bytes(&record)? {
+                Record::Snapshot(snapshot) => chain.install(snapshot, now)?,
+                Record::Batch(batch) => _ = chain.hold(batch, now),
+                Record::ReleasedQuorum(quorum) => recovered.quorums.push(quorum.into()),
+                Record::ReleasedEngine(writes) => {
+                    writes.into_iter().for_each(|write| engine_files.apply(write));
+                }
+                Record::Signed(entry) => recovered.signed.push(entry),
+                Record::Quorum(quorum) => recovered.quorums.push(quorum),
+            }
+        }
+        let (signing, found) = SigningStore::open(signing, network, me)?;
+        match found {
+            Found::Record(bytes) => recovered.record = postcard::from_bytes(&bytes)?,
+            Found::Nothing => {}
+            Found::Damage => tracing::warn!(
+                "the signing record is damaged: making a new one from the journal and from peers"
+            ),
+        }
+        let released = engine_files.signing_record();
+        recovered.record.raise(released.voted, released.lock.as_ref());
+        let mut memory = Self {
+            journal,
+            signing,
+            journal_height: chain.snapshot_height(),
+            holds_unsynced_batch: false,
+            syncs: 0,
+            time_in_syncs: Duration::ZERO,
+            recent_sync: Duration::ZERO,
+        };
+        // What was read may be only in the page cache, after a failed sync.
+        memory.save(&recovered.record)?;
+        Ok((memory, recovered))
+    }
+
+    /// It is durable after the next [`Self::sync`].
+    pub fn append(&mut self, record: &Record) {
+        self.holds_unsynced_batch |= matches!(record, Record::Batch(_));
+        self.journal.append(&record.encode());
+    }
+
+    /// Blocks the node's loop, which has nothing to do that matters more than what waits for this.
+    pub fn sync(&mut self) -> Result<(), NodeError> {
+        self.holds_unsynced_batch = false;
+        self.timed(|memory| memory.journal.sync())
+    }
+
+    /// A batch's verdicts follow from the journal alone: that is what makes them durable (P2).
+    pub fn prepare_to_vote(&mut self, record: Option<&SigningRecord>) -> Result<(), NodeError> {
+        if self.holds_unsynced_batch {
+            self.sync()?;
+        }
+        record.map_or(Ok(()), |record| self.save(record))
+    }
+
+    /// Replaces all that the journal holds.
+    pub fn restart_journal(&mut self, height: u64, records: &[Vec<u8>]) -> Result<(), NodeError> {
+        (self.journal_height, self.holds_unsynced_batch) = (height, false);
+        Ok(self.journal.restart(records)?)
+    }
+
+    pub fn recent_sync(&self) -> Duration {
+        self.recent_sync
+    }
+
+    pub fn fill_in(&self, stats: &mut Stats) {
+        stats.syncs = self.syncs;
+        stats.sync_us = self.time_in_syncs.as_micros() as u64;
+        stats.recent_sync_us = self.recent_sync.as_micros() as u64;
+    }
+
+    fn save(&mut self, record: &SigningRecord) -> Result<(), NodeError> {
+        let bytes = postcard::to_stdvec(record).expect("a signing record is plain data");
+        self.timed(|memory| memory.signing.save(bytes))
+    }
+
+    fn timed(
+        &mut self,
+        sync: impl FnOnce(&mut Self) -> Result<(), StoreError>,
+    ) -> Result<(), NodeError> {
+        let started = Instant::now();
+        sync(self)?;
+        let took = started.elapsed();
+        self.syncs += 1;
+        self.time_in_syncs += took;
+        self.recent_sync = took.max(self.recent_sync * 3 / 4);
+        Ok(())
+    }
+}

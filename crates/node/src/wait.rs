@@ -1,0 +1,83 @@
+//! Why a node cannot vote yet.
+
+use lattice_ordering::Progress;
+use serde::{Deserialize, Serialize};
+use std::{fmt, time::Duration};
+use tokio::time::Instant;
+
+/// A node lacks a batch now and then. Only when the log also stands still is that worth telling.
+const TOLD_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(tag = "for", rename_all = "kebab-case")]
+pub enum Wait {
+    /// It has just started, and too few validators have said how far the network is.
+    Quorum { answered: u64, needed: u64 },
+    /// A quorum certified this view, and no peer has given the history up to it.
+    History {
+        view: u64,
+        /// The signing record shows that this validator once held more than its folder does.
+        is_folder_old: bool,
+    },
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Quorum { answered, needed } => {
+                write!(f, "only {answered} of the {needed} validators that a quorum needs are up")
+            }
+            Self::History { view, is_folder_old } => {
+                if is_folder_old {
+                    write!(
+                        f,
+                        "this node's data folder is empty or older than its last vote, and "
+                    )?;
+                }
+                write!(
+                    f,
+                    "the network waits for a node that holds the history up to view {view}: start \
+                     one whose data folder is intact"
+                )
+            }
+        }
+    }
+}
+
+/// How long the log has stood still, as this node sees it.
+pub struct Standstill {
+    /// The view of a batch that this validator had voted for, and its folder lacked at the start.
+    forgotten: Option<u64>,
+    notarized: u64,
+    /// Since when the node has lacked history for that view.
+    lacking_since: Option<Instant>,
+    finalized: (u64, Instant),
+}
+
+impl Standstill {
+    pub fn new(forgotten: Option<u64>, now: Instant) -> Self {
+        Self { forgotten, notarized: 0, lacking_since: None, finalized: (0, now) }
+    }
+
+    pub fn note(&mut self, progress: Progress, lacks_history: bool, now: Instant) {
+        if std::mem::replace(&mut self.notarized, progress.notarized) != progress.notarized {
+            self.lacking_since = None;
+        }
+        self.lacking_since = lacks_history.then(|| self.lacking_since.unwrap_or(now));
+        self.forgotten.take_if(|_| !lacks_history);
+        if progress.finalized != self.finalized.0 {
+            self.finalized = (progress.finalized, now);
+        }
+    }
+
+    pub fn wait(&self, now: Instant) -> Option<Wait> {
+        let (view, is_folder_old) = (self.notarized, self.forgotten.is_some());
+        let is_stuck = self.lacking_since.is_some_and(|since| now - since >= TOLD_AFTER);
+        is_stuck.then_some(Wait::History { view, is_folder_old })
+    }
+
+    /// Since the last finalization, or the start.
+    pub fn final_age(&self, now: Instant) -> Duration {
+        now - self.finalized.1
+    }
+}

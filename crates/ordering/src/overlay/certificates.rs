@@ -1,0 +1,94 @@
+//! The three certificates that say where the log stands.
+
+use crate::{Ballot, Progress, Quorum};
+use lattice_protocol::{Digest, VoteKind};
+
+/// A rival history without a quorum has a notarization and a finalization to show.
+const DISOWNED_BATCHES: usize = 8;
+
+#[derive(Default)]
+pub struct Certificates {
+    /// Opens the current view.
+    opening: Option<Quorum>,
+    /// Of the highest view that has a notarization or a finalization.
+    notarization: Option<Quorum>,
+    finalization: Option<Quorum>,
+    disowned: Vec<Digest>,
+}
+
+fn view_of(quorum: &Option<Quorum>) -> u64 {
+    quorum.as_ref().map_or(0, |quorum| quorum.ballot.view)
+}
+
+impl Certificates {
+    pub fn progress(&self) -> Progress {
+        Progress {
+            view: self.opening.as_ref().map_or(1, |quorum| quorum.ballot.opens()),
+            notarized: view_of(&self.notarization),
+            finalized: view_of(&self.finalization),
+        }
+    }
+
+    pub fn opening(&self) -> Option<&Quorum> {
+        self.opening.as_ref()
+    }
+
+    pub fn notarization(&self) -> Option<&Quorum> {
+        self.notarization.as_ref()
+    }
+
+    pub fn finalization(&self) -> Option<&Quorum> {
+        self.finalization.as_ref()
+    }
+
+    /// Those that would take a node further from `theirs`.
+    pub fn beyond(&self, theirs: Progress) -> Vec<&Quorum> {
+        let all = [&self.opening, &self.finalization, &self.notarization].into_iter().flatten();
+        let mut beyond: Vec<&Quorum> = Vec::new();
+        for quorum in all.filter(|quorum| advances(&quorum.ballot, theirs)) {
+            beyond.retain(|listed| *listed != quorum);
+            beyond.push(quorum);
+        }
+        beyond
+    }
+
+    pub fn is_news(&self, ballot: &Ballot) -> bool {
+        advances(ballot, self.progress()) && !self.disowned.contains(&ballot.header)
+    }
+
+    /// Whether the batch of this ballot is known to be notarized.
+    pub fn vouches_for(&self, ballot: &Ballot) -> bool {
+        let mut known = self.notarization.iter().chain(&self.finalization);
+        known.any(|known| (known.ballot.view, known.ballot.header) == (ballot.view, ballot.header))
+    }
+
+    pub fn add(&mut self, quorum: &Quorum) {
+        let (ballot, before) = (quorum.ballot, self.progress());
+        if ballot.opens() > before.view {
+            self.opening = Some(quorum.clone());
+        }
+        if ballot.kind != VoteKind::Nullify && ballot.view > before.notarized {
+            self.notarization = Some(quorum.clone());
+        }
+        if ballot.kind == VoteKind::Finalize && ballot.view > before.finalized {
+            self.finalization = Some(quorum.clone());
+        }
+    }
+
+    /// Drops the certificates of a batch. The view stays, since skipping views does no harm.
+    pub fn disown(&mut self, header: Digest) {
+        self.disowned.insert(0, header);
+        self.disowned.truncate(DISOWNED_BATCHES);
+        for held in [&mut self.notarization, &mut self.finalization] {
+            held.take_if(|quorum| quorum.ballot.header == header);
+        }
+    }
+}
+
+fn advances(ballot: &Ballot, progress: Progress) -> bool {
+    match ballot.kind {
+        VoteKind::Nullify => ballot.opens() > progress.view,
+        VoteKind::Notarize => ballot.view > progress.notarized,
+        VoteKind::Finalize => ballot.view > progress.finalized,
+    }
+}

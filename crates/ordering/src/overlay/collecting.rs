@@ -1,0 +1,79 @@
+//! Collecting other nodes' votes. With exactly a quorum up one lost datagram would cost the term,
+//! so a collector asks the silent again and again.
+
+use super::{Overlay, Topic, tally::Tally};
+use crate::{Ballot, Message, TERM_VIEWS, Vote};
+use lattice_protocol::{ValidatorId, VoteKind};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const PROD_EVERY: Duration = Duration::from_millis(190);
+/// How long after it was asked for that prodding goes on. It outlasts 30% loss among 600 voters.
+const PRODDING_LASTS: Duration = Duration::from_secs(6);
+
+#[derive(Default)]
+pub struct Collection {
+    tally: Tally,
+    prodding: Option<Prodding>,
+}
+
+struct Prodding {
+    next: Instant,
+    until: Instant,
+}
+
+impl Overlay {
+    /// The pause between two repairs of one loss.
+    pub(super) fn repair_pause(&self) -> Duration {
+        PROD_EVERY + self.timeouts.stretch() / 8
+    }
+
+    /// Takes such votes from now on, and soon asks for those that have not come.
+    pub(super) fn collect(&mut self, topic: Topic, now: Instant) {
+        let next = now + self.repair_pause();
+        let until = now + PRODDING_LASTS + self.timeouts.stretch() * 4;
+        let prodding = &mut self.collections.entry(topic).or_default().prodding;
+        prodding.get_or_insert(Prodding { next, until }).until = until;
+    }
+
+    pub(super) fn prod_the_silent(&mut self, now: Instant) {
+        let (next, mut prods) = (now + self.repair_pause(), Vec::new());
+        let validators = self.committee.rules().validators;
+        for (&(view, kind), Collection { tally, prodding }) in &mut self.collections {
+            prodding.take_if(|prodding| now >= prodding.until);
+            if let Some(prodding) = prodding.as_mut().filter(|prodding| now >= prodding.next) {
+                prodding.next = next;
+                let silent = (0..validators).filter(|&peer| !tally.has(peer)).collect();
+                prods.push((silent, Message::Prod { kind, view }));
+            }
+        }
+        prods.into_iter().for_each(|(silent, prod)| self.send(silent, prod));
+    }
+
+    pub(super) fn on_vote(&mut self, from: ValidatorId, vote: Vote, now: Instant) {
+        let (Ballot { kind, view, .. }, current) = (vote.ballot, self.progress().view);
+        if kind == VoteKind::Nullify {
+            if vote.ballot != Ballot::nullify(view) {
+                return self.blame(from, "sent a bad vote");
+            }
+            if (current..current + 2 * TERM_VIEWS).contains(&view) {
+                self.collections.entry((view, kind)).or_default();
+            }
+            if vote.ballot == Ballot::nullify(current) && self.leader(current) == Some(from) {
+                self.give_up(now);
+            }
+        }
+        let Some(Collection { tally, .. }) = self.collections.get_mut(&(view, kind)) else {
+            return;
+        };
+        let count = tally.add(from, vote, &self.committee);
+        count.forgers.into_iter().for_each(|peer| self.blame(peer, "forged a vote"));
+        let Some(quorum) = count.quorum else { return };
+        self.collections.remove(&(view, kind));
+        self.send(self.others().collect(), Message::Quorum(quorum.clone()));
+        if kind == VoteKind::Notarize {
+            self.collect((view, VoteKind::Finalize), now);
+        }
+        self.learn(quorum, now);
+    }
+}

@@ -1,0 +1,91 @@
+//! Ending a term whose leader fails.
+//!
+//! A nullify vote promises nothing, so it needs no disk, and its signer goes on voting in the term.
+
+use super::Overlay;
+use crate::{Ballot, Message};
+use lattice_protocol::{ValidatorId, VoteKind};
+use rand::RngExt;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const FIRST_RETRY: Duration = Duration::from_millis(200);
+const SLOWEST_RETRY: Duration = Duration::from_secs(2);
+
+pub struct GivenUp {
+    /// The view in which we last did. The term may recover, and move on from it.
+    view: u64,
+    since: Instant,
+    retry_at: Instant,
+}
+
+impl Overlay {
+    /// The undecided proposal is invalid.
+    pub fn refuse(&mut self, now: Instant) {
+        if let Some(held) = self.proposals.get_mut(&self.certificates.progress().view) {
+            held.is_refused = true;
+        }
+        self.give_up(now);
+    }
+
+    /// Ends our own term at once: all follow a leader's nullify vote.
+    pub fn resign(&mut self, now: Instant) {
+        if self.give_up(now) {
+            self.send_nullify(self.others().collect());
+        }
+    }
+
+    pub(super) fn give_up_if_overdue(&mut self, now: Instant) {
+        let view = self.progress().view;
+        let has_proposal = self.proposals.contains_key(&view);
+        if now >= self.timeouts.deadline(has_proposal) {
+            if self.given_up.is_none() {
+                self.timeouts.expired(view);
+                if has_proposal {
+                    self.timeouts.heard_leader(view);
+                }
+            }
+            self.give_up(now);
+        }
+        let is_due = |given_up: &&mut GivenUp| given_up.view == view && now >= given_up.retry_at;
+        if let Some(given_up) = self.given_up.as_mut().filter(is_due) {
+            given_up.retry_at =
+                now + ((now - given_up.since) / 8).clamp(FIRST_RETRY, SLOWEST_RETRY);
+            // The next leader may be down too, and any fixed list of stand-ins could be.
+            let volunteers = self.rng.random_ratio(1, self.committee.rules().validators.into());
+            self.press_for_next_term(volunteers, now);
+        }
+    }
+
+    /// Returns whether that is news.
+    pub(super) fn give_up(&mut self, now: Instant) -> bool {
+        let view = self.progress().view;
+        if self.given_up.as_ref().is_some_and(|given_up| given_up.view == view) {
+            return false;
+        }
+        self.given_up = Some(GivenUp { view, since: now, retry_at: now + FIRST_RETRY });
+        let ballot = Ballot::nullify(view);
+        let sign = || ballot.sign(self.committee.id(), &self.secret);
+        self.own_votes.entry((ballot.view, ballot.kind)).or_insert_with(sign);
+        // The next leader must build on the highest lock, or its holders will not vote.
+        if let (Some(next), Some(quorum)) = (self.leader(ballot.opens()), self.notarization()) {
+            self.send(vec![next], Message::Quorum(quorum.clone()));
+        }
+        self.press_for_next_term(false, now);
+        true
+    }
+
+    fn press_for_next_term(&mut self, volunteers: bool, now: Instant) {
+        let ballot = Ballot::nullify(self.progress().view);
+        let next = self.leader(ballot.opens());
+        if volunteers || next == Some(self.me) {
+            self.collect((ballot.view, ballot.kind), now);
+        }
+        self.send_nullify(next.into_iter().collect());
+    }
+
+    fn send_nullify(&mut self, to: Vec<ValidatorId>) {
+        let view = Ballot::nullify(self.progress().view).view;
+        self.send(to, Message::Vote(self.own_votes[&(view, VoteKind::Nullify)]));
+    }
+}

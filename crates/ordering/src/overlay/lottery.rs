@@ -1,0 +1,93 @@
+//! Who leads this term and the next: whoever has shown the best [`Ticket`].
+//!
+//! Nodes may disagree, if a faulty holder shows its ticket to only some. That costs the term,
+//! which the holder had won and could have wasted anyway.
+
+use crate::Ticket;
+use lattice_protocol::{Committee, Secret, ValidatorId};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::Instant;
+
+/// Candidates speak in the order of their ranks, so that most hear a better one and keep quiet.
+const WAIT_PER_RANK: Duration = Duration::from_millis(50);
+const SHOWN_EVERY: Duration = Duration::from_millis(900);
+
+#[derive(Default)]
+struct Draw {
+    best: Option<Ticket>,
+    own: Option<Candidacy>,
+    is_drawn: bool,
+}
+
+struct Candidacy {
+    ticket: Ticket,
+    show_at: Instant,
+    first_shown: Option<Instant>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Standing {
+    Best,
+    Beaten(Ticket),
+    Forged,
+}
+
+#[derive(Default)]
+pub struct Lottery {
+    terms: BTreeMap<u64, Draw>,
+}
+
+impl Lottery {
+    pub fn best(&self, term: u64) -> Option<Ticket> {
+        self.terms.get(&term)?.best
+    }
+
+    /// This node's ticket and when it first showed it, if it knows of none better.
+    pub fn won(&self, term: u64) -> Option<(Ticket, Instant)> {
+        let Draw { best, own, .. } = self.terms.get(&term)?;
+        let own = own.as_ref().filter(|own| Some(own.ticket) == *best)?;
+        Some((own.ticket, own.first_shown?))
+    }
+
+    pub fn forget_before(&mut self, term: u64) {
+        self.terms = self.terms.split_off(&term);
+    }
+
+    pub fn offer(&mut self, ticket: Ticket, committee: &Committee) -> Standing {
+        let best = &mut self.terms.entry(ticket.term).or_default().best;
+        match *best {
+            Some(best) if best == ticket => Standing::Best,
+            Some(best) if best.beats(&ticket) => Standing::Beaten(best),
+            _ if !ticket.is_valid(committee) => Standing::Forged,
+            _ => {
+                *best = Some(ticket);
+                Standing::Best
+            }
+        }
+    }
+
+    /// This node's ticket, if it is time to show it to all.
+    pub fn due(
+        &mut self,
+        term: u64,
+        (me, secret): (ValidatorId, &Secret),
+        committee: &Committee,
+        now: Instant,
+    ) -> Option<Ticket> {
+        let draw = self.terms.entry(term).or_default();
+        if !std::mem::replace(&mut draw.is_drawn, true) {
+            draw.own = Ticket::draw(committee, me, secret, term).map(|ticket| {
+                let show_at = now + WAIT_PER_RANK * ticket.rank(committee);
+                Candidacy { ticket, show_at, first_shown: None }
+            });
+        }
+        let own = draw.own.as_mut().filter(|own| now >= own.show_at)?;
+        if draw.best.is_some_and(|best| best.beats(&own.ticket)) {
+            return None;
+        }
+        own.show_at = now + SHOWN_EVERY;
+        own.first_shown.get_or_insert(now);
+        draw.best = Some(own.ticket);
+        draw.best
+    }
+}

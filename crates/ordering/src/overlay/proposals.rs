@@ -1,0 +1,107 @@
+//! Taking proposals, and passing them on.
+
+use super::{Action, Overlay, lottery::Standing};
+use crate::{Message, Proposal, next_term_start};
+use lattice_protocol::{Signers, ValidatorId};
+use tokio::time::Instant;
+
+/// A relay serves its share this many times in a view, however often the leader asks.
+const RELAYED_SHARES: usize = 2;
+
+pub struct Held {
+    pub proposal: Proposal,
+    pub is_refused: bool,
+    /// Copies that this node has passed on in this view.
+    relayed: usize,
+    /// If it is our own: who lacks it, and when it last left.
+    pub wanted_by: Signers,
+    pub sent: Instant,
+}
+
+impl Overlay {
+    /// How many relays a leader uses, and the most peers that each serves.
+    pub(super) fn relay_width(&self) -> usize {
+        usize::from(self.committee.rules().validators).isqrt() + 1
+    }
+
+    pub(super) fn hold(&mut self, proposal: Proposal, now: Instant) {
+        self.actions.push(Action::Hold(proposal.batch.clone()));
+        let view = proposal.ballot().view;
+        let relayed = self.proposals.get(&view).map_or(0, |replaced| replaced.relayed);
+        let wanted_by = Signers::default();
+        self.proposals
+            .insert(view, Held { proposal, is_refused: false, relayed, wanted_by, sent: now });
+    }
+
+    pub(super) fn on_proposal(
+        &mut self,
+        from: ValidatorId,
+        proposal: Proposal,
+        mut relay_to: Vec<ValidatorId>,
+        now: Instant,
+    ) {
+        let (view, leader) = (proposal.ballot().view, proposal.leader());
+        self.timeouts.heard_leader(view);
+        if leader == self.me || view < self.progress().view {
+            return;
+        }
+        let validators = self.committee.rules().validators;
+        if relay_to.len() > self.relay_width() || relay_to.iter().any(|&peer| peer >= validators) {
+            return self.blame(from, "forged a proposal");
+        }
+        let is_held = self.proposals.get(&view).is_some_and(|held| held.proposal == proposal);
+        if !is_held && !self.admit(from, &proposal, now) {
+            return;
+        }
+        let allowance = RELAYED_SHARES * self.relay_width();
+        let held = self.proposals.get_mut(&view).expect("an admitted proposal's view has one");
+        relay_to.truncate(if from == leader { allowance - held.relayed } else { 0 });
+        held.relayed += relay_to.len();
+        if !relay_to.is_empty() {
+            let proposal = Box::new(proposal);
+            self.send(relay_to, Message::Proposal { proposal, relay_to: Vec::new() });
+        }
+    }
+
+    /// Returns whether this is a proposal of the leader of a view that is open or about to be. The
+    /// leader's first is held.
+    fn admit(&mut self, from: ValidatorId, proposal: &Proposal, now: Instant) -> bool {
+        if !proposal.is_authentic(&self.committee) {
+            self.blame(from, "forged a proposal");
+            return false;
+        }
+        let (ballot, leader) = (*proposal.ballot(), proposal.leader());
+        if let Some(parent) = &proposal.parent
+            && !self.certificates.vouches_for(&parent.ballot)
+        {
+            // A relay that knew the parent has not checked this copy of its certificate.
+            if !parent.is_valid(&self.committee) {
+                return false;
+            }
+            self.learn(parent.clone(), now);
+        }
+        let current = self.progress().view;
+        if ballot.view != current && ballot.view != next_term_start(current) {
+            return false;
+        }
+        match self.lottery.offer(proposal.ticket, &self.committee) {
+            Standing::Best => {}
+            Standing::Beaten(best) => {
+                self.send(vec![leader], Message::Ticket(best));
+                return false;
+            }
+            Standing::Forged => {
+                self.blame(from, "forged a ticket");
+                return false;
+            }
+        }
+        if self.proposals.get(&ballot.view).is_none_or(|held| held.proposal.leader() != leader) {
+            self.hold(proposal.clone(), now);
+            if ballot.parent_view < self.record.locked_view() {
+                let lock = self.record.lock.clone().expect("a locked view has a lock");
+                self.send(vec![leader], Message::Quorum(lock));
+            }
+        }
+        true
+    }
+}

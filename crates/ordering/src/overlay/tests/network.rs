@@ -1,0 +1,112 @@
+//! One overlay, and the test in the place of all its peers.
+
+use crate::{
+    Action, Ballot, Batch, Message, Overlay, Progress, Proposal, Quorum, SigningRecord, Ticket,
+    fixtures::{certify, committee, secret},
+    term_of,
+};
+use lattice_protocol::{Committee, Digest, Header, ValidatorId, VoteKind};
+use std::sync::Arc;
+use tokio::time::Instant;
+
+pub const ME: ValidatorId = 0;
+pub const PEERS: [ValidatorId; 3] = [1, 2, 3];
+
+pub struct Network {
+    pub committee: Arc<Committee>,
+    pub overlay: Overlay,
+    pub now: Instant,
+    /// As last made durable.
+    pub saved: SigningRecord,
+}
+
+impl Network {
+    /// The node has an empty journal, and has heard from no one.
+    pub fn starting(saved: SigningRecord) -> Self {
+        let (committee, now) = (committee(4), Instant::now());
+        let me = (ME, secret(ME));
+        let overlay = Overlay::new(committee.clone(), me, saved.clone(), &[], [0; 32], now);
+        Self { committee, overlay, now, saved }
+    }
+
+    /// Its peers have said that they are at the genesis.
+    pub fn joined(saved: SigningRecord) -> Self {
+        let mut network = Self::starting(saved);
+        let progress = Progress { view: 1, notarized: 0, finalized: 0 };
+        for peer in PEERS {
+            let nonce = network.overlay.asking.nonce;
+            network.receive(peer, Message::Answer { nonce, progress, quorums: Vec::new() });
+        }
+        network
+    }
+
+    pub fn receive(&mut self, from: ValidatorId, message: Message) -> Vec<Action> {
+        self.overlay.receive(from, message, self.now);
+        self.overlay.take_actions()
+    }
+
+    pub fn certify(&mut self, ballot: Ballot) -> Quorum {
+        let quorum = certify(&self.committee, 3, ballot);
+        self.receive(1, Message::Quorum(quorum.clone()));
+        quorum
+    }
+
+    /// The best first.
+    pub fn tickets(&self, view: u64) -> [Ticket; 3] {
+        let draw = |peer| Ticket::draw(&self.committee, peer, &secret(peer), term_of(view));
+        let all = PEERS.map(|peer| draw(peer).unwrap());
+        let mut ranked = all;
+        ranked.sort_by_key(|ticket| all.iter().filter(|other| other.beats(ticket)).count());
+        ranked
+    }
+
+    pub fn proposal(
+        &self,
+        ticket: Ticket,
+        view: u64,
+        parent: Option<&Quorum>,
+        body: u8,
+    ) -> Box<Proposal> {
+        let (parent_view, digest) =
+            parent.map_or(<_>::default(), |p| (p.ballot.view, p.ballot.header));
+        let header =
+            Header { view, parent: digest, body: Digest::of(&[&[body]]), ..<_>::default() };
+        let ballot = Ballot::notarize(&header, parent_view);
+        let ballot = secret(ticket.holder).sign(self.committee.id(), ballot);
+        let batch = Batch { header, body: vec![body].into() };
+        Box::new(Proposal { ticket, ballot, parent: parent.cloned(), batch })
+    }
+
+    /// The view's leader proposes.
+    pub fn propose(&mut self, view: u64, parent: Option<&Quorum>, body: u8) -> Ballot {
+        let proposal = self.proposal(self.tickets(view)[0], view, parent, body);
+        let (leader, ballot) = (proposal.leader(), *proposal.ballot());
+        self.receive(leader, Message::Proposal { proposal, relay_to: Vec::new() });
+        ballot
+    }
+
+    /// The node finds every batch valid. Returns the votes that leave, each after its sync.
+    pub fn votes(&mut self) -> Vec<Ballot> {
+        self.overlay.finalize();
+        self.overlay.notarize();
+        let (mut votes, mut is_synced) = (Vec::new(), false);
+        for action in self.overlay.take_actions() {
+            match action {
+                Action::MakeDurable(record) => {
+                    self.saved = record.unwrap_or(self.saved.clone());
+                    is_synced = true;
+                }
+                Action::Send { message: Message::Vote(vote), .. } => {
+                    assert!(std::mem::take(&mut is_synced) && self.saved.voted >= vote.ballot.view);
+                    votes.push(vote.ballot);
+                }
+                _ => {}
+            }
+        }
+        votes
+    }
+}
+
+pub fn finalize(ballot: Ballot) -> Ballot {
+    Ballot { kind: VoteKind::Finalize, ..ballot }
+}

@@ -1,0 +1,83 @@
+//! This node's notarize and finalize votes. The node asks for each once it has done its part.
+
+use super::{Action, Overlay};
+use crate::{Ballot, Message, Proposal, SigningRecord};
+use lattice_protocol::{ValidatorId, VoteKind};
+
+impl Overlay {
+    /// Whether the node has joined, and cannot have voted in this view before.
+    pub fn may_vote(&self, view: u64) -> bool {
+        self.joined().is_some() && view > self.record.voted
+    }
+
+    /// The proposal that waits for [`Self::notarize`] or [`Self::refuse`].
+    pub fn undecided_proposal(&self) -> Option<&Proposal> {
+        let view = self.progress().view;
+        let held = self.proposals.get(&view).filter(|held| !held.is_refused)?;
+        let may_notarize = self.record.may_notarize(view, held.proposal.ballot().parent_view);
+        (self.joined().is_some() && may_notarize).then_some(&held.proposal)
+    }
+
+    /// The undecided proposal is valid.
+    pub fn notarize(&mut self) {
+        let Some(proposal) = self.undecided_proposal() else { return };
+        let (ballot, leader) = (*proposal.ballot(), proposal.leader());
+        self.record.raise(ballot.view, None);
+        let record = (ballot.view > self.saved_voted).then(|| self.record_to_save(ballot.view));
+        self.cast(ballot, record, Some(leader));
+    }
+
+    /// The batch of [`Self::notarization`] is executed and held.
+    pub fn finalize(&mut self) {
+        let Some(notarization) = self.notarization().cloned() else { return };
+        let (view, progress) = (notarization.ballot.view, self.progress());
+        // After a term has ended, a new lock could only make us refuse the next leader's proposal.
+        let is_fresh = view + 1 == progress.view && view > progress.finalized;
+        if !(is_fresh && self.joined().is_some() && self.record.may_finalize(view)) {
+            return;
+        }
+        self.record.raise(view, Some(&notarization));
+        // Claiming the next view now spares its notarize vote a second sync.
+        let record = self.record_to_save(view + 1);
+        let proposer = self.proposals.get(&view).map(|held| held.proposal.leader());
+        let ballot = Ballot { kind: VoteKind::Finalize, ..notarization.ballot };
+        self.cast(ballot, Some(record), proposer.or(self.leader(view)));
+    }
+
+    fn record_to_save(&mut self, voted: u64) -> SigningRecord {
+        self.saved_voted = self.saved_voted.max(voted);
+        SigningRecord { voted: self.saved_voted, lock: self.record.lock.clone() }
+    }
+
+    fn cast(&mut self, ballot: Ballot, record: Option<SigningRecord>, to: Option<ValidatorId>) {
+        let vote = ballot.sign(self.committee.id(), &self.secret);
+        self.actions.push(Action::MakeDurable(record));
+        self.own_votes.insert((ballot.view, ballot.kind), vote);
+        self.send(to.into_iter().collect(), Message::Vote(vote));
+    }
+
+    /// Sends our vote again, or asks for what we need in order to cast it.
+    pub(super) fn on_prod(&mut self, from: ValidatorId, kind: VoteKind, view: u64) {
+        if kind == VoteKind::Notarize {
+            self.timeouts.heard_leader(view);
+        }
+        if let Some(&vote) = self.own_votes.get(&(view, kind)) {
+            return self.send(vec![from], Message::Vote(vote));
+        }
+        let progress = self.progress();
+        let is_behind = match kind {
+            VoteKind::Notarize => progress.view < view,
+            VoteKind::Finalize => progress.notarized < view,
+            VoteKind::Nullify => Ballot::nullify(progress.view).view < view,
+        };
+        let lacks_proposal = kind == VoteKind::Notarize
+            && view >= progress.view
+            && self.proposals.get(&view).is_none_or(|held| held.proposal.leader() != from);
+        if lacks_proposal {
+            self.send(vec![from], Message::WantProposal { view });
+        }
+        if is_behind {
+            self.ask(vec![from]);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! All that a validator must remember in order never to help finalize two rival batches.
+//!
+//! A finalization of view `v` means that a quorum is locked at `v` or above. Any later notarization
+//! has an honest voter among them, so its parent is of view `v` or above, and by induction it
+//! descends from `v`. Leaders, timeouts and nullify votes play no part in this.
+
+use crate::Quorum;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SigningRecord {
+    /// No notarize vote was for a later view.
+    pub voted: u64,
+    /// Certifies the batch of the last finalize vote, or a later one. It also proves to this node
+    /// and its peers how far the log had come, whatever became of their data folders.
+    pub lock: Option<Quorum>,
+}
+
+impl SigningRecord {
+    pub fn locked_view(&self) -> u64 {
+        self.lock.as_ref().map_or(0, |lock| lock.ballot.view)
+    }
+
+    pub(crate) fn may_notarize(&self, view: u64, parent_view: u64) -> bool {
+        view > self.voted && parent_view >= self.locked_view()
+    }
+
+    /// A notarize vote in a later view may have been for a batch that passes this one over.
+    pub(crate) fn may_finalize(&self, view: u64) -> bool {
+        view >= self.voted && view > self.locked_view()
+    }
+
+    /// Takes on further limits, which is always safe.
+    pub fn raise(&mut self, voted: u64, lock: Option<&Quorum>) {
+        self.voted = self.voted.max(voted);
+        if let Some(lock) = lock.filter(|lock| lock.ballot.view > self.locked_view()) {
+            self.lock = Some(lock.clone());
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! A validator's lot for leading one term. The lowest that is shown wins.
+//!
+//! It is a verifiable random function of the term, so no one can choose their lot or foresee
+//! another's, and a validator that is down shows none.
+
+use lattice_protocol::{Beacon, Committee, Digest, Secret, ValidatorId};
+use serde::{Deserialize, Serialize};
+
+/// About this many tickets count in each term. With a third down or silent, one term in 3,000 has
+/// none, and times out.
+const CANDIDATES: u32 = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub term: u64,
+    pub holder: ValidatorId,
+    beacon: Beacon,
+}
+
+/// Tickets are shown a term ahead, so they must not give away the beacons that seed draws.
+fn domain(committee: &Committee) -> Digest {
+    Digest::of(&[b"lattice-leader", &committee.id().0])
+}
+
+impl Ticket {
+    /// `None` if this validator is no candidate in that term.
+    pub fn draw(
+        committee: &Committee,
+        holder: ValidatorId,
+        secret: &Secret,
+        term: u64,
+    ) -> Option<Self> {
+        let ticket = Self { term, holder, beacon: secret.beacon(&domain(committee), term) };
+        (ticket.rank(committee) < CANDIDATES).then_some(ticket)
+    }
+
+    pub fn beats(&self, other: &Self) -> bool {
+        self.beacon.seed() < other.beacon.seed()
+    }
+
+    /// How many validators are expected to hold a better ticket.
+    pub(crate) fn rank(&self, committee: &Committee) -> u32 {
+        let [high, low, ..] = self.beacon.seed().0;
+        (u32::from(u16::from_be_bytes([high, low])) * u32::from(committee.rules().validators)) >> 16
+    }
+
+    pub(crate) fn is_valid(&self, committee: &Committee) -> bool {
+        let member = committee.genesis().validators.get(usize::from(self.holder));
+        self.rank(committee) < CANDIDATES
+            && member.is_some_and(|member| {
+                self.beacon.is_of(&member.identity.draw_key, &domain(committee), self.term)
+            })
+    }
+}
