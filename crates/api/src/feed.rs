@@ -50,6 +50,10 @@ impl Cursor {
         Self { place: ledger.verdict_count() * PLACES, mark: last.max((ledger.now_us(), 0)) }
     }
 
+    pub fn verdicts_behind(&self, verdict_count: u64) -> u64 {
+        verdict_count.saturating_sub(self.place / PLACES)
+    }
+
     /// The next few events, each with the cursor that resumes after it. Empty when the cursor has
     /// reached `ledger`, or is ahead of it.
     pub fn advance<E>(

@@ -14,11 +14,20 @@ pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 pub const EVENT_KEEP_ALIVE: Duration = Duration::from_secs(10);
 
-/// Each address's allowance. A request costs points in rough proportion to its CPU time.
+/// Each address's allowance. Points bound its requests, and the CPU share their work.
 pub const POINTS_PER_SECOND: u32 = 2000;
 pub const POINTS_BURST: u32 = 4000;
 /// A refusal is held back, or a client that ignores it would spin the thread on refusals.
 pub const REFUSAL_DELAY: Duration = Duration::from_millis(250);
+
+/// Each address may use this fraction of a core for light requests, and again for bulk reads.
+pub const CPU_SHARE_DIVISOR: u32 = 4;
+/// The CPU time that an address may use ahead of its share.
+pub const CPU_BURST: Duration = Duration::from_millis(500);
+/// How long a request may wait behind its own address's other work.
+pub const TURN_TIMEOUT: Duration = Duration::from_secs(5);
+/// An event stream reads this many verdicts at a time. One that is further behind is a bulk read.
+pub const EVENT_STEP_VERDICTS: u64 = 32;
 
 pub const PAGE_VERDICTS: usize = 1000;
 /// Of JSON. A page's first verdict is sent whatever its size.

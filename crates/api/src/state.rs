@@ -6,7 +6,7 @@ use crate::{
     margin::margin,
     metrics::Totals,
     recent::Recent,
-    server::Pool,
+    server::{Admission, Leases},
     wire::{ErrorBody, ErrorCode, FROZEN_MS, Health, ProcessStatus, Status, word},
 };
 use lattice_execution::LaneStats;
@@ -27,8 +27,9 @@ pub type Api = Arc<Shared>;
 
 pub struct Shared {
     pub node: Handle,
+    pub(crate) admission: Arc<Admission>,
     pub(crate) totals: Totals,
-    pub(crate) event_streams: Pool,
+    pub(crate) event_streams: Leases,
     lane: Arc<LaneStats>,
     dropped_log_lines: fn() -> u64,
     started: Instant,
@@ -43,8 +44,9 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
     let heights = node.subscribe();
     let api = Arc::new(Shared {
         node,
+        admission: Arc::new(Admission::new()),
         totals: Totals::default(),
-        event_streams: Pool::new(limits::EVENT_STREAMS),
+        event_streams: Leases::new(limits::EVENT_STREAMS),
         lane,
         dropped_log_lines,
         started: Instant::now(),

@@ -4,21 +4,30 @@ use super::extract::Query;
 use crate::{
     feed::Cursor,
     history::History,
-    limits::EVENT_KEEP_ALIVE,
-    server::Peer,
+    limits::{EVENT_KEEP_ALIVE, EVENT_STEP_VERDICTS},
+    server::{Peer, Weight},
     state::Api,
     wire::{ErrorBody, ErrorCode, Event},
 };
 use axum::{
     Extension,
-    extract::State,
-    http::HeaderMap,
-    response::sse::{self, KeepAlive, Sse},
+    extract::{Request, State},
+    http::{
+        HeaderMap,
+        header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER},
+    },
+    middleware::Next,
+    response::{
+        IntoResponse, Response,
+        sse::{self, KeepAlive, Sse},
+    },
 };
 use futures::Stream;
 use serde::Deserialize;
 use tokio::sync::broadcast::error::RecvError;
 use utoipa::IntoParams;
+
+const EVENT_STREAM: &str = "text/event-stream";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -55,19 +64,48 @@ pub async fn stream_events(
         // Lets a client that is cut off before its first event resume.
         yield sse::Event::default().id(cursor.to_string());
         loop {
-            let history = History::of(&api.node);
-            let events = cursor.advance(history.ledger(), |sequence| history.verdict(sequence))?;
-            drop(history);
+            let behind = cursor.verdicts_behind(History::of(&api.node).verdict_count());
+            let weight = if behind > EVENT_STEP_VERDICTS { Weight::Bulk } else { Weight::Light };
+            let turn = api.admission.turn(peer, weight).await;
+            let events;
+            (cursor, events) = api.admission.perform(turn, weight, step(api.clone(), cursor)).await?;
             if events.is_empty() && matches!(heights.recv().await, Err(RecvError::Closed)) {
                 break;
             }
-            for (id, event) in events {
-                let named = sse::Event::default().id(id.to_string()).event(event.name());
-                yield named.json_data(event).map_err(ErrorBody::internal)?;
+            for event in events {
+                yield event;
             }
-            // A replay must take turns with other clients.
-            tokio::task::yield_now().await;
         }
     };
     Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(EVENT_KEEP_ALIVE)))
+}
+
+/// The next events after `cursor`, if there are any, and the cursor after them.
+async fn step(api: Api, mut cursor: Cursor) -> Result<(Cursor, Vec<sse::Event>), ErrorBody> {
+    let (history, mut messages) = (History::of(&api.node), Vec::new());
+    for _ in 0..EVENT_STEP_VERDICTS {
+        let events = cursor.advance(history.ledger(), |sequence| history.verdict(sequence))?;
+        if events.is_empty() {
+            break;
+        }
+        for (id, event) in events {
+            let named = sse::Event::default().id(id.to_string()).event(event.name());
+            messages.push(named.json_data(event).map_err(ErrorBody::internal)?);
+        }
+    }
+    Ok((cursor, messages))
+}
+
+/// A browser's `EventSource` gives up for good on any status but 200, and comes back when a stream
+/// ends. So for it, a refusal that will pass becomes an empty stream.
+pub async fn keep_browsers_trying(request: Request, next: Next) -> Response {
+    let is_browser = request.uri().path() == "/v1/events"
+        && request.headers().get(ACCEPT).is_some_and(|accept| accept == EVENT_STREAM);
+    let response = next.run(request).await;
+    if !is_browser || !response.headers().contains_key(RETRY_AFTER) {
+        return response;
+    }
+    // A blank line would end a message without an id, and the browser may then forget its last.
+    let stream = format!(": {}\nretry: 1000\n", response.status());
+    ([(CONTENT_TYPE, EVENT_STREAM), (CACHE_CONTROL, "no-cache")], stream).into_response()
 }

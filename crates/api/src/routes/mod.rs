@@ -9,7 +9,7 @@ mod verdicts;
 
 use crate::{
     limits,
-    server::{Admission, admit},
+    server::admit,
     state::{Api, follow},
     wire::{ErrorBody, ErrorCode},
 };
@@ -17,7 +17,7 @@ use axum::{
     Router,
     extract::DefaultBodyLimit,
     http::{Method, Uri, header::CONTENT_TYPE},
-    middleware::from_fn_with_state,
+    middleware::{from_fn, from_fn_with_state},
     response::IntoResponse,
 };
 use lattice_execution::LaneStats;
@@ -91,6 +91,7 @@ pub fn router(
     dropped_log_lines: fn() -> u64,
     pages: Router<Api>,
 ) -> Router {
+    let api = follow(node, lane, dropped_log_lines);
     Router::from(documented())
         .merge(pages)
         .fallback(async |uri: Uri| {
@@ -100,6 +101,7 @@ pub fn router(
             ErrorCode::MethodNotAllowed.because(format!("{} does not take {method}", uri.path()))
         })
         .layer(DefaultBodyLimit::max(limits::BODY_BYTES))
-        .layer(from_fn_with_state(Arc::new(Admission::new()), admit))
-        .with_state(follow(node, lane, dropped_log_lines))
+        .layer(from_fn_with_state(api.admission.clone(), admit))
+        .layer(from_fn(events::keep_browsers_trying))
+        .with_state(api)
 }

@@ -1,6 +1,10 @@
-//! The rate limit on the way in, and the bound on unread answers on the way out.
+//! The rate limit and the turns on the way in, and the bound on unread answers on the way out.
 
-use super::pool::{Lease, Peer, Pool};
+use super::{
+    bulk::BulkReader,
+    leases::{Lease, Leases, Peer},
+    turns::{Turn, Turns},
+};
 use crate::{
     limits,
     wire::{ErrorBody, ErrorCode},
@@ -28,7 +32,19 @@ const REQUESTS_BETWEEN_SWEEPS: u32 = 1024;
 pub struct Admission {
     points: DefaultKeyedRateLimiter<Peer>,
     requests: AtomicU32,
-    unsent: Pool,
+    light: Turns,
+    bulk: Turns,
+    reader: BulkReader,
+    unsent: Leases,
+}
+
+/// An address's work of one weight never waits for its work of the other.
+#[derive(Clone, Copy)]
+pub enum Weight {
+    /// Reads one verdict at most. It runs on the HTTP thread.
+    Light,
+    /// Grows with the history or draws a page. It runs on the [`BulkReader`].
+    Bulk,
 }
 
 struct LeasedBody {
@@ -55,6 +71,17 @@ fn cost(method: &Method, path: &str) -> u32 {
     }
 }
 
+/// A route that is not named here counts as bulk, where it can hold up the least.
+fn weight(method: &Method, path: &str) -> Weight {
+    let folders = ["/v1/verdicts/", "/v1/validators/", "/assets/"];
+    match path {
+        _ if method == Method::POST => Weight::Light,
+        "/v1/status" | "/metrics" | "/v1/blocks" | "/v1/alarms" | "/v1/events" => Weight::Light,
+        _ if folders.iter().any(|folder| path.starts_with(folder)) => Weight::Light,
+        _ => Weight::Bulk,
+    }
+}
+
 impl Admission {
     pub fn new() -> Self {
         let quota = Quota::per_second(points(limits::POINTS_PER_SECOND))
@@ -62,13 +89,18 @@ impl Admission {
         Self {
             points: RateLimiter::keyed(quota),
             requests: AtomicU32::new(0),
-            unsent: Pool::new(limits::UNSENT_BYTES),
+            light: Turns::default(),
+            bulk: Turns::default(),
+            reader: BulkReader::default(),
+            unsent: Leases::new(limits::UNSENT_BYTES),
         }
     }
 
     async fn charge(&self, peer: Peer, cost: u32) -> Result<(), ErrorBody> {
         if self.requests.fetch_add(1, Ordering::Relaxed).is_multiple_of(REQUESTS_BETWEEN_SWEEPS) {
             self.points.retain_recent();
+            self.light.sweep();
+            self.bulk.sweep();
         }
         let Ok(Ok(())) = self.points.check_key_n(&peer, points(cost)) else {
             tokio::time::sleep(limits::REFUSAL_DELAY).await;
@@ -78,6 +110,26 @@ impl Admission {
             )));
         };
         Ok(())
+    }
+
+    pub async fn turn(&self, peer: Peer, weight: Weight) -> Turn {
+        match weight {
+            Weight::Light => self.light.wait(peer).await,
+            Weight::Bulk => self.bulk.wait(peer).await,
+        }
+    }
+
+    /// `turn` is for this `weight`. Bulk work must wait for nothing but the disk.
+    pub async fn perform<T: Send + 'static>(
+        &self,
+        turn: Turn,
+        weight: Weight,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        match weight {
+            Weight::Light => turn.start(work).await,
+            Weight::Bulk => self.reader.run(turn, || futures::executor::block_on(work)).await,
+        }
     }
 
     async fn account_for(&self, peer: Peer, response: Response) -> Result<Response, ErrorBody> {
@@ -101,14 +153,66 @@ pub async fn admit(
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorBody> {
-    admission.charge(peer, cost(request.method(), request.uri().path())).await?;
-    admission.account_for(peer, next.run(request).await).await
+    let (method, path) = (request.method(), request.uri().path());
+    admission.charge(peer, cost(method, path)).await?;
+    // Behind a proxy, the health check shares its address with every client.
+    if path == "/health" {
+        return Ok(next.run(request).await);
+    }
+    let weight = weight(method, path);
+    let turn = tokio::time::timeout(limits::TURN_TIMEOUT, admission.turn(peer, weight)).await;
+    let turn = turn.map_err(|_| {
+        ErrorCode::RateLimited.because("this address has more work waiting than its share of the CPU allows; send fewer requests at once")
+    })?;
+    admission.account_for(peer, admission.perform(turn, weight, next.run(request)).await).await
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use axum::{Router, body::Body, http::Uri, middleware::from_fn_with_state};
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
     use std::net::IpAddr;
+    use tokio::sync::mpsc;
+
+    #[tokio::test]
+    async fn bulk_reads_hold_up_no_light_request_and_addresses_take_turns() {
+        let (begin, mut begun) = mpsc::unbounded_channel();
+        let (gate, held) = std::sync::mpsc::channel::<()>();
+        let held = Arc::new(std::sync::Mutex::new(held));
+        // Like a real read, it keeps its thread until it is done.
+        let answer = move |uri: Uri| {
+            if let Some(name) = uri.query() {
+                begin.send(name.to_owned()).unwrap();
+                _ = held.lock().unwrap().recv();
+            }
+            async {}
+        };
+        let admission = from_fn_with_state(Arc::new(Admission::new()), admit);
+        let service = TowerToHyperService::new(Router::new().fallback(answer).layer(admission));
+        let ask = |host: u8, path: &str| {
+            let peer = Peer::from(IpAddr::from([192, 0, 2, host]));
+            tokio::spawn(
+                service.call(Request::get(path).extension(peer).body(Body::empty()).unwrap()),
+            )
+        };
+
+        let mut reads: Vec<_> = (0..20).map(|_| ask(1, "/v1/verdicts?greedy")).collect();
+        assert_eq!(begun.recv().await.unwrap(), "greedy");
+        reads.push(ask(2, "/?modest"));
+        for path in ["/health", "/v1/status", "/metrics", "/v1/verdicts/0/1"] {
+            for host in [1, 2] {
+                assert_eq!(ask(host, path).await.unwrap().unwrap().status(), 200);
+            }
+        }
+        assert!(begun.is_empty());
+        drop(gate);
+        assert_eq!(begun.recv().await.unwrap(), "modest");
+        for read in reads {
+            assert_eq!(read.await.unwrap().unwrap().status(), 200);
+        }
+    }
 
     #[tokio::test]
     async fn a_large_answer_counts_against_its_address_until_its_bytes_are_let_go() {

@@ -1,10 +1,12 @@
 //! Accepts connections and holds each client to the limits.
 
 mod admission;
-mod pool;
+mod bulk;
+mod leases;
+mod turns;
 
-pub(crate) use admission::{Admission, admit};
-pub(crate) use pool::{Peer, Pool};
+pub(crate) use admission::{Admission, Weight, admit};
+pub(crate) use leases::{Leases, Peer};
 
 use crate::limits;
 use axum::{Extension, Router, serve::Listener};
@@ -20,7 +22,7 @@ use tower_layer::Layer;
 
 /// Serves [`crate::router`] until dropped. `axum::serve` has no timeouts or connection limit.
 pub async fn serve(mut listener: TcpListener, router: Router) -> Infallible {
-    let connections = Pool::new(limits::CONNECTIONS);
+    let connections = Leases::new(limits::CONNECTIONS);
     loop {
         let (stream, address) = Listener::accept(&mut listener).await;
         let peer = Peer::from(address.ip());

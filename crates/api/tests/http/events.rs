@@ -1,9 +1,10 @@
 //! The event stream.
 
-use crate::network::{Network, reading};
+use crate::network::{Network, eventually, reading};
 use futures::{StreamExt, TryStreamExt};
 use lattice_api::{
     client::{Events, FIRST_EVENT_ID},
+    limits::EVENT_STEP_VERDICTS,
     wire::Event,
 };
 use lattice_protocol::Finding;
@@ -63,4 +64,44 @@ async fn any_id_resumes_on_another_node_with_nothing_lost_or_repeated() {
     let opening = by_header.chunk().await.unwrap().unwrap();
     assert!(opening.starts_with(format!("id: {}\n", live[3].0).as_bytes()));
     assert_eq!(network.client(1).alarms().await.unwrap().alarms[0].block, Some(second));
+}
+
+#[tokio::test]
+async fn a_browser_is_told_to_come_back_to_a_node_that_is_catching_up() {
+    let network = Network::partly(1).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let ask = async |query| {
+        let request = http.get(format!("{}/v1/events{query}", network.client(0).url()));
+        request.header("Accept", "text/event-stream").send().await.unwrap()
+    };
+    let answer = ask("").await;
+    assert_eq!(answer.status(), 200);
+    assert_eq!(answer.headers()["content-type"], "text/event-stream");
+    assert_eq!(answer.text().await.unwrap(), ": 503 Service Unavailable\nretry: 1000\n");
+    assert_eq!(ask("?after=junk").await.status(), 400);
+}
+
+#[tokio::test]
+async fn a_replay_of_many_steps_has_every_verdict_once_and_then_follows() {
+    let network = Network::ready().await;
+    let count = EVENT_STEP_VERDICTS as u32 + 8;
+    let decide = async |slot| {
+        let signed = network.block(0, slot, 1);
+        // A shard takes only a few blocks at once.
+        eventually(async || network.client(0).submit_block(&signed).await.ok()).await;
+        let block = network.open(slot).await;
+        let [_, checker] = network.back(block, 300).await;
+        network.count(checker, block, reading(Finding::Valid, 300)).await;
+    };
+    for first in (0..count).step_by(8) {
+        futures::future::join_all((first..first + 8).map(&decide)).await;
+    }
+    let mut replay = network.client(0).events(Some(FIRST_EVENT_ID)).await.unwrap();
+    decide(count).await;
+    for (sequence, (_, event)) in (0..).zip(take(&mut replay, count as usize + 1).await) {
+        assert!(
+            matches!(&event, Event::Verdict(verdict) if verdict.sequence == sequence),
+            "{event:?}"
+        );
+    }
 }

@@ -27,7 +27,7 @@ struct Usage {
 }
 
 #[derive(Clone)]
-pub struct Pool {
+pub struct Leases {
     allowance: Allowance,
     usage: Arc<Mutex<Usage>>,
 }
@@ -39,7 +39,7 @@ pub struct Lease {
     amount: usize,
 }
 
-impl Pool {
+impl Leases {
     pub fn new(allowance: Allowance) -> Self {
         Self { allowance, usage: Arc::default() }
     }
@@ -79,7 +79,7 @@ mod tests {
 
     #[test]
     fn a_greedy_address_gets_half_and_others_their_share_of_the_rest() {
-        let pool = Pool::new(Allowance { capacity: 8, reserved_share: 2 });
+        let pool = Leases::new(Allowance { capacity: 8, reserved_share: 2 });
         let grab = |address| std::iter::from_fn(|| pool.lease(peer(address), 1)).collect();
         let leases: [Vec<_>; 4] = ["192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.4"].map(grab);
         assert_eq!(leases.each_ref().map(Vec::len), [4, 2, 2, 0]);
