@@ -9,6 +9,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
+      - alert: LatticeFrozen
+        expr: lattice_last_turn_seconds > 10
+        labels: {severity: critical}
+        annotations:
+          summary: "The loop of {{ $labels.instance }} has stopped"
+
+      - alert: LatticeLogDropped
+        expr: increase(lattice_log_lines_dropped_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is dropping log lines"
+
       - alert: LatticeCatchingUp
         expr: lattice_ready == 0
         for: 5m

@@ -37,7 +37,23 @@ tests:
         values: 200x10 250x20
       - series: 'lattice_open_disputes{job="lattice", instance="a"}'
         values: 3x10 12x20
+      - series: 'lattice_last_turn_seconds{job="lattice", instance="a"}'
+        values: 0.1x10 60+60x20
+      - series: 'lattice_log_lines_dropped_total{job="lattice", instance="a"}'
+        values: 0x10 5+5x20
     alert_rule_test:
+      - {alertname: LatticeFrozen, eval_time: 10m}
+      - alertname: LatticeFrozen
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: The loop of a has stopped}
+      - {alertname: LatticeLogDropped, eval_time: 10m}
+      - alertname: LatticeLogDropped
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: a is dropping log lines}
       - {alertname: LatticeNodeDown, eval_time: 10m}
       - alertname: LatticeNodeDown
         eval_time: 15m
