@@ -175,7 +175,9 @@ def header_digest(header: Json) -> bytes:
 def finalize_vote(network: bytes, finality: Json) -> bytes:
     header = finality["header"]
     views = struct.pack(">BQQ", 2, header["view"], finality["parent_view"])
-    return b"lattice-vote" + network + views + header_digest(header)
+    version = header.get("version", 1)
+    namespace = b"lattice-vote" if version == 1 else b"lattice-ballot" + struct.pack(">H", version)
+    return namespace + network + views + header_digest(header)
 
 
 def seeded_key(role: bytes, seed: int, index: int) -> Ed25519PrivateKey:

@@ -134,7 +134,8 @@ def finalize_vote(network: bytes, finality: Json) -> bytes:
         raw(header["verdict_root"]),
     )
     views = pack("BQQ", FINALIZE, header["view"], finality["parent_view"])
-    return b"lattice-vote" + network + views + digest
+    namespace = b"lattice-vote" if version == 1 else b"lattice-ballot" + pack("H", version)
+    return namespace + network + views + digest
 
 
 def verify(genesis: Json, verdict: Json) -> None:
