@@ -42,5 +42,7 @@ With only the run's own client polling it, the HTTP thread used 0.7 ms of CPU in
 
 ## What is left
 
+What a request costs is in [http-costs.md](http-costs.md).
+
 Twenty-five addresses can hold every connection. Stopping that takes knowing who the clients are,
 which is a proxy's job.
