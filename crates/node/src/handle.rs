@@ -59,6 +59,14 @@ pub struct Stats {
     pub bytes_received: u64,
     /// Datagrams that were forged, replayed, foreign or past their sender's allowance.
     pub datagrams_dropped: u64,
+    /// Datagrams passed on for validators that do not reach each other.
+    pub datagrams_relayed: u64,
+    /// Sends to validators that failed on this machine. The log names the cause.
+    pub send_errors: u64,
+    /// Validators that do not answer this node directly: down, or cut off from it.
+    pub peers_silent: u64,
+    /// Those of them that answer through other validators.
+    pub peers_detoured: u64,
     /// Times that a peer sent what no honest node would.
     pub peers_shunned: u64,
     /// Entries, our own and clients', that are not final yet.

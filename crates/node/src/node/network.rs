@@ -55,6 +55,10 @@ impl Network {
         }
     }
 
+    pub fn send_errors(&self) -> u64 {
+        self.socket.send_errors()
+    }
+
     pub fn tick(&mut self, now: Instant) {
         self.link.tick(now, self.socket.as_mut());
     }

@@ -82,6 +82,10 @@ impl Node {
             bytes_sent: traffic.bytes_sent,
             bytes_received: traffic.bytes_received,
             datagrams_dropped: traffic.datagrams_dropped,
+            datagrams_relayed: traffic.datagrams_relayed,
+            send_errors: self.network.send_errors(),
+            peers_silent: traffic.peers_silent,
+            peers_detoured: traffic.peers_detoured,
             peers_shunned: self.network.peers_shunned,
             entries_pending: self.outbox.len() as u64,
             ..self.stats

@@ -1,8 +1,12 @@
 //! Where each validator is. Names are looked up in the background, so that one operator's lapsed
 //! or slow name cannot keep the others from starting.
 
-use std::{io, net::SocketAddr, time::Duration};
-use tokio::{sync::watch, task::JoinSet, time::sleep};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{
+    sync::{Notify, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 const RETRY: Duration = Duration::from_secs(10);
 const REFRESH: Duration = Duration::from_secs(300);
@@ -11,6 +15,7 @@ const SPACING: Duration = Duration::from_millis(1);
 
 pub(super) struct Addresses {
     known: Vec<watch::Receiver<Option<SocketAddr>>>,
+    doubts: Vec<Arc<Notify>>,
     /// Dropping it ends the look-ups.
     _followers: JoinSet<()>,
 }
@@ -22,23 +27,30 @@ impl Addresses {
         peers: impl Iterator<Item = String>,
         look_up: impl Fn(String) -> F + Clone + Send + 'static,
     ) -> io::Result<Self> {
-        let (mut known, mut followers) = (Vec::new(), JoinSet::new());
+        let (mut known, mut doubts, mut followers) = (Vec::new(), Vec::new(), JoinSet::new());
         for peer in peers {
             let literal = peer.parse().ok().map(|address| usable(own, vec![address])).transpose();
             let literal = literal.map_err(|cause| {
                 io::Error::other(format!("cannot use the address {peer}: {cause}"))
             })?;
             let (address, receiver) = watch::channel(literal);
+            let doubt = Arc::new(Notify::new());
             known.push(receiver);
+            doubts.push(doubt.clone());
             if literal.is_none() {
                 let (delay, look_up) = (SPACING * followers.len() as u32, look_up.clone());
                 followers.spawn(async move {
                     sleep(delay).await;
-                    follow(own, peer, address, look_up).await;
+                    follow(own, peer, address, &doubt, look_up).await;
                 });
             }
         }
-        Ok(Self { known, _followers: followers })
+        Ok(Self { known, doubts, _followers: followers })
+    }
+
+    /// Looks the peer's name up now, if it has one.
+    pub fn doubt(&self, peer: usize) {
+        self.doubts[peer].notify_one();
     }
 
     /// `None` until the peer's name has resolved.
@@ -57,18 +69,23 @@ async fn follow<F: Future<Output = io::Result<Vec<SocketAddr>>>>(
     own: SocketAddr,
     peer: String,
     address: watch::Sender<Option<SocketAddr>>,
+    doubt: &Notify,
     look_up: impl Fn(String) -> F,
 ) {
     let mut is_failing = false;
     loop {
         let found = look_up(peer.clone()).await.and_then(|found| usable(own, found));
         match &found {
-            Ok(found) => _ = address.send_replace(Some(*found)),
+            Ok(found) => {
+                if let Some(old) = address.send_replace(Some(*found)).filter(|old| old != found) {
+                    tracing::info!(peer, %old, new = %found, "a peer has moved");
+                }
+            }
             Err(_) if is_failing => {}
             Err(cause) => tracing::warn!(peer, %cause, "cannot resolve a peer; trying again"),
         }
         is_failing = found.is_err();
-        sleep(if is_failing { RETRY } else { REFRESH }).await;
+        _ = timeout(if is_failing { RETRY } else { REFRESH }, doubt.notified()).await;
     }
 }
 
@@ -103,6 +120,13 @@ mod tests {
             directory.send_replace(entry);
             sleep(wait).await;
             assert_eq!(addresses.of(1), Some(at(port)));
+        }
+
+        for port in [5, 6] {
+            directory.send_replace(Some(port));
+            addresses.doubt(1);
+            sleep(SPACING).await;
+            assert_eq!(addresses.of(1), Some(at(port)), "a doubted name is looked up at once");
         }
     }
 

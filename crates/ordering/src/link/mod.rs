@@ -1,11 +1,15 @@
-//! Authenticated messages between validators, of any size up to a limit, over datagrams.
+//! Authenticated messages between validators, of any size up to a limit, over datagrams
+//! (`docs/network.md`).
 //!
-//! Each pair of validators shares a key through the link keys in the genesis file, so there is no
-//! handshake and no connection to lose. Nothing is encrypted: the log is public.
+//! Each pair of validators shares a key through the link keys in the genesis file, so nothing waits
+//! for a handshake. Nothing is encrypted: the log is public.
 
 mod addresses;
+mod admission;
 mod frame;
+mod kept;
 mod reassembly;
+mod routes;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -13,24 +17,21 @@ mod tests;
 pub use frame::DATAGRAM_BYTES;
 pub use socket::{Socket, UdpSocket};
 
+use admission::{Admission, Age};
 use bytes::Bytes;
-use frame::{Key, Origin, PAYLOAD_BYTES, Place};
-use lattice_protocol::{Committee, HexBytes, Secret, ValidatorId};
+use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Path, Place, payload_bytes};
+use kept::Kept;
+use lattice_protocol::{Committee, HexBytes, Secret, Signers, ValidatorId};
 use reassembly::{Reassembly, Repair};
+use routes::{Errand, Route, Routes};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{HashSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
-const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(PAYLOAD_BYTES) as u16;
-/// Datagrams that one peer may send, or have sent again, in a second.
-const PEER_ALLOWANCE: u32 = 4000;
-const KEPT_FOR_REPAIR_BYTES: usize = 2 << 20;
-const REMEMBERED_TAGS: usize = 3500;
+const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS)) as u16;
+/// How many of a peer's runs are answered in one tick before they are known to be current.
+const DOUBTED_RUNS_ECHOED: usize = 64;
 const SHUNNED_FOR: Duration = Duration::from_secs(600);
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -40,62 +41,70 @@ pub struct Traffic {
     pub bytes_received: u64,
     /// Forged, replayed, malformed, foreign, or past their sender's allowance.
     pub datagrams_dropped: u64,
+    /// Passed on for validators that do not reach each other.
+    pub datagrams_relayed: u64,
+    /// Peers that do not answer directly: down, or cut off from this node.
+    pub peers_silent: u64,
+    /// Those of them that answer through other validators.
+    pub peers_detoured: u64,
 }
 
 #[derive(Default)]
 struct Peer {
     /// For what it sends, and for what it is sent. Derived at first use.
     keys: Option<[Key; 2]>,
-    /// When its current second began, and how much of the allowance it has spent.
-    spent: Option<(Instant, u32)>,
+    admission: Admission,
+    datagrams_sent: u64,
     shunned_until: Option<Instant>,
-}
-
-impl Peer {
-    fn spend(&mut self, datagrams: u32, now: Instant) -> bool {
-        let current = self.spent.filter(|&(since, _)| now - since < SECOND);
-        let (since, spent) = current.unwrap_or((now, 0));
-        self.spent = Some((since, spent.saturating_add(datagrams)));
-        spent < PEER_ALLOWANCE
-    }
 }
 
 pub struct Link {
     committee: Arc<Committee>,
     secret: Secret,
     origin: Origin,
+    /// Datagrams to each peer are numbered from here. The upper half names this run of the node.
+    first_serial: u64,
+    started: Instant,
+    /// The last time that it was told.
+    now: Instant,
     peers: Vec<Peer>,
+    routes: Routes,
     next_id: u32,
     reassembly: Reassembly,
-    /// Recent fragmented messages, newest first.
-    sent: VecDeque<(u32, Bytes)>,
-    /// Two generations of tags, so that replaying a datagram cannot spend its sender's allowance.
-    /// An older replay passes, and is harmless: every message may arrive twice.
-    seen: [HashSet<u128>; 2],
+    kept: Kept,
+    /// The doubted runs that have had an echo since the last tick.
+    echoed: BTreeSet<(ValidatorId, u32)>,
     /// The last stranger, and when it was told.
     stranger: Option<(Origin, Instant)>,
     traffic: Traffic,
 }
 
 impl Link {
-    /// `first_id` must be random, so that a restarted node's datagrams are not taken for replays.
-    pub fn new(committee: Arc<Committee>, secret: Secret, me: ValidatorId, first_id: u32) -> Self {
+    /// `run` must be random, so that a restarted node's datagrams are not taken for replays.
+    pub fn new(committee: Arc<Committee>, secret: Secret, me: ValidatorId, run: u32) -> Self {
+        let (validators, now) = (committee.rules().validators, Instant::now());
         Self {
             origin: Origin::new(committee.id(), me),
-            peers: (0..committee.rules().validators).map(|_| Peer::default()).collect(),
             committee,
             secret,
-            next_id: first_id,
+            // Without its top bit, no serial ever overflows.
+            first_serial: u64::from(run & (u32::MAX >> 1)) << 32,
+            started: now,
+            now,
+            peers: (0..validators).map(|_| Peer::default()).collect(),
+            routes: Routes::new(me, validators, run.into(), now),
+            next_id: run,
             reassembly: Reassembly::default(),
-            sent: VecDeque::new(),
-            seen: Default::default(),
+            kept: Kept::default(),
+            echoed: BTreeSet::new(),
             stranger: None,
             traffic: Traffic::default(),
         }
     }
 
     pub fn traffic(&self) -> Traffic {
-        self.traffic
+        let (peers_silent, peers_detoured) = self.routes.census();
+        Traffic { peers_silent, peers_detoured, ..self.traffic }
     }
 
     /// Why the last peer to be refused within `within` was refused.
@@ -117,18 +126,17 @@ impl Link {
     }
 
     pub fn send(&mut self, to: &[ValidatorId], message: Bytes, socket: &mut dyn Socket) {
-        let id = self.take_id();
+        self.next_id = self.next_id.wrapping_add(1);
+        let (id, mut sendings) = (self.next_id, Vec::new());
         for &peer in to {
-            self.send_fragments(peer, id, &message, 0..MAX_FRAGMENTS, socket);
+            let route = self.routes.choose(peer, self.now);
+            let size = payload_bytes(route.relays.len());
+            self.transmit(peer, &route, fragments(id, &message, size, 0..MAX_FRAGMENTS), socket);
+            if message.len() > size {
+                sendings.push((peer, kept::Sending { size, last_serial: self.last_serial(peer) }));
+            }
         }
-        if message.len() > PAYLOAD_BYTES {
-            self.sent.push_front((id, message));
-            let mut kept_bytes = 0;
-            self.sent.retain(|(_, message)| {
-                kept_bytes += message.len();
-                kept_bytes <= KEPT_FOR_REPAIR_BYTES
-            });
-        }
+        self.kept.add(id, message, sendings, self.now);
     }
 
     /// Takes any bytes. Returns a message and its true sender once the message is whole.
@@ -138,35 +146,53 @@ impl Link {
         now: Instant,
         socket: &mut dyn Socket,
     ) -> Option<(ValidatorId, Bytes)> {
+        self.now = now;
         self.traffic.bytes_received += datagram.len() as u64;
-        let Some((peer, place, payload)) = self.admit(datagram, now, socket) else {
+        let Some((peer, content)) = self.admit(datagram, socket) else {
             self.traffic.datagrams_dropped += 1;
             return None;
         };
-        if place.count == 0 {
-            self.repair(peer, payload, now, socket);
-            return None;
+        match content {
+            Content::Delivery { body: Body::Fragment(place, payload), .. } => {
+                return Some((peer, self.reassembly.add(peer, place, payload, now)?));
+            }
+            Content::Delivery { body: Body::Control(control), relays, .. } => {
+                self.on_control(peer, control, relays.is_empty(), socket);
+            }
+            Content::Forward { next, datagram } => {
+                self.traffic.datagrams_relayed += 1;
+                self.traffic.bytes_sent += datagram.len() as u64;
+                socket.send(next, datagram);
+            }
         }
-        Some((peer, self.reassembly.add(peer, place, payload, now)?))
+        None
     }
 
-    /// Asks again for fragments that are overdue.
+    /// Checks routes, and asks again for overdue fragments. Call it about ten times a second.
     pub fn tick(&mut self, now: Instant, socket: &mut dyn Socket) {
-        for Repair { peer, id, missing } in self.reassembly.repairs(now) {
-            let indexes = missing.into_iter().flat_map(u16::to_be_bytes);
-            let request: Vec<u8> = id.to_be_bytes().into_iter().chain(indexes).collect();
-            let place = Place { id: self.take_id(), index: 0, count: 0 };
-            self.transmit(peer, [(place, &request[..])], socket);
+        self.now = now;
+        self.echoed.clear();
+        self.kept.expire(now);
+        let round_trip = |peer| self.routes.round_trip(peer);
+        for Repair { peer, id, missing } in self.reassembly.repairs(round_trip, now) {
+            let seen = self.peers[usize::from(peer)].admission.highest_serial();
+            let route = self.routes.choose(peer, now);
+            self.say(peer, &route, Control::Repair { id, seen, missing }, socket);
+        }
+        for errand in self.routes.tick(now) {
+            match errand {
+                Errand::Say(peer, route, control) => self.say(peer, &route, control, socket),
+                Errand::LookUp(peer) => socket.look_up(peer),
+            }
         }
     }
 
     fn admit<'a>(
         &mut self,
         datagram: &'a [u8],
-        now: Instant,
         socket: &mut dyn Socket,
-    ) -> Option<(ValidatorId, Place, &'a [u8])> {
-        let origin = Origin::read(datagram)?;
+    ) -> Option<(ValidatorId, Content<'a>)> {
+        let (origin, now) = (Origin::read(datagram)?, self.now);
         let sender = origin.sender;
         let peer = self.peers.get(usize::from(sender)).filter(|_| sender != self.origin.sender)?;
         if peer.shunned_until.is_some_and(|until| now < until) {
@@ -176,16 +202,61 @@ impl Link {
             self.refuse(origin, Origin::is_all_of(datagram), now, socket);
             return None;
         }
-        let (place, payload, tag) = frame::open(&self.keys(sender)[0], datagram)?;
-        if self.seen[0].len() == REMEMBERED_TAGS {
-            self.seen.swap(0, 1);
-            self.seen[0].clear();
+        let (serial, content) = frame::open(&self.keys(sender)[0], datagram)?;
+        if !self.is_well_formed(origin, &content) {
+            return None;
         }
-        let is_new = self.seen.iter().all(|tags| !tags.contains(&tag));
-        let is_placed = place.count <= MAX_FRAGMENTS && place.index < place.count.max(1);
-        let is_admitted = is_new && self.peers[usize::from(sender)].spend(1, now) && is_placed;
-        // Only now is it seen: a fragment that is sent again has the same tag.
-        (is_admitted && self.seen[0].insert(tag)).then_some((sender, place, payload))
+        let peer = &mut self.peers[usize::from(sender)];
+        if let Content::Delivery {
+            body: Body::Control(Control::Echo { serial: ours, .. }), ..
+        } = content
+        {
+            let sent = self.first_serial..self.first_serial + peer.datagrams_sent;
+            if !sent.contains(&ours) || !peer.admission.prove(serial, ours, now) {
+                return None;
+            }
+        }
+        let age = peer.admission.age(serial)?;
+        let is_admitted = peer.admission.admit(serial, age, now);
+        if age == Age::Doubted {
+            self.routes.challenge(sender);
+        }
+        if let Content::Delivery { stamp, relays, .. } = &content {
+            if is_admitted {
+                self.routes.heard(sender, relays, now);
+            }
+            // If replays had drained both ends' trust, only such an echo could restore it.
+            if *stamp != 0 && (is_admitted || age == Age::Doubted && self.may_echo(sender, serial))
+            {
+                let echo = Control::Echo { serial, stamp: *stamp, relays: relays.clone() };
+                for route in self.routes.ways_back(sender, relays) {
+                    self.say(sender, &route, echo.clone(), socket);
+                }
+            }
+        }
+        is_admitted.then_some((sender, content))
+    }
+
+    fn is_well_formed(&self, origin: Origin, content: &Content) -> bool {
+        let is_path = |path: &[ValidatorId]| self.routes.is_path_to(origin.sender, path);
+        match content {
+            Content::Forward { next, datagram } => {
+                is_path(&[*next]) && Origin::read(datagram) == Some(origin)
+            }
+            Content::Delivery { relays, .. } if !is_path(relays) => false,
+            Content::Delivery { body: Body::Fragment(place, _), .. } => {
+                place.index < place.count && place.count <= MAX_FRAGMENTS
+            }
+            Content::Delivery {
+                body: Body::Control(Control::Echo { relays, .. }), stamp, ..
+            } => *stamp == 0 && is_path(relays),
+            Content::Delivery { .. } => true,
+        }
+    }
+
+    fn may_echo(&mut self, peer: ValidatorId, serial: u64) -> bool {
+        self.echoed.range((peer, 0)..=(peer, u32::MAX)).count() < DOUBTED_RUNS_ECHOED
+            && self.echoed.insert((peer, admission::run_of(serial)))
     }
 
     /// A stranger cannot be authenticated, so it is only told, at most once a second, at the
@@ -203,50 +274,118 @@ impl Link {
         }
     }
 
-    fn repair(&mut self, peer: ValidatorId, request: &[u8], now: Instant, socket: &mut dyn Socket) {
-        let Some((id, indexes)) = request.split_first_chunk() else { return };
-        let (id, (indexes, _)) = (u32::from_be_bytes(*id), indexes.as_chunks());
-        let Some((_, message)) = self.sent.iter().find(|(sent, _)| *sent == id).cloned() else {
-            return;
-        };
-        if self.peers[usize::from(peer)].spend(indexes.len() as u32, now) {
-            let missing = indexes.iter().map(|index| u16::from_be_bytes(*index));
-            self.send_fragments(peer, id, &message, missing, socket);
+    fn on_control(
+        &mut self,
+        peer: ValidatorId,
+        control: Control,
+        is_direct: bool,
+        socket: &mut dyn Socket,
+    ) {
+        let now = self.now;
+        if let Control::Call { trail } | Control::Ask { trail, .. } = &control
+            && is_direct
+        {
+            self.routes.on_trail(peer, trail, now);
+        }
+        match control {
+            Control::Ping => {}
+            Control::Call { .. } => self.routes.on_call(peer, now),
+            Control::Echo { stamp, relays, .. } => {
+                let round_trip = Duration::from_millis(self.stamp().wrapping_sub(stamp).into());
+                self.routes.on_echo(peer, relays, round_trip, now);
+            }
+            Control::Ask { missed, .. } => self.routes.on_ask(peer, &missed, now),
+            Control::Offer(ways) => self.routes.on_offer(peer, ways, now),
+            Control::Repair { id, seen, missing } => self.repair(peer, id, seen, &missing, socket),
         }
     }
 
-    fn send_fragments(
+    /// A request that left before our last sending had arrived gets one fragment, whose arrival
+    /// tells the peer that the rest is lost. So no delay or queue can make us send a message twice.
+    fn repair(
         &mut self,
         peer: ValidatorId,
         id: u32,
-        message: &[u8],
-        indexes: impl Iterator<Item = u16>,
+        seen: u64,
+        missing: &Signers,
         socket: &mut dyn Socket,
     ) {
-        let count = message.len().div_ceil(PAYLOAD_BYTES) as u16;
-        let fragments = indexes.map_while(|index| {
-            Some((Place { id, index, count }, message.chunks(PAYLOAD_BYTES).nth(index.into())?))
-        });
-        self.transmit(peer, fragments, socket);
+        let Some((message, sending)) = self.kept.find(id, peer) else { return };
+        let is_early = seen < sending.last_serial;
+        let mut indexes: Vec<_> = missing.iter().collect();
+        if is_early {
+            indexes = indexes.pop().into_iter().collect();
+        }
+        if self.peers[usize::from(peer)].admission.spend(indexes.len() as u32, self.now) {
+            let route = self.routes.choose(peer, self.now);
+            let fragments = fragments(id, &message, sending.size, indexes.into_iter());
+            self.transmit(peer, &route, fragments, socket);
+            if !is_early {
+                self.kept.resent(id, peer, self.last_serial(peer), self.now);
+            }
+        }
     }
 
+    fn say(&mut self, peer: ValidatorId, route: &Route, what: Control, socket: &mut dyn Socket) {
+        self.transmit(peer, route, [Body::Control(what)], socket);
+    }
+
+    /// Stamps the first datagram, if the route is to be checked.
     fn transmit<'a>(
         &mut self,
         peer: ValidatorId,
-        fragments: impl IntoIterator<Item = (Place, &'a [u8])>,
+        route: &Route,
+        bodies: impl IntoIterator<Item = Body<'a>>,
         socket: &mut dyn Socket,
     ) {
-        let ([_, key], mut datagrams) = (self.keys(peer), Vec::new());
-        for (place, payload) in fragments {
-            frame::seal(&key, self.origin, place, payload, &mut datagrams);
+        let mut stamp = if route.is_checked { self.stamp() } else { 0 };
+        let first_hop = route.relays.first().copied().unwrap_or(peer);
+        let mut burst = Vec::new();
+        for body in bodies {
+            let (start, stamp) = (burst.len(), std::mem::take(&mut stamp));
+            let write = |out: &mut Vec<u8>| frame::write_delivery(stamp, &route.relays, &body, out);
+            self.seal(peer, write, &mut burst);
+            self.wrap(peer, &route.relays, start, &mut burst);
+            if burst.len() - start > DATAGRAM_BYTES {
+                // It was cut to fit a shorter route.
+                burst.truncate(start);
+            } else if burst.len() - start < DATAGRAM_BYTES {
+                self.flush(first_hop, &mut burst, socket);
+            }
         }
-        self.traffic.bytes_sent += datagrams.len() as u64;
-        socket.send(peer, &datagrams);
+        self.flush(first_hop, &mut burst, socket);
     }
 
-    fn take_id(&mut self) -> u32 {
-        self.next_id = self.next_id.wrapping_add(1);
-        self.next_id
+    /// Puts the datagram at `start` into an envelope for each relay, so that each knows whom it serves.
+    fn wrap(&mut self, peer: ValidatorId, relays: &Path, start: usize, burst: &mut Vec<u8>) {
+        let mut next = peer;
+        for &relay in relays.iter().rev() {
+            let inner = burst.split_off(start);
+            self.seal(relay, |out| frame::write_forward(next, &inner, out), burst);
+            next = relay;
+        }
+    }
+
+    fn seal(&mut self, peer: ValidatorId, write: impl FnOnce(&mut Vec<u8>), out: &mut Vec<u8>) {
+        self.peers[usize::from(peer)].datagrams_sent += 1;
+        frame::seal(&self.keys(peer)[1], self.origin, self.last_serial(peer), write, out);
+    }
+
+    fn flush(&mut self, to: ValidatorId, burst: &mut Vec<u8>, socket: &mut dyn Socket) {
+        if !burst.is_empty() {
+            self.traffic.bytes_sent += burst.len() as u64;
+            socket.send(to, burst);
+            burst.clear();
+        }
+    }
+
+    fn last_serial(&self, peer: ValidatorId) -> u64 {
+        self.first_serial + self.peers[usize::from(peer)].datagrams_sent - 1
+    }
+
+    /// Milliseconds, modulo 49 days, and never zero.
+    fn stamp(&self) -> u32 {
+        ((self.now - self.started).as_millis() as u32).max(1)
     }
 
     fn keys(&mut self, peer: ValidatorId) -> [Key; 2] {
@@ -255,8 +394,20 @@ impl Link {
             let shared = self.secret.shared_with(theirs);
             [peer, self.origin.sender].map(|sender| {
                 let material = [&shared[..], &self.committee.id().0, &sender.to_be_bytes()];
-                blake3::derive_key("lattice link key", &material.concat())
+                blake3::derive_key("lattice link key 2", &material.concat())
             })
         })
     }
+}
+
+fn fragments(
+    id: u32,
+    message: &[u8],
+    size: usize,
+    indexes: impl Iterator<Item = u16>,
+) -> impl Iterator<Item = Body<'_>> {
+    let count = message.len().div_ceil(size) as u16;
+    indexes.map_while(move |index| {
+        Some(Body::Fragment(Place { id, index, count }, message.chunks(size).nth(index.into())?))
+    })
 }

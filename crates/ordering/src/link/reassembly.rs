@@ -1,36 +1,59 @@
 //! Puts fragmented messages together, and says which fragments to ask for again.
 
-use super::frame::{PAYLOAD_BYTES, Place};
+use super::{MAX_MESSAGE_BYTES, frame::Place};
 use bytes::Bytes;
-use lattice_protocol::ValidatorId;
-use std::{collections::BTreeMap, time::Duration};
+use lattice_protocol::{Signers, ValidatorId};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 use tokio::time::Instant;
 
-const MAX_FRAGMENTS_HELD: usize = (4 << 20) / PAYLOAD_BYTES;
-/// Each can draw repair requests of hundreds of times its size.
-const MAX_PARTIALS_PER_PEER: usize = 16;
-const MAX_REPAIRS: u8 = 8;
-const REPAIR_AFTER: Duration = Duration::from_millis(90);
+const MAX_HELD_BYTES: usize = 4 << 20;
+/// What it takes to hold a fragment, beyond its payload.
+const BOOKKEEPING_BYTES: usize = 64;
+/// Each can draw repair requests of many times its size.
+const MAX_PARTIALS_PER_PEER: usize = 48;
+/// Requests in a row that bring nothing. At 30% loss, all fail once in 50,000.
+const MAX_FRUITLESS: u32 = 16;
+const LEAST_WAIT: Duration = Duration::from_millis(90);
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 struct Partial {
     count: u16,
     fragments: BTreeMap<u16, Vec<u8>>,
+    bytes: usize,
     touched: Instant,
-    repairs: u8,
+    fruitless: u32,
+}
+
+impl Partial {
+    /// A request that comes too early costs one fragment, so it need not wait a whole round trip.
+    fn wait(&self, round_trip: Duration) -> Duration {
+        let backed_off = LEAST_WAIT * (1 << (self.fruitless / 3));
+        let share = if self.fruitless == 0 { 8 } else { 3 };
+        backed_off.max(round_trip / share).min(LONGEST_WAIT)
+    }
+
+    fn room(&self) -> usize {
+        self.bytes + self.fragments.len() * BOOKKEEPING_BYTES
+    }
 }
 
 /// The fragments of message `id` that `peer` should send again.
 pub struct Repair {
     pub peer: ValidatorId,
     pub id: u32,
-    pub missing: Vec<u16>,
+    pub missing: Signers,
 }
 
 #[derive(Default)]
 pub struct Reassembly {
     partials: BTreeMap<(ValidatorId, u32), Partial>,
-    /// Fragments held for each peer.
+    /// The room that each peer takes.
     held: BTreeMap<ValidatorId, usize>,
+    /// Each peer's last finished messages. A late copy of a fragment must not begin one anew.
+    finished: BTreeMap<ValidatorId, VecDeque<u32>>,
 }
 
 impl Reassembly {
@@ -47,36 +70,52 @@ impl Reassembly {
         }
         self.make_room();
         if !self.partials.contains_key(&(peer, place.id)) {
+            if self.finished.get(&peer).is_some_and(|ids| ids.contains(&place.id)) {
+                return None;
+            }
             self.make_room_for(peer);
         }
-        let empty =
-            || Partial { count: place.count, fragments: BTreeMap::new(), touched: now, repairs: 0 };
-        let partial = self.partials.entry((peer, place.id)).or_insert_with(empty);
+        let partial = self.partials.entry((peer, place.id)).or_insert_with(|| Partial {
+            count: place.count,
+            fragments: BTreeMap::new(),
+            bytes: 0,
+            touched: now,
+            fruitless: 0,
+        });
         if place.count != partial.count || partial.fragments.contains_key(&place.index) {
             return None;
         }
         partial.fragments.insert(place.index, payload.to_vec());
-        partial.touched = now;
-        *self.held.entry(peer).or_default() += 1;
-        if partial.fragments.len() < usize::from(partial.count) {
+        partial.bytes += payload.len();
+        (partial.touched, partial.fruitless) = (now, 0);
+        *self.held.entry(peer).or_default() += payload.len() + BOOKKEEPING_BYTES;
+        let is_too_long = partial.bytes > MAX_MESSAGE_BYTES;
+        if partial.fragments.len() < usize::from(partial.count) && !is_too_long {
             return None;
         }
-        let whole = self.remove((peer, place.id))?;
+        let finished = self.finished.entry(peer).or_default();
+        finished.truncate(MAX_PARTIALS_PER_PEER - 1);
+        finished.push_front(place.id);
+        let whole = self.remove((peer, place.id)).filter(|_| !is_too_long)?;
         Some(whole.fragments.into_values().collect::<Vec<_>>().concat().into())
     }
 
     /// What to ask for, of messages that have stopped arriving. Hopeless ones are dropped.
-    pub fn repairs(&mut self, now: Instant) -> Vec<Repair> {
+    pub fn repairs(
+        &mut self,
+        round_trip: impl Fn(ValidatorId) -> Duration,
+        now: Instant,
+    ) -> Vec<Repair> {
         let (mut repairs, mut hopeless) = (Vec::new(), Vec::new());
         for (&(peer, id), partial) in &mut self.partials {
-            if now - partial.touched < REPAIR_AFTER {
+            if now - partial.touched < partial.wait(round_trip(peer)) {
                 continue;
             }
-            if partial.repairs == MAX_REPAIRS {
+            if partial.fruitless == MAX_FRUITLESS {
                 hopeless.push((peer, id));
                 continue;
             }
-            partial.repairs += 1;
+            partial.fruitless += 1;
             partial.touched = now;
             let missing = (0..partial.count).filter(|index| !partial.fragments.contains_key(index));
             repairs.push(Repair { peer, id, missing: missing.collect() });
@@ -88,7 +127,7 @@ impl Reassembly {
     fn remove(&mut self, key: (ValidatorId, u32)) -> Option<Partial> {
         let partial = self.partials.remove(&key)?;
         let held = self.held.get_mut(&key.0)?;
-        *held -= partial.fragments.len();
+        *held -= partial.room();
         if *held == 0 {
             self.held.remove(&key.0);
         }
@@ -106,7 +145,7 @@ impl Reassembly {
 
     /// The peer that takes the most room loses it, so a flood displaces only itself.
     fn make_room(&mut self) {
-        if self.held.values().sum::<usize>() >= MAX_FRAGMENTS_HELD
+        if self.held.values().sum::<usize>() >= MAX_HELD_BYTES
             && let Some((&greediest, _)) = self.held.iter().max_by_key(|(_, held)| **held)
         {
             self.partials.retain(|(peer, _), _| *peer != greediest);

@@ -8,13 +8,15 @@ use std::{
     io::{self, IoSliceMut},
     net::SocketAddr,
     task::{Context, Poll, ready},
+    time::Duration,
 };
-use tokio::{io::Interest, net::lookup_host};
+use tokio::{io::Interest, net::lookup_host, time::Instant};
 
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
 /// The kernel takes at most 64 KiB in one call, headers included.
 const MAX_BURST_DATAGRAMS: usize = 44;
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// An unreliable, unauthenticated network.
 pub trait Socket: Send {
@@ -28,6 +30,14 @@ pub trait Socket: Send {
         context: &mut Context<'_>,
         deliver: &mut dyn FnMut(&[u8]),
     ) -> Poll<io::Result<()>>;
+
+    /// `peer` does not answer, so it may have moved.
+    fn look_up(&mut self, _peer: ValidatorId) {}
+
+    /// How many sends have failed on this machine.
+    fn send_errors(&self) -> u64 {
+        0
+    }
 }
 
 /// UDP with segmentation offload: a whole proposal is one system call on each side.
@@ -37,8 +47,10 @@ pub struct UdpSocket {
     peers: Addresses,
     buffer: Vec<u8>,
     /// Bursts that the kernel had no room for.
-    backlog: VecDeque<(SocketAddr, Vec<u8>)>,
+    backlog: VecDeque<(ValidatorId, Vec<u8>)>,
     backlog_bytes: usize,
+    send_errors: u64,
+    warned: Option<Instant>,
 }
 
 impl UdpSocket {
@@ -60,26 +72,52 @@ impl UdpSocket {
             buffer: vec![0; 1 << 16],
             backlog: VecDeque::new(),
             backlog_bytes: 0,
+            send_errors: 0,
+            warned: None,
         })
     }
 
     /// False if the kernel has no room. Any other failure is a lost datagram.
-    fn try_send(&self, destination: SocketAddr, contents: &[u8]) -> bool {
+    fn try_send(&mut self, to: ValidatorId, contents: &[u8]) -> bool {
+        // Its look-up has said why.
+        let Some(destination) = self.peers.of(to.into()) else { return true };
         let segment_size = Some(DATAGRAM_BYTES);
         let burst = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
         let send = || self.state.try_send((&self.socket).into(), &burst);
-        let sent = self.socket.try_io(Interest::WRITABLE, send);
-        !sent.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        match self.socket.try_io(Interest::WRITABLE, send) {
+            Ok(()) => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+            Err(error) => self.report(to, &error.to_string()),
+        }
+        true
+    }
+
+    fn report(&mut self, peer: ValidatorId, cause: &str) {
+        self.send_errors += 1;
+        if self.warned.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+            self.warned = Some(Instant::now());
+            let address = self.peers.of(peer.into()).map(tracing::field::display);
+            let failures = self.send_errors;
+            tracing::warn!(
+                peer,
+                address,
+                cause,
+                failures,
+                "cannot send to a validator; check the route, the firewall and that the MTU is 1280 or more"
+            );
+        }
     }
 
     fn poll_backlog(&mut self, context: &mut Context<'_>) {
-        while let Some((destination, burst)) = self.backlog.front() {
-            if !matches!(self.socket.poll_send_ready(context), Poll::Ready(Ok(()))) {
-                return;
-            }
-            if self.try_send(*destination, burst) {
+        while let Some((to, burst)) = self.backlog.pop_front() {
+            let is_ready = matches!(self.socket.poll_send_ready(context), Poll::Ready(Ok(())));
+            if is_ready && self.try_send(to, &burst) {
                 self.backlog_bytes -= burst.len();
-                self.backlog.pop_front();
+            } else {
+                self.backlog.push_front((to, burst));
+            }
+            if !is_ready {
+                return;
             }
         }
     }
@@ -87,15 +125,26 @@ impl UdpSocket {
 
 impl Socket for UdpSocket {
     fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
-        let Some(destination) = self.peers.of(to.into()) else { return };
         let burst_datagrams = self.state.max_gso_segments().min(MAX_BURST_DATAGRAMS);
         for burst in datagrams.chunks(burst_datagrams * DATAGRAM_BYTES) {
-            let is_sent = self.backlog.is_empty() && self.try_send(destination, burst);
-            if !is_sent && self.backlog_bytes < MAX_BACKLOG_BYTES {
+            if self.backlog.is_empty() && self.try_send(to, burst) {
+                continue;
+            }
+            if self.backlog_bytes < MAX_BACKLOG_BYTES {
                 self.backlog_bytes += burst.len();
-                self.backlog.push_back((destination, burst.to_vec()));
+                self.backlog.push_back((to, burst.to_vec()));
+            } else {
+                self.report(to, "the queue for sending is full");
             }
         }
+    }
+
+    fn look_up(&mut self, peer: ValidatorId) {
+        self.peers.doubt(peer.into());
+    }
+
+    fn send_errors(&self) -> u64 {
+        self.send_errors
     }
 
     fn poll_receive(
@@ -117,5 +166,26 @@ impl Socket for UdpSocket {
                 return Poll::Ready(Ok(()));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::committee;
+
+    #[tokio::test]
+    async fn a_send_that_the_kernel_refuses_is_counted_and_holds_up_no_other() {
+        let peer = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let mut genesis = committee(4).genesis().clone();
+        // Nothing can be sent to port 0.
+        genesis.validators.iter_mut().for_each(|member| member.address = "127.0.0.1:0".into());
+        genesis.validators[1].address = peer.local_addr().unwrap().to_string();
+        let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into(), &genesis).unwrap();
+        socket.socket.writable().await.unwrap();
+        [2, 3, 1].into_iter().for_each(|to| socket.send(to, &[7; DATAGRAM_BYTES]));
+        assert_eq!(socket.send_errors(), 2);
+        let (ipv6_head, udp_head) = (40, 8);
+        assert_eq!(peer.recv(&mut [0; 2000]).await.unwrap() + ipv6_head + udp_head, 1280);
     }
 }

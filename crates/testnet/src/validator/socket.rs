@@ -95,4 +95,12 @@ impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
         self.release(context);
         self.inner.poll_receive(context, deliver)
     }
+
+    fn look_up(&mut self, peer: ValidatorId) {
+        self.inner.look_up(peer);
+    }
+
+    fn send_errors(&self) -> u64 {
+        self.inner.send_errors()
+    }
 }

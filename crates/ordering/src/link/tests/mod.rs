@@ -1,4 +1,9 @@
-use super::*;
+mod detours;
+mod mesh;
+mod repair;
+mod replay;
+
+use super::{admission::PEER_ALLOWANCE, frame::PAYLOAD_BYTES, kept::KEPT_BYTES, *};
 use crate::fixtures::{committee, secret};
 use lattice_protocol::PROTOCOL_VERSION;
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -23,9 +28,25 @@ impl Socket for Datagrams {
     }
 }
 
+fn start(me: ValidatorId, run: u32) -> Link {
+    Link::new(committee(4), secret(me), me, run)
+}
+
+/// Validator 0, and two whose runs it has proven.
 fn links() -> [Link; 3] {
-    let committee = committee(4);
-    [0, 1, 2].map(|me| Link::new(committee.clone(), secret(me), me, u32::MAX - 1))
+    let [mut us, mut first, mut second] = [0, 1, 2].map(|me| start(me, u32::MAX - 1));
+    for peer in [&mut first, &mut second] {
+        prove(&mut us, peer, Instant::now());
+        prove(peer, &mut us, Instant::now());
+    }
+    [us, first, second]
+}
+
+/// `us` pings `peer` and takes its echo.
+fn prove(us: &mut Link, peer: &mut Link, now: Instant) {
+    let (route, mut ping) = (Route { relays: Path::new(), is_checked: true }, Datagrams::new());
+    us.say(peer.origin.sender, &route, Control::Ping, &mut ping);
+    receive(us, &receive(peer, &ping, now).1, now);
 }
 
 fn random_bytes(rng: &mut StdRng, len: usize) -> Bytes {
@@ -42,8 +63,12 @@ fn send(link: &mut Link, message: impl Into<Bytes>) -> Datagrams {
 
 /// An authentic datagram for validator 0, of any shape.
 fn craft(link: &mut Link, id: u32, index: u16, count: u16, payload: &[u8]) -> Vec<u8> {
-    let ([_, key], mut datagram) = (link.keys(0), Vec::new());
-    frame::seal(&key, link.origin, Place { id, index, count }, payload, &mut datagram);
+    craft_body(link, &Body::Fragment(Place { id, index, count }, payload))
+}
+
+fn craft_body(link: &mut Link, body: &Body) -> Vec<u8> {
+    let mut datagram = Vec::new();
+    link.seal(0, |out| frame::write_delivery(0, &[], body, out), &mut datagram);
     datagram
 }
 
@@ -55,9 +80,21 @@ fn receive(link: &mut Link, datagrams: &[Vec<u8>], now: Instant) -> (Vec<Bytes>,
 }
 
 fn tick(link: &mut Link, now: Instant) -> Datagrams {
-    let mut requests = Datagrams::new();
-    link.tick(now, &mut requests);
-    requests
+    let mut sent = Datagrams::new();
+    link.tick(now, &mut sent);
+    sent
+}
+
+/// The repair requests of a tick, all for validator 1.
+fn requests(link: &mut Link, now: Instant) -> Datagrams {
+    let (key, mut sent) = (link.keys(1)[1], tick(link, now));
+    sent.retain(|datagram| {
+        let Some((_, Content::Delivery { body, .. })) = frame::open(&key, datagram) else {
+            return false;
+        };
+        matches!(body, Body::Control(Control::Repair { .. }))
+    });
+    sent
 }
 
 #[test]
@@ -68,14 +105,14 @@ fn a_message_of_any_size_arrives_once_through_loss_duplication_and_reordering() 
     for len in edges.into_iter().chain((1..30).map(|step| step * 7919)) {
         let (message, mut arrived) = (random_bytes(&mut rng, len), Vec::new());
         let mut in_flight = send(&mut peer, message.clone());
-        while let Some(first) = in_flight.first().cloned() {
+        while let Some(kept) = in_flight.iter().max_by_key(|datagram| datagram.len()).cloned() {
             in_flight.extend(in_flight.clone());
             in_flight.retain(|_| rng.random());
-            in_flight.push(first);
+            in_flight.push(kept);
             in_flight.shuffle(&mut rng);
             arrived.extend(receive(&mut us, &in_flight, now).0);
             now += SECOND / 10;
-            in_flight = receive(&mut peer, &tick(&mut us, now), now).1;
+            in_flight = receive(&mut peer, &requests(&mut us, now), now).1;
         }
         assert!(arrived == [message], "{len} bytes");
         now += SECOND;
@@ -124,29 +161,69 @@ fn authentic_nonsense_never_gives_an_oversized_message_or_stops_a_true_one() {
 }
 
 #[test]
+fn authentic_nonsense_about_routes_draws_few_pings_and_stops_nothing() {
+    let ([mut us, mut liar, mut honest], mut now) = (links(), Instant::now());
+    let (mut rng, mut drawn) = (StdRng::seed_from_u64(3), 0);
+    for round in 0..300u16 {
+        let nonsense = (0..100).map(|_| {
+            let len = [0, 1, 1, 2, 3, 30][rng.random_range(0..6)];
+            let path: Path = (0..len).map(|_| rng.random_range(0..5)).collect();
+            let set = Signers::from_bytes(random_bytes(&mut rng, len * 9).to_vec());
+            let control = match rng.random_range(0..5) {
+                0 => Control::Call { trail: path },
+                1 => Control::Echo { serial: us.first_serial, stamp: rng.random(), relays: path },
+                2 => Control::Ask { missed: set, trail: path },
+                3 => Control::Offer(vec![(path, set); 3]),
+                _ => Control::Repair { id: rng.random(), seen: rng.random(), missing: set },
+            };
+            craft_body(&mut liar, &Body::Control(control))
+        });
+        let nonsense: Datagrams = nonsense.collect();
+        assert_eq!(receive(&mut us, &nonsense, now), (vec![], vec![]));
+        let message = round.to_string();
+        assert_eq!(receive(&mut us, &send(&mut honest, message.clone()), now).0, [message]);
+        now += SECOND / 10;
+        drawn += tick(&mut us, now).len();
+    }
+    assert!(drawn < 1500, "30,000 datagrams drew {drawn}");
+}
+
+#[test]
+fn a_relay_serves_each_origin_from_its_own_allowance_and_cannot_alter_or_repeat() {
+    let ([mut relay, mut sender, mut flooder], now) = (links(), Instant::now() + SECOND);
+    let mut end = start(3, 0);
+    let through_relay = |link: &mut Link| {
+        let (route, mut sent) = (Route { relays: vec![0], is_checked: false }, Datagrams::new());
+        link.transmit(3, &route, fragments(0, b"a vote", 9, 0..1), &mut sent);
+        sent
+    };
+    let flood: Datagrams =
+        (0..2 * PEER_ALLOWANCE).flat_map(|_| through_relay(&mut flooder)).collect();
+    assert_eq!(receive(&mut relay, &flood, now).1.len(), PEER_ALLOWANCE as usize);
+
+    let sent = through_relay(&mut sender);
+    let (messages, passed) = receive(&mut relay, &[sent[0].clone(), sent[0].clone()], now);
+    assert!(messages.is_empty() && passed.len() == 1 && passed[0].len() < sent[0].len());
+    let mut altered = passed[0].clone();
+    altered[33] ^= 1;
+    let taken = [&altered, &passed[0], &passed[0]].map(|d| end.receive(d, now, &mut Vec::new()));
+    assert_eq!(taken, [None, Some((1, "a vote".into())), None]);
+}
+
+#[test]
 fn a_message_past_the_limit_is_dropped() {
     let ([mut us, mut peer, _], now) = (links(), Instant::now());
     let datagrams = send(&mut peer, vec![0; MAX_MESSAGE_BYTES + PAYLOAD_BYTES]);
     assert!(receive(&mut us, &datagrams, now).0.is_empty());
-    assert!(tick(&mut us, now + SECOND).is_empty());
-}
-
-#[test]
-fn replays_do_not_spend_their_senders_allowance() {
-    let ([mut us, mut peer, _], now) = (links(), Instant::now());
-    let replays = vec![send(&mut peer, "old").remove(0); 2 * PEER_ALLOWANCE as usize];
-    assert_eq!(receive(&mut us, &replays, now).0, ["old"]);
-    assert_eq!(receive(&mut us, &send(&mut peer, "new"), now).0, ["new"]);
+    assert!(requests(&mut us, now + SECOND).is_empty());
 }
 
 #[test]
 fn a_flooder_is_held_to_its_allowance_and_costs_others_nothing() {
-    let ([mut us, mut flooder, mut honest], now) = (links(), Instant::now());
+    let ([mut us, mut flooder, mut honest], now) = (links(), Instant::now() + SECOND);
     let flood: Datagrams = (0..3 * PEER_ALLOWANCE).flat_map(|_| send(&mut flooder, "x")).collect();
     assert_eq!(receive(&mut us, &flood, now).0.len(), PEER_ALLOWANCE as usize);
     assert_eq!(receive(&mut us, &send(&mut honest, "y"), now).0, ["y"]);
-    assert!(us.seen.iter().all(|tags| tags.len() <= REMEMBERED_TAGS));
-    // A repaired fragment has the same bytes, so one that was turned away must not count as seen.
     assert_eq!(receive(&mut us, &flood[flood.len() - 1..], now + SECOND).0, ["x"]);
 }
 
@@ -156,14 +233,14 @@ fn unfinished_messages_displace_only_their_senders() {
     let mut message = send(&mut honest, vec![7; 5000]);
     let last = message.split_off(4);
     receive(&mut us, &message, now);
-    for id in 0..10 {
-        let indexes = 1..MAX_FRAGMENTS;
-        let most = indexes.map(|i| craft(&mut flooder, id, i, MAX_FRAGMENTS, &[0; PAYLOAD_BYTES]));
+    let count = (MAX_MESSAGE_BYTES / PAYLOAD_BYTES) as u16;
+    for id in 0..9 {
+        let most = (1..count).map(|i| craft(&mut flooder, id, i, count, &[0; PAYLOAD_BYTES]));
         receive(&mut us, &most.collect::<Vec<_>>(), now);
     }
     assert_eq!(receive(&mut us, &last, now).0, [vec![7; 5000]]);
-    let first_hole = [craft(&mut flooder, 0, 0, MAX_FRAGMENTS, &[0; PAYLOAD_BYTES])];
-    assert!(receive(&mut us, &first_hole, now).0.is_empty(), "5 MB were held");
+    let first_hole = [craft(&mut flooder, 0, 0, count, &[0; PAYLOAD_BYTES])];
+    assert!(receive(&mut us, &first_hole, now).0.is_empty(), "4.7 MB were held");
 }
 
 #[test]
@@ -172,7 +249,8 @@ fn tiny_fragments_cannot_draw_a_flood_of_repair_requests() {
     let flood: Datagrams =
         (0..3000).map(|id| craft(&mut flooder, id, 0, MAX_FRAGMENTS, &[])).collect();
     receive(&mut us, &flood, now);
-    let requests: Vec<_> = (1..=20).map(|n| tick(&mut us, now + n * SECOND).concat()).collect();
+    let requests: Vec<_> =
+        (1..=20).map(|n| requests(&mut us, now + n * 2 * SECOND).concat()).collect();
     let (drawn, spent) = (requests.concat().len(), flood.concat().len());
     assert!(drawn <= 2 * spent, "{spent} bytes drew {drawn}");
     assert!(requests[19].is_empty());
@@ -180,12 +258,20 @@ fn tiny_fragments_cannot_draw_a_flood_of_repair_requests() {
 
 #[test]
 fn repairs_are_limited_by_the_allowance_and_by_what_is_kept() {
-    let ([mut us, mut peer, _], now) = (links(), Instant::now());
-    (0..10).for_each(|_| us.send(&[1], vec![0; MAX_MESSAGE_BYTES].into(), &mut Datagrams::new()));
-    assert!(us.sent.iter().map(|(_, kept)| kept.len()).sum::<usize>() <= KEPT_FOR_REPAIR_BYTES);
-    let request = [&us.next_id.to_be_bytes()[..], &[0; 1000]].concat();
-    let requests: Datagrams = (0..100).map(|id| craft(&mut peer, id, 0, 0, &request)).collect();
-    let resent = receive(&mut us, &requests, now).1.len() as u32;
+    let ([mut us, mut peer, mut third], now) = (links(), Instant::now());
+    let kept = (KEPT_BYTES / MAX_MESSAGE_BYTES) as u32;
+    (0..=kept)
+        .for_each(|_| us.send(&[1], vec![0; MAX_MESSAGE_BYTES].into(), &mut Datagrams::new()));
+    let last = us.next_id;
+    let mut resent = |asker: &mut Link, id| {
+        let request = Control::Repair { id, seen: u64::MAX, missing: (0..500).collect() };
+        let request = Body::Control(request);
+        let requests: Datagrams = (0..100).map(|_| craft_body(asker, &request)).collect();
+        receive(&mut us, &requests, now).1.len() as u32
+    };
+    assert_eq!(resent(&mut peer, last.wrapping_sub(kept)), 0, "it is no longer kept");
+    assert_eq!(resent(&mut third, last), 0, "it was sent to another");
+    let resent = resent(&mut peer, last);
     assert!((500..=PEER_ALLOWANCE).contains(&resent), "{resent}");
 }
 

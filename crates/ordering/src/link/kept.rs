@@ -1,0 +1,74 @@
+//! Recent fragmented messages, kept so that lost fragments can be sent again.
+
+use bytes::Bytes;
+use lattice_protocol::ValidatorId;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+use tokio::time::Instant;
+
+/// A full proposal for each of a leader's relays at 900 validators.
+pub const KEPT_BYTES: usize = 8 << 20;
+const KEPT_FOR: Duration = Duration::from_secs(30);
+
+/// How a message went to one peer.
+#[derive(Clone, Copy)]
+pub struct Sending {
+    /// Of a fragment.
+    pub size: usize,
+    pub last_serial: u64,
+}
+
+struct Message {
+    id: u32,
+    bytes: Bytes,
+    sendings: BTreeMap<ValidatorId, Sending>,
+    wanted: Instant,
+}
+
+#[derive(Default)]
+pub struct Kept {
+    /// Oldest first.
+    messages: VecDeque<Message>,
+    bytes: usize,
+}
+
+impl Kept {
+    pub fn add(
+        &mut self,
+        id: u32,
+        bytes: Bytes,
+        sendings: Vec<(ValidatorId, Sending)>,
+        now: Instant,
+    ) {
+        if !sendings.is_empty() {
+            self.bytes += bytes.len();
+            let sendings = sendings.into_iter().collect();
+            self.messages.push_back(Message { id, bytes, sendings, wanted: now });
+            self.expire(now);
+        }
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        while let Some(oldest) = self.messages.front()
+            && (self.bytes > KEPT_BYTES || now - oldest.wanted > KEPT_FOR)
+        {
+            self.bytes -= oldest.bytes.len();
+            self.messages.pop_front();
+        }
+    }
+
+    /// `None` unless the message was sent to `peer`.
+    pub fn find(&self, id: u32, peer: ValidatorId) -> Option<(Bytes, Sending)> {
+        let message = self.messages.iter().rfind(|message| message.id == id)?;
+        Some((message.bytes.clone(), *message.sendings.get(&peer)?))
+    }
+
+    pub fn resent(&mut self, id: u32, peer: ValidatorId, last_serial: u64, now: Instant) {
+        if let Some(message) = self.messages.iter_mut().rfind(|message| message.id == id) {
+            message.wanted = now;
+            message.sendings.entry(peer).and_modify(|sending| sending.last_serial = last_serial);
+        }
+    }
+}

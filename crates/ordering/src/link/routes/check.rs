@@ -1,0 +1,73 @@
+//! Whether one path to one peer works. Only an echo from that peer says so.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// How often a path in use is checked.
+pub const CHECK_EVERY: Duration = Duration::from_secs(2);
+/// For a busy peer to get round to its echo.
+pub const GRACE: Duration = Duration::from_millis(200);
+const LEAST_GAP: Duration = Duration::from_millis(90);
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Check {
+    /// A ping is wanted as soon as may be.
+    pub is_wanted: bool,
+    /// Stamped datagrams since the last echo.
+    pub tries: u32,
+    pub tried: Option<Instant>,
+    pub answered: Option<Instant>,
+    pub round_trip: Option<Duration>,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Step {
+    Rest,
+    Wait,
+    Ping,
+    Fail,
+}
+
+pub fn is_within(at: Option<Instant>, span: Duration, now: Instant) -> bool {
+    at.is_some_and(|at| now - at < span)
+}
+
+/// A peer that was paused answers very late, so one sample can at most about double the estimate.
+fn smooth(estimate: Option<Duration>, sample: Duration) -> Duration {
+    let blend = |old: Duration| (old + sample.min(3 * old + 2 * GRACE)) / 2;
+    estimate.map_or(sample, blend).min(LONGEST_ROUND_TRIP)
+}
+
+impl Check {
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.is_wanted || (self.tries == 0 && !is_within(self.tried, CHECK_EVERY, now))
+    }
+
+    pub fn note_try(&mut self, now: Instant) {
+        (self.is_wanted, self.tries, self.tried) = (false, self.tries + 1, Some(now));
+    }
+
+    pub fn note_echo(&mut self, round_trip: Duration, now: Instant) {
+        (self.is_wanted, self.tries, self.answered) = (false, 0, Some(now));
+        self.round_trip = Some(smooth(self.round_trip, round_trip));
+    }
+
+    /// The first try and the last are given a whole round trip. Those between follow each other closely.
+    pub fn step(&self, most_tries: u32, usual_round_trip: Duration, now: Instant) -> Step {
+        let round_trip = self.round_trip.unwrap_or(usual_round_trip);
+        let is_last = self.tries >= most_tries;
+        let wait = if self.tries == 1 || is_last {
+            round_trip * 5 / 4 + GRACE
+        } else {
+            LEAST_GAP.max(round_trip / 8)
+        };
+        match self.tries {
+            0 if self.is_wanted => Step::Ping,
+            0 => Step::Rest,
+            _ if is_within(self.tried, wait, now) => Step::Wait,
+            _ if is_last => Step::Fail,
+            _ => Step::Ping,
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Many links on a made-up network, in made-up time.
+
+use super::*;
+use std::collections::BTreeMap;
+
+pub const STEP: Duration = Duration::from_millis(10);
+/// Where a datagram says what it is, and what it says if it is for a relay.
+const KIND: (usize, u8) = (16, 2);
+
+#[derive(Default)]
+struct Port {
+    sent: Vec<(ValidatorId, Vec<u8>)>,
+    looked_up: Vec<ValidatorId>,
+}
+
+impl Socket for Port {
+    fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
+        self.sent.extend(datagrams.chunks(DATAGRAM_BYTES).map(|datagram| (to, datagram.to_vec())));
+    }
+
+    fn poll_receive(
+        &mut self,
+        _: &mut Context<'_>,
+        _: &mut dyn FnMut(&[u8]),
+    ) -> Poll<io::Result<()>> {
+        Poll::Pending
+    }
+
+    fn look_up(&mut self, peer: ValidatorId) {
+        self.looked_up.push(peer);
+    }
+}
+
+pub struct Mesh {
+    pub links: Vec<Link>,
+    pub now: Instant,
+    pub reaches: Box<dyn Fn(u16, u16) -> bool>,
+    pub dead: BTreeSet<u16>,
+    /// Relays that pass on nothing longer than `dropped_above` bytes.
+    pub droppers: BTreeSet<u16>,
+    pub dropped_above: usize,
+    pub loss: f64,
+    pub delay: Duration,
+    /// Of each node's uplink, whose queue has no end.
+    pub bytes_a_second: Option<u32>,
+    pub datagrams_sent: u64,
+    pub rng: StdRng,
+    ports: Vec<Port>,
+    busy_until: Vec<Instant>,
+    in_flight: BTreeMap<(Instant, u64), (u16, Vec<u8>)>,
+    steps: usize,
+}
+
+impl Mesh {
+    pub fn new(size: u16, seed: u64) -> Self {
+        let (committee, mut rng) = (committee(size), StdRng::seed_from_u64(seed));
+        let now = Instant::now();
+        let start = |me| Link {
+            started: now,
+            now,
+            routes: Routes::new(me, size, rng.random(), now),
+            ..Link::new(committee.clone(), secret(me), me, rng.random())
+        };
+        Self {
+            links: (0..size).map(start).collect(),
+            now,
+            reaches: Box::new(|_, _| true),
+            dead: BTreeSet::new(),
+            droppers: BTreeSet::new(),
+            dropped_above: 0,
+            loss: 0.0,
+            delay: 2 * STEP,
+            bytes_a_second: None,
+            datagrams_sent: 0,
+            rng,
+            ports: (0..size).map(|_| Port::default()).collect(),
+            busy_until: vec![now; size.into()],
+            in_flight: BTreeMap::new(),
+            steps: 0,
+        }
+    }
+
+    pub fn living(&self) -> Vec<u16> {
+        (0..self.links.len() as u16).filter(|node| !self.dead.contains(node)).collect()
+    }
+
+    pub fn total(&self, figure: impl Fn(Traffic) -> u64) -> u64 {
+        self.links.iter().map(|link| figure(link.traffic())).sum()
+    }
+
+    pub fn take_look_ups(&mut self, node: u16) -> Vec<ValidatorId> {
+        std::mem::take(&mut self.ports[usize::from(node)].looked_up)
+    }
+
+    pub fn send(&mut self, from: u16, to: &[u16], message: impl Into<Bytes>) {
+        self.links[usize::from(from)].send(to, message.into(), &mut self.ports[usize::from(from)]);
+    }
+
+    /// Returns who got what from whom.
+    pub fn step(&mut self) -> Vec<(u16, u16, Bytes)> {
+        self.steps += 1;
+        for from in self.living() {
+            let node = usize::from(from);
+            if (self.steps + node).is_multiple_of(10) {
+                self.links[node].tick(self.now, &mut self.ports[node]);
+            }
+            for (to, datagram) in std::mem::take(&mut self.ports[node].sent) {
+                self.carry(from, to, datagram);
+            }
+        }
+        self.now += STEP;
+        let mut messages = Vec::new();
+        while let Some(next) = self.in_flight.first_entry().filter(|next| next.key().0 <= self.now)
+        {
+            let (to, datagram) = next.remove();
+            let (link, port) = (&mut self.links[usize::from(to)], &mut self.ports[usize::from(to)]);
+            messages.extend(link.receive(&datagram, self.now, port).map(|(from, m)| (to, from, m)));
+        }
+        messages
+    }
+
+    pub fn idle(&mut self, span: Duration) {
+        (0..span.div_duration_f32(STEP) as u32).for_each(|_| _ = self.step());
+    }
+
+    /// As in a height: `leader` sends `bytes` to all, dead or not, and repeats it to those that have
+    /// not replied. Returns how long it took until all the living had.
+    pub fn round(&mut self, leader: u16, bytes: usize, limit: Duration) -> Duration {
+        let (began, proposal) = (self.now, random_bytes(&mut self.rng, bytes));
+        let vote = proposal.slice(..8);
+        let mut awaited: Vec<_> = (0..self.links.len() as u16).filter(|&v| v != leader).collect();
+        let mut next = self.now;
+        while awaited.iter().any(|node| !self.dead.contains(node)) {
+            let living = awaited.iter().filter(|node| !self.dead.contains(node));
+            assert!(self.now - began < limit, "{leader} lacks {:?}", living.collect::<Vec<_>>());
+            if self.now >= next {
+                next = self.now + 30 * STEP + self.delay;
+                self.send(leader, &awaited, proposal.clone());
+            }
+            for (to, from, message) in self.step() {
+                if message == proposal {
+                    self.send(to, &[from], vote.clone());
+                } else if message == vote {
+                    awaited.retain(|&node| node != from);
+                }
+            }
+        }
+        self.now - began
+    }
+
+    fn carry(&mut self, from: u16, to: u16, datagram: Vec<u8>) {
+        assert!(datagram.len() <= DATAGRAM_BYTES && to != from);
+        self.datagrams_sent += 1;
+        let busy_until = &mut self.busy_until[usize::from(from)];
+        let sending = self.bytes_a_second.map(|rate| SECOND * datagram.len() as u32 / rate);
+        *busy_until = self.now.max(*busy_until) + sending.unwrap_or_default();
+        let is_dropped = self.droppers.contains(&to)
+            && datagram[KIND.0] == KIND.1
+            && datagram.len() > self.dropped_above;
+        let is_lost = self.dead.contains(&to) || self.rng.random_bool(self.loss);
+        if (self.reaches)(from, to) && !is_dropped && !is_lost {
+            self.in_flight.insert((*busy_until + self.delay, self.datagrams_sent), (to, datagram));
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! `--nocapture` prints the figures in `docs/network.md`.
+
+use super::{mesh::Mesh, *};
+
+#[test]
+fn a_large_message_sent_once_arrives_on_slow_lossy_and_thin_links_for_little_more_than_its_size() {
+    const BYTES: usize = 128 << 10;
+    let (thin, wide) = (Some(64_000), None);
+    for (delay_ms, loss, bytes_a_second, limit_s) in [
+        (20, 0.3, wide, 5),
+        (1200, 0.0, wide, 2),
+        (1200, 0.05, wide, 15),
+        (1200, 0.3, wide, 35),
+        (3000, 0.05, wide, 35),
+        (20, 0.0, thin, 7),
+        (20, 0.05, thin, 9),
+        (1200, 0.3, thin, 45),
+    ] {
+        let (mut slowest, mut dearest) = (Duration::ZERO, 0f64);
+        for seed in 0..10 {
+            let mut mesh = Mesh::new(4, seed);
+            mesh.delay = Duration::from_millis(delay_ms);
+            (mesh.loss, mesh.bytes_a_second) = (loss, bytes_a_second);
+            let (began, message) = (mesh.now, random_bytes(&mut mesh.rng, BYTES));
+            mesh.send(0, &[1, 2, 3], message.clone());
+            let mut arrived = Vec::new();
+            while arrived.len() < 3 {
+                let case = (delay_ms, loss, bytes_a_second, seed);
+                assert!(mesh.now - began < limit_s * SECOND, "{case:?}");
+                arrived.extend(mesh.step());
+            }
+            slowest = slowest.max(mesh.now - began);
+            (0..1000).for_each(|_| arrived.extend(mesh.step()));
+            assert!(arrived.len() == 3 && arrived.iter().all(|(_, _, got)| *got == message));
+            let least = 3.0 * BYTES as f64 / (1.0 - loss);
+            dearest = dearest.max(mesh.total(|traffic| traffic.bytes_sent) as f64 / least);
+        }
+        println!("{delay_ms} ms, {loss} lost, {bytes_a_second:?}: {slowest:?}, {dearest:.2}");
+        assert!(dearest < 1.5);
+    }
+}
