@@ -67,10 +67,12 @@ def public_keys(identity: Json) -> bytes:
 
 def network_id(genesis: Json) -> bytes:
     rules = genesis["rules"] | {"slash_factor": factor_thousandths(genesis["rules"])}
+    pinned = genesis.get("reference_probe_ns")
     return sha256(
-        b"lattice-genesis"
+        (b"lattice-pinned-genesis" if pinned else b"lattice-genesis")
         + struct.pack(">HB", genesis["version"], genesis["testnet"])
         + b"".join(struct.pack(">Q", rules[name]) for name in RULES)
+        + (struct.pack(">I", pinned) if pinned else b"")
         + b"".join(public_keys(validator["identity"]) for validator in genesis["validators"])
         + bytes.fromhex("".join(genesis["producers"]))
         + genesis["name"].encode()

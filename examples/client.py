@@ -55,9 +55,11 @@ def pack(layout: str, *numbers: int) -> bytes:
 def network_id(genesis: Json) -> bytes:
     rules = genesis["rules"] | {"slash_factor": round(genesis["rules"]["slash_factor"] * 1000)}
     identities = [member["identity"] for member in genesis["validators"]]
+    pinned = genesis.get("reference_probe_ns")
     return sha256(
-        b"lattice-genesis",
+        b"lattice-pinned-genesis" if pinned else b"lattice-genesis",
         pack("H?13Q", genesis["version"], genesis["testnet"], *map(rules.get, RULES.split())),
+        pack("I", pinned) if pinned else b"",
         *(raw(own[f"{use}_key"]) for own in identities for use in KEY_USES),
         *map(raw, genesis["producers"]),
         genesis["name"].encode(),

@@ -62,6 +62,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} often cannot trust its own timing"
 
+      - alert: LatticeLaneFault
+        expr: lattice_lane_fault == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is withholding its reports: {{ $labels.cause }}"
+
+      - alert: LatticeMisexecution
+        expr: increase(lattice_lane_misexecuted_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A block gave two results on {{ $labels.instance }}: test its hardware"
+
       - alert: LatticeSlowDisk
         expr: rate(lattice_sync_seconds_total[5m]) / rate(lattice_syncs_total[5m]) > 0.1
         for: 5m

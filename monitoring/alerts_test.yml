@@ -23,6 +23,10 @@ tests:
         values: 0+15x30
       - series: 'lattice_lane_withheld_total{job="lattice", instance="a"}'
         values: 0x10 1+1x20
+      - series: 'lattice_lane_fault{job="lattice", instance="a", cause="unreproduced"}'
+        values: 0x10 1x20
+      - series: 'lattice_lane_misexecuted_total{job="lattice", instance="a"}'
+        values: 0x10 1x20
       - series: 'lattice_syncs_total{job="lattice", instance="a"}'
         values: 0+100x30
       - series: 'lattice_sync_seconds_total{job="lattice", instance="a"}'
@@ -78,6 +82,18 @@ tests:
         exp_alerts:
           - exp_labels: {job: lattice, instance: a, severity: critical}
             exp_annotations: {summary: The estimates of a are near a slashing bound}
+      - {alertname: LatticeLaneFault, eval_time: 10m}
+      - alertname: LatticeLaneFault
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, cause: unreproduced, severity: critical}
+            exp_annotations: {summary: "a is withholding its reports: unreproduced"}
+      - {alertname: LatticeMisexecution, eval_time: 10m}
+      - alertname: LatticeMisexecution
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: "A block gave two results on a: test its hardware"}
       - {alertname: LatticeSlashed, eval_time: 10m}
       - alertname: LatticeSlashed
         eval_time: 15m

@@ -12,12 +12,15 @@ use std::{
 };
 
 pub const DEFAULT_FILE: &str = "genesis.json";
+/// A probe takes about 600 µs. A figure beyond these is in the wrong unit, and no one could report.
+const PROBES_NS: std::ops::RangeInclusive<i64> = 10_000..=100_000_000;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   lattice genesis --name demo --validators alice.pub bob.pub carol.pub dave.pub --producers shard0.pub
-  lattice genesis --name main --validators validators/*.pub --producers shards/*.pub --rules rules.toml
+  lattice genesis --name main --validators validators/*.pub --producers shards/*.pub --rules rules.toml \\
+    --reference-probe-ns 600000
 
 The same arguments give the same network id on any machine, so every operator can check it.")]
 pub struct Args {
@@ -39,6 +42,10 @@ pub struct Args {
     /// A TOML file with the keys of a scenario's [rules], such as depth = "3s"
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
+    /// What `lattice probe` prints on the machine that the limits are meant for [default: the
+    /// median of what validators claim, which a lying third can move]
+    #[arg(long, value_name = "NS", value_parser = clap::value_parser!(u32).range(PROBES_NS))]
+    reference_probe_ns: Option<u32>,
     /// The file to create
     #[arg(long, value_name = "FILE", default_value = DEFAULT_FILE)]
     out: PathBuf,
@@ -52,6 +59,7 @@ struct Written<'a> {
     network: Digest,
     quorum: usize,
     rules: &'a Rules,
+    reference_probe_ns: Option<u32>,
 }
 
 /// Reads a genesis file and checks all of it, keys and proofs of possession included.
@@ -71,6 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         name: args.name.clone(),
         testnet: false,
         rules: args.rules()?,
+        reference_probe_ns: args.reference_probe_ns,
         validators: args.members()?,
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,
     };
@@ -79,7 +88,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let committee = committee.context("these do not make a network")?;
     files::create_json(&args.out, 0o644, committee.genesis())?;
     let (network, rules) = (*committee.id(), committee.rules());
-    args.output.print(&Written { file: &args.out, network, quorum: rules.quorum(), rules })?;
+    let (file, quorum, reference_probe_ns) = (&args.out, rules.quorum(), args.reference_probe_ns);
+    args.output.print(&Written { file, network, quorum, rules, reference_probe_ns })?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -129,6 +139,14 @@ impl fmt::Display for Written<'_> {
         writeln!(f, "network     {}", self.network)?;
         writeln!(f, "validators  {validators} (quorum {})", self.quorum)?;
         writeln!(f, "shards      {shards}")?;
-        write!(f, "seats       {backers} to back a block, {checkers} to check it")
+        writeln!(f, "seats       {backers} to back a block, {checkers} to check it")?;
+        match self.reference_probe_ns {
+            Some(probe_ns) => write!(f, "reference   a probe of {probe_ns} ns"),
+            None => write!(
+                f,
+                "reference   not pinned, so a lying third can move every time limit; to pin it, \
+                 give --reference-probe-ns what `lattice probe` prints on a typical machine"
+            ),
+        }
     }
 }

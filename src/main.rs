@@ -12,6 +12,7 @@ mod key_files;
 mod keygen;
 mod node;
 mod output;
+mod probe;
 mod remote;
 mod reset;
 mod signing_record;
@@ -60,6 +61,8 @@ enum Command {
     Judge(judge::Args),
     /// Make a validator's or a producer's keys
     Keygen(keygen::Args),
+    /// Print this machine's probe time in nanoseconds, for a genesis file's reference
+    Probe(probe::Args),
     /// Build a network's genesis file from public keys
     Genesis(genesis::Args),
     /// Run a validator
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         Command::TestValidator(args) => lattice_testnet::validator::run(args),
         Command::Judge(args) => judge::run(args),
         Command::Keygen(args) => keygen::run(args),
+        Command::Probe(args) => probe::run(args),
         Command::Genesis(args) => genesis::run(args),
         Command::Node(args) => node::run(args),
         Command::Reset(args) => reset::run(args),

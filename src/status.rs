@@ -87,7 +87,8 @@ fn warnings(status: &Status, standing: Option<&ValidatorEntry>) -> Vec<String> {
         ),
     ];
     let plain = conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
-    let plain = plain.chain(status.mismatch.clone());
+    let fault = status.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}"));
+    let plain = fault.into_iter().chain(plain).chain(status.mismatch.clone());
     plain.chain(status.margin.filter(|margin| margin.warning).map(near_bound)).collect()
 }
 
@@ -119,7 +120,10 @@ impl fmt::Display for Overview {
             writeln!(f, "ratio      {}", ratio.as_deref().unwrap_or("not measured yet"))?;
         }
         let (executed, queued) = (lane.executions, lane.queue_depth);
-        let doubts = format!("{} repeated, {} withheld", lane.repeated, lane.withheld);
+        let doubts = format!(
+            "{} checked, {} repeated, {} misexecuted, {} withheld",
+            lane.checked, lane.repeated, lane.misexecuted, lane.withheld
+        );
         writeln!(f, "lane       {executed} executed ({doubts}), {queued} queued")?;
         match self.status.margin {
             None => write!(f, "margin     no recent estimates")?,
@@ -137,6 +141,7 @@ impl fmt::Display for Overview {
 mod tests {
     use super::*;
     use lattice_api::wire::Side;
+    use lattice_execution::Fault;
 
     fn printed(change: impl FnOnce(&mut Status)) -> String {
         let mut status = Status { ready: true, final_age_ms: Some(400), ..Status::default() };
@@ -154,6 +159,12 @@ mod tests {
         assert!(!with_margin(1.8, false).contains("warning"));
         assert!(with_margin(1.2, true).contains("warning: estimates are nearing the high"));
         assert!(with_margin(0.9, true).contains("warning: estimates are beyond the high"));
+    }
+
+    #[test]
+    fn a_silent_lane_says_why() {
+        let text = printed(|status| status.lane.fault = Some(Fault::Unreproduced));
+        assert!(text.contains("withholding reports: this machine cannot reproduce"), "{text}");
     }
 
     #[test]

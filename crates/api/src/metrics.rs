@@ -1,6 +1,7 @@
 //! Prometheus metrics. `docs/monitoring.md` lists them.
 
 use crate::wire::{Status, ValidatorEntry, word};
+use lattice_execution::Fault;
 use lattice_ledger::{AlarmKind, Effects};
 use lattice_protocol::{Decision, ValidatorId};
 use prometheus::{
@@ -142,6 +143,9 @@ fn readings(status: &Status, own: &ValidatorEntry) -> Vec<Reading> {
         ("lattice_lane_executions_total", "Blocks on which the lane began work.", whole(lane.executions)),
         ("lattice_lane_repeated_total", "Executions begun again for a doubtful measurement.", whole(lane.repeated)),
         ("lattice_lane_withheld_total", "Blocks on which the lane stayed silent.", whole(lane.withheld)),
+        ("lattice_lane_checked_total", "Readings that the lane checked before signing.", whole(lane.checked)),
+        ("lattice_lane_check_seconds_total", "Lane time spent on those checks.", Some(seconds(lane.check_us))),
+        ("lattice_lane_misexecuted_total", "Blocks that gave two results on this machine.", whole(lane.misexecuted)),
         ("lattice_lane_cpu_seconds_total", "The lane's CPU time.", Some(lane.cpu_ns as f64 / 1e9)),
         ("lattice_last_turn_seconds", "Time since the node's loop last turned.", Some(process.last_turn_ms as f64 / 1e3)),
         ("lattice_log_lines_dropped_total", "Lines that standard error did not take.", whole(process.log_lines_dropped)),
@@ -170,6 +174,11 @@ pub fn encode(totals: &Totals, status: &Status, validators: &[ValidatorEntry]) -
     }
     for flag in validators.iter().flat_map(ValidatorEntry::flags) {
         flagged.with_label_values(&[flag]).inc();
+    }
+    let faults = Opts::new("lattice_lane_fault", "1 if the lane is silent for this cause.");
+    let faults = register(&now, GaugeVec::new(faults, &["cause"]));
+    for fault in Fault::ALL {
+        faults.with_label_values(&[&word(&fault)]).set((status.lane.fault == Some(fault)).into());
     }
     let families = [totals.registry.gather(), now.gather()].concat();
     TextEncoder::new().encode_to_string(&families).expect("gathered families are not empty")

@@ -40,7 +40,7 @@ fn sample(speed: Speed, share: CpuShare, until: Instant) -> Vec<Sample> {
             plain_us += share.lane_time(thread_cpu_time() - start).as_micros() as f64;
             chunked_us += slice.time_us as f64;
             doubt_us += slice.doubt_us as f64;
-            if slice.valid.is_some() {
+            if slice.result.is_some() {
                 let time_us = chunked_us - slice.noise_us as f64;
                 return Sample { work_ms, time_us, doubt_us, plain_us, probe_ns };
             }

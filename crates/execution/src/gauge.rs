@@ -1,6 +1,6 @@
 //! Follows the machine's speed on the probe, and notices when the hardware changes.
 
-use crate::Meter;
+use crate::{CpuShare, Executor, Meter, Stopwatch};
 
 /// Lane time after which a running block is probed again, so that a passing throttle shows.
 const PROBE_INTERVAL_US: u64 = 1_000_000;
@@ -16,6 +16,11 @@ pub(crate) struct Gauge {
 fn median_probe(meter: &mut impl Meter) -> u32 {
     let mut probes: [u32; 5] = std::array::from_fn(|_| meter.probe());
     *probes.select_nth_unstable(2).1
+}
+
+/// This machine's time for an executor's probe, as a lane measures it when it starts.
+pub fn probe_ns(executor: impl Executor) -> u32 {
+    median_probe(&mut Stopwatch::new(executor, CpuShare::FULL))
 }
 
 impl Gauge {

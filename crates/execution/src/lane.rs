@@ -1,15 +1,17 @@
 //! The scheduler: which duty runs next, and what its run allows the validator to say.
 
 use crate::{
-    LaneFigures, LocalError, Meter,
+    Fault, LaneFigures, Meter,
+    attempt::{Attempt, Failure, Instruments, Progress},
+    doubt::{Context, Record},
     gauge::Gauge,
-    job::{Execution, Job, Ratio},
+    job::Job,
 };
-use lattice_planner::{Agenda, Duty, DutyKind, Priority};
-use lattice_protocol::{BlockRef, Reading, Rules};
-use std::collections::VecDeque;
+use lattice_planner::{Agenda, Anchors, Duty, DutyKind, Priority};
+use lattice_protocol::{BlockRef, Finding, Reading, Rules};
+use std::{collections::VecDeque, sync::Arc};
 
-/// Executions of one block after which the lane stays silent.
+/// Attempts that could not be timed, after which the lane stays silent on a block.
 const ATTEMPTS: u8 = 4;
 /// More readings than can wait to be logged.
 const REMEMBERED: usize = 128;
@@ -37,7 +39,7 @@ impl From<Output> for Turn {
 }
 
 /// What a driver needs of a [`Lane`], so that tests can wrap one.
-pub trait Schedule {
+pub trait Runner {
     fn observe(&mut self, agenda: Agenda);
 
     /// `None` means that there is nothing to do until the agenda changes.
@@ -46,7 +48,7 @@ pub trait Schedule {
     fn figures(&self) -> LaneFigures;
 }
 
-/// Runs one block at a time. It has no clock: all it knows of time comes from its [`Meter`].
+/// Runs one block at a time. It has no clock: it knows its [`Meter`]'s times, and the agenda's.
 pub struct Lane<M: Meter> {
     meter: M,
     gauge: Gauge,
@@ -54,22 +56,12 @@ pub struct Lane<M: Meter> {
     jobs: Vec<Job<M::Run>>,
     /// A duty can come back, and must then get the same reading.
     readings: VecDeque<(BlockRef, Reading)>,
+    anchors: Arc<Anchors>,
+    now_us: u64,
+    record: Record,
     hello_due: bool,
     hello_said: bool,
     figures: LaneFigures,
-}
-
-/// Why an execution cannot be reported. None of these is the block's fault.
-#[derive(Debug, thiserror::Error)]
-enum Doubt {
-    #[error("this machine's ratio is outside 0.1 to 10")]
-    Ratio,
-    #[error("the machine's speed changed while it ran")]
-    SpeedChanged,
-    #[error("its chunks ran too unevenly to time")]
-    Noise,
-    #[error(transparent)]
-    Local(#[from] LocalError),
 }
 
 impl<M: Meter> Lane<M> {
@@ -80,6 +72,9 @@ impl<M: Meter> Lane<M> {
             rules,
             jobs: Vec::new(),
             readings: VecDeque::new(),
+            anchors: Arc::default(),
+            now_us: 0,
+            record: Record::Untested,
             hello_due: false,
             hello_said: false,
             figures: LaneFigures::default(),
@@ -93,9 +88,7 @@ impl<M: Meter> Lane<M> {
     /// The least goes first: `None` is a reading that only has to be sent.
     fn order(&self, job: &Job<M::Run>) -> Option<(Priority, u64)> {
         let has_run = |estimate_us| {
-            let ratio = ratio(&job.duty, &self.gauge);
-            let time_us = job.execution.as_ref().map_or(0, |execution| execution.time_us);
-            time_us > 0 && ratio.is_ok_and(|ratio| time_us > ratio.time_us(estimate_us))
+            job.attempt.as_ref().is_some_and(|it| it.has_run(&job.duty, &self.gauge, estimate_us))
         };
         job.held.is_none().then(|| job.duty.order(&self.rules, has_run))
     }
@@ -106,53 +99,62 @@ impl<M: Meter> Lane<M> {
         if let Some(reading) = job.held.take() {
             return Turn { hold_us: 0, output: self.answer(index, reading) };
         }
-        if job.execution.is_none() && job.failures == 0 {
+        if job.is_untouched() {
             if let Some(&(_, reading)) = self.readings.iter().find(|(read, _)| *read == block) {
-                job.settled = true;
+                job.is_done = true;
                 return Output::Report(block, reading).into();
             }
             self.figures.executions += 1;
         }
-        let mut hold_us = 0;
-        let output = match self.measure(index, &mut hold_us) {
-            Ok(reading) => reading.and_then(|reading| self.answer(index, reading)),
-            Err(doubt) => self.repeat_or_withhold(index, &doubt),
+        let (hold_us, progress) = self.measure(index);
+        let output = match progress {
+            Ok(Progress::Running) => None,
+            Ok(Progress::Waiting) => {
+                self.jobs[index].rests_until_us = self.now_us + 1;
+                None
+            }
+            Ok(Progress::Done(reading)) => {
+                self.note_results(index, reading);
+                self.answer(index, reading)
+            }
+            Err(failure) => self.repeat_or_withhold(index, &failure),
         };
         Turn { hold_us, output }
     }
 
-    /// Runs a slice of the job, and gives its reading once it has gone far enough.
-    fn measure(&mut self, index: usize, hold_us: &mut u64) -> Result<Option<Reading>, Doubt> {
-        let Self { meter, gauge, rules, jobs, .. } = self;
-        let Job { duty, execution, .. } = &mut jobs[index];
+    /// Runs a slice of the job, and says how long that took.
+    fn measure(&mut self, index: usize) -> (u64, Result<Progress, Failure>) {
+        let Self { meter, gauge, rules, jobs, anchors, figures, .. } = self;
+        let Job { duty, attempt, .. } = &mut jobs[index];
         gauge.probe_if_stale(meter);
-        let execution = match execution {
-            Some(execution) => execution,
-            None => execution.insert(Execution::new(meter.begin(&duty.block)?, gauge.epoch())),
-        };
-        let epoch = execution.epoch;
-        let ratio_of = |gauge: &Gauge| {
-            if gauge.epoch() == epoch { ratio(duty, gauge) } else { Err(Doubt::SpeedChanged) }
-        };
-        let before = ratio_of(gauge)?;
-        if let time_left_us @ 1.. = execution.time_left_us(duty, before) {
-            *hold_us = execution.advance(meter, time_left_us)?;
-            gauge.note_work(*hold_us);
+        let attempt = attempt.get_or_insert_with(|| Attempt::new(gauge));
+        let context = Context { rules, duty, anchors, now_us: self.now_us, record: self.record };
+        let mut tools = Instruments { meter, gauge, used_us: 0 };
+        let was_checking = attempt.check.has_begun();
+        let progress = attempt.advance(&mut tools, &context);
+        figures.checked += u64::from(attempt.check.has_begun() && !was_checking);
+        figures.busy_us += tools.used_us;
+        figures.check_us += if was_checking { tools.used_us } else { 0 };
+        (tools.used_us, progress)
+    }
+
+    fn note_results(&mut self, index: usize, reading: Reading) {
+        let job = &self.jobs[index];
+        if job.attempt.as_ref().is_some_and(Attempt::saw_two_results) {
+            let BlockRef { shard, slot, .. } = job.duty.reference;
+            tracing::warn!(shard, slot, "a block gave two results: the hardware may be faulty");
+            self.figures.misexecuted += 1;
+            self.record = Record::Unsound;
         }
-        if execution.time_left_us(duty, before) > 0 {
-            return Ok(None);
+        // A backer's pass is not checked, so it clears nothing.
+        let passes = job.duty.kind == DutyKind::Back && !reading.is_vouch(&self.rules);
+        if reading.finding == Finding::Valid && !passes {
+            let is_clean = matches!(self.record, Record::Untested | Record::Sound);
+            self.record = if is_clean { Record::Sound } else { Record::Mended };
         }
-        gauge.probe(meter);
-        // The closing probe moves the ratio a little, and the depth with it.
-        let ratio = ratio_of(gauge)?;
-        if execution.time_left_us(duty, ratio) > 0 {
-            return Ok(None);
+        if !passes && self.record != Record::Unsound {
+            self.figures.fault = None;
         }
-        if execution.is_doubtful(rules, ratio) {
-            return Err(Doubt::Noise);
-        }
-        let (finding, time_us) = (execution.finding(rules, ratio), execution.time_us);
-        Ok(Some(Reading { finding, time_us, ratio_ppm: ratio.ppm, probe_ns: gauge.probe_ns() }))
     }
 
     fn answer(&mut self, index: usize, reading: Reading) -> Option<Output> {
@@ -161,7 +163,7 @@ impl<M: Meter> Lane<M> {
             job.held = Some(reading);
             return None;
         }
-        job.settled = true;
+        (job.is_done, job.attempt) = (true, None);
         self.figures.ratio_ppm = reading.ratio_ppm.into();
         if job.duty.kind == DutyKind::Back && !reading.is_vouch(&self.rules) {
             return Some(Output::Pass(job.duty.reference));
@@ -171,34 +173,56 @@ impl<M: Meter> Lane<M> {
         Some(Output::Report(job.duty.reference, reading))
     }
 
-    /// A backer that gives up passes, so that it is replaced at once.
-    fn repeat_or_withhold(&mut self, index: usize, doubt: &Doubt) -> Option<Output> {
+    /// A backer that gives up passes, so that it is replaced at once. It never gives up on an
+    /// error, since every backer may be waiting for the same data.
+    fn repeat_or_withhold(&mut self, index: usize, failure: &Failure) -> Option<Output> {
         let job = &mut self.jobs[index];
-        job.execution = None;
-        job.failures += 1;
-        if job.failures < ATTEMPTS {
+        let duty = job.duty;
+        match failure {
+            Failure::Local(error) => {
+                if job.errors == 0 {
+                    let BlockRef { shard, slot, .. } = duty.reference;
+                    tracing::warn!(shard, slot, %error, "the executor failed; trying again");
+                }
+                job.back_off(self.now_us);
+            }
+            Failure::Fault(_) => (job.attempt, job.failures) = (None, ATTEMPTS),
+            _ => (job.attempt, job.failures) = (None, job.failures + 1),
+        }
+        job.is_done = job.failures >= ATTEMPTS;
+        if !job.is_done {
             self.figures.repeated += 1;
             return None;
         }
-        job.settled = true;
+        self.withhold(&duty, failure);
+        (duty.kind == DutyKind::Back).then_some(Output::Pass(duty.reference))
+    }
+
+    fn withhold(&mut self, duty: &Duty, failure: &Failure) {
         // Nothing is withheld yet: a dispute would bring new attempts.
-        if job.duty.kind == DutyKind::HeadStart {
-            return None;
+        if duty.kind == DutyKind::HeadStart {
+            return;
         }
-        let block = job.duty.reference;
-        tracing::warn!(shard = block.shard, slot = block.slot, %doubt, "not reporting on a block");
+        let BlockRef { shard, slot, .. } = duty.reference;
+        tracing::warn!(shard, slot, cause = %failure, "not reporting on a block");
         self.figures.withheld += 1;
-        (job.duty.kind == DutyKind::Back).then_some(Output::Pass(block))
+        match *failure {
+            Failure::Fault(Fault::Executor) => self.figures.fault = Some(Fault::Executor),
+            Failure::Fault(fault) => {
+                (self.figures.fault, self.record) = (Some(fault), Record::Unsound)
+            }
+            Failure::Ratio => self.figures.fault = Some(Fault::Ratio),
+            Failure::SpeedChanged | Failure::Noise | Failure::Local(_) => {}
+        }
     }
 }
 
-fn ratio(duty: &Duty, gauge: &Gauge) -> Result<Ratio, Doubt> {
-    duty.calibration.ratio_ppm(gauge.probe_ns()).map(|ppm| Ratio { ppm }).ok_or(Doubt::Ratio)
-}
-
-impl<M: Meter> Schedule for Lane<M> {
+impl<M: Meter> Runner for Lane<M> {
     fn observe(&mut self, agenda: Agenda) {
-        self.hello_due = agenda.hello_due;
+        (self.hello_due, self.now_us) = (agenda.hello_due, agenda.now_us);
+        if let Some(anchors) = agenda.anchors {
+            self.anchors = anchors;
+        }
         self.hello_said &= agenda.hello_due;
         let mut old = std::mem::take(&mut self.jobs);
         let carry_over =
@@ -207,6 +231,9 @@ impl<M: Meter> Schedule for Lane<M> {
                 None => Job::new(duty),
             };
         self.jobs = agenda.duties.into_iter().map(carry_over).collect();
+        for job in old.iter().filter(|job| job.errors > 1 && !job.is_done) {
+            self.withhold(&job.duty, &Failure::Fault(Fault::Executor));
+        }
     }
 
     fn turn(&mut self) -> Option<Turn> {
@@ -215,7 +242,8 @@ impl<M: Meter> Schedule for Lane<M> {
             self.gauge.probe(&mut self.meter);
             return Some(Output::Hello { probe_ns: self.probe_ns() }.into());
         }
-        let waiting = self.jobs.iter().enumerate().filter(|(_, job)| job.needs_lane());
+        let is_due = |job: &Job<M::Run>| job.needs_lane() && job.rests_until_us <= self.now_us;
+        let waiting = self.jobs.iter().enumerate().filter(|(_, job)| is_due(job));
         let Some((index, _)) = waiting.min_by_key(|(_, job)| self.order(job)) else {
             self.gauge.note_idle();
             return None;

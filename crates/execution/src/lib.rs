@@ -4,11 +4,18 @@
 //! and what may be reported. [`spawn`] puts the three on a thread. The simulator drives the same
 //! [`Lane`] with another [`Meter`].
 
+mod attempt;
+mod check;
+mod doubt;
+mod execution;
 mod executor;
 mod gauge;
 mod job;
 mod lane;
+mod maze;
 mod meter;
+mod noise;
+mod ratio;
 mod share;
 mod stats;
 mod stopwatch;
@@ -16,10 +23,12 @@ mod thread;
 mod workload;
 
 pub use executor::{Executor, LocalError};
-pub use lane::{Lane, Output, Schedule, Turn};
+pub use gauge::probe_ns;
+pub use lane::{Lane, Output, Runner, Turn};
+pub use maze::{Maze, Walk};
 pub use meter::{Meter, Slice};
 pub use share::{CpuShare, ShareError};
-pub use stats::{LaneFigures, LaneStats};
+pub use stats::{Fault, LaneFigures, LaneStats};
 pub use stopwatch::{CHUNKS, Stopwatch, thread_cpu_time};
-pub use thread::{Worker, spawn, spawn_schedule};
+pub use thread::{Worker, spawn, spawn_runner};
 pub use workload::{Chain, Speed, Workload, result_of};

@@ -1,7 +1,7 @@
 //! All that the lane can learn about its machine.
 
 use crate::LocalError;
-use lattice_protocol::Block;
+use lattice_protocol::{Block, HexBytes};
 
 /// Executes and times: a [`Stopwatch`](crate::Stopwatch), or a machine in virtual time.
 pub trait Meter {
@@ -26,6 +26,6 @@ pub struct Slice {
     pub noise_us: u64,
     /// The block's units that are done, this slice's included.
     pub units_done: u64,
-    /// Once the block has ended: whether it gave the result that it claims.
-    pub valid: Option<bool>,
+    /// The result that the block gave, once it has ended.
+    pub result: Option<HexBytes<32>>,
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Mutex;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct LaneFigures {
     /// Blocks on which the lane began work.
     pub executions: u64,
@@ -11,6 +12,15 @@ pub struct LaneFigures {
     pub repeated: u64,
     /// Blocks on which the lane gave up and stayed silent.
     pub withheld: u64,
+    /// Readings that were checked before they were signed or withheld.
+    pub checked: u64,
+    /// Blocks that gave two different results on this machine.
+    pub misexecuted: u64,
+    /// Lane time spent on blocks and anchors, and the part of it that went to checks.
+    pub busy_us: u64,
+    pub check_us: u64,
+    /// Why the lane is silent. It is cleared by the next report.
+    pub fault: Option<Fault>,
     /// The lane thread's CPU time, probes included.
     pub cpu_ns: u64,
     /// Duties that still need the lane.
@@ -19,6 +29,33 @@ pub struct LaneFigures {
     pub ratio_ppm: u64,
     /// The machine's current time for the probe.
     pub probe_ns: u64,
+}
+
+/// A fault of this machine for which the lane has withheld a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    #[error(
+        "this machine cannot reproduce blocks that the network has accepted: it runs another \
+         executor than the network's, or its hardware is faulty"
+    )]
+    Unreproduced,
+    #[error("one block gave another result at each run: this machine's hardware may be faulty")]
+    Unrepeatable,
+    #[error(
+        "this machine finds a block invalid that most validators approve: its executor may differ \
+         from the network's"
+    )]
+    Contradicted,
+    #[error("this machine's ratio is outside 0.1 to 10")]
+    Ratio,
+    #[error("the executor kept returning errors: the log has them")]
+    Executor,
+}
+
+impl Fault {
+    pub const ALL: [Self; 5] =
+        [Self::Unreproduced, Self::Unrepeatable, Self::Contradicted, Self::Ratio, Self::Executor];
 }
 
 /// The figures as of the lane's latest turn.

@@ -1,6 +1,6 @@
 //! The lane's thread.
 
-use crate::{CpuShare, Executor, Lane, LaneFigures, LaneStats, Output, Schedule, Stopwatch};
+use crate::{CpuShare, Executor, Lane, LaneFigures, LaneStats, Output, Runner, Stopwatch};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
 use lattice_protocol::{Rules, ValidatorId};
@@ -30,11 +30,11 @@ pub fn spawn(
     share: CpuShare,
     outputs: Sender<Output>,
 ) -> io::Result<(impl Worker, Arc<LaneStats>)> {
-    spawn_schedule(me, move || Lane::new(Stopwatch::new(executor, share), rules), outputs)
+    spawn_runner(me, move || Lane::new(Stopwatch::new(executor, share), rules), outputs)
 }
 
 /// Like [`spawn`], for something that wraps a [`Lane`]. It is built on the lane's thread.
-pub fn spawn_schedule<S: Schedule>(
+pub fn spawn_runner<S: Runner>(
     me: ValidatorId,
     build: impl FnOnce() -> S + Send + 'static,
     outputs: Sender<Output>,
@@ -52,7 +52,7 @@ pub fn spawn_schedule<S: Schedule>(
     Ok((handle, stats))
 }
 
-fn drive(mut lane: impl Schedule, mailbox: &Mailbox, outputs: &Sender<Output>, stats: &LaneStats) {
+fn drive(mut lane: impl Runner, mailbox: &Mailbox, outputs: &Sender<Output>, stats: &LaneStats) {
     let mut idle = true;
     while let Some(news) = mailbox.take(idle) {
         if let Some(agenda) = news {

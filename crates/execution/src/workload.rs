@@ -1,6 +1,6 @@
 //! The built-in computation: a chain of integer steps, each of which needs the one before.
 
-use crate::{Executor, LocalError, stopwatch::lower_quartile, thread_cpu_time};
+use crate::{CHUNKS, Executor, LocalError, stopwatch::time_chunks};
 use lattice_protocol::{Block, Digest, HexBytes};
 use std::{hint::black_box, time::Duration};
 
@@ -82,13 +82,13 @@ pub struct Speed {
 impl Speed {
     /// Takes about 20 ms.
     pub fn measure() -> Self {
-        const UNITS: u64 = 500_000;
-        let mut times: [Duration; 16] = std::array::from_fn(|_| {
-            let before = thread_cpu_time();
-            black_box(Chain::default()).advance(UNITS);
-            thread_cpu_time() - before
-        });
-        Self { units_per_second: UNITS as f64 / lower_quartile(&mut times).as_secs_f64() }
+        Self::of(500_000, |units| black_box(Chain::default()).advance(units))
+    }
+
+    /// The speed of other `work`, which is called several times to do `units` each time.
+    pub fn of(units: u64, mut work: impl FnMut(u64)) -> Self {
+        let time = time_chunks(|| work(units));
+        Self { units_per_second: (CHUNKS as u64 * units) as f64 / time.as_secs_f64() }
     }
 
     /// The units that take this much CPU time here.

@@ -1,6 +1,6 @@
 //! The real [`Lane`] on a machine where a block takes as many microseconds as it has units.
 
-use lattice_execution::{Lane, LocalError, Meter, Output, Schedule, Slice, Worker};
+use lattice_execution::{Lane, LocalError, Meter, Output, Runner, Slice, Worker};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, DutyKind, Planner};
 use lattice_protocol::{Block, HexBytes, Rules, ValidatorId};
@@ -25,7 +25,7 @@ pub fn spawn(
 }
 
 async fn drive(
-    mut lane: impl Schedule,
+    mut lane: impl Runner,
     mut agendas: watch::Receiver<Agenda>,
     outputs: mpsc::Sender<Output>,
 ) -> Option<()> {
@@ -78,7 +78,12 @@ impl Meter for VirtualMeter {
     fn run(&mut self, (block, done): &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
         let time_us = budget_us.min(block.units - *done);
         *done += time_us;
-        let valid = (*done == block.units).then_some(block.result == RIGHT_RESULT);
-        Ok(Slice { time_us: time_us + self.noise_us, units_done: *done, valid, ..Slice::default() })
+        let result = (*done == block.units).then_some(RIGHT_RESULT);
+        Ok(Slice {
+            time_us: time_us + self.noise_us,
+            units_done: *done,
+            result,
+            ..Slice::default()
+        })
     }
 }

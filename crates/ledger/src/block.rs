@@ -24,7 +24,7 @@ pub struct OpenBlock {
     pub(crate) draw: Option<Draw>,
     /// The reference at its first draw. All its reports use this one, so that a move of the
     /// reference cannot set them apart.
-    pub(crate) reference_probe: Option<Log2>,
+    pub reference_probe: Option<Log2>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -36,6 +36,8 @@ pub struct Effects {
     /// Disputes that opened.
     pub opened: Vec<BlockRef>,
     pub verdicts: Vec<Verdict>,
+    /// The blocks among them that were accepted, with their reports.
+    pub accepted: Vec<Arc<OpenBlock>>,
     pub alarms: Vec<AlarmRecord>,
 }
 

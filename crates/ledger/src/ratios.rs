@@ -4,13 +4,14 @@ use crate::{AlarmKind, Effects, Ledger, OpenBlock, SECOND_US, suspicion::Suspici
 use lattice_protocol::{BlockRef, Evidence, Finding, Rules, ValidatorId};
 use lattice_rules::{
     Calibration, Log2,
-    calibration::{Profile, block_length, reference_step},
+    calibration::{Profile, block_length, is_same_hardware, reference_step},
 };
 use serde::{Deserialize, Serialize};
 
 /// After this, hellos from more than a third will do, since the faulty may never send theirs.
 const START_PATIENCE_US: u64 = 10 * SECOND_US;
-/// For this long a newcomer's hello sets the reference anew: the first to speak may be unusual.
+/// For this long the reference is set anew whenever a first probe comes or is refuted: the first
+/// to speak may be unusual, or lying.
 const WARM_UP_US: u64 = 300 * SECOND_US;
 const REVIEW_INTERVAL_US: u64 = 10 * SECOND_US;
 /// The alarm is raised at the first distance, and armed again at the second.
@@ -23,7 +24,13 @@ pub(crate) struct Ratios {
     /// `None` until the validator has given a probe.
     profiles: Vec<Option<Profile>>,
     suspicions: Vec<Suspicion>,
-    has_newcomers: bool,
+    /// `first_probes` has changed in this height.
+    has_news: bool,
+    /// Each validator's first probe, until it is refuted or the warm-up ends. Later probes would make
+    /// each new setting of the reference a jump to the latest upgrades.
+    first_probes: Vec<(ValidatorId, Log2)>,
+    /// The reference that the genesis has fixed.
+    pinned: Option<Log2>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,11 +41,23 @@ struct Reference {
     adrift: bool,
 }
 
+impl Reference {
+    fn is_warming_up(&self, now_us: u64) -> bool {
+        now_us < self.started_us + WARM_UP_US
+    }
+}
+
 impl Ratios {
     pub(crate) fn new(rules: &Rules) -> Self {
         let count = rules.validators.into();
-        let (profiles, suspicions) = (vec![None; count], vec![Suspicion::default(); count]);
-        Self { reference: None, profiles, suspicions, has_newcomers: false }
+        Self {
+            reference: None,
+            profiles: vec![None; count],
+            suspicions: vec![Suspicion::default(); count],
+            first_probes: Vec::new(),
+            has_news: false,
+            pinned: None,
+        }
     }
 
     pub(crate) fn reference(&self) -> Option<Log2> {
@@ -49,20 +68,116 @@ impl Ratios {
         Some(Calibration { reference: reference?, profile: self.profiles[usize::from(validator)]? })
     }
 
+    fn is_suspected(&self, validator: ValidatorId, now_us: u64) -> bool {
+        self.suspicions[usize::from(validator)].is_raised(now_us)
+    }
+
     pub(crate) fn note_probe(&mut self, validator: ValidatorId, probe_ns: u32, now_us: u64) {
         let (index, probe) = (usize::from(validator), Log2::of(probe_ns.into()));
-        self.has_newcomers |= self.profiles[index].is_none();
+        if self.profiles[index].is_none() {
+            self.first_probes.push((validator, probe));
+            self.has_news = true;
+        }
         if self.profiles[index].get_or_insert(Profile::new(probe)).note_probe(probe) {
             self.suspicions[index].strike(now_us);
         }
     }
 
-    fn probes(&self) -> Vec<Log2> {
-        self.profiles.iter().flatten().map(|profile| profile.probe).collect()
+    fn note_reading(&mut self, open: &OpenBlock, report: &Evidence, now_us: u64) {
+        let calibration = self.calibration(report.validator, open.reference_probe);
+        if Suspicion::is_implausible(open, report, calibration, now_us) {
+            self.suspicions[usize::from(report.validator)].strike(now_us);
+            self.refute_first_probe(report);
+        }
+        self.note_probe(report.validator, report.probe_ns, now_us);
+    }
+
+    /// C3 and C4. Each `time ÷ probe` measures the block in probes, whatever the hardware and
+    /// however its author scales time and probe together.
+    fn learn_trims(&mut self, rules: &Rules, accepted: &OpenBlock) {
+        let profiles = &mut self.profiles;
+        let measure = |report: &Evidence| {
+            let (index, probe) = (usize::from(report.validator), Log2::of(report.probe_ns.into()));
+            profiles[index]?.trim_at(probe).map(|_| (index, Log2::of(report.time_us) - probe))
+        };
+        let finished = accepted.evidence.iter().filter(|report| report.finding == Finding::Valid);
+        let lengths: Vec<(usize, Log2)> = finished.filter_map(measure).collect();
+        let agreed = block_length(lengths.iter().map(|&(_, length)| length).collect());
+        let Some((agreed, reference)) = agreed.zip(accepted.reference_probe) else { return };
+        if agreed + reference < Log2::of(rules.floor_us) {
+            return;
+        }
+        for (index, length) in lengths {
+            profiles[index].iter_mut().for_each(|profile| profile.learn(length - agreed));
+        }
+    }
+
+    /// C5. One implausible report is enough here, since each second with a false reference rejects
+    /// good blocks. A lie about another probe says nothing of the first.
+    fn refute_first_probe(&mut self, report: &Evidence) {
+        let (count, probe) = (self.first_probes.len(), Log2::of(report.probe_ns.into()));
+        self.first_probes
+            .retain(|&(id, first)| id != report.validator || !is_same_hardware(first, probe));
+        self.has_news |= self.first_probes.len() < count;
+    }
+
+    /// The usual probes of those who are not suspects.
+    fn trusted_probes(&self, now_us: u64) -> Vec<Log2> {
+        let trusted = (0..).zip(&self.profiles).filter(|&(id, _)| !self.is_suspected(id, now_us));
+        trusted.filter_map(|(_, profile)| profile.map(|profile| profile.probe)).collect()
+    }
+
+    /// C5: whether the network has started now.
+    fn try_to_start(&mut self, rules: &Rules, now_us: u64) -> bool {
+        let (greeted, quorum) = (self.first_probes.len(), rules.quorum());
+        let faulty_max = usize::from(rules.validators) - quorum;
+        if greeted >= quorum || (greeted > faulty_max && now_us >= START_PATIENCE_US) {
+            let start =
+                |probe| Reference { probe, started_us: now_us, reviewed_us: now_us, adrift: false };
+            self.reference = self.pinned.or(self.first_median()).map(start);
+        }
+        self.has_news = false;
+        self.reference.is_some()
+    }
+
+    fn first_median(&self) -> Option<Log2> {
+        Log2::median(self.first_probes.iter().map(|&(_, probe)| probe).collect())
+    }
+
+    /// C5: whether the reference has just come adrift.
+    fn review_reference(&mut self, now_us: u64) -> bool {
+        let Some(mut reference) = self.reference else { return false };
+        if !reference.is_warming_up(now_us) {
+            self.first_probes.clear();
+        }
+        let resets = std::mem::take(&mut self.has_news) && reference.is_warming_up(now_us);
+        let elapsed_us = now_us - reference.reviewed_us;
+        if !resets && elapsed_us < REVIEW_INTERVAL_US {
+            return false;
+        }
+        let probes = self.trusted_probes(now_us);
+        let median = Log2::median(probes.clone()).unwrap_or(reference.probe);
+        let followed =
+            reference.probe + reference_step(reference.probe, median, &probes, elapsed_us);
+        let reset = resets.then(|| self.first_median()).flatten();
+        reference.probe = self.pinned.or(reset).unwrap_or(followed);
+        reference.reviewed_us = now_us;
+
+        let was_adrift = reference.adrift;
+        let limit = if was_adrift { ADRIFT.1 } else { ADRIFT.0 };
+        reference.adrift = median.distance(reference.probe) > limit;
+        self.reference = Some(reference);
+        reference.adrift && !was_adrift
     }
 }
 
 impl Ledger {
+    /// For a new ledger: fixes the reference for good, if the genesis gives one.
+    pub fn with_reference(mut self, probe_ns: Option<u32>) -> Self {
+        self.ratios.pinned = probe_ns.map(|probe_ns| Log2::of(probe_ns.into()));
+        self
+    }
+
     /// The probe time that stands for a ratio of 1. `None` until the network has started.
     pub fn reference_probe_ns(&self) -> Option<u64> {
         self.ratios.reference().map(|reference| reference.scale(1))
@@ -84,76 +199,29 @@ impl Ledger {
         Some(ratio_ppm.try_into().unwrap_or(u32::MAX))
     }
 
-    /// C6. This is for operators to look into, and has no effect on the validator.
+    /// C6. A suspect loses its say in the reference, and nothing else.
     pub fn is_suspected_co_scaler(&self, validator: ValidatorId) -> bool {
-        self.ratios.suspicions[usize::from(validator)].is_raised(self.now_us)
+        self.ratios.is_suspected(validator, self.now_us)
     }
 
     pub(crate) fn note_reading(&mut self, block: &BlockRef, report: &Evidence) {
-        let open = &self.open[&(block.shard, block.slot)];
-        let calibration = self.calibration_for(open, report.validator);
-        if Suspicion::is_implausible(open, report, calibration, self.now_us) {
-            self.ratios.suspicions[usize::from(report.validator)].strike(self.now_us);
-        }
-        self.ratios.note_probe(report.validator, report.probe_ns, self.now_us);
+        self.ratios.note_reading(&self.open[&(block.shard, block.slot)], report, self.now_us);
     }
 
-    /// C3 and C4. Each `time ÷ probe` measures the block in probes, whatever the hardware and
-    /// however its author scales time and probe together.
     pub(crate) fn learn_trims(&mut self, accepted: &OpenBlock) {
-        // Colluders would hold too many seats.
-        if 6 * self.roster.absent_count() > usize::from(self.rules.validators) {
-            return;
-        }
-        let profiles = &mut self.ratios.profiles;
-        let measure = |report: &Evidence| {
-            let (index, probe) = (usize::from(report.validator), Log2::of(report.probe_ns.into()));
-            profiles[index]?.trim_at(probe).map(|_| (index, Log2::of(report.time_us) - probe))
-        };
-        let finished = accepted.evidence.iter().filter(|report| report.finding == Finding::Valid);
-        let lengths: Vec<(usize, Log2)> = finished.filter_map(measure).collect();
-        let agreed = block_length(lengths.iter().map(|&(_, length)| length).collect());
-        let Some((agreed, reference)) = agreed.zip(accepted.reference_probe) else { return };
-        if agreed + reference < Log2::of(self.rules.floor_us) {
-            return;
-        }
-        for (index, length) in lengths {
-            profiles[index].iter_mut().for_each(|profile| profile.learn(length - agreed));
+        // With more absent, colluders would hold too many seats.
+        if 6 * self.roster.absent_count() <= usize::from(self.rules.validators) {
+            self.ratios.learn_trims(&self.rules, accepted);
         }
     }
 
-    /// C5
     pub(crate) fn advance_reference(&mut self, effects: &mut Effects) {
-        let has_newcomers = std::mem::take(&mut self.ratios.has_newcomers);
-        let Some(mut reference) = self.ratios.reference else { return self.try_to_start() };
-        let elapsed_us = self.now_us - reference.reviewed_us;
-        let resets = has_newcomers && self.now_us < reference.started_us + WARM_UP_US;
-        if !resets && elapsed_us < REVIEW_INTERVAL_US {
-            return;
-        }
-        let probes = self.ratios.probes();
-        let median = Log2::median(probes.clone()).unwrap_or(reference.probe);
-        let step = reference_step(reference.probe, median, &probes, elapsed_us);
-        reference.probe = if resets { median } else { reference.probe + step };
-        reference.reviewed_us = self.now_us;
-
-        let was_adrift = reference.adrift;
-        let limit = if was_adrift { ADRIFT.1 } else { ADRIFT.0 };
-        reference.adrift = median.distance(reference.probe) > limit;
-        if reference.adrift && !was_adrift {
+        if self.ratios.reference.is_none() {
+            if self.ratios.try_to_start(&self.rules, self.now_us) {
+                self.roster.mark_strangers_absent(self.now_us);
+            }
+        } else if self.ratios.review_reference(self.now_us) {
             self.raise(AlarmKind::ReferenceAdrift, None, effects);
-        }
-        self.ratios.reference = Some(reference);
-    }
-
-    fn try_to_start(&mut self) {
-        let (probes, quorum, now_us) = (self.ratios.probes(), self.rules.quorum(), self.now_us);
-        let faulty_max = usize::from(self.rules.validators) - quorum;
-        if probes.len() >= quorum || (probes.len() > faulty_max && now_us >= START_PATIENCE_US) {
-            let start =
-                |probe| Reference { probe, started_us: now_us, reviewed_us: now_us, adrift: false };
-            self.ratios.reference = Log2::median(probes).map(start);
-            self.roster.mark_strangers_absent(now_us);
         }
     }
 }

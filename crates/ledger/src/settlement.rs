@@ -62,7 +62,7 @@ impl Ledger {
 
     fn record(
         &mut self,
-        open: &OpenBlock,
+        open: &Arc<OpenBlock>,
         judgement: Judgement,
         penalties: Vec<Penalty>,
         effects: &mut Effects,
@@ -70,6 +70,7 @@ impl Ledger {
         let Judgement { decision, slashed, alarm, .. } = judgement;
         if decision == Decision::Accept {
             self.learn_trims(open);
+            effects.accepted.push(open.clone());
             // V3: only an accepted block shows that a seat could have been answered.
             // A backer's duty ends with the backing, so it had only until checkers were drawn.
             let backed_us = open.checkers.first().map_or(self.now_us, |seat| seat.drawn_us);

@@ -1,5 +1,5 @@
 //! Signs that a validator scales its time and ratio together (C6). Such a lie leaves its estimate
-//! true and can look like new hardware, so it is shown to operators and never punished.
+//! true and can look like new hardware, so it costs only its say in the reference, never stake.
 
 use crate::{OpenBlock, SECOND_US};
 use lattice_protocol::Evidence;

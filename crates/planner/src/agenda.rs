@@ -1,9 +1,10 @@
 //! What a validator should execute, how deep, and in what order.
 
-use crate::{Planner, demand::Depth, head_start};
+use crate::{Anchors, Peers, Planner, demand::Depth, head_start};
 use lattice_ledger::{Ledger, OpenBlock, Phase};
 use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
 use lattice_rules::Calibration;
+use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Agenda {
@@ -11,6 +12,9 @@ pub struct Agenda {
     pub duties: Vec<Duty>,
     /// The ledger awaits a hello from this validator.
     pub hello_due: bool,
+    /// The log time. It and the anchors come only with duties, so that an idle lane is not woken.
+    pub now_us: u64,
+    pub anchors: Option<Arc<Anchors>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +30,9 @@ pub struct Duty {
     /// Among duties with the same priority, the lower goes first.
     pub rank: u64,
     pub calibration: Calibration,
+    /// The log time at which the block was logged.
+    pub logged_us: u64,
+    pub peers: Peers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +87,9 @@ impl Planner {
         let duties = ledger.open_blocks().filter_map(|open| self.duty(ledger, open, me));
         let mut duties: Vec<Duty> = duties.collect();
         duties.sort_by_key(|duty| (duty.priority, duty.rank));
-        Agenda { duties, hello_due: ledger.awaits_hello(me) }
+        let anchors = (!duties.is_empty()).then(|| self.anchors.clone());
+        let now_us = if duties.is_empty() { 0 } else { ledger.now_us() };
+        Agenda { duties, hello_due: ledger.awaits_hello(me), now_us, anchors }
     }
 
     fn duty(&self, ledger: &Ledger, open: &OpenBlock, me: ValidatorId) -> Option<Duty> {
@@ -121,6 +130,8 @@ impl Planner {
             reach_us,
             rank,
             calibration: ledger.calibration_for(open, me)?,
+            logged_us: open.logged_us,
+            peers: self.peers.get(reference).copied().unwrap_or_default(),
         })
     }
 }

@@ -6,21 +6,26 @@
 //! only time, so [`Settings`] can change from one release to the next without a new protocol.
 
 mod agenda;
+mod anchors;
 mod crews;
 mod demand;
 mod forecast;
 mod head_start;
 mod pace;
+mod peers;
 mod pool;
 mod settings;
 
 pub use agenda::{Agenda, Duty, DutyKind, Priority};
+pub use anchors::{Anchor, Anchors};
+pub use peers::Peers;
 pub use pool::{Pool, Selection};
 pub use settings::{Fraction, Settings};
 
 use crews::Crews;
 use lattice_ledger::{Effects, Ledger};
 use lattice_protocol::BlockRef;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Call [`Planner::follow`] after each height. A new planner may start at any height.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,6 +34,8 @@ pub struct Planner {
     crews: Crews,
     /// The blocks that idle lanes start on before they are disputed.
     head_starts: Vec<BlockRef>,
+    anchors: Arc<Anchors>,
+    peers: BTreeMap<BlockRef, Peers>,
 }
 
 impl Planner {
@@ -39,6 +46,8 @@ impl Planner {
     /// Plans anew for `ledger`, whose last height had these `effects`.
     pub fn follow(&mut self, ledger: &Ledger, effects: &Effects) {
         self.crews.follow(&self.settings, ledger, effects);
+        anchors::follow(&mut self.anchors, ledger.rules(), effects);
+        self.peers = peers::follow(&self.peers, ledger);
         self.head_starts = head_start::blocks(&self.settings, ledger);
     }
 }

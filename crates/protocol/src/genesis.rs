@@ -25,6 +25,10 @@ pub struct Genesis {
     /// Whether the secrets behind these keys are derived from a scenario's seed, and so public.
     pub testnet: bool,
     pub rules: Rules,
+    /// The probe time of the machine by which all the rules' times are meant. Without it the
+    /// ledger takes the median of what the validators claim.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference_probe_ns: Option<u32>,
     pub validators: Vec<Member>,
     /// Each shard's producer's Ed25519 key.
     #[schema(value_type = Vec<String>)]
@@ -37,6 +41,8 @@ pub enum GenesisError {
     Version(u16),
     #[error("bad rules")]
     Rules(#[from] RulesError),
+    #[error("reference_probe_ns must be above zero, and needs protocol version 2")]
+    Reference,
     #[error("the rules say {stated} {what}, but {listed} are listed")]
     Count { what: &'static str, stated: u16, listed: usize },
     #[error("the key of {0} {1} is not a valid public key")]
@@ -61,6 +67,7 @@ impl Genesis {
             version: PROTOCOL_VERSION,
             name: format!("test-{seed}"),
             testnet: true,
+            reference_probe_ns: None,
             validators: (0..rules.validators).map(member).collect(),
             producers: (0..rules.shards).map(producer).collect(),
             rules,
@@ -71,11 +78,13 @@ impl Genesis {
     pub fn id(&self) -> Digest {
         let keys = self.validators.iter().flat_map(|member| member.identity.keys());
         let keys: Vec<u8> = keys.chain(self.producers.iter().flat_map(|key| key.0)).collect();
+        let pinned = self.reference_probe_ns.map(u32::to_be_bytes);
         Digest::of(&[
-            b"lattice-genesis",
+            if pinned.is_some() { b"lattice-pinned-genesis" } else { b"lattice-genesis" },
             &self.version.to_be_bytes(),
             &[self.testnet.into()],
             &self.rules.to_bytes(),
+            pinned.as_ref().map_or(&[], |probe_ns| probe_ns),
             &keys,
             self.name.as_bytes(),
         ])
@@ -99,6 +108,9 @@ impl Genesis {
             1 => self.rules.validate_v1()?,
             PROTOCOL_VERSION => self.rules.validate()?,
             unknown => return Err(GenesisError::Version(unknown)),
+        }
+        if self.reference_probe_ns.is_some_and(|probe_ns| probe_ns == 0 || self.version == 1) {
+            return Err(GenesisError::Reference);
         }
         for (what, stated, listed) in [
             ("validators", self.rules.validators, self.validators.len()),

@@ -17,6 +17,16 @@ const SETTLED_DIVISOR: u8 = 20;
 /// The median of fewer reports is too much any one of them.
 const REPORTS_MIN: usize = 3;
 
+/// A ratio as a report gives it, or `None` if the ledger would refuse it.
+pub fn ratio_ppm(ratio: Log2) -> Option<u32> {
+    u32::try_from(ratio.scale(1_000_000)).ok().filter(|ppm| RATIO_RANGE_PPM.contains(ppm))
+}
+
+/// C2: whether two probes can come from one machine.
+pub fn is_same_hardware(probe: Log2, other: Log2) -> bool {
+    probe.distance(other) <= HARDWARE_STEP
+}
+
 /// What a validator needs from the ledger to work out its ratio for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Calibration {
@@ -28,8 +38,7 @@ pub struct Calibration {
 impl Calibration {
     /// C1: the ratio to report beside this probe reading, or `None` if the ledger would refuse it.
     pub fn ratio_ppm(&self, probe_ns: u32) -> Option<u32> {
-        let ratio_ppm = self.ratio(Log2::of(probe_ns.into())).scale(1_000_000);
-        u32::try_from(ratio_ppm).ok().filter(|ratio_ppm| RATIO_RANGE_PPM.contains(ratio_ppm))
+        ratio_ppm(self.ratio(Log2::of(probe_ns.into())))
     }
 
     pub fn ratio(&self, probe: Log2) -> Log2 {
@@ -57,7 +66,7 @@ impl Profile {
 
     /// C2: a trim holds only for the hardware that it was learned on.
     pub fn trim_at(&self, probe: Log2) -> Option<Log2> {
-        (probe.distance(self.probe) <= HARDWARE_STEP).then_some(self.trim)
+        is_same_hardware(self.probe, probe).then_some(self.trim)
     }
 
     /// C2: starts afresh at the second unusual probe in a row, and says whether it has.

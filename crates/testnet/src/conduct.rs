@@ -8,13 +8,13 @@ mod objections;
 pub use objections::Objections;
 
 use crate::{
-    machine::{Clock, Hardware, Machine},
+    machine::{Clock, Hardware, Load, Machine},
     plan::{Plan, marked},
-    scenario::{Event, Kind},
+    scenario::{Event, Kind, WorkloadName},
 };
 use lattice_execution::{
-    CpuShare, Lane, LaneFigures, LaneStats, Meter, Output, Schedule, Stopwatch, Turn, Worker,
-    spawn_schedule,
+    CpuShare, Lane, LaneFigures, LaneStats, Maze, Meter, Output, Runner, Stopwatch, Turn, Worker,
+    Workload, spawn_runner,
 };
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Duty, DutyKind, Planner};
@@ -30,11 +30,25 @@ pub fn spawn(
     clock: impl Clock,
     outputs: Sender<Output>,
 ) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+    match plan.scenario.traffic.workload {
+        WorkloadName::Chain => spawn_on::<Workload>(plan, me, share, clock, outputs),
+        WorkloadName::Memory => spawn_on::<Maze>(plan, me, share, clock, outputs),
+    }
+}
+
+fn spawn_on<L: Load>(
+    plan: Arc<Plan>,
+    me: ValidatorId,
+    share: CpuShare,
+    clock: impl Clock,
+    outputs: Sender<Output>,
+) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
     let objections = Objections::new(plan.clone(), Some(me));
-    let meter = Stopwatch::new(Machine::new(Hardware::new(&plan, me, clock.clone())), share);
+    let machine = Machine::<L, _>::new(Hardware::new(&plan, me, clock.clone()));
+    let meter = Stopwatch::new(machine, share);
     let shared = objections.clone();
     let conduct = move || Conduct::new(plan, me, meter, clock, shared);
-    let (lane, stats) = spawn_schedule(me, conduct, outputs)?;
+    let (lane, stats) = spawn_runner(me, conduct, outputs)?;
     Ok((Box::new(Plotter { objections, lane }), stats))
 }
 
@@ -158,7 +172,7 @@ pub fn false_version(reading: Reading, rules: &Rules) -> Reading {
     Reading { finding, time_us: estimate_us * u64::from(reading.ratio_ppm) / 1_000_000, ..reading }
 }
 
-impl<M: Meter, C: Clock> Schedule for Conduct<M, C> {
+impl<M: Meter, C: Clock> Runner for Conduct<M, C> {
     fn observe(&mut self, mut agenda: Agenda) {
         let earlier = std::mem::take(&mut self.forgeries);
         agenda.duties.retain(|duty| {

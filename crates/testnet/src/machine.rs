@@ -1,10 +1,12 @@
-//! A test validator's hardware: the built-in workload, slowed by burning more real CPU.
+//! A test validator's hardware: a workload, slowed by burning more real CPU.
 
 mod hardware;
+mod load;
 
-pub use hardware::Hardware;
+pub use hardware::{Corruption, Hardware};
+pub use load::Load;
 
-use lattice_execution::{CHUNKS, Chain, CpuShare, Executor, LocalError, Speed, Workload};
+use lattice_execution::{CHUNKS, Executor, LocalError};
 use lattice_protocol::{Block, HexBytes};
 use std::time::Duration;
 
@@ -17,47 +19,52 @@ pub trait Clock: Fn() -> Duration + Clone + Send + 'static {}
 
 impl<T: Fn() -> Duration + Clone + Send + 'static> Clock for T {}
 
-/// The units of a block that takes `work` on the median test machine.
-pub fn units(speed: Speed, work: Duration, share: CpuShare) -> u64 {
-    speed.units(share.cpu_time(work) / MEDIAN_STEPS)
-}
-
-pub struct Machine<C> {
+pub struct Machine<L: Load, C> {
+    load: L,
     hardware: Hardware<C>,
     /// Takes the extra steps.
-    ballast: Chain,
+    ballast: L::Run,
     probe_calls: usize,
     probe_slowness: f64,
 }
 
-pub struct Run {
-    chain: Chain,
+pub struct Run<R> {
+    run: R,
     bias: f64,
+    corruption: Corruption,
 }
 
-impl<C: Clock> Machine<C> {
+impl<L: Load, C: Clock> Machine<L, C> {
     pub fn new(hardware: Hardware<C>) -> Self {
-        Self { hardware, ballast: Chain::default(), probe_calls: 0, probe_slowness: 1.0 }
+        let (load, ballast) = Default::default();
+        Self { load, hardware, ballast, probe_calls: 0, probe_slowness: 1.0 }
     }
 }
 
-impl<C: Clock> Executor for Machine<C> {
-    type Run = Run;
-    const EVEN_UNITS: bool = true;
+impl<L: Load, C: Clock> Executor for Machine<L, C> {
+    type Run = Run<L::Run>;
+    const EVEN_UNITS: bool = L::EVEN_UNITS;
 
-    fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
-        Ok(Run { chain: Workload.begin(block)?, bias: self.hardware.draw_run_bias(block.shard) })
+    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
+        let (run, bias) = (self.load.begin(block)?, self.hardware.draw_run_bias(block.shard));
+        Ok(Run { run, bias, corruption: self.hardware.draw_corruption() })
     }
 
-    fn advance(&mut self, run: &mut Run, units: u64) -> Result<(), LocalError> {
-        let steps_per_unit = f64::from(MEDIAN_STEPS) * self.hardware.slowness() * run.bias;
-        run.chain.advance(units);
-        self.ballast.advance((units as f64 * (steps_per_unit - 1.0)) as u64);
+    fn advance(&mut self, run: &mut Self::Run, units: u64) -> Result<(), LocalError> {
+        let multiplier = f64::from(MEDIAN_STEPS) * self.hardware.slowness() * run.bias;
+        let fuel_before = self.fuel(run);
+        self.load.advance(&mut run.run, units)?;
+        let steps = self.fuel(run).zip(fuel_before).map_or(units, |(after, before)| after - before);
+        L::take_steps(&mut self.ballast, (steps as f64 * (multiplier - 1.0)) as u64);
         Ok(())
     }
 
-    fn result(&mut self, run: &Run) -> HexBytes<32> {
-        Workload.result(&run.chain)
+    fn fuel(&self, run: &Self::Run) -> Option<u64> {
+        self.load.fuel(&run.run)
+    }
+
+    fn result(&mut self, run: &Self::Run) -> HexBytes<32> {
+        run.corruption.of(self.load.result(&run.run))
     }
 
     fn probe(&mut self) {
@@ -66,29 +73,38 @@ impl<C: Clock> Executor for Machine<C> {
             self.probe_slowness = self.hardware.draw_probe_slowness();
         }
         self.probe_calls += 1;
-        self.ballast.advance((Workload::PROBE_UNITS as f64 * self.probe_slowness) as u64);
+        L::take_steps(&mut self.ballast, (L::PROBE_STEPS as f64 * self.probe_slowness) as u64);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{plan::Plan, scenario::Scenario};
-    use lattice_execution::result_of;
+    use crate::{
+        plan::Plan,
+        scenario::{Scenario, WorkloadName},
+    };
+    use lattice_execution::{Maze, Workload};
 
-    #[test]
-    fn every_machine_gives_the_same_result() {
+    fn every_machine_gives_the_result_of<L: Load>(workload: WorkloadName) {
         let text = "[network]\nvalidators = 40\nshards = 2\ncheckers = 8";
         let plan = Plan::new(Scenario::parse(text).unwrap());
         let salt = HexBytes([3; 32]);
-        let block = Block { shard: 1, slot: 0, units: 500, salt, result: result_of(500, &salt) };
+        let block = Block { shard: 1, slot: 0, units: 500, salt, result: salt };
         for validator in 0..40 {
-            let mut machine = Machine::new(Hardware::new(&plan, validator, || Duration::ZERO));
+            let hardware = Hardware::new(&plan, validator, || Duration::ZERO);
+            let mut machine = Machine::<L, _>::new(hardware);
             let mut run = machine.begin(&block).unwrap();
             machine.advance(&mut run, 200).unwrap();
             machine.probe();
             machine.advance(&mut run, 300).unwrap();
-            assert_eq!(machine.result(&run), block.result);
+            assert_eq!(machine.result(&run), workload.result(&block));
         }
+    }
+
+    #[test]
+    fn every_machine_gives_the_same_result() {
+        every_machine_gives_the_result_of::<Workload>(WorkloadName::Chain);
+        every_machine_gives_the_result_of::<Maze>(WorkloadName::Memory);
     }
 }

@@ -108,6 +108,11 @@ pub struct Usage {
     pub executions: u64,
     pub repeated: u64,
     pub withheld: u64,
+    /// Lane time, and the part of it that went to checks.
+    #[serde(default)]
+    pub busy_us: u64,
+    #[serde(default)]
+    pub check_us: u64,
     /// All threads.
     pub cpu_us: u64,
     pub lane_cpu_us: u64,

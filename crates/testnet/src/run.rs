@@ -165,6 +165,7 @@ impl Site {
         self.folders.reset()?;
         let (seed, rules) = (self.plan.scenario.seed, self.plan.rules().clone());
         let genesis = Genesis::for_test(seed, rules, |validator| self.layout.address(validator));
+        let genesis = Genesis { reference_probe_ns: session.reference_probe_ns, ..genesis };
         files::write_scenario(&self.folders.out, &self.plan.scenario)?;
         files::write_json(&self.folders.out.join(files::GENESIS), &genesis)?;
         if self.layout.is_spread() {
@@ -185,7 +186,10 @@ impl Site {
     async fn lead(&self, share: CpuShare, announcer: &Announcer) -> Result<Ending> {
         let session = match self.interrupted_session() {
             Some(session) => session,
-            None => self.begin(Session::new(self.layout.digest(&self.plan.scenario), share))?,
+            None => {
+                let scenario = &self.plan.scenario;
+                self.begin(Session::new(self.layout.digest(scenario), share, scenario))?
+            }
         };
         let (clock, validators) = (self.clock(), self.plan.rules().validators);
         announcer.announce(session, clock.clone());

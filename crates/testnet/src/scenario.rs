@@ -34,6 +34,9 @@ pub struct Scenario {
     /// How often each shard makes a block.
     pub slot: Duration,
     pub rules: Rules,
+    /// Whether the genesis fixes the reference at the median machine's probe.
+    #[serde(default)]
+    pub pin_reference: bool,
     pub hardware: Hardware,
     pub traffic: Traffic,
     pub groups: BTreeMap<String, Group>,
@@ -82,11 +85,21 @@ pub struct Traffic {
     /// Zipf exponent of the shards' shares of heavy and bad blocks.
     #[serde(deserialize_with = "values::skew")]
     pub skew: f64,
+    pub workload: WorkloadName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WorkloadName {
+    /// The one that `lattice node` runs.
+    Chain,
+    /// Bound by memory, with uneven units.
+    Memory,
 }
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { work: Duration::from_millis(300), skew: 1.1 }
+        Self { work: Duration::from_millis(300), skew: 1.1, workload: WorkloadName::Chain }
     }
 }
 
@@ -165,6 +178,11 @@ pub enum Kind {
     HardwareChange {
         factor: f64,
     },
+    BitFlips {
+        /// Of executions.
+        share: f64,
+    },
+    WrongExecutor,
     Crash {
         disk: Disk,
     },
@@ -212,6 +230,8 @@ impl Kind {
             | Self::Censor => true,
             Self::Misreport { factor } | Self::CoScale { factor } => factor != 1.0,
             Self::HardwareChange { .. }
+            | Self::BitFlips { .. }
+            | Self::WrongExecutor
             | Self::Crash { .. }
             | Self::Pause
             | Self::Partition { .. }
@@ -235,6 +255,8 @@ impl Kind {
             Self::DoubleSign => "double-sign",
             Self::Censor => "censor",
             Self::HardwareChange { .. } => "hardware-change",
+            Self::BitFlips { .. } => "bit-flips",
+            Self::WrongExecutor => "wrong-executor",
             Self::Crash { .. } => "crash",
             Self::Pause => "pause",
             Self::Partition { .. } => "partition",

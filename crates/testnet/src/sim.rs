@@ -84,7 +84,7 @@ pub fn simulate_with(
         && (client.awaits_verdicts() || since_start(now_us) < plan.scenario.duration)
     {
         while let Some(block) = unsent.next_if(|block| START_US + micros(block.due) <= now_us) {
-            let entry = Entry::Block(unsigned(machine::block(block)));
+            let entry = Entry::Block(unsigned(machine::block(block, &plan.scenario)));
             log.send(START_US + micros(block.due), entry, Condition::default());
         }
         let conditions = conditions(&plan, since_start(now_us));

@@ -14,7 +14,7 @@ use crate::{
     plan::Truth,
     records::{Records, Usage},
 };
-use figures::{closest_honest_report, estimate_shift, round, seconds_estimated};
+use figures::{closest_honest_report, estimate_bias, estimate_shift, round, seconds_estimated};
 use lattice_protocol::Alarm;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -74,9 +74,15 @@ pub struct Summary {
     /// The seconds of the scenario that `estimate_shift` covers. It cannot show a shift in the rest.
     #[serde(default)]
     pub estimate_shift_over_s: f64,
+    /// Like `estimate_shift`, but against the true median machine and not the run's first value.
+    #[serde(default)]
+    pub estimate_bias: Option<f64>,
     pub executions: u64,
     pub executions_repeated: u64,
     pub executions_withheld: u64,
+    /// The percentage of the lanes' busy time that went to checking readings.
+    #[serde(default)]
+    pub check_percent: f64,
 
     /// These are null for a simulation.
     pub cpu_share: Option<f64>,
@@ -192,9 +198,14 @@ impl Summary {
             closest_honest_report: closest_honest_report(records),
             estimate_shift: estimate_shift(&measured.estimates),
             estimate_shift_over_s: seconds_estimated(&measured.estimates, duration_s),
+            estimate_bias: estimate_bias(&measured.estimates),
             executions: total(|usage| usage.executions),
             executions_repeated: total(|usage| usage.repeated),
             executions_withheld: total(|usage| usage.withheld),
+            check_percent: round(
+                100.0 * total(|usage| usage.check_us) as f64
+                    / total(|usage| usage.busy_us).max(1) as f64,
+            ),
             cpu_share: measured.cpu_share,
             protocol_cpu_cores: cores(protocol_us),
             lane_cpu_cores: cores(|usage| usage.lane_cpu_us),

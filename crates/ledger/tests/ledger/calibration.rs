@@ -95,7 +95,7 @@ fn late_hellos_correct_the_reference_but_not_under_an_open_block() {
     let before = net.agenda(checker);
     net.greet([4, 5]);
     assert_near(reference(&net), 1.0);
-    assert_eq!(net.agenda(checker), before);
+    assert_eq!(net.agenda(checker).duties, before.duties);
     assert_near(before.duties[0].calibration.reference.scale(1) as f64, 2e6);
 }
 

@@ -60,7 +60,9 @@ impl State {
         };
         let ledger = match version {
             1 => Hashed::V1(LedgerV1::new(rules)),
-            _ => Hashed::Current(Ledger::new(rules)),
+            _ => Hashed::Current(
+                Ledger::new(rules).with_reference(committee.genesis().reference_probe_ns),
+            ),
         };
         Self::at(header, ledger, verdicts, now)
     }

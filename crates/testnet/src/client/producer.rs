@@ -57,13 +57,12 @@ impl Observer {
             if locked(&self.sightings).has_seen(shard, slot) {
                 continue;
             }
-            let (units, salt) = (work.as_secs_f64() * units_per_s as f64, planned.salt(scenario));
-            let units = units as u64;
-            let result = match truth {
-                Truth::Good | Truth::Slow => lattice_execution::result_of(units, &salt),
-                Truth::Invalid => salt,
-            };
-            let block = Block { shard, slot, units, salt, result };
+            let (workload, salt) = (scenario.traffic.workload, planned.salt(scenario));
+            let units = workload.units_for((work.as_secs_f64() * units_per_s as f64) as u64, &salt);
+            let mut block = Block { shard, slot, units, salt, result: salt };
+            if truth != Truth::Invalid {
+                block.result = workload.result(&block);
+            }
             if made.blocking_send((due, secrets[usize::from(shard)].sign(&network, block))).is_err()
             {
                 return;

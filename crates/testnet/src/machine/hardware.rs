@@ -2,8 +2,11 @@
 //! calibration code can see it.
 
 use super::Clock;
-use crate::plan::Plan;
-use lattice_protocol::ValidatorId;
+use crate::{
+    plan::Plan,
+    scenario::{Event, Kind},
+};
+use lattice_protocol::{Digest, HexBytes, ValidatorId};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
@@ -27,6 +30,19 @@ pub struct Hardware<C> {
     drift: Noise,
     drifted_until: Duration,
     jitter: Noise,
+    /// Its events that spoil results, and the lots for them.
+    defects: Vec<Event>,
+    defect_rng: ChaCha8Rng,
+}
+
+/// What a fault does to one run's result.
+#[derive(Clone, Copy)]
+pub struct Corruption(Option<u64>);
+
+impl Corruption {
+    pub fn of(self, result: HexBytes<32>) -> HexBytes<32> {
+        self.0.map_or(result, |error| Digest::of(&[&result.0, &error.to_be_bytes()]))
+    }
 }
 
 struct Change {
@@ -66,6 +82,11 @@ impl<C: Clock> Hardware<C> {
             drift: noise("drift", drift_log_sd),
             drifted_until: DRIFT_STEP,
             jitter: noise("jitter", scenario.hardware.jitter),
+            defects: (plan.events_of(validator))
+                .filter(|event| matches!(event.kind, Kind::BitFlips { .. } | Kind::WrongExecutor))
+                .cloned()
+                .collect(),
+            defect_rng: scenario.rng("defects", validator.into()),
         }
     }
 
@@ -86,6 +107,16 @@ impl<C: Clock> Hardware<C> {
     /// What multiplies the slowness throughout one execution on this shard.
     pub fn draw_run_bias(&mut self, shard: u16) -> f64 {
         self.affinity[usize::from(shard)] * self.jitter.draw()
+    }
+
+    /// A wrong executor errs in the same way each time, and a flipped bit in a new way.
+    pub fn draw_corruption(&mut self) -> Corruption {
+        let rng = &mut self.defect_rng;
+        let mut defects = self.defects.iter().filter(|event| event.covers((self.clock)()));
+        Corruption(defects.find_map(|event| match event.kind {
+            Kind::BitFlips { share } => rng.random_bool(share).then(|| rng.random()),
+            _ => Some(0),
+        }))
     }
 
     pub fn draw_probe_slowness(&mut self) -> f64 {

@@ -1,11 +1,11 @@
 //! What tells one run from the next, and lets a restarted supervisor rejoin its own.
 
-use crate::{machine, records::files};
+use crate::{records::files, scenario::Scenario};
 use anyhow::Result;
-use lattice_execution::{CpuShare, Speed};
+use lattice_execution::CpuShare;
 use lattice_protocol::Digest;
 use serde::{Deserialize, Serialize};
-use std::{fs, path::Path, time::Duration};
+use std::{fs, path::Path};
 
 /// The first host decides these for all.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,8 +14,10 @@ pub struct Session {
     /// Of the scenario and the hosts.
     pub setup: Digest,
     pub cpu_share: f64,
-    /// The units in a second of work on the median machine.
+    /// The steps in a second of work on the median machine.
     pub units_per_s: u64,
+    /// For the genesis, if the scenario pins the reference.
+    pub reference_probe_ns: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,9 +32,15 @@ fn boot() -> std::io::Result<String> {
 }
 
 impl Session {
-    pub fn new(setup: Digest, share: CpuShare) -> Self {
-        let units_per_s = machine::units(Speed::measure(), Duration::from_secs(1), share);
-        Self { id: rand::random(), setup, cpu_share: share.get(), units_per_s }
+    pub fn new(setup: Digest, share: CpuShare, scenario: &Scenario) -> Self {
+        let workload = scenario.traffic.workload;
+        Self {
+            id: rand::random(),
+            setup,
+            cpu_share: share.get(),
+            units_per_s: workload.steps_per_s(share),
+            reference_probe_ns: scenario.pin_reference.then(|| workload.probe_ns()),
+        }
     }
 
     pub fn remember(self, out: &Path) -> Result<()> {

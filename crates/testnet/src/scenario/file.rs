@@ -51,6 +51,8 @@ struct NetworkTable {
     slot: Option<Period>,
     backers: Option<u16>,
     checkers: Option<u16>,
+    #[serde(default)]
+    pin_reference: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -84,6 +86,7 @@ struct EventTable {
     one_way: Option<Spanned<bool>>,
     delay: Option<Spanned<Time>>,
     loss: Option<Spanned<Fraction>>,
+    share: Option<Spanned<Fraction>>,
     offset: Option<Spanned<Offset>>,
 }
 
@@ -102,6 +105,8 @@ enum KindName {
     DoubleSign,
     Censor,
     HardwareChange,
+    BitFlips,
+    WrongExecutor,
     Crash,
     Pause,
     Partition,
@@ -158,6 +163,7 @@ impl File {
             slot: network.slot.map_or(Duration::from_secs(6), |slot| slot.0),
             groups: check_groups(self.groups, rules.validators)?,
             rules,
+            pin_reference: network.pin_reference,
             hardware: self.hardware,
             traffic: self.traffic,
             events: Vec::new(),
@@ -303,6 +309,10 @@ impl EventTable {
             KindName::DoubleSign => Kind::DoubleSign,
             KindName::Censor => Kind::Censor,
             KindName::HardwareChange => Kind::HardwareChange { factor: factor()? },
+            KindName::BitFlips => {
+                Kind::BitFlips { share: optional(&mut self.share).ok_or(needs("`share`"))?.0 }
+            }
+            KindName::WrongExecutor => Kind::WrongExecutor,
             KindName::Crash => Kind::Crash { disk: optional(&mut self.disk).unwrap_or_default() },
             KindName::Pause => Kind::Pause,
             KindName::Partition => {
@@ -333,6 +343,7 @@ impl EventTable {
             self.one_way.as_ref().map(Spanned::span),
             self.delay.as_ref().map(Spanned::span),
             self.loss.as_ref().map(Spanned::span),
+            self.share.as_ref().map(Spanned::span),
             self.offset.as_ref().map(Spanned::span),
         ];
         spans.into_iter().flatten().next()

@@ -42,8 +42,9 @@ pub(super) struct Log {
 
 impl Log {
     pub fn new(plan: &Plan) -> Self {
+        let pinned_ns = plan.scenario.pin_reference.then_some(super::MEDIAN_PROBE_NS as u32);
         Self {
-            ledger: Ledger::new(plan.rules()),
+            ledger: Ledger::new(plan.rules()).with_reference(pinned_ns),
             planner: Planner::default(),
             offers: Vec::new(),
             view: 0,

@@ -1,8 +1,9 @@
 //! A machine in virtual time: the planned hardware's slowness in place of burned CPU.
 
 use crate::{
-    machine::{Clock, Hardware},
+    machine::{Clock, Corruption, Hardware},
     plan::{PlannedBlock, Truth},
+    scenario::{Scenario, WorkloadName},
 };
 use lattice_execution::{LocalError, Meter, Slice};
 use lattice_protocol::{Block, HexBytes};
@@ -11,11 +12,17 @@ use lattice_protocol::{Block, HexBytes};
 pub const MEDIAN_PROBE_NS: f64 = 600_000.0;
 const RIGHT_RESULT: HexBytes<32> = HexBytes([0; 32]);
 
-/// The block for a [`VirtualMachine`], on which a unit is a microsecond of the median machine.
-pub(super) fn block(planned: &PlannedBlock) -> Block {
+/// The block for a [`VirtualMachine`]. Its salt's first byte is the median machine's time for a
+/// unit, in microseconds: 1, or from 1 to 4 where units are uneven.
+pub(super) fn block(planned: &PlannedBlock, scenario: &Scenario) -> Block {
     let PlannedBlock { shard, slot, truth, work, .. } = *planned;
     let result = if truth == Truth::Invalid { HexBytes([1; 32]) } else { RIGHT_RESULT };
-    Block { shard, slot, units: work.as_micros() as u64, salt: HexBytes([0; 32]), result }
+    let unit_us = match scenario.traffic.workload {
+        WorkloadName::Chain => 1,
+        WorkloadName::Memory => 1 + planned.salt(scenario).0[0] % 4,
+    };
+    let units = work.as_micros() as u64 / u64::from(unit_us);
+    Block { shard, slot, units, salt: HexBytes([unit_us; 32]), result }
 }
 
 pub(super) struct VirtualMachine<C>(pub Hardware<C>);
@@ -23,8 +30,8 @@ pub(super) struct VirtualMachine<C>(pub Hardware<C>);
 pub(super) struct Run {
     units: u64,
     units_done: u64,
-    bias: f64,
-    valid: bool,
+    us_per_unit: f64,
+    corruption: Corruption,
 }
 
 impl<C: Clock> Meter for VirtualMachine<C> {
@@ -35,12 +42,13 @@ impl<C: Clock> Meter for VirtualMachine<C> {
     }
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
-        let (bias, valid) = (self.0.draw_run_bias(block.shard), block.result == RIGHT_RESULT);
-        Ok(Run { units: block.units, units_done: 0, bias, valid })
+        let us_per_unit = f64::from(block.salt.0[0]) * self.0.draw_run_bias(block.shard);
+        let corruption = self.0.draw_corruption();
+        Ok(Run { units: block.units, units_done: 0, us_per_unit, corruption })
     }
 
     fn run(&mut self, run: &mut Run, budget_us: u64) -> Result<Slice, LocalError> {
-        let us_per_unit = self.0.slowness() * run.bias;
+        let us_per_unit = self.0.slowness() * run.us_per_unit;
         let units =
             ((budget_us as f64 / us_per_unit).ceil() as u64).min(run.units - run.units_done);
         run.units_done += units;
@@ -49,7 +57,7 @@ impl<C: Clock> Meter for VirtualMachine<C> {
             doubt_us: 0,
             noise_us: 0,
             units_done: run.units_done,
-            valid: (run.units_done == run.units).then_some(run.valid),
+            result: (run.units_done == run.units).then(|| run.corruption.of(RIGHT_RESULT)),
         })
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     records::Usage,
     scenario::{Disk, Kind},
 };
-use lattice_execution::{Output, Schedule};
+use lattice_execution::{Output, Runner};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
 use lattice_protocol::{BlockRef, Entry, Hello, HexBytes, Pass, Report, Signed, ValidatorId};
@@ -64,6 +64,8 @@ impl<C: Clock> Validator<C> {
         self.usage.executions += figures.executions;
         self.usage.repeated += figures.repeated;
         self.usage.withheld += figures.withheld;
+        self.usage.busy_us += figures.busy_us;
+        self.usage.check_us += figures.check_us;
         (self.agenda, self.held) = Default::default();
     }
 

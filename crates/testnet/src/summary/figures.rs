@@ -91,9 +91,17 @@ pub fn seconds_estimated(windows: &[EstimateWindow], duration_s: f64) -> f64 {
 }
 
 pub fn estimate_shift(windows: &[EstimateWindow]) -> Option<f64> {
-    let medians: Vec<f64> = telling(windows).map(|window| window.median.into()).collect();
-    let first = medians.first()?;
-    medians.iter().map(|median| round((median / first).max(first / median))).reduce(f64::max)
+    farthest_from(telling(windows).next()?.median.into(), windows)
+}
+
+/// A block's work is its time on the true median machine, so a true estimate ÷ work is 1.
+pub fn estimate_bias(windows: &[EstimateWindow]) -> Option<f64> {
+    farthest_from(1.0, windows)
+}
+
+fn farthest_from(base: f64, windows: &[EstimateWindow]) -> Option<f64> {
+    let medians = telling(windows).map(|window| f64::from(window.median));
+    medians.map(|median| round((median / base).max(base / median))).reduce(f64::max)
 }
 
 /// The seconds of `within` that lie in any of `spans`, which are sorted by their starts.
@@ -125,6 +133,8 @@ mod tests {
         let window = |(reports, median)| EstimateWindow { from_s: 0, reports, median };
         let windows = [(99, 1.0), (99, 1.2), (99, 0.5), (1, 9.0)].map(window);
         assert_eq!(estimate_shift(&windows), Some(2.0));
+        let biased = [(99, 0.625), (99, 0.625)].map(window);
+        assert_eq!((estimate_shift(&biased), estimate_bias(&biased)), (Some(1.0), Some(1.6)));
     }
 
     #[test]

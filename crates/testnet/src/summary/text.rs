@@ -129,10 +129,12 @@ impl Summary {
             ("Alarms", alarms.join(", ")),
             ("Closest honest report", or_dash(closest)),
             ("Estimate shift", or_dash(shift)),
+            ("Against the true median", or_dash(self.estimate_bias.map(|by| format!("{by:.2}x")))),
             (
                 "Executions",
                 format!("{}, {repeated} repeated, {withheld} withheld", self.executions),
             ),
+            ("Checks", format!("{:.1}% of lane time", self.check_percent)),
             ("Time without a quorum", format!("{:.0} s", self.outage_s)),
         ]);
         rows

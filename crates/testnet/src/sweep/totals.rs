@@ -71,6 +71,8 @@ impl From<&Summary> for Totals {
             ("undisputed_p50_s", Most(whole.undisputed_wait_s.map(|waits| waits.p50))),
             ("undisputed_p99_s", Most(whole.undisputed_wait_s.map(|waits| waits.p99))),
             ("estimate_shift", Most(run.estimate_shift)),
+            ("estimate_bias", Most(run.estimate_bias)),
+            ("check_percent", Most(Some(run.check_percent))),
             ("executions", Sum(run.executions)),
             ("repeated", Sum(run.executions_repeated)),
             ("withheld", Sum(run.executions_withheld)),

@@ -1,9 +1,7 @@
 //! The scheduler, on a scripted machine where a unit is a microsecond.
 
-mod bench;
-
-use bench::{Bench, SECOND, duty};
-use lattice_execution::{Output, Schedule};
+use crate::bench::{Bench, SECOND, duty};
+use lattice_execution::{Output, Runner};
 use lattice_planner::{Agenda, Duty, DutyKind::*, Priority};
 use lattice_protocol::{Finding, HexBytes};
 
@@ -81,13 +79,11 @@ fn a_local_error_or_a_noisy_clock_means_measuring_again() {
 }
 
 #[test]
-fn a_lasting_fault_means_silence_and_never_an_objection() {
-    for (errors, noisy_runs) in [(u32::MAX, 0), (0, u32::MAX)] {
-        let mut bench = Bench::with(&[duty(Check, 0, u64::MAX)]);
-        (bench.script().errors, bench.script().noisy_runs) = (errors, noisy_runs);
-        assert_eq!(bench.drain(), []);
-        assert_eq!(bench.lane.figures().withheld, 1);
-    }
+fn lasting_noise_means_silence_and_never_an_objection() {
+    let mut bench = Bench::with(&[duty(Check, 0, u64::MAX)]);
+    bench.script().noisy_runs = u32::MAX;
+    assert_eq!(bench.drain(), []);
+    assert_eq!(bench.lane.figures().withheld, 1);
 }
 
 #[test]
@@ -236,7 +232,7 @@ fn a_lane_that_is_drawn_after_its_head_start_begins_again() {
 #[test]
 fn a_failed_head_start_does_not_cost_the_report() {
     let mut bench = Bench::with(&[early(300_000)]);
-    bench.script().errors = 4;
+    bench.script().noisy_runs = 4;
     assert_eq!(bench.drain(), []);
     bench.assign(&[shallow(300_000)]);
     assert_eq!((bench.only_reading().finding, bench.lane.figures().withheld), (Finding::Valid, 0));
@@ -244,11 +240,11 @@ fn a_failed_head_start_does_not_cost_the_report() {
 
 #[test]
 fn a_head_start_uses_up_none_of_the_attempts_in_the_dispute() {
-    for early_errors in 1..4 {
+    for early_failures in 1..4 {
         let mut bench = Bench::with(&[early(300_000)]);
-        bench.script().errors = early_errors;
-        bench.run_for(1);
-        bench.script().errors = 3;
+        bench.script().noisy_runs = early_failures;
+        bench.run_for(u64::from(early_failures) * 300_000);
+        bench.script().noisy_runs = 3;
         bench.assign(&[shallow(300_000)]);
         assert_eq!(bench.only_reading().finding, Finding::Valid);
     }

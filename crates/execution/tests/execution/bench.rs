@@ -1,12 +1,13 @@
 //! A lane on a machine that does what a test tells it.
 
-use lattice_execution::{Lane, LocalError, Meter, Output, Schedule, Slice};
-use lattice_planner::{Agenda, Duty, DutyKind, Priority};
+use lattice_execution::{Lane, LocalError, Meter, Output, Runner, Slice};
+use lattice_planner::{Agenda, Anchor, Anchors, Duty, DutyKind, Peers, Priority};
 use lattice_protocol::{Block, HexBytes, Reading, Rules};
 use lattice_rules::{Calibration, Log2, calibration::Profile};
 use std::{
     cell::{RefCell, RefMut},
     rc::Rc,
+    sync::Arc,
 };
 
 pub const SECOND: u64 = 1_000_000;
@@ -26,11 +27,32 @@ pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
         reach_us: depth_us,
         rank: slot.into(),
         calibration: Calibration { reference: probe, profile: Profile::new(probe) },
+        logged_us: 0,
+        peers: Peers::default(),
     }
 }
 
+/// An accepted block that took `units` microseconds.
+pub fn anchor(slot: u32, units: u64) -> Anchor {
+    let length = Some(Log2::of(units) - Log2::of(PROBE_NS.into()));
+    Anchor { block: duty(DutyKind::Check, 1000 + slot, units).block, length }
+}
+
+#[derive(Default)]
 pub struct Script {
     pub slowness: f64,
+    /// Multiplies its time on blocks, unseen by the probe.
+    pub hidden: f64,
+    /// Multiplies the time of each of the next runs.
+    pub run_factors: Vec<f64>,
+    /// How many of the next runs give a wrong result, each another.
+    pub flips: u32,
+    /// Whether every run gives the same wrong result.
+    pub is_wrong: bool,
+    /// The slots whose blocks it cannot load.
+    pub missing: Vec<u32>,
+    /// The slots of the blocks that it has begun.
+    pub begun: Vec<u32>,
     /// How many of the next slices fail.
     pub errors: u32,
     /// How many of the next runs have uneven chunks.
@@ -48,6 +70,8 @@ pub struct Run {
     units_done: u64,
     noisy: bool,
     noise_us: u64,
+    factor: f64,
+    result: HexBytes<32>,
 }
 
 fn take_one(count: &mut u32) -> bool {
@@ -64,8 +88,16 @@ impl Meter for Scripted {
     }
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
-        let noisy = take_one(&mut self.0.borrow_mut().noisy_runs);
-        Ok(Run { block: *block, units_done: 0, noisy, noise_us: 0 })
+        let mut script = self.0.borrow_mut();
+        script.begun.push(block.slot);
+        if script.missing.contains(&block.slot) {
+            return Err("its data has not come".into());
+        }
+        let noisy = take_one(&mut script.noisy_runs);
+        let factor = if script.run_factors.is_empty() { 1.0 } else { script.run_factors.remove(0) };
+        let flip = if take_one(&mut script.flips) { 100 + script.begun.len() as u8 } else { 0 };
+        let result = HexBytes([if script.is_wrong { 99 } else { flip }; 32]);
+        Ok(Run { block: *block, units_done: 0, noisy, noise_us: 0, factor, result })
     }
 
     fn run(&mut self, run: &mut Run, budget_us: u64) -> Result<Slice, LocalError> {
@@ -73,19 +105,20 @@ impl Meter for Scripted {
         if take_one(&mut script.errors) {
             return Err("the disk failed".into());
         }
-        let units = (budget_us as f64 / script.slowness).ceil() as u64;
+        let slowness = script.slowness * script.hidden * run.factor;
+        let units = (budget_us as f64 / slowness).ceil() as u64;
         let units = units.min(run.block.units - run.units_done);
         run.units_done += units;
         let (noise_us, burst_us) = (run.noise_us, std::mem::take(&mut script.burst_us));
         run.noise_us += burst_us;
-        let time_us = (units as f64 * script.slowness) as u64 + burst_us;
+        let time_us = (units as f64 * slowness) as u64 + burst_us;
         let ended = run.units_done == run.block.units;
         Ok(Slice {
             time_us,
             doubt_us: if run.noisy { time_us } else { 0 },
             noise_us,
             units_done: run.units_done,
-            valid: ended.then_some(run.block.result == HexBytes([0; 32])),
+            result: ended.then_some(run.result),
         })
     }
 }
@@ -93,22 +126,35 @@ impl Meter for Scripted {
 pub struct Bench {
     pub lane: Lane<Scripted>,
     pub held_us: u64,
+    pub now_us: u64,
+    pub anchors: Anchors,
     script: Rc<RefCell<Script>>,
 }
 
 impl Bench {
+    /// In a network that has long accepted no block, so that there is nothing to check against.
     pub fn with(duties: &[Duty]) -> Self {
-        let script = Rc::new(RefCell::new(Script {
-            slowness: 1.0,
-            errors: 0,
-            noisy_runs: 0,
-            wild_probes: 0,
-            burst_us: 0,
-        }));
+        Self::anchored(&[], duties)
+    }
+
+    pub fn anchored(accepted: &[Anchor], duties: &[Duty]) -> Self {
+        let script = Rc::new(RefCell::new(Script { slowness: 1.0, hidden: 1.0, ..<_>::default() }));
         let lane = Lane::new(Scripted(script.clone()), Rules::default());
-        let mut bench = Self { lane, held_us: 0, script };
+        let mut anchors = Anchors::default();
+        accepted.iter().for_each(|&anchor| anchors.add(anchor));
+        let mut bench = Self { lane, held_us: 0, now_us: 60 * SECOND, anchors, script };
         bench.assign(duties);
         bench
+    }
+
+    /// Lets log time pass in steps of a quarter second, with these duties on the agenda.
+    pub fn wait(&mut self, time_us: u64, duties: &[Duty]) -> Vec<Output> {
+        let step = |_| {
+            self.now_us += SECOND / 4;
+            self.assign(duties);
+            self.drain()
+        };
+        (0..time_us / (SECOND / 4)).flat_map(step).collect()
     }
 
     pub fn script(&self) -> RefMut<'_, Script> {
@@ -116,7 +162,8 @@ impl Bench {
     }
 
     pub fn assign(&mut self, duties: &[Duty]) {
-        self.lane.observe(Agenda { duties: duties.to_vec(), ..Agenda::default() });
+        let (duties, anchors) = (duties.to_vec(), Some(Arc::new(self.anchors.clone())));
+        self.lane.observe(Agenda { duties, hello_due: false, now_us: self.now_us, anchors });
     }
 
     pub fn run_for(&mut self, time_us: u64) -> Vec<Output> {

@@ -1,0 +1,6 @@
+mod bench;
+mod checking;
+mod errors;
+mod lane;
+mod stopwatch;
+mod thread;

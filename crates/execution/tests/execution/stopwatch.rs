@@ -1,0 +1,128 @@
+//! Timing, on the thread's real CPU clock.
+
+use lattice_execution::{
+    CpuShare, Executor, LocalError, Meter, Slice, Stopwatch, Workload, result_of, thread_cpu_time,
+};
+use lattice_protocol::{Block, HexBytes};
+use std::time::Duration;
+
+fn block(units: u64) -> Block {
+    Block { shard: 0, slot: 0, units, salt: HexBytes([1; 32]), result: HexBytes([0; 32]) }
+}
+
+/// Up to `most` slices of a block.
+fn slices(executor: impl Executor, units: u64, most: usize) -> Vec<Slice> {
+    let mut stopwatch = Stopwatch::new(executor, CpuShare::FULL);
+    let (mut run, mut slices) = (stopwatch.begin(&block(units)).unwrap(), Vec::<Slice>::new());
+    while slices.len() < most && slices.last().is_none_or(|slice| slice.result.is_none()) {
+        slices.push(stopwatch.run(&mut run, 5000).unwrap());
+    }
+    slices
+}
+
+fn time_us(slices: &[Slice]) -> u64 {
+    slices.iter().map(|slice| slice.time_us).sum::<u64>() - slices.last().unwrap().noise_us
+}
+
+/// Burns CPU as it is told to, in microseconds.
+#[derive(Clone, Copy)]
+struct Burner<const EVEN: bool> {
+    begin_us: u64,
+    /// Steps of loading, 100 µs each.
+    loads: u64,
+    unit_us: fn(u64) -> u64,
+    fuel: Option<fn(u64) -> u64>,
+}
+
+const IDLE: Burner<false> = Burner { begin_us: 0, loads: 0, unit_us: |_| 0, fuel: None };
+
+fn burn(time_us: u64) {
+    let end = thread_cpu_time() + Duration::from_micros(time_us);
+    while thread_cpu_time() < end {}
+}
+
+impl<const EVEN: bool> Executor for Burner<EVEN> {
+    /// Its steps of loading left, and its units done.
+    type Run = (u64, u64);
+    const EVEN_UNITS: bool = EVEN;
+
+    fn begin(&mut self, _: &Block) -> Result<Self::Run, LocalError> {
+        burn(self.begin_us);
+        Ok((self.loads, 0))
+    }
+
+    fn load(&mut self, (left, _): &mut Self::Run) -> Result<bool, LocalError> {
+        burn(100 * (*left).min(1));
+        *left = left.saturating_sub(1);
+        Ok(*left == 0)
+    }
+
+    fn advance(&mut self, (_, done): &mut Self::Run, units: u64) -> Result<(), LocalError> {
+        burn((*done..*done + units).map(self.unit_us).sum());
+        *done += units;
+        Ok(())
+    }
+
+    fn fuel(&self, (_, done): &Self::Run) -> Option<u64> {
+        Some((0..*done).map(self.fuel?).sum())
+    }
+
+    fn result(&mut self, _: &Self::Run) -> HexBytes<32> {
+        HexBytes([0; 32])
+    }
+
+    fn probe(&mut self) {}
+}
+
+#[test]
+fn a_run_in_slices_gives_the_blocks_result() {
+    for units in [0, 1, 17, 1_000_003] {
+        let result = slices(Workload, units, usize::MAX).pop().unwrap().result;
+        assert_eq!(result, Some(result_of(units, &HexBytes([1; 32]))));
+    }
+}
+
+#[test]
+fn an_endless_block_returns_after_every_slice() {
+    let slices = slices(Workload, u64::MAX, 20);
+    assert!(slices.len() == 20 && slices.is_sorted_by(|a, b| a.units_done < b.units_done));
+}
+
+#[test]
+fn beginning_and_loading_count_as_the_blocks_time() {
+    let slices = slices(Burner { begin_us: 20_000, loads: 200, ..IDLE }, 0, usize::MAX);
+    assert!(time_us(&slices) >= 40_000, "{slices:?}");
+}
+
+#[test]
+fn endless_loading_returns_after_every_slice() {
+    let slices = slices(Burner { loads: u64::MAX, ..IDLE }, 0, 5);
+    assert!(slices.len() == 5 && slices.iter().all(|slice| slice.time_us >= 5000));
+}
+
+#[test]
+fn a_short_block_of_even_units_is_cut_so_that_a_disturbed_part_shows() {
+    let unit_us = |unit| if unit >= 300 { 50 } else { 5 };
+    let slices = slices(Burner::<true> { begin_us: 0, loads: 0, unit_us, fuel: None }, 400, 99);
+    assert!(time_us(&slices) < 4000, "7 ms, of which 2 ms are work: {slices:?}");
+}
+
+#[test]
+fn uneven_units_count_in_full_and_only_what_their_fuel_does_not_explain_is_noise() {
+    fn cost(unit: u64) -> u64 {
+        if unit / 50 % 4 == 3 { 100 } else { 10 }
+    }
+    let disturbed = |unit| cost(unit) + if unit == 333 { 2800 } else { 0 };
+    for fuel in [None, Some(cost as fn(u64) -> u64)] {
+        assert!(time_us(&slices(Burner { unit_us: cost, fuel, ..IDLE }, 400, 99)) >= 12_900);
+        let last = slices(Burner { unit_us: disturbed, fuel, ..IDLE }, 400, 99).pop().unwrap();
+        assert_eq!(last.noise_us >= 2000, fuel.is_some(), "{last:?}");
+    }
+}
+
+#[test]
+fn underpriced_units_hide_at_most_a_quarter_of_a_block() {
+    let unit_us = |unit: u64| if unit % 100 == 99 { 9_000 } else { 10 };
+    let slices = slices(Burner { unit_us, fuel: Some(|_| 1), ..IDLE }, 400, 999);
+    assert!(time_us(&slices) >= 29_000, "40 ms: {slices:?}");
+}
