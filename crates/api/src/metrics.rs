@@ -74,7 +74,13 @@ impl Default for Totals {
             totals.verdicts_that(decision, true);
             totals.verdicts_that(decision, false);
         }
-        for kind in [AlarmKind::NoQuorum, AlarmKind::Inconclusive, AlarmKind::ReferenceAdrift] {
+        for kind in [
+            AlarmKind::NoQuorum,
+            AlarmKind::Inconclusive,
+            AlarmKind::ReferenceAdrift,
+            AlarmKind::BenchFull,
+            AlarmKind::Overloaded,
+        ] {
             totals.alarms.with_label_values(&[word(&kind)]);
         }
         totals

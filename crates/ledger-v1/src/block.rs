@@ -22,7 +22,7 @@ pub struct OpenBlock {
     /// Kept, since every report in a dispute is held against it.
     pub backed_estimate_us: u64,
     /// Where this phase's seats come from, once the first are drawn.
-    pub(crate) draw: Option<Draw>,
+    pub draw: Option<Draw>,
     /// The reference at its first draw. All its reports use this one, so that a move of the
     /// reference cannot set them apart.
     pub reference_probe: Option<Log2>,

@@ -1,15 +1,16 @@
 //! Which entries count, and in what role (A1 to A6).
 
-use crate::{Answer, Ledger, Offence, OffenceKind, OpenBlock, Phase, shard::SlotState};
-use lattice_protocol::{
-    Block, BlockRef, Entry, Finding, Hello, Pass, Report, Role, Signed, ValidatorId,
+use crate::{
+    Answer, Offence, OffenceKind, OpenBlock, Phase, blocks::Blocks, offences::Offences,
+    roster::Roster, shard::SlotState,
 };
-use lattice_rules::{RATIO_RANGE_PPM, refutes};
+use lattice_protocol::{
+    Block, BlockRef, Entry, Evidence, Finding, Hello, Pass, Report, Role, Rules, Signed,
+};
+use lattice_rules::{Claim, RATIO_RANGE_PPM, refutes};
 
-/// Undisputed open blocks that a shard may have while the lanes have room.
-pub const ROUTINE_BLOCKS_MAX: usize = 6;
-/// Open blocks that a shard may have, disputed ones included.
-const OPEN_BLOCKS_MAX: usize = 24;
+/// Open blocks that a shard may have. The lanes could not clear a longer queue in a block's life.
+const OPEN_BLOCKS_MAX: usize = 64;
 
 /// What the ledger makes of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,11 +44,13 @@ pub enum Refusal {
     RatioOutOfRange,
     #[error("the validator was not drawn for this block, which is not disputed")]
     NoSeat,
-    #[error("a benched validator cannot back a block or start a dispute")]
-    Benched,
+    #[error(
+        "the seat lapsed when its holder opened another dispute or was benched; the report counts if this block is disputed"
+    )]
+    Lapsed,
     #[error("a backer may only report a valid block within back_limit, or pass")]
     NotAVouch,
-    #[error("an unfinished report counts only in a dispute")]
+    #[error("outside a dispute a checker must approve within overrun, or object")]
     NotDisputed,
     #[error("the unfinished report stopped too soon to refute the backers")]
     TooShallow,
@@ -61,7 +64,7 @@ impl Refusal {
     /// Whether the same entry may count later.
     pub fn is_temporary(self) -> bool {
         use Refusal::*;
-        matches!(self, ShardBusy | NoSeat | Benched | NotAVouch | NotDisputed | FromTheFuture)
+        matches!(self, ShardBusy | NoSeat | Lapsed | NotAVouch | NotDisputed | FromTheFuture)
     }
 }
 
@@ -91,17 +94,15 @@ impl Action<'_> {
     }
 }
 
-impl Ledger {
-    /// What [`Ledger::apply`] would make of this entry now.
-    pub fn standing(&self, entry: &Entry) -> Standing {
-        self.admit(entry).standing()
-    }
+pub(crate) struct Admission<'a> {
+    pub rules: &'a Rules,
+    pub blocks: &'a Blocks,
+    pub roster: &'a Roster,
+    pub offences: &'a Offences,
+    pub now_us: u64,
+}
 
-    /// Whether logging this entry would change anything: it counts, or is new evidence.
-    pub fn wants(&self, entry: &Entry) -> bool {
-        !matches!(self.admit(entry), Action::Ignore(_))
-    }
-
+impl Admission<'_> {
     pub(crate) fn admit<'a>(&self, entry: &'a Entry) -> Action<'a> {
         if entry.validator().is_some_and(|validator| validator >= self.rules.validators) {
             return Action::Ignore(Refusal::UnknownValidator.into());
@@ -115,19 +116,12 @@ impl Ledger {
         admitted.unwrap_or_else(Action::Ignore)
     }
 
-    fn slot_state(&self, shard: u16, slot: u32) -> Result<SlotState, Refusal> {
-        if let Some(open) = self.open_block(shard, slot) {
-            return Ok(SlotState::Taken(open.reference.digest));
-        }
-        Ok(self.shards.get(usize::from(shard)).ok_or(Refusal::UnknownShard)?.state(slot))
-    }
-
     fn find_open(&self, block: &BlockRef) -> Result<&OpenBlock, Standing> {
-        let open = self.open_block(block.shard, block.slot);
+        let open = self.blocks.get(block.shard, block.slot);
         if let Some(open) = open.filter(|open| open.reference == *block) {
             return Ok(open);
         }
-        Err(match self.slot_state(block.shard, block.slot)? {
+        Err(match self.blocks.slot_state(block.shard, block.slot)? {
             SlotState::Free => Standing::UnknownBlock,
             SlotState::Taken(digest) if digest != block.digest => Refusal::OtherBlock.into(),
             SlotState::Taken(_) | SlotState::Forgotten => Standing::Late,
@@ -136,19 +130,14 @@ impl Ledger {
 
     /// A1
     fn admit_block<'a>(&self, block: &'a Block) -> Result<Action<'a>, Standing> {
-        match self.slot_state(block.shard, block.slot)? {
+        match self.blocks.slot_state(block.shard, block.slot)? {
             SlotState::Taken(digest) if digest == block.reference().digest => Err(Standing::Repeat),
             SlotState::Taken(_) => Err(Refusal::OtherBlock.into()),
             SlotState::Forgotten => Err(Refusal::SlotTooOld.into()),
-            SlotState::Free => {
-                let open = self.open.range((block.shard, 0)..=(block.shard, u32::MAX));
-                let routine = open.clone().filter(|(_, open)| open.dispute().is_none());
-                let routine_max = if self.lanes_are_full() { 1 } else { ROUTINE_BLOCKS_MAX };
-                if routine.count() >= routine_max || open.count() >= OPEN_BLOCKS_MAX {
-                    return Err(Refusal::ShardBusy.into());
-                }
-                Ok(Action::Open(block))
+            SlotState::Free if self.blocks.of_shard(block.shard).count() >= OPEN_BLOCKS_MAX => {
+                Err(Refusal::ShardBusy.into())
             }
+            SlotState::Free => Ok(Action::Open(block)),
         }
     }
 
@@ -167,7 +156,7 @@ impl Ledger {
         if !RATIO_RANGE_PPM.contains(&reading.ratio_ppm) {
             return self.admit_offence(OffenceKind::RefusedRatio, signed, None);
         }
-        Ok(Action::Count(signed, self.role_of(open, &signed.message)?))
+        Ok(Action::Count(signed, self.role_of(open, signed)?))
     }
 
     fn admit_offence(
@@ -183,44 +172,36 @@ impl Ledger {
     }
 
     /// A4 and A5
-    fn role_of(&self, open: &OpenBlock, report: &Report) -> Result<Role, Refusal> {
-        let Report { validator, reading, .. } = *report;
-        let checks = open.checkers.iter().any(|seat| seat.validator == validator);
-        let unfinished = reading.finding == Finding::Unfinished;
+    fn role_of(&self, open: &OpenBlock, signed: &Signed<Report>) -> Result<Role, Refusal> {
+        let (rules, Report { validator, reading, .. }) = (self.rules, signed.message);
         // A vouch makes its author a backer even if the block was backed without it.
-        if reading.is_vouch(&self.rules) && open.awaits_backer(validator) {
-            let may_back = open.dispute().is_some() || !self.is_benched(validator);
-            return may_back.then_some(Role::Backer).ok_or(Refusal::Benched);
+        if reading.is_vouch(rules) && open.awaits_backer(validator) {
+            return Ok(Role::Backer);
         }
+        let role = if open.awaits_checker(validator) { Role::Checker } else { Role::Escalation };
+        let claim = Claim::from(&Evidence::new(signed, role));
         if open.dispute().is_some() {
-            let backed_us = open.backed_estimate_us().max(self.rules.floor_us);
-            if unfinished && !refutes(reading.estimate_us(), backed_us, self.rules.slash_factor) {
-                return Err(Refusal::TooShallow);
-            }
-            return Ok(if checks { Role::Checker } else { Role::Escalation });
+            let backed_us = open.backed_estimate_us().max(rules.floor_us);
+            let is_too_shallow = reading.finding == Finding::Unfinished
+                && !claim.is_objection(rules)
+                && !refutes(claim.estimate_us, backed_us, rules.slash_factor);
+            return if is_too_shallow { Err(Refusal::TooShallow) } else { Ok(role) };
         }
-        if !checks && !open.awaits_backer(validator) {
-            return Err(Refusal::NoSeat);
+        match role {
+            Role::Checker if claim.is_in_time(rules) || claim.is_objection(rules) => Ok(role),
+            // Its seat stays silent, which S2 allows for.
+            Role::Checker => Err(Refusal::NotDisputed),
+            _ if open.awaits_backer(validator) => Err(Refusal::NotAVouch),
+            _ if open.has_lapsed(validator) => Err(Refusal::Lapsed),
+            _ => Err(Refusal::NoSeat),
         }
-        if unfinished {
-            return Err(Refusal::NotDisputed);
-        }
-        // P3 forbids accepting a block over a counted objection, so one that may not start a
-        // dispute must not count either. Its seat stays silent, which S2 allows for.
-        if self.is_benched(validator) && (!checks || reading.finding.is_objection()) {
-            return Err(Refusal::Benched);
-        }
-        checks.then_some(Role::Checker).ok_or(Refusal::NotAVouch)
-    }
-
-    pub(crate) fn is_benched(&self, validator: ValidatorId) -> bool {
-        self.validators()[usize::from(validator)].benched.is_some()
     }
 
     fn admit_pass<'a>(&self, pass: &'a Pass) -> Result<Action<'a>, Standing> {
         let open = self.find_open(&pass.block)?;
         let seat = open.backers.iter().find(|seat| seat.validator == pass.validator);
         match seat.ok_or(Refusal::NoSeat)?.answer {
+            Answer::Lapsed => Err(Refusal::Lapsed.into()),
             Answer::Passed => Err(Standing::Repeat),
             Answer::Awaited if open.phase == Phase::Backing => Ok(Action::Pass(pass)),
             Answer::Awaited | Answer::Reported => Err(Standing::Late),
@@ -235,7 +216,7 @@ impl Ledger {
         if hello.seen_us > self.now_us {
             return Err(Refusal::FromTheFuture.into());
         }
-        match self.validators()[usize::from(hello.validator)].hello_from_us() {
+        match self.roster.get(hello.validator).hello_from_us() {
             None => Err(Standing::Repeat),
             Some(from_us) if hello.seen_us < from_us => Err(Standing::Late),
             Some(_) => Ok(Action::Greet(hello)),

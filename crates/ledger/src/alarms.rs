@@ -1,14 +1,18 @@
 //! Events that operators should look into.
 
-use crate::{Effects, Ledger};
+use crate::SECOND_US;
 use lattice_protocol::{Alarm, BlockRef};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 const ALARMS_KEPT: usize = 256;
+/// An alarm about a lasting condition is raised at most this often.
+const REPEAT_US: u64 = 60 * SECOND_US;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum AlarmKind {
     /// Fewer than a quorum reported in a dispute's window.
@@ -17,6 +21,10 @@ pub enum AlarmKind {
     Inconclusive,
     /// The median validator's probe is more than a quarter away from the reference.
     ReferenceAdrift,
+    /// More than a third deserve the bench, so one was let off it early.
+    BenchFull,
+    /// A block was rejected only because its backers and checkers could not get to it in time.
+    Overloaded,
 }
 
 impl From<Alarm> for AlarmKind {
@@ -40,28 +48,31 @@ pub struct AlarmRecord {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Alarms(Vec<AlarmRecord>);
-
-impl Alarms {
-    pub(crate) fn recent(&self) -> &[AlarmRecord] {
-        &self.0
-    }
+pub(crate) struct Alarms {
+    /// Oldest first.
+    pub recent: Vec<AlarmRecord>,
+    /// When each alarm about a lasting condition was last raised.
+    pub raised_us: BTreeMap<AlarmKind, u64>,
 }
 
-impl Ledger {
-    pub(crate) fn raise(
+impl Alarms {
+    /// `None` if it would only repeat itself.
+    pub fn raise(
         &mut self,
         kind: AlarmKind,
         block: Option<BlockRef>,
-        effects: &mut Effects,
-    ) {
-        let Alarms(recent) = Arc::make_mut(&mut self.alarms);
-        let sequence = recent.last().map_or(0, |last| last.sequence + 1);
-        let record = AlarmRecord { sequence, at_us: self.now_us, kind, block };
-        if recent.len() == ALARMS_KEPT {
-            recent.remove(0);
+        at_us: u64,
+    ) -> Option<AlarmRecord> {
+        if matches!(kind, AlarmKind::BenchFull | AlarmKind::Overloaded) {
+            if self.raised_us.get(&kind).is_some_and(|last_us| at_us < last_us + REPEAT_US) {
+                return None;
+            }
+            self.raised_us.insert(kind, at_us);
         }
-        recent.push(record);
-        effects.alarms.push(record);
+        let sequence = self.recent.last().map_or(0, |last| last.sequence + 1);
+        if self.recent.len() == ALARMS_KEPT {
+            self.recent.remove(0);
+        }
+        Some(*self.recent.push_mut(AlarmRecord { sequence, at_us, kind, block }))
     }
 }

@@ -29,6 +29,8 @@ pub struct OpenBlock {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
+    /// It waits for the lanes to have room.
+    Queued,
     Backing,
     Checking,
     Disputed(Dispute),
@@ -38,6 +40,8 @@ pub enum Phase {
 pub struct Dispute {
     /// Its position among all disputes, from 0.
     pub number: u64,
+    /// The checker whose objection opened it. `None` if no one was left to draw.
+    pub opener: Option<ValidatorId>,
     pub opened_us: u64,
     /// The end of its window.
     pub deadline_us: u64,
@@ -59,6 +63,8 @@ pub enum Answer {
     Awaited,
     Passed,
     Reported,
+    /// Its holder has opened a dispute or been benched, and no longer has it.
+    Lapsed,
 }
 
 impl OpenBlock {
@@ -67,7 +73,7 @@ impl OpenBlock {
             block,
             reference: block.reference(),
             logged_us,
-            phase: Phase::Backing,
+            phase: Phase::Queued,
             backers: Vec::new(),
             checkers: Vec::new(),
             evidence: Vec::new(),
@@ -81,7 +87,7 @@ impl OpenBlock {
     pub fn dispute(&self) -> Option<&Dispute> {
         match &self.phase {
             Phase::Disputed(dispute) => Some(dispute),
-            Phase::Backing | Phase::Checking => None,
+            Phase::Queued | Phase::Backing | Phase::Checking => None,
         }
     }
 
@@ -121,6 +127,15 @@ impl OpenBlock {
 
     pub(crate) fn pass(&mut self, validator: ValidatorId) {
         self.answer(validator, Answer::Passed);
+    }
+
+    pub(crate) fn lapse(&mut self, validator: ValidatorId) {
+        self.answer(validator, Answer::Lapsed);
+    }
+
+    pub(crate) fn has_lapsed(&self, validator: ValidatorId) -> bool {
+        let mut seats = self.backers.iter().chain(&self.checkers);
+        seats.any(|seat| seat.validator == validator && seat.answer == Answer::Lapsed)
     }
 
     fn answer(&mut self, validator: ValidatorId, answer: Answer) {

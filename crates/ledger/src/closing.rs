@@ -1,59 +1,76 @@
 //! When a dispute closes (D2).
 
-use crate::{Dispute, Effects, Ledger, OpenBlock, Phase, SECOND_US, Validator};
-use lattice_protocol::BlockRef;
+use crate::{Dispute, OpenBlock, SECOND_US, Validator, roster::Roster};
+use lattice_protocol::{Decision, Rules};
 use lattice_rules::{Bounds, Claim};
 
 /// How long stragglers get once the outcome is decided, so that lying witnesses are caught too.
 /// While another dispute is open, they have better things to do.
 const STRAGGLER_WAIT_US: u64 = SECOND_US;
+/// From this age of its block, no dispute waits for validators that have gone silent.
+const OLD_BLOCK_US: u64 = 30 * SECOND_US;
 
-impl Ledger {
-    pub(crate) fn advance_dispute(&mut self, block: &BlockRef, effects: &mut Effects) {
-        let open = &self.open[&(block.shard, block.slot)];
-        let Phase::Disputed(mut dispute) = open.phase else { return };
+pub(crate) struct Closing<'a> {
+    pub rules: &'a Rules,
+    pub roster: &'a Roster,
+    pub now_us: u64,
+    /// No other dispute is open.
+    pub is_alone: bool,
+}
+
+pub(crate) enum Progress {
+    Over,
+    Open { decided_us: Option<u64> },
+}
+
+impl Closing<'_> {
+    pub fn progress(&self, open: &OpenBlock, dispute: &Dispute) -> Progress {
         let all_reported = open.evidence.len() == usize::from(self.rules.validators);
         let decided_us =
-            self.is_decided(open, &dispute).then(|| dispute.decided_us.unwrap_or(self.now_us));
-        let wait_us = if self.open_disputes() == 1 { STRAGGLER_WAIT_US } else { 0 };
+            self.is_decided(open, dispute).then(|| dispute.decided_us.unwrap_or(self.now_us));
+        let wait_us = if self.is_alone { STRAGGLER_WAIT_US } else { 0 };
         let waited = decided_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
         if all_reported || waited || self.now_us >= dispute.deadline_us {
-            self.close_dispute(block, effects);
-        } else if decided_us != dispute.decided_us {
-            dispute.decided_us = decided_us;
-            self.open_mut(block).phase = Phase::Disputed(dispute);
+            return Progress::Over;
         }
+        Progress::Open { decided_us }
     }
 
-    /// After two-thirds of the window, those who have answered nothing for half a window are no
-    /// longer waited for. With a third down, every dispute would otherwise last its whole window.
-    fn awaited_reports(&self, open: &OpenBlock, dispute: &Dispute) -> usize {
-        let window_us = self.rules.window_us;
-        if self.now_us < dispute.opened_us + window_us * 2 / 3 {
-            return usize::from(self.rules.validators) - open.evidence.len();
-        }
-        let is_live = |validator: &&Validator| validator.answered_us + window_us / 2 > self.now_us;
-        let reporters = open.evidence.iter().map(|r| &self.validators()[usize::from(r.validator)]);
-        self.validators().iter().filter(is_live).count() - reporters.filter(is_live).count()
-    }
-
-    /// Whether no missing report could change the decision, or the slash of a backer or objector.
+    /// Whether no missing report could save the block, and no awaited one slash a further party.
     ///
-    /// More reports only draw the bounds in. They are tightest if every missing report is extreme,
-    /// which lowers each quantile's rank among the present reports by the number missing.
+    /// More reports only draw the bounds in. They are tightest if every further report is extreme,
+    /// which lowers each quantile's rank among the present reports by their number.
     fn is_decided(&self, open: &OpenBlock, dispute: &Dispute) -> bool {
-        let (rules, quorum) = (&self.rules, self.rules.quorum());
+        let (rules, quorum) = (self.rules, self.rules.quorum());
         if open.evidence.len() < quorum {
             return false;
         }
         let claims: Vec<Claim> = open.evidence.iter().map(Claim::from).collect();
-        let missing = self.awaited_reports(open, dispute);
-        let bounds = |rank| Bounds::at_rank(rules, &claims, rank);
-        bounds(quorum).zip(bounds(quorum - missing)).is_some_and(|(present, tightest)| {
-            let mut parties = claims.iter().filter(|c| c.is_party()).map(|c| c.span(rules));
-            parties
-                .all(|span| present.excludes(span).is_some() == tightest.excludes(span).is_some())
-                && present.decide(rules, &claims) == tightest.decide(rules, &claims)
-        })
+        let bounds_after = |further| {
+            Bounds::at_rank(rules, &claims, quorum - further).expect("at most n − q are missing")
+        };
+        let (present, missing) = (bounds_after(0), usize::from(rules.validators) - claims.len());
+        let kindest = Bounds { low_us: present.low_us, ..bounds_after(missing) };
+        if present.decide(rules, &claims, 0) == Decision::Reject
+            && kindest.decide(rules, &claims, missing) == Decision::Accept
+        {
+            return false;
+        }
+        let tightest = bounds_after(self.awaited_reports(open, dispute));
+        let mut parties = claims.iter().filter(|c| c.is_party(rules)).map(|c| c.span(rules));
+        parties.all(|span| present.excludes(span).is_some() == tightest.excludes(span).is_some())
+    }
+
+    /// In the end, those who have answered nothing for half a window are no longer waited for. With
+    /// a third down, every dispute would otherwise last its whole window.
+    fn awaited_reports(&self, open: &OpenBlock, dispute: &Dispute) -> usize {
+        let window_us = self.rules.window_us;
+        if self.now_us < (dispute.opened_us + window_us * 2 / 3).min(open.logged_us + OLD_BLOCK_US)
+        {
+            return usize::from(self.rules.validators) - open.evidence.len();
+        }
+        let is_live = |validator: &&Validator| validator.answered_us + window_us / 2 > self.now_us;
+        let reporters = open.evidence.iter().map(|report| self.roster.get(report.validator));
+        self.roster.validators().iter().filter(is_live).count() - reporters.filter(is_live).count()
     }
 }

@@ -1,12 +1,26 @@
 //! The state, and the order in which a height changes it.
 
 use crate::{
-    AlarmRecord, Dispute, Offence, OpenBlock, Standing, Validator, admission::Action,
-    alarms::Alarms, offences::Offences, ratios::Ratios, roster::Roster, shard::Shard,
+    AlarmKind, AlarmRecord, Dispute, Offence, OpenBlock, Phase, Standing, Validator,
+    admission::{Action, Admission},
+    alarms::Alarms,
+    blocks::Blocks,
+    closing::{Closing, Progress},
+    lifecycle::{Step, next_step},
+    offences::Offences,
+    queue,
+    ratios::Ratios,
+    roster::Roster,
+    sanctions::{Sanction, sanctions},
+    seating::{Drawable, Seating},
 };
-use lattice_protocol::{BlockRef, Digest, Entry, Evidence, Rules, ValidatorId, Verdict};
+use lattice_protocol::{
+    Alarm, BLOCK_LIFE_US, BlockRef, Decision, Digest, Entry, Evidence, Penalty, Rules, Side,
+    ValidatorId, Verdict,
+};
+use lattice_rules::{Claim, Judgement, judge};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 /// The most that one height may hold: about 20 ms of signature checks.
 pub const MAX_ENTRIES: usize = 1500;
@@ -18,9 +32,7 @@ pub struct Ledger {
     pub(crate) now_us: u64,
     pub(crate) verdict_count: u64,
     pub(crate) dispute_count: u64,
-    pub(crate) shards: Vec<Arc<Shard>>,
-    /// By shard and slot.
-    pub(crate) open: BTreeMap<(u16, u32), Arc<OpenBlock>>,
+    pub(crate) blocks: Blocks,
     pub(crate) roster: Roster,
     pub(crate) ratios: Ratios,
     pub(crate) offences: Arc<Offences>,
@@ -49,8 +61,7 @@ impl Ledger {
             now_us: 0,
             verdict_count: 0,
             dispute_count: 0,
-            shards: (0..rules.shards).map(|_| Arc::default()).collect(),
-            open: BTreeMap::new(),
+            blocks: Blocks::new(rules),
             roster: Roster::new(rules),
             ratios: Ratios::new(rules),
             offences: Arc::default(),
@@ -66,37 +77,35 @@ impl Ledger {
         let mut effects = Effects { standings, ..Effects::default() };
         for turn in 0..3 {
             for (index, entry) in entries.iter().enumerate().filter(|(_, e)| turn_of(e) == turn) {
-                let action = self.admit(entry);
+                let action = self.admission().admit(entry);
                 effects.standings[index] = action.standing();
                 self.perform(action, &mut effects);
             }
         }
         self.advance_reference(&mut effects);
-        self.advance_blocks(beacon, &mut effects);
+        self.roster.end_bench_terms(self.now_us);
+        self.advance_disputes(&mut effects);
+        self.advance_undisputed(beacon, &mut effects);
         effects
     }
 
     fn perform(&mut self, action: Action, effects: &mut Effects) {
         match action {
-            Action::Open(block) => {
-                let open = OpenBlock::new(*block, self.now_us);
-                Arc::make_mut(&mut self.shards[usize::from(block.shard)]).record(&open.reference);
-                self.open.insert((block.shard, block.slot), Arc::new(open));
-            }
+            Action::Open(block) => self.blocks.insert(*block, self.now_us),
             Action::Count(report, role) => {
                 let (block, evidence) = (report.message.block, Evidence::new(report, role));
                 self.roster.note_answer(evidence.validator, self.now_us);
                 self.note_reading(&block, &evidence);
-                let open = self.open_mut(&block);
+                let open = self.blocks.get_mut(&block);
                 open.count(evidence);
-                if evidence.finding.is_objection() && open.dispute().is_none() {
-                    self.open_dispute(&block, effects);
+                if open.dispute().is_none() && Claim::from(&evidence).is_objection(&self.rules) {
+                    self.open_dispute(&block, Some(evidence.validator), effects);
                 }
                 effects.counted.push((block, evidence));
             }
             Action::Pass(pass) => {
                 self.roster.note_answer(pass.validator, self.now_us);
-                self.open_mut(&pass.block).pass(pass.validator);
+                self.blocks.get_mut(&pass.block).pass(pass.validator);
             }
             Action::Greet(hello) => {
                 self.roster.greet(hello.validator, self.now_us);
@@ -107,9 +116,188 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn open_mut(&mut self, block: &BlockRef) -> &mut OpenBlock {
-        let open = self.open.get_mut(&(block.shard, block.slot));
-        Arc::make_mut(open.expect("callers have just found this block open"))
+    fn advance_disputes(&mut self, effects: &mut Effects) {
+        let disputes: Vec<_> = self.disputes().map(|(open, d)| (open.reference, d)).collect();
+        let mut still_open = disputes.len();
+        for (block, dispute) in disputes {
+            let Self { rules, roster, now_us, .. } = &*self;
+            let closing = Closing { rules, roster, now_us: *now_us, is_alone: still_open == 1 };
+            match closing.progress(&self.blocks[&block], &dispute) {
+                Progress::Over => {
+                    self.close_dispute(&block, dispute.opener, effects);
+                    still_open -= 1;
+                }
+                Progress::Open { decided_us } if decided_us != dispute.decided_us => {
+                    self.blocks.get_mut(&block).phase =
+                        Phase::Disputed(Dispute { decided_us, ..dispute });
+                }
+                Progress::Open { .. } => {}
+            }
+        }
+    }
+
+    /// Those under way go first, since each that ends makes room for one in the queue.
+    fn advance_undisputed(&mut self, beacon: &Digest, effects: &mut Effects) {
+        let drawable = Drawable::new(&self.rules, &self.roster, &self.blocks);
+        let blocks: Vec<BlockRef> = self.open_blocks().map(|open| open.reference).collect();
+        blocks.iter().for_each(|block| self.advance(block, &drawable, beacon, effects));
+
+        let reference_probe = self.ratios.reference();
+        let turns =
+            queue::take_turns(&self.seating(), reference_probe.and(Some(&drawable)), &self.blocks);
+        turns.expired.iter().for_each(|block| self.expire(block, effects));
+        for block in &turns.started {
+            let open = self.blocks.get_mut(block);
+            (open.phase, open.reference_probe) = (Phase::Backing, reference_probe);
+            self.advance(block, &drawable, beacon, effects);
+        }
+    }
+
+    fn advance(
+        &mut self,
+        block: &BlockRef,
+        drawable: &Drawable,
+        beacon: &Digest,
+        effects: &mut Effects,
+    ) {
+        match next_step(&self.seating(), drawable, &self.blocks[block]) {
+            Step::Wait => {}
+            Step::Draw(role, count) => {
+                drawable.draw(self.blocks.get_mut(block), role, count, beacon, self.now_us)
+            }
+            Step::Backed => {
+                let open = self.blocks.get_mut(block);
+                (open.phase, open.draw) = (Phase::Checking, None);
+                self.advance(block, drawable, beacon, effects);
+            }
+            Step::Dispute => self.open_dispute(block, None, effects),
+            Step::Close(decision) => self.record(block, decision, Vec::new(), None, effects),
+            Step::Expire => self.expire(block, effects),
+        }
+    }
+
+    fn expire(&mut self, block: &BlockRef, effects: &mut Effects) {
+        self.record(block, Decision::Reject, Vec::new(), None, effects);
+        self.raise(AlarmKind::Overloaded, None, effects);
+    }
+
+    /// D1 and D3
+    fn open_dispute(
+        &mut self,
+        block: &BlockRef,
+        opener: Option<ValidatorId>,
+        effects: &mut Effects,
+    ) {
+        let (number, opened_us) = (self.dispute_count, self.now_us);
+        self.dispute_count += 1;
+        let open = self.blocks.get_mut(block);
+        let deadline_us = (opened_us + self.rules.window_us).min(open.logged_us + BLOCK_LIFE_US);
+        open.phase =
+            Phase::Disputed(Dispute { number, opener, opened_us, deadline_us, decided_us: None });
+        self.blocks.lapse_seats(opener.as_slice());
+        effects.opened.push(*block);
+    }
+
+    fn close_dispute(
+        &mut self,
+        block: &BlockRef,
+        opener: Option<ValidatorId>,
+        effects: &mut Effects,
+    ) {
+        let rules = &self.rules;
+        let claims: Vec<Claim> = self.blocks[block].evidence.iter().map(Claim::from).collect();
+        let Judgement { decision, alarm, bounds, .. } = judge(rules, claims.iter().copied());
+        let (mut penalties, mut benched) = (Vec::new(), Vec::new());
+        for Sanction { validator, slash, cause } in sanctions(rules, &claims, bounds, opener) {
+            if let Some(side) = slash {
+                let percent = match side {
+                    Side::TooLow => rules.low_penalty_percent,
+                    Side::TooHigh => rules.high_penalty_percent,
+                };
+                penalties.push(Penalty {
+                    validator,
+                    side,
+                    lost: self.roster.slash(validator, percent),
+                });
+            }
+            self.roster.bench(validator, cause, self.now_us);
+            benched.push(validator);
+        }
+        self.record(block, decision, penalties, alarm, effects);
+        if self.roster.trim_bench() {
+            self.raise(AlarmKind::BenchFull, None, effects);
+        }
+        benched.retain(|&validator| self.roster.get(validator).benched.is_some());
+        self.blocks.lapse_seats(&benched);
+    }
+
+    fn record(
+        &mut self,
+        block: &BlockRef,
+        decision: Decision,
+        penalties: Vec<Penalty>,
+        alarm: Option<Alarm>,
+        effects: &mut Effects,
+    ) {
+        let open = self.blocks.remove(block);
+        if decision == Decision::Accept {
+            self.learn_trims(&open);
+            effects.accepted.push(open.clone());
+            for seat in self.seating().missed_seats(&open) {
+                self.roster.note_miss(seat.validator, seat.drawn_us, self.now_us);
+            }
+        }
+        if let Some(alarm) = alarm {
+            self.raise(alarm.into(), Some(*block), effects);
+        }
+        let disputed_us = open.dispute().map(|dispute| dispute.opened_us);
+        effects.verdicts.push(Verdict {
+            sequence: self.verdict_count,
+            shard: block.shard,
+            slot: block.slot,
+            digest: block.digest,
+            decision,
+            slashed: penalties.iter().map(|penalty| penalty.validator).collect(),
+            penalties: Some(penalties),
+            alarm,
+            disputed: disputed_us.is_some(),
+            logged_us: open.logged_us,
+            disputed_us,
+            closed_us: self.now_us,
+            reports: disputed_us.map_or_else(Vec::new, |_| open.evidence.clone()),
+        });
+        self.verdict_count += 1;
+    }
+
+    pub(crate) fn raise(
+        &mut self,
+        kind: AlarmKind,
+        block: Option<BlockRef>,
+        effects: &mut Effects,
+    ) {
+        effects.alarms.extend(Arc::make_mut(&mut self.alarms).raise(kind, block, self.now_us));
+    }
+
+    fn seating(&self) -> Seating<'_> {
+        Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us }
+    }
+
+    fn admission(&self) -> Admission<'_> {
+        let Self { rules, blocks, roster, offences, now_us, .. } = self;
+        Admission { rules, blocks, roster, offences, now_us: *now_us }
+    }
+}
+
+/// Reading the state.
+impl Ledger {
+    /// What [`Ledger::apply`] would make of this entry now.
+    pub fn standing(&self, entry: &Entry) -> Standing {
+        self.admission().admit(entry).standing()
+    }
+
+    /// Whether logging this entry would change anything: it counts, or is new evidence.
+    pub fn wants(&self, entry: &Entry) -> bool {
+        !matches!(self.admission().admit(entry), Action::Ignore(_))
     }
 
     pub fn rules(&self) -> &Rules {
@@ -136,7 +324,7 @@ impl Ledger {
     }
 
     pub fn validator(&self, id: ValidatorId) -> &Validator {
-        &self.validators()[usize::from(id)]
+        self.roster.get(id)
     }
 
     /// Whether a hello from this validator would count now.
@@ -146,21 +334,21 @@ impl Ledger {
 
     /// The open disputes, by shard and slot.
     pub fn disputes(&self) -> impl Iterator<Item = (&OpenBlock, Dispute)> + Clone {
-        self.open_blocks().filter_map(|open| Some((open, *open.dispute()?)))
+        self.blocks.disputes()
     }
 
     /// Blocks without a verdict, by shard and slot.
     pub fn open_blocks(&self) -> impl ExactSizeIterator<Item = &OpenBlock> + Clone {
-        self.open.values().map(Arc::as_ref)
+        self.blocks.iter()
     }
 
     pub fn open_block(&self, shard: u16, slot: u32) -> Option<&OpenBlock> {
-        self.open.get(&(shard, slot)).map(Arc::as_ref)
+        self.blocks.get(shard, slot)
     }
 
     /// The most recent alarms, oldest first.
     pub fn alarms(&self) -> &[AlarmRecord] {
-        self.alarms.recent()
+        &self.alarms.recent
     }
 
     /// Signed evidence of misconduct that is not slashed: each validator's latest of each kind.

@@ -4,26 +4,33 @@
 //! C6 those of `docs/calibration.md`.
 //!
 //! Call [`Ledger::apply`] once for each height, with or without entries. Everything else only reads.
+//! Inside, `blocks`, `roster`, `ratios`, `offences` and `alarms` each own a part of the state;
+//! `admission`, `queue`, `seating`, `lifecycle`, `closing` and `sanctions` only decide; and `ledger`
+//! carries their decisions out.
 
 mod admission;
 mod alarms;
 mod block;
+mod blocks;
 mod closing;
-mod draw_sizes;
+mod handover;
 mod ledger;
 mod lifecycle;
 mod offences;
+mod queue;
 mod ratios;
 mod roster;
-mod settlement;
+mod sanctions;
+mod seating;
 mod shard;
 mod suspicion;
 
-pub use admission::{ROUTINE_BLOCKS_MAX, Refusal, Standing};
+pub use admission::{Refusal, Standing};
 pub use alarms::{AlarmKind, AlarmRecord};
 pub use block::{Answer, Dispute, OpenBlock, Phase, Seat};
 pub use ledger::{Effects, Ledger, MAX_ENTRIES};
 pub use offences::{Offence, OffenceKind};
-pub use roster::{Absence, BenchCause, INITIAL_STAKE, Validator};
+pub use queue::ROUTINE_BLOCKS_MAX;
+pub use roster::{Absence, Bench, BenchCause, INITIAL_STAKE, Validator};
 
 const SECOND_US: u64 = 1_000_000;

@@ -205,7 +205,7 @@ impl Ledger {
     }
 
     pub(crate) fn note_reading(&mut self, block: &BlockRef, report: &Evidence) {
-        self.ratios.note_reading(&self.open[&(block.shard, block.slot)], report, self.now_us);
+        self.ratios.note_reading(&self.blocks[block], report, self.now_us);
     }
 
     pub(crate) fn learn_trims(&mut self, accepted: &OpenBlock) {

@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 
 pub const INITIAL_STAKE: u64 = 1_000_000_000;
 
+/// A first stay on the bench. Each further one is twice as long as the last.
+const FIRST_BENCH_US: u64 = 3600 * SECOND_US;
 const MISSES_UNTIL_ABSENT: u8 = 3;
 /// The wait before a second return. It doubles with each further one.
 const FIRST_BACK_OFF_US: u64 = 5 * SECOND_US;
@@ -18,16 +20,25 @@ pub struct Validator {
     pub stake: u64,
     /// How many verdicts have slashed it.
     pub slashes: u32,
-    pub benched: Option<BenchCause>,
+    pub benched: Option<Bench>,
+    /// How many times it has been sent to the bench.
+    pub benchings: u32,
     pub absent: Option<Absence>,
     /// The log time of its last hello.
     pub greeted_us: Option<u64>,
     /// The log time of its last report or pass.
     pub(crate) answered_us: u64,
     /// Seats missed since its last answer.
-    misses: u8,
+    pub(crate) misses: u8,
     /// How long its next absence will last at least.
-    back_off_us: u64,
+    pub(crate) back_off_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bench {
+    pub cause: BenchCause,
+    /// The log time of the last verdict that went against it.
+    pub since_us: u64,
 }
 
 /// In the order in which a full bench releases them.
@@ -37,6 +48,8 @@ pub enum BenchCause {
     Backer,
     /// Slashed in a dispute to which it was not a party.
     Witness,
+    /// It opened a dispute that neither bore it out nor refuted it, so it may be honest.
+    Unconfirmed,
     Objector,
 }
 
@@ -56,6 +69,13 @@ impl Validator {
         }
     }
 
+    /// When it leaves the bench. `None` if it is not on it, or has no stake to return with.
+    pub fn benched_until_us(&self) -> Option<u64> {
+        let term_us =
+            FIRST_BENCH_US.saturating_mul(2u64.saturating_pow(self.benchings.saturating_sub(1)));
+        self.benched.filter(|_| self.stake > 0).map(|bench| bench.since_us.saturating_add(term_us))
+    }
+
     pub fn can_be_drawn(&self) -> bool {
         self.benched.is_none() && self.absent.is_none()
     }
@@ -64,8 +84,6 @@ impl Validator {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roster {
     validators: Vec<Validator>,
-    /// Oldest first.
-    bench: Vec<ValidatorId>,
     absent_count: usize,
     /// How many may be benched, and how many absent.
     left_out_max: usize,
@@ -73,21 +91,26 @@ pub(crate) struct Roster {
 
 impl Roster {
     pub(crate) fn new(rules: &Rules) -> Self {
-        let count = usize::from(rules.validators);
         let validator = Validator {
             stake: INITIAL_STAKE,
             slashes: 0,
             benched: None,
+            benchings: 0,
             absent: None,
             greeted_us: None,
             answered_us: 0,
             misses: 0,
             back_off_us: 0,
         };
+        Self::of(rules, vec![validator; rules.validators.into()])
+    }
+
+    pub(crate) fn of(rules: &Rules, validators: Vec<Validator>) -> Self {
+        let count = validators.len();
         // With both kinds at their limit, enough must remain to back a block.
         let left_out_max = (count - rules.quorum()).min((count - usize::from(rules.backers)) / 2);
-        let validators = vec![validator; count];
-        Self { validators, bench: Vec::new(), absent_count: 0, left_out_max }
+        let absent_count = validators.iter().filter(|each| each.absent.is_some()).count();
+        Self { validators, absent_count, left_out_max }
     }
 
     pub(crate) fn validators(&self) -> &[Validator] {
@@ -96,6 +119,14 @@ impl Roster {
 
     pub(crate) fn absent_count(&self) -> usize {
         self.absent_count
+    }
+
+    pub(crate) fn left_out_max(&self) -> usize {
+        self.left_out_max
+    }
+
+    pub(crate) fn get(&self, id: ValidatorId) -> &Validator {
+        &self.validators[usize::from(id)]
     }
 
     fn get_mut(&mut self, id: ValidatorId) -> &mut Validator {
@@ -111,18 +142,32 @@ impl Roster {
         lost
     }
 
-    /// V2
-    pub(crate) fn bench(&mut self, id: ValidatorId, cause: BenchCause) {
+    /// V2. One mistake can lose several disputes, so only a return to the bench lengthens the term.
+    pub(crate) fn bench(&mut self, id: ValidatorId, cause: BenchCause, now_us: u64) {
         let validator = self.get_mut(id);
-        validator.benched = validator.benched.max(Some(cause));
-        self.bench.retain(|&benched| benched != id);
-        self.bench.push(id);
-        if self.bench.len() > self.left_out_max {
-            let cause_at = |&index: &usize| self.validators[usize::from(self.bench[index])].benched;
-            let oldest_mildest = (0..self.bench.len()).min_by_key(cause_at).unwrap_or(0);
-            let released = self.bench.remove(oldest_mildest);
-            self.get_mut(released).benched = None;
+        validator.benchings += u32::from(validator.benched.is_none());
+        let cause = validator.benched.map_or(cause, |bench| bench.cause.max(cause));
+        validator.benched = Some(Bench { cause, since_us: now_us });
+    }
+
+    /// V2: releases those who have served their term.
+    pub(crate) fn end_bench_terms(&mut self, now_us: u64) {
+        for validator in &mut self.validators {
+            if validator.benched_until_us().is_some_and(|until_us| until_us <= now_us) {
+                validator.benched = None;
+            }
         }
+    }
+
+    /// V2: releases those for whom the bench has no room, and says whether there were any. Those
+    /// without stake go last, since they could lie for free.
+    pub(crate) fn trim_bench(&mut self) -> bool {
+        let mut benched: Vec<_> =
+            self.validators.iter_mut().filter(|v| v.benched.is_some()).collect();
+        let excess = benched.len().saturating_sub(self.left_out_max);
+        benched.sort_by_key(|validator| (validator.stake == 0, validator.benched));
+        benched.into_iter().take(excess).for_each(|validator| validator.benched = None);
+        excess > 0
     }
 
     pub(crate) fn note_answer(&mut self, id: ValidatorId, now_us: u64) {

@@ -55,8 +55,6 @@ pub enum Priority {
     Overlong,
     /// It is in the dispute's crew.
     Booked,
-    /// A check that has refuted the backers. It needs only one idle checker to reach the timeout.
-    Runaway,
     /// It joins the dispute when it has nothing else to do.
     Spare,
     /// The dispute has its crew. It joins only with a run that it has begun.
@@ -72,7 +70,7 @@ impl Duty {
         let priority = match self.priority {
             Priority::Seated if !has_run(rules.back_limit_us) => Priority::Seated,
             Priority::Seated if !has_run(rules.refuting_us()) => Priority::Overlong,
-            Priority::Seated if self.kind == DutyKind::Check => Priority::Runaway,
+            Priority::Seated if self.kind == DutyKind::Check => Priority::Overlong,
             Priority::Seated => Priority::Booked,
             Priority::IfBegun => Priority::Spare,
             priority => priority,
@@ -97,11 +95,11 @@ impl Planner {
         let routine =
             |kind, limit_us| (kind, Priority::Seated, Depth::exactly(limit_us), open.logged_us);
         let (kind, priority, depth, rank) = match open.phase {
-            Phase::Backing if open.awaits_backer(me) && ledger.validator(me).benched.is_none() => {
+            Phase::Backing if open.awaits_backer(me) => {
                 routine(DutyKind::Back, rules.back_limit_us)
             }
             Phase::Checking if open.awaits_checker(me) => {
-                routine(DutyKind::Check, rules.check_limit_us)
+                routine(DutyKind::Check, rules.check_depth_us())
             }
             Phase::Checking
                 if self.head_starts.contains(&open.reference) && !open.has_reported(me) =>

@@ -86,7 +86,7 @@ impl Default for Settings {
             admission_margin: Fraction(2, 7),
             urgent_after: Fraction(1, 3),
             urgent_reports: Fraction(1, 20),
-            head_start_grace_us: 800_000,
+            head_start_grace_us: lattice_rules::k!(HEAD, 800) * 1000,
             head_start_below: Fraction(2, 5),
             head_start_blocks_max: 8,
             usual_pace_us: 650_000,

@@ -26,7 +26,7 @@ pub use header::Header;
 pub use hex_bytes::{Digest, HexBytes, Signature};
 pub use keys::{Identity, IdentityError, Secret};
 pub use proof::{Finality, Proof, ProofError, VoteKind};
-pub use rules::{Factor, Rules, RulesError};
+pub use rules::{BLOCK_LIFE_US, Factor, Rules, RulesError};
 pub use verdict::{Alarm, Decision, Evidence, Penalty, Role, Side, Verdict};
 
 /// A validator's position in the genesis file.

@@ -3,6 +3,10 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// A block has its verdict at the latest this long after it was logged, whatever the rules. That
+/// leaves P5 ten seconds for ordering.
+pub const BLOCK_LIFE_US: u64 = 50_000_000;
+
 /// A multiplier held in thousandths, so that no rule needs floating point. A decimal in files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "f64", into = "f64")]
@@ -50,9 +54,9 @@ pub struct Rules {
     pub slash_factor: Factor,
     /// Backers vouch only at or below this estimate.
     pub back_limit_us: u64,
-    /// Checkers report a timeout here.
+    /// What a timeout stands for, and the furthest that any lane runs a block.
     pub check_limit_us: u64,
-    /// More than `checkers / 2` approvals above this open a dispute.
+    /// Checkers stop here and object. An accepted block has been found no longer than this.
     pub overrun_us: u64,
     /// Where re-execution may stop in a dispute.
     pub depth_us: u64,
@@ -90,10 +94,24 @@ impl Default for Rules {
 #[error("{0}")]
 pub struct RulesError(pub &'static str);
 
+fn first_unmet(requirements: &[(bool, &'static str)]) -> Result<(), RulesError> {
+    requirements.iter().find(|(met, _)| !met).map_or(Ok(()), |(_, why)| Err(RulesError(why)))
+}
+
 impl Rules {
     /// `ceil(2n/3)`: 600 of 900.
     pub fn quorum(&self) -> usize {
         (2 * usize::from(self.validators)).div_ceil(3)
+    }
+
+    /// More than half: 451 of 900.
+    pub fn majority(&self) -> usize {
+        usize::from(self.validators) / 2 + 1
+    }
+
+    /// Where a checker stops.
+    pub fn check_depth_us(&self) -> u64 {
+        self.overrun_us.min(self.check_limit_us)
     }
 
     /// The least estimate that refutes any backer.
@@ -108,14 +126,27 @@ impl Rules {
 
     /// Whether a new network can run on these rules.
     pub fn validate(&self) -> Result<(), RulesError> {
-        self.validate_v1()
+        self.validate_v1()?;
+        // A slow machine takes twice the median's time, and each of the three steps is then logged.
+        let slow_way_us =
+            2 * (self.back_limit_us + self.check_depth_us() + self.depth_us) + 3_000_000;
+        first_unmet(&[
+            (
+                self.back_limit_us + self.check_limit_us <= BLOCK_LIFE_US,
+                "back_limit + check_limit must not exceed 50 s, or a verdict cannot come within 60 s",
+            ),
+            (
+                slow_way_us <= BLOCK_LIFE_US,
+                "back_limit + overrun + depth must not exceed 23.5 s, or slow machines cannot finish a dispute within 60 s",
+            ),
+        ])
     }
 
     /// All that protocol 1 required. A network that began with it cannot change its rules, so this
     /// list never grows.
     pub(crate) fn validate_v1(&self) -> Result<(), RulesError> {
         let seats = u32::from(self.backers) + u32::from(self.checkers);
-        let requirements = [
+        first_unmet(&[
             ((4..=2000).contains(&self.validators), "validators must be from 4 to 2000"),
             ((1..=256).contains(&self.shards), "shards must be from 1 to 256"),
             (self.backers >= 1 && self.checkers >= 1, "backers and checkers must be at least 1"),
@@ -135,8 +166,7 @@ impl Rules {
                 self.low_penalty_percent <= 100 && self.high_penalty_percent <= 100,
                 "penalties must not exceed 100 percent",
             ),
-        ];
-        requirements.iter().find(|(met, _)| !met).map_or(Ok(()), |(_, why)| Err(RulesError(why)))
+        ])
     }
 
     /// The fields in order, each as eight bytes: part of the network's id.

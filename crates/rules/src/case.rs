@@ -17,6 +17,7 @@ pub struct CaseRules {
     pub validators: u16,
     pub slash_factor: Option<Factor>,
     pub check_limit_us: Option<u64>,
+    pub overrun_us: Option<u64>,
     pub floor_us: Option<u64>,
 }
 
@@ -25,7 +26,7 @@ pub struct CaseReport {
     pub validator: ValidatorId,
     pub role: Role,
     pub finding: Finding,
-    /// An objection needs none.
+    /// A timeout or an invalid block needs none.
     pub estimate_us: Option<u64>,
 }
 
@@ -46,6 +47,7 @@ impl Case {
             validators: self.rules.validators,
             slash_factor: self.rules.slash_factor.unwrap_or(defaults.slash_factor),
             check_limit_us: self.rules.check_limit_us.unwrap_or(defaults.check_limit_us),
+            overrun_us: self.rules.overrun_us.unwrap_or(defaults.overrun_us),
             floor_us: self.rules.floor_us.unwrap_or(defaults.floor_us),
             ..defaults
         }

@@ -11,7 +11,7 @@ pub struct Claim {
     pub validator: ValidatorId,
     pub role: Role,
     pub finding: Finding,
-    /// Unused for an objection.
+    /// Unused for a timeout or an invalid block.
     pub estimate_us: u64,
 }
 
@@ -34,9 +34,21 @@ impl Claim {
         }
     }
 
+    /// A checker stops at `overrun`, so its `unfinished` there is a timeout.
+    pub fn is_objection(&self, rules: &Rules) -> bool {
+        let has_overrun =
+            self.finding == Finding::Unfinished && self.estimate_us >= rules.overrun_us;
+        self.finding.is_objection() || (self.role == Role::Checker && has_overrun)
+    }
+
+    /// Whether it found the block valid within `overrun`.
+    pub fn is_in_time(&self, rules: &Rules) -> bool {
+        self.span(rules).upper_us.is_some_and(|upper_us| upper_us <= rules.overrun_us)
+    }
+
     /// Backers and objectors are the parties to a dispute; the rest are witnesses.
-    pub fn is_party(&self) -> bool {
-        self.role == Role::Backer || self.finding.is_objection()
+    pub fn is_party(&self, rules: &Rules) -> bool {
+        self.role == Role::Backer || self.is_objection(rules)
     }
 }
 
@@ -84,12 +96,13 @@ impl Bounds {
         self.high_us.is_some_and(too_high).then_some(Side::TooHigh)
     }
 
-    /// R4. The limit on `high` is what puts every objection beyond the bounds, as P3 needs.
-    pub fn decide(&self, rules: &Rules, claims: &[Claim]) -> Decision {
-        let mut backers = claims.iter().filter(|claim| claim.role == Role::Backer);
-        let backers_stand = backers.all(|backer| self.excludes(backer.span(rules)).is_none());
-        let in_time = |high_us| refutes(rules.check_limit_us, high_us, self.factor);
-        if backers_stand && self.high_us.is_some_and(in_time) {
+    /// R4, if `further` validators were to find the block in time as well.
+    pub fn decide(&self, rules: &Rules, claims: &[Claim], further: usize) -> Decision {
+        let is_slashed = |claim: &Claim| self.excludes(claim.span(rules)).is_some();
+        let backers_stand = !claims.iter().filter(|c| c.role == Role::Backer).any(is_slashed);
+        let objectors_fall = claims.iter().filter(|c| c.is_objection(rules)).all(is_slashed);
+        let in_time = claims.iter().filter(|claim| claim.is_in_time(rules)).count();
+        if backers_stand && objectors_fall && in_time + further >= rules.majority() {
             Decision::Accept
         } else {
             Decision::Reject
@@ -141,7 +154,7 @@ pub fn judge(rules: &Rules, reports: impl IntoIterator<Item: Into<Claim>>) -> Ju
     };
     let outside = claims.iter().filter(|claim| bounds.excludes(claim.span(rules)).is_some());
     let slashed: Vec<_> = outside.map(|claim| claim.validator).collect();
-    let decision = bounds.decide(rules, &claims);
+    let decision = bounds.decide(rules, &claims, 0);
     // R5
     let alarm = (decision == Decision::Reject && slashed.is_empty()).then_some(Alarm::Inconclusive);
     Judgement { decision, slashed, alarm, bounds: Some(bounds) }

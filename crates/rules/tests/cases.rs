@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 fn worked_cases_get_their_expected_verdicts() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../cases/verdicts.jsonl");
     let text = std::fs::read_to_string(path).unwrap();
-    assert_eq!(text.lines().count(), 17);
+    assert_eq!(text.lines().count(), 23);
     for line in text.lines() {
         let line: Value = serde_json::from_str(line).unwrap();
         let case: Case = serde_json::from_value(line.clone()).unwrap();

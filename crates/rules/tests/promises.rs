@@ -84,7 +84,11 @@ proptest! {
                 let slashed = judgement.slashed.contains(&claim.validator);
                 prop_assert!(!(claim.role == Role::Backer && slashed));
                 prop_assert!(slashed || !claim.finding.is_objection());
+                let overran = claim.finding == Finding::Unfinished && claim.estimate_us >= rules.overrun_us;
+                prop_assert!(slashed || !(overran && claim.role == Role::Checker));
             }
+            let in_time = |c: &&Claim| c.finding == Finding::Valid && c.estimate_us <= rules.overrun_us;
+            prop_assert!(2 * counted.iter().filter(in_time).count() > rules.validators.into());
         }
         let too_few = 3 * counted.len() < 2 * usize::from(rules.validators);
         prop_assert_eq!(judgement.alarm == Some(Alarm::NoQuorum), too_few);

@@ -147,7 +147,7 @@ impl From<&lattice_ledger::OpenBlock> for OpenBlock {
             slot: open.reference.slot,
             digest: open.reference.digest,
             phase: match open.phase {
-                lattice_ledger::Phase::Backing => Phase::Backing,
+                lattice_ledger::Phase::Queued | lattice_ledger::Phase::Backing => Phase::Backing,
                 lattice_ledger::Phase::Checking => Phase::Checking,
                 lattice_ledger::Phase::Disputed(_) => Phase::Disputed,
             },

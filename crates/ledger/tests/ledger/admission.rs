@@ -11,10 +11,10 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
     assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Refusal::OtherBlock.into()]);
     assert_eq!(net.log_one(report(0, rival.reference(), valid(1))), Refusal::OtherBlock.into());
 
-    net.wait(35);
+    net.wait(50);
     assert_eq!(net.log_one(entry(0)), Standing::Repeat);
     for slot in 1..200 {
-        assert_eq!(net.after(35 * SECOND, &[entry(slot)]).standings, [Standing::Admissible]);
+        assert_eq!(net.after(50 * SECOND, &[entry(slot)]).standings, [Standing::Admissible]);
     }
     assert_eq!(net.log_one(entry(0)), Refusal::SlotTooOld.into());
     assert_eq!(net.log_one(report(0, block(0, 0).reference(), valid(1))), Standing::Late);
@@ -24,11 +24,13 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
 #[test]
 fn a_flooding_shard_waits_and_others_do_not() {
     let mut net = Net::new(9, 1, 2);
-    let flood: Vec<_> = (0..50).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
-    assert_eq!(net.log(&flood).standings[6..], [Refusal::ShardBusy.into(); 44]);
+    let flood: Vec<_> = (0..70).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
+    assert_eq!(net.log(&flood).standings[64..], [Refusal::ShardBusy.into(); 6]);
+    assert_eq!(net.ledger.open_blocks().filter(|open| !open.backers.is_empty()).count(), 6);
     assert_eq!(net.log_one(Entry::Block(signed(block(1, 0)))), Standing::Admissible);
+    assert_eq!(net.backers(block(1, 0).reference()).len(), 1);
     net.wait(35);
-    assert!(net.ledger.wants(&flood[6]));
+    assert!(net.ledger.wants(&flood[64]));
 }
 
 #[test]
@@ -41,7 +43,7 @@ fn only_a_drawn_backer_counts_and_only_with_a_vouch() {
         (9, valid(400), Refusal::UnknownValidator),
         (backer, valid(1001), Refusal::NotAVouch),
         (backer, timeout(), Refusal::NotAVouch),
-        (backer, reading(Finding::Unfinished, 2500), Refusal::NotDisputed),
+        (backer, reading(Finding::Unfinished, 2500), Refusal::NotAVouch),
     ] {
         assert_eq!(net.log_one(report(validator, block, reading)), refusal.into());
     }

@@ -12,7 +12,9 @@ fn lying_backers_lose_their_whole_stake() {
     let count = |role| verdict.reports.iter().filter(|report| report.role == role).count();
     assert_eq!([Role::Backer, Role::Checker, Role::Escalation].map(count), [3, 5, 22]);
     let backer = net.ledger.validators()[usize::from(backers[0])];
-    assert_eq!((backer.stake, backer.benched), (0, Some(BenchCause::Backer)));
+    assert_eq!((backer.stake, net.benched(backers[0])), (0, Some(BenchCause::Backer)));
+    let penalty = |&validator| Penalty { validator, side: Side::TooLow, lost: INITIAL_STAKE };
+    assert_eq!(verdict.penalties, Some(backers.iter().map(penalty).collect()));
 }
 
 #[test]
@@ -22,6 +24,8 @@ fn a_false_objector_loses_a_tenth() {
     let verdict = net.report_all(&net.unreported(block), block, valid(450)).verdicts.remove(0);
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
     assert_eq!(net.ledger.validators()[usize::from(objector)].stake, INITIAL_STAKE / 10 * 9);
+    let penalty = Penalty { validator: objector, side: Side::TooHigh, lost: INITIAL_STAKE / 10 };
+    assert_eq!(verdict.penalties, Some(vec![penalty]));
 }
 
 #[test]
@@ -76,4 +80,69 @@ fn a_bare_quorum_slashes_no_one_but_benches_the_liar() {
     assert_eq!((verdict.alarm, verdict.slashed), (Some(Alarm::Inconclusive), vec![]));
     let benched = (0..30).filter(|&v| net.ledger.validators()[usize::from(v)].benched.is_some());
     assert!(benched.eq([objector]));
+}
+
+#[test]
+fn an_overlong_block_is_rejected_with_exactly_a_quorum_up() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, backers, objector) = net.disputed();
+    net.report_all(&net.unreported(block)[..16], block, valid(4000));
+    let verdict = net.wait(35).verdicts.remove(0);
+    assert_eq!((verdict.decision, verdict.slashed), (Decision::Reject, vec![]));
+    assert_eq!(
+        (net.benched(backers[0]), net.benched(objector)),
+        (Some(BenchCause::Backer), Some(BenchCause::Objector))
+    );
+}
+
+#[test]
+fn validators_that_seem_gone_are_waited_for_while_they_could_save_the_block() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, _, objector) = net.disputed();
+    let rest = net.unreported(block);
+    net.report_all(&rest[..16], block, valid(400));
+    assert!((0..33).all(|_| net.wait(1).verdicts.is_empty()));
+    net.log_one(report(rest[16], block, valid(400)));
+    let verdict = net.wait(1).verdicts.remove(0);
+    assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
+}
+
+#[test]
+fn no_length_of_block_gives_a_free_dispute() {
+    for time_ms in (500..5000).step_by(50) {
+        let mut net = Net::new(30, 1, 5);
+        let block = net.submit();
+        let backer = net.backers(block)[0];
+        net.log_one(report(backer, block, valid(1000)));
+        let accuser = net.checkers(block)[0];
+        net.log_one(report(accuser, block, overrun()));
+        // With exactly a quorum no one can be slashed.
+        net.report_all(&net.unreported(block)[..18], block, valid(time_ms));
+        assert_eq!(net.wait(35).verdicts[0].slashed, [0; 0]);
+        let benched = (net.benched(accuser).is_some(), net.benched(backer).is_some());
+        assert_eq!(benched, (time_ms < 2000, time_ms > 1500), "{time_ms} ms");
+    }
+}
+
+#[test]
+fn the_backer_of_a_good_block_is_not_benched_for_noise() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, backers, _) = net.disputed();
+    net.report_all(&net.unreported(block), block, valid(790));
+    assert_eq!(net.benched(backers[0]), None);
+}
+
+#[test]
+fn without_a_quorum_only_fellow_checkers_clear_the_opener() {
+    for (approvals, objections, benched) in
+        [(0, 0, true), (3, 1, true), (2, 2, false), (0, 1, false)]
+    {
+        let mut net = Net::new(30, 3, 5);
+        let (block, _, opener) = net.disputed();
+        let fellows = net.checkers(block);
+        net.report_all(&fellows[..approvals], block, valid(1001));
+        net.report_all(&fellows[approvals..][..objections], block, overrun());
+        assert_eq!(net.wait(35).verdicts[0].alarm, Some(Alarm::NoQuorum));
+        assert_eq!(net.benched(opener), benched.then_some(BenchCause::Unconfirmed));
+    }
 }

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{Refusal, Standing};
+use lattice_ledger::{AlarmKind, Effects, Phase};
 use lattice_protocol::*;
 
 #[test]
@@ -46,22 +46,31 @@ fn a_checker_that_is_busy_elsewhere_is_replaced_later_than_a_silent_one() {
 }
 
 #[test]
-fn full_lanes_hold_back_a_backlog_but_no_shard_s_first_block() {
+fn a_backlog_is_logged_at_once_and_started_oldest_first() {
     let mut net = Net::new(9, 1, 2);
-    let entry = |shard, slot| Entry::Block(signed(block(shard, slot)));
-    net.log(&(0..12).map(|slot| entry(slot as u16 % 4, slot)).collect::<Vec<_>>());
-    assert_eq!(net.log_one(entry(0, 12)), Refusal::ShardBusy.into());
-    assert_eq!(net.log_one(entry(4, 0)), Standing::Admissible);
+    let blocks: Vec<_> = (0..12).map(|_| net.submit()).collect();
+    let is_queued = |net: &Net, index: usize| net.open(blocks[index]).phase == Phase::Queued;
+    assert!((0..12).all(|index| is_queued(&net, index) == (index >= 9)));
+    net.report_all(&net.backers(blocks[0]), blocks[0], valid(400));
+    net.report_all(&net.checkers(blocks[0]), blocks[0], valid(400));
+    assert!(!is_queued(&net, 9) && is_queued(&net, 11));
 }
 
 #[test]
-fn blocks_that_age_together_are_not_all_disputed_at_once() {
+fn age_opens_no_dispute_and_ends_in_a_rejection_with_an_alarm() {
     let mut net = Net::new(900, 3, 30);
-    for _ in 0..10 {
-        net.backed();
+    let entries: Vec<_> = (0..10).map(|shard| Entry::Block(signed(block(shard, 0)))).collect();
+    net.log(&entries);
+    for block in (0..10).map(|shard| block(shard, 0).reference()) {
+        let vouches: Vec<_> =
+            net.backers(block).iter().map(|&v| report(v, block, valid(400))).collect();
+        net.after(0, &vouches);
     }
-    assert_eq!(net.wait(20).opened.len(), 4);
-    assert_eq!(net.wait(15).opened.len(), 6);
+    assert!((0..49).all(|_| net.wait(1) == Effects::default()));
+    let effects = net.wait(1);
+    assert_eq!(effects.verdicts.len(), 10);
+    assert!(effects.verdicts.iter().all(|v| v.decision == Decision::Reject && !v.disputed));
+    assert!(effects.alarms.iter().map(|alarm| alarm.kind).eq([AlarmKind::Overloaded]));
 }
 
 #[test]

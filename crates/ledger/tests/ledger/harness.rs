@@ -1,6 +1,6 @@
 //! A ledger with shorthand for feeding it. Signatures are blank, since it does not check them.
 
-use lattice_ledger::{Answer, Effects, Ledger, OpenBlock, Seat, Standing};
+use lattice_ledger::{Answer, BenchCause, Effects, Ledger, OpenBlock, Seat, Standing};
 use lattice_planner::{Agenda, Planner};
 use lattice_protocol::*;
 
@@ -25,6 +25,10 @@ pub fn valid(time_ms: u64) -> Reading {
 
 pub fn timeout() -> Reading {
     reading(Finding::Timeout, 12_000)
+}
+
+pub fn overrun() -> Reading {
+    reading(Finding::Unfinished, 3000)
 }
 
 pub fn report(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
@@ -107,6 +111,23 @@ impl Net {
 
     pub fn checkers(&self, block: BlockRef) -> Vec<ValidatorId> {
         awaited(&self.open(block).checkers)
+    }
+
+    pub fn benched(&self, validator: ValidatorId) -> Option<BenchCause> {
+        self.ledger.validator(validator).benched.map(|bench| bench.cause)
+    }
+
+    /// A backed block on which `checker` has a seat. Those passed over on the way are accepted.
+    pub fn seat(&mut self, checker: ValidatorId) -> BlockRef {
+        for _ in 0..500 {
+            let (block, _) = self.backed();
+            let checkers = self.checkers(block);
+            if checkers.contains(&checker) && !self.backers(block).contains(&checker) {
+                return block;
+            }
+            self.report_all(&checkers, block, valid(400));
+        }
+        panic!("validator {checker} was never drawn");
     }
 
     pub fn unreported(&self, block: BlockRef) -> Vec<ValidatorId> {

@@ -3,7 +3,7 @@
 use crate::harness::*;
 use lattice_ledger::{Ledger, Standing};
 use lattice_protocol::*;
-use lattice_rules::judge;
+use lattice_rules::{Claim, judge};
 use proptest::{prelude::*, test_runner::RngSeed};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,7 +22,8 @@ fn entry() -> impl Strategy<Value = Entry> {
             ratio_ppm,
             probe_ns,
         });
-    let reading = prop_oneof![4 => Just(valid(400)), 1 => Just(timeout()), 2 => wild];
+    let reading =
+        prop_oneof![4 => Just(valid(400)), 1 => Just(timeout()), 1 => Just(overrun()), 2 => wild];
     prop_oneof![
         1 => block().prop_map(|block| Entry::Block(signed(block))),
         1 => (validator(), block()).prop_map(|(v, block)| pass(v, block.reference())),
@@ -76,7 +77,7 @@ proptest! {
                 prop_assert_eq!(verdict.decision, judgement.decision);
                 prop_assert_eq!(verdict.slashed, judgement.slashed);
             } else {
-                prop_assert!(reports.iter().all(|report| report.finding == Finding::Valid));
+                prop_assert!(reports.iter().all(|report| Claim::from(report).is_in_time(&rules)));
                 prop_assert!(verdict.slashed.is_empty());
             }
         }

@@ -1,46 +1,114 @@
 use crate::harness::*;
-use lattice_ledger::{BenchCause, Refusal, Standing};
+use lattice_ledger::{AlarmKind, BenchCause, Refusal, Standing};
 use lattice_protocol::*;
+use lattice_rules::sampling::silence_weight;
+use std::collections::BTreeSet;
+
+const HOUR: u64 = 3600;
+
+/// Has `liar` object to a good block, and everyone else refute it.
+fn object_falsely(net: &mut Net, liar: ValidatorId) {
+    let block = net.seat(liar);
+    net.log_one(report(liar, block, timeout()));
+    assert_eq!(
+        net.report_all(&net.unreported(block), block, valid(400)).verdicts[0].slashed,
+        [liar]
+    );
+}
+
+/// Has a backer lose its whole stake.
+fn back_falsely(net: &mut Net) -> (ValidatorId, Vec<AlarmKind>) {
+    let (block, backers, _) = net.disputed();
+    let alarms = net.report_all(&net.unreported(block), block, timeout()).alarms;
+    (backers[0], alarms.iter().map(|alarm| alarm.kind).collect())
+}
+
+/// Everyone who is drawn for the next 40 blocks.
+fn drawn(net: &mut Net) -> BTreeSet<ValidatorId> {
+    let seated = |_| {
+        let (block, backers) = net.backed();
+        let checkers = net.checkers(block);
+        net.report_all(&checkers, block, valid(400));
+        [backers, checkers].concat()
+    };
+    (0..40).flat_map(seated).collect()
+}
+
+#[test]
+fn an_opener_starts_no_second_dispute_until_a_verdict_clears_it() {
+    let mut net = Net::new(12, 1, 3);
+    let (first, second) = (net.seat(0), net.seat(0));
+    assert_eq!(net.log(&[report(0, first, timeout())]).opened, [first]);
+    assert_eq!(net.log_one(report(0, second, timeout())), Refusal::Lapsed.into());
+    assert!(net.open(second).dispute().is_none() && !net.open(second).has_reported(0));
+    assert!(net.agenda(0).duties.is_empty() && !drawn(&mut net).contains(&0));
+
+    net.log_one(report(net.checkers(second)[0], second, timeout()));
+    assert_eq!(net.log(&[report(0, second, timeout())]).counted[0].1.role, Role::Escalation);
+    net.report_all(&net.unreported(first), first, timeout());
+    assert!(drawn(&mut net).contains(&0));
+}
 
 #[test]
 fn a_benched_checker_neither_starts_a_dispute_nor_stands_against_acceptance() {
     let mut net = Net::new(12, 1, 5);
-    let (lied_about, _, liar) = net.disputed();
-    let is_seated = |net: &Net, block| net.checkers(block).contains(&liar);
-    let other = loop {
-        let (block, _) = net.backed();
-        if is_seated(&net, block) {
-            break block;
-        }
-    };
+    let (lied_about, ..) = net.disputed();
+    let liar = net.unreported(lied_about)[0];
+    let other = net.seat(liar);
+    net.log_one(report(liar, lied_about, valid(9000)));
     net.report_all(&net.unreported(lied_about), lied_about, valid(400));
 
-    let objection = report(liar, other, timeout());
-    assert_eq!(net.log_one(objection), Refusal::Benched.into());
+    assert_eq!(net.log_one(report(liar, other, timeout())), Refusal::Lapsed.into());
     assert!(net.open(other).dispute().is_none() && !net.open(other).has_reported(liar));
-    for _ in 0..10 {
-        let (block, backers) = net.backed();
-        assert!(!is_seated(&net, block) && backers != [liar]);
-    }
-    net.wait(20);
-    assert_eq!(net.log_one(objection), Standing::Admissible);
+    assert!(!drawn(&mut net).contains(&liar));
 }
 
 #[test]
-fn a_full_bench_releases_its_oldest_backers_and_keeps_objectors() {
-    let mut net = Net::new(9, 1, 2);
-    let (block, _, objector) = net.disputed();
-    net.report_all(&net.unreported(block), block, valid(400));
-    let mut backers = Vec::new();
-    for _ in 0..5 {
-        let (block, backer, _) = net.disputed();
-        net.report_all(&net.unreported(block), block, timeout());
-        backers.extend(backer);
+fn openers_who_are_left_out_weigh_and_are_limited_like_the_absent() {
+    let mut net = Net::new(30, 1, 3);
+    let weight = |net: &mut Net| {
+        let (block, ..) = net.disputed();
+        net.open(block).checkers[0].silence_weight
+    };
+    let weights: Vec<u8> = (0..14).map(|_| weight(&mut net)).collect();
+    let rules = net.ledger.rules().clone();
+    assert!(weights.into_iter().eq((0..14).map(|openers| silence_weight(&rules, openers))));
+    let first_ten = net.ledger.disputes().filter(|(_, dispute)| dispute.number < 10);
+    let left_out: BTreeSet<_> = first_ten.filter_map(|(_, dispute)| dispute.opener).collect();
+    assert!(drawn(&mut net).into_iter().eq((0..30).filter(|v| !left_out.contains(v))));
+}
+
+#[test]
+fn those_with_stake_leave_the_bench_after_a_time_that_doubles() {
+    let mut net = Net::new(12, 1, 3);
+    let (stakeless, _) = back_falsely(&mut net);
+    let liar = (stakeless + 1) % 12;
+    for hours in [1, 2, 4] {
+        object_falsely(&mut net, liar);
+        let until_us = net.ledger.now_us() + hours * HOUR * SECOND;
+        assert_eq!(net.ledger.validator(liar).benched_until_us(), Some(until_us));
+        net.wait(hours * HOUR - 1);
+        assert_eq!(net.benched(liar), Some(BenchCause::Objector));
+        net.wait(1);
+        assert_eq!(net.benched(liar), None);
     }
-    let benched = |v: ValidatorId| net.ledger.validators()[usize::from(v)].benched;
-    assert_eq!((0..9).filter_map(benched).count(), 3);
-    assert_eq!(benched(objector), Some(BenchCause::Objector));
-    assert_eq!([backers[3], backers[4]].map(benched), [Some(BenchCause::Backer); 2]);
+    assert_eq!(net.benched(stakeless), Some(BenchCause::Backer));
+}
+
+#[test]
+fn a_full_bench_raises_an_alarm_and_releases_the_stakeless_last() {
+    let mut net = Net::new(9, 1, 2);
+    let (oldest, _) = back_falsely(&mut net);
+    let objector = (oldest + 1) % 9;
+    object_falsely(&mut net, objector);
+    assert_eq!(back_falsely(&mut net).1, []);
+    assert_eq!(back_falsely(&mut net).1, [AlarmKind::BenchFull]);
+    assert_eq!((net.benched(objector), net.benched(oldest)), (None, Some(BenchCause::Backer)));
+
+    assert_eq!(back_falsely(&mut net).1, []);
+    assert_eq!((net.benched(oldest), (0..9).filter_map(|v| net.benched(v)).count()), (None, 3));
+    net.wait(60);
+    assert_eq!(back_falsely(&mut net).1, [AlarmKind::BenchFull]);
 }
 
 fn silence_until_absent(net: &mut Net, silent: ValidatorId) {

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{Phase, Standing};
+use lattice_ledger::{Phase, Refusal, Standing};
 use lattice_planner::DutyKind;
 use lattice_protocol::*;
 
@@ -107,16 +107,37 @@ fn an_objection_outranks_a_margin_reached_at_the_same_height() {
 }
 
 #[test]
-fn overruns_and_age_escalate() {
+fn one_checker_that_reaches_overrun_opens_the_dispute() {
+    let mut net = Net::new(100, 3, 4);
+    let (block, _) = net.backed();
+    let checker = net.checkers(block)[0];
+    let duty = net.agenda(checker).duties[0];
+    assert_eq!((duty.depth_us, duty.reach_us), (3 * SECOND, 3 * SECOND));
+    let too_soon = report(checker, block, reading(Finding::Unfinished, 2999));
+    assert_eq!(net.log_one(too_soon), Refusal::NotDisputed.into());
+    assert_eq!(net.log(&[report(checker, block, overrun())]).opened, [block]);
+}
+
+#[test]
+fn an_approval_above_overrun_is_silence() {
     let mut net = Net::new(100, 3, 4);
     let (block, _) = net.backed();
     let checkers = net.checkers(block);
-    assert_eq!(net.report_all(&checkers[..2], block, valid(3001)).opened, []);
-    assert_eq!(net.report_all(&checkers[2..], block, valid(3001)).opened, [block]);
+    let effects = net.report_all(&checkers, block, valid(3001));
+    assert_eq!(effects.standings, [Refusal::NotDisputed.into(); 4]);
+    assert_eq!((effects.opened, effects.verdicts), (vec![], vec![]));
+    assert_eq!(
+        net.report_all(&checkers, block, valid(3000)).verdicts[0].decision,
+        Decision::Accept
+    );
+}
 
+#[test]
+fn a_late_objection_gets_no_time_past_the_life_of_its_block() {
+    let mut net = Net::new(100, 3, 4);
     let (block, _) = net.backed();
-    assert_eq!(net.wait(19).opened, []);
-    assert_eq!(net.wait(1).opened, [block]);
+    net.wait(20);
+    net.log_one(report(net.checkers(block)[0], block, timeout()));
     let open = net.open(block);
     assert_eq!(open.dispute().unwrap().deadline_us, open.logged_us + 50 * SECOND);
 }

@@ -16,12 +16,7 @@ pub fn apply(parent: &LedgerV1, time_us: u64, body: &Body) -> (LedgerV1, Effects
 }
 
 pub fn take_over(ledger: &LedgerV1) -> Ledger {
-    let LedgerV1 { rules, now_us, verdict_count, dispute_count, shards, open, .. } = ledger;
-    let probes =
-        (0u16..).zip(&ledger.ratios.profiles).filter_map(|(id, p)| Some((id, (*p)?.probe)));
-    let ratios = (&ledger.ratios, probes.collect::<Vec<_>>(), None::<i32>);
-    let rest = (&ledger.roster, ratios, &ledger.offences, &ledger.alarms);
-    recode(&(rules, now_us, verdict_count, dispute_count, shards, open, rest))
+    ledger.into()
 }
 
 fn recode<T: serde::de::DeserializeOwned>(old: &impl serde::Serialize) -> T {

@@ -1,0 +1,80 @@
+//! The blocks that have no verdict yet, and the slots that are taken.
+
+use crate::{
+    Dispute, OpenBlock, Refusal,
+    shard::{Shard, SlotState},
+};
+use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Blocks {
+    pub shards: Vec<Arc<Shard>>,
+    /// By shard and slot.
+    pub open: BTreeMap<(u16, u32), Arc<OpenBlock>>,
+}
+
+impl Blocks {
+    pub fn new(rules: &Rules) -> Self {
+        Self { shards: (0..rules.shards).map(|_| Arc::default()).collect(), open: BTreeMap::new() }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &OpenBlock> + Clone {
+        self.open.values().map(Arc::as_ref)
+    }
+
+    pub fn of_shard(&self, shard: u16) -> impl Iterator<Item = &OpenBlock> {
+        self.open.range((shard, 0)..=(shard, u32::MAX)).map(|(_, open)| open.as_ref())
+    }
+
+    pub fn disputes(&self) -> impl Iterator<Item = (&OpenBlock, Dispute)> + Clone {
+        self.iter().filter_map(|open| Some((open, *open.dispute()?)))
+    }
+
+    pub fn get(&self, shard: u16, slot: u32) -> Option<&OpenBlock> {
+        self.open.get(&(shard, slot)).map(Arc::as_ref)
+    }
+
+    pub fn slot_state(&self, shard: u16, slot: u32) -> Result<SlotState, Refusal> {
+        if let Some(open) = self.get(shard, slot) {
+            return Ok(SlotState::Taken(open.reference.digest));
+        }
+        Ok(self.shards.get(usize::from(shard)).ok_or(Refusal::UnknownShard)?.state(slot))
+    }
+
+    pub fn insert(&mut self, block: Block, now_us: u64) {
+        let open = OpenBlock::new(block, now_us);
+        Arc::make_mut(&mut self.shards[usize::from(block.shard)]).record(&open.reference);
+        self.open.insert((block.shard, block.slot), Arc::new(open));
+    }
+
+    pub fn get_mut(&mut self, block: &BlockRef) -> &mut OpenBlock {
+        let open = self.open.get_mut(&(block.shard, block.slot));
+        Arc::make_mut(open.expect("callers have just found this block open"))
+    }
+
+    pub fn remove(&mut self, block: &BlockRef) -> Arc<OpenBlock> {
+        let open = self.open.remove(&(block.shard, block.slot));
+        open.expect("callers have just found this block open")
+    }
+
+    /// D3: takes from these validators the seats with which they could start a dispute.
+    pub fn lapse_seats(&mut self, holders: &[ValidatorId]) {
+        for open in self.open.values_mut().filter(|open| open.dispute().is_none()) {
+            for &holder in holders {
+                if open.awaits_backer(holder) || open.awaits_checker(holder) {
+                    Arc::make_mut(open).lapse(holder);
+                }
+            }
+        }
+    }
+}
+
+impl std::ops::Index<&BlockRef> for Blocks {
+    type Output = OpenBlock;
+
+    fn index(&self, block: &BlockRef) -> &OpenBlock {
+        &self.open[&(block.shard, block.slot)]
+    }
+}
