@@ -14,7 +14,10 @@ impl From<&v1::Ledger> for Ledger {
     fn from(old: &v1::Ledger) -> Self {
         let validators = old.roster.validators.iter().map(|each| validator(each, old.now_us));
         let roster = Roster::of(&old.rules, validators.collect());
-        let open = old.open.iter().map(|(&key, open)| (key, Arc::new(block(&old.rules, open))));
+        let open = old
+            .open
+            .iter()
+            .map(|(&key, open)| (key, Arc::new(block(&old.rules, open, old.now_us))));
         let mut blocks = Blocks { shards: recode(&old.shards), open: open.collect() };
         let benched = (0..old.rules.validators).filter(|&id| roster.get(id).benched.is_some());
         let openers = blocks.disputes().filter_map(|(_, dispute)| dispute.opener);
@@ -60,7 +63,7 @@ fn validator(old: &v1::Validator, now_us: u64) -> Validator {
     }
 }
 
-fn block(rules: &Rules, old: &v1::OpenBlock) -> OpenBlock {
+fn block(rules: &Rules, old: &v1::OpenBlock, now_us: u64) -> OpenBlock {
     let mut open = OpenBlock::new(old.block, old.logged_us);
     old.evidence.iter().for_each(|report| open.count(*report));
     (open.backers, open.checkers) = (recode(&old.backers), recode(&old.checkers));
@@ -76,9 +79,11 @@ fn block(rules: &Rules, old: &v1::OpenBlock) -> OpenBlock {
         v1::Phase::Backing if old.backers.is_empty() => Phase::Queued,
         v1::Phase::Backing => Phase::Backing,
         v1::Phase::Checking => Phase::Checking,
-        v1::Phase::Disputed(v1::Dispute { number, opened_us, deadline_us, .. }) => {
+        v1::Phase::Disputed(v1::Dispute { number, opened_us, .. }) => {
             let objection = open.reports_as(Role::Checker).find(|r| r.finding.is_objection());
             let opener = objection.map(|report| report.validator);
+            // The upgrade has cost the lanes their work on it.
+            let deadline_us = now_us + rules.window_us;
             Phase::Disputed(Dispute { number, opener, opened_us, deadline_us, decided_us: None })
         }
     };

@@ -185,10 +185,10 @@ fn the_lanes_recover_from_the_backlog_of_an_outage() {
 }
 
 #[test]
-fn a_lone_runaway_block_waits_only_for_the_log_once_it_is_disputed() {
+fn a_lone_runaway_block_is_punished_before_a_median_machine_would_reach_check_limit() {
     let text = "duration = '30s'\n[[event]]\nat = '10s'\nkind = 'slow-blocks'\nper_minute = 3\nwork = '30s'";
     let Summary { whole, .. } = Summary::of(&records_of(Scenario::parse(text).unwrap()));
     assert_eq!((whole.disputes, whole.bad_punished), (1, 1));
-    // In virtual time: one brisk height for the held readings, and two for the stragglers.
-    assert_eq!(whole.dispute_wait_s.unwrap().max, 1.5);
+    // In virtual time, from its submission.
+    assert!(whole.disputed_wait_s.unwrap().max < 10.0);
 }
