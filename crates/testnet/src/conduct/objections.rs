@@ -11,19 +11,24 @@ use crate::{
 use lattice_ledger::{Ledger, OpenBlock, Phase};
 use lattice_protocol::{BlockRef, Finding, ValidatorId};
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex, MutexGuard},
 };
-
-/// More objections than can be open at once.
-const REMEMBERED: usize = 256;
 
 /// Clones share their choices.
 #[derive(Clone)]
 pub struct Objections {
     plan: Arc<Plan>,
     campaigns: Vec<Campaign>,
-    chosen: Arc<Mutex<VecDeque<Objection>>>,
+    chosen: Arc<Mutex<Chosen>>,
+}
+
+/// At most one for each of the plan's blocks.
+#[derive(Default)]
+struct Chosen {
+    by_place: BTreeMap<(u16, u32), Objection>,
+    /// The events and periods that have had their objection.
+    periods: BTreeSet<(usize, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,23 +67,18 @@ impl Objections {
             let mut chosen = self.lock();
             let checking = ledger.open_blocks().filter(|open| open.phase == Phase::Checking);
             for new in checking.filter_map(|open| self.chance(campaign, open, ledger)) {
-                let clashes = |old: &Objection| {
-                    old.block == new.block || (old.event, old.period) == (new.event, new.period)
-                };
-                if !chosen.iter().any(clashes) {
-                    chosen.truncate(REMEMBERED - 1);
-                    chosen.push_front(new);
+                let place = (new.block.shard, new.block.slot);
+                if !chosen.by_place.contains_key(&place) && chosen.periods.insert((new.event, new.period)) {
+                    chosen.by_place.insert(place, new);
                 }
             }
         }
     }
 
     pub(super) fn by(&self, validator: ValidatorId, block: &BlockRef) -> Option<Finding> {
-        let events = &self.plan.scenario.events;
-        self.campaigns.iter().find(|c| self.plan.is_member(&events[c.event], validator))?;
         let chosen = self.lock();
-        let objection = chosen.iter().find(|o| o.objector == validator && o.block == *block);
-        objection.map(|objection| objection.finding)
+        let objection = chosen.by_place.get(&(block.shard, block.slot))?;
+        (objection.objector == validator && objection.block == *block).then_some(objection.finding)
     }
 
     fn chance(&self, campaign: Campaign, open: &OpenBlock, ledger: &Ledger) -> Option<Objection> {
@@ -93,7 +93,7 @@ impl Objections {
         Some(Objection { event, period, block: open.reference, objector, finding })
     }
 
-    fn lock(&self) -> MutexGuard<'_, VecDeque<Objection>> {
+    fn lock(&self) -> MutexGuard<'_, Chosen> {
         self.chosen.lock().expect("nothing panics under this lock")
     }
 }
