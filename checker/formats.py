@@ -177,7 +177,7 @@ def header_digest(header: Json) -> bytes:
 def finalize_vote(network: bytes, finality: Json) -> bytes:
     header = finality["header"]
     views = struct.pack(">BQQ", 2, header["view"], finality["parent_view"])
-    version = header.get("version", 1)
+    version = header_version(header)
     namespace = b"lattice-vote" if version == 1 else b"lattice-ballot" + struct.pack(">H", version)
     return namespace + network + views + header_digest(header)
 

@@ -10,6 +10,8 @@ from checker.record import Setup
 LIES = ("false-timeouts", "false-invalid", "cover-up", "misreport", "co-scale", "equivocate")
 BAD_BLOCKS = ("slow-blocks", "invalid-blocks")
 DISHONEST = (*LIES, *BAD_BLOCKS, "withhold", "double-sign", "censor")
+MISSING_DELAY_S = 1.0
+MISSING_SHARE = 0.5
 
 
 def seconds(duration: Json) -> float:
@@ -28,6 +30,8 @@ class Fault:
     """The other side of a partition, if that is not everyone else."""
     delay_s: float = 0.0
     loss: float = 0.0
+    share: float = 0.0
+    """Of executions in which a bit flips."""
 
     def sides(self, validator: int) -> tuple[bool, bool]:
         """Whether it is in a partition's group, and whether it is on the other side."""
@@ -37,6 +41,11 @@ class Fault:
     def separates(self, one: int, other: int) -> bool:
         first, second = self.sides(one), self.sides(other)
         return (first[0] and second[1]) or (first[1] and second[0])
+
+    def disables(self) -> bool:
+        """Whether members count as missing, though they are up and connected."""
+        is_spoiled = max(self.loss, self.share) >= MISSING_SHARE
+        return self.kind == "wrong-executor" or self.delay_s >= MISSING_DELAY_S or is_spoiled
 
     def is_dishonest(self) -> bool:
         scales = self.kind in ("misreport", "co-scale")
@@ -65,6 +74,7 @@ def faults(setup: Setup) -> list[Fault]:
                 opposite=frozenset(setup.groups[event["from"]]) if event.get("from") else None,
                 delay_s=seconds(options["delay"]) if "delay" in options else 0.0,
                 loss=options.get("loss", 0.0),
+                share=options.get("share", 0.0),
             )
         )
     return found

@@ -13,8 +13,6 @@ GOOD_SHARE_OF_BACK_LIMIT = 0.8
 MOST_REFERENCE_SHIFT = 1.7
 # From this many checkers on, the sampling bound is below one in a million.
 SURE_SAMPLE = 22
-MISSING_DELAY_S = 1.0
-MISSING_LOSS = 0.5
 
 
 class Truths:
@@ -64,8 +62,7 @@ class Truths:
         for moment in (start, *edges):
             active = [fault for fault in self._faults if fault.covers(moment)]
             up = scenario.largest_island(self._rules["validators"], active)
-            slow = [f for f in active if f.delay_s >= MISSING_DELAY_S or f.loss >= MISSING_LOSS]
-            honest = up - liars - scenario.members(slow, ("lag",))
+            honest = up - liars - {v for f in active if f.disables() for v in f.members}
             if len(honest) < self._history.quorum <= len(up):
                 return True
         return False

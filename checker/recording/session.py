@@ -67,6 +67,8 @@ def _find_run(folder: Path, wait_s: float) -> tuple[Setup, float]:
     cluster, start = load("cluster.json"), float(load("start.json"))
     apis = [node["api"] for node in sorted(cluster["nodes"], key=lambda node: node["validator"])]
     setup = Setup(load("genesis.json"), load("scenario.json")["scenario"], cluster["groups"], apis)
+    if setup.scenario["traffic"].get("workload", "chain") != "chain":
+        raise BadInput('the checker can make blocks only for the workload "chain"')
     longest = scenario.seconds(setup.scenario["duration"]) + LONGEST_ENDING_S
     if not -60 < time.monotonic() - start < longest:
         raise BadInput(f"the run in {folder} was abandoned, or its first host is another machine")

@@ -8,27 +8,41 @@ from checker import formats
 from checker.checks import proofs, rule
 
 ROOT = Path(__file__).parents[2]
-VECTORS = json.loads((ROOT / "docs/vectors.json").read_text())
-NETWORK = bytes.fromhex(VECTORS["network"])
 
 
-class Published(unittest.TestCase):
+class Vectors(unittest.TestCase):
+    file = "vectors.json"
+
+    def setUp(self) -> None:
+        self.vectors = json.loads((ROOT / "docs" / self.file).read_text())
+        self.network = bytes.fromhex(self.vectors["network"])
+
     def test_network_id(self) -> None:
-        self.assertEqual(formats.network_id(VECTORS["genesis"]), NETWORK)
+        self.assertEqual(formats.network_id(self.vectors["genesis"]), self.network)
 
     def test_signed_statements(self) -> None:
         for kind in ("block", "report"):
-            signed = VECTORS[kind]["json"]
-            self.assertEqual(formats.sign(NETWORK, VECTORS["seed"], signed["message"]), signed)
-            self.assertTrue(formats.is_authentic(VECTORS["genesis"], NETWORK, signed))
-            self.assertFalse(formats.is_authentic(VECTORS["genesis"], bytes(32), signed))
+            signed = self.vectors[kind]["json"]
+            self.assertEqual(
+                formats.sign(self.network, self.vectors["seed"], signed["message"]), signed
+            )
+            self.assertTrue(formats.is_authentic(self.vectors["genesis"], self.network, signed))
+            self.assertFalse(formats.is_authentic(self.vectors["genesis"], bytes(32), signed))
 
     def test_proof(self) -> None:
-        verdict, keys = VECTORS["verdict"], proofs.voting_keys(VECTORS["genesis"])
-        self.assertEqual(formats.leaf(verdict).hex(), VECTORS["leaf"])
+        verdict, keys = self.vectors["verdict"], proofs.voting_keys(self.vectors["genesis"])
+        self.assertEqual(formats.leaf(verdict).hex(), self.vectors["leaf"])
         self.assertTrue(proofs.is_under_root(verdict))
-        self.assertIsNone(proofs.certificate_flaw(verdict["proof"]["finality"], NETWORK, keys, 3))
+        self.assertIsNone(
+            proofs.certificate_flaw(verdict["proof"]["finality"], self.network, keys, 3)
+        )
 
+
+class VectorsOfProtocol1(Vectors):
+    file = "vectors-v1.json"
+
+
+class Cases(unittest.TestCase):
     def test_worked_cases(self) -> None:
         lines = (ROOT / "cases/verdicts.jsonl").read_text().splitlines()
         self.assertTrue(lines)

@@ -78,13 +78,14 @@ impl Answers {
 }
 
 /// A block's time on the ledger's reference machine ÷ its planned work. That is 1 unless some
-/// validators lie about their speed, or are missing, when the reference is first taken.
+/// validators lie about their speed, or are missing, when an unpinned reference is first taken.
 fn reference_scale(records: &Records) -> f64 {
     let moves_it = |event: &Event| {
         let hides = event.kind.stops_process() || matches!(event.kind, Kind::Partition { .. });
         event.at.is_zero() && (hides || matches!(event.kind, Kind::CoScale { .. }))
     };
-    let may_have_moved = records.plan.scenario.events.iter().any(moves_it);
+    let scenario = &records.plan.scenario;
+    let may_have_moved = !scenario.pin_reference && scenario.events.iter().any(moves_it);
     let medians = records.measurements.estimates.iter().map(|window| f64::from(window.median));
     let furthest =
         medians.filter(|_| may_have_moved).max_by(|a, b| a.ln().abs().total_cmp(&b.ln().abs()));

@@ -10,9 +10,9 @@ use crate::{
 use lattice_protocol::ValidatorId;
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-/// A validator whose link is this slow, or loses this much, counts as missing.
 const MISSING_DELAY: Duration = Duration::from_secs(1);
-const MISSING_LOSS: f64 = 0.5;
+/// Of datagrams lost, or of executions gone wrong.
+const MISSING_SHARE: f64 = 0.5;
 
 pub struct Faulty {
     validators: usize,
@@ -30,8 +30,13 @@ fn during<'a>(
     spans.iter().filter(move |(span, _)| overlaps(span)).map(|(_, validators)| validators)
 }
 
-fn cripples_links(event: &Event) -> bool {
-    matches!(event.kind, Kind::Lag { delay, loss } if delay >= MISSING_DELAY || loss >= MISSING_LOSS)
+/// Whether members count as missing, though they are up and connected.
+fn disables(event: &Event) -> bool {
+    match event.kind {
+        Kind::Lag { delay, loss } => delay >= MISSING_DELAY || loss >= MISSING_SHARE,
+        Kind::BitFlips { share } => share >= MISSING_SHARE,
+        kind => kind == Kind::WrongExecutor,
+    }
 }
 
 impl Faulty {
@@ -42,7 +47,7 @@ impl Faulty {
             let time_s = span.start.midpoint(span.end);
             let time = Duration::try_from_secs_f64(time_s).unwrap_or_default();
             let mut up = Some(availability.quorum_at(time_s)).filter(|up| !up.is_empty())?;
-            up.retain(|&v| !plan.events_of(v).any(|e| cripples_links(e) && e.covers(time)));
+            up.retain(|&v| !plan.events_of(v).any(|e| disables(e) && e.covers(time)));
             Some((span, up))
         });
         let groups = plan.scenario.events.iter().filter(|e| e.kind.is_dishonest()).map(|event| {

@@ -68,7 +68,9 @@ impl Objections {
             let checking = ledger.open_blocks().filter(|open| open.phase == Phase::Checking);
             for new in checking.filter_map(|open| self.chance(campaign, open, ledger)) {
                 let place = (new.block.shard, new.block.slot);
-                if !chosen.by_place.contains_key(&place) && chosen.periods.insert((new.event, new.period)) {
+                if !chosen.by_place.contains_key(&place)
+                    && chosen.periods.insert((new.event, new.period))
+                {
                     chosen.by_place.insert(place, new);
                 }
             }

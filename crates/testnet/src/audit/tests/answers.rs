@@ -126,14 +126,17 @@ fn an_objection_forces_nothing_if_it_is_slashed_or_honest() {
 
 #[test]
 fn only_a_lie_from_the_start_moves_the_reference_and_only_so_far() {
-    let with = |ms, lie_from_s, median| {
+    let judged = |ms, lie_from_s, median, is_pinned| {
         tally(|records| {
+            records.plan.scenario.pin_reference = is_pinned;
             recast_first(records, Truth::Good, ms, Decision::Reject);
             add_event(records, 0..13, lie_from_s, Kind::CoScale { factor: 3.0 });
             records.measurements.estimates =
                 vec![EstimateWindow { from_s: 0, reports: 99, median }];
         })
     };
+    let with = |ms, lie_from_s, median| judged(ms, lie_from_s, median, false);
+    assert_eq!(judged(600, 0, 1.5, true), (1, 0, 0));
     assert_eq!([with(600, 0, 1.5), with(500, 0, 1.5)], [(0, 0, 0), (1, 0, 0)]);
     assert_eq!([with(600, 1, 1.5), with(450, 0, 3.0)], [(1, 0, 0); 2]);
 }
