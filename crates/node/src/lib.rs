@@ -4,6 +4,7 @@
 //! disk, the socket and the lane are passed in, and the only clock is Tokio's, so whole nodes run
 //! unchanged in a simulation. Only the `node` and `memory` modules do IO.
 
+mod author;
 mod body;
 mod budget;
 mod catch_up;

@@ -2,7 +2,7 @@
 //! (`commonware-consensus` 2026.10.0) kept files of its own inside the journal's records.
 
 use bytes::Bytes;
-use lattice_ordering::{Ballot, Quorum, SigningRecord, next_term_start};
+use lattice_ordering::{Ballot, Quorum, SigningRecord};
 use lattice_protocol::{BlsSignature, Certificate, Digest, HexBytes, Signers, VoteKind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 /// Each page of an engine's file ends in 12 bytes of lengths and checksums.
 const PAGE: usize = 256;
 const PAGE_PAYLOAD: usize = 244;
+const RELEASED_TERM_VIEWS: u64 = 8;
 const NOTARIZATION_TAG: u8 = 1;
 const FINALIZATION_TAG: u8 = 6;
 
@@ -71,7 +72,7 @@ impl EngineFiles {
             while let Ok((item, after)) = postcard::take_from_bytes::<&[u8]>(rest)
                 && let Some((view, quorum)) = read_item(item)
             {
-                record.raise(next_term_start(view), quorum.as_ref());
+                record.raise(view.next_multiple_of(RELEASED_TERM_VIEWS) + 1, quorum.as_ref());
                 rest = after;
             }
         }

@@ -1,7 +1,8 @@
 //! Views come in terms, each with one leader.
 
-/// Views that one leader serves in a row: about five seconds.
-pub const TERM_VIEWS: u64 = 8;
+/// Views that one leader serves in a row. A censor holds entries back for its whole term, and a
+/// block needs two or three honest terms within its minute.
+pub const TERM_VIEWS: u64 = 4;
 
 /// Views and terms count from 1.
 pub fn term_of(view: u64) -> u64 {

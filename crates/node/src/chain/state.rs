@@ -7,15 +7,15 @@ use super::{
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
 use lattice_ledger::{Effects, Ledger, MAX_ENTRIES};
-use lattice_ordering::TERM_VIEWS;
+use lattice_ordering::term_of;
 use lattice_planner::Planner;
 use lattice_protocol::{Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier};
 use serde::Serialize;
 use std::sync::Arc;
 use tokio::time::Instant;
 
-/// Or a censor could stretch all eight views to their timeouts. Honest heights of 1.5 s fit.
-const LONGEST_TERM_US: u64 = 9_000_000;
+/// Or a censor could stretch all its views to their timeouts. Honest heights of 1.4 s fit.
+const LONGEST_TERM_US: u64 = 2_900_000;
 
 /// The ledger after one batch.
 #[derive(Debug)]
@@ -99,7 +99,7 @@ impl State {
     }
 
     fn shares_term(&self, view: u64) -> bool {
-        self.header.view.div_ceil(TERM_VIEWS) == view.div_ceil(TERM_VIEWS)
+        term_of(self.header.view) == term_of(view)
     }
 
     /// Whether this height's leader has had its time, and may not go on to `view`.

@@ -9,12 +9,12 @@ mod voting;
 
 use crate::{
     Handle, Message, NodeError, Stats, Tap,
+    author::Author,
     budget::Budget,
     catch_up::CatchUp,
     chain::{Chain, State},
     handle::Submission,
     memory::{Memory, Recovered},
-    outbox::Outbox,
     record::Record,
     wait::Standstill,
 };
@@ -66,18 +66,12 @@ pub struct Node {
     standstill: Standstill,
 
     pool: Pool,
-    outbox: Outbox,
+    author: Author,
     submissions: mpsc::Receiver<Submission>,
     worker: Box<dyn Worker>,
     outputs: mpsc::Receiver<Output>,
     /// The last state that the lane was shown.
     shown: Digest,
-    /// From the lane's last hello.
-    last_probe_ns: Option<u32>,
-    /// Since when the ledger has awaited a hello that is not in the outbox.
-    hello_missed: Option<Instant>,
-    /// What the outbox was last tended for, and when.
-    tended: Option<(entries::Situation, Instant)>,
     /// Something happened that may let the chain, a vote or an entry move on.
     may_advance: bool,
 }
@@ -102,6 +96,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let standstill = Standstill::new(forgotten, now);
     let overlay =
         Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
+    let author = Author::new(me, secret.clone(), *committee.id());
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random());
     let ledger = chain.settled().ledger.clone();
     let (handle, submissions) = Handle::new(committee.clone(), me, archive.clone(), ledger);
@@ -123,19 +118,16 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         standstill,
         archive,
         pool: Pool::default(),
-        outbox: Outbox::default(),
+        author,
         submissions,
         worker,
         outputs,
         shown: Digest::default(),
-        last_probe_ns: None,
-        hello_missed: None,
-        tended: None,
         may_advance: true,
     };
     node.settle()?;
     let header = node.chain.settled().header;
-    signed.into_iter().for_each(|entry| node.outbox.add_own(entry, header.time_us));
+    signed.into_iter().for_each(|entry| node.author.outbox.add_own(entry, header.time_us));
     tracing::info!(
         validator = me,
         height = header.height,

@@ -32,7 +32,7 @@ impl Node {
         }
         self.publish_finality(quorum);
         for (header, entries, effects) in states {
-            self.outbox.note_final(&entries, &effects.standings);
+            self.author.outbox.note_final(&entries, &effects.standings);
             self.handle.announce(Applied { header, effects });
         }
         Ok(None)
@@ -87,7 +87,7 @@ impl Node {
             peers_silent: traffic.peers_silent,
             peers_detoured: traffic.peers_detoured,
             peers_shunned: self.network.peers_shunned,
-            entries_pending: self.outbox.len() as u64,
+            entries_pending: self.author.outbox.len() as u64,
             ..self.stats
         };
     }

@@ -20,6 +20,11 @@ pub struct GivenUp {
 }
 
 impl Overlay {
+    /// Whether this node wants the term to end at the current view.
+    pub fn has_given_up(&self) -> bool {
+        self.given_up.as_ref().is_some_and(|given_up| given_up.view == self.progress().view)
+    }
+
     /// The undecided proposal is invalid.
     pub fn refuse(&mut self, now: Instant) {
         if let Some(held) = self.proposals.get_mut(&self.certificates.progress().view) {
@@ -60,7 +65,7 @@ impl Overlay {
     /// Returns whether that is news.
     pub(super) fn give_up(&mut self, now: Instant) -> bool {
         let view = self.progress().view;
-        if self.given_up.as_ref().is_some_and(|given_up| given_up.view == view) {
+        if self.has_given_up() {
             return false;
         }
         self.given_up = Some(GivenUp { view, since: now, retry_at: now + FIRST_RETRY });

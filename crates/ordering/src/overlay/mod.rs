@@ -21,7 +21,9 @@ mod tests;
 mod timeouts;
 mod voting;
 
-use crate::{Ballot, Batch, Message, Progress, Quorum, SigningRecord, TERM_VIEWS, Vote, term_of};
+use crate::{
+    Ballot, Batch, Message, Progress, Quorum, SigningRecord, Vote, next_term_start, term_of,
+};
 use certificates::Certificates;
 use collecting::Collection;
 use giving_up::GivenUp;
@@ -54,6 +56,9 @@ pub enum Action {
         how: &'static str,
     },
 }
+
+/// Finalize votes for older views are no longer collected.
+const FINALIZED_WITHIN_VIEWS: u64 = 8;
 
 /// A view, and a kind of vote in it.
 type Topic = (u64, VoteKind);
@@ -151,10 +156,13 @@ impl Overlay {
         self.lottery.best(term_of(view)).map(|ticket| ticket.holder)
     }
 
-    /// The view of the next proposal to be made.
+    /// The view of the next proposal that is likely to be made.
     pub fn next_proposal(&self) -> u64 {
         let view = self.progress().view;
-        view + u64::from(self.proposals.contains_key(&view))
+        match self.has_given_up() {
+            true => next_term_start(view),
+            false => view + u64::from(self.proposals.contains_key(&view)),
+        }
     }
 
     /// A slow disk makes this node patient, since a quorum may have such disks.
@@ -248,7 +256,8 @@ impl Overlay {
     }
 
     fn forget_the_past(&mut self, progress: Progress) {
-        let oldest = (progress.finalized + 1).max(progress.view.saturating_sub(TERM_VIEWS));
+        let oldest =
+            (progress.finalized + 1).max(progress.view.saturating_sub(FINALIZED_WITHIN_VIEWS));
         let is_open = |&(view, kind): &Topic| match kind {
             VoteKind::Notarize | VoteKind::Nullify => view >= progress.view,
             VoteKind::Finalize => view >= oldest,

@@ -96,11 +96,11 @@ fn an_answer_counts_only_if_it_is_fresh_and_proves_its_claim() {
     let mut network = Network::starting(<_>::default());
     let nonce = network.overlay.asking.nonce;
     let nullified = certify(&network.committee, 3, Ballot::nullify(1));
-    let progress = Progress { view: 9, notarized: 0, finalized: 0 };
+    let progress = Progress { view: 5, notarized: 0, finalized: 0 };
     for (nonce, quorums, joined) in [
         (nonce, vec![], None),
         (!nonce, vec![nullified.clone()], None),
-        (nonce, vec![nullified], Some(9)),
+        (nonce, vec![nullified], Some(5)),
     ] {
         for peer in [1, 1, 2] {
             assert_eq!(network.overlay.joined(), None);

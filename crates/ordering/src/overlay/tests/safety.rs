@@ -3,11 +3,11 @@
 use super::network::{Network, finalize};
 use crate::{Ballot, Quorum};
 
-/// A node that has notarized view 9, and the certificate.
+/// A node that has notarized view 5, and the certificate.
 fn notarized() -> (Network, Quorum) {
     let mut network = Network::joined(<_>::default());
     network.certify(Ballot::nullify(1));
-    let ballot = network.propose(9, None, 1);
+    let ballot = network.propose(5, None, 1);
     assert_eq!(network.votes(), [ballot]);
     let quorum = network.certify(ballot);
     (network, quorum)
@@ -19,12 +19,12 @@ fn a_locked_node_votes_only_on_top_of_its_lock_even_with_an_empty_folder() {
     assert_eq!(network.votes(), [finalize(lock.ballot)]);
     let wiped = Network::joined(network.saved.clone());
     for mut network in [network, wiped] {
-        assert_eq!(network.overlay.progress().notarized, 9);
-        network.certify(Ballot::nullify(9));
-        network.propose(17, None, 2);
+        assert_eq!(network.overlay.progress().notarized, 5);
+        network.certify(Ballot::nullify(5));
+        network.propose(9, None, 2);
         assert_eq!(network.votes(), []);
-        network.certify(Ballot::nullify(17));
-        let ballot = network.propose(25, Some(&lock), 3);
+        network.certify(Ballot::nullify(9));
+        let ballot = network.propose(13, Some(&lock), 3);
         assert_eq!(network.votes(), [ballot]);
     }
 }
@@ -32,19 +32,19 @@ fn a_locked_node_votes_only_on_top_of_its_lock_even_with_an_empty_folder() {
 #[test]
 fn a_node_with_an_empty_folder_never_votes_twice_in_a_view() {
     let (mut network, parent) = notarized();
-    let ballot = network.propose(10, Some(&parent), 2);
+    let ballot = network.propose(6, Some(&parent), 2);
     assert_eq!(network.votes(), [finalize(parent.ballot), ballot]);
     let mut wiped = Network::joined(network.saved);
-    wiped.propose(10, Some(&parent), 3);
+    wiped.propose(6, Some(&parent), 3);
     assert_eq!(wiped.votes(), []);
 }
 
 #[test]
 fn a_batch_that_a_later_vote_passed_over_is_not_finalized() {
     let mut network = Network::joined(<_>::default());
-    let passed_over = network.proposal(network.tickets(8)[0], 8, None, 1);
+    let passed_over = network.proposal(network.tickets(4)[0], 4, None, 1);
     network.certify(Ballot::nullify(1));
-    let rival = network.propose(9, None, 2);
+    let rival = network.propose(5, None, 2);
     assert_eq!(network.votes(), [rival]);
     network.certify(*passed_over.ballot());
     assert_eq!(network.votes(), []);
@@ -54,7 +54,7 @@ fn a_batch_that_a_later_vote_passed_over_is_not_finalized() {
 fn nothing_is_signed_before_a_quorum_has_said_how_far_it_is() {
     let mut network = Network::starting(<_>::default());
     network.certify(Ballot::nullify(1));
-    let ballot = network.propose(9, None, 1);
+    let ballot = network.propose(5, None, 1);
     assert_eq!(network.votes(), []);
     network.certify(ballot);
     assert_eq!(network.votes(), []);

@@ -1,0 +1,119 @@
+//! This validator as the author of entries: it signs what its lane finds, never twice, and keeps
+//! each entry in the outbox until it is final.
+
+use crate::outbox::Outbox;
+use lattice_execution::Output;
+use lattice_ledger::Ledger;
+use lattice_protocol::{BlockRef, Digest, Entry, Hello, Pass, Report, Secret, ValidatorId};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// How often the outbox is looked at while nothing changes, for the sake of retries.
+const TENDED_AT_LEAST_EVERY: Duration = Duration::from_millis(350);
+/// How long the lane gets to say a hello that is due. Its probe is fresher than the last one.
+const HELLO_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The ledgers that decide what becomes of an entry.
+#[derive(Clone, Copy)]
+pub struct Ledgers<'a> {
+    pub settled: &'a Ledger,
+    /// The newest that the node has executed.
+    pub tip: &'a Ledger,
+    /// The one that the next proposal will build on.
+    pub parent: &'a Ledger,
+}
+
+pub struct Author {
+    me: ValidatorId,
+    secret: Secret,
+    network: Digest,
+    pub outbox: Outbox,
+    /// From the lane's last hello.
+    last_probe_ns: Option<u32>,
+    /// Since when the ledger has awaited a hello that is not in the outbox.
+    hello_missed: Option<Instant>,
+    /// What the outbox was last tended for, and when.
+    tended: Option<(Situation, Instant)>,
+}
+
+/// All that decides what becomes of the outbox's entries, but for time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Situation {
+    /// Every height has a log time of its own.
+    ledgers_us: [u64; 3],
+    leader: Option<ValidatorId>,
+    pending: usize,
+}
+
+impl Author {
+    pub fn new(me: ValidatorId, secret: Secret, network: Digest) -> Self {
+        let (outbox, last_probe_ns, hello_missed, tended) = <_>::default();
+        Self { me, secret, network, outbox, last_probe_ns, hello_missed, tended }
+    }
+
+    /// The entry must be on disk before the next [`Self::tend`]. `None` for a block that this
+    /// validator has already answered in that way.
+    pub fn sign(&mut self, output: Output, ledgers: Ledgers) -> Option<Entry> {
+        let (network, secret, validator) = (&self.network, &self.secret, self.me);
+        let seen_us = ledgers.tip.now_us();
+        let entry = match output {
+            Output::Report(block, _) if self.has_reported(block, ledgers) => return None,
+            Output::Report(block, reading) => {
+                Entry::Report(secret.sign(network, Report { validator, block, reading }))
+            }
+            Output::Pass(block) if self.has_passed(block) => return None,
+            Output::Pass(block) => Entry::Pass(secret.sign(network, Pass { validator, block })),
+            Output::Hello { probe_ns } => {
+                self.last_probe_ns = Some(probe_ns);
+                Entry::Hello(secret.sign(network, Hello { validator, seen_us, probe_ns }))
+            }
+        };
+        self.outbox.add_own(entry, seen_us);
+        Some(entry)
+    }
+
+    /// After a restart the lane may be running a block again while its first report is counted and
+    /// leaves the outbox. A second version would be kept as evidence against us.
+    fn has_reported(&self, block: BlockRef, ledgers: Ledgers) -> bool {
+        let is_counted = |ledger: &Ledger| {
+            let open = ledger.open_block(block.shard, block.slot);
+            open.is_some_and(|open| open.reference == block && open.has_reported(self.me))
+        };
+        let is_it = |own: &Entry| matches!(own, Entry::Report(own) if own.message.block == block);
+        self.outbox.own().any(is_it) || is_counted(ledgers.settled) || is_counted(ledgers.tip)
+    }
+
+    fn has_passed(&self, block: BlockRef) -> bool {
+        self.outbox.own().any(|own| matches!(own, Entry::Pass(own) if own.message.block == block))
+    }
+
+    /// The lane says hello only when it sees one become due. That hello can grow too old while the
+    /// node is cut off, and a node that jumps ahead can show the lane no gap between two absences.
+    pub fn overdue_hello(&mut self, tip: &Ledger, now: Instant) -> Option<Output> {
+        let is_missing = tip.awaits_hello(self.me) && !self.outbox.has_own_hello();
+        self.hello_missed = is_missing.then(|| self.hello_missed.unwrap_or(now));
+        let is_overdue = self.hello_missed.is_some_and(|since| now - since >= HELLO_PATIENCE);
+        self.last_probe_ns.filter(|_| is_overdue).map(|probe_ns| Output::Hello { probe_ns })
+    }
+
+    /// Returns what to send `leader` now. It looks up every pending entry in the ledgers, which in
+    /// a storm is too dear to do while nothing has changed.
+    pub fn tend(
+        &mut self,
+        ledgers: Ledgers,
+        leader: Option<ValidatorId>,
+        now: Instant,
+    ) -> Vec<Entry> {
+        let Ledgers { settled, tip, parent } = ledgers;
+        let ledgers_us = [settled, tip, parent].map(Ledger::now_us);
+        let situation = |outbox: &Outbox| Situation { ledgers_us, leader, pending: outbox.len() };
+        let is_current =
+            |(tended, at)| tended == situation(&self.outbox) && now - at < TENDED_AT_LEAST_EVERY;
+        if self.tended.is_some_and(is_current) {
+            return Vec::new();
+        }
+        self.outbox.review(settled, tip);
+        self.tended = Some((situation(&self.outbox), now));
+        leader.map_or_else(Vec::new, |leader| self.outbox.due(leader, parent, now))
+    }
+}
