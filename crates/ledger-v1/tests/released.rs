@@ -36,6 +36,10 @@ struct Crowd {
     slowness: u64,
     /// A shard gets a block in one of this many heights.
     block_gap: u64,
+    /// One block in this many is of any length.
+    odd_gap: u64,
+    /// Validator 0 is down until then.
+    joins_us: u64,
 }
 
 impl Crowd {
@@ -44,8 +48,9 @@ impl Crowd {
         self.diligence = self.dice.pick(&[1000, 700, 700, 300, 60, 0]);
         self.down = self.dice.pick(&[0, 0, third / 2, third, third + 1]);
         self.liars = self.dice.pick(&[0, 1, third / 2, third]);
-        self.slowness = self.dice.pick(&[10, 10, 10, 11, 30]);
+        self.slowness = self.dice.pick(&[10, 10, 10, 11, 15, 30, 2]);
         self.block_gap = self.dice.pick(&[1, 10, 10, 40]);
+        self.odd_gap = self.dice.pick(&[8, 8, 8, 1]);
     }
 
     fn ratio_ppm(&self, validator: ValidatorId) -> u64 {
@@ -80,8 +85,11 @@ impl Crowd {
         for shard in 0..=self.rules.shards {
             if self.dice.below(self.block_gap) == 0 {
                 let slot = height.saturating_sub(self.dice.pick(&[0, 0, 0, 0, 1, 9, 2000]));
-                let units =
-                    if self.dice.below(8) == 0 { self.dice.pick(&LENGTHS_US) } else { 400_000 };
+                let units = if self.dice.below(self.odd_gap) == 0 {
+                    self.dice.pick(&LENGTHS_US)
+                } else {
+                    400_000
+                };
                 let (salt, result) = Default::default();
                 entries.push(Entry::Block(signed(Block { shard, slot, units, salt, result })));
             }
@@ -95,6 +103,7 @@ impl Crowd {
             }
         }
         ledger.open_blocks().for_each(|open| self.answer(open, &mut entries));
+        entries.retain(|entry| seen_us >= self.joins_us || entry.validator() != Some(0));
         entries
     }
 
@@ -131,8 +140,17 @@ const LENGTHS_US: [u64; 8] = [1, 1, 50_000, 900_000, 2_200_000, 4_000_000, 7_000
 fn digest_of_log(seed: u64, rules: Rules, heights: u32) -> String {
     let (mut ledger, mut digest, mut now_us) = (Ledger::new(&rules), Digest::default(), 0);
     let dice = Dice(seed);
-    let mut crowd =
-        Crowd { dice, rules, diligence: 0, down: 0, liars: 0, slowness: 0, block_gap: 0 };
+    let mut crowd = Crowd {
+        dice,
+        rules,
+        diligence: 0,
+        down: 0,
+        liars: 0,
+        slowness: 0,
+        block_gap: 0,
+        odd_gap: 0,
+        joins_us: seed * 20_000_000,
+    };
     for height in 0..heights {
         if height % 40 == 0 {
             crowd.change_spell();
@@ -143,6 +161,10 @@ fn digest_of_log(seed: u64, rules: Rules, heights: u32) -> String {
         let encoded = postcard::to_stdvec(&(&ledger, verdicts)).unwrap();
         digest = Digest::of(&[&digest.0, &encoded]);
     }
+    short(digest)
+}
+
+fn short(digest: Digest) -> String {
     digest.to_string()[..16].into()
 }
 
@@ -168,15 +190,17 @@ fn rules(validators: u16, shards: u16, backers: u16, checkers: u16) -> Rules {
 fn small_networks_reach_the_released_states() {
     let plain = Rules { depth_us: 12_000_000, window_us: 50_000_000, ..rules(10, 3, 2, 3) };
     let networks = [rules(4, 1, 1, 1), rules(7, 2, 1, 2), plain, rules(40, 6, 3, 13)];
-    let digests: Vec<_> =
-        (0..).zip(networks).map(|(seed, rules)| digest_of_log(seed, rules, 6000)).collect();
+    let of_seeds = |rules: Rules| {
+        let digests: String = (0..24).map(|seed| digest_of_log(seed, rules.clone(), 600)).collect();
+        short(Digest::of(&[digests.as_bytes()]))
+    };
     assert_eq!(
-        digests,
-        ["152efd7d7efd78d6", "137ba5d04ecf1281", "a70465fac29f63a9", "5616a3a184c8fb76"]
+        networks.map(of_seeds),
+        ["c886c7a7da93cf34", "5a89136698127e90", "90c3304d8beac815", "21f47908d6f9e282"]
     );
 }
 
 #[test]
 fn nine_hundred_validators_reach_the_released_states() {
-    assert_eq!(digest_of_log(4, rules(900, 40, 3, 30), 800), "0f77b59bd013bf64");
+    assert_eq!(digest_of_log(4, rules(900, 40, 3, 30), 800), "824d49acf3c1e414");
 }
