@@ -1,6 +1,6 @@
 //! A block that has no verdict yet: its seats and its counted reports.
 
-use lattice_protocol::{Block, BlockRef, Evidence, Role, ValidatorId};
+use lattice_protocol::{BLOCK_LIFE_US, Block, BlockRef, Evidence, Role, ValidatorId};
 use lattice_rules::{Log2, sampling::Draw};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,8 @@ pub struct OpenBlock {
     pub block: Block,
     pub reference: BlockRef,
     pub logged_us: u64,
+    /// The log time by which it gets its verdict.
+    pub expires_us: u64,
     pub phase: Phase,
     /// Everyone drawn to back it, in the order drawn.
     pub backers: Vec<Seat>,
@@ -73,6 +75,7 @@ impl OpenBlock {
             block,
             reference: block.reference(),
             logged_us,
+            expires_us: logged_us + BLOCK_LIFE_US,
             phase: Phase::Queued,
             backers: Vec::new(),
             checkers: Vec::new(),

@@ -5,7 +5,7 @@ use crate::{
     blocks::Blocks, ratios::Ratios, roster::Roster,
 };
 use lattice_ledger_v1 as v1;
-use lattice_protocol::{Role, Rules, ValidatorId};
+use lattice_protocol::{BLOCK_LIFE_US, Role, Rules, ValidatorId};
 use lattice_rules::{Claim, Log2};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -65,6 +65,8 @@ fn validator(old: &v1::Validator, now_us: u64) -> Validator {
 
 fn block(rules: &Rules, old: &v1::OpenBlock, now_us: u64) -> OpenBlock {
     let mut open = OpenBlock::new(old.block, old.logged_us);
+    // The upgrade has cost the lanes their work on it, and a third of them may still be down.
+    open.expires_us = now_us + BLOCK_LIFE_US;
     old.evidence.iter().for_each(|report| open.count(*report));
     (open.backers, open.checkers) = (recode(&old.backers), recode(&old.checkers));
     (open.draw, open.reference_probe) = (recode(&old.draw), old.reference_probe);
@@ -82,7 +84,6 @@ fn block(rules: &Rules, old: &v1::OpenBlock, now_us: u64) -> OpenBlock {
         v1::Phase::Disputed(v1::Dispute { number, opened_us, .. }) => {
             let objection = open.reports_as(Role::Checker).find(|r| r.finding.is_objection());
             let opener = objection.map(|report| report.validator);
-            // The upgrade has cost the lanes their work on it.
             let deadline_us = now_us + rules.window_us;
             Phase::Disputed(Dispute { number, opener, opened_us, deadline_us, decided_us: None })
         }

@@ -15,8 +15,7 @@ use crate::{
     seating::{Drawable, Seating},
 };
 use lattice_protocol::{
-    Alarm, BLOCK_LIFE_US, BlockRef, Decision, Digest, Entry, Evidence, Penalty, Rules, Side,
-    ValidatorId, Verdict,
+    Alarm, BlockRef, Decision, Digest, Entry, Evidence, Penalty, Rules, Side, ValidatorId, Verdict,
 };
 use lattice_rules::{Claim, Judgement, judge};
 use serde::{Deserialize, Serialize};
@@ -191,7 +190,7 @@ impl Ledger {
         let (number, opened_us) = (self.dispute_count, self.now_us);
         self.dispute_count += 1;
         let open = self.blocks.get_mut(block);
-        let deadline_us = (opened_us + self.rules.window_us).min(open.logged_us + BLOCK_LIFE_US);
+        let deadline_us = (opened_us + self.rules.window_us).min(open.expires_us);
         open.phase =
             Phase::Disputed(Dispute { number, opener, opened_us, deadline_us, decided_us: None });
         self.blocks.lapse_seats(opener.as_slice());

@@ -4,7 +4,7 @@ use crate::{
     Answer, OpenBlock, Phase, Seat,
     seating::{Drawable, Seating},
 };
-use lattice_protocol::{BLOCK_LIFE_US, Decision, Role};
+use lattice_protocol::{Decision, Role};
 use lattice_rules::sampling::{self, Margin};
 
 pub(crate) enum Step {
@@ -24,7 +24,7 @@ pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock
         Phase::Backing => backing_step(seating, open),
         Phase::Checking => checking_step(seating, drawable, open),
     };
-    let is_too_old = seating.now_us >= open.logged_us + BLOCK_LIFE_US;
+    let is_too_old = seating.now_us >= open.expires_us;
     if is_too_old && !matches!(step, Step::Close(_)) { Step::Expire } else { step }
 }
 

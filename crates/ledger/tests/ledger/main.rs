@@ -2,6 +2,7 @@ mod admission;
 mod calibration;
 mod disputes;
 mod draws;
+mod handover;
 mod harness;
 mod hostile;
 mod roster;
