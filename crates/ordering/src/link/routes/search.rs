@@ -93,7 +93,7 @@ impl Routes {
         if trail.len() > MAX_RELAYS || (trail.is_empty() && !self.is_lost(from)) {
             return;
         }
-        let after_me = trail.rsplit(|&peer| peer == self.me).next().unwrap_or_default();
+        let after_me = self.part_after_me(trail);
         let walk = [after_me, &[from]].concat();
         let is_too_soon = self.search.trails.get(&from).is_some_and(|(_, at)| now - *at < GRACE);
         if is_too_soon || !self.is_path_to(from, after_me) {
@@ -155,6 +155,10 @@ impl Routes {
         }
     }
 
+    fn part_after_me<'a>(&self, walk: &'a [ValidatorId]) -> &'a [ValidatorId] {
+        walk.rsplit(|&peer| peer == self.me).next().unwrap_or_default()
+    }
+
     fn is_lost(&self, peer: ValidatorId) -> bool {
         self.silent.contains(&peer) && !self.detoured.contains(&peer)
     }
@@ -175,7 +179,7 @@ impl Routes {
     fn offer(&mut self, asker: ValidatorId, missed: &Signers, now: Instant) {
         let mut ways = BTreeMap::<Path, Signers>::new();
         for peer in missed.iter() {
-            if let Some(path) = self.fresh_path(peer, now).filter(|path| !path.contains(&asker)) {
+            if let Some(path) = self.fresh_path(peer, now) {
                 ways.entry(path.to_vec()).or_default().insert(peer);
             }
         }
@@ -213,6 +217,7 @@ impl Routes {
         ends: impl Iterator<Item = ValidatorId>,
         now: Instant,
     ) {
+        let walk = self.part_after_me(walk);
         if !self.is_path_to(self.me, walk) {
             return;
         }
