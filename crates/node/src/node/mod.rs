@@ -19,7 +19,7 @@ use crate::{
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
-use lattice_ordering::{Action, Link, Overlay, Quorum, Socket};
+use lattice_ordering::{Action, Delays, Link, Overlay, Quorum, Socket};
 use lattice_planner::Pool;
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store};
@@ -201,6 +201,8 @@ impl Node {
     fn tick(&mut self, now: Instant) {
         self.handle.note_turn(now);
         self.network.tick(now);
+        let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
+        self.overlay.set_delays(Delays { sync, round_trip });
         self.overlay.tick(now);
     }
 
@@ -232,10 +234,7 @@ impl Node {
                     self.memory.append(&Record::Quorum(quorum));
                     self.may_advance = true;
                 }
-                Action::MakeDurable(record) => {
-                    self.memory.prepare_to_vote(record.as_ref())?;
-                    self.overlay.set_sync_time(self.memory.recent_sync());
-                }
+                Action::MakeDurable(record) => self.memory.prepare_to_vote(record.as_ref())?,
                 Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
             }
         }

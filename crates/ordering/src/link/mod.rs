@@ -168,6 +168,11 @@ impl Link {
         None
     }
 
+    /// The median over peers.
+    pub fn usual_round_trip(&self) -> Duration {
+        self.routes.usual_round_trip()
+    }
+
     /// Checks routes, and asks again for overdue fragments. Call it about ten times a second.
     pub fn tick(&mut self, now: Instant, socket: &mut dyn Socket) {
         self.now = now;

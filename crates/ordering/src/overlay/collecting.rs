@@ -25,13 +25,13 @@ struct Prodding {
 impl Overlay {
     /// The pause between two repairs of one loss.
     pub(super) fn repair_pause(&self) -> Duration {
-        PROD_EVERY + self.timeouts.stretch() / 8
+        PROD_EVERY + self.timeouts.lag() / 8
     }
 
     /// Takes such votes from now on, and soon asks for those that have not come.
     pub(super) fn collect(&mut self, topic: Topic, now: Instant) {
         let next = now + self.repair_pause();
-        let until = now + PRODDING_LASTS + self.timeouts.stretch() * 4;
+        let until = now + PRODDING_LASTS + self.timeouts.lag() * 4;
         let prodding = &mut self.collections.entry(topic).or_default().prodding;
         prodding.get_or_insert(Prodding { next, until }).until = until;
     }

@@ -3,7 +3,7 @@
 //! A nullify vote promises nothing, so it needs no disk, and its signer goes on voting in the term.
 
 use super::Overlay;
-use crate::{Ballot, Message};
+use crate::{Ballot, Message, term_of};
 use lattice_protocol::{ValidatorId, VoteKind};
 use rand::RngExt;
 use std::time::Duration;
@@ -40,15 +40,22 @@ impl Overlay {
         }
     }
 
+    /// `sender` acts as the leader of `view`.
+    pub(super) fn heard_from(&mut self, sender: ValidatorId, view: u64, now: Instant) {
+        let current = self.progress().view;
+        if self.leader(view) == Some(sender) {
+            self.timeouts.note_life(view);
+            if term_of(view) == term_of(current) {
+                self.timeouts.heard_leader(now);
+            }
+        }
+    }
+
     pub(super) fn give_up_if_overdue(&mut self, now: Instant) {
         let view = self.progress().view;
-        let has_proposal = self.proposals.contains_key(&view);
-        if now >= self.timeouts.deadline(has_proposal) {
+        if now >= self.timeouts.deadline() {
             if self.given_up.is_none() {
                 self.timeouts.expired(view);
-                if has_proposal {
-                    self.timeouts.heard_leader(view);
-                }
             }
             self.give_up(now);
         }

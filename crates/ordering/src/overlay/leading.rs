@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 /// How long a candidate listens for a better ticket before it leads.
 const CONTEST: Duration = Duration::from_millis(300);
+const LIFE_SHOWN_EVERY: Duration = Duration::from_millis(450);
 
 impl Overlay {
     /// Only a node that holds the state to build on shows its tickets.
@@ -21,7 +22,7 @@ impl Overlay {
         let view = self.progress().view;
         let (_, shown) = self.lottery.won(term_of(view))?;
         let has_proposed = self.proposals.get(&view).is_some_and(|held| self.is_own(held));
-        let is_undisputed = now >= shown + CONTEST + self.timeouts.stretch() / 2;
+        let is_undisputed = now >= shown + CONTEST + self.timeouts.lag() / 2;
         (is_undisputed && !has_proposed && self.may_vote(view)).then_some(view)
     }
 
@@ -59,8 +60,25 @@ impl Overlay {
         }
     }
 
-    pub(super) fn on_ticket(&mut self, from: ValidatorId, ticket: Ticket) {
-        let current = term_of(self.progress().view);
+    /// Those who have voted get no prods, and would take a leader that waits for others for dead.
+    pub(super) fn show_life(&mut self, now: Instant) {
+        let held = self.proposals.get_mut(&self.certificates.progress().view);
+        let is_due = |held: &&mut Held| now >= held.life_shown + LIFE_SHOWN_EVERY;
+        if let Some(held) = held.filter(|held| held.proposal.leader() == self.me).filter(is_due)
+            && now < self.timeouts.deadline()
+        {
+            held.life_shown = now;
+            let ticket = held.proposal.ticket;
+            self.send((0..self.committee.rules().validators).collect(), Message::Ticket(ticket));
+        }
+    }
+
+    pub(super) fn on_ticket(&mut self, from: ValidatorId, ticket: Ticket, now: Instant) {
+        let view = self.progress().view;
+        let current = term_of(view);
+        if ticket.term == current {
+            self.heard_from(from, view, now);
+        }
         if !(current..=current + 2).contains(&ticket.term) {
             return;
         }
@@ -81,7 +99,7 @@ impl Overlay {
     }
 
     pub(super) fn resend_proposal(&mut self, now: Instant) {
-        let (view, pause) = (self.progress().view, self.timeouts.stretch() / 2);
+        let (view, pause) = (self.progress().view, self.timeouts.lag() / 2);
         let is_due = |held: &&mut Held| held.wanted_by.count() > 0 && now >= held.sent + pause;
         if let Some(held) = self.proposals.get_mut(&view).filter(is_due) {
             held.sent = now;

@@ -32,8 +32,9 @@ use lottery::Lottery;
 use proposals::Held;
 use rand::{SeedableRng, rngs::StdRng};
 use rejoin::Rejoin;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 use sync::Asking;
+pub use timeouts::Delays;
 use timeouts::Timeouts;
 use tokio::time::Instant;
 
@@ -165,9 +166,8 @@ impl Overlay {
         }
     }
 
-    /// A slow disk makes this node patient, since a quorum may have such disks.
-    pub fn set_sync_time(&mut self, sync: Duration) {
-        self.timeouts.sync = sync;
+    pub fn set_delays(&mut self, delays: Delays) {
+        self.timeouts.delays = delays;
     }
 
     /// Turns from a certified batch that contradicts this node's final ones, which only more
@@ -185,13 +185,13 @@ impl Overlay {
             }
             Message::Vote(vote) => self.on_vote(from, vote, now),
             Message::Quorum(quorum) => self.on_quorum(from, quorum, now),
-            Message::Prod { kind, view } => self.on_prod(from, kind, view),
+            Message::Prod { kind, view } => self.on_prod(from, kind, view, now),
             Message::WantProposal { view } => self.on_want_proposal(from, view),
             Message::Ask { nonce, progress } => self.on_ask(from, nonce, progress),
             Message::Answer { nonce, progress, quorums } => {
                 self.on_answer(from, nonce, progress, quorums, now);
             }
-            Message::Ticket(ticket) => self.on_ticket(from, ticket),
+            Message::Ticket(ticket) => self.on_ticket(from, ticket, now),
         }
     }
 
@@ -202,6 +202,7 @@ impl Overlay {
             self.show_tickets(now);
             self.give_up_if_overdue(now);
             self.resend_proposal(now);
+            self.show_life(now);
             self.prod_the_silent(now);
         }
     }
@@ -240,17 +241,14 @@ impl Overlay {
         self.actions.push(Action::Advanced(quorum));
         let progress = self.progress();
         if ballot.kind != VoteKind::Nullify {
-            self.timeouts.heard_leader(ballot.view);
+            self.timeouts.note_life(ballot.view);
             if progress.view > before.view {
                 self.timeouts.view_was_notarized(now);
             }
         }
-        if ballot.kind == VoteKind::Finalize {
-            self.timeouts.finalized(now);
-        }
         if term_of(progress.view) > term_of(before.view) {
             self.given_up = None;
-            self.timeouts.restart(now);
+            self.timeouts.begin_term(now);
         }
         self.forget_the_past(progress);
     }

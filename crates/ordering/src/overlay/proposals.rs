@@ -16,6 +16,8 @@ pub struct Held {
     /// If it is our own: who lacks it, and when it last left.
     pub wanted_by: Signers,
     pub sent: Instant,
+    /// If it is our own: when we last told all that we still work on it.
+    pub life_shown: Instant,
 }
 
 impl Overlay {
@@ -29,8 +31,11 @@ impl Overlay {
         let view = proposal.ballot().view;
         let relayed = self.proposals.get(&view).map_or(0, |replaced| replaced.relayed);
         let wanted_by = Signers::default();
-        self.proposals
-            .insert(view, Held { proposal, is_refused: false, relayed, wanted_by, sent: now });
+        self.heard_from(proposal.leader(), view, now);
+        self.proposals.insert(
+            view,
+            Held { proposal, is_refused: false, relayed, wanted_by, sent: now, life_shown: now },
+        );
     }
 
     pub(super) fn on_proposal(
@@ -41,7 +46,7 @@ impl Overlay {
         now: Instant,
     ) {
         let (view, leader) = (proposal.ballot().view, proposal.leader());
-        self.timeouts.heard_leader(view);
+        self.timeouts.note_life(view);
         if leader == self.me || view < self.progress().view {
             return;
         }

@@ -87,7 +87,7 @@ impl Overlay {
             // The record may have gone back in time with the whole machine. Then the votes that it
             // forgot are most likely within what the quorum has shown.
             self.record.raise(progress.view, self.certificates.notarization());
-            self.timeouts.restart(now);
+            self.timeouts.begin_term(now);
         }
     }
 }

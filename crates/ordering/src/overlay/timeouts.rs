@@ -1,72 +1,79 @@
 //! When to give up on a leader.
 //!
-//! The timeouts stretch when leaders prove to be alive but late, and hardly at all when they are
-//! silent: doubling after every failure would let a run of bad leaders hold up the log for minutes.
+//! The timeouts follow what a node measures itself, its round trips and its syncs, which no leader
+//! can inflate. Failed terms stretch them only a little: doubling after each would let a run of
+//! bad leaders hold up the log for minutes.
 
 use crate::term_of;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// From entering a view to its proposal.
-const PROPOSAL: Duration = Duration::from_millis(1500);
-/// From entering a view to its notarization.
-const NOTARIZATION: Duration = Duration::from_secs(4);
-/// How long a leader may go on without finalizing.
-const FINALIZATION: Duration = Duration::from_secs(6);
+/// From entering a view, or from the last word of its leader.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// The longest that a term may last, however busy its leader keeps it.
+const TERM: Duration = Duration::from_millis(4500);
 
-const STRETCH_IF_SILENT: Duration = Duration::from_millis(100);
-const STRETCH_IF_LATE: Duration = Duration::from_millis(650);
+const STRETCH_IF_SILENT: Duration = Duration::from_millis(50);
+const STRETCH_IF_LATE: Duration = Duration::from_millis(200);
 const MAX_STRETCH: Duration = Duration::from_secs(30);
 /// A view that takes no longer than this needs no stretch.
 const BRISK_VIEW: Duration = Duration::from_secs(1);
-/// Syncs that a view can wait for in a row: two at a voter and one at the leader.
+/// What a view can wait for in a row: two syncs at a voter and one at the leader, and four hops.
 const SYNCS_IN_A_VIEW: u32 = 3;
+const ROUND_TRIPS_IN_A_VIEW: u32 = 2;
+
+/// What this node has lately measured.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delays {
+    pub sync: Duration,
+    /// The median over its peers.
+    pub round_trip: Duration,
+}
 
 pub struct Timeouts {
+    pub delays: Delays,
+    /// For slowness that the delays do not explain, such as loss or other nodes' disks.
     stretch: Duration,
-    /// What a sync of this node's disk has lately taken.
-    pub sync: Duration,
+    term_began: Instant,
     view_began: Instant,
-    /// The last finalization, or the start of the term.
-    finalized_at: Instant,
+    /// The view's start, or its leader's last word since.
+    heard: Instant,
     /// A term that we gave up on, and whose leader has not been heard from since.
     silent_term: Option<u64>,
 }
 
 impl Timeouts {
     pub fn new(now: Instant) -> Self {
-        let (stretch, sync, silent_term) = <_>::default();
-        Self { stretch, sync, view_began: now, finalized_at: now, silent_term }
+        let (delays, stretch, silent_term) = <_>::default();
+        Self { delays, stretch, term_began: now, view_began: now, heard: now, silent_term }
     }
 
-    /// How much slower than a brisk one the network is taken to be.
-    pub fn stretch(&self) -> Duration {
-        self.stretch
+    /// How much longer than on a brisk network the messages of a view are taken to need.
+    pub fn lag(&self) -> Duration {
+        self.stretch + self.delays.round_trip * ROUND_TRIPS_IN_A_VIEW
     }
 
     pub fn view_began(&self) -> Instant {
         self.view_began
     }
 
-    pub fn deadline(&self, has_proposal: bool) -> Instant {
-        let extra = self.stretch + self.sync * SYNCS_IN_A_VIEW;
-        let view = if has_proposal { NOTARIZATION + extra * 3 / 2 } else { PROPOSAL + extra };
-        (self.view_began + view).min(self.finalized_at + FINALIZATION + extra * 3)
+    pub fn deadline(&self) -> Instant {
+        let extra = self.lag() + self.delays.sync * SYNCS_IN_A_VIEW;
+        (self.heard + SILENCE + extra).min(self.term_began + TERM + extra * 2)
     }
 
-    /// Starts all timeouts afresh.
-    pub fn restart(&mut self, now: Instant) {
-        (self.view_began, self.finalized_at) = (now, now);
+    pub fn begin_term(&mut self, now: Instant) {
+        (self.term_began, self.view_began, self.heard) = (now, now, now);
     }
 
     pub fn view_was_notarized(&mut self, now: Instant) {
         let needed = (now - self.view_began).saturating_sub(BRISK_VIEW);
         self.stretch = needed.clamp(self.stretch * 3 / 4, self.stretch);
-        self.view_began = now;
+        (self.view_began, self.heard) = (now, now);
     }
 
-    pub fn finalized(&mut self, now: Instant) {
-        self.finalized_at = now;
+    pub fn heard_leader(&mut self, now: Instant) {
+        self.heard = now;
     }
 
     /// Call it once a term at most.
@@ -75,7 +82,8 @@ impl Timeouts {
         self.stretch_by(STRETCH_IF_SILENT);
     }
 
-    pub fn heard_leader(&mut self, view: u64) {
+    /// Something came for this view. If its term had expired, the leader was late and not dead.
+    pub fn note_life(&mut self, view: u64) {
         if self.silent_term.take_if(|term| *term == term_of(view)).is_some() {
             self.stretch_by(STRETCH_IF_LATE);
         }

@@ -3,6 +3,7 @@
 use super::{Action, Overlay};
 use crate::{Ballot, Message, Proposal, SigningRecord};
 use lattice_protocol::{ValidatorId, VoteKind};
+use tokio::time::Instant;
 
 impl Overlay {
     /// Whether the node has joined, and cannot have voted in this view before.
@@ -57,9 +58,9 @@ impl Overlay {
     }
 
     /// Sends our vote again, or asks for what we need in order to cast it.
-    pub(super) fn on_prod(&mut self, from: ValidatorId, kind: VoteKind, view: u64) {
+    pub(super) fn on_prod(&mut self, from: ValidatorId, kind: VoteKind, view: u64, now: Instant) {
         if kind == VoteKind::Notarize {
-            self.timeouts.heard_leader(view);
+            self.heard_from(from, view, now);
         }
         if let Some(&vote) = self.own_votes.get(&(view, kind)) {
             return self.send(vec![from], Message::Vote(vote));

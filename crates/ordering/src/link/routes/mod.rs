@@ -116,6 +116,10 @@ impl Routes {
         (self.silent.len() as u64, self.detoured.len() as u64)
     }
 
+    pub fn usual_round_trip(&self) -> Duration {
+        self.usual_round_trip
+    }
+
     pub fn round_trip(&self, peer: ValidatorId) -> Duration {
         let peer = self.peer(peer);
         let check = peer.shortest_detour().map_or(&peer.direct, |detour| &detour.check);

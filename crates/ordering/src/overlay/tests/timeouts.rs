@@ -1,36 +1,52 @@
-use crate::{TERM_VIEWS, overlay::timeouts::Timeouts};
+use crate::{Delays, TERM_VIEWS, overlay::timeouts::Timeouts};
 use std::time::Duration;
 use tokio::time::Instant;
+
+const SECOND: Duration = Duration::from_secs(1);
 
 /// Lets so many terms run out, and returns how long that takes.
 fn fail(timeouts: &mut Timeouts, terms: u64, is_leader_alive: bool) -> Duration {
     let began = timeouts.view_began();
     for view in (1..=terms).map(|term| term * TERM_VIEWS) {
-        let deadline = timeouts.deadline(false);
+        let mut now = timeouts.view_began();
+        while now < timeouts.deadline() {
+            if is_leader_alive {
+                timeouts.heard_leader(now);
+            }
+            now += SECOND / 100;
+        }
         timeouts.expired(view);
         if is_leader_alive {
-            timeouts.heard_leader(view);
+            timeouts.note_life(view);
         }
-        timeouts.restart(deadline);
+        timeouts.begin_term(now);
     }
     timeouts.view_began() - began
 }
 
 #[test]
-fn twenty_silent_leaders_in_a_row_take_under_a_minute() {
-    assert!(fail(&mut Timeouts::new(Instant::now()), 20, false) < Duration::from_secs(50));
+fn twenty_dead_leaders_in_a_row_or_eight_that_stall_take_under_a_minute() {
+    assert!(fail(&mut Timeouts::new(Instant::now()), 20, false) < 40 * SECOND);
+    assert!(fail(&mut Timeouts::new(Instant::now()), 8, true) < 51 * SECOND);
+}
+
+#[test]
+fn long_round_trips_and_slow_syncs_are_allowed_for_at_once() {
+    for (sync, round_trip) in [(2 * SECOND, Duration::ZERO), (Duration::ZERO, 3 * SECOND)] {
+        let mut timeouts = Timeouts::new(Instant::now());
+        timeouts.delays = Delays { sync, round_trip };
+        assert_eq!(fail(&mut timeouts, 1, false), SECOND * 15 / 2);
+    }
 }
 
 #[test]
 fn timeouts_stretch_for_late_leaders_and_stay_so_only_while_views_are_slow() {
     let mut timeouts = Timeouts::new(Instant::now());
     fail(&mut timeouts, 4, true);
-    let stretched = timeouts.stretch();
-    assert_eq!(stretched, Duration::from_secs(3));
-    for (view_ms, left) in [(5000, stretched), (650, Duration::ZERO)] {
+    for (view_ms, left_ms) in [(5000, 1000), (650, 0)] {
         for _ in 0..30 {
             timeouts.view_was_notarized(timeouts.view_began() + Duration::from_millis(view_ms));
         }
-        assert_eq!(timeouts.stretch().as_millis(), left.as_millis());
+        assert_eq!(timeouts.lag().as_millis(), left_ms);
     }
 }
