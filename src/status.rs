@@ -89,6 +89,8 @@ fn warnings(status: &Status, standing: Option<&ValidatorEntry>) -> Vec<String> {
     let plain = conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
     let fault = status.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}"));
     let plain = fault.into_iter().chain(plain).chain(status.mismatch.clone());
+    let damage = status.damage.as_ref().map(|damage| format!("{damage}; the node is repairing it"));
+    let plain = status.fork.iter().map(ToString::to_string).chain(damage).chain(plain);
     plain.chain(status.margin.filter(|margin| margin.warning).map(near_bound)).collect()
 }
 

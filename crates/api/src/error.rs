@@ -27,7 +27,9 @@ impl ErrorCode {
             Self::Refused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            Self::CatchingUp | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
+            Self::CatchingUp | Self::Busy | Self::Damaged | Self::Forked => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         }
     }
 }
@@ -53,7 +55,12 @@ impl IntoResponse for ErrorBody {
 
 impl From<StoreError> for ErrorBody {
     fn from(cause: StoreError) -> Self {
-        Self::internal(cause)
+        match cause {
+            StoreError::Corrupt { .. } => {
+                ErrorCode::Damaged.because(format!("{cause}; the node is repairing it"))
+            }
+            _ => Self::internal(cause),
+        }
     }
 }
 

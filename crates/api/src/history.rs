@@ -1,9 +1,9 @@
 //! What is final, as of one height. The archive may run ahead of the certificate, and nothing
 //! beyond the certificate may be served (P2), so all reading of verdicts goes through here.
 
-use crate::wire::ErrorBody;
+use crate::wire::{ErrorBody, ErrorCode};
 use lattice_ledger::Ledger;
-use lattice_node::{Handle, Settled};
+use lattice_node::{Fork, Handle, Settled};
 use lattice_protocol::{Header, Proof, Verdict};
 use lattice_store::Archive;
 use std::sync::Arc;
@@ -11,11 +11,18 @@ use std::sync::Arc;
 pub struct History {
     settled: Arc<Settled>,
     archive: Archive,
+    outrun_by: Option<Fork>,
 }
 
 impl History {
     pub fn of(node: &Handle) -> Self {
-        Self { settled: node.settled(), archive: node.archive().clone() }
+        let outrun_by = node.fork().filter(|fork| fork.is_outrun);
+        Self { settled: node.settled(), archive: node.archive().clone(), outrun_by }
+    }
+
+    /// Fails if a rival history has left this one behind, so that nothing will be added to it.
+    pub fn ensure_growing(&self) -> Result<(), ErrorBody> {
+        self.outrun_by.as_ref().map_or(Ok(()), |fork| Err(ErrorCode::Forked.because(fork)))
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -37,7 +44,11 @@ impl History {
     }
 
     pub fn find(&self, shard: u16, slot: u32) -> Result<Option<Verdict>, ErrorBody> {
-        Ok(self.archive.find(shard, slot)?.filter(|verdict| self.covers(verdict)))
+        let found = self.archive.find(shard, slot)?.filter(|verdict| self.covers(verdict));
+        if found.is_none() {
+            self.ensure_growing()?;
+        }
+        Ok(found)
     }
 
     /// `verdict` came from this history.

@@ -72,7 +72,8 @@ impl Shared {
 
     /// Fails while the node is catching up, when a missing verdict could pass for an open one.
     pub fn history(&self) -> Result<History, ErrorBody> {
-        let history = self.node.is_ready().then(|| History::of(&self.node));
+        let is_outrun = || self.node.fork().is_some_and(|fork| fork.is_outrun);
+        let history = (self.node.is_ready() || is_outrun()).then(|| History::of(&self.node));
         history.ok_or_else(|| {
             let hint = self.node.refusal().map(|mismatch| format!("; {mismatch}"));
             ErrorCode::CatchingUp
@@ -82,10 +83,13 @@ impl Shared {
 
     pub fn health(&self) -> Health {
         let last_turn_ms = self.node.since_last_turn().as_millis() as u64;
+        let fork = self.node.fork();
         if last_turn_ms > FROZEN_MS {
             Health::Frozen { last_turn_ms }
+        } else if let Some(fork) = fork.as_ref().filter(|fork| fork.is_outrun) {
+            Health::Forked { conflict: fork.to_string() }
         } else if self.node.is_ready() {
-            Health::Ready
+            Health::Ready { conflict: fork.map(|fork| fork.to_string()) }
         } else {
             Health::CatchingUp { mismatch: self.node.refusal() }
         }
@@ -103,6 +107,8 @@ impl Shared {
             rules: self.rules().clone(),
             ready: self.node.is_ready(),
             mismatch: self.node.refusal(),
+            damage: self.node.archive().damage(),
+            fork: self.node.fork(),
             height: header.height,
             time_us: header.time_us,
             final_age_ms: lock(&self.last_final).map(|at| at.elapsed().as_millis() as u64),

@@ -1,33 +1,34 @@
-//! How many catch-up requests a node answers.
+//! How much catching up a node does for others, in pieces.
 
 use lattice_protocol::ValidatorId;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
-const ANSWERS_A_SECOND: u32 = 100;
-const ANSWERS_A_SECOND_PER_PEER: u32 = 20;
+const PIECES_A_SECOND: usize = 12_000;
+const PIECES_A_SECOND_PER_PEER: usize = 3000;
 
 /// Keeps the answering of peers from holding up this node's votes.
 pub struct Budget {
     since: Instant,
-    answers: BTreeMap<ValidatorId, u32>,
+    spent: BTreeMap<ValidatorId, usize>,
 }
 
 impl Budget {
     pub fn new(now: Instant) -> Self {
-        Self { since: now, answers: BTreeMap::new() }
+        Self { since: now, spent: BTreeMap::new() }
     }
 
     pub fn allows(&mut self, peer: ValidatorId, now: Instant) -> bool {
         if now - self.since >= Duration::from_secs(1) {
             *self = Self::new(now);
         }
-        let total: u32 = self.answers.values().sum();
-        let answers = self.answers.entry(peer).or_default();
         // A peer's first request is always answered, or a few greedy ones could starve the rest.
-        let is_allowed =
-            *answers == 0 || (*answers < ANSWERS_A_SECOND_PER_PEER && total < ANSWERS_A_SECOND);
-        *answers += u32::from(is_allowed);
-        is_allowed
+        self.spent.get(&peer).is_none_or(|&spent| {
+            spent < PIECES_A_SECOND_PER_PEER && self.spent.values().sum::<usize>() < PIECES_A_SECOND
+        })
+    }
+
+    pub fn spend(&mut self, peer: ValidatorId, pieces: usize) {
+        *self.spent.entry(peer).or_default() += pieces;
     }
 }

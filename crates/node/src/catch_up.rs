@@ -1,24 +1,28 @@
-//! Decides what a node that is behind fetches next, and checks what it gets. All of it hangs from
-//! a certified header: batches by their digests, and from a snapshot height's header the verdict
+//! Decides what a node that is behind fetches, and checks what it gets. All of it hangs from a
+//! certified header: batches by their digests, and from a snapshot height's header the verdict
 //! history and then the snapshot.
 
-use crate::{Fetch, chain::Chain};
-use bytes::Bytes;
-use lattice_ordering::Batch;
-use lattice_protocol::{Digest, Header, ValidatorId, Verdict, merkle::Frontier};
-use std::time::Duration;
-use tokio::time::Instant;
+mod downloads;
+mod flow;
+mod history;
+mod item;
+mod transfer;
+mod uploads;
 
-/// Up to this many heights before a snapshot are replayed, not skipped.
-const REPLAYED_HEIGHTS: u64 = 16;
-/// After this many unanswered requests for a batch, peers are taken to have pruned it.
-const TRIES_BEFORE_SNAPSHOT: u32 = 4;
-const MAX_SNAPSHOT_BYTES: usize = 32 << 20;
-const BATCH_PATIENCE: Duration = Duration::from_millis(290);
-const BULK_PATIENCE: Duration = Duration::from_millis(1500);
-/// For a peer's whole snapshot, which cannot be checked before its end. Each peer that is tried
-/// gets this much more than the last, in case our own link is the slow one.
-const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(4);
+pub use item::Page;
+#[cfg(test)]
+pub use item::{MAX_SNAPSHOT_BYTES, PIECE_BYTES, check_batches, check_page};
+pub use uploads::Uploads;
+
+use crate::{Fetch, Fetched, Item, chain::Chain};
+use bytes::Bytes;
+use downloads::Downloads;
+use history::History;
+use item::REPLAYED_HEIGHTS;
+use lattice_ordering::{Batch, Quorum};
+use lattice_protocol::{Digest, Header, Signers, ValidatorId};
+use lattice_store::Lack;
+use tokio::time::Instant;
 
 /// A batch that the node needs, as [`crate::chain::Lineage::Broken`] gives it.
 #[derive(Clone, Copy)]
@@ -28,171 +32,185 @@ pub struct Gap {
     pub anchor: Option<Header>,
 }
 
-struct Asked {
-    fetch: Fetch,
-    peer: ValidatorId,
-    until: Instant,
-    tries: u32,
+/// The header whose history and snapshot are being fetched.
+pub struct Anchor {
+    pub header: Header,
+    /// Finalizes it, or a descendant.
+    pub proof: Quorum,
+    /// Every batch from it up to this height is held.
+    linked: u64,
 }
 
-#[derive(Default)]
+/// Something whole and checked.
+pub enum Arrival {
+    /// Newest first.
+    Batches(Vec<Batch>),
+    /// See [`CatchUp::next_page`].
+    History,
+    /// The anchor's.
+    Snapshot(Bytes),
+    Repair(Page),
+}
+
 pub struct CatchUp {
-    asked: Option<Asked>,
-    /// The header whose history and snapshot are being fetched.
-    anchor: Option<Header>,
-    /// The start of its snapshot, all from one peer, so that a liar spoils only its own try.
-    snapshot: Vec<u8>,
-    /// How many peers have been asked for it, and when the last one's time is up.
-    snapshot_tries: Option<(u32, Instant)>,
+    downloads: Downloads,
+    /// The finalization that the node is working toward. It is kept while batches are on their
+    /// way, or on a slow link a newer one would always take its place and none be reached.
+    goal: Option<Quorum>,
+    batches: Option<Item>,
+    anchor: Option<Anchor>,
+    history: History,
+    /// Verdicts that the archive has lost, and the root that they must lead to.
+    repair: Option<(Item, Digest)>,
+    /// The batch of a finalization that may be a rival's.
+    suspect: Option<Item>,
 }
 
 impl CatchUp {
-    pub fn anchor(&self) -> Option<&Header> {
+    pub fn new(me: ValidatorId, validators: u16, seed: [u8; 32], now: Instant) -> Self {
+        let others = (0..validators).filter(|&peer| peer != me).collect();
+        let (goal, batches, anchor, history, repair, suspect) = <_>::default();
+        let downloads = Downloads::new(others, seed, now);
+        Self { downloads, goal, batches, anchor, history, repair, suspect }
+    }
+
+    pub fn anchor(&self) -> Option<&Anchor> {
         self.anchor.as_ref()
     }
 
-    /// The request to send now, if any. One is out at a time, each to a new `any_peer`, so that
-    /// many nodes catching up spread their load over all the others.
-    pub fn next(
+    pub fn goal(&self) -> Option<&Quorum> {
+        self.goal.as_ref()
+    }
+
+    pub fn set_goal(&mut self, goal: Option<Quorum>) {
+        self.goal = goal;
+    }
+
+    /// Gives up the history that it was following.
+    pub fn abandon(&mut self) {
+        (self.goal, self.batches, self.anchor, self.history) = <_>::default();
+    }
+
+    /// `gap` is on the way to the goal, if there is one.
+    pub fn plan(&mut self, gap: Option<Gap>, chain: &Chain, verdicts_held: u64, now: Instant) {
+        let Some(gap) = gap else { return self.abandon() };
+        let settled = chain.settled().header.height;
+        self.choose_anchor(gap, settled, now);
+
+        let mut wanted = Some(Item::Batches { newest: gap.missing, above: settled });
+        if let Some(Anchor { header, linked, .. }) = &mut self.anchor {
+            wanted = Some(Item::Batches { newest: gap.missing, above: *linked });
+            if gap.missing == header.parent {
+                let top = self.goal.as_ref().and_then(|goal| chain.batch(&goal.ballot.header));
+                (*linked, wanted) = (top.map_or(*linked, |top| top.header.height), None);
+            }
+        }
+        let is_worth_awaiting = |item: &Item| {
+            let Item::Batches { newest, .. } = item else { return false };
+            *newest == gap.missing
+                || (chain.batch(newest).is_none() && !self.downloads.is_late(item, now))
+        };
+        self.batches =
+            wanted.map(|wanted| self.batches.filter(is_worth_awaiting).unwrap_or(wanted));
+        if let Some(item) = self.batches {
+            self.downloads.want(item, self.downloads.fastest_source(), now);
+        }
+        if self.batches.is_none_or(|item| self.downloads.seems_gone(&item, now)) {
+            self.goal = None;
+        }
+        self.plan_bulk(verdicts_held, now);
+    }
+
+    /// A newer anchor replaces the old one unless that one's snapshot is arriving, and the batches
+    /// after it can still be had.
+    fn choose_anchor(&mut self, gap: Gap, settled: u64, now: Instant) {
+        self.anchor.take_if(|anchor| anchor.header.height <= settled);
+        let (Some(header), Some(goal)) = (gap.anchor, &self.goal) else { return };
+        let is_pruned = self.batches.is_some_and(|item| self.downloads.seems_gone(&item, now));
+        let is_better = match &self.anchor {
+            None => is_pruned || header.height > settled + REPLAYED_HEIGHTS,
+            Some(old) => {
+                let snapshot = Item::Snapshot { digest: old.header.snapshot };
+                header.height > old.header.height
+                    && (is_pruned || !self.downloads.is_flowing(&snapshot, now))
+            }
+        };
+        if is_better {
+            self.anchor = Some(Anchor { header, proof: goal.clone(), linked: header.height });
+        }
+    }
+
+    pub fn plan_bulk(&mut self, verdicts_held: u64, now: Instant) {
+        let Some(Anchor { header, .. }) = &self.anchor else { return };
+        if verdicts_held < header.verdict_count {
+            self.history.plan(header, verdicts_held, &mut self.downloads, now);
+        } else {
+            let snapshot = Item::Snapshot { digest: header.snapshot };
+            self.downloads.want(snapshot, self.downloads.fastest_source(), now);
+        }
+    }
+
+    pub fn plan_repair(&mut self, lack: Option<Lack>, now: Instant) {
+        let Some(Lack { sequences, tree_size: size, root }) = lack else {
+            return self.repair = None;
+        };
+        let item = Item::Verdicts { from: sequences.start, to: sequences.end, size };
+        // Peers that are a moment behind lack a newer tree, so the first request stands.
+        let is_same = |(old, _): &(Item, _)| matches!(old, Item::Verdicts { from, .. } if *from == sequences.start);
+        let (item, _) = *self.repair.insert(self.repair.filter(is_same).unwrap_or((item, root)));
+        self.downloads.want(item, self.downloads.fastest_source(), now);
+    }
+
+    /// Fetches one batch, if peers have it.
+    pub fn inspect(&mut self, digest: Digest, peer: ValidatorId, now: Instant) {
+        let item = *self.suspect.insert(Item::Batches { newest: digest, above: u64::MAX });
+        self.downloads.want(item, Some(peer), now);
+    }
+
+    pub fn is_inspecting(&self) -> bool {
+        self.suspect.is_some()
+    }
+
+    /// Call it after planning, after each answer, and ten times a second.
+    pub fn requests(
         &mut self,
-        gap: Option<Gap>,
-        chain: &Chain,
-        verdicts_held: u64,
-        any_peer: impl FnOnce() -> ValidatorId,
+        signers: Option<&Signers>,
         now: Instant,
-    ) -> Option<(ValidatorId, Fetch)> {
-        let Some(Gap { missing, anchor }) = gap else {
-            *self = Self::default();
-            return None;
+    ) -> Vec<(ValidatorId, Fetch)> {
+        self.suspect.take_if(|item| self.downloads.seems_gone(item, now));
+        let snapshot = self.anchor.as_ref().map(|at| Item::Snapshot { digest: at.header.snapshot });
+        let singles = [self.batches, snapshot, self.repair.map(|(item, _)| item), self.suspect];
+        self.downloads.retain(|item| singles.contains(&Some(*item)) || self.history.wants(item));
+        self.downloads.requests(signers, now)
+    }
+
+    pub fn receive(&mut self, from: ValidatorId, answer: Fetched, now: Instant) -> Option<Arrival> {
+        let (item, bytes) = self.downloads.receive(from, answer, now)?;
+        let arrival = match (item, self.repair) {
+            (Item::Batches { newest, .. }, _) => {
+                item::check_batches(&bytes, newest).map(Arrival::Batches)
+            }
+            (Item::Verdicts { from, to, size }, Some((lacked, root))) if lacked == item => {
+                item::check_page(&bytes, from, to, size, root).map(Arrival::Repair)
+            }
+            (Item::Verdicts { .. }, _) => {
+                self.history.add(item, &bytes).then_some(Arrival::History)
+            }
+            (Item::Snapshot { digest }, _) => {
+                (Digest::of(&[&bytes]) == digest).then_some(Arrival::Snapshot(bytes))
+            }
         };
-        let above = chain.settled().header.height;
-        let mut fetch = Fetch::Batches { newest: missing, above };
-        let tries = self.asked.as_ref().filter(|asked| asked.fetch == fetch).map_or(0, |a| a.tries);
-        let is_pruned = tries >= TRIES_BEFORE_SNAPSHOT || self.anchor.is_some();
-        let anchor = anchor.filter(|anchor| is_pruned || anchor.height > above + REPLAYED_HEIGHTS);
-        if anchor.is_some() && anchor != self.anchor {
-            *self = Self { anchor, ..Self::default() };
+        self.downloads.judge(&item, from, arrival.is_some());
+        if arrival.is_some() {
+            self.batches.take_if(|wanted| *wanted == item);
+            self.suspect.take_if(|wanted| *wanted == item);
+            self.repair.take_if(|(wanted, _)| *wanted == item);
         }
-        self.anchor = self.anchor.filter(|anchor| anchor.height > above);
-        // A gap above the anchor comes first: it may hide a newer one.
-        let anchor = self.anchor.filter(|_| anchor.is_some());
-
-        let is_waiting = |asked: &Asked| now < asked.until;
-        let is_same = |asked: &Asked| anchor.is_some() || asked.fetch == fetch;
-        if self.asked.as_ref().is_some_and(|asked| is_waiting(asked) && is_same(asked)) {
-            return None;
-        }
-        if let Some(again) = anchor.and_then(|_| self.ask_again_for_piece(now)) {
-            return Some(again);
-        }
-        let mut patience = BATCH_PATIENCE;
-        if let Some(anchor) = anchor {
-            patience = BULK_PATIENCE;
-            fetch = if verdicts_held < anchor.verdict_count {
-                Fetch::Verdicts { from: verdicts_held, size: anchor.verdict_count }
-            } else {
-                let tries = self.snapshot_tries.map_or(1, |(tries, _)| tries + 1);
-                self.snapshot_tries = Some((tries, now + SNAPSHOT_PATIENCE * tries));
-                Fetch::Snapshot { digest: anchor.snapshot, offset: 0 }
-            };
-        }
-        self.snapshot = Vec::new();
-        Some(self.ask(any_peer(), fetch, tries + 1, now + patience))
+        arrival
     }
 
-    fn ask(
-        &mut self,
-        peer: ValidatorId,
-        fetch: Fetch,
-        tries: u32,
-        until: Instant,
-    ) -> (ValidatorId, Fetch) {
-        self.asked = Some(Asked { fetch, peer, until, tries });
-        (peer, fetch)
+    /// The page of the anchor's history that comes after `held` verdicts, if it has arrived.
+    pub fn next_page(&mut self, held: u64) -> Option<Page> {
+        self.history.next_page(held)
     }
-
-    /// A peer serves only so many pieces a second and ignores the next request. To turn to another
-    /// peer for that would be to start again, and a large snapshot would never arrive.
-    fn ask_again_for_piece(&mut self, now: Instant) -> Option<(ValidatorId, Fetch)> {
-        let Asked { fetch: fetch @ Fetch::Snapshot { offset: 1.., .. }, peer, tries: 1, .. } =
-            *self.asked.as_ref()?
-        else {
-            return None;
-        };
-        let until = self.piece_due(now);
-        (now < until).then(|| self.ask(peer, fetch, 2, until))
-    }
-
-    fn piece_due(&self, now: Instant) -> Instant {
-        self.snapshot_tries.map_or(now, |(_, deadline)| deadline.min(now + BULK_PATIENCE))
-    }
-
-    /// The batches that continue the chain from the one asked for. A late answer counts too.
-    pub fn check_batches(&mut self, batches: Vec<Batch>) -> Vec<Batch> {
-        let Some(Asked { fetch: Fetch::Batches { mut newest, .. }, .. }) = self.asked else {
-            return Vec::new();
-        };
-        let is_next =
-            |batch: &Batch| batch.is(&std::mem::replace(&mut newest, batch.header.parent));
-        batches.into_iter().take_while(is_next).collect()
-    }
-
-    /// Whether `verdicts` are the next ones after `held` in the anchor's tree.
-    pub fn check_verdicts(
-        &mut self,
-        from: ValidatorId,
-        verdicts: &[Verdict],
-        path: &[Digest],
-        mut held: Frontier,
-    ) -> bool {
-        let (Some(anchor), Some((last, rest))) = (self.anchor, verdicts.split_last()) else {
-            return false;
-        };
-        if self.asked.as_ref().is_none_or(|asked| asked.peer != from) {
-            return false;
-        }
-        rest.iter().for_each(|verdict| held.push(verdict.leaf(), |_, _| {}));
-        let is_proved =
-            held.continues_to(last.leaf(), path, anchor.verdict_count, anchor.verdict_root);
-        if is_proved {
-            self.asked = None;
-        }
-        is_proved
-    }
-
-    /// Takes the next piece of the anchor's snapshot.
-    pub fn add_piece(
-        &mut self,
-        from: ValidatorId,
-        offset: usize,
-        piece: &[u8],
-        is_last: bool,
-        now: Instant,
-    ) -> Piece {
-        let Some(Header { snapshot: digest, .. }) = self.anchor else { return Piece::Useless };
-        let wanted = Fetch::Snapshot { digest, offset };
-        let is_asked = self.asked.as_ref().is_some_and(|a| (a.peer, a.fetch) == (from, wanted));
-        let is_sized = is_last || piece.len() == PIECE_BYTES;
-        if !is_asked || !is_sized || offset + piece.len() > MAX_SNAPSHOT_BYTES {
-            return Piece::Useless;
-        }
-        self.snapshot.extend_from_slice(piece);
-        if !is_last {
-            let more = Fetch::Snapshot { digest, offset: self.snapshot.len() };
-            return Piece::More(self.ask(from, more, 1, self.piece_due(now)).1);
-        }
-        self.asked = None;
-        let bytes = Bytes::from(std::mem::take(&mut self.snapshot));
-        if Digest::of(&[&bytes]) == digest { Piece::Whole(bytes) } else { Piece::Useless }
-    }
-}
-
-/// About how much one answer carries.
-pub const PIECE_BYTES: usize = 128 << 10;
-
-pub enum Piece {
-    /// Ask the same peer for this.
-    More(Fetch),
-    Whole(Bytes),
-    Useless,
 }

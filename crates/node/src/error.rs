@@ -18,6 +18,4 @@ pub enum NodeError {
     TaskDied(&'static str),
     #[error("a quorum signed height {0}, but this node computes another result for it")]
     Diverged(u64),
-    #[error("a quorum finalized view {0}, which contradicts an earlier finalization")]
-    Forked(u64),
 }

@@ -1,6 +1,6 @@
 //! What other threads can see of a node, and ask of it.
 
-use crate::Wait;
+use crate::{Fork, Wait};
 use lattice_ledger::{Effects, Ledger, Standing};
 use lattice_protocol::{Committee, Entry, Finality, Header, ValidatorId};
 use lattice_store::Archive;
@@ -73,6 +73,9 @@ pub struct Stats {
     pub entries_pending: u64,
     /// Snapshots taken from peers in order to catch up.
     pub snapshots_installed: u64,
+    /// Times that damage was found in the data folder.
+    #[serde(default)]
+    pub damage_found: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,6 +93,7 @@ pub(crate) struct Published {
     pub stats: Stats,
     pub refusal: Option<String>,
     pub wait: Option<Wait>,
+    pub fork: Option<Fork>,
 }
 
 #[derive(Clone)]
@@ -117,6 +121,7 @@ impl Handle {
             stats: <_>::default(),
             refusal: None,
             wait: None,
+            fork: None,
         };
         let published = Arc::new(Mutex::new(published));
         let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
@@ -155,6 +160,11 @@ impl Handle {
     /// What keeps the node from voting, if it is more than catching up.
     pub fn wait(&self) -> Option<Wait> {
         self.published().wait
+    }
+
+    /// The evidence, if this node has ever seen a rival history.
+    pub fn fork(&self) -> Option<Fork> {
+        self.published().fork.clone()
     }
 
     pub fn settled(&self) -> Arc<Settled> {

@@ -10,6 +10,7 @@ mod budget;
 mod catch_up;
 mod chain;
 mod error;
+mod fork;
 mod handle;
 mod log_time;
 mod memory;
@@ -18,12 +19,14 @@ mod node;
 mod outbox;
 mod record;
 mod released_votes;
+mod scrubber;
 #[cfg(test)]
 mod tests;
 mod wait;
 
 pub use error::NodeError;
+pub use fork::{Fork, Rival};
 pub use handle::{Applied, Busy, Handle, Settled, Stats};
-pub use message::{Fetch, Fetched, Message, Tap};
+pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
 pub use wait::Wait;

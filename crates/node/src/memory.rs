@@ -1,6 +1,6 @@
 //! What the node must not forget in a crash: its journal and its signing record.
 
-use crate::{NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles};
+use crate::{Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles};
 use lattice_ordering::{Quorum, SigningRecord};
 use lattice_protocol::{Digest, Entry, ValidatorId};
 use lattice_store::{Found, Journal, SigningDisk, SigningStore, StoreError};
@@ -24,6 +24,7 @@ pub struct Recovered {
     pub quorums: Vec<Quorum>,
     pub signed: Vec<Entry>,
     pub record: SigningRecord,
+    pub fork: Option<Fork>,
 }
 
 impl Memory {
@@ -44,6 +45,7 @@ impl Memory {
                 Record::ReleasedEngine(writes) => {
                     writes.into_iter().for_each(|write| engine_files.apply(write));
                 }
+                Record::Fork(fork) => recovered.fork = Some(*fork),
                 Record::Signed(entry) => recovered.signed.push(entry),
                 Record::Quorum(quorum) => recovered.quorums.push(quorum),
             }

@@ -1,8 +1,7 @@
 //! Everything that validators send one another.
 
 use bytes::Bytes;
-use lattice_ordering::Batch;
-use lattice_protocol::{Digest, Entry, ValidatorId, Verdict};
+use lattice_protocol::{Digest, Entry, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,39 +23,49 @@ impl Message {
     }
 }
 
-/// A node that is behind asks for things that it can check against a certified header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fetch {
-    /// A batch and its ancestors, down to just above a height.
+/// Something that a node lacks, and can check against a certified header. The more urgent sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    /// A batch and some of its ancestors, down to just above a height.
     Batches {
         newest: Digest,
         above: u64,
     },
-    /// Verdicts in order, proved in the tree of the first `size`.
+    /// A start of the verdicts `from..to`, proved in the tree of the first `size`.
     Verdicts {
         from: u64,
+        to: u64,
         size: u64,
     },
     Snapshot {
         digest: Digest,
-        offset: usize,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Fetched {
-    /// Newest first.
-    Batches(Vec<Batch>),
-    /// With the audit path of the last.
-    Verdicts {
-        verdicts: Vec<Verdict>,
-        path: Vec<Digest>,
-    },
-    Snapshot {
-        offset: usize,
-        piece: Bytes,
-        is_last: bool,
-    },
+/// Asks for pieces of an item. Those past its end are not answered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub item: Item,
+    pub transfer: u32,
+    /// The asker's clock, in milliseconds.
+    pub stamp: u32,
+    pub pieces: Vec<u16>,
+}
+
+/// One of the answers to a [`Fetch`], whose `transfer` and `stamp` it repeats.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetched {
+    pub transfer: u32,
+    pub stamp: u32,
+    /// `None` if the peer lacks the item.
+    pub piece: Option<Piece>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub index: u16,
+    pub count: u16,
+    pub bytes: Bytes,
 }
 
 /// Sits between a node and its peers, itself among them. Test networks make liars with it.

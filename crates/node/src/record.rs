@@ -1,6 +1,7 @@
 //! What the journal holds. The store versions the format, these records included.
 
 use crate::{
+    Fork,
     chain::Snapshot,
     released_votes::{EngineWrite, ReleasedQuorum},
 };
@@ -19,6 +20,8 @@ pub enum Record {
     /// An entry that this validator signed.
     Signed(Entry),
     Quorum(Quorum),
+    /// Evidence of a rival history.
+    Fork(Box<Fork>),
 }
 
 impl Record {

@@ -88,6 +88,11 @@ impl Frontier {
         self.size
     }
 
+    /// The hashes of its largest perfect subtrees, from the left.
+    pub fn peaks(&self) -> &[Digest] {
+        &self.peaks
+    }
+
     pub fn root(&self) -> Digest {
         fold(&self.peaks)
     }

@@ -1,16 +1,25 @@
 //! Every verdict, with the Merkle tree that proves it. The newest are in memory until a flush;
 //! the journal is what makes those durable.
 
-use crate::{
-    DataFile, Disk, StoreError,
-    flushed::{Flushed, Row},
-};
+mod damage;
+mod flushed;
+mod index;
+mod repair;
+mod sealed;
+mod tree;
+mod verdicts;
+
+pub use repair::Lack;
+
+use crate::{Disk, StoreError};
+use flushed::{Flushed, Row};
 use lattice_protocol::{
     Digest, Verdict,
     merkle::{self, Frontier, Subtree},
 };
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
+use tree::last_leaf;
 
 /// [`Archive::append`] flushes by itself beyond this much, which bounds the memory in use.
 const UNFLUSHED_LIMIT_BYTES: usize = 8 << 20;
@@ -33,30 +42,53 @@ struct Tail {
 
 impl Tail {
     fn row(&self, sequence: u64) -> Option<Arc<Row>> {
-        let index = sequence.checked_sub(self.unflushed.first()?.sequence)?;
+        let index = sequence.checked_sub(self.unflushed.first()?.listing.sequence)?;
         self.unflushed.get(index as usize).cloned()
     }
 }
 
-/// The verdict with which a subtree is stored: the one that completes it.
-fn last_leaf(subtree: Subtree) -> u64 {
-    ((subtree.index + 1) << subtree.level) - 1
-}
-
 impl Archive {
-    pub(crate) fn create(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
-        Self::over(Flushed::create(disk)?)
-    }
-
     pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
-        Self::over(Flushed::open(disk)?)
+        let flushed = Flushed::open(disk)?;
+        let tail = RwLock::new(Tail { frontier: flushed.frontier(), unflushed: Vec::new() });
+        Ok(Self(Arc::new(Shared { flushed, tail, flushing: Mutex::new(()) })))
     }
 
-    fn over(flushed: Flushed) -> Result<Self, StoreError> {
-        let frontier =
-            Frontier::load(flushed.index.len()?, |at| flushed.hash(last_leaf(at), at.level))?;
-        let tail = RwLock::new(Tail { frontier, unflushed: Vec::new() });
-        Ok(Self(Arc::new(Shared { flushed, tail, flushing: Mutex::new(()) })))
+    /// Call it before appending, with the tree that the journal says was flushed. Whatever of it
+    /// is missing counts as damage. It repairs all that it can without peers.
+    pub fn resume(&self, promised: &Frontier) -> Result<(), StoreError> {
+        let _flushing = self.0.flushing.lock();
+        self.0.flushed.resume(promised)?;
+        self.0.tail.write().frontier = self.0.flushed.frontier();
+        Ok(())
+    }
+
+    /// What is known to be damaged now.
+    pub fn damage(&self) -> Option<String> {
+        self.0.flushed.damage.describe()
+    }
+
+    /// How often damage has been found since the opening.
+    pub fn damage_found(&self) -> u64 {
+        self.0.flushed.damage.found()
+    }
+
+    /// Reads a few verdicts from `from` as a client would, to find damage before one does. Returns
+    /// where to go on.
+    pub fn scrub(&self, from: u64) -> u64 {
+        self.0.flushed.scrub(from)
+    }
+
+    /// Does a step of repair from the other files, and says what only a peer can supply.
+    pub fn repair(&self) -> Result<Option<Lack>, StoreError> {
+        let _flushing = self.0.flushing.lock();
+        self.0.flushed.repair()
+    }
+
+    /// Puts back verdicts that follow `before`, and are proved to be in the tree of a [`Lack`].
+    pub fn restore(&self, before: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
+        let _flushing = self.0.flushing.lock();
+        self.0.flushed.restore(before, verdicts)
     }
 
     pub fn len(&self) -> u64 {
@@ -77,16 +109,14 @@ impl Archive {
             return Ok(());
         }
         for verdict in verdicts.iter().filter(|verdict| verdict.sequence >= self.len()) {
-            let Verdict { sequence, shard, slot, .. } = *verdict;
-            let encoded = postcard::to_stdvec(verdict).expect("a verdict always encodes");
-            let (leaf, mut hashes) = (verdict.leaf(), Vec::new());
-            let mut tail = self.0.tail.write();
-            if sequence != tail.frontier.size() {
-                return Err(StoreError::Gap { offered: sequence, held: tail.frontier.size() });
+            let mut frontier = self.frontier();
+            if verdict.sequence != frontier.size() {
+                return Err(StoreError::Gap { offered: verdict.sequence, held: frontier.size() });
             }
-            tail.frontier.push(leaf, |_, hash| hashes.push(hash));
-            let encoded = encoded.into();
-            tail.unflushed.push(Arc::new(Row { sequence, shard, slot, encoded, hashes }));
+            let row = Arc::new(Row::new(verdict, &mut frontier));
+            let mut tail = self.0.tail.write();
+            tail.frontier = frontier;
+            tail.unflushed.push(row);
         }
         let held: usize = self.0.tail.read().unflushed.iter().map(|row| row.memory_bytes()).sum();
         if held > UNFLUSHED_LIMIT_BYTES { self.flush() } else { Ok(()) }
@@ -95,9 +125,12 @@ impl Archive {
     /// Makes every appended verdict durable.
     pub fn flush(&self) -> Result<(), StoreError> {
         let _flushing = self.0.flushing.lock();
-        let rows = self.0.tail.read().unflushed.clone();
+        let (rows, frontier) = {
+            let tail = self.0.tail.read();
+            (tail.unflushed.clone(), tail.frontier.clone())
+        };
         if !rows.is_empty() {
-            self.0.flushed.write(&rows)?;
+            self.0.flushed.write(&rows, frontier)?;
             self.0.tail.write().unflushed.drain(..rows.len());
         }
         Ok(())
@@ -110,20 +143,12 @@ impl Archive {
     pub fn find(&self, shard: u16, slot: u32) -> Result<Option<Verdict>, StoreError> {
         let unflushed = {
             let tail = self.0.tail.read();
-            let row = tail.unflushed.iter().find(|row| (row.shard, row.slot) == (shard, slot));
-            row.map(|row| row.sequence)
+            let row = tail.unflushed.iter().find(|row| row.listing.key == (shard, slot));
+            row.map(|row| row.listing.sequence)
         };
-        let sequence = match unflushed {
-            None => self.0.flushed.index.sequence_of(shard, slot)?,
-            found => found,
-        };
-        let Some(sequence) = sequence else { return Ok(None) };
-        match self.get(sequence)? {
-            Some(verdict) if (verdict.shard, verdict.slot) == (shard, slot) => Ok(Some(verdict)),
-            _ => {
-                let detail = format!("the entry for shard {shard}, slot {slot} is wrong");
-                Err(StoreError::corrupt(DataFile::Index, detail))
-            }
+        match unflushed {
+            Some(sequence) => self.get(sequence),
+            None => self.0.flushed.find((shard, slot)),
         }
     }
 
@@ -156,6 +181,18 @@ impl Archive {
         merkle::path(sequence, tree_size, |subtree| self.hash(subtree))
     }
 
+    /// The tree of the first `size` verdicts, of which the archive has at least that many.
+    pub fn frontier_at(&self, size: u64) -> Result<Frontier, StoreError> {
+        let frontier = self.frontier();
+        match frontier.size() {
+            held if size > held => {
+                Err(StoreError::OutOfRange { sequence: 0, tree_size: size, held })
+            }
+            held if size == held => Ok(frontier),
+            _ => Frontier::load(size, |subtree| self.hash(subtree)),
+        }
+    }
+
     /// Rows leave memory only once they are flushed, so readers look here first.
     fn unflushed(&self, sequence: u64) -> Option<Arc<Row>> {
         self.0.tail.read().row(sequence)
@@ -163,24 +200,14 @@ impl Archive {
 
     fn hash(&self, subtree: Subtree) -> Result<Digest, StoreError> {
         match self.unflushed(last_leaf(subtree)) {
-            Some(row) => Ok(row.hashes[usize::from(subtree.level)]),
-            None => self.0.flushed.hash(last_leaf(subtree), subtree.level),
+            Some(row) => Ok(row.listing.hashes[usize::from(subtree.level)]),
+            None => self.0.flushed.hash(subtree),
         }
     }
 
     /// A verdict that matches its leaf, and the size of its encoding.
     fn read(&self, sequence: u64) -> Result<(Verdict, usize), StoreError> {
-        let encoded = match self.unflushed(sequence) {
-            Some(row) => row.encoded.to_vec(),
-            None => self.0.flushed.encoded(sequence)?,
-        };
-        let leaf = self.hash(Subtree { level: 0, index: sequence })?;
-        match postcard::from_bytes::<Verdict>(&encoded) {
-            Ok(verdict) if verdict.leaf() == leaf => Ok((verdict, encoded.len())),
-            _ => {
-                let detail = format!("verdict {sequence} does not match its hash");
-                Err(StoreError::corrupt(DataFile::Verdicts, detail))
-            }
-        }
+        let Some(row) = self.unflushed(sequence) else { return self.0.flushed.read(sequence) };
+        Ok((postcard::from_bytes(&row.encoded).expect("it was encoded here"), row.encoded.len()))
     }
 }

@@ -7,17 +7,20 @@ pub enum DataFile {
     JournalEven,
     JournalOdd,
     Verdicts,
+    Tree,
     Index,
 }
 
 impl DataFile {
-    pub const ALL: [Self; 4] = [Self::JournalEven, Self::JournalOdd, Self::Verdicts, Self::Index];
+    pub const ALL: [Self; 5] =
+        [Self::JournalEven, Self::JournalOdd, Self::Verdicts, Self::Tree, Self::Index];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::JournalEven => "journal-0",
             Self::JournalOdd => "journal-1",
             Self::Verdicts => "verdicts",
+            Self::Tree => "tree",
             Self::Index => "index.redb",
         }
     }
@@ -30,7 +33,8 @@ impl fmt::Display for DataFile {
 }
 
 /// Every [`DataFile`] exists, and is empty at first. Until a file is synced, a power cut may keep
-/// any subset of the 512-byte sectors written to it.
+/// any subset of the 512-byte sectors written to it. After a failed sync they may stay readable
+/// and never reach the disk, whatever later syncs say.
 pub trait Disk: fmt::Debug + Send + Sync {
     fn len(&self, file: DataFile) -> io::Result<u64>;
     /// Fills `buffer`, or fails.

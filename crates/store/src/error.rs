@@ -2,7 +2,8 @@ use crate::{DataFile, FORMAT_VERSION};
 use lattice_protocol::{Digest, ValidatorId};
 use std::{io, path::PathBuf};
 
-/// A node that meets any of these must stop: it can no longer tell what it has promised.
+/// A node goes on after [`Self::Corrupt`], which the archive repairs. After any other it must stop:
+/// it can no longer tell what it has promised.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("cannot use the data folder {}: {cause}", path.display())]
@@ -19,10 +20,7 @@ pub enum StoreError {
     Io { file: DataFile, cause: io::Error },
     #[error("the journal takes no more writes after one has failed")]
     Poisoned,
-    #[error(
-        "the data folder's file `{file}` is corrupt: {detail}. Move the folder aside, and the \
-         node will catch up from its peers"
-    )]
+    #[error("the data folder's file `{file}` is damaged: {detail}")]
     Corrupt { file: DataFile, detail: String },
     #[error("cannot use the signing record {}: {cause}", path.display())]
     SigningFile { path: PathBuf, cause: io::Error },

@@ -53,12 +53,24 @@ impl Journal {
         Self { disk, owner, generation, next_page, unsynced: Vec::new(), is_poisoned: false }
     }
 
-    pub(crate) fn create(disk: Arc<dyn Disk>, owner: Owner) -> Result<Self, StoreError> {
-        // Neither file is ever empty again, so that the loss of the newer one is noticed.
-        let blank = disk.set_len(file_of(0), PAGE as u64).and_then(|()| disk.sync(file_of(0)));
-        blank.map_err(StoreError::io(file_of(0)))?;
-        let mut journal = Self::at(disk, owner, 0, 0);
-        journal.restart(&[])?;
+    /// Starts the generation after `generation` with `records`, and blanks the other file. That
+    /// comes first, so that an empty file always means a loss, unless it may hold `records`.
+    fn after(
+        generation: u64,
+        disk: Arc<dyn Disk>,
+        owner: Owner,
+        records: &[Vec<u8>],
+    ) -> Result<Self, StoreError> {
+        let (other, mut journal) =
+            (file_of(generation), Self::at(disk.clone(), owner, generation, 0));
+        let blank = || disk.write_at(other, 0, &[0; PAGE]).and_then(|()| disk.sync(other));
+        if records.is_empty() || disk.len(other).map_err(StoreError::io(other))? < PAGE as u64 {
+            blank().map_err(StoreError::io(other))?;
+            journal.restart(records)?;
+        } else {
+            journal.restart(records)?;
+            blank().map_err(StoreError::io(other))?;
+        }
         Ok(journal)
     }
 

@@ -4,15 +4,13 @@
 mod archive;
 mod disk;
 mod error;
-mod flushed;
 mod folder;
-mod index;
 mod journal;
 mod memory;
 mod page;
 mod signing;
 
-pub use archive::Archive;
+pub use archive::{Archive, Lack};
 pub use disk::{DataFile, Disk};
 pub use error::StoreError;
 pub use folder::FolderDisk;
@@ -31,6 +29,8 @@ pub struct Store {
     pub journal: Journal,
     /// What the journal held, in order.
     pub records: Vec<Vec<u8>>,
+    /// Why `records` may be those of an earlier time, as in a folder restored from a backup.
+    pub journal_damage: Option<String>,
     pub archive: Archive,
 }
 
@@ -41,13 +41,9 @@ pub fn open(
     validator: ValidatorId,
 ) -> Result<Store, StoreError> {
     let owner = Owner { network: *network, validator };
-    if let Some((journal, records)) = Journal::recover(disk.clone(), owner)? {
-        return Ok(Store { journal, records, archive: Archive::open(disk)? });
-    }
-    // The journal comes last, so without one the archive is at most a half-made, empty one.
-    if disk.len(DataFile::Verdicts).map_err(StoreError::io(DataFile::Verdicts))? > 0 {
-        return Err(StoreError::corrupt(DataFile::JournalOdd, "it is empty, but verdicts exist"));
-    }
-    let archive = Archive::create(disk.clone())?;
-    Ok(Store { journal: Journal::create(disk, owner)?, records: Vec::new(), archive })
+    let (journal, records, damage) = Journal::recover(disk.clone(), owner)?;
+    let journal_damage = damage.map(|damage| damage.to_string());
+    journal_damage.iter().for_each(|damage| tracing::error!("{damage}; keeping what came before"));
+    let archive = Archive::open(disk)?;
+    Ok(Store { journal, records, journal_damage, archive })
 }

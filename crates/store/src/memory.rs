@@ -52,6 +52,13 @@ impl MemoryFile {
         self.unsynced.push(change);
     }
 
+    /// As Linux does when a sync fails: the pages are marked clean, so they can still be read but
+    /// no later sync writes them. The file's length is metadata, and is kept.
+    fn give_up_writes(&mut self) {
+        self.unsynced.retain(|change| matches!(change, Change::SetLen(_)));
+        self.unsynced.push(Change::SetLen(self.visible.len()));
+    }
+
     fn after_power_cut(&self, rng: &mut ChaCha8Rng) -> Self {
         let survival = [0.0, 0.5, 0.95, 1.0][rng.random_range(0..4u8) as usize];
         let mut durable = self.durable.clone();
@@ -91,7 +98,8 @@ impl MemoryDisk {
         Self(Mutex::new(State { files: self.0.lock().files.clone(), ..State::default() }))
     }
 
-    /// Lets this many more writes, resizes and syncs succeed; the rest find the disk full.
+    /// Lets this many more writes, resizes and syncs succeed; the rest find the disk full. What a
+    /// failed sync covered stays readable until the power is cut.
     pub fn fail_after(&self, operations: u64) {
         let mut state = self.0.lock();
         state.failing_from = Some(state.operations + operations);
@@ -134,9 +142,10 @@ impl Disk for MemoryDisk {
     }
 
     fn sync(&self, file: DataFile) -> io::Result<()> {
-        self.operate(file, |MemoryFile { unsynced, durable, .. }| {
+        let synced = self.operate(file, |MemoryFile { unsynced, durable, .. }| {
             unsynced.drain(..).for_each(|change| change.apply(durable));
-        })
+        });
+        synced.inspect_err(|_| self.0.lock().files[file as usize].give_up_writes())
     }
 }
 

@@ -2,7 +2,7 @@
 //! torn write cannot damage an earlier batch. Every page is labelled, so that records' content
 //! is never mistaken for a label and stale pages need no erasing.
 
-use crate::{DataFile, FORMAT_VERSION, StoreError};
+use crate::{FORMAT_VERSION, StoreError};
 
 pub const PAGE: usize = 4096;
 pub const PAYLOAD: usize = PAGE - LABEL - 4;
@@ -56,15 +56,15 @@ pub fn payload(page: &[u8]) -> &[u8] {
 }
 
 /// A file's first sector is blank or names its format, even after a torn write.
-pub fn check_format(file: DataFile, content: &[u8]) -> Result<(), StoreError> {
+pub fn begins_journal(content: &[u8]) -> Result<bool, StoreError> {
     match content.first_chunk::<8>() {
-        None | Some([0, 0, 0, 0, 0, 0, 0, 0]) => Ok(()),
+        None | Some([0, 0, 0, 0, 0, 0, 0, 0]) => Ok(true),
         Some([magic @ .., high, low]) if magic == MAGIC => {
             match u16::from_be_bytes([*high, *low]) {
-                FORMAT_VERSION => Ok(()),
+                FORMAT_VERSION => Ok(true),
                 other => Err(StoreError::Version(other)),
             }
         }
-        Some(_) => Err(StoreError::corrupt(file, "it does not begin like a journal")),
+        Some(_) => Ok(false),
     }
 }

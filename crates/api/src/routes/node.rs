@@ -26,12 +26,12 @@ pub async fn get_status(State(api): State<Api>) -> Json<Status> {
 #[utoipa::path(get, path = "/health", tag = "node",
     responses(
         (status = 200, description = "`ready`", body = Health),
-        (status = 503, description = "`catching-up` or `frozen`", body = Health),
+        (status = 503, description = "`catching-up`, `frozen` or `forked`", body = Health),
     ),
 )]
 pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<Health>) {
     let health = api.health();
-    let is_well = health == Health::Ready;
+    let is_well = matches!(health, Health::Ready { .. });
     (if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(health))
 }
 

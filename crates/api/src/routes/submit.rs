@@ -73,7 +73,8 @@ pub async fn submit_report(
 fn authenticate(api: &Api, entry: &Entry) -> Result<History, ErrorBody> {
     let checked = api.node.committee().verify_entry(entry);
     checked.map_err(|cause| ErrorCode::BadSignature.because(cause))?;
-    api.history()
+    let history = api.history()?;
+    history.ensure_growing().map(|()| history)
 }
 
 /// `None` while the block has no verdict. Only a dispute's verdict says which reports counted.

@@ -42,12 +42,21 @@ pub enum ErrorCode {
     Internal,
     CatchingUp,
     Busy,
+    Damaged,
+    Forked,
 }
 
 impl ErrorCode {
     /// Whether the same request may succeed in a moment.
     pub fn is_transient(self) -> bool {
-        matches!(self, Self::Busy | Self::CatchingUp | Self::RateLimited | Self::RequestTimeout)
+        matches!(
+            self,
+            Self::Busy
+                | Self::CatchingUp
+                | Self::Damaged
+                | Self::RateLimited
+                | Self::RequestTimeout
+        )
     }
 }
 

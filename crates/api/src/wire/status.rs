@@ -1,7 +1,7 @@
 //! What a node says about itself.
 
 use lattice_execution::LaneFigures;
-use lattice_node::Stats;
+use lattice_node::{Fork, Stats};
 use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -12,15 +12,19 @@ pub const FROZEN_MS: u64 = 10_000;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "kebab-case")]
 pub enum Health {
-    Ready,
+    Ready {
+        /// Names a rival history that the node has seen, and has outgrown.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        conflict: Option<String>,
+    },
+    /// A rival history grows and the node's own does not. It still serves its own verdicts.
+    Forked { conflict: String },
     CatchingUp {
         /// As in the status: a likely reason why it cannot.
         mismatch: Option<String>,
     },
     /// The node's loop has stopped turning, so it neither votes nor learns.
-    Frozen {
-        last_turn_ms: u64,
-    },
+    Frozen { last_turn_ms: u64 },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -37,6 +41,10 @@ pub struct Status {
     pub ready: bool,
     /// If a peer with another genesis or protocol version was heard just now, what differs.
     pub mismatch: Option<String>,
+    /// What is damaged in the data folder, until the node has repaired it.
+    pub damage: Option<String>,
+    /// The conflicting certificates, if the node has ever seen a rival history.
+    pub fork: Option<Fork>,
     /// The last final height, and its log time.
     pub height: u64,
     pub time_us: u64,

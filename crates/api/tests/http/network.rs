@@ -109,8 +109,10 @@ impl Network {
     pub async fn ready() -> Self {
         let network = Self::partly(VALIDATORS).await;
         for Member { client, .. } in &network.members {
-            eventually(async || (client.health().await.unwrap() == Health::Ready).then_some(()))
-                .await;
+            eventually(async || {
+                (client.health().await.unwrap() == Health::Ready { conflict: None }).then_some(())
+            })
+            .await;
         }
         eventually(async || {
             let validators = network.client(0).validators().await.unwrap().validators;

@@ -97,5 +97,5 @@ async fn a_node_whose_loop_has_stopped_is_not_healthy() {
         async |node| matches!(network.client(node).health().await, Ok(Health::Frozen { .. }));
     eventually(async || is_frozen(0).await.then_some(())).await;
     assert_eq!(network.ask("GET", "/health", "").await.0, 503);
-    assert_eq!(network.client(1).health().await.unwrap(), Health::Ready);
+    assert_eq!(network.client(1).health().await.unwrap(), Health::Ready { conflict: None });
 }

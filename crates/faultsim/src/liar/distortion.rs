@@ -1,7 +1,7 @@
 //! Messages that are false, damaged or absurd.
 
 use super::Liar;
-use lattice_node::{Fetch, Fetched, Message};
+use lattice_node::{Fetch, Fetched, Item, Message, Piece};
 use lattice_ordering::{self as ordering, Ballot, Progress};
 use lattice_protocol::{Entry, Finding, HexBytes, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
@@ -39,17 +39,15 @@ impl Liar {
                 (*progress, *quorums) =
                     (Progress { view, notarized: view - 1, finalized: view - 1 }, Vec::new());
             }
-            Message::Fetched(Fetched::Batches(batches)) if coin => batches.truncate(1),
-            Message::Fetched(Fetched::Batches(batches)) => {
-                batches.iter_mut().for_each(|batch| batch.body.clear());
+            Message::Fetched(Fetched { piece, .. }) if self.rng.random_bool(0.1) => *piece = None,
+            Message::Fetched(Fetched { piece: Some(piece), .. }) if coin => {
+                let mut bytes = piece.bytes.to_vec();
+                let index = self.rng.random_range(0..bytes.len());
+                bytes[index] ^= 1;
+                piece.bytes = bytes.into();
             }
-            Message::Fetched(Fetched::Verdicts { verdicts, .. }) => {
-                if let Some(first) = verdicts.first_mut() {
-                    if coin { first.slashed.push(0) } else { first.sequence = u64::MAX }
-                }
-            }
-            Message::Fetched(Fetched::Snapshot { piece, is_last, .. }) => {
-                (*piece, *is_last) = (vec![0; 128 << 10].into(), coin);
+            Message::Fetched(Fetched { piece: Some(piece), stamp, .. }) => {
+                (piece.count, *stamp) = (self.rng.random_range(0..900), self.rng.random());
             }
             _ => {}
         }
@@ -87,24 +85,22 @@ impl Liar {
         let kind = *kinds.choose(&mut self.rng).expect("kinds");
         let progress = Progress { view, notarized: other, finalized: other };
         let digest = HexBytes(self.rng.random());
+        let fetch = |item| {
+            Message::Fetch(Fetch { item, transfer: 0, stamp: 0, pieces: vec![0, other as u16] })
+        };
         Message::Ordering(match self.rng.random_range(0..10) {
             0 => ordering::Message::Vote(self.sign_vote(Ballot::nullify(view))),
             1 => ordering::Message::Prod { kind, view },
             2 => ordering::Message::WantProposal { view },
             3 => ordering::Message::Ask { nonce: other, progress },
             4 => ordering::Message::Answer { nonce: other, progress, quorums: Vec::new() },
-            5 => return Message::Fetch(Fetch::Batches { newest: digest, above: view }),
-            6 => return Message::Fetch(Fetch::Verdicts { from: view, size: other }),
-            7 => return Message::Fetch(Fetch::Snapshot { digest, offset: view as usize }),
-            8 => {
-                return Message::Fetched(Fetched::Verdicts {
-                    verdicts: vec![],
-                    path: vec![digest],
-                });
-            }
-            _ => {
-                let (offset, piece) = (view as usize, digest.0.to_vec().into());
-                return Message::Fetched(Fetched::Snapshot { offset, piece, is_last: true });
+            5 => return fetch(Item::Batches { newest: digest, above: view }),
+            6 => return fetch(Item::Verdicts { from: view, to: u64::MAX, size: other }),
+            7 => return fetch(Item::Snapshot { digest }),
+            choice => {
+                let (index, count, bytes) = (view as u16, other as u16, digest.0.to_vec().into());
+                let piece = (choice == 8).then_some(Piece { index, count, bytes });
+                return Message::Fetched(Fetched { transfer: 0, stamp: view as u32, piece });
             }
         })
     }

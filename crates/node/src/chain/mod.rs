@@ -116,6 +116,18 @@ impl Chain {
         self.held.retain(|_, (batch, _)| batch.header.view >= view);
     }
 
+    /// Forgets the batches that do not lead back to the settled one.
+    pub fn forget_unrooted(&mut self) {
+        let is_unrooted = |digest: &Digest| !matches!(self.lineage(*digest), Lineage::Whole(_));
+        let unrooted: Vec<_> = self.held.keys().copied().filter(is_unrooted).collect();
+        unrooted.iter().for_each(|digest| _ = self.held.remove(digest));
+    }
+
+    /// Every settled batch from this one on is held, unless it is the genesis.
+    pub fn oldest_settled(&self) -> Header {
+        self.recent.front().map_or(self.settled.header, |(_, batch)| batch.header)
+    }
+
     pub fn lineage(&self, mut digest: Digest) -> Lineage {
         let (mut way, mut anchor) = (Vec::new(), None);
         while digest != self.settled.digest {

@@ -98,6 +98,10 @@ impl State {
         }
     }
 
+    pub fn verdicts(&self) -> &Frontier {
+        &self.verdicts
+    }
+
     fn shares_term(&self, view: u64) -> bool {
         term_of(self.header.view) == term_of(view)
     }

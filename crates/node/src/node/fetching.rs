@@ -1,35 +1,46 @@
-//! Both sides of catching up: asking peers, and answering them.
+//! Both sides of catching up and of repair: asking peers, and answering them.
 
 use super::Node;
 use crate::{
-    Fetch, Fetched, Message, NodeError,
-    catch_up::{Gap, PIECE_BYTES, Piece},
+    Fetch, Fetched, Item, Message, NodeError,
+    catch_up::{Arrival, Gap, Page},
     chain::Snapshot,
 };
 use bytes::Bytes;
 use lattice_ordering::Batch;
-use lattice_protocol::{Digest, ValidatorId};
-use rand::seq::IteratorRandom;
+use lattice_protocol::ValidatorId;
 use tokio::time::Instant;
-
-const MAX_PAGE_VERDICTS: usize = 2000;
 
 impl Node {
     pub(super) fn fetch(&mut self, gap: Option<Gap>, now: Instant) {
+        self.catch_up.plan(gap, &self.chain, self.archive.len(), now);
+        if let Some(anchor) = self.catch_up.anchor() {
+            self.chain.forget_before(anchor.header.view);
+        }
+        self.send_fetches(now);
+    }
+
+    /// Looks for damage, mends what it can, and asks peers for the rest.
+    pub(super) fn tend_archive(&mut self, now: Instant) -> Result<(), NodeError> {
+        self.uploads.prune(now);
+        self.scrubber.step(&self.archive, now);
+        self.catch_up.plan_repair(self.archive.repair()?, now);
+        Ok(())
+    }
+
+    fn send_fetches(&mut self, now: Instant) {
         // The signers of our newest certificate hold all that leads up to it.
-        let signers = self.overlay.proofs().last().map(|quorum| &quorum.certificate.signers);
-        let any_peer = || {
-            let peers = signers.into_iter().flat_map(|signers| signers.iter());
-            peers.filter(|&peer| peer != self.me).choose(&mut self.rng).unwrap_or(self.me)
-        };
-        if let Some((peer, fetch)) =
-            self.catch_up.next(gap, &self.chain, self.archive.len(), any_peer, now)
-        {
-            tracing::debug!(peer, ?fetch, "fetching");
+        let signers = self.overlay.notarization().map(|quorum| &quorum.certificate.signers);
+        for (peer, fetch) in self.catch_up.requests(signers, now) {
+            tracing::trace!(peer, ?fetch, "fetching");
             self.network.send(vec![peer], Message::Fetch(fetch));
         }
-        if let Some(anchor) = self.catch_up.anchor() {
-            self.chain.forget_before(anchor.view);
+    }
+
+    pub(super) fn on_fetch(&mut self, from: ValidatorId, fetch: Fetch, now: Instant) {
+        let encode = |item: &Item| item.encode(&self.chain, &self.archive);
+        for answer in self.uploads.answer(from, fetch, encode, now) {
+            self.network.send(vec![from], Message::Fetched(answer));
         }
     }
 
@@ -39,89 +50,69 @@ impl Node {
         fetched: Fetched,
         now: Instant,
     ) -> Result<(), NodeError> {
-        match fetched {
-            Fetched::Batches(batches) => {
-                self.catch_up
-                    .check_batches(batches)
-                    .into_iter()
-                    .for_each(|batch| self.hold(batch, now));
+        let Some(arrival) = self.catch_up.receive(from, fetched, now) else {
+            self.catch_up.plan_bulk(self.archive.len(), now);
+            self.send_fetches(now);
+            return Ok(());
+        };
+        self.may_advance = true;
+        match arrival {
+            Arrival::Batches(batches) => self.take_batches(batches, now),
+            Arrival::History => self.append_history(),
+            Arrival::Snapshot(bytes) => self.install(bytes, now),
+            Arrival::Repair(Page { before, verdicts }) => {
+                self.archive.restore(before, &verdicts)?;
+                self.tend_archive(now)
             }
-            Fetched::Verdicts { verdicts, path } => {
-                if self.catch_up.check_verdicts(from, &verdicts, &path, self.archive.frontier()) {
-                    self.archive.append(&verdicts)?;
-                    self.may_advance = true;
-                }
+        }
+    }
+
+    fn take_batches(&mut self, batches: Vec<Batch>, now: Instant) -> Result<(), NodeError> {
+        for batch in batches {
+            if batch.header.view <= self.chain.settled().header.view {
+                return self.check_old_header(batch.header);
             }
-            Fetched::Snapshot { offset, piece, is_last } => {
-                match self.catch_up.add_piece(from, offset, &piece, is_last, now) {
-                    Piece::More(fetch) => self.network.send(vec![from], Message::Fetch(fetch)),
-                    Piece::Whole(bytes) => self.install(bytes, now)?,
-                    Piece::Useless => {}
-                }
+            self.hold(batch, now);
+        }
+        Ok(())
+    }
+
+    fn append_history(&mut self) -> Result<(), NodeError> {
+        while let Some(Page { before, verdicts }) = self.catch_up.next_page(self.archive.len()) {
+            // The archive has grown by replay meanwhile, so the pages are planned again.
+            if before.size() != self.archive.len() {
+                self.catch_up.abandon();
+            } else if before == self.archive.frontier() {
+                self.archive.append(&verdicts)?;
+            } else {
+                return self.refuse_anchor();
             }
         }
         Ok(())
     }
 
     fn install(&mut self, bytes: Bytes, now: Instant) -> Result<(), NodeError> {
-        let anchor = self.catch_up.anchor().and_then(|header| self.chain.batch(&header.digest()));
-        let Some(batch) = anchor.cloned() else { return Ok(()) };
-        tracing::info!(height = batch.header.height, "installing a snapshot");
+        let Some(header) = self.catch_up.anchor().map(|anchor| anchor.header) else {
+            return Ok(());
+        };
+        if header.verdict_count < self.chain.settled().header.verdict_count
+            || self.contradicts_archive(&header, &[])?
+        {
+            return self.refuse_anchor();
+        }
+        // If damage hid the answer, the snapshot is fetched again while that is repaired.
+        let is_checked = self.archive.frontier_at(header.verdict_count).is_ok();
+        let batch = self.chain.batch(&header.digest()).filter(|_| is_checked);
+        let Some(batch) = batch.cloned() else { return Ok(()) };
+        tracing::info!(height = header.height, "installing a snapshot");
         self.chain.install(Snapshot { batch, bytes }, now)?;
         self.stats.snapshots_installed += 1;
-        self.may_advance = true;
         // The old journal cannot rebuild this state, and votes will soon rest on it.
         self.restart_journal()
     }
 
-    pub(super) fn on_fetch(
-        &mut self,
-        from: ValidatorId,
-        fetch: Fetch,
-        now: Instant,
-    ) -> Result<(), NodeError> {
-        if !self.serving.allows(from, now) {
-            return Ok(());
-        }
-        let answer = match fetch {
-            Fetch::Batches { newest, above } => self.batches(&newest, above),
-            Fetch::Verdicts { from, size } => self.verdicts(from, size)?,
-            Fetch::Snapshot { digest, offset } => self.snapshot_piece(&digest, offset),
-        };
-        if let Some(answer) = answer {
-            self.network.send(vec![from], Message::Fetched(answer));
-        }
-        Ok(())
-    }
-
-    fn batches(&self, newest: &Digest, above: u64) -> Option<Fetched> {
-        let parent = |batch: &&Batch| self.chain.batch(&batch.header.parent);
-        let mut bytes = 0;
-        let is_wanted = |batch: &&Batch| {
-            let had_room = bytes < PIECE_BYTES;
-            bytes += batch.body.len() + size_of_val(&batch.header);
-            had_room && batch.header.height > above
-        };
-        let lineage = std::iter::successors(self.chain.batch(newest), parent);
-        let batches: Vec<_> = lineage.take_while(is_wanted).cloned().collect();
-        (!batches.is_empty()).then_some(Fetched::Batches(batches))
-    }
-
-    fn verdicts(&self, from: u64, size: u64) -> Result<Option<Fetched>, NodeError> {
-        if from >= size || size > self.archive.len() {
-            return Ok(None);
-        }
-        let limit = (size - from).min(MAX_PAGE_VERDICTS as u64) as usize;
-        let verdicts = self.archive.page(from, limit, PIECE_BYTES)?;
-        let Some(last) = verdicts.last() else { return Ok(None) };
-        Ok(Some(Fetched::Verdicts { path: self.archive.path(last.sequence, size)?, verdicts }))
-    }
-
-    fn snapshot_piece(&self, digest: &Digest, offset: usize) -> Option<Fetched> {
-        let Snapshot { bytes, .. } =
-            self.chain.snapshots().find(|snapshot| snapshot.batch.header.snapshot == *digest)?;
-        let rest = bytes.get(offset..)?;
-        let piece = bytes.slice_ref(&rest[..rest.len().min(PIECE_BYTES)]);
-        Some(Fetched::Snapshot { offset, is_last: piece.len() == rest.len(), piece })
+    fn refuse_anchor(&mut self) -> Result<(), NodeError> {
+        let rival = self.catch_up.anchor().map(|anchor| anchor.proof.clone());
+        rival.map_or(Ok(()), |rival| self.on_conflict(rival, None))
     }
 }

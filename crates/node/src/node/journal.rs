@@ -32,7 +32,10 @@ impl Node {
         self.archive.flush()?;
         let records = (self.chain.snapshots().take(1).cloned().map(Record::Snapshot))
             .chain(self.chain.batches_since_snapshot().cloned().map(Record::Batch))
-            .chain(self.overlay.proofs().cloned().map(Record::Quorum))
+            .chain(
+                self.finalization.iter().chain(self.overlay.proofs()).cloned().map(Record::Quorum),
+            )
+            .chain(self.forks.fork().cloned().map(Box::new).map(Record::Fork))
             .chain(self.author.outbox.own().copied().map(Record::Signed));
         let records: Vec<_> = records.map(|record| record.encode()).collect();
         self.memory.restart_journal(self.chain.snapshot_height(), &records)

@@ -2,6 +2,7 @@
 
 mod entries;
 mod fetching;
+mod forks;
 mod journal;
 mod network;
 mod settling;
@@ -10,12 +11,13 @@ mod voting;
 use crate::{
     Handle, Message, NodeError, Stats, Tap,
     author::Author,
-    budget::Budget,
-    catch_up::CatchUp,
+    catch_up::{CatchUp, Uploads},
     chain::{Chain, State},
+    fork::ForkWatch,
     handle::Submission,
     memory::{Memory, Recovered},
     record::Record,
+    scrubber::Scrubber,
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
@@ -50,7 +52,6 @@ pub struct Node {
     me: ValidatorId,
     committee: Arc<Committee>,
     secret: Secret,
-    rng: StdRng,
     handle: Handle,
     stats: Stats,
 
@@ -60,7 +61,12 @@ pub struct Node {
 
     chain: Chain,
     catch_up: CatchUp,
-    serving: Budget,
+    uploads: Uploads,
+    /// Of the height that clients are shown.
+    finalization: Option<Quorum>,
+    forks: ForkWatch,
+    scrubber: Scrubber,
+    was_journal_damaged: bool,
     memory: Memory,
     archive: Archive,
     standstill: Standstill,
@@ -80,12 +86,16 @@ pub struct Node {
 pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let Setup { committee, secret, disk, signing, socket, tap, worker, outputs, seed } = setup;
     let me = committee.validator_of(&secret).ok_or(NodeError::NotAValidator)?;
-    let Store { journal, records, archive } = lattice_store::open(disk, committee.id(), me)?;
+    let Store { journal, records, journal_damage, archive } =
+        lattice_store::open(disk, committee.id(), me)?;
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (memory, Recovered { quorums, signed, record }) =
+    let (memory, Recovered { quorums, signed, record, fork }) =
         Memory::recover((journal, records), signing, (committee.id(), me), &mut chain, now)?;
+    archive.resume(chain.settled().verdicts())?;
+    let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
+    let scrubber = Scrubber::new(rng.random(), now);
     let is_forgotten = |lock: &&Quorum| {
         lock.ballot.view > chain.settled().header.view && chain.batch(&lock.ballot.header).is_none()
     };
@@ -105,15 +115,18 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         me,
         committee,
         secret,
-        rng,
         handle: handle.clone(),
         stats: Stats::default(),
+        was_journal_damaged: journal_damage.is_some(),
         network: Network::new(me, link, socket, tap),
         overlay,
         propose_at: None,
         chain,
-        catch_up: CatchUp::default(),
-        serving: Budget::new(now),
+        catch_up,
+        uploads: Uploads::new(now),
+        finalization: None,
+        forks: ForkWatch::new(fork),
+        scrubber,
         memory,
         standstill,
         archive,
@@ -125,7 +138,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         shown: Digest::default(),
         may_advance: true,
     };
-    node.settle()?;
+    node.settle_recovered(&quorums)?;
     let header = node.chain.settled().header;
     signed.into_iter().for_each(|entry| node.author.outbox.add_own(entry, header.time_us));
     tracing::info!(
@@ -149,21 +162,22 @@ impl Node {
         let mut alarm = pin!(tokio::time::sleep_until(next_tick));
         loop {
             tokio::select! {
-                biased;
-                () = &mut alarm => {
-                    let now = Instant::now();
-                    if now >= next_tick {
-                        next_tick = now + TICK;
-                        self.tick(now);
-                    }
-                    self.may_advance = true;
-                }
-                output = self.outputs.recv() => {
-                    self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?)?;
-                }
-                read = poll_fn(|context| self.network.poll_read(context)) => read?,
-                Some(submission) = self.submissions.recv() => self.on_submission(submission),
-            }
+                           biased;
+                           () = &mut alarm => {
+                               let now = Instant::now();
+                               if now >= next_tick {
+                                   next_tick = now + TICK;
+                                   self.tick(now);
+            self.tend_archive(now)?;
+                               }
+                               self.may_advance = true;
+                           }
+                           output = self.outputs.recv() => {
+                               self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?)?;
+                           }
+                           read = poll_fn(|context| self.network.poll_read(context)) => read?,
+                           Some(submission) = self.submissions.recv() => self.on_submission(submission),
+                       }
             self.follow_through()?;
             let wake_at = self.propose_at.map_or(next_tick, |at| at.min(next_tick));
             if wake_at != alarm.deadline() {
@@ -213,9 +227,13 @@ impl Node {
         now: Instant,
     ) -> Result<(), NodeError> {
         match message {
-            Message::Ordering(message) => self.overlay.receive(from, message, now),
+            _ if self.forks.is_deaf(now) => {}
+            Message::Ordering(message) => {
+                self.check_old_finalizations(from, &message, now)?;
+                self.overlay.receive(from, message, now);
+            }
             Message::Entries(entries) => self.on_entries(from, entries),
-            Message::Fetch(fetch) => self.on_fetch(from, fetch, now)?,
+            Message::Fetch(fetch) => self.on_fetch(from, fetch, now),
             Message::Fetched(fetched) => self.on_fetched(from, fetched, now)?,
         }
         Ok(())

@@ -1,41 +1,93 @@
 //! Making batches final, and showing the result to other threads.
 
 use super::Node;
-use crate::{Applied, NodeError, Settled, Stats, Wait, catch_up::Gap, chain::Lineage};
+use crate::{
+    Applied, Fork, NodeError, Settled, Stats, Wait, catch_up::Gap, chain::Lineage, fork::ForkWatch,
+};
 use lattice_ordering::Quorum;
-use lattice_protocol::Finality;
+use lattice_protocol::{Digest, Finality, VoteKind};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(10);
 
 impl Node {
+    /// Goes through the journal's finalizations in their order, so that a rival's that came later
+    /// cannot replace what was served.
+    pub(super) fn settle_recovered(&mut self, quorums: &[Quorum]) -> Result<(), NodeError> {
+        let fork = self.forks.fork().cloned();
+        for quorum in quorums.iter().filter(|quorum| quorum.ballot.kind == VoteKind::Finalize) {
+            if self.is_unshown(quorum)
+                && let Lineage::Whole(way) = self.chain.lineage(quorum.ballot.header)
+                && !self.way_contradicts_archive(&way)?
+            {
+                self.settle_way(quorum.clone(), &way)?;
+            }
+        }
+        // Only what became final after the evidence counts as progress.
+        let is_still_there = |fork: &Fork| fork.ours == self.handle.settled().finality;
+        if let Some(fork) = fork.filter(is_still_there) {
+            self.forks = ForkWatch::new(Some(fork));
+        }
+        self.forks.fork().into_iter().for_each(|fork| tracing::error!("{fork}"));
+        self.settle().map(drop)
+    }
+
+    /// A snapshot settles its height without a certificate, which is still to be shown.
+    fn is_unshown(&self, quorum: &Quorum) -> bool {
+        quorum.ballot.view >= self.chain.settled().header.view.max(self.shown_view() + 1)
+    }
+
     /// Settles all that the latest finalization covers, or says what is missing.
     pub(super) fn settle(&mut self) -> Result<Option<Gap>, NodeError> {
-        // A snapshot settles its height without a certificate, which is still to be shown.
-        let (settled, shown) = (self.chain.settled().header.view, self.shown_view());
-        let is_new = |quorum: &&Quorum| quorum.ballot.view >= settled.max(shown + 1);
-        let Some(quorum) = self.overlay.finalization().filter(is_new).cloned() else {
-            return Ok(None);
+        let (goal, newest) = (self.catch_up.goal().cloned(), self.overlay.finalization().cloned());
+        let mut unreached = None;
+        for quorum in goal.filter(|goal| Some(goal) != newest.as_ref()).into_iter().chain(newest) {
+            if !self.is_unshown(&quorum) {
+                continue;
+            }
+            match self.chain.lineage(quorum.ballot.header) {
+                Lineage::Broken { missing, anchor } => {
+                    unreached.get_or_insert((quorum, Gap { missing, anchor }));
+                    continue;
+                }
+                Lineage::Whole(way) if !self.way_contradicts_archive(&way)? => {
+                    self.settle_way(quorum, &way)?;
+                }
+                Lineage::Whole(_) | Lineage::Stale => self.on_conflict(quorum, None)?,
+            }
+            unreached = None;
+        }
+        let (goal, gap) = unreached.unzip();
+        self.catch_up.set_goal(goal);
+
+        // Every later notarization builds on a final batch.
+        let is_astray = |Quorum { ballot, .. }: &&Quorum| {
+            ballot.view > self.chain.settled().header.view
+                && self.chain.lineage(ballot.header) == Lineage::Stale
         };
-        let way = match self.chain.lineage(quorum.ballot.header) {
-            Lineage::Whole(way) => way,
-            Lineage::Broken { missing, anchor } => return Ok(Some(Gap { missing, anchor })),
-            Lineage::Stale => return Err(NodeError::Forked(quorum.ballot.view)),
-        };
+        match self.overlay.notarization().filter(is_astray).cloned() {
+            Some(rival) => self.on_conflict(rival, None).map(|()| None),
+            None => Ok(gap),
+        }
+    }
+
+    fn settle_way(&mut self, quorum: Quorum, way: &[Digest]) -> Result<(), NodeError> {
         let mut states = Vec::new();
-        for digest in &way {
+        for digest in way {
             let state = self.chain.execute_certified(digest)?;
             self.archive.append(&state.effects.verdicts)?;
             states.push((state.header, state.entries.clone(), state.effects.clone()));
             self.chain.settle(state);
         }
-        self.publish_finality(quorum);
+        self.publish_finality(quorum.clone());
+        self.finalization = Some(quorum);
+        self.forks.note_progress();
         for (header, entries, effects) in states {
             self.author.outbox.note_final(&entries, &effects.standings);
             self.handle.announce(Applied { header, effects });
         }
-        Ok(None)
+        Ok(())
     }
 
     /// `quorum` finalizes the settled state.
@@ -50,6 +102,7 @@ impl Node {
     /// A finalization from after the start covers all that any client was shown before it.
     pub(super) fn is_ready(&self) -> bool {
         self.catch_up.anchor().is_none()
+            && !self.forks.is_outrun()
             && self.overlay.joined().is_some_and(|joined| self.shown_view() >= joined)
     }
 
@@ -72,6 +125,7 @@ impl Node {
             tracing::warn!("{wait}");
         }
         published.wait = wait;
+        published.fork = self.forks.fork().cloned();
         self.memory.fill_in(&mut self.stats);
         published.stats = Stats {
             height,
@@ -88,6 +142,7 @@ impl Node {
             peers_detoured: traffic.peers_detoured,
             peers_shunned: self.network.peers_shunned,
             entries_pending: self.author.outbox.len() as u64,
+            damage_found: self.archive.damage_found() + u64::from(self.was_journal_damaged),
             ..self.stats
         };
     }

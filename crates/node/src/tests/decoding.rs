@@ -2,7 +2,7 @@
 
 use super::{COMMITTEE, block, body, empty_chain, grow};
 use crate::{
-    Fetch, Fetched, Message,
+    Fetch, Fetched, Item, Message, Piece,
     body::{Body, MAX_BODY_BYTES},
     record::Record,
 };
@@ -57,7 +57,7 @@ fn longest_entries(slot: u32) -> [Entry; 4] {
 }
 
 /// The first verdict of a chain, and its proof.
-fn proved_verdict() -> (Verdict, Proof, Quorum) {
+pub fn proved_verdict() -> (Verdict, Proof, Quorum) {
     let mut chain = empty_chain();
     while chain.settled().header.verdict_count == 0 {
         grow(&mut chain);
@@ -73,7 +73,7 @@ fn proved_verdict() -> (Verdict, Proof, Quorum) {
 
 #[test]
 fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
-    let ((verdict, _, quorum), batch) = (proved_verdict(), grow(&mut empty_chain()));
+    let (quorum, batch) = (proved_verdict().2, grow(&mut empty_chain()));
     let (secret, digest) = (Secret::test_validator(0, 0), quorum.ballot.header);
     let vote = quorum.ballot.sign(COMMITTEE.id(), &secret);
     let ticket = Ticket::draw(&COMMITTEE, 0, &secret, 1).unwrap();
@@ -88,9 +88,17 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
     ];
     for message in ordering.map(Message::Ordering).into_iter().chain([
         Message::Entries(longest_entries(1).to_vec()),
-        Message::Fetch(Fetch::Snapshot { digest, offset: usize::MAX }),
-        Message::Fetched(Fetched::Batches(vec![batch])),
-        Message::Fetched(Fetched::Verdicts { verdicts: vec![verdict], path: vec![digest] }),
+        Message::Fetch(Fetch {
+            item: Item::Snapshot { digest },
+            transfer: 1,
+            stamp: 2,
+            pieces: vec![3],
+        }),
+        Message::Fetched(Fetched {
+            transfer: 1,
+            stamp: 2,
+            piece: Some(Piece { index: 0, count: 1, bytes: batch.body }),
+        }),
     ]) {
         let valid = message.encode();
         assert_eq!(Message::decode(&valid), Ok(message));

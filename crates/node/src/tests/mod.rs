@@ -3,6 +3,7 @@
 mod catch_up;
 mod chain;
 mod decoding;
+mod links;
 mod outbox;
 
 use crate::{

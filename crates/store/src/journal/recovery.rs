@@ -1,14 +1,15 @@
 //! Reads a journal back, and tells a torn tail from damage to synced data.
 //!
 //! A batch is written only once the one before is synced. So a broken batch is a torn tail if
-//! nothing later is on disk, and corruption if something is.
+//! nothing later is on disk, and damage if something is. Either way the batches before it are
+//! kept, which is what the journal held at some earlier time.
 
 use super::{Journal, Owner, file_of};
 use crate::{
     DataFile, Disk, StoreError,
     page::{self, Label, PAGE},
 };
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 type Records = Vec<Vec<u8>>;
 
@@ -17,15 +18,30 @@ struct Survey<'a> {
     disk: &'a dyn Disk,
     file: DataFile,
     labels: Vec<Option<Label>>,
+    begins_wrongly: bool,
+}
+
+/// A generation, as far as it is whole.
+struct Prefix {
+    records: Records,
+    last_label: Label,
+    last_batch: Vec<u8>,
+}
+
+impl Prefix {
+    /// The generation and the page at which the next batch would be.
+    fn end(&self) -> (u64, u64) {
+        (self.last_label.generation, self.last_label.first_page + self.last_label.pages() as u64)
+    }
 }
 
 impl<'a> Survey<'a> {
     fn new(disk: &'a dyn Disk, file: DataFile) -> Result<Self, StoreError> {
-        let mut survey = Self { disk, file, labels: Vec::new() };
+        let mut survey = Self { disk, file, labels: Vec::new(), begins_wrongly: false };
         for index in 0..disk.len(file).map_err(StoreError::io(file))? as usize / PAGE {
             let page = survey.page(index)?;
             if index == 0 {
-                page::check_format(file, &page)?;
+                survey.begins_wrongly = !page::begins_journal(&page)?;
             }
             survey.labels.push(Label::of(&page));
         }
@@ -53,12 +69,10 @@ impl<'a> Survey<'a> {
         (is_here && is_whole).then_some(label)
     }
 
-    /// A generation's records, none if its first batch was torn, and the page after them.
-    fn read(&self, generation: u64) -> Result<(Records, u64), StoreError> {
-        let (mut records, mut next) = (Vec::new(), 0);
-        let damaged = |page| {
-            StoreError::corrupt(self.file, format!("the synced batch at page {page} is damaged"))
-        };
+    /// `None` if the file's first batch is broken.
+    fn read(&self) -> Result<Option<Prefix>, StoreError> {
+        let Some(&Some(Label { generation, .. })) = self.labels.first() else { return Ok(None) };
+        let (mut records, mut last, mut next) = (Vec::new(), None, 0);
         while let Some(label) = self.whole_batch(generation, next) {
             let mut batch = Vec::with_capacity(label.pages() * PAGE);
             for index in next..next + label.pages() {
@@ -66,13 +80,27 @@ impl<'a> Survey<'a> {
             }
             batch.truncate(label.batch_len as usize);
             let is_intact = crc32fast::hash(&batch) == label.batch_checksum;
-            records.extend(split(&batch).filter(|_| is_intact).ok_or_else(|| damaged(next))?);
-            next += label.pages();
+            let Some(more) = split(&batch).filter(|_| is_intact) else { break };
+            records.extend(more);
+            (last, next) = (Some((label, batch)), next + label.pages());
         }
-        if self.last_batch() > (generation, next as u64) {
-            return Err(damaged(next));
-        }
-        Ok((records, next as u64))
+        let last = last.filter(|_| file_of(generation) == self.file);
+        Ok(last.map(|(last_label, last_batch)| Prefix { records, last_label, last_batch }))
+    }
+
+    /// What shows that batches were synced after those that end at `end`.
+    fn damage(&self, end: (u64, u64)) -> Option<StoreError> {
+        let torn = if file_of(end.0) == self.file { end } else { (end.0 + 1, 0) };
+        let detail = if self.labels.is_empty() && end.0 > 0 {
+            "it is missing or empty".to_owned()
+        } else if self.begins_wrongly {
+            "it does not begin like a journal".to_owned()
+        } else if self.last_batch() > torn {
+            format!("the synced batch at page {} is broken", torn.1)
+        } else {
+            return None;
+        };
+        Some(StoreError::corrupt(self.file, detail))
     }
 }
 
@@ -86,39 +114,58 @@ fn split(mut batch: &[u8]) -> Option<Records> {
     batch.is_empty().then_some(records)
 }
 
+fn check_owner(record: Option<&Vec<u8>>, owner: Owner, file: DataFile) -> Result<(), StoreError> {
+    let found = record.and_then(|record| Owner::from_bytes(record));
+    let found = found.ok_or_else(|| StoreError::corrupt(file, "it names no owner"))?;
+    if found.network != owner.network {
+        return Err(StoreError::OtherNetwork { found: found.network, expected: owner.network });
+    }
+    if found.validator != owner.validator {
+        let (found, expected) = (found.validator, owner.validator);
+        return Err(StoreError::OtherValidator { found, expected });
+    }
+    Ok(())
+}
+
 impl Journal {
-    /// `None` if no journal was ever completely created.
+    /// The journal, its records, and the damage that may have cut them short. It creates one on an
+    /// empty disk.
     pub(crate) fn recover(
         disk: Arc<dyn Disk>,
         owner: Owner,
-    ) -> Result<Option<(Self, Records)>, StoreError> {
-        let surveys = [Survey::new(&*disk, file_of(0))?, Survey::new(&*disk, file_of(1))?];
-        let survey = |generation: u64| &surveys[generation as usize % 2];
-        let mut generation = surveys[0].last_batch().max(surveys[1].last_batch()).0;
-        if generation > 0 && survey(generation - 1).labels.is_empty() {
-            return Err(StoreError::corrupt(file_of(generation - 1), "it is missing or empty"));
-        }
-        let (mut records, mut next_page) = survey(generation).read(generation)?;
-        if records.is_empty() {
-            if generation <= 1 {
-                return Ok(None);
-            }
-            generation -= 1;
-            (records, next_page) = survey(generation).read(generation)?;
-        }
+    ) -> Result<(Self, Records, Option<StoreError>), StoreError> {
+        let mut surveys = [Survey::new(&*disk, file_of(0))?, Survey::new(&*disk, file_of(1))?];
+        surveys.sort_by_key(|survey| {
+            Reverse(survey.labels.first().copied().flatten().map(|label| label.generation))
+        });
+        let prefix = surveys.iter().find_map(|survey| survey.read().transpose()).transpose()?;
+        let end @ (generation, _) = prefix.as_ref().map_or((0, 0), Prefix::end);
+        let mut damage = surveys.iter().find_map(|survey| survey.damage(end));
+        // Past every stale page, and such that the next generation spares the file that was read.
+        let newest = surveys[0].last_batch().max(surveys[1].last_batch()).0;
+        let past_all = newest + (newest + generation) % 2;
 
-        let file = file_of(generation);
-        let found = records.first().and_then(|record| Owner::from_bytes(record));
-        let found = found.ok_or_else(|| StoreError::corrupt(file, "its first batch is damaged"))?;
-        if found.network != owner.network {
-            return Err(StoreError::OtherNetwork { found: found.network, expected: owner.network });
+        let Some(Prefix { mut records, last_label, last_batch }) = prefix else {
+            let verdicts =
+                disk.len(DataFile::Verdicts).map_err(StoreError::io(DataFile::Verdicts))?;
+            if verdicts > 0 {
+                damage.get_or_insert(StoreError::corrupt(
+                    file_of(1),
+                    "it is empty, but verdicts exist",
+                ));
+            }
+            let generation = if damage.is_some() { past_all } else { 0 };
+            return Ok((Self::after(generation, disk, owner, &[])?, Vec::new(), damage));
+        };
+        check_owner(records.first(), owner, file_of(generation))?;
+        records.remove(0);
+        if damage.is_some() {
+            return Ok((Self::after(past_all, disk, owner, &records)?, records, damage));
         }
-        if found.validator != owner.validator {
-            let (found, expected) = (found.validator, owner.validator);
-            return Err(StoreError::OtherValidator { found, expected });
-        }
-        // A killed process can leave a whole batch in the page cache only.
-        disk.sync(file).map_err(StoreError::io(file))?;
-        Ok(Some((Self::at(disk, owner, generation, next_page), records.split_off(1))))
+        // If its sync failed, the last batch is in the page cache only and marked clean, so that
+        // syncing is not enough. Each earlier one was synced before the next was written.
+        let mut journal = Self::at(disk, owner, generation, last_label.first_page);
+        journal.write(&last_batch).map_err(StoreError::io(file_of(generation)))?;
+        Ok((journal, records, None))
     }
 }

@@ -10,13 +10,13 @@ fn empty() -> Archive {
     open(&Arc::new(MemoryDisk::new())).unwrap().archive
 }
 
-fn frontier(size: u64) -> Frontier {
+pub fn frontier(size: u64) -> Frontier {
     let mut frontier = Frontier::default();
     verdicts(0..size).iter().for_each(|verdict| frontier.push(verdict.leaf(), |_, _| ()));
     frontier
 }
 
-fn assert_serves(archive: &Archive, sequence: u64, tree: &Frontier) {
+pub fn assert_serves(archive: &Archive, sequence: u64, tree: &Frontier) {
     let expected = verdict(sequence);
     assert_eq!(archive.get(sequence).unwrap().as_ref(), Some(&expected));
     assert_eq!(archive.find(expected.shard, expected.slot).unwrap().as_ref(), Some(&expected));

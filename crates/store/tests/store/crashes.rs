@@ -29,6 +29,8 @@ impl Promised {
         let store = open(disk)?;
         let is_in_flight = self.in_flight.take().is_some_and(|records| records == store.records);
         assert!(is_in_flight || store.records == self.records, "the journal changed");
+        assert_eq!(store.journal_damage, None, "a torn write was taken for damage");
+        assert_eq!(store.archive.damage_found(), 0, "a torn flush was taken for damage");
         assert!(store.archive.len() >= self.verdicts, "flushed verdicts are gone");
         let all = store.archive.page(0, usize::MAX, usize::MAX)?;
         assert_eq!(all, verdicts(0..store.archive.len()));
@@ -85,6 +87,20 @@ fn a_power_cut_at_any_operation_loses_nothing_confirmed() {
             let recovered = promised.recover(&Arc::new(disk.crash(rng.random())));
             recovered.unwrap_or_else(|error| panic!("seed {seed}, cut {cut}: {error}"));
         }
+    }
+}
+
+#[test]
+fn a_batch_that_is_recovered_after_its_sync_failed_outlasts_a_power_cut() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut journal = open(&disk).unwrap().journal;
+    journal.append(b"vote");
+    disk.fail_after(1);
+    journal.sync().unwrap_err();
+    let restarted = Arc::new(disk.copy());
+    assert_eq!(open(&restarted).unwrap().records, [b"vote"]);
+    for seed in 0..8 {
+        assert_eq!(open(&Arc::new(restarted.crash(seed))).unwrap().records, [b"vote"]);
     }
 }
 

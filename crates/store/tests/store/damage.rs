@@ -1,7 +1,13 @@
 //! Synced data that changes or vanishes afterwards.
 
-use crate::{open, refusal, verdict, verdicts};
-use lattice_store::{DataFile, Disk, MemoryDisk, Store, StoreError};
+use crate::{
+    archive::{assert_serves, frontier},
+    open, refusal, verdict, verdicts,
+};
+use lattice_protocol::merkle::Frontier;
+use lattice_store::{Archive, DataFile, Disk, MemoryDisk, Store, StoreError};
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use std::sync::Arc;
 
 const PAGE: u64 = 4096;
@@ -37,11 +43,33 @@ fn place_of(disk: &MemoryDisk, bytes: &[u8]) -> (DataFile, u64) {
 }
 
 #[test]
-fn damage_before_the_last_batch_is_fatal() {
-    let disk = used_disk();
+fn a_damaged_journal_is_named_and_goes_on_from_what_it_held_earlier() {
+    let (disk, all) = (used_disk(), [&[1; 5_000][..], b"second", b"latest"]);
     for offset in (0..3 * PAGE).step_by(37) {
-        let error = refusal(open(&flipped(&disk, DataFile::JournalEven, offset)));
-        assert!(error.contains("`journal-0` is corrupt"), "at {offset}: {error}");
+        let disk = flipped(&disk, DataFile::JournalEven, offset);
+        let Store { mut journal, records, journal_damage, archive } = open(&disk).unwrap();
+        assert!(journal_damage.unwrap().contains("`journal-0` is damaged"), "at {offset}");
+        let kept = &all[..usize::from(offset >= 2 * PAGE)];
+        assert_eq!((records == kept, archive.len()), (true, 20), "at {offset}");
+        journal.append(b"again");
+        journal.sync().unwrap();
+        let store = open(&Arc::new(disk.crash(offset))).unwrap();
+        assert_eq!(
+            (store.records == [kept, &[b"again"]].concat(), store.journal_damage),
+            (true, None)
+        );
+    }
+}
+
+#[test]
+fn a_power_cut_while_a_damaged_journal_is_replaced_loses_no_more() {
+    let damaged = flipped(&used_disk(), DataFile::JournalEven, 2 * PAGE + 40);
+    damaged.sync(DataFile::JournalEven).unwrap();
+    for cut in 0..80 {
+        let disk = Arc::new(damaged.copy());
+        disk.fail_after(cut / 10);
+        drop(open(&disk));
+        assert!(open(&Arc::new(disk.crash(cut))).unwrap().records == [[1; 5_000]], "cut {cut}");
     }
 }
 
@@ -63,12 +91,14 @@ fn another_format_version_is_named() {
 }
 
 #[test]
-fn a_lost_file_is_fatal() {
-    let cases = DataFile::ALL.map(|file| vec![file]).into_iter();
-    for lost in cases.chain([vec![DataFile::JournalEven, DataFile::JournalOdd]]) {
+fn a_lost_journal_is_named_and_the_verdicts_are_kept() {
+    let (even, odd) = (DataFile::JournalEven, DataFile::JournalOdd);
+    for lost in [&[even][..], &[odd], &[even, odd]] {
         let disk = used_disk();
         lost.iter().for_each(|&file| disk.set_len(file, 0).unwrap());
-        assert!(matches!(open(&disk), Err(StoreError::Corrupt { .. })), "{lost:?}");
+        let store = open(&disk).unwrap();
+        assert!(store.journal_damage.is_some() && store.archive.len() == 20, "{lost:?}");
+        assert_eq!(open(&disk).unwrap().journal_damage, None);
     }
 }
 
@@ -90,4 +120,138 @@ fn a_damaged_hash_never_enters_a_proof() {
     let (file, offset) = place_of(&disk, &verdict(4).leaf().0);
     let archive = open(&flipped(&disk, file, offset)).unwrap().archive;
     assert!(matches!(archive.path(5, 20), Err(StoreError::Corrupt { .. })));
+}
+
+const HELD: u64 = 150;
+const ARCHIVE_FILES: [DataFile; 3] = [DataFile::Verdicts, DataFile::Tree, DataFile::Index];
+
+fn archived_disk() -> MemoryDisk {
+    let disk = Arc::new(MemoryDisk::new());
+    let archive = open(&disk).unwrap().archive;
+    for flush in verdicts(0..HELD).chunks(23) {
+        archive.append(flush).and_then(|()| archive.flush()).unwrap();
+    }
+    disk.copy()
+}
+
+fn resumed(disk: &Arc<MemoryDisk>, promised: &Frontier) -> Archive {
+    let archive = open(disk).unwrap().archive;
+    archive.resume(promised).unwrap();
+    archive
+}
+
+fn garble(disk: &MemoryDisk, file: DataFile, page: u64, rng: &mut ChaCha8Rng) {
+    let mut bytes = vec![0; PAGE.min(disk.len(file).unwrap() - page * PAGE) as usize];
+    if rng.random_bool(0.8) {
+        rng.fill_bytes(&mut bytes);
+    }
+    disk.write_at(file, page * PAGE, &bytes).unwrap();
+}
+
+/// Reads everything as clients would, and repairs until all is served. Returns how many verdicts
+/// a peer had to supply.
+fn heal(archive: &Archive) -> u64 {
+    let (mut supplied, tree) = (0, frontier(archive.len()));
+    for _ in 0..100 {
+        for expected in verdicts(0..archive.len()) {
+            match archive.find(expected.shard, expected.slot) {
+                Ok(found) => assert_eq!(found, Some(expected), "a verdict was denied or changed"),
+                Err(error) => assert!(archive.damage().is_some(), "unnoted: {error}"),
+            }
+        }
+        if archive.damage().is_none() {
+            (0..archive.len()).for_each(|sequence| assert_serves(archive, sequence, &tree));
+            assert_eq!(archive.find(9, 9).unwrap(), None);
+            return supplied;
+        }
+        if let Some(lack) = archive.repair().unwrap() {
+            assert_eq!(lack.root, frontier(lack.tree_size).root());
+            let page = lack.sequences.start..lack.sequences.end.min(lack.sequences.start + 40);
+            supplied += page.end - page.start;
+            archive.restore(frontier(page.start), &verdicts(page)).unwrap();
+        }
+    }
+    panic!("still damaged: {:?}", archive.damage());
+}
+
+/// Also appends meanwhile, and checks that the repair outlasts a power cut.
+fn assert_heals(disk: &Arc<MemoryDisk>, archive: &Archive) -> u64 {
+    assert_eq!(archive.frontier(), frontier(HELD));
+    archive.append(&verdicts(HELD..HELD + 9)).and_then(|()| archive.flush()).unwrap();
+    let supplied = heal(archive);
+    ARCHIVE_FILES.iter().for_each(|&file| disk.sync(file).unwrap());
+    let again = resumed(&Arc::new(disk.crash(0)), &frontier(HELD + 9));
+    assert_eq!(heal(&again), 0);
+    supplied
+}
+
+#[test]
+fn garbage_on_any_page_is_repaired_and_only_verdicts_need_a_peer() {
+    let (sound, mut rng) = (archived_disk(), ChaCha8Rng::seed_from_u64(0));
+    for file in ARCHIVE_FILES {
+        let is_used = |page: &u64| {
+            let mut bytes = [0; PAGE as usize];
+            sound.read_at(file, page * PAGE, &mut bytes).is_err() || bytes != [0; PAGE as usize]
+        };
+        for page in (0..sound.len(file).unwrap().div_ceil(PAGE)).filter(is_used) {
+            for is_running in [false, true] {
+                let disk = Arc::new(sound.copy());
+                let running = is_running.then(|| resumed(&disk, &frontier(HELD)));
+                garble(&disk, file, page.min((disk.len(file).unwrap() - 1) / PAGE), &mut rng);
+                let archive = running.unwrap_or_else(|| resumed(&disk, &frontier(HELD)));
+                let supplied = assert_heals(&disk, &archive);
+                assert_eq!(supplied > 0, file == DataFile::Verdicts, "{file}, page {page}");
+            }
+        }
+    }
+}
+
+#[test]
+fn any_mix_of_lost_cut_and_garbled_files_is_repaired() {
+    let sound = archived_disk();
+    for seed in 0..150 {
+        let (disk, mut rng) = (Arc::new(sound.copy()), ChaCha8Rng::seed_from_u64(seed));
+        for file in ARCHIVE_FILES {
+            let len = disk.len(file).unwrap();
+            match rng.random_range(0..5) {
+                0 => disk.set_len(file, 0).unwrap(),
+                1 => disk.set_len(file, rng.random_range(0..len)).unwrap(),
+                2 | 3 => (0..3)
+                    .for_each(|_| garble(&disk, file, rng.random_range(0..len / PAGE), &mut rng)),
+                _ => {}
+            }
+        }
+        println!("seed {seed}");
+        assert_heals(&disk, &resumed(&disk, &frontier(HELD)));
+    }
+}
+
+#[test]
+fn the_tree_and_the_index_are_rebuilt_from_the_verdicts_alone() {
+    let disk = Arc::new(archived_disk());
+    [DataFile::Tree, DataFile::Index].iter().for_each(|&file| disk.set_len(file, 0).unwrap());
+    let archive = resumed(&disk, &frontier(HELD));
+    assert_eq!((archive.damage(), archive.damage_found()), (None, 1));
+    assert_eq!(assert_heals(&disk, &archive), 0);
+}
+
+#[test]
+fn a_rebuilt_tree_never_blesses_a_damaged_verdict() {
+    let disk = archived_disk();
+    let (file, offset) = place_of(&disk, &verdict(50).digest.0);
+    let disk = flipped(&disk, file, offset);
+    disk.set_len(DataFile::Tree, 0).unwrap();
+    let archive = resumed(&disk, &frontier(HELD));
+    assert!(matches!(archive.get(50), Err(StoreError::Corrupt { .. })));
+    assert_eq!(heal(&archive), 80, "two pages reach the damage, and the rest is at hand");
+}
+
+#[test]
+fn scrubbing_finds_damage_that_no_one_reads() {
+    let disk = archived_disk();
+    let (file, offset) = place_of(&disk, &verdict(77).digest.0);
+    let archive = resumed(&flipped(&disk, file, offset), &frontier(HELD));
+    assert_eq!(archive.damage(), None);
+    (0..6).fold(100, |next, _| archive.scrub(next));
+    assert!(archive.damage().unwrap().contains("`verdicts` is damaged: verdict 77"));
 }

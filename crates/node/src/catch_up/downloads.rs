@@ -1,0 +1,375 @@
+//! Gets items from whichever peers have them, as fast as the links allow.
+//!
+//! An item is asked of one peer, then of more and more until one answers, and a late answer counts.
+//! Nothing can be checked before an item's end, so a long transfer is now and then raced against
+//! another peer's.
+
+use super::{
+    flow::{FIRST_PIECES, Flow},
+    item::{MAX_ASKED_PIECES, PAGE_BYTES, PIECE_BYTES},
+    transfer::Transfer,
+};
+use crate::{Fetch, Fetched, Item};
+use bytes::Bytes;
+use lattice_protocol::{Signers, ValidatorId};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+use tokio::time::Instant;
+
+const SECOND: Duration = Duration::from_secs(1);
+const LEAST_PATIENCE: Duration = Duration::from_millis(290);
+const MOST_PATIENCE: Duration = Duration::from_secs(8);
+/// A peer that is silent for this long loses its transfers and its flow.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(15);
+/// The wait doubles after each race, which bounds what racing costs.
+const FIRST_RACE_AFTER: Duration = Duration::from_secs(4);
+/// Peers are asked one at a time this often, and then for one piece each in doubling numbers.
+const SINGLE_TRIES: u32 = 3;
+const MAX_ASKED_AT_ONCE: usize = 64;
+const MAX_SOURCES: usize = 4;
+const MAX_RACING: usize = 3;
+const REFUSALS_THAT_CONVINCE: u32 = 3;
+
+/// When something is next due, at intervals that double.
+#[derive(Clone, Copy)]
+struct Doubling {
+    since: Instant,
+    wait: Duration,
+}
+
+impl Doubling {
+    fn new(patience: Duration, now: Instant) -> Self {
+        Self { since: now, wait: FIRST_RACE_AFTER + 4 * patience }
+    }
+
+    fn take_due(&mut self, now: Instant) -> bool {
+        let is_due = now - self.since >= self.wait;
+        if is_due {
+            self.wait = 2 * (now - self.since);
+        }
+        is_due
+    }
+}
+
+struct Download {
+    item: Item,
+    began: Instant,
+    /// Oldest first.
+    transfers: Vec<Transfer>,
+    /// The next to be asked is last.
+    untried: Vec<ValidatorId>,
+    tries: u32,
+    next_try: Instant,
+    refusals: u32,
+    race: Doubling,
+}
+
+impl Download {
+    fn is_flowing(&self, patience: Duration, now: Instant) -> bool {
+        let is_live = |transfer: &Transfer| now - transfer.heard < SECOND + 3 * patience;
+        self.transfers.iter().any(|transfer| transfer.started.is_some() && is_live(transfer))
+    }
+
+    /// A later transfer that has had its trial stays only if it should end well before the others.
+    fn drop_losers(&mut self, patience: Duration, now: Instant) {
+        let (trial, mut soonest, mut racing) = (SECOND + 3 * patience, Duration::MAX, 0);
+        self.transfers.retain(|transfer| {
+            let silence = now - transfer.heard;
+            let Some((started, left)) = transfer.started.zip(transfer.time_left(now)) else {
+                return silence < FORGOTTEN_AFTER;
+            };
+            let is_kept =
+                silence < FORGOTTEN_AFTER && (now - started < trial || left < soonest / 2);
+            if silence < trial {
+                soonest = soonest.min(left);
+            }
+            racing += usize::from(is_kept);
+            is_kept
+        });
+        if racing > MAX_RACING {
+            self.transfers.remove(0);
+        }
+    }
+}
+
+pub struct Downloads {
+    others: Vec<ValidatorId>,
+    rng: StdRng,
+    /// Stamps count from here.
+    epoch: Instant,
+    next_id: u32,
+    /// In the order in which they may spend a flow's allowance.
+    downloads: Vec<Download>,
+    flows: BTreeMap<ValidatorId, Flow>,
+    /// Peers that have delivered a true item.
+    sources: Vec<ValidatorId>,
+    recruiting: Option<Doubling>,
+    /// Peers that have delivered a false one.
+    distrusted: BTreeSet<ValidatorId>,
+    /// For a first answer from any peer.
+    patience: Duration,
+}
+
+impl Downloads {
+    pub fn new(others: Vec<ValidatorId>, seed: [u8; 32], now: Instant) -> Self {
+        let (downloads, flows, sources, distrusted) = <_>::default();
+        let mut rng = StdRng::from_seed(seed);
+        Self {
+            others,
+            next_id: rng.next_u32(),
+            rng,
+            epoch: now,
+            downloads,
+            flows,
+            sources,
+            recruiting: None,
+            distrusted,
+            patience: LEAST_PATIENCE,
+        }
+    }
+
+    /// Does nothing if it is wanted already. `first` is asked before any other peer.
+    pub fn want(&mut self, item: Item, first: Option<ValidatorId>, now: Instant) {
+        if self.find(&item).is_some() {
+            return;
+        }
+        let download = Download {
+            item,
+            began: now,
+            transfers: Vec::new(),
+            untried: first.into_iter().collect(),
+            tries: 0,
+            next_try: now,
+            refusals: 0,
+            race: Doubling::new(self.patience, now),
+        };
+        let at = self.downloads.partition_point(|other| other.item < item);
+        self.downloads.insert(at, download);
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(&Item) -> bool) {
+        self.downloads.retain(|download| is_wanted(&download.item));
+    }
+
+    pub fn fastest_source(&self) -> Option<ValidatorId> {
+        self.sources.first().copied()
+    }
+
+    /// Whether another item should be wanted now, and of which peer if not of a new one.
+    pub fn room(&mut self, now: Instant) -> Option<Option<ValidatorId>> {
+        let is_placed = |download: &Download| match &download.transfers[..] {
+            [] => false,
+            transfers => transfers.iter().any(|transfer| self.flows.contains_key(&transfer.peer)),
+        };
+        let pages = || self.downloads.iter().filter(|d| matches!(d.item, Item::Verdicts { .. }));
+        if pages().next().is_none() {
+            return Some(self.fastest_source());
+        }
+        if pages().any(|download| download.tries == 0) {
+            return None;
+        }
+        let is_busy = |peer| {
+            let mut transfers = pages().flat_map(|download| &download.transfers);
+            transfers.any(|transfer| transfer.peer == peer && transfer.has_unasked())
+        };
+        let mut heard = self.flows.iter().filter(|(peer, _)| self.sources.contains(peer));
+        if let Some((&idle, _)) = heard.find(|(peer, _)| !is_busy(**peer)) {
+            return Some(Some(idle));
+        }
+        // A source that sends true items slowly must not keep a node from faster ones.
+        let is_limited = (1..MAX_SOURCES.min(self.others.len())).contains(&self.sources.len())
+            && self.sources.iter().all(|peer| self.flows[peer].is_at_limit());
+        let recruiting = self.recruiting.get_or_insert(Doubling::new(self.patience, now));
+        (pages().all(is_placed) && (is_limited || recruiting.take_due(now))).then_some(None)
+    }
+
+    pub fn is_flowing(&self, item: &Item, now: Instant) -> bool {
+        self.find(item).is_some_and(|download| download.is_flowing(self.patience, now))
+    }
+
+    /// Whether the first peer has had its time, and nothing is coming.
+    pub fn is_late(&self, item: &Item, now: Instant) -> bool {
+        self.find(item).is_some_and(|download| now - download.began > self.patience)
+            && !self.is_flowing(item, now)
+    }
+
+    /// Whether peers seem not to have it. They are still asked.
+    pub fn seems_gone(&self, item: &Item, now: Instant) -> bool {
+        let is_refused = |download: &Download| {
+            download.refusals >= REFUSALS_THAT_CONVINCE
+                || now - download.began > FIRST_RACE_AFTER + 4 * self.patience
+        };
+        self.find(item).is_some_and(is_refused) && !self.is_flowing(item, now)
+    }
+
+    /// On a thin link a page is a second's worth, so that trying another peer crowds it only briefly.
+    pub fn page_bytes(&self, now: Instant) -> usize {
+        let pieces = self.filling_rate(now).map(|rate| (rate as usize).max(FIRST_PIECES / 2));
+        pieces.map_or(PAGE_BYTES, |pieces| PAGE_BYTES.min(pieces * PIECE_BYTES))
+    }
+
+    fn filling_rate(&self, now: Instant) -> Option<f64> {
+        self.flows.values().filter_map(|flow| flow.filling_rate(now)).reduce(f64::max)
+    }
+
+    fn find(&self, item: &Item) -> Option<&Download> {
+        self.downloads.iter().find(|download| download.item == *item)
+    }
+
+    /// What to send now. `signers` are asked before other peers.
+    pub fn requests(
+        &mut self,
+        signers: Option<&Signers>,
+        now: Instant,
+    ) -> Vec<(ValidatorId, Fetch)> {
+        self.flows.retain(|_, flow| now - flow.heard < FORGOTTEN_AFTER);
+        self.sources.retain(|peer| self.flows.contains_key(peer));
+        if self.flows.is_empty() {
+            (self.recruiting, self.distrusted) = <_>::default();
+        }
+        let (mut downloads, mut requests) = (std::mem::take(&mut self.downloads), Vec::new());
+        // A burst into a full link would be lost, and take other flows' pieces with it.
+        let first_pieces = if self.filling_rate(now).is_some() { 2 } else { FIRST_PIECES };
+        let stamp = (now - self.epoch).as_millis() as u32;
+        for download in &mut downloads {
+            download.drop_losers(self.patience, now);
+            let known = download.transfers.len();
+            self.ask_more_peers(download, signers, now);
+            for (position, transfer) in download.transfers.iter_mut().enumerate() {
+                let is_probe = download.tries > SINGLE_TRIES && transfer.started.is_none();
+                let pieces = match self.flows.get_mut(&transfer.peer).filter(|_| !is_probe) {
+                    Some(flow) => {
+                        let pieces = transfer.take_due(flow.allowance(now), flow.patience(), now);
+                        flow.spend(pieces.len());
+                        pieces
+                    }
+                    None if position < known => continue,
+                    None => transfer.take_due(
+                        if is_probe { 1 } else { first_pieces },
+                        MOST_PATIENCE,
+                        now,
+                    ),
+                };
+                requests.extend(pieces.chunks(MAX_ASKED_PIECES).map(|pieces| {
+                    let (item, pieces) = (download.item, pieces.to_vec());
+                    (transfer.peer, Fetch { item, transfer: transfer.id, stamp, pieces })
+                }));
+            }
+        }
+        self.downloads = downloads;
+        requests
+    }
+
+    fn ask_more_peers(&mut self, download: &mut Download, signers: Option<&Signers>, now: Instant) {
+        let is_next_in_line = |transfer: &Transfer| {
+            matches!(download.item, Item::Verdicts { .. })
+                && now - transfer.heard < FIRST_RACE_AFTER
+                && self.flows.get(&transfer.peer).is_some_and(|flow| flow.is_in_use(now))
+        };
+        let wanted = if download.is_flowing(self.patience, now) {
+            download.tries = 1;
+            let left =
+                download.transfers.iter().filter_map(|transfer| transfer.time_left(now)).min();
+            // One page may fill a thin link for seconds, and the next tries another peer anyway.
+            let is_page = matches!(download.item, Item::Verdicts { .. });
+            let worth_racing = FIRST_RACE_AFTER * if is_page { 4 } else { 1 };
+            usize::from(left > Some(worth_racing) && download.race.take_due(now))
+        } else if now >= download.next_try && !download.transfers.iter().any(is_next_in_line) {
+            download.tries += 1;
+            (1 << download.tries.saturating_sub(SINGLE_TRIES).min(8)).min(MAX_ASKED_AT_ONCE)
+        } else {
+            0
+        };
+        if wanted == 0 {
+            return;
+        }
+        if download.untried.is_empty() {
+            download.untried = self.candidates(download, signers);
+        }
+        let guess = match download.item {
+            Item::Verdicts { .. } => self.page_bytes(now) / PIECE_BYTES,
+            _ => FIRST_PIECES,
+        };
+        let first = download.untried.len().saturating_sub(wanted);
+        let is_searching = download.tries > SINGLE_TRIES && first > 0;
+        download.next_try = now + if is_searching { LEAST_PATIENCE } else { self.patience };
+        for peer in download.untried.drain(first..) {
+            self.next_id = self.next_id.wrapping_add(1);
+            download.transfers.push(Transfer::new(self.next_id, peer, guess as u16, now));
+        }
+    }
+
+    fn candidates(&mut self, download: &Download, signers: Option<&Signers>) -> Vec<ValidatorId> {
+        if self.distrusted.len() == self.others.len() {
+            self.distrusted.clear();
+        }
+        let is_sending =
+            |peer| download.transfers.iter().any(|t| t.peer == peer && t.started.is_some());
+        let mut peers = self.others.clone();
+        peers.retain(|peer| !self.distrusted.contains(peer) && !is_sending(*peer));
+        peers.shuffle(&mut self.rng);
+        peers.sort_by_key(|&peer| signers.is_some_and(|signers| signers.contains(peer)));
+        peers
+    }
+
+    /// Returns an item that this completes. Say what it was worth with [`Self::judge`].
+    pub fn receive(
+        &mut self,
+        from: ValidatorId,
+        answer: Fetched,
+        now: Instant,
+    ) -> Option<(Item, Bytes)> {
+        let beside = self.filling_rate(now);
+        let waited_ms = ((now - self.epoch).as_millis() as u32).wrapping_sub(answer.stamp);
+        let round_trip = Duration::from_millis(waited_ms.into()).min(FORGOTTEN_AFTER);
+        let (download, position) = self.downloads.iter_mut().find_map(|download| {
+            let is_its = |t: &Transfer| (t.id, t.peer) == (answer.transfer, from);
+            download.transfers.iter().position(is_its).map(|position| (download, position))
+        })?;
+        let transfer = &mut download.transfers[position];
+        if transfer.started.is_none() {
+            // A stamp is the peer's word, but no answer took longer than its transfer is old.
+            let fair =
+                (3 * round_trip.min(now - transfer.heard) / 2).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+            self.patience = (self.patience + fair) / 2;
+        }
+        let Some(piece) = answer.piece else {
+            download.transfers.remove(position);
+            download.refusals += 1;
+            if download.tries <= SINGLE_TRIES {
+                download.next_try = now;
+            }
+            return None;
+        };
+        let is_first = transfer.started.is_none();
+        if usize::from(piece.count) > download.item.most_pieces() || !transfer.add(piece, now) {
+            return None;
+        }
+        self.flows
+            .entry(from)
+            .or_insert(Flow::new(round_trip, beside, now))
+            .on_piece(round_trip, now);
+        let whole = transfer.is_whole().then(|| download.transfers.remove(position).into_bytes());
+        if is_first && whole.is_none() {
+            download.transfers.retain(|transfer| transfer.started.is_some());
+        }
+        Some((download.item, whole?))
+    }
+
+    pub fn judge(&mut self, item: &Item, from: ValidatorId, is_true: bool) {
+        self.sources.retain(|&peer| peer != from);
+        if !is_true {
+            self.distrusted.insert(from);
+            return;
+        }
+        self.retain(|wanted| wanted != item);
+        self.sources.push(from);
+        self.sources.sort_by(|a, b| self.flows[b].rate().total_cmp(&self.flows[a].rate()));
+        // More flows than the link needs would only crowd each other.
+        let at_limit = self.sources.iter().filter(|peer| self.flows[peer].is_at_limit()).count();
+        self.sources.truncate(MAX_SOURCES.min(at_limit + 1));
+    }
+}

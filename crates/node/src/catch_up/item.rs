@@ -1,0 +1,110 @@
+//! What the bytes of each [`Item`] are: how a peer makes them, and how they are checked.
+
+use crate::{
+    Item,
+    chain::{Chain, SNAPSHOT_HEIGHTS},
+};
+use bytes::Bytes;
+use lattice_ordering::Batch;
+use lattice_protocol::{Digest, Verdict, merkle::Frontier};
+use lattice_store::Archive;
+use serde::{Deserialize, Serialize};
+
+/// With its envelope a piece fits one datagram, even on a detour, so a loss costs no more than it.
+pub const PIECE_BYTES: usize = 1088;
+pub const MAX_ASKED_PIECES: usize = 64;
+/// About how long a page of verdicts or a run of batches should be.
+pub const PAGE_BYTES: usize = 128 << 10;
+pub const MAX_PAGE_VERDICTS: u64 = 2000;
+/// A page may run a little past its length, and then by one more verdict or batch.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+pub const MAX_SNAPSHOT_BYTES: usize = 32 << 20;
+/// Up to this many heights before a snapshot are replayed, not skipped.
+pub const REPLAYED_HEIGHTS: u64 = 16;
+
+#[derive(Serialize, Deserialize)]
+struct ProvedPage {
+    /// The peaks of the tree before the first verdict.
+    peaks: Vec<Digest>,
+    verdicts: Vec<Verdict>,
+    /// Of the last verdict.
+    path: Vec<Digest>,
+}
+
+/// Verdicts, and the tree before them, that are proved to begin a certified tree.
+pub struct Page {
+    pub before: Frontier,
+    pub verdicts: Vec<Verdict>,
+}
+
+fn encoded(content: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(content).expect("items are plain data").into()
+}
+
+impl Item {
+    pub(super) fn most_pieces(&self) -> usize {
+        let is_snapshot = matches!(self, Self::Snapshot { .. });
+        if is_snapshot { MAX_SNAPSHOT_BYTES } else { MAX_PAGE_BYTES }.div_ceil(PIECE_BYTES)
+    }
+
+    /// `None` if this node lacks it, or its copy is damaged.
+    pub(crate) fn encode(&self, chain: &Chain, archive: &Archive) -> Option<Bytes> {
+        match *self {
+            Self::Batches { newest, above } => Some(encoded(&batches(chain, &newest, above)?)),
+            Self::Verdicts { from, to, size } => Some(encoded(&page(archive, from, to, size)?)),
+            Self::Snapshot { digest } => chain
+                .snapshots()
+                .find(|snapshot| snapshot.batch.header.snapshot == digest)
+                .map(|snapshot| snapshot.bytes.clone()),
+        }
+    }
+}
+
+fn batches<'a>(chain: &'a Chain, newest: &Digest, above: u64) -> Option<Vec<&'a Batch>> {
+    let mut last = chain.batch(newest)?;
+    let (mut batches, mut bytes) = (vec![last], last.body.len());
+    let is_anchor = |height: u64| {
+        height.is_multiple_of(SNAPSHOT_HEIGHTS) && height.saturating_sub(above) > REPLAYED_HEIGHTS
+    };
+    while bytes < PAGE_BYTES
+        && !is_anchor(last.header.height)
+        && let Some(parent) = chain.batch(&last.header.parent)
+        && parent.header.height > above
+    {
+        bytes += parent.body.len() + size_of_val(&parent.header);
+        batches.push(parent);
+        last = parent;
+    }
+    Some(batches)
+}
+
+/// It ends before the first damaged verdict, which another peer can supply.
+fn page(archive: &Archive, from: u64, to: u64, size: u64) -> Option<ProvedPage> {
+    let (mut verdicts, mut bytes) = (Vec::new(), 0);
+    for sequence in (from..to.min(size)).take(MAX_PAGE_VERDICTS as usize) {
+        let has_room = size <= archive.len() && bytes < PAGE_BYTES + PAGE_BYTES / 4;
+        let Some(Ok(Some(verdict))) = has_room.then(|| archive.get(sequence)) else { break };
+        bytes += encoded(&verdict).len();
+        verdicts.push(verdict);
+    }
+    let path = archive.path(verdicts.last()?.sequence, size).ok()?;
+    Some(ProvedPage { peaks: archive.frontier_at(from).ok()?.peaks().to_vec(), verdicts, path })
+}
+
+/// A batch and its ancestors, newest first, if each is the one that the last names.
+pub fn check_batches(bytes: &[u8], mut newest: Digest) -> Option<Vec<Batch>> {
+    let batches: Vec<Batch> = postcard::from_bytes(bytes).ok()?;
+    let is_next = |batch: &Batch| batch.is(&std::mem::replace(&mut newest, batch.header.parent));
+    (!batches.is_empty() && batches.iter().all(is_next)).then_some(batches)
+}
+
+/// A start of the verdicts `from..to`, if they are in the tree of `size` that has this `root`.
+pub fn check_page(bytes: &[u8], from: u64, to: u64, size: u64, root: Digest) -> Option<Page> {
+    let ProvedPage { peaks, verdicts, path } = postcard::from_bytes(bytes).ok()?;
+    let mut peaks = peaks.into_iter();
+    let before = Frontier::load(from, |_| peaks.next().ok_or(())).ok()?;
+    let ((last, rest), mut tree) = (verdicts.split_last()?, before.clone());
+    rest.iter().for_each(|verdict| tree.push(verdict.leaf(), |_, _| {}));
+    let is_proved = tree.size() < to && tree.continues_to(last.leaf(), &path, size, root);
+    is_proved.then_some(Page { before, verdicts })
+}

@@ -1,0 +1,127 @@
+//! What a node knows of a rival history. Only more faults than the budget can bring one about.
+//!
+//! The node keeps its own history whatever the rival shows. If that goes on growing, one stray
+//! validator has harmed no one. If only the rival grows, this node is the stray one, and is *outrun*.
+
+use lattice_ordering::Quorum;
+use lattice_protocol::{Certificate, Digest, Finality, Header, VoteKind};
+use serde::{Deserialize, Serialize};
+use std::{fmt, time::Duration};
+use tokio::time::Instant;
+use utoipa::ToSchema;
+
+/// The rival must grow for this long while our history does not.
+const OUTRUN_AFTER: Duration = Duration::from_secs(3);
+/// An outrun node listens now and then, in case old certificates were replayed during an outage.
+const DEAF_FOR: Duration = Duration::from_secs(10);
+/// Each costs a pairing check.
+const SUSPECTS_APART: Duration = Duration::from_millis(900);
+
+/// A quorum's certificate on a batch that does not fit this node's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Rival {
+    /// Whether the votes are finalize votes, and not notarize votes.
+    pub is_final: bool,
+    pub view: u64,
+    pub parent_view: u64,
+    /// The digest of the batch's header.
+    #[schema(value_type = String)]
+    pub header: Digest,
+    pub certificate: Certificate,
+    /// That header and its ancestors, newest first, as far as this node saw them.
+    pub headers: Vec<Header>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Fork {
+    /// What was final here when the first conflict was seen.
+    pub ours: Option<Finality>,
+    pub rival: Rival,
+    /// The rival history grows and this node's does not, so the node has stopped following.
+    pub is_outrun: bool,
+}
+
+impl Rival {
+    pub(crate) fn new(Quorum { ballot, certificate }: Quorum, headers: Vec<Header>) -> Self {
+        let (is_final, view) = (ballot.kind == VoteKind::Finalize, ballot.view);
+        let (parent_view, header) = (ballot.parent_view, ballot.header);
+        Self { is_final, view, parent_view, header, certificate, headers }
+    }
+}
+
+impl fmt::Display for Fork {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Rival { is_final, view, header, .. } = &self.rival;
+        let did = if *is_final { "finalized" } else { "notarized" };
+        write!(
+            f,
+            "the log has forked: a quorum {did} {header} in view {view}, which conflicts with "
+        )?;
+        match self.ours.as_ref().map(|ours| ours.header) {
+            Some(ours) => write!(f, "{}, final here in view {}", ours.digest(), ours.view)?,
+            None => write!(f, "the verdicts that this node holds")?,
+        }
+        if self.is_outrun {
+            write!(f, "; this node has stopped following, and serves only its own history")?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub struct ForkWatch {
+    fork: Option<Fork>,
+    /// The first rival finalization since our own last: its view, and when it came.
+    challenge: Option<(u64, Instant)>,
+    deaf_until: Option<Instant>,
+    /// An old finalization whose header is being fetched.
+    pub suspect: Option<Quorum>,
+    last_suspected: Option<Instant>,
+}
+
+impl ForkWatch {
+    pub fn new(fork: Option<Fork>) -> Self {
+        Self { fork, ..Self::default() }
+    }
+
+    pub fn fork(&self) -> Option<&Fork> {
+        self.fork.as_ref()
+    }
+
+    pub fn is_outrun(&self) -> bool {
+        self.fork.as_ref().is_some_and(|fork| fork.is_outrun)
+    }
+
+    pub fn is_deaf(&self, now: Instant) -> bool {
+        self.deaf_until.is_some_and(|until| now < until)
+    }
+
+    /// Whether it is time to look into another old finalization.
+    pub fn may_suspect(&mut self, now: Instant) -> bool {
+        let may = self.last_suspected.is_none_or(|at| now - at >= SUSPECTS_APART);
+        if may {
+            self.last_suspected = Some(now);
+        }
+        may
+    }
+
+    /// Returns whether [`Self::fork`] has changed.
+    pub fn note_conflict(&mut self, ours: Option<Finality>, rival: Rival, now: Instant) -> bool {
+        let (before, mut is_outrun) = (self.fork.clone(), self.is_outrun());
+        if rival.is_final {
+            let (view, since) = *self.challenge.get_or_insert((rival.view, now));
+            is_outrun |= rival.view > view && now - since >= OUTRUN_AFTER;
+        }
+        self.deaf_until = is_outrun.then_some(now + DEAF_FOR);
+        // A finalization is the stronger evidence.
+        self.fork.take_if(|fork| rival.is_final && !fork.rival.is_final);
+        self.fork.get_or_insert(Fork { ours, rival, is_outrun }).is_outrun = is_outrun;
+        self.fork != before
+    }
+
+    /// Our own history has grown.
+    pub fn note_progress(&mut self) {
+        (self.challenge, self.deaf_until) = (None, None);
+        self.fork.iter_mut().for_each(|fork| fork.is_outrun = false);
+    }
+}

@@ -1,0 +1,121 @@
+//! Finding certificates that contradict this node's history, and keeping them as evidence.
+
+use super::Node;
+use crate::{NodeError, chain::Lineage, fork::Rival};
+use lattice_ordering::{Batch, Message, Quorum};
+use lattice_protocol::{Digest, Header, ValidatorId, Verdict, VoteKind};
+use lattice_store::StoreError;
+use tokio::time::Instant;
+
+/// Enough to reach from any batch back to a snapshot height.
+const KEPT_HEADERS: usize = 128;
+
+impl Node {
+    /// `rival` is a valid certificate. `last` is its oldest known header, if that is not held.
+    pub(super) fn on_conflict(
+        &mut self,
+        rival: Quorum,
+        last: Option<Header>,
+    ) -> Result<(), NodeError> {
+        let parent = |batch: &&Batch| self.chain.batch(&batch.header.parent);
+        let held = std::iter::successors(self.chain.batch(&rival.ballot.header), parent);
+        let headers = held.map(|batch| batch.header).take(KEPT_HEADERS).chain(last).collect();
+        self.overlay.disown(&rival.ballot, self.finalization.as_ref());
+        self.catch_up.abandon();
+        self.chain.forget_unrooted();
+        self.may_advance = true;
+
+        let (ours, now) = (self.handle.settled().finality.clone(), Instant::now());
+        let is_news = self.forks.note_conflict(ours, Rival::new(rival, headers), now);
+        self.forks
+            .fork()
+            .filter(|_| is_news)
+            .into_iter()
+            .for_each(|fork| tracing::error!("{fork}"));
+        // An outrun node takes no snapshots, so nothing else would prune the rival's batches.
+        if is_news || self.forks.is_outrun() { self.restart_journal() } else { Ok(()) }
+    }
+
+    /// The overlay ignores finalizations that are behind ours. Each must be one of our own.
+    pub(super) fn check_old_finalizations(
+        &mut self,
+        from: ValidatorId,
+        message: &Message,
+        now: Instant,
+    ) -> Result<(), NodeError> {
+        let quorums = match message {
+            Message::Quorum(quorum) => std::slice::from_ref(quorum),
+            Message::Answer { quorums, .. } => quorums,
+            _ => return Ok(()),
+        };
+        let is_strange = |Quorum { ballot, .. }: &&Quorum| {
+            ballot.kind == VoteKind::Finalize
+                && ballot.view <= self.chain.settled().header.view
+                && self.chain.batch(&ballot.header).is_none()
+        };
+        let Some(quorum) = quorums.iter().find(is_strange) else { return Ok(()) };
+        if !self.forks.may_suspect(now) || !quorum.is_valid(&self.committee) {
+            return Ok(());
+        }
+        if self.chain.oldest_settled().view <= quorum.ballot.view {
+            return self.on_conflict(quorum.clone(), None);
+        }
+        if !self.catch_up.is_inspecting() {
+            self.catch_up.inspect(quorum.ballot.header, from, now);
+            self.forks.suspect = Some(quorum.clone());
+        }
+        Ok(())
+    }
+
+    /// Looks at a fetched header from no later than the settled view, which cannot be held.
+    pub(super) fn check_old_header(&mut self, header: Header) -> Result<(), NodeError> {
+        let digest = header.digest();
+        if let Some(suspect) = self.forks.suspect.take_if(|quorum| quorum.ballot.header == digest) {
+            // It is from before the batches that are kept, so only its height and verdicts can tell.
+            let oldest = self.chain.oldest_settled();
+            if header.height >= oldest.height
+                || header.verdict_count > oldest.verdict_count
+                || self.contradicts_archive(&header, &[])?
+            {
+                return self.on_conflict(suspect, Some(header));
+            }
+        }
+        // A later batch that descends from it has passed the settled one by.
+        let descends = |quorum: &&Quorum| {
+            quorum.ballot.view > self.chain.settled().header.view
+                && matches!(self.chain.lineage(quorum.ballot.header), Lineage::Broken { missing, .. } if missing == digest)
+        };
+        let rival = self.catch_up.goal().into_iter().chain(self.overlay.proofs()).find(descends);
+        rival.cloned().map_or(Ok(()), |rival| self.on_conflict(rival, Some(header)))
+    }
+
+    /// The archive is ahead of the settled state after a restart, and may have been served.
+    pub(super) fn way_contradicts_archive(&mut self, way: &[Digest]) -> Result<bool, NodeError> {
+        let held = self.archive.len();
+        if way.is_empty() || held <= self.chain.settled().header.verdict_count {
+            return Ok(false);
+        }
+        let covers =
+            |digest| self.chain.batch(digest).is_some_and(|b| b.header.verdict_count >= held);
+        let last = way.iter().position(covers).unwrap_or(way.len() - 1);
+        let state = self.chain.execute_lineage(&way[..=last])?;
+        self.contradicts_archive(&state.header, &state.effects.verdicts)
+    }
+
+    /// Whether the header commits to other verdicts than the archive's, followed by those of `last`
+    /// that it lacks. Damage that hides the answer is no proof of a fork.
+    pub(super) fn contradicts_archive(
+        &self,
+        header: &Header,
+        last: &[Verdict],
+    ) -> Result<bool, NodeError> {
+        let size = header.verdict_count.min(self.archive.len());
+        let mut tree = match self.archive.frontier_at(size) {
+            Err(StoreError::Corrupt { .. }) => return Ok(false),
+            tree => tree?,
+        };
+        let lacked = last.iter().filter(|verdict| verdict.sequence >= size);
+        lacked.for_each(|verdict| tree.push(verdict.leaf(), |_, _| {}));
+        Ok(tree.root() != header.verdict_root)
+    }
+}

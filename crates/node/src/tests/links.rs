@@ -1,0 +1,266 @@
+//! Catching up over modelled links, in virtual time.
+
+use super::{SECOND, catch_up::empty_archive, decoding::proved_verdict, empty_chain, grow};
+use crate::{
+    Fetch, Fetched, Item, Message,
+    catch_up::{Arrival, CatchUp, Gap, MAX_SNAPSHOT_BYTES, Uploads},
+    chain::Chain,
+};
+use bytes::Bytes;
+use lattice_ordering::Quorum;
+use lattice_protocol::{Digest, Evidence, Finding, Header, HexBytes, Role, ValidatorId, Verdict};
+use lattice_store::Archive;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::Instant;
+
+const TICK: Duration = Duration::from_millis(100);
+/// Peers have taken two more snapshots by then, and have dropped this one.
+const SUPERSEDED_AFTER: Duration = Duration::from_secs(10);
+const DATAGRAM_OVERHEAD: usize = 60;
+
+/// The laggard's link. What comes to it waits in a queue of 200 ms, and is dropped beyond that.
+#[derive(Clone, Copy, Debug)]
+struct Link {
+    kbit_s: f64,
+    round_trip_ms: u64,
+    jitter_ms: u64,
+    /// Each way.
+    loss: f64,
+}
+
+const fn link(kbit_s: f64, round_trip_ms: u64) -> Link {
+    Link { kbit_s, round_trip_ms, jitter_ms: 0, loss: 0.0 }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Peer {
+    Honest,
+    Dead,
+    Empty,
+    /// Sends the longest false snapshot, at full speed or a piece now and then.
+    Lying {
+        trickles: bool,
+    },
+}
+
+enum Event {
+    Tick,
+    Request(ValidatorId, Fetch),
+    Answer(ValidatorId, Fetched),
+}
+
+struct Network {
+    chain: Chain,
+    archive: Archive,
+    snapshot: Bytes,
+    gap: Gap,
+    goal: Quorum,
+    bytes: usize,
+}
+
+struct Outcome {
+    seconds: f64,
+    bytes_sent: usize,
+}
+
+impl Network {
+    /// Of the verdicts, every `dispute_every`th has 900 reports.
+    fn with_history(verdicts: u64, dispute_every: u64, snapshot_bytes: usize) -> Self {
+        let ((model, _, goal), archive, mut bytes) = (proved_verdict(), empty_archive(), 0);
+        let report = Evidence {
+            validator: 0,
+            role: Role::Escalation,
+            finding: Finding::Valid,
+            estimate_us: 1,
+            time_us: 1,
+            ratio_ppm: 1,
+            probe_ns: 1,
+            signature: HexBytes([0; 64]),
+        };
+        for sequence in 0..verdicts {
+            let reports = vec![report; if (sequence + 1) % dispute_every == 0 { 900 } else { 0 }];
+            let verdict = Verdict { sequence, slot: sequence as u32, reports, ..model.clone() };
+            bytes += postcard::to_stdvec(&verdict).unwrap().len();
+            archive.append(&[verdict]).unwrap();
+        }
+        let snapshot = Bytes::from(vec![7; snapshot_bytes]);
+        let (verdict_root, digest) = (archive.frontier().root(), Digest::of(&[&snapshot]));
+        let anchor = Header {
+            height: 64,
+            snapshot: digest,
+            verdict_count: verdicts,
+            verdict_root,
+            ..Header::default()
+        };
+        let gap = Gap { missing: anchor.parent, anchor: Some(anchor) };
+        Self { chain: empty_chain(), archive, snapshot, gap, goal, bytes: bytes + snapshot_bytes }
+    }
+
+    fn with_batch() -> Self {
+        let mut network = Self::with_history(0, 1, 0);
+        network.gap = Gap { missing: grow(&mut network.chain).header.digest(), anchor: None };
+        network
+    }
+
+    /// Runs until the snapshot, or the batch, has arrived.
+    fn catch_up(&self, link: Link, peers: &[Peer], seed: u8) -> Outcome {
+        let (start, mut rng) = (Instant::now(), StdRng::from_seed([seed; 32]));
+        let me = peers.len() as ValidatorId;
+        let (mut laggard, behind) = (CatchUp::new(me, me + 1, [seed; 32], start), empty_chain());
+        let mut uploads: Vec<_> = peers.iter().map(|_| Uploads::new(start)).collect();
+        let false_snapshot = peers.iter().any(|peer| matches!(peer, Peer::Lying { .. }));
+        let false_snapshot = Bytes::from(vec![8; MAX_SNAPSHOT_BYTES * usize::from(false_snapshot)]);
+        let mut events = BTreeMap::from([((start, 0), Event::Tick)]);
+        let (mut order, mut held, mut free_at, mut bytes_sent) = (1.., 0, start, 0);
+        let mut first_asked = None;
+        loop {
+            let ((now, _), event) = events.pop_first().unwrap();
+            assert!(now - start < 3000 * SECOND, "it never caught up over {link:?}");
+            let mut send = |at: Instant, event, rng: &mut StdRng| {
+                let way_ms = link.round_trip_ms / 2 + rng.random_range(0..=link.jitter_ms);
+                if !rng.random_bool(link.loss) {
+                    events
+                        .insert((at + Duration::from_millis(way_ms), order.next().unwrap()), event);
+                }
+            };
+            let is_tick = matches!(event, Event::Tick);
+            match event {
+                Event::Tick => {}
+                Event::Request(peer, fetch) => {
+                    let kind = peers[usize::from(peer)];
+                    let encode = |item: &Item| match (kind, item) {
+                        (Peer::Empty, _) => None,
+                        (Peer::Lying { .. }, Item::Snapshot { .. }) => Some(false_snapshot.clone()),
+                        (_, Item::Snapshot { .. }) => {
+                            let is_kept = now - *first_asked.get_or_insert(now) < SUPERSEDED_AFTER;
+                            (is_kept || !false_snapshot.is_empty()).then(|| self.snapshot.clone())
+                        }
+                        _ => item.encode(&self.chain, &self.archive),
+                    };
+                    for answer in uploads[usize::from(peer)].answer(me, fetch, encode, now) {
+                        let is_withheld =
+                            kind == Peer::Lying { trickles: true } && rng.random_bool(0.8);
+                        if kind == Peer::Dead || is_withheld {
+                            continue;
+                        }
+                        let size =
+                            Message::Fetched(answer.clone()).encode().len() + DATAGRAM_OVERHEAD;
+                        bytes_sent += size;
+                        if free_at.duration_since(now) <= 2 * TICK {
+                            free_at = free_at.max(now)
+                                + SECOND.mul_f64(size as f64 / 125.0 / link.kbit_s);
+                            send(free_at, Event::Answer(peer, answer), &mut rng);
+                        }
+                    }
+                    continue;
+                }
+                Event::Answer(peer, answer) => match laggard.receive(peer, answer, now) {
+                    Some(Arrival::Snapshot(_) | Arrival::Batches(_)) => {
+                        assert_eq!(held, self.archive.len());
+                        return Outcome { seconds: (now - start).as_secs_f64(), bytes_sent };
+                    }
+                    _ => {
+                        while let Some(page) = laggard.next_page(held) {
+                            assert_eq!(page.before, self.archive.frontier_at(held).unwrap());
+                            held += page.verdicts.len() as u64;
+                        }
+                    }
+                },
+            }
+            laggard.set_goal(Some(self.goal.clone()));
+            laggard.plan(Some(self.gap), &behind, held, now);
+            for (peer, fetch) in laggard.requests(None, now) {
+                send(now, Event::Request(peer, fetch), &mut rng);
+            }
+            if is_tick {
+                events.insert((now + TICK, 0), Event::Tick);
+            }
+        }
+    }
+
+    /// Twice the time that the bytes need, and a few seconds and round trips.
+    fn assert_prompt(&self, link: Link, peers: &[Peer], seeds: u8, spare_s: f64) {
+        let usable = (1.0 - link.loss) * 125.0 * link.kbit_s;
+        let round_trip_s = (link.round_trip_ms + link.jitter_ms) as f64 / 1e3;
+        let limit_s = 2.0 * self.bytes as f64 / usable + spare_s + 12.0 * round_trip_s;
+        for seed in 0..seeds {
+            let Outcome { seconds, bytes_sent } = self.catch_up(link, peers, seed);
+            let sent = bytes_sent as f64 * (1.0 - link.loss) / self.bytes as f64;
+            println!("{link:?}, {} B: {seconds:.1} of {limit_s:.1} s, sent {sent:.2}", self.bytes);
+            assert!(seconds <= limit_s, "{link:?}, seed {seed}: {seconds} s, not {limit_s}");
+            // Where the queue holds only two or three pieces, trying another peer overflows it.
+            let most_sent = if link.kbit_s < 256.0 { 3.0 } else { 1.6 };
+            assert!(sent < most_sent, "{link:?}, seed {seed}: {sent} times the size was sent");
+        }
+    }
+}
+
+const HONEST: [Peer; 6] = [Peer::Honest; 6];
+
+#[test]
+fn a_history_arrives_promptly_over_thin_fast_long_and_lossy_links() {
+    let links = [
+        link(128.0, 40),
+        link(512.0, 40),
+        link(2000.0, 40),
+        link(1e6, 2),
+        link(1e6, 200),
+        link(512.0, 1000),
+        link(1e4, 4000),
+        Link { jitter_ms: 150, ..link(2000.0, 100) },
+        Link { loss: 0.05, ..link(1e4, 100) },
+        Link { loss: 0.3, ..link(512.0, 40) },
+    ];
+    for network in
+        [Network::with_history(12_000, u64::MAX, 30_000), Network::with_history(300, 20, 30_000)]
+    {
+        links.into_iter().for_each(|link| network.assert_prompt(link, &HONEST, 6, 4.0));
+    }
+}
+
+#[test]
+fn a_long_history_comes_from_several_peers_at_once() {
+    Network::with_history(7000, 10, 1000).assert_prompt(link(1e5, 20), &HONEST, 2, 4.0);
+}
+
+#[test]
+fn the_largest_snapshot_arrives_though_peers_take_newer_ones_meanwhile() {
+    let network = Network::with_history(0, 1, MAX_SNAPSHOT_BYTES);
+    for link in [link(512.0, 40), link(2e4, 2), link(1e4, 600), Link { loss: 0.1, ..link(5e3, 80) }]
+    {
+        network.assert_prompt(link, &HONEST, 1, 4.0);
+    }
+}
+
+#[test]
+fn liars_with_endless_false_snapshots_cost_only_seconds() {
+    let network = Network::with_history(0, 1, 300_000);
+    for trickles in [false, true] {
+        let (honest, liar) = (Peer::Honest, Peer::Lying { trickles });
+        for seed in 0..12 {
+            let peers = [honest, liar, honest, honest, liar, honest];
+            let seconds = network.catch_up(link(2000.0, 40), &peers, seed).seconds;
+            assert!(seconds < 30.0, "seed {seed}, trickles {trickles}: {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn the_one_peer_that_holds_a_batch_is_found() {
+    let network = Network::with_batch();
+    for (count, others) in
+        [(3, Peer::Dead), (3, Peer::Empty), (899, Peer::Dead), (899, Peer::Empty)]
+    {
+        let mut peers = vec![others; count];
+        peers[1] = Peer::Honest;
+        for (seed, round_trip_ms) in (0..9).zip([2, 500, 5000].into_iter().cycle()) {
+            let seconds = network.catch_up(link(1e5, round_trip_ms), &peers, seed).seconds;
+            let limit_s = if count == 3 { 1.0 } else { 7.0 + 3e-3 * round_trip_ms as f64 };
+            assert!(
+                seconds < limit_s + 2e-3 * round_trip_ms as f64,
+                "{count} peers, {round_trip_ms} ms: {seconds} s"
+            );
+        }
+    }
+}

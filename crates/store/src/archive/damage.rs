@@ -1,0 +1,79 @@
+//! What readers have found damaged, until it is repaired.
+
+use crate::{DataFile, StoreError};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+
+/// The latest parts are forgotten past this, and found again once the earlier ones are repaired.
+const REMEMBERED_PARTS: usize = 1024;
+
+/// In the order of repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    Index,
+    Listing(u64),
+    Verdict(u64),
+}
+
+impl Part {
+    pub fn error(self) -> StoreError {
+        match self {
+            Self::Index => StoreError::corrupt(DataFile::Index, "it is being rebuilt"),
+            Self::Listing(sequence) => StoreError::corrupt(
+                DataFile::Tree,
+                format!("the listing of verdict {sequence} fails its checksum"),
+            ),
+            Self::Verdict(sequence) => StoreError::corrupt(
+                DataFile::Verdicts,
+                format!("verdict {sequence} does not match its hash"),
+            ),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Damage(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    parts: BTreeSet<Part>,
+    found: u64,
+}
+
+impl Damage {
+    /// Returns the error for the reader.
+    pub fn note(&self, part: Part) -> StoreError {
+        let mut state = self.0.lock();
+        // Wide damage makes one line, however many read it.
+        if state.parts.is_empty() {
+            tracing::error!("{}", part.error());
+            state.found += 1;
+        }
+        state.parts.insert(part);
+        if state.parts.len() > REMEMBERED_PARTS {
+            state.parts.pop_last();
+        }
+        part.error()
+    }
+
+    pub fn clear(&self, is_repaired: impl Fn(Part) -> bool) {
+        let mut state = self.0.lock();
+        let had_any = !state.parts.is_empty();
+        state.parts.retain(|&part| !is_repaired(part));
+        if had_any && state.parts.is_empty() {
+            tracing::info!("repaired the data folder");
+        }
+    }
+
+    pub fn parts(&self) -> Vec<Part> {
+        self.0.lock().parts.iter().copied().collect()
+    }
+
+    pub fn describe(&self) -> Option<String> {
+        self.0.lock().parts.first().map(|part| part.error().to_string())
+    }
+
+    pub fn found(&self) -> u64 {
+        self.0.lock().found
+    }
+}

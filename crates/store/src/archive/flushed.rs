@@ -1,0 +1,175 @@
+//! The archive's durable part. A flush syncs the verdicts, then their listings, and then commits
+//! the index. Whatever lies beyond its checkpoint is a torn flush, and is written over.
+
+use super::{
+    damage::{Damage, Part},
+    index::{Checkpoint, Index},
+    tree::{Listing, ShardSlot, Tree, last_leaf},
+    verdicts::{Verdicts, next_page},
+};
+use crate::{Disk, StoreError};
+use lattice_protocol::{
+    Digest, Verdict,
+    merkle::{Frontier, Subtree},
+};
+use parking_lot::{Mutex, RwLock};
+use std::{ops::Range, sync::Arc};
+
+/// A verdict as it waits to be written, not yet in its place.
+pub struct Row {
+    pub listing: Listing,
+    pub encoded: Box<[u8]>,
+}
+
+impl Row {
+    /// Adds the verdict to `frontier`.
+    pub fn new(verdict: &Verdict, frontier: &mut Frontier) -> Self {
+        let encoded = postcard::to_stdvec(verdict).expect("a verdict always encodes");
+        let listing = Listing::new(verdict, 0..encoded.len() as u64, frontier);
+        Self { listing, encoded: encoded.into() }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.encoded.len()
+            + self.listing.hashes.capacity() * size_of::<Digest>()
+    }
+}
+
+/// Any thread may read it, and one at a time may write.
+pub struct Flushed {
+    pub(super) verdicts: Verdicts,
+    pub(super) tree: Tree,
+    /// Locked for writing only to be replaced.
+    pub(super) index: RwLock<Index>,
+    pub(super) checkpoint: Mutex<Checkpoint>,
+    pub(super) damage: Damage,
+    /// Listings that could not be rebuilt, because their verdicts are damaged too.
+    pub(super) beyond_rebuilding: Mutex<Range<u64>>,
+    /// The folder was written before there was a tree file.
+    pub(super) is_new_to_tree: bool,
+}
+
+impl Flushed {
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
+        let (verdicts, tree, damage) =
+            (Verdicts(disk.clone()), Tree(disk.clone()), Damage::default());
+        let is_new_to_tree = Index::is_unsealed(&*disk);
+        let (index, checkpoint) = match Index::open(disk.clone()) {
+            Err(StoreError::Corrupt { .. }) => {
+                if !is_new_to_tree && verdicts.len()? > 0 {
+                    damage.note(Part::Index);
+                }
+                let checkpoint = checkpoint_of(&tree, &verdicts)?;
+                (Index::create(disk, &checkpoint)?, checkpoint)
+            }
+            opened => opened?,
+        };
+        let (index, checkpoint) = (RwLock::new(index), Mutex::new(checkpoint));
+        let beyond_rebuilding = Mutex::default();
+        Ok(Self { verdicts, tree, index, checkpoint, damage, beyond_rebuilding, is_new_to_tree })
+    }
+
+    pub fn frontier(&self) -> Frontier {
+        self.checkpoint.lock().frontier.clone()
+    }
+
+    pub fn len(&self) -> u64 {
+        self.checkpoint.lock().frontier.size()
+    }
+
+    /// `frontier` is the tree with `rows` in it.
+    pub fn write(&self, rows: &[Arc<Row>], frontier: Frontier) -> Result<(), StoreError> {
+        let Checkpoint { end, indexed, frontier: before } = self.checkpoint.lock().clone();
+        self.tree.cut(before.size())?;
+        // A fresh page, so that a torn write cannot reach what is already synced.
+        let mut end = next_page(end);
+        self.verdicts.write(end, rows.iter().map(|row| &*row.encoded))?;
+        self.verdicts.sync()?;
+        let mut listings: Vec<_> = rows.iter().map(|row| row.listing.clone()).collect();
+        for listing in &mut listings {
+            listing.move_to(end);
+            end = listing.place.end;
+        }
+        self.tree.write(&listings)?;
+        self.tree.sync()?;
+        let indexed = if indexed == before.size() { frontier.size() } else { indexed };
+        self.commit(&listings, Checkpoint { frontier, end, indexed })
+    }
+
+    /// If the index turns out to be damaged, the checkpoint goes into a new one.
+    pub(super) fn commit(
+        &self,
+        listings: &[Listing],
+        checkpoint: Checkpoint,
+    ) -> Result<(), StoreError> {
+        let committed = self.index.read().commit(listings, &checkpoint);
+        if let Err(StoreError::Corrupt { .. }) = committed {
+            self.damage.note(Part::Index);
+            return self.replace_index(checkpoint);
+        }
+        committed.map(|()| *self.checkpoint.lock() = checkpoint)
+    }
+
+    pub(super) fn replace_index(&self, checkpoint: Checkpoint) -> Result<(), StoreError> {
+        let (mut index, checkpoint) = (self.index.write(), Checkpoint { indexed: 0, ..checkpoint });
+        index.condemn();
+        *index = Index::create(self.tree.0.clone(), &checkpoint)?;
+        *self.checkpoint.lock() = checkpoint;
+        Ok(())
+    }
+
+    pub(super) fn listing(&self, sequence: u64) -> Result<Listing, StoreError> {
+        self.tree.listing(sequence).ok_or_else(|| self.damage.note(Part::Listing(sequence)))
+    }
+
+    pub fn hash(&self, subtree: Subtree) -> Result<Digest, StoreError> {
+        Ok(self.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)])
+    }
+
+    /// A verdict that matches its leaf, and the size of its encoding.
+    pub fn read(&self, sequence: u64) -> Result<(Verdict, usize), StoreError> {
+        let Listing { place, hashes, .. } = self.listing(sequence)?;
+        let read = self.verdicts.bytes(&place).and_then(|encoded| {
+            let verdict: Verdict = postcard::from_bytes(&encoded).ok()?;
+            (verdict.leaf() == hashes[0]).then_some((verdict, encoded.len()))
+        });
+        read.ok_or_else(|| self.damage.note(Part::Verdict(sequence)))
+    }
+
+    /// `None` only if a whole and sound index lacks the key.
+    pub fn find(&self, key: ShardSlot) -> Result<Option<Verdict>, StoreError> {
+        let index = self.index.read();
+        let is_whole = self.is_indexed();
+        let wrong = || {
+            index.condemn();
+            self.damage.note(Part::Index)
+        };
+        match index.sequence_of(key) {
+            Ok(None) if is_whole => Ok(None),
+            Ok(None) => Err(self.damage.note(Part::Index)),
+            Ok(Some(sequence)) => match self.read(sequence)? {
+                (verdict, _) if (verdict.shard, verdict.slot) == key => Ok(Some(verdict)),
+                _ => Err(wrong()),
+            },
+            Err(StoreError::Corrupt { .. }) => Err(wrong()),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(super) fn is_indexed(&self) -> bool {
+        let checkpoint = self.checkpoint.lock();
+        checkpoint.indexed == checkpoint.frontier.size()
+    }
+}
+
+/// Stands in for a lost checkpoint. If the tree is damaged too, the journal has the last word.
+fn checkpoint_of(tree: &Tree, verdicts: &Verdicts) -> Result<Checkpoint, StoreError> {
+    let Some(last) = tree.last()? else { return Ok(Checkpoint::default()) };
+    let stored = |subtree: Subtree| {
+        let listing = tree.listing(last_leaf(subtree)).ok_or(())?;
+        Ok::<_, ()>(listing.hashes[usize::from(subtree.level)])
+    };
+    let frontier = Frontier::load(last.sequence + 1, stored).unwrap_or_default();
+    Ok(Checkpoint { frontier, end: verdicts.len()?.max(last.place.end), indexed: 0 })
+}

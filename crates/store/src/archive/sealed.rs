@@ -1,0 +1,139 @@
+//! The index's file as redb sees it. redb trusts what it reads, and garbage makes it panic or miss
+//! keys, so every sector carries a checksum and a bad one fails the read. It also panics on some
+//! files that were cut short, so a first page of our own says how long the file must be.
+
+use crate::{DataFile, Disk, page::PAGE};
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+const FILE: DataFile = DataFile::Index;
+const SECTOR: usize = 512;
+const CHECKSUM: usize = 4;
+const CONTENT: usize = SECTOR - CHECKSUM;
+/// No two of redb's pages share a sector, so that writing one never touches another.
+const SECTORS_A_PAGE: u64 = PAGE.div_ceil(CONTENT) as u64;
+
+#[derive(Clone, Debug)]
+pub struct Sealed {
+    disk: Arc<dyn Disk>,
+    is_broken: Arc<AtomicBool>,
+}
+
+fn checksum(sector: u64, content: &[u8]) -> [u8; CHECKSUM] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&sector.to_be_bytes());
+    hasher.update(content);
+    hasher.finalize().to_be_bytes()
+}
+
+/// The consecutive sectors that hold `len` bytes from `offset`, and which part of each does.
+fn parts(mut offset: u64, len: usize) -> Vec<(u64, Range<usize>)> {
+    let (end, mut parts) = (offset + len as u64, Vec::new());
+    while offset < end {
+        let (page, within) = (offset / PAGE as u64, offset as usize % PAGE);
+        let start = within % CONTENT;
+        let len = (CONTENT - start).min(PAGE - within).min((end - offset) as usize);
+        parts.push((page * SECTORS_A_PAGE + (within / CONTENT) as u64, start..start + len));
+        offset += len as u64;
+    }
+    parts
+}
+
+impl Sealed {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, is_broken: Arc::default() }
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.is_broken.load(Ordering::Relaxed)
+    }
+
+    /// From now on redb cannot reach the file, which another database may then take over.
+    pub fn condemn(&self) {
+        self.is_broken.store(true, Ordering::Relaxed);
+    }
+
+    fn disk(&self) -> io::Result<&dyn Disk> {
+        if self.is_broken() {
+            Err(io::Error::other("a sector is damaged"))
+        } else {
+            Ok(&*self.disk)
+        }
+    }
+
+    fn unseal(&self, offset: u64, mut out: &mut [u8]) -> io::Result<()> {
+        let parts = parts(offset, out.len());
+        let Some(&(first, _)) = parts.first() else { return Ok(()) };
+        let mut sectors = vec![0; parts.len() * SECTOR];
+        self.disk()?.read_at(FILE, first * SECTOR as u64, &mut sectors)?;
+        for ((number, part), sector) in parts.into_iter().zip(sectors.chunks(SECTOR)) {
+            let (stored, content) = sector.split_at(CHECKSUM);
+            if stored != checksum(number, content) {
+                return Err(io::Error::other(format!("sector {number} fails its checksum")));
+            }
+            io::Write::write_all(&mut out, &content[part])?;
+        }
+        Ok(())
+    }
+
+    fn seal(&self, offset: u64, mut data: &[u8]) -> io::Result<()> {
+        let parts = parts(offset, data.len());
+        let Some(&(first, _)) = parts.first() else { return Ok(()) };
+        let mut sectors = vec![0; parts.len() * SECTOR];
+        for ((number, part), sector) in parts.into_iter().zip(sectors.chunks_mut(SECTOR)) {
+            let (stored, content) = sector.split_at_mut(CHECKSUM);
+            io::Read::read_exact(&mut data, &mut content[part])?;
+            stored.copy_from_slice(&checksum(number, content));
+        }
+        self.disk()?.write_at(FILE, first * SECTOR as u64, &sectors)
+    }
+
+    fn pages(&self) -> io::Result<u64> {
+        Ok(self.disk()?.len(FILE)? / (SECTORS_A_PAGE * SECTOR as u64))
+    }
+
+    pub fn is_long_enough(&self) -> bool {
+        let mut least = [0; 8];
+        self.unseal(0, &mut least).is_ok()
+            && self.pages().is_ok_and(|pages| pages >= u64::from_be_bytes(least))
+    }
+}
+
+impl redb::StorageBackend for Sealed {
+    fn len(&self) -> Result<u64, redb::BackendError> {
+        Ok(self.pages()?.saturating_sub(1) * PAGE as u64)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), redb::BackendError> {
+        Ok(self.unseal(PAGE as u64 + offset, out).inspect_err(|_| self.condemn())?)
+    }
+
+    /// In such an order that no crash leaves the file shorter than it says.
+    fn set_len(&self, len: u64) -> Result<(), redb::BackendError> {
+        let (disk, pages) = (self.disk()?, 1 + len.div_ceil(PAGE as u64));
+        let resize = || disk.set_len(FILE, pages * SECTORS_A_PAGE * SECTOR as u64);
+        let declare = || self.seal(0, &pages.to_be_bytes());
+        if pages < self.pages()? {
+            Ok(declare().and_then(|()| disk.sync(FILE)).and_then(|()| resize())?)
+        } else {
+            Ok(resize().and_then(|()| disk.sync(FILE)).and_then(|()| declare())?)
+        }
+    }
+
+    fn sync_data(&self) -> Result<(), redb::BackendError> {
+        Ok(self.disk()?.sync(FILE)?)
+    }
+
+    /// redb writes whole pages, or its header, which has a sector to itself. So nothing else in a
+    /// sector needs keeping.
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), redb::BackendError> {
+        assert!(offset.is_multiple_of(PAGE as u64), "redb wrote inside a page");
+        Ok(self.seal(PAGE as u64 + offset, data)?)
+    }
+}

@@ -1,0 +1,78 @@
+//! The verdicts' encodings, end to end. Each flush starts on a new page.
+
+use crate::{DataFile, Disk, StoreError, page::PAGE};
+use lattice_protocol::Verdict;
+use std::{ops::Range, sync::Arc};
+
+const FILE: DataFile = DataFile::Verdicts;
+const WRITE_BYTES: usize = 256 << 10;
+/// A search reads this much of a verdict, and more only if it goes on. The last fits any dispute.
+const SEARCHED_BYTES: [u64; 3] = [128, 96 << 10, 8 << 20];
+
+pub fn next_page(offset: u64) -> u64 {
+    offset.next_multiple_of(PAGE as u64)
+}
+
+pub struct Verdicts(pub Arc<dyn Disk>);
+
+impl Verdicts {
+    pub fn len(&self) -> Result<u64, StoreError> {
+        self.0.len(FILE).map_err(StoreError::io(FILE))
+    }
+
+    pub fn bytes(&self, place: &Range<u64>) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; (place.end - place.start) as usize];
+        self.0.read_at(FILE, place.start, &mut bytes).ok().map(|()| bytes)
+    }
+
+    /// What passes for verdict `sequence`, if the one before ends at `after`. Only its hash can
+    /// tell whether it is. The next page comes first, since a torn flush may have left a broken
+    /// copy in the padding.
+    pub fn search(&self, sequence: u64, after: u64, len: u64) -> Option<(Verdict, Range<u64>)> {
+        [next_page(after), after].into_iter().find_map(|start| self.at(sequence, start, len))
+    }
+
+    fn at(&self, sequence: u64, start: u64, len: u64) -> Option<(Verdict, Range<u64>)> {
+        for size in SEARCHED_BYTES {
+            let bytes = self.bytes(&(start..len.min(start + size).max(start)))?;
+            match postcard::take_from_bytes::<Verdict>(&bytes) {
+                Ok((verdict, rest)) => {
+                    let end = start + (bytes.len() - rest.len()) as u64;
+                    let is_it = verdict.sequence == sequence && is_plausible(&verdict);
+                    return is_it.then_some((verdict, start..end));
+                }
+                Err(postcard::Error::DeserializeUnexpectedEnd) => {}
+                Err(_) => return None,
+            }
+        }
+        None
+    }
+
+    pub fn write<'a>(
+        &self,
+        mut offset: u64,
+        encodings: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<(), StoreError> {
+        let (mut encodings, mut buffer) = (encodings.into_iter().peekable(), Vec::new());
+        while let Some(encoded) = encodings.next() {
+            buffer.extend_from_slice(encoded);
+            if buffer.len() >= WRITE_BYTES || encodings.peek().is_none() {
+                self.0.write_at(FILE, offset, &buffer).map_err(StoreError::io(FILE))?;
+                offset += buffer.len() as u64;
+                buffer.clear();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn sync(&self) -> Result<(), StoreError> {
+        self.0.sync(FILE).map_err(StoreError::io(FILE))
+    }
+}
+
+/// Bytes in the middle of another verdict can decode by chance, but hardly ever to this.
+fn is_plausible(verdict: &Verdict) -> bool {
+    verdict.logged_us <= verdict.closed_us
+        && verdict.disputed == verdict.disputed_us.is_some()
+        && (verdict.disputed || verdict.reports.is_empty())
+}
