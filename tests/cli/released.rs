@@ -5,14 +5,18 @@ use lattice_api::{
     client::Client,
     wire::{OpenBlock, OpenBlockList, ProvedVerdict},
 };
+use lattice_ordering::SigningRecord;
 use lattice_protocol::{
+    Committee,
     Decision::{self, Accept, Reject},
     Side, ValidatorId, Verdict,
 };
+use lattice_store::{Found, SigningFile, SigningStore};
 use std::{
     fs::File,
     net::{Ipv4Addr, TcpListener, UdpSocket},
     process::{Child, Command},
+    sync::Arc,
     time::Duration,
 };
 
@@ -50,7 +54,7 @@ impl Node {
 }
 
 /// Moves the validators to free ports, on a loopback address of their own so that those stay free.
-fn start_nodes(folder: &Folder) -> [Node; 4] {
+fn start_nodes<const UP: usize>(folder: &Folder) -> [Node; UP] {
     let any_port = (Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1), 0);
     let peers = [(); 4].map(|()| UdpSocket::bind(any_port).unwrap());
     let peers = peers.map(|socket| socket.local_addr().unwrap());
@@ -74,6 +78,13 @@ fn start_nodes(folder: &Folder) -> [Node; 4] {
     })
 }
 
+fn unpack(archive: &str) -> Folder {
+    let (folder, archive) = (Folder::new(), repository(&format!("tests/cli/released/{archive}")));
+    let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&folder.0).status();
+    assert!(unpacked.unwrap().success());
+    folder
+}
+
 /// A release's folders, with today's nodes started on them.
 struct Upgraded {
     nodes: [Node; 4],
@@ -84,10 +95,7 @@ struct Upgraded {
 
 impl Upgraded {
     fn start(archive: &str) -> Self {
-        let (folder, archive) =
-            (Folder::new(), repository(&format!("tests/cli/released/{archive}")));
-        let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&folder.0).status();
-        assert!(unpacked.unwrap().success());
+        let folder = unpack(archive);
         let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
         let old: Vec<_> = folder.read("verdicts.jsonl").lines().map(parse).collect();
         assert_eq!(folder.run("verify verdicts.jsonl", 0).matches("(final: ").count(), old.len());
@@ -185,4 +193,32 @@ async fn open_blocks_in_an_old_snapshot_and_journal_get_the_right_verdicts() {
     assert_eq!(slashed.concat(), [3]);
     assert_eq!(penalties(&new), [(3, Side::TooHigh, WHOLE / 10)]);
     network.assert_stakes([WHOLE, WHOLE, WHOLE, WHOLE / 10 * 9]).await;
+}
+
+/// Two nodes are no quorum, so all that their signing records hold comes from their old journals.
+#[tokio::test]
+async fn the_votes_of_the_old_build_still_bind() {
+    for archive in
+        ["0.1.0.tar.gz", "0.1.0-killed-early.tar.gz", "0.1.0-killed-after-snapshot.tar.gz"]
+    {
+        let folder = unpack(archive);
+        for mut node in start_nodes::<2>(&folder) {
+            node.eventually(&folder, async |api| api.status().await.ok()).await;
+        }
+        let committee =
+            Committee::new(serde_json::from_str(&folder.read("genesis.json")).unwrap()).unwrap();
+        let served = folder.read("verdicts.jsonl");
+        let served: ProvedVerdict = serde_json::from_str(served.lines().last().unwrap()).unwrap();
+        for validator in 0..2 {
+            let name = format!("v{validator}.key.{}.signed", &committee.id().to_string()[..8]);
+            let file = Arc::new(SigningFile::open(folder.path(&name)).unwrap());
+            let (_, found) = SigningStore::open(file, committee.id(), validator).unwrap();
+            let Found::Record(bytes) = found else { panic!("{archive} gives no signing record") };
+            let SigningRecord { voted, lock } = postcard::from_bytes(&bytes).unwrap();
+            let lock = lock.unwrap();
+            assert!(lock.ballot.protocol == 1 && lock.is_valid(&committee), "{archive}");
+            assert!(lock.ballot.view >= served.proof.finality.header.view, "{archive}");
+            assert!(voted >= lock.ballot.view.next_multiple_of(8), "its term of 8 views is closed");
+        }
+    }
 }
