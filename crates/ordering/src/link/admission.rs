@@ -4,12 +4,13 @@
 //! echo of something that we sent proves a run current. Until then a datagram may be a replay, so it
 //! is paid for from a small stock of trust, and never from the peer's allowance.
 
-use super::SECOND;
+use super::{
+    SECOND,
+    allowance::{Meter, PEER_ALLOWANCE, RELAY_ALLOWANCE},
+};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Datagrams that one peer may send, have relayed or have sent again, in a second.
-pub const PEER_ALLOWANCE: u32 = 4000;
 /// Doubted datagrams taken between two proofs: more than the largest message has.
 pub const TRUST: u32 = 1024;
 /// Those taken in a second after that, if no proven run speaks: our echoes may have no way back.
@@ -82,8 +83,8 @@ pub struct Admission {
     doubted: Option<Box<Window>>,
     trust_spent: u32,
     trust_regained: Option<Instant>,
-    /// When its current second began, and how much of the allowance it has spent.
-    spent: Option<(Instant, u32)>,
+    spent: Meter,
+    relayed: Meter,
 }
 
 impl Admission {
@@ -114,8 +115,9 @@ impl Admission {
     }
 
     /// Pays for a datagram and remembers it. False if there is nothing left to pay with.
-    pub fn admit(&mut self, serial: u64, age: Age, now: Instant) -> bool {
+    pub fn admit(&mut self, serial: u64, age: Age, is_for_relay: bool, now: Instant) -> bool {
         let is_paid = match age {
+            Age::Current if is_for_relay => self.relayed.add(1, now) < RELAY_ALLOWANCE,
             Age::Current => self.spend(1, now),
             Age::Doubted => self.spend_trust(now),
         };
@@ -134,10 +136,7 @@ impl Admission {
     }
 
     pub fn spend(&mut self, datagrams: u32, now: Instant) -> bool {
-        let current = self.spent.filter(|&(since, _)| now - since < SECOND);
-        let (since, spent) = current.unwrap_or((now, 0));
-        self.spent = Some((since, spent.saturating_add(datagrams)));
-        spent < PEER_ALLOWANCE
+        self.spent.add(datagrams, now) < PEER_ALLOWANCE
     }
 
     /// Of the proven run, if there is one.

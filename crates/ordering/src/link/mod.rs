@@ -6,6 +6,7 @@
 
 mod addresses;
 mod admission;
+mod allowance;
 mod frame;
 mod kept;
 mod reassembly;
@@ -18,6 +19,7 @@ pub use frame::DATAGRAM_BYTES;
 pub use socket::{Socket, UdpSocket};
 
 use admission::{Admission, Age};
+use allowance::{ECHO_ALLOWANCE, Meter, may_detour};
 use bytes::Bytes;
 use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Path, Place, payload_bytes};
 use kept::Kept;
@@ -55,6 +57,10 @@ struct Peer {
     keys: Option<[Key; 2]>,
     admission: Admission,
     datagrams_sent: u64,
+    echoes: Meter,
+    /// Our datagrams that went to it through relays, and those that went through it.
+    detoured: Meter,
+    carried: Meter,
     shunned_until: Option<Instant>,
 }
 
@@ -222,7 +228,8 @@ impl Link {
             }
         }
         let age = peer.admission.age(serial)?;
-        let is_admitted = peer.admission.admit(serial, age, now);
+        let is_for_relay = matches!(content, Content::Forward { .. });
+        let is_admitted = peer.admission.admit(serial, age, is_for_relay, now);
         if age == Age::Doubted {
             self.routes.challenge(sender);
         }
@@ -230,9 +237,7 @@ impl Link {
             if is_admitted {
                 self.routes.heard(sender, relays, now);
             }
-            // If replays had drained both ends' trust, only such an echo could restore it.
-            if *stamp != 0 && (is_admitted || age == Age::Doubted && self.may_echo(sender, serial))
-            {
+            if *stamp != 0 && self.may_echo(sender, serial, age) {
                 let echo = Control::Echo { serial, stamp: *stamp, relays: relays.clone() };
                 for route in self.routes.ways_back(sender, relays) {
                     self.say(sender, &route, echo.clone(), socket);
@@ -259,7 +264,12 @@ impl Link {
         }
     }
 
-    fn may_echo(&mut self, peer: ValidatorId, serial: u64) -> bool {
+    /// A doubted run is answered even if it is not admitted: had replays drained both ends' trust,
+    /// only such an echo could restore it.
+    fn may_echo(&mut self, peer: ValidatorId, serial: u64, age: Age) -> bool {
+        if age == Age::Current {
+            return self.peers[usize::from(peer)].echoes.add(1, self.now) < ECHO_ALLOWANCE;
+        }
         self.echoed.range((peer, 0)..=(peer, u32::MAX)).count() < DOUBTED_RUNS_ECHOED
             && self.echoed.insert((peer, admission::run_of(serial)))
     }
@@ -347,6 +357,9 @@ impl Link {
         let first_hop = route.relays.first().copied().unwrap_or(peer);
         let mut burst = Vec::new();
         for body in bodies {
+            if !self.book_relays(peer, &route.relays) {
+                break;
+            }
             let (start, stamp) = (burst.len(), std::mem::take(&mut stamp));
             let write = |out: &mut Vec<u8>| frame::write_delivery(stamp, &route.relays, &body, out);
             self.seal(peer, write, &mut burst);
@@ -359,6 +372,19 @@ impl Link {
             }
         }
         self.flush(first_hop, &mut burst, socket);
+    }
+
+    fn book_relays(&mut self, peer: ValidatorId, relays: &[ValidatorId]) -> bool {
+        let (peers, now) = (&mut self.peers, self.now);
+        let carried = relays.iter().map(|&relay| peers[usize::from(relay)].carried.read(now));
+        let Some(busiest) = carried.max() else { return true };
+        let has_room =
+            may_detour(busiest, peers[usize::from(peer)].detoured.read(now), peers.len());
+        if has_room {
+            peers[usize::from(peer)].detoured.add(1, now);
+            relays.iter().for_each(|&relay| _ = peers[usize::from(relay)].carried.add(1, now));
+        }
+        has_room
     }
 
     /// Puts the datagram at `start` into an envelope for each relay, so that each knows whom it serves.

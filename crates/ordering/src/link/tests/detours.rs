@@ -188,7 +188,11 @@ fn only_silent_peers_are_looked_up_and_one_that_speaks_at_once() {
 fn at_900_validators() {
     upkeep(900, 0, 0.0);
     upkeep(900, 300, 0.0);
-    for (name, shape) in SHAPES {
-        lead(name, &mut cut(900, 7, shape));
+    for shapes in SHAPES.chunks(4) {
+        std::thread::scope(|scope| {
+            for &(name, shape) in shapes {
+                scope.spawn(move || lead(name, &mut cut(900, 7, shape)));
+            }
+        });
     }
 }

@@ -3,7 +3,12 @@ mod mesh;
 mod repair;
 mod replay;
 
-use super::{admission::PEER_ALLOWANCE, frame::PAYLOAD_BYTES, kept::KEPT_BYTES, *};
+use super::{
+    allowance::{PEER_ALLOWANCE, RELAY_ALLOWANCE},
+    frame::PAYLOAD_BYTES,
+    kept::KEPT_BYTES,
+    *,
+};
 use crate::fixtures::{committee, secret};
 use lattice_protocol::PROTOCOL_VERSION;
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -58,6 +63,12 @@ fn random_bytes(rng: &mut StdRng, len: usize) -> Bytes {
 fn send(link: &mut Link, message: impl Into<Bytes>) -> Datagrams {
     let mut sent = Datagrams::new();
     link.send(&[0], message.into(), &mut sent);
+    sent
+}
+
+fn send_through(link: &mut Link, relay: ValidatorId, to: ValidatorId) -> Datagrams {
+    let (route, mut sent) = (Route { relays: vec![relay], is_checked: false }, Datagrams::new());
+    link.transmit(to, &route, fragments(0, b"a vote", 9, 0..1), &mut sent);
     sent
 }
 
@@ -193,13 +204,13 @@ fn a_relay_serves_each_origin_from_its_own_allowance_and_cannot_alter_or_repeat(
     let ([mut relay, mut sender, mut flooder], now) = (links(), Instant::now() + SECOND);
     let mut end = start(3, 0);
     let through_relay = |link: &mut Link| {
-        let (route, mut sent) = (Route { relays: vec![0], is_checked: false }, Datagrams::new());
-        link.transmit(3, &route, fragments(0, b"a vote", 9, 0..1), &mut sent);
-        sent
+        link.peers[0].carried = Meter::default();
+        send_through(link, 0, 3)
     };
     let flood: Datagrams =
-        (0..2 * PEER_ALLOWANCE).flat_map(|_| through_relay(&mut flooder)).collect();
-    assert_eq!(receive(&mut relay, &flood, now).1.len(), PEER_ALLOWANCE as usize);
+        (0..2 * RELAY_ALLOWANCE).flat_map(|_| through_relay(&mut flooder)).collect();
+    assert_eq!(receive(&mut relay, &flood, now).1.len(), RELAY_ALLOWANCE as usize);
+    assert_eq!(receive(&mut relay, &send(&mut flooder, "direct"), now).0, ["direct"]);
 
     let sent = through_relay(&mut sender);
     let (messages, passed) = receive(&mut relay, &[sent[0].clone(), sent[0].clone()], now);
@@ -208,6 +219,26 @@ fn a_relay_serves_each_origin_from_its_own_allowance_and_cannot_alter_or_repeat(
     altered[33] ^= 1;
     let taken = [&altered, &passed[0], &passed[0]].map(|d| end.receive(d, now, &mut Vec::new()));
     assert_eq!(taken, [None, Some((1, "a vote".into())), None]);
+}
+
+#[test]
+fn liars_who_draw_answers_through_a_relay_leave_room_there_for_others() {
+    let mut us = Link::new(committee(31), secret(0), 0, 0);
+    let mut drawn = 0;
+    for liar in 21..31 {
+        drawn += (0..RELAY_ALLOWANCE).flat_map(|_| send_through(&mut us, 1, liar)).count();
+    }
+    let honest = (2..21).flat_map(|peer| [peer; 50]).flat_map(|to| send_through(&mut us, 1, to));
+    assert_eq!(honest.count(), 19 * 50);
+    assert!(drawn + 19 * 50 <= RELAY_ALLOWANCE as usize, "{drawn}");
+}
+
+#[test]
+fn a_flood_of_stamps_draws_few_echoes() {
+    let ([mut us, mut liar, _], now) = (links(), Instant::now() + SECOND);
+    let (route, mut pings) = (Route { relays: Path::new(), is_checked: true }, Datagrams::new());
+    (0..1000).for_each(|_| liar.say(0, &route, Control::Ping, &mut pings));
+    assert_eq!(receive(&mut us, &pings, now).1.len(), ECHO_ALLOWANCE as usize);
 }
 
 #[test]
