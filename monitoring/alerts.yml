@@ -21,6 +21,39 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is dropping log lines"
 
+      - alert: LatticeForked
+        expr: lattice_forked == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has seen a rival history"
+
+      - alert: LatticeWaitingForHistory
+        expr: lattice_waiting_for_history == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} waits for a node that holds the history"
+
+      - alert: LatticeDamage
+        expr: increase(lattice_damage_found_total[1h]) > 0 or lattice_damaged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its data folder"
+
+      - alert: LatticeSendErrors
+        expr: increase(lattice_send_errors_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send to some validators"
+
+      - alert: LatticeDetours
+        expr: lattice_peers_detoured > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches some validators only through others"
+
       - alert: LatticeCatchingUp
         expr: lattice_ready == 0
         for: 5m

@@ -45,7 +45,47 @@ tests:
         values: 0.1x10 60+60x20
       - series: 'lattice_log_lines_dropped_total{job="lattice", instance="a"}'
         values: 0x10 5+5x20
+      - series: 'lattice_forked{job="lattice", instance="a"}'
+        values: 0x10 1x20
+      - series: 'lattice_waiting_for_history{job="lattice", instance="a"}'
+        values: 0x10 1x20
+      - series: 'lattice_damage_found_total{job="lattice", instance="a"}'
+        values: 0x10 1x20
+      - series: 'lattice_send_errors_total{job="lattice", instance="a"}'
+        values: 0x10 5+5x20
+      - series: 'lattice_peers_detoured{job="lattice", instance="a"}'
+        values: 0x10 2x20
     alert_rule_test:
+      - {alertname: LatticeForked, eval_time: 10m}
+      - alertname: LatticeForked
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: a has seen a rival history}
+      - {alertname: LatticeWaitingForHistory, eval_time: 10m}
+      - alertname: LatticeWaitingForHistory
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: a waits for a node that holds the history}
+      - {alertname: LatticeDamage, eval_time: 10m}
+      - alertname: LatticeDamage
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: a found damage in its data folder}
+      - {alertname: LatticeSendErrors, eval_time: 10m}
+      - alertname: LatticeSendErrors
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: a cannot send to some validators}
+      - {alertname: LatticeDetours, eval_time: 10m}
+      - alertname: LatticeDetours
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: a reaches some validators only through others}
       - {alertname: LatticeFrozen, eval_time: 10m}
       - alertname: LatticeFrozen
         eval_time: 20m

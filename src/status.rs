@@ -4,13 +4,10 @@ use crate::{
     remote::{Remote, repeat},
 };
 use lattice_api::client::ClientError;
-use lattice_api::wire::{FROZEN_MS, Margin, Status, ValidatorEntry, word};
+use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{fmt, process::ExitCode, time::Duration};
-
-/// A healthy log finalizes more than one height a second.
-const STALL_MS: u64 = 30_000;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -36,13 +33,12 @@ struct Overview {
     status: Status,
     /// This validator as the final ledger has it. Unknown while the node is catching up.
     standing: Option<ValidatorEntry>,
-    warnings: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overview = args.remote.ask(async |client| {
         if let Some(patience) = args.wait {
-            let voting = async || Ok(is_voting(&client.status().await?).then_some(()));
+            let voting = async || Ok(client.status().await?.is_voting().then_some(()));
             // However the wait ends, the status below says how the node is.
             _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, voting)).await;
         }
@@ -51,47 +47,36 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             true => Some(client.validator(status.validator).await?.entry),
             false => None,
         };
-        Ok(Overview { warnings: warnings(&status, standing.as_ref()), status, standing })
+        Ok(Overview::new(status, standing))
     })?;
     args.output.print(&overview)?;
-    Ok(exit::answer(overview.warnings.is_empty()))
+    Ok(exit::answer(overview.status.warnings.is_empty()))
 }
 
-fn is_frozen(status: &Status) -> bool {
-    status.process.last_turn_ms > FROZEN_MS
+impl Overview {
+    /// Adds what the ledger holds against this validator to the node's own warnings.
+    fn new(mut status: Status, standing: Option<ValidatorEntry>) -> Self {
+        status.warnings.extend(standing.iter().flat_map(flag_warnings).map(String::from));
+        status.warnings.extend(status.margin.filter(|margin| margin.warning).map(near_bound));
+        Self { status, standing }
+    }
 }
 
-fn is_voting(status: &Status) -> bool {
-    status.ready && status.node.voting == 1 && !is_frozen(status)
-}
-
-fn warnings(status: &Status, standing: Option<&ValidatorEntry>) -> Vec<String> {
-    let is = |flag: fn(&ValidatorEntry) -> bool| standing.is_some_and(flag);
+fn flag_warnings(own: &ValidatorEntry) -> impl Iterator<Item = &'static str> + use<> {
     let conditions = [
-        (is_frozen(status), "the node's loop has stopped: check its disk, and restart it"),
-        (!status.ready, "the node is catching up, or cannot reach a quorum"),
+        (own.benched, "this validator is benched: it was slashed or contradicted"),
+        (own.absent, "this validator counts as absent: it missed its seats"),
+        (own.refused_ratio, "a report of this validator had a ratio out of range"),
         (
-            status.final_age_ms.is_some_and(|age_ms| age_ms > STALL_MS),
-            "nothing has become final lately: fewer than a quorum may be up or in reach",
-        ),
-        (is(|own| own.benched), "this validator is benched: it was slashed or contradicted"),
-        (is(|own| own.absent), "this validator counts as absent: it missed its seats"),
-        (is(|own| own.refused_ratio), "a report of this validator had a ratio out of range"),
-        (
-            is(|own| own.double_report),
+            own.double_report,
             "this validator has signed two reports on one block: is its key in use twice?",
         ),
         (
-            is(|own| own.suspected_co_scaler),
+            own.suspected_co_scaler,
             "this validator's speed keeps changing or is implausible: is its CPU throttled?",
         ),
     ];
-    let plain = conditions.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
-    let fault = status.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}"));
-    let plain = fault.into_iter().chain(plain).chain(status.mismatch.clone());
-    let damage = status.damage.as_ref().map(|damage| format!("{damage}; the node is repairing it"));
-    let plain = status.fork.iter().map(ToString::to_string).chain(damage).chain(plain);
-    plain.chain(status.margin.filter(|margin| margin.warning).map(near_bound)).collect()
+    conditions.into_iter().filter_map(|(holds, text)| holds.then_some(text))
 }
 
 fn near_bound(Margin { shard, slot, side, headroom, .. }: Margin) -> String {
@@ -107,11 +92,24 @@ impl fmt::Display for Overview {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Status { validator, name, network, height, lane, rules, .. } = &self.status;
         let Status { verdict_count, open_blocks, open_disputes, .. } = &self.status;
-        let state = if self.status.ready { "ready" } else { "catching up" };
+        let state = match self.status.health() {
+            Health::Ready { .. } => "ready",
+            Health::CatchingUp { .. } => "catching up",
+            Health::Frozen { .. } => "frozen",
+            Health::Forked { .. } => "forked",
+        };
         writeln!(f, "validator  {validator} of {}, {state}", rules.validators)?;
         writeln!(f, "network    {name:?} {network}")?;
         let age = self.status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
         writeln!(f, "final      height {height}{}", age.unwrap_or_default())?;
+        let node = &self.status.node;
+        let (unreached, detoured) =
+            (node.peers_silent.saturating_sub(node.peers_detoured), node.peers_detoured);
+        writeln!(
+            f,
+            "peers      {unreached} known to be out of reach, {detoured} reached through others"
+        )?;
+        writeln!(f, "disk       syncs take {} ms", node.recent_sync_us.div_ceil(1000))?;
         writeln!(
             f,
             "blocks     {verdict_count} decided, {open_blocks} open, {open_disputes} disputed"
@@ -135,7 +133,7 @@ impl fmt::Display for Overview {
                 word(&side)
             )?,
         }
-        self.warnings.iter().try_for_each(|warning| write!(f, "\nwarning: {warning}"))
+        self.status.warnings.iter().try_for_each(|warning| write!(f, "\nwarning: {warning}"))
     }
 }
 
@@ -148,7 +146,8 @@ mod tests {
     fn printed(change: impl FnOnce(&mut Status)) -> String {
         let mut status = Status { ready: true, final_age_ms: Some(400), ..Status::default() };
         change(&mut status);
-        Overview { warnings: warnings(&status, None), status, standing: None }.to_string()
+        status.warnings = status.diagnose();
+        Overview::new(status, None).to_string()
     }
 
     fn with_margin(headroom: f64, warning: bool) -> String {

@@ -154,3 +154,24 @@ fn submit_outlasts_a_restart_and_status_waits_for_a_vote() {
     assert!(printed.contains("slot 2: accept"), "{printed}");
     assert!(printed.contains(r#""voting":1"#), "{printed}");
 }
+
+#[test]
+fn status_says_that_the_network_waits_for_the_history() {
+    let printed = follow_the_manual(
+        &Folder::new(),
+        r#"
+        kill %1 %2 %3 %4
+        wait
+        rm -r bob/data carol/data dave/data
+        lattice node --config dave/node.toml 2> dave/log &
+        (cd bob   && exec lattice node --key bob.key   --api 127.0.0.1:7701 2> log) &
+        (cd carol && exec lattice node --key carol.key --api 127.0.0.1:7702 2> log) &
+        until lattice status --node 127.0.0.1:7703 | grep "holds the history"; do sleep 1; done
+        (cd alice && exec lattice node --key alice.key --api 127.0.0.1:7700 2> log) &
+        lattice status --node 127.0.0.1:7703 --wait 1m || true
+        lattice verify 0/1 --node 127.0.0.1:7703
+        "#,
+    );
+    assert!(printed.contains("warning: this node's data folder is empty or older"), "{printed}");
+    assert!(printed.contains("validator  3 of 4, ready"), "{printed}");
+}

@@ -3,6 +3,7 @@
 use crate::wire::{Status, ValidatorEntry, word};
 use lattice_execution::Fault;
 use lattice_ledger::{AlarmKind, Effects};
+use lattice_node::Wait;
 use lattice_protocol::{Decision, ValidatorId};
 use prometheus::{
     Counter, Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry,
@@ -122,11 +123,14 @@ fn readings(status: &Status, own: &ValidatorEntry) -> Vec<Reading> {
         ("lattice_ready", "1 unless the node is catching up.", whole(status.ready.into())),
         ("lattice_height", "The last final height.", whole(status.height)),
         ("lattice_finality_lag_seconds", "Time since a height became final here, or since the start.", Some(status.final_age_ms.unwrap_or(process.uptime_ms) as f64 / 1e3)),
-        ("lattice_voting", "1 unless the node is sitting out after a start.", whole(node.voting)),
+        ("lattice_voting", "1 while the node votes.", whole(status.is_voting().into())),
+        ("lattice_waiting_for_quorum", "1 while too few validators have answered since the start.", whole(matches!(status.wait, Some(Wait::Quorum { .. })).into())),
+        ("lattice_waiting_for_history", "1 while no peer gives the history that a quorum certified.", whole(matches!(status.wait, Some(Wait::History { .. })).into())),
         ("lattice_view", "The current consensus view.", whole(node.view)),
         ("lattice_terms_abandoned_total", "Terms that ended for a dead or slow leader.", whole(node.terms_abandoned)),
         ("lattice_syncs_total", "Syncs of the journal.", whole(node.syncs)),
         ("lattice_sync_seconds_total", "Time spent in those syncs.", Some(seconds(node.sync_us))),
+        ("lattice_recent_sync_seconds", "What a sync has lately taken.", Some(seconds(node.recent_sync_us))),
         ("lattice_sent_bytes_total", "Bytes sent to validators.", whole(node.bytes_sent)),
         ("lattice_received_bytes_total", "Bytes received from validators.", whole(node.bytes_received)),
         ("lattice_datagrams_dropped_total", "Forged, replayed, foreign or excess datagrams.", whole(node.datagrams_dropped)),

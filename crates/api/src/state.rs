@@ -7,7 +7,7 @@ use crate::{
     metrics::Totals,
     recent::Recent,
     server::{Admission, Leases},
-    wire::{ErrorBody, ErrorCode, FROZEN_MS, Health, ProcessStatus, Status, word},
+    wire::{ErrorBody, ErrorCode, HealthReport, ProcessStatus, Status, word},
 };
 use lattice_execution::LaneStats;
 use lattice_ledger::Effects;
@@ -75,37 +75,37 @@ impl Shared {
         let is_outrun = || self.node.fork().is_some_and(|fork| fork.is_outrun);
         let history = (self.node.is_ready() || is_outrun()).then(|| History::of(&self.node));
         history.ok_or_else(|| {
-            let hint = self.node.refusal().map(|mismatch| format!("; {mismatch}"));
+            let wait = self.node.wait().map(|wait| wait.to_string());
+            let causes = [Some("the node is catching up".into()), wait, self.node.refusal()];
             ErrorCode::CatchingUp
-                .because(format!("the node is catching up{}", hint.unwrap_or_default()))
+                .because(causes.into_iter().flatten().collect::<Vec<_>>().join("; "))
         })
     }
 
-    pub fn health(&self) -> Health {
-        let last_turn_ms = self.node.since_last_turn().as_millis() as u64;
-        let fork = self.node.fork();
-        if last_turn_ms > FROZEN_MS {
-            Health::Frozen { last_turn_ms }
-        } else if let Some(fork) = fork.as_ref().filter(|fork| fork.is_outrun) {
-            Health::Forked { conflict: fork.to_string() }
-        } else if self.node.is_ready() {
-            Health::Ready { conflict: fork.map(|fork| fork.to_string()) }
-        } else {
-            Health::CatchingUp { mismatch: self.node.refusal() }
-        }
+    pub fn health(&self) -> HealthReport {
+        let status = self.status_without_margin();
+        HealthReport { health: status.health(), warnings: status.warnings }
     }
 
     pub fn status(&self) -> Status {
+        let reports = self.recent().reports();
+        let margin = margin(self.rules(), self.node.validator(), reports.iter());
+        Status { margin, ..self.status_without_margin() }
+    }
+
+    /// The margin is the only part that takes any time.
+    fn status_without_margin(&self) -> Status {
         let (history, committee) = (History::of(&self.node), self.node.committee());
         let (header, open) = (history.header(), history.ledger().open_blocks());
-        let (validator, reports) = (self.node.validator(), self.recent().reports());
-        Status {
-            validator,
+        let status = Status {
+            validator: self.node.validator(),
             name: committee.genesis().name.clone(),
             network: *committee.id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             rules: self.rules().clone(),
             ready: self.node.is_ready(),
+            warnings: Vec::new(),
+            wait: self.node.wait(),
             mismatch: self.node.refusal(),
             damage: self.node.archive().damage(),
             fork: self.node.fork(),
@@ -118,8 +118,9 @@ impl Shared {
             node: self.node.stats(),
             lane: self.lane.snapshot(),
             process: self.process(),
-            margin: margin(self.rules(), validator, reports.iter()),
-        }
+            margin: None,
+        };
+        Status { warnings: status.diagnose(), ..status }
     }
 
     fn process(&self) -> ProcessStatus {

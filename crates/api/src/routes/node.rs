@@ -4,7 +4,7 @@ use crate::{
     history::History,
     metrics,
     state::Api,
-    wire::{Health, Status, ValidatorEntry},
+    wire::{Health, HealthReport, Status, ValidatorEntry},
 };
 use axum::{
     Json,
@@ -25,14 +25,14 @@ pub async fn get_status(State(api): State<Api>) -> Json<Status> {
 /// Whether the node is ready
 #[utoipa::path(get, path = "/health", tag = "node",
     responses(
-        (status = 200, description = "`ready`", body = Health),
-        (status = 503, description = "`catching-up`, `frozen` or `forked`", body = Health),
+        (status = 200, description = "`ready`", body = HealthReport),
+        (status = 503, description = "`catching-up`, `frozen` or `forked`", body = HealthReport),
     ),
 )]
-pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<Health>) {
-    let health = api.health();
-    let is_well = matches!(health, Health::Ready { .. });
-    (if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(health))
+pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<HealthReport>) {
+    let report = api.health();
+    let is_well = matches!(report.health, Health::Ready { .. });
+    (if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(report))
 }
 
 /// The genesis file that this node runs on

@@ -5,6 +5,7 @@ mod receipt;
 mod state;
 mod status;
 mod verdict;
+mod warnings;
 
 pub use event::{AlarmRaised, DisputeOpened, Event};
 pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt};
@@ -12,7 +13,7 @@ pub use state::{
     AlarmList, CountedReport, OpenBlock, OpenBlockList, Phase, ReportPage, ValidatorDetail,
     ValidatorEntry, ValidatorList,
 };
-pub use status::{FROZEN_MS, Health, Margin, ProcessStatus, Side, Status};
+pub use status::{Health, HealthReport, Margin, ProcessStatus, Side, Status};
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};
 
 /// A plain enum's name, as in JSON.

@@ -15,6 +15,8 @@ pub struct ValidatorEntry {
     pub ratio_ppm: Option<u32>,
     /// Left out of draws for being slashed or contradicted.
     pub benched: bool,
+    /// The log time at which it leaves the bench. Null if it is not on it, or has no stake left.
+    pub benched_until_us: Option<u64>,
     /// Left out of draws for missing its seats.
     pub absent: bool,
     /// The log holds a report of its whose ratio was out of range.
@@ -107,6 +109,7 @@ impl ValidatorEntry {
             slashes: state.slashes,
             ratio_ppm: ledger.ratio_ppm(validator),
             benched: state.benched.is_some(),
+            benched_until_us: state.benched_until_us(),
             absent: state.absent.is_some(),
             refused_ratio: false,
             double_report: false,

@@ -1,13 +1,10 @@
 //! What a node says about itself.
 
 use lattice_execution::LaneFigures;
-use lattice_node::{Fork, Stats};
+use lattice_node::{Fork, Stats, Wait};
 use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-/// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
-pub const FROZEN_MS: u64 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "kebab-case")]
@@ -27,6 +24,15 @@ pub enum Health {
     Frozen { last_turn_ms: u64 },
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HealthReport {
+    #[serde(flatten)]
+    pub health: Health,
+    /// As in the status. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub validator: ValidatorId,
@@ -39,6 +45,10 @@ pub struct Status {
     pub rules: Rules,
     /// False while the node is catching up.
     pub ready: bool,
+    /// What is wrong with the node and what to do about it, for people. The gravest is first.
+    pub warnings: Vec<String>,
+    /// What keeps the node from voting, if it is more than catching up.
+    pub wait: Option<Wait>,
     /// If a peer with another genesis or protocol version was heard just now, what differs.
     pub mismatch: Option<String>,
     /// What is damaged in the data folder, until the node has repaired it.

@@ -99,3 +99,17 @@ async fn a_node_whose_loop_has_stopped_is_not_healthy() {
     assert_eq!(network.ask("GET", "/health", "").await.0, 503);
     assert_eq!(network.client(1).health().await.unwrap(), Health::Ready { conflict: None });
 }
+
+#[tokio::test]
+async fn a_node_without_a_quorum_says_what_it_waits_for_wherever_it_is_asked() {
+    let network = Network::partly(2).await;
+    let says = async |path, text| network.ask("GET", path, "").await.1.contains(text);
+    let cause = "only 2 of the 3 validators that a quorum needs are up";
+    eventually(async || says("/health", cause).await.then_some(())).await;
+    for path in ["/v1/status", "/v1/verdicts", "/"] {
+        assert!(says(path, cause).await, "{path}");
+    }
+    assert!(says("/v1/status", r#""wait":{"for":"quorum","answered":2,"needed":3}"#).await);
+    assert!(says("/metrics", "\nlattice_waiting_for_quorum 1\n").await);
+    assert!(says("/metrics", "\nlattice_voting 0\n").await);
+}

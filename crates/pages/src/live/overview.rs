@@ -15,8 +15,6 @@ use lattice_protocol::{Decision, Rules};
 use maud::{Markup, html};
 
 const ALARM_ROWS: usize = 10;
-/// Many times the usual gap between heights.
-const STALLED_MS: u64 = 10_000;
 
 pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
@@ -56,9 +54,7 @@ fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
             ("Own ratio", own.ratio_ppm.map_or_else(unknown, ratio)),
             ("Room to a slashing bound", headroom.unwrap_or_else(unknown)),
         ]))
-        @if let Some(age_ms) = status.final_age_ms.filter(|&age_ms| age_ms > STALLED_MS) {
-            p.notice { "Nothing has become final here for " (age_ms / 1000) " s." }
-        }
+        @for warning in &status.warnings { p.notice { (sentence(warning)) } }
         @if let Some(margin) = status.margin.filter(|margin| margin.warning) {
             p.notice {
                 "This validator's estimate for block " (block_link(margin.shard, margin.slot))
@@ -67,6 +63,12 @@ fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
         }
         @for flag in own.flags() { p.notice { "This validator is flagged: " (flag) "." } }
     }
+}
+
+fn sentence(clause: &str) -> String {
+    let mut rest = clause.chars();
+    let first = rest.next().into_iter().flat_map(char::to_uppercase);
+    first.chain(rest).chain(['.']).collect()
 }
 
 fn open_disputes(ledger: &Ledger) -> Markup {

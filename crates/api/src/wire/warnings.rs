@@ -1,0 +1,165 @@
+//! What is wrong with a node, in words that tell its operator what to do.
+
+use super::{Health, Status};
+
+/// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
+const FROZEN_MS: u64 = 10_000;
+/// Many times the usual gap between heights.
+const STALLED_MS: u64 = 10_000;
+/// A height waits for a few syncs, so from here on the disk sets the pace.
+const SLOW_SYNC_US: u64 = 500_000;
+
+impl Status {
+    pub fn is_frozen(&self) -> bool {
+        self.process.last_turn_ms > FROZEN_MS
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.ready && self.node.voting == 1 && !self.is_frozen() && !self.is_outrun()
+    }
+
+    /// Whether a rival history has left this node's behind.
+    pub fn is_outrun(&self) -> bool {
+        self.fork.as_ref().is_some_and(|fork| fork.is_outrun)
+    }
+
+    pub fn health(&self) -> Health {
+        match self.fork.as_ref().map(ToString::to_string) {
+            _ if self.is_frozen() => Health::Frozen { last_turn_ms: self.process.last_turn_ms },
+            Some(conflict) if self.is_outrun() => Health::Forked { conflict },
+            conflict if self.ready => Health::Ready { conflict },
+            _ => Health::CatchingUp { mismatch: self.mismatch.clone() },
+        }
+    }
+
+    /// What [`Self::warnings`] holds, the gravest first.
+    pub fn diagnose(&self) -> Vec<String> {
+        let findings = [
+            self.frozen_loop(),
+            self.fork.as_ref().map(|fork| {
+                format!(
+                    "{fork}; save `lattice status --json` as evidence, and tell the other operators"
+                )
+            }),
+            self.damage.as_ref().map(|damage| {
+                format!("{damage}; the node is repairing it, but its disk may be failing")
+            }),
+            self.standstill(),
+            self.mismatch.clone(),
+            self.slow_disk(),
+            self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
+        ];
+        findings.into_iter().flatten().collect()
+    }
+
+    fn frozen_loop(&self) -> Option<String> {
+        let seconds = self.process.last_turn_ms / 1000;
+        self.is_frozen().then(|| {
+            format!("the node's loop has not turned for {seconds} s: look for a hung disk, and restart the node")
+        })
+    }
+
+    /// The likeliest reason why nothing becomes final here, unless a graver finding gives it.
+    fn standstill(&self) -> Option<String> {
+        if self.is_frozen() || self.is_outrun() {
+            return None;
+        }
+        if let Some(wait) = self.wait {
+            return Some(wait.to_string());
+        }
+        if !self.ready {
+            return Some("the node is catching up, or cannot reach a quorum".into());
+        }
+        let age_ms = self.final_age_ms.unwrap_or(self.node.final_age_us / 1000);
+        (age_ms > STALLED_MS).then(|| {
+            let (seconds, needed) = (age_ms / 1000, self.rules.quorum());
+            format!(
+                "nothing has become final for {seconds} s: check that {needed} validators are up \
+                 and in reach"
+            )
+        })
+    }
+
+    fn slow_disk(&self) -> Option<String> {
+        let seconds = self.node.recent_sync_us as f64 / 1e6;
+        (self.node.recent_sync_us >= SLOW_SYNC_US).then(|| {
+            format!(
+                "the disk is slow: syncs take {seconds:.1} s, and every vote waits for them; move \
+                 the data folder and the signing record to a faster one"
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_node::{Fork, Rival, Wait};
+    use lattice_protocol::{Certificate, Digest};
+
+    fn diagnosis(change: impl FnOnce(&mut Status)) -> String {
+        let mut status = Status { ready: true, final_age_ms: Some(400), ..Status::default() };
+        status.node.recent_sync_us = 20_000;
+        change(&mut status);
+        status.diagnose().join("\n")
+    }
+
+    #[test]
+    fn a_sound_node_has_nothing_to_say() {
+        assert_eq!(diagnosis(|_| {}), "");
+    }
+
+    #[test]
+    fn a_slow_disk_is_named_beside_the_stall_that_it_causes() {
+        let said = diagnosis(|status| {
+            (status.final_age_ms, status.node.recent_sync_us) = (Some(42_000), 1_600_000);
+        });
+        assert!(said.starts_with("nothing has become final for 42 s: check that 600"), "{said}");
+        assert!(said.contains("\nthe disk is slow: syncs take 1.6 s"), "{said}");
+    }
+
+    #[test]
+    fn a_fork_is_always_named_and_unhealthy_once_the_rival_has_won() {
+        for is_outrun in [false, true] {
+            let rival = Rival {
+                is_final: true,
+                view: 9,
+                parent_view: 8,
+                header: Digest::default(),
+                certificate: Certificate { signers: <_>::default(), signature: <_>::default() },
+                headers: Vec::new(),
+            };
+            let fork = Some(Fork { ours: None, rival, is_outrun });
+            let mut status = Status { ready: true, fork, ..Status::default() };
+            status.node.voting = 1;
+            assert!(status.diagnose()[0].starts_with("the log has forked"));
+            assert_eq!(matches!(status.health(), Health::Forked { .. }), is_outrun);
+            assert_eq!(status.is_voting(), !is_outrun);
+        }
+    }
+
+    #[test]
+    fn damage_is_named_while_the_node_stays_healthy() {
+        let damage = Some("verdict 7 does not match its hash".into());
+        let status = Status { ready: true, damage, ..Status::default() };
+        assert!(status.diagnose()[0].starts_with("verdict 7 does not match its hash; the node is"));
+        assert_eq!(status.health(), Health::Ready { conflict: None });
+    }
+
+    #[test]
+    fn a_known_cause_replaces_the_guess() {
+        for ready in [false, true] {
+            let said = diagnosis(|status| {
+                (status.ready, status.final_age_ms) = (ready, Some(60_000));
+                status.wait = Some(Wait::History { view: 7, is_folder_old: false });
+            });
+            assert!(said.starts_with("the network waits for a node that holds the history"));
+            assert_eq!(said.lines().count(), 1, "{said}");
+        }
+        let said = diagnosis(|status| {
+            (status.final_age_ms, status.process.last_turn_ms) = (Some(60_000), 59_000);
+        });
+        assert!(said.starts_with("the node's loop has not turned for 59 s"), "{said}");
+        assert_eq!(said.lines().count(), 1, "{said}");
+    }
+}
