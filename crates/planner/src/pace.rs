@@ -1,6 +1,6 @@
 //! How often a leader proposes, and how much. Only the leader keeps to either.
 
-use crate::Settings;
+use crate::{Pool, Settings};
 use lattice_ledger::{Ledger, MAX_ENTRIES};
 use std::time::Duration;
 
@@ -14,6 +14,16 @@ impl Settings {
             }
             _ => self.usual_pace_us,
         })
+    }
+
+    /// The pace for a leader that holds `pool`. A height that opens or decides a dispute is not
+    /// kept waiting: there are two for each, which costs little until disputes come in storms.
+    pub fn pace_with(&self, pool: &Pool, ledger: &Ledger) -> Duration {
+        let is_calm = ledger.disputes().nth(self.hasty_disputes_max).is_none();
+        match is_calm && pool.moves_a_dispute(ledger, self) {
+            true => Duration::from_micros(self.hasty_pace_us),
+            false => self.pace(ledger),
+        }
     }
 
     /// How many entries to take after a height that had this limit and took `step_us`. A batch that

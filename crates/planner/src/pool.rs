@@ -2,7 +2,7 @@
 
 use crate::{Settings, demand::reports_lacking};
 use lattice_ledger::{Ledger, MAX_ENTRIES, ROUTINE_BLOCKS_MAX, Standing};
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{Entry, Finding, ValidatorId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A validator has a few entries of its own waiting, but may pass on many of its clients'.
@@ -71,6 +71,12 @@ fn fits_its_shard(entry: &Entry, blocks: &mut BTreeMap<u16, usize>) -> bool {
     *count <= ROUTINE_BLOCKS_MAX
 }
 
+/// How many more reports each dispute needs, by its number, if it needs any.
+fn lacking_by_dispute(ledger: &Ledger, settings: &Settings) -> BTreeMap<u64, usize> {
+    let lacking = |open| Some(reports_lacking(settings, ledger.rules(), open)).filter(|&n| n > 0);
+    ledger.disputes().filter_map(|(open, dispute)| Some((dispute.number, lacking(open)?))).collect()
+}
+
 struct Candidate<'a> {
     need: Need,
     peer: ValidatorId,
@@ -91,6 +97,22 @@ impl Pool {
 
     pub fn clear(&mut self) {
         *self = Self::default();
+    }
+
+    /// Whether the next batch would open a dispute, or bring one enough reports to decide it.
+    pub(crate) fn moves_a_dispute(&self, ledger: &Ledger, settings: &Settings) -> bool {
+        let mut lacking = lacking_by_dispute(ledger, settings);
+        self.queues.values().flatten().any(|entry| match (entry, need(entry, ledger)) {
+            // Outside a dispute, only an objection is admissible without being `valid`.
+            (Entry::Report(report), Need::Routine) => {
+                report.message.reading.finding != Finding::Valid
+            }
+            (_, Need::Dispute(number)) => lacking.get_mut(&number).is_some_and(|lacking| {
+                *lacking -= 1;
+                *lacking == 0
+            }),
+            _ => false,
+        })
     }
 
     /// Takes up to `limit` entries that `ledger` wants and that `are_signed`. It drops the unwanted:
@@ -133,11 +155,7 @@ impl Pool {
     ) -> BTreeMap<ValidatorId, Vec<Entry>> {
         let mut candidates = self.candidates(ledger);
         // Enough reports decide a dispute, unless some lie. Then the next batch takes all the rest.
-        let lacking =
-            |open| Some(reports_lacking(settings, ledger.rules(), open)).filter(|&n| n > 0);
-        let mut lacking: BTreeMap<u64, usize> = (ledger.disputes())
-            .filter_map(|(open, dispute)| Some((dispute.number, lacking(open)?)))
-            .collect();
+        let mut lacking = lacking_by_dispute(ledger, settings);
         for Candidate { need, .. } in &mut candidates {
             let Need::Dispute(number) = need else { continue };
             match lacking.get_mut(number) {

@@ -63,6 +63,10 @@ pub struct Settings {
     pub brisk_pace_us: u64,
     /// An older dispute waits for lanes, and gets the usual pace.
     pub brisk_for_us: u64,
+    /// The pace for a height that opens or decides a dispute.
+    pub hasty_pace_us: u64,
+    /// With more disputes open, no height is hastened.
+    pub hasty_disputes_max: usize,
     /// Batches shrink when a height takes longer. It is well inside the timeout for a notarization.
     pub slowest_height_us: u64,
     /// They shrink no further: two seconds of routine entries on 40 shards.
@@ -92,6 +96,8 @@ impl Default for Settings {
             usual_pace_us: 650_000,
             brisk_pace_us: 500_000,
             brisk_for_us: 4_000_000,
+            hasty_pace_us: 150_000,
+            hasty_disputes_max: 3,
             slowest_height_us: 1_500_000,
             least_entry_limit: 600,
             calm_batch_entries: 500,

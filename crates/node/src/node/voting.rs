@@ -11,8 +11,11 @@ use crate::{
 use lattice_ordering::Batch;
 use lattice_planner::Selection;
 use lattice_protocol::{Digest, ValidatorId};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
+
+/// A leader looks this often for entries that should not wait for its usual pace.
+const POOL_WATCHED_EVERY: Duration = Duration::from_millis(25);
 
 /// Whether this node can work out the ledger after a certified batch.
 enum Reach {
@@ -49,11 +52,11 @@ impl Node {
 
     fn propose_if_due(&mut self, parent: &State, now: Instant) {
         let Some(view) = self.overlay.view_to_propose(now) else { return };
-        let due = parent.drift.seen + parent.planner.settings.pace(&parent.ledger);
+        let due = parent.drift.seen + parent.planner.settings.pace_with(&self.pool, &parent.ledger);
         if parent.ends_term_before(view) {
             self.overlay.resign(now);
         } else if now < due {
-            self.propose_at = Some(due);
+            self.propose_at = Some(due.min(now + POOL_WATCHED_EVERY));
         } else {
             let batch = self.build(view, parent, now);
             self.overlay.propose(batch, now);

@@ -71,3 +71,25 @@ fn copies_and_versions_of_one_report_push_no_honest_one_out() {
         assert!(net.open(block).dispute().unwrap().decided_us.is_some());
     }
 }
+
+#[test]
+fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
+    let (mut net, settings) = (Net::new(45, 1, 3), Settings::default());
+    let is_hastened = |net: &Net, entries: &[Entry]| {
+        let mut pool = Pool::default();
+        entries.iter().for_each(|entry| pool.add(entry.validator().unwrap(), vec![*entry]));
+        settings.pace_with(&pool, &net.ledger) < settings.pace(&net.ledger)
+    };
+    let (block, _) = net.backed();
+    let (checker, others) = (net.checkers(block)[0], net.unreported(block));
+    let stranger = *others.iter().find(|v| !net.checkers(block).contains(v)).unwrap();
+    assert!(!is_hastened(&net, &[report(checker, block, valid(300))]));
+    assert!(!is_hastened(&net, &[report(stranger, block, timeout())]));
+    assert!(is_hastened(&net, &[report(checker, block, timeout())]));
+
+    net.log_one(report(checker, block, timeout()));
+    let reports: Vec<_> =
+        net.unreported(block).into_iter().map(|by| report(by, block, timeout())).collect();
+    // With the opener's, a quorum of 30 and a spare.
+    assert!(!is_hastened(&net, &reports[..29]) && is_hastened(&net, &reports[..30]));
+}
