@@ -42,3 +42,7 @@ version over another runtime.
   one else learns the signature before the backers have signed.
 - **Reports name the block's digest.** Lanes work from batches that are not final yet. Without the digest, a
   producer could sign two blocks for a slot and have an honest report on one counted for the other.
+
+## Replaced
+
+The engine was removed in `9149ad6`; [locks.md](locks.md) says why. The seed and the reports' digest stand as above.

@@ -4,6 +4,7 @@ mod evidence;
 mod help;
 mod judge;
 mod released;
+mod reset;
 mod setup;
 mod walkthrough;
 

@@ -17,7 +17,7 @@ fn keys() -> Folder {
     folder
 }
 
-fn network() -> Folder {
+pub fn network() -> Folder {
     let folder = keys();
     folder.run(GENESIS, 0);
     folder

@@ -1,0 +1,51 @@
+# Leaders by lot, and timeouts that follow measurements
+
+## Problem
+
+On `8a24b84` the order of leaders was a public shuffle. Fifteen dead leaders in a row stopped the log for 64 s and
+twenty for 124 s: more than 1.5 s each, because the collectors of nullify votes were the next leaders, who were dead too.
+A third of 900 can hold 300 places in a row. Timeouts were fixed, so 1.6 s syncs or 1.2 s of one-way delay stopped the log.
+
+## Who leads
+
+| Option | 300 bad places in a row | Why not |
+|---|---|---|
+| Spread the collectors, keep the order | 300 × 1.5 s = 450 s | Misses P5 from 40 in a row |
+| Skip leaders that did not sign the last certificate | 300 × a round trip and a pairing: about 75 s at 150 ms | A silent liar signs, and still costs 1.5 s |
+| Seed the order from the last beacon | Unforeseeable | The leader picks which of its beacons is last, or withholds one: a bad leader follows a bad one with chance 0.55, not 0.33. Nodes that lag do not know the leader |
+| A threshold beacon | Ideal | Needs a distributed key generation, and the keys are fixed |
+| Each validator draws a ticket by its own VRF, and the lowest shown wins (chosen) | Cannot be arranged; the dead never win | Nodes can disagree on the leader |
+
+The figures are arithmetic; only the last was built. Disagreement is harmless only because safety rests on
+[locks](locks.md), and it can be caused only by whoever holds the best ticket, who could waste the term anyway.
+
+Twelve candidates would each broadcast. They wait 50 ms for each place of their expected rank, so most hear a better ticket
+and stay quiet. Since dead validators cost no timeouts any more, the reason for long terms in
+[pace-and-terms.md](pace-and-terms.md) is gone, and terms went from 8 views to 4: with a third of censors, a block's 50 s
+held 9 terms, and at most one honest one with chance 10⁻³.
+
+What it gives up: in a network of four, the old order let one censor lead at most one term in a row. Now seven in a row have
+chance 4⁻⁷.
+
+## When to give up
+
+Doubling after each failed term is the textbook answer, and is wrong here: five silent leaders in a row (one term in 240 with a
+third of liars) would cost 46 s.
+
+**First try (`9149ad6`).** Add 100 ms for a silent term and 750 ms if the leader's proposal was seen, since that shows a
+leader who is alive but late. It passed the slow disks (verdicts in 17 to 29 s). The fault simulation then killed each leader as soon
+as any node named it, which is just after its first proposal. Every node took it for late: the terms took 4.3, 5.4, 6.5, 7.7,
+8.8, 10 and 11 s, and eight dead leaders stopped the log for 55 s. That was worse than the code it replaced. The wrong guess was
+that a proposal is evidence of life. It is evidence only of life a moment ago.
+
+**Kept (`c19eab8`).**
+
+- A leader that is still collecting says so every 450 ms, and 1.5 s of silence ends the term at any stage.
+- A liar can say so too, so a term has one limit in all, 4.5 s. Before, a slow censor could use 9 s of log time and a last timeout.
+- Growth that a leader can trigger must be small. The large terms of the allowance are therefore a node's own measurements: its
+  syncs, and its median round trip over peers. If a quorum needs slow nodes, their patience is enough, since a nullification needs
+  their votes too.
+
+By the unit test's arithmetic, twenty dead leaders in a row take under 40 s and eight stalling liars under 51 s. Nine outlast a
+minute. A run of nine starts at one term in 3⁹ ≈ 20,000 if a full third stalls whenever it leads. No protocol with one leader at a
+time removes that tail; it can only be made thinner.

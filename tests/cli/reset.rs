@@ -1,0 +1,67 @@
+//! Where the signing record goes, and the one command that deletes it.
+
+use crate::{Folder, LATTICE, setup::network};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::{Child, Command, Stdio},
+};
+
+const NODE: &str = "node --listen 127.0.0.1:0 --api 127.0.0.1:0";
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+/// Returns once the node has opened its files.
+fn start(folder: &Folder, arguments: &str) -> Running {
+    let mut command = Command::new(LATTICE);
+    command.args(NODE.split(' ').chain(arguments.split(' '))).current_dir(&folder.0);
+    let mut node = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut log = BufReader::new(node.0.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("started")));
+    node
+}
+
+fn records(folder: &Folder, within: &str) -> Vec<String> {
+    let names = fs::read_dir(folder.path(within)).unwrap().map(|file| file.unwrap().file_name());
+    names.map(|name| name.into_string().unwrap()).filter(|name| name.ends_with(".signed")).collect()
+}
+
+#[test]
+fn the_record_lies_beside_the_key_and_keeps_a_second_node_from_signing() {
+    let folder = network();
+    let _node = start(&folder, "--key v0.key");
+    assert!(matches!(&records(&folder, ".")[..], [name] if name.starts_with("v0.key.")));
+    folder.says(&format!("{NODE} --key v0.key --data other"), 3, "signing with this key");
+}
+
+#[test]
+fn the_record_is_never_inside_the_data_folder() {
+    let folder = network();
+    fs::create_dir(folder.path("data")).unwrap();
+    fs::rename(folder.path("v0.key"), folder.path("data/v0.key")).unwrap();
+    drop(start(&folder, "--key data/v0.key"));
+    assert!(records(&folder, "data").is_empty());
+    assert!(matches!(&records(&folder, ".")[..], [name] if name.starts_with("data.")));
+    let inside = format!("{NODE} --key data/v0.key --signing-record data/record");
+    folder.says(&inside, 3, "must be outside the data folder");
+}
+
+#[test]
+fn a_reset_needs_a_stopped_node_and_a_confirmation() {
+    let folder = network();
+    let node = start(&folder, "--key v0.key");
+    folder.says("reset --key v0.key --forget-history", 2, "in use by another process");
+    drop(node);
+    folder.says("reset --key v0.key", 2, "confirm with --forget-history");
+    assert_eq!(records(&folder, ".").len(), 1);
+    folder.says("reset --key v0.key --forget-history", 0, "has forgotten the history");
+    assert!(records(&folder, ".").is_empty() && !folder.path("data/journal-1").exists());
+    start(&folder, "--key v0.key");
+}
