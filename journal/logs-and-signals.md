@@ -19,7 +19,8 @@ It is written here, on the standard library's channel, because most of it is pol
 writer says how many once the reader has caught up, and three threads need a flush that gives up. The newest lines are dropped and
 not the oldest, since the first lines of an incident usually name its cause.
 
-The last message of a fatal error or a panic still goes straight to standard error, so a timer ends the process if that blocks.
+The last message of a fatal error or a panic still goes straight to standard error, so the signals' thread ends the process if that
+blocks. The first version made a new thread for this, and exited at once if it could not: a panic for lack of threads then left no message.
 
 ## Signals
 
@@ -36,10 +37,14 @@ as a habit. So it is ignored, with a line in the log.
 
 ## Health
 
-The loop notes the time on each 100 ms tick, and `/health` is 503 once that is 10 s old. The age of the last final height would have
+The loop notes the time after each turn, and `/health` is 503 once that is 10 s old. The age of the last final height would have
 needed no new figure, but it grows on every node when a quorum is down, and a load balancer would then drop nodes that still
 serve verdicts rightly.
 
+The first version noted the time on the loop's 100 ms tick. With syncs of 1.6 s on all four nodes, ticks came up to 17.5 s apart while
+verdicts still came, so a working node was called frozen. Turns were at most 3.3 s apart in three runs of 80 s.
+
 ## Result
 
-With both logs stuck on two nodes of four, a block took 2.2 s against 2.0 s before they stuck, and SIGTERM gave status 0.
+With both logs stuck on two nodes of four, a block took 2.2 s against 2.0 s before they stuck, and SIGTERM gave status 0. With a sync
+that never returns, `/health` said `frozen`, and SIGTERM gave status 0 after 3.0 s.

@@ -4,11 +4,14 @@ use crate::{logs, runtime};
 use std::{io, process, thread, time::Duration};
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::oneshot,
+    sync::{SetOnce, oneshot},
 };
 
 /// For the node's loop to finish its turn, or for a last message to get out.
 const GRACE: Duration = Duration::from_secs(3);
+
+/// The exit status, once the process has failed.
+static FAILURE: SetOnce<u8> = SetOnce::const_new();
 
 /// Gives the name of the first signal to stop. If the process is still there after [`GRACE`], this
 /// ends it, which is safe because a node is always ready for a crash.
@@ -19,42 +22,35 @@ pub fn watch_signals() -> io::Result<oneshot::Receiver<&'static str>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut hangup = signal(SignalKind::hangup())?;
     let (stop, stopped) = oneshot::channel();
-    let first_to_stop = async move {
-        loop {
+    let await_end = async move {
+        let signal = loop {
             tokio::select! {
-                _ = terminate.recv() => return "SIGTERM",
-                _ = interrupt.recv() => return "SIGINT",
+                _ = terminate.recv() => break "SIGTERM",
+                _ = interrupt.recv() => break "SIGINT",
+                _ = FAILURE.wait() => return,
                 // Log rotation and closed terminals send it, and neither should cost a vote.
                 _ = hangup.recv() => {
                     tracing::warn!("ignored SIGHUP: restart to read new settings, or stop with SIGTERM");
                 }
             }
-        }
+        };
+        _ = stop.send(signal);
     };
     thread::Builder::new().name("signals".into()).spawn(move || {
-        let signal = runtime.block_on(first_to_stop);
-        // No one listens once the node has failed, and then the failure's status stands.
-        if stop.send(signal).is_ok() {
-            thread::sleep(GRACE);
-            tracing::warn!(signal, "stopped without waiting for the node's loop");
-            logs::flush();
-            process::exit(0);
-        }
+        runtime.block_on(await_end);
+        thread::sleep(GRACE);
+        tracing::warn!("stopped without waiting for the node's loop");
+        logs::flush();
+        process::exit(FAILURE.get().copied().unwrap_or(0).into());
     })?;
     Ok(stopped)
 }
 
-/// Ends the process with `status` in a few seconds. Call it before writing a last message straight
-/// to standard error, which may never take it.
+/// Ends a process that has called [`crate::run`] with `status`, in a few seconds. Call it before
+/// writing a last message straight to standard error, which may never take it. It makes no thread,
+/// since the failure may be that there are none left.
 pub fn exit_soon(status: u8) {
-    let exit = move || process::exit(status.into());
-    let timer = thread::Builder::new().spawn(move || {
-        thread::sleep(GRACE);
-        exit()
-    });
-    if timer.is_err() {
-        exit();
-    }
+    _ = FAILURE.set(status);
 }
 
 /// Tokio and `std` would otherwise carry on without the task or thread that panicked.

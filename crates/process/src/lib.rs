@@ -39,7 +39,7 @@ pub fn run(
         tracing::info!(validator, %network, %api, "started");
         let signal = tokio::select! {
             error = node.run() => return Err(anyhow::Error::from(error).context("the node stopped")),
-            signal = &mut stop => signal?,
+            Ok(signal) = &mut stop => signal,
         };
         tracing::info!(signal, "stopped");
         Ok(())

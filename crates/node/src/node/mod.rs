@@ -179,6 +179,7 @@ impl Node {
                            Some(submission) = self.submissions.recv() => self.on_submission(submission),
                        }
             self.follow_through()?;
+            self.handle.note_turn(Instant::now());
             let wake_at = self.propose_at.map_or(next_tick, |at| at.min(next_tick));
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
@@ -213,7 +214,6 @@ impl Node {
     }
 
     fn tick(&mut self, now: Instant) {
-        self.handle.note_turn(now);
         self.network.tick(now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.overlay.set_delays(Delays { sync, round_trip });
