@@ -168,3 +168,15 @@ fn a_genesis_made_in_a_simulations_folder_is_kept() {
     folder.says(sim, 2, "genesis.json that no run wrote");
     folder.run(CHECK, 0);
 }
+
+#[test]
+fn a_genesis_takes_a_machines_probe_as_its_reference_or_says_how_to() {
+    let folder = keys();
+    assert!(folder.run(&format!("{GENESIS} --out free.json"), 0).contains("`lattice probe`"));
+    assert!(!folder.read("free.json").contains("reference"));
+    let probe_ns = &folder.json("probe", 0)["probe_ns"];
+    folder.run(&format!("{GENESIS} --reference-probe-ns {probe_ns}"), 0);
+    assert!(folder.read("genesis.json").contains(&format!("\"reference_probe_ns\": {probe_ns}")));
+    folder.run(CHECK, 0);
+    folder.says(&format!("{GENESIS} --reference-probe-ns 600"), 2, "10000..=100000000");
+}

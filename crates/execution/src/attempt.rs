@@ -18,7 +18,7 @@ pub(crate) enum Failure {
     Ratio,
     #[error("the machine's speed changed while it ran")]
     SpeedChanged,
-    #[error("its chunks ran too unevenly to time")]
+    #[error("it ran too unevenly to time")]
     Noise,
     #[error(transparent)]
     Local(#[from] LocalError),
@@ -135,12 +135,16 @@ impl<R> Attempt<R> {
         if run.is_uneven(context.rules, ratio) {
             return Err(Failure::Noise);
         }
+        if tools.gauge.is_unsteady() {
+            return Err(Failure::Fault(Fault::Unsteady));
+        }
         match self.check.next(context, run.sample, probed, ratio) {
             Step::Sign { finding, time_us } => {
                 let (ratio_ppm, probe_ns) = (ratio.ppm, tools.gauge.probe_ns());
                 return Ok(Progress::Done(Reading { finding, time_us, ratio_ppm, probe_ns }));
             }
             Step::Withhold(fault) => return Err(Failure::Fault(fault)),
+            Step::StartAgain => return Err(Failure::Noise),
             Step::AwaitAnchor => return Ok(Progress::Waiting),
             Step::RunAgain => {
                 self.check.note_run(run.sample);

@@ -18,8 +18,13 @@ const RUNS_MAX: usize = 3;
 const FAILURES_MAX: usize = 2;
 
 pub(crate) enum Step {
-    Sign { finding: Finding, time_us: u64 },
+    Sign {
+        finding: Finding,
+        time_us: u64,
+    },
     RunAgain,
+    /// Throw all these measurements away.
+    StartAgain,
     Run(Anchor),
     AwaitAnchor,
     Withhold(Fault),
@@ -105,6 +110,7 @@ impl Check {
                 Step::Withhold(Fault::Unrepeatable)
             }
             None if wants_anchor && context.awaits_anchor(&claim) => Step::AwaitAnchor,
+            None if context.may_start_again && context.is_grossly_off(&claim) => Step::StartAgain,
             None => sign,
         }
     }

@@ -8,6 +8,8 @@ use lattice_rules::Log2;
 
 /// An estimate this far from what was expected is in doubt.
 const FAR: Log2 = Log2::of_fraction(13, 10);
+/// One this far is in danger.
+const GROSS: Log2 = Log2::of_fraction(3, 2);
 /// Two measurements this near confirm each other.
 const NEAR: Log2 = Log2::of_fraction(6, 5);
 /// So many objections spare a sound machine the check of its `invalid`. To catch it out, as many
@@ -41,6 +43,8 @@ pub(crate) struct Context<'a> {
     pub anchors: &'a Anchors,
     pub now_us: u64,
     pub record: Record,
+    /// Measurements on this machine can agree by chance, and the lane has an attempt to spare.
+    pub may_start_again: bool,
 }
 
 pub(crate) fn has_near_pair(mut values: Vec<Log2>) -> bool {
@@ -133,6 +137,18 @@ impl Context<'_> {
         }
     }
 
+    /// Whether a short block's approval is dangerously far from all that could be expected.
+    pub fn is_grossly_off(&self, claim: &Claim) -> bool {
+        let estimate_us = claim.estimate_us;
+        let approved_us =
+            self.duty.peers.terciles_us.map(|[low, high]| estimate_us.clamp(low, high));
+        let expected_us = self.predicted_us(self.duty.block.units).or(approved_us);
+        claim.finding == Finding::Valid
+            && estimate_us <= self.rules.refuting_us()
+            && expected_us
+                .is_some_and(|expected_us| self.distance(estimate_us, expected_us) > GROSS)
+    }
+
     /// A long block is run again only if it ought to be short, or its lying backers could double
     /// the cost of every dispute.
     pub fn wants_another_run(&self, claim: &Claim, runs: &[Sample]) -> bool {
@@ -164,9 +180,13 @@ impl Context<'_> {
         Some((unit_length + Log2::of(units) + self.duty.calibration.reference).scale(1))
     }
 
-    /// Below the floor all times count the same.
     fn is_far(&self, estimate_us: u64, expected_us: u64) -> bool {
+        self.distance(estimate_us, expected_us) > FAR
+    }
+
+    /// Below the floor all times count the same.
+    fn distance(&self, estimate_us: u64, expected_us: u64) -> Log2 {
         let log = |us: u64| Log2::of(us.max(self.rules.floor_us));
-        log(estimate_us).distance(log(expected_us)) > FAR
+        log(estimate_us).distance(log(expected_us))
     }
 }

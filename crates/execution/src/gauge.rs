@@ -1,12 +1,23 @@
 //! Follows the machine's speed on the probe, and notices when the hardware changes.
 
 use crate::{CpuShare, Executor, Meter, Stopwatch};
+use lattice_rules::Log2;
 
 /// Lane time after which a running block is probed again, so that a passing throttle shows.
 const PROBE_INTERVAL_US: u64 = 1_000_000;
+/// A probe this far from the last ones means other hardware: the first on a quiet machine, and up
+/// to the second on one whose probes scatter. It would never finish a block otherwise.
+const STEP: (Log2, Log2) = (Log2::of_fraction(5, 4), Log2::of(2));
+/// Between those, the step is this many times the usual gap between probes.
+const USUAL_GAPS: i32 = 3;
+/// The usual gaps from which a machine is noisy, and too noisy for any check to make it safe.
+const NOISY: Log2 = Log2::of_fraction(108, 100);
+const UNSTEADY: Log2 = Log2::of_fraction(130, 100);
 
 pub(crate) struct Gauge {
     probe_ns: u32,
+    /// A running mean of each reading's distance from `probe_ns`.
+    usual_gap: Log2,
     /// Counts hardware changes. A run that spans one cannot be compared with any probe.
     epoch: u64,
     /// Lane time since the last probe, or `None` if the lane has been idle since.
@@ -25,7 +36,7 @@ pub fn probe_ns(executor: impl Executor) -> u32 {
 
 impl Gauge {
     pub fn new(meter: &mut impl Meter) -> Self {
-        Self { probe_ns: median_probe(meter), epoch: 0, unprobed_us: None }
+        Self { probe_ns: median_probe(meter), usual_gap: Log2(0), epoch: 0, unprobed_us: None }
     }
 
     /// The mean of the latest reading and the value before it.
@@ -35,6 +46,14 @@ impl Gauge {
 
     pub fn epoch(&self) -> u64 {
         self.epoch
+    }
+
+    pub fn is_noisy(&self) -> bool {
+        self.usual_gap > NOISY
+    }
+
+    pub fn is_unsteady(&self) -> bool {
+        self.usual_gap > UNSTEADY
     }
 
     pub fn note_work(&mut self, time_us: u64) {
@@ -54,17 +73,27 @@ impl Gauge {
     /// One odd reading is taken for noise unless the median of five more bears it out.
     pub fn probe(&mut self, meter: &mut impl Meter) {
         self.unprobed_us = Some(0);
-        let reading_ns = Some(meter.probe()).filter(|&ns| self.agrees_with(ns));
+        let first_ns = meter.probe();
+        let gap = self.gap(first_ns).within(self.step());
+        let reading_ns = Some(first_ns).filter(|&ns| self.agrees_with(ns));
         let reading_ns = reading_ns.unwrap_or_else(|| median_probe(meter));
         if self.agrees_with(reading_ns) {
             self.probe_ns = self.probe_ns.midpoint(reading_ns);
         } else {
             (self.probe_ns, self.epoch) = (reading_ns, self.epoch + 1);
         }
+        self.usual_gap = self.usual_gap + (gap - self.usual_gap) / 8;
+    }
+
+    fn gap(&self, reading_ns: u32) -> Log2 {
+        Log2::of(reading_ns.into()).distance(Log2::of(self.probe_ns.into()))
+    }
+
+    fn step(&self) -> Log2 {
+        Log2(USUAL_GAPS * self.usual_gap.0).clamp(STEP.0, STEP.1)
     }
 
     fn agrees_with(&self, reading_ns: u32) -> bool {
-        let (less, more) = (reading_ns.min(self.probe_ns), reading_ns.max(self.probe_ns));
-        more - less <= less / 4
+        self.gap(reading_ns) <= self.step()
     }
 }

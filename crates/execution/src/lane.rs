@@ -125,10 +125,12 @@ impl<M: Meter> Lane<M> {
     /// Runs a slice of the job, and says how long that took.
     fn measure(&mut self, index: usize) -> (u64, Result<Progress, Failure>) {
         let Self { meter, gauge, rules, jobs, anchors, figures, .. } = self;
-        let Job { duty, attempt, .. } = &mut jobs[index];
+        let Job { duty, attempt, failures, .. } = &mut jobs[index];
         gauge.probe_if_stale(meter);
         let attempt = attempt.get_or_insert_with(|| Attempt::new(gauge));
-        let context = Context { rules, duty, anchors, now_us: self.now_us, record: self.record };
+        let (now_us, record) = (self.now_us, self.record);
+        let may_start_again = gauge.is_noisy() && *failures + 1 < ATTEMPTS;
+        let context = Context { rules, duty, anchors, now_us, record, may_start_again };
         let mut tools = Instruments { meter, gauge, used_us: 0 };
         let was_checking = attempt.check.has_begun();
         let progress = attempt.advance(&mut tools, &context);
@@ -207,7 +209,9 @@ impl<M: Meter> Lane<M> {
         tracing::warn!(shard, slot, cause = %failure, "not reporting on a block");
         self.figures.withheld += 1;
         match *failure {
-            Failure::Fault(Fault::Executor) => self.figures.fault = Some(Fault::Executor),
+            Failure::Fault(fault @ (Fault::Executor | Fault::Unsteady)) => {
+                self.figures.fault = Some(fault)
+            }
             Failure::Fault(fault) => {
                 (self.figures.fault, self.record) = (Some(fault), Record::Unsound)
             }

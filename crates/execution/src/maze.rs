@@ -5,8 +5,8 @@ use crate::{Executor, LocalError};
 use lattice_protocol::{Block, Digest, HexBytes};
 use std::{hint::black_box, sync::LazyLock};
 
-/// 4 MiB: more than a core's own cache, so that neighbours on the host compete for it.
-const CELLS: usize = 1 << 20;
+/// 64 MiB: more than the caches hold, so that nearly every read goes to memory.
+const CELLS: usize = 1 << 24;
 /// Units in a row that cost the same.
 const PHASE_UNITS: u64 = 16;
 

@@ -49,13 +49,23 @@ pub enum Fault {
     Contradicted,
     #[error("this machine's ratio is outside 0.1 to 10")]
     Ratio,
+    #[error(
+        "this machine's speed swings too widely to time a block: give the lane a core of its own"
+    )]
+    Unsteady,
     #[error("the executor kept returning errors: the log has them")]
     Executor,
 }
 
 impl Fault {
-    pub const ALL: [Self; 5] =
-        [Self::Unreproduced, Self::Unrepeatable, Self::Contradicted, Self::Ratio, Self::Executor];
+    pub const ALL: [Self; 6] = [
+        Self::Unreproduced,
+        Self::Unrepeatable,
+        Self::Contradicted,
+        Self::Ratio,
+        Self::Unsteady,
+        Self::Executor,
+    ];
 }
 
 /// The figures as of the lane's latest turn.

@@ -1,7 +1,7 @@
 //! Recently accepted blocks, which a lane runs to test its own machine (K1).
 
-use lattice_ledger::{Effects, OpenBlock};
-use lattice_protocol::{Block, Finding, Rules};
+use lattice_ledger::{Effects, Ledger, OpenBlock};
+use lattice_protocol::{Block, Evidence, Finding};
 use lattice_rules::Log2;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -24,10 +24,15 @@ pub struct Anchor {
 
 impl Anchor {
     /// `None` for a block that is too long to be worth running.
-    fn of(rules: &Rules, accepted: &OpenBlock) -> Option<Self> {
-        let reference = accepted.reference_probe?;
+    fn of(ledger: &Ledger, accepted: &OpenBlock) -> Option<Self> {
+        let (rules, reference) = (ledger.rules(), accepted.reference_probe?);
+        // Not the ratio in the report: that may come from anchors, whose errors would then compound.
+        let estimate = |report: &Evidence| {
+            let calibration = ledger.calibration_for(accepted, report.validator)?;
+            Some(Log2::of(report.time_us) - calibration.ratio(Log2::of(report.probe_ns.into())))
+        };
         let approvals = accepted.evidence.iter().filter(|report| report.finding == Finding::Valid);
-        let estimates: Vec<Log2> = approvals.map(|report| Log2::of(report.estimate_us)).collect();
+        let estimates: Vec<Log2> = approvals.filter_map(estimate).collect();
         let median = Log2::median(estimates.clone())?;
         let agreeing = estimates.iter().filter(|each| each.distance(median) <= AGREEMENT).count();
         let is_timed = 4 * agreeing >= 3 * estimates.len() && median >= Log2::of(rules.floor_us);
@@ -44,8 +49,8 @@ pub struct Anchors {
     by_shard: BTreeMap<u16, Arc<Vec<Anchor>>>,
 }
 
-pub(crate) fn follow(anchors: &mut Arc<Anchors>, rules: &Rules, effects: &Effects) {
-    for anchor in effects.accepted.iter().filter_map(|accepted| Anchor::of(rules, accepted)) {
+pub(crate) fn follow(anchors: &mut Arc<Anchors>, ledger: &Ledger, effects: &Effects) {
+    for anchor in effects.accepted.iter().filter_map(|accepted| Anchor::of(ledger, accepted)) {
         Arc::make_mut(anchors).add(anchor);
     }
 }

@@ -46,7 +46,7 @@ impl Planner {
     /// Plans anew for `ledger`, whose last height had these `effects`.
     pub fn follow(&mut self, ledger: &Ledger, effects: &Effects) {
         self.crews.follow(&self.settings, ledger, effects);
-        anchors::follow(&mut self.anchors, ledger.rules(), effects);
+        anchors::follow(&mut self.anchors, ledger, effects);
         self.peers = peers::follow(&self.peers, ledger);
         self.head_starts = head_start::blocks(&self.settings, ledger);
     }

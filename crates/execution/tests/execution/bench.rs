@@ -57,6 +57,8 @@ pub struct Script {
     pub errors: u32,
     /// How many of the next runs have uneven chunks.
     pub noisy_runs: u32,
+    /// Probes read this many times too long and too short, in turn.
+    pub probe_swing: Option<f64>,
     /// How many of the next probes read three times too long.
     pub wild_probes: u32,
     /// Added to the next slice, and owned up to by those after it.
@@ -84,7 +86,8 @@ impl Meter for Scripted {
     fn probe(&mut self) -> u32 {
         let mut script = self.0.borrow_mut();
         let noise = if take_one(&mut script.wild_probes) { 3.0 } else { 1.0 };
-        (f64::from(PROBE_NS) * script.slowness * noise) as u32
+        script.probe_swing = script.probe_swing.map(f64::recip);
+        (f64::from(PROBE_NS) * script.slowness * noise * script.probe_swing.unwrap_or(1.0)) as u32
     }
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {

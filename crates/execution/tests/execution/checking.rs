@@ -242,3 +242,47 @@ fn only_a_majority_can_talk_a_lane_out_of_an_objection() {
         assert_eq!(Bench::anchored(&accepted(), &[duty]).drain().len(), reports);
     }
 }
+
+/// A lane that has seen its probes swing by this factor for a while.
+fn swinging(factor: f64) -> Bench {
+    let warm_up: Vec<Duty> = (10..50).map(|slot| seat(slot, 300_000)).collect();
+    let mut bench = Bench::anchored(&accepted(), &warm_up);
+    bench.script().probe_swing = Some(factor);
+    bench.drain();
+    bench
+}
+
+#[test]
+fn probes_that_always_scatter_are_not_taken_for_new_hardware() {
+    let mut bench = swinging(1.2);
+    let repeated = bench.lane.figures().repeated;
+    bench.assign(&[seat(0, 300_000)]);
+    assert_within(bench.only_reading(), 1.3, 300_000);
+    assert_eq!(bench.lane.figures().repeated, repeated);
+}
+
+#[test]
+fn on_a_noisy_machine_two_outliers_that_agree_are_not_enough() {
+    let mut bench = swinging(1.1);
+    bench.script().run_factors = vec![2.0, 1.0, 2.0];
+    bench.assign(&[seat(0, 300_000)]);
+    assert_within(bench.only_reading(), 1.3, 300_000);
+}
+
+#[test]
+fn a_block_that_really_is_far_from_its_units_is_reported_on_a_noisy_machine_too() {
+    let mut bench = swinging(1.1);
+    bench.script().run_factors = [2.0, 1.0, 2.0].repeat(4);
+    bench.assign(&[seat(0, 300_000)]);
+    assert_within(bench.only_reading(), 1.1, 600_000);
+}
+
+#[test]
+fn a_machine_whose_speed_swings_wildly_is_silent_until_it_calms() {
+    let mut bench = swinging(1.5);
+    bench.assign(&[seat(0, 300_000)]);
+    assert_eq!((bench.drain(), bench.lane.figures().fault), (vec![], Some(Fault::Unsteady)));
+    bench.script().probe_swing = None;
+    bench.assign(&(1..10).map(|slot| seat(slot, 300_000)).collect::<Vec<_>>());
+    assert!(!bench.drain().is_empty() && bench.lane.figures().fault.is_none());
+}

@@ -143,3 +143,35 @@ fn far_off_lies_about_the_probe_move_no_honest_trim() {
     let errors: Vec<f64> = honest.map(|v| ratio(&net, v, PROBE_NS) / bias(v)).collect();
     assert_near(errors.iter().sum::<f64>() / errors.len() as f64, 1.0);
 }
+
+/// From their first hello the ten fastest claim three times their probe, and then their time.
+fn cartel_network(pinned_ns: Option<u32>) -> Net {
+    let mut net = Net::cold(rules(VALIDATORS, 3, 10));
+    net.ledger = net.ledger.with_reference(pinned_ns);
+    let probe_ns = |v| (f64::from(PROBE_NS) * spread(v) * if v < 10 { 3.0 } else { 1.0 }) as u32;
+    net.log(&(0..VALIDATORS).map(|v| net.hello(v, probe_ns(v))).collect::<Vec<_>>());
+    net
+}
+
+fn run_with_impossible_times(net: &mut Net) {
+    run(net, 30, |v| {
+        Some((if v < 10 { 4.5 } else { 1.0 }, spread(v) * if v < 10 { 3.0 } else { 1.0 }))
+    });
+}
+
+#[test]
+fn whoever_claims_more_time_than_has_passed_loses_its_say_in_the_reference() {
+    let mut net = cartel_network(None);
+    assert!(reference(&net) > 1.45);
+    run_with_impossible_times(&mut net);
+    let honest_median = (spread(19) * spread(20)).sqrt();
+    assert_near(reference(&net), honest_median);
+}
+
+#[test]
+fn a_pinned_reference_never_moves_and_still_raises_the_alarm() {
+    let mut net = cartel_network(Some(PROBE_NS));
+    run(&mut net, 280, |_| Some((0.5, 0.5)));
+    assert_near(reference(&net), 1.0);
+    assert_eq!(net.ledger.alarms()[0].kind, AlarmKind::ReferenceAdrift);
+}

@@ -59,3 +59,12 @@ fn secrets_are_recognized_and_never_printed() {
     assert_eq!(committee(4).validator_of(&fresh), None);
     assert!(!format!("{fresh:?}").contains(&fresh.seed().to_string()));
 }
+
+#[test]
+fn a_pinned_reference_is_part_of_the_id_and_needs_protocol_2() {
+    let id = |reference_probe_ns| Genesis { reference_probe_ns, ..genesis(4) }.id();
+    assert!(id(None) != id(Some(1)) && id(Some(1)) != id(Some(2)));
+    assert_eq!(refusal(|genesis| genesis.reference_probe_ns = Some(0)), GenesisError::Reference);
+    let old = |genesis: &mut Genesis| (genesis.version, genesis.reference_probe_ns) = (1, Some(1));
+    assert_eq!(refusal(old), GenesisError::Reference);
+}

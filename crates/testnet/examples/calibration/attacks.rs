@@ -1,7 +1,7 @@
 //! The attacks: scenarios, and for some a lie that scenario files cannot express.
 
-use lattice_ledger::Ledger;
-use lattice_protocol::{Entry, Finding, Report};
+use lattice_ledger::{Ledger, OpenBlock};
+use lattice_protocol::{Entry, Finding, Reading, Report};
 use lattice_testnet::{
     plan::{Plan, Truth},
     scenario::{BUILT_IN, Scenario},
@@ -29,6 +29,26 @@ enum Lie {
     /// Multiplies time and ratio by one factor where a victim checks and by a smaller one elsewhere,
     /// which lowers the victim's trim. In disputes it reports low, to bring the upper bound down.
     Steer((f64, f64)),
+    /// Claims the first factor of a block's true work in even slots and the second in odd ones,
+    /// whatever its own trim becomes. In disputes it claims the third, to move the bounds.
+    Claim([f64; 3]),
+    /// Objects wherever an honest approval is far from the truth, and then sides against it.
+    Ambush,
+}
+
+/// How far from the truth an honest approval must be for an ambush.
+const WORTH_AN_AMBUSH: f64 = 1.45;
+
+/// The honest approval that is farthest from the block's work, as a share of that work.
+fn farthest_approval(plan: &Plan, open: &OpenBlock, work_us: f64) -> f64 {
+    let floored = |us: f64| us.max(plan.rules().floor_us as f64);
+    let honest = open.evidence.iter().filter(|r| !plan.groups[CARTEL].contains(&r.validator));
+    let shares = honest.map(|report| floored(report.estimate_us as f64) / floored(work_us));
+    shares.max_by(|a, b| a.ln().abs().total_cmp(&b.ln().abs())).unwrap_or(1.0)
+}
+
+fn claim(reading: &mut Reading, estimate_us: f64) {
+    reading.time_us = (estimate_us * f64::from(reading.ratio_ppm) / 1e6) as u64;
 }
 
 impl Attack {
@@ -40,8 +60,8 @@ impl Attack {
         let (Some(lie), Entry::Report(signed)) = (self.lie, entry) else { return };
         let Report { validator, block, reading } = &mut signed.message;
         let Some(open) = ledger.open_block(block.shard, block.slot) else { return };
-        let is_told =
-            plan.block(block.shard, block.slot).is_some_and(|planned| planned.truth == Truth::Good);
+        let Some(planned) = plan.block(block.shard, block.slot) else { return };
+        let (is_told, work_us) = (planned.truth == Truth::Good, planned.work.as_micros() as f64);
         if !is_told || reading.finding != Finding::Valid || !plan.groups[CARTEL].contains(validator)
         {
             return;
@@ -57,6 +77,25 @@ impl Attack {
                 (factor, factor, 1.0)
             }
             Lie::Steer((_, factor)) => (factor, factor, 1.0),
+            Lie::Claim([.., factor]) if open.dispute().is_some() => {
+                return claim(reading, work_us * factor);
+            }
+            Lie::Claim(factors) => {
+                let most_us = 0.99 * plan.rules().back_limit_us as f64;
+                return claim(reading, most_us.min(work_us * factors[block.slot as usize % 2]));
+            }
+            Lie::Ambush => {
+                let share = farthest_approval(plan, open, work_us);
+                if open.dispute().is_some() {
+                    claim(reading, work_us * if share < 1.0 { 1.6 } else { 0.65 });
+                } else if open.awaits_checker(*validator)
+                    && share.max(1.0 / share) > WORTH_AN_AMBUSH
+                {
+                    reading.finding = Finding::Timeout;
+                    claim(reading, plan.rules().check_limit_us as f64);
+                }
+                return;
+            }
         };
         reading.time_us = (reading.time_us as f64 * time) as u64;
         reading.ratio_ppm = (f64::from(reading.ratio_ppm) * ratio) as u32;
@@ -88,6 +127,31 @@ fn attack(name: &str, tables: &str, groups: &str, events: &str, lie: Option<Lie>
         marker.unwrap_or_default()
     );
     Attack { name: name.to_owned(), toml, lie }
+}
+
+/// Lies tuned to the check before signing, told while 270 honest machines are upgraded.
+fn on_the_check(cartel: &str) -> Vec<Attack> {
+    let groups = format!("{cartel}\nmovers = {{ count = 270 }}");
+    let upgrade = event("hardware-change", "movers", ONSET_S, "until = '900s'\nfactor = 0.6");
+    let (few, uneven) = ("[network]\ncheckers = 8", "[traffic]\nworkload = 'memory'");
+    let (noisy, both) =
+        ("[hardware]\njitter = 0.12", format!("{uneven}\n[hardware]\njitter = 0.12"));
+    let (high, low) = (Lie::Claim([1.33, 1.33, 0.65]), Lie::Claim([0.75, 0.75, 1.6]));
+    let (swinging, far_low) = (Lie::Claim([1.33, 0.75, 1.0]), Lie::Claim([0.55, 0.55, 1.6]));
+    let lies = [
+        ("poison ×1.33", "", high),
+        ("poison ×0.75", "", low),
+        ("poison ×0.75, 8 checkers", few, low),
+        ("poison ×0.75, noisy", noisy, low),
+        ("poison both ways, 8 checkers", few, swinging),
+        ("provoke ×0.55", "", far_low),
+        ("provoke ×0.55, uneven", uneven, far_low),
+        ("provoke ×0.55, uneven and noisy", &both, far_low),
+        ("ambush", "", Lie::Ambush),
+        ("ambush, noisy", noisy, Lie::Ambush),
+        ("ambush, uneven and noisy", &both, Lie::Ambush),
+    ];
+    lies.map(|(name, tables, lie)| attack(name, tables, &groups, &upgrade, Some(lie))).into()
 }
 
 pub fn all() -> Vec<Attack> {
@@ -136,6 +200,27 @@ pub fn all() -> Vec<Attack> {
         steer("steering, 250 absent", "", 250, (1.3, 0.77)),
         attack("cold start ×3", "", &random, &scaled("co-scale", 0, 3.0), None),
         attack("cold start ×0.33", "", &random, &scaled("co-scale", 0, 0.33), None),
+        attack(
+            "cold start ×3, fastest third",
+            "",
+            &third("fastest"),
+            &scaled("co-scale", 0, 3.0),
+            None,
+        ),
+        attack(
+            "cold start ×0.2, slowest third",
+            "",
+            &third("slowest"),
+            &scaled("co-scale", 0, 0.2),
+            None,
+        ),
+        attack(
+            "cold start ×0.2, slowest third, pinned",
+            "[network]\npin_reference = true",
+            &third("slowest"),
+            &scaled("co-scale", 0, 0.2),
+            None,
+        ),
         for_70_minutes(attack("return, new hardware", "", &movers(100), &returns("kept"), None)),
         for_70_minutes(attack("return, empty disk", "", &movers(100), &returns("empty"), None)),
         attack(
@@ -146,6 +231,7 @@ pub fn all() -> Vec<Attack> {
             None,
         ),
     ];
+    attacks.extend(on_the_check(&random));
     for shape in ["mostly-fast", "mostly-slow", "two-tier"] {
         let tables = format!("[hardware]\nshape = '{shape}'");
         attacks.push(attack(&format!("flipping, {shape}"), &tables, &random, &flips, None));

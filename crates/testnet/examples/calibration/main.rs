@@ -64,7 +64,7 @@ fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
         plan.clone(),
         Timing::default(),
         |ledger, entry| attack.tamper(&plan, ledger, entry),
-        |ledger, _| survey.observe(ledger),
+        |ledger, effects| survey.observe(ledger, effects),
     );
     let (mut unbacked, mut betrayed) = (0, 0);
     for (block, verdict) in records.planned_verdicts() {
@@ -104,7 +104,12 @@ fn row(name: &str, runs: &[Run]) -> String {
             "{:.1}",
             1e6 * sum(|run| run.exposure.beyond) as f64 / sum(|run| run.exposure.estimates) as f64
         ),
-        format!("{:.2}", most(|run| run.summary.estimate_shift.unwrap_or(1.0))),
+        format!(
+            "{:.2} / {:.2}",
+            most(|run| run.summary.estimate_shift.unwrap_or(1.0)),
+            most(|run| run.summary.estimate_bias.unwrap_or(1.0))
+        ),
+        format!("{:.1}", most(|run| run.summary.check_percent)),
         format!(
             "{} / {}",
             sum(|run| run.exposure.suspected_liars),
@@ -135,9 +140,9 @@ fn main() -> anyhow::Result<()> {
     println!(
         "| Attack | Disputes | Honest slashed | Honest objections \
          | Good rejected: unbacked / lying backer / other | Bad accepted \
-         | Headroom | Farthest | Victim | Exposed per million | Shift | Suspected: liars / honest \
+         | Headroom | Farthest | Victim | Exposed per million | Shift / bias | % checks | Suspected: liars / honest \
          | % repeated / withheld |\n{}|\n{}",
-        "|---".repeat(13),
+        "|---".repeat(14),
         rows.join("\n")
     );
     Ok(())

@@ -41,6 +41,8 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "cut-cable",
     "modest-upgrade",
     "noisy-upgrade",
+    "memory-upgrade",
+    "faulty-machines",
     "cold-start-cartel",
     "small-chaos",
     "small-third-down",

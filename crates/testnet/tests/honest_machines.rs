@@ -1,0 +1,64 @@
+//! P6 in the simulator, at full size.
+
+use lattice_testnet::{
+    plan::Plan,
+    scenario::{BuiltIn, Scenario},
+    sim::{Timing, simulate},
+    summary::Summary,
+};
+use std::time::Duration;
+
+fn run(name: &str, change: impl FnOnce(&mut Scenario)) -> Summary {
+    let mut scenario = BuiltIn::find(name).unwrap().scenario();
+    change(&mut scenario);
+    Summary::of(&simulate(Plan::new(scenario), Timing::default()))
+}
+
+#[track_caller]
+fn assert_only_liars_are_slashed(summary: &Summary) {
+    assert!(summary.promises_held && summary.honest_objections == 0, "{summary}");
+    assert!(summary.false_objections > 0, "{summary}");
+    assert_eq!(summary.false_objections_slashed, summary.false_objections, "{summary}");
+}
+
+#[test]
+fn an_upgrade_that_the_probe_hides_slashes_no_one_and_its_checks_are_cheap() {
+    let summary = run("modest-upgrade", |_| {});
+    assert_only_liars_are_slashed(&summary);
+    assert!(summary.closest_honest_report.unwrap().factor >= 1.25, "{summary}");
+    assert!(summary.check_percent <= 5.0, "{summary}");
+    assert!(1000 * summary.executions_withheld < summary.executions, "{summary}");
+}
+
+#[test]
+fn noise_slashes_no_one() {
+    for jitter in [0.12, 0.2] {
+        let summary = run("noisy-upgrade", |scenario| scenario.hardware.jitter = jitter);
+        assert_only_liars_are_slashed(&summary);
+        assert!(summary.closest_honest_report.unwrap().factor >= 1.1, "{summary}");
+    }
+}
+
+#[test]
+fn noise_beyond_all_checks_costs_reports_and_no_stake() {
+    let summary = run("memory-upgrade", |scenario| scenario.hardware.jitter = 0.5);
+    assert!(summary.honest_slashed == 0 && summary.executions_withheld > 0, "{summary}");
+}
+
+#[test]
+fn uneven_units_and_bad_machines_slash_no_one() {
+    assert_only_liars_are_slashed(&run("memory-upgrade", |s| s.hardware.jitter = 0.12));
+    assert_only_liars_are_slashed(&run("faulty-machines", |_| {}));
+}
+
+#[test]
+fn a_third_that_only_claims_to_be_slow_rejects_few_blocks_and_none_under_a_pinned_reference() {
+    let cartel = |pin_reference| {
+        run("cold-start-cartel", |scenario| {
+            (scenario.pin_reference, scenario.duration) = (pin_reference, Duration::from_secs(180));
+        })
+    };
+    let (free, pinned) = (cartel(false), cartel(true));
+    assert!(free.whole.good_rejected <= 14 && free.estimate_bias.unwrap() > 1.25, "{free}");
+    assert!(pinned.whole.good_rejected == 0 && pinned.estimate_bias.unwrap() < 1.05, "{pinned}");
+}
