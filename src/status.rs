@@ -97,6 +97,7 @@ impl fmt::Display for Overview {
             Health::CatchingUp { .. } => "catching up",
             Health::Frozen { .. } => "frozen",
             Health::Forked { .. } => "forked",
+            Health::Outdated { .. } => "outdated",
         };
         writeln!(f, "validator  {validator} of {}, {state}", rules.validators)?;
         writeln!(f, "network    {name:?} {network}")?;

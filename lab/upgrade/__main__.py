@@ -120,7 +120,8 @@ def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Js
     time.sleep(5)
 
     verdicts = await_verdicts(nodes, traffic)
-    nodes.run("verify verdicts.jsonl")
+    if served:
+        nodes.run("verify verdicts.jsonl")
     require(without_proofs(verdicts[: len(served)]) == without_proofs(served), "a verdict changed")
     check_verdicts(verdicts, traffic)
     check_stakes(nodes, verdicts, traffic.liars)

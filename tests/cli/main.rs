@@ -3,6 +3,7 @@
 mod evidence;
 mod help;
 mod judge;
+mod outdated;
 mod released;
 mod reset;
 mod setup;

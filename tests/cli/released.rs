@@ -20,9 +20,9 @@ use std::{
     time::Duration,
 };
 
-struct Node {
+pub struct Node {
     process: Child,
-    client: Client,
+    pub client: Client,
     log: String,
 }
 
@@ -35,7 +35,7 @@ impl Drop for Node {
 
 impl Node {
     /// Polls until there is an answer. The limit only keeps a failing test from hanging.
-    async fn eventually<T>(
+    pub async fn eventually<T>(
         &mut self,
         folder: &Folder,
         attempt: impl AsyncFn(&Client) -> Option<T>,
@@ -54,7 +54,7 @@ impl Node {
 }
 
 /// Moves the validators to free ports, on a loopback address of their own so that those stay free.
-fn start_nodes<const UP: usize>(folder: &Folder) -> [Node; UP] {
+pub fn start_nodes<const UP: usize>(folder: &Folder) -> [Node; UP] {
     let any_port = (Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1), 0);
     let peers = [(); 4].map(|()| UdpSocket::bind(any_port).unwrap());
     let peers = peers.map(|socket| socket.local_addr().unwrap());
@@ -78,7 +78,7 @@ fn start_nodes<const UP: usize>(folder: &Folder) -> [Node; UP] {
     })
 }
 
-fn unpack(archive: &str) -> Folder {
+pub fn unpack(archive: &str) -> Folder {
     let (folder, archive) = (Folder::new(), repository(&format!("tests/cli/released/{archive}")));
     let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&folder.0).status();
     assert!(unpacked.unwrap().success());

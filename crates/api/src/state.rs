@@ -75,6 +75,9 @@ impl Shared {
         let is_outrun = || self.node.fork().is_some_and(|fork| fork.is_outrun);
         let history = (self.node.is_ready() || is_outrun()).then(|| History::of(&self.node));
         history.ok_or_else(|| {
+            if let Some(outdated) = self.node.outdated() {
+                return ErrorCode::CatchingUp.because(outdated);
+            }
             let wait = self.node.wait().map(|wait| wait.to_string());
             let causes = [Some("the node is catching up".into()), wait, self.node.refusal()];
             ErrorCode::CatchingUp
@@ -109,6 +112,7 @@ impl Shared {
             mismatch: self.node.refusal(),
             damage: self.node.archive().damage(),
             fork: self.node.fork(),
+            outdated: self.node.outdated(),
             height: header.height,
             time_us: header.time_us,
             final_age_ms: lock(&self.last_final).map(|at| at.elapsed().as_millis() as u64),

@@ -1,6 +1,6 @@
 //! What other threads can see of a node, and ask of it.
 
-use crate::{Fork, Wait};
+use crate::{Fork, Outdated, Wait};
 use lattice_ledger::{Effects, Ledger, Standing};
 use lattice_protocol::{Committee, Entry, Finality, Header, ValidatorId};
 use lattice_store::Archive;
@@ -94,6 +94,7 @@ pub(crate) struct Published {
     pub refusal: Option<String>,
     pub wait: Option<Wait>,
     pub fork: Option<Fork>,
+    pub outdated: Option<Outdated>,
 }
 
 #[derive(Clone)]
@@ -122,6 +123,7 @@ impl Handle {
             refusal: None,
             wait: None,
             fork: None,
+            outdated: None,
         };
         let published = Arc::new(Mutex::new(published));
         let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
@@ -165,6 +167,10 @@ impl Handle {
     /// The evidence, if this node has ever seen a rival history.
     pub fn fork(&self) -> Option<Fork> {
         self.published().fork.clone()
+    }
+
+    pub fn outdated(&self) -> Option<Outdated> {
+        self.published().outdated
     }
 
     pub fn settled(&self) -> Arc<Settled> {

@@ -26,7 +26,7 @@ pub async fn get_status(State(api): State<Api>) -> Json<Status> {
 #[utoipa::path(get, path = "/health", tag = "node",
     responses(
         (status = 200, description = "`ready`", body = HealthReport),
-        (status = 503, description = "`catching-up`, `frozen` or `forked`", body = HealthReport),
+        (status = 503, description = "`catching-up`, `frozen`, `forked` or `outdated`", body = HealthReport),
     ),
 )]
 pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<HealthReport>) {

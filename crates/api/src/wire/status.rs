@@ -1,7 +1,7 @@
 //! What a node says about itself.
 
 use lattice_execution::LaneFigures;
-use lattice_node::{Fork, Stats, Wait};
+use lattice_node::{Fork, Outdated, Stats, Wait};
 use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,6 +22,8 @@ pub enum Health {
     },
     /// The node's loop has stopped turning, so it neither votes nor learns.
     Frozen { last_turn_ms: u64 },
+    /// A quorum has moved to a protocol that this build does not know. The node has stopped voting.
+    Outdated { protocol: u16, view: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -55,6 +57,8 @@ pub struct Status {
     pub damage: Option<String>,
     /// The conflicting certificates, if the node has ever seen a rival history.
     pub fork: Option<Fork>,
+    /// Set once a quorum has moved to a protocol that this build does not know.
+    pub outdated: Option<Outdated>,
     /// The last final height, and its log time.
     pub height: u64,
     pub time_us: u64,

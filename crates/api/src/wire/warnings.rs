@@ -1,6 +1,7 @@
 //! What is wrong with a node, in words that tell its operator what to do.
 
 use super::{Health, Status};
+use lattice_node::Outdated;
 
 /// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
 const FROZEN_MS: u64 = 10_000;
@@ -24,6 +25,9 @@ impl Status {
     }
 
     pub fn health(&self) -> Health {
+        if let Some(Outdated { protocol, view }) = self.outdated {
+            return Health::Outdated { protocol, view };
+        }
         match self.fork.as_ref().map(ToString::to_string) {
             _ if self.is_frozen() => Health::Frozen { last_turn_ms: self.process.last_turn_ms },
             Some(conflict) if self.is_outrun() => Health::Forked { conflict },
@@ -35,6 +39,7 @@ impl Status {
     /// What [`Self::warnings`] holds, the gravest first.
     pub fn diagnose(&self) -> Vec<String> {
         let findings = [
+            self.outdated.map(|outdated| outdated.to_string()),
             self.frozen_loop(),
             self.fork.as_ref().map(|fork| {
                 format!(
@@ -61,7 +66,7 @@ impl Status {
 
     /// The likeliest reason why nothing becomes final here, unless a graver finding gives it.
     fn standstill(&self) -> Option<String> {
-        if self.is_frozen() || self.is_outrun() {
+        if self.is_frozen() || self.is_outrun() || self.outdated.is_some() {
             return None;
         }
         if let Some(wait) = self.wait {

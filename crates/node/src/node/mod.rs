@@ -9,7 +9,7 @@ mod settling;
 mod voting;
 
 use crate::{
-    Handle, Message, NodeError, Stats, Tap,
+    Handle, Message, NodeError, Outdated, Stats, Tap,
     author::Author,
     catch_up::{CatchUp, Uploads},
     chain::{Chain, State},
@@ -27,7 +27,7 @@ use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store};
 use network::Network;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
 /// Every retry and repair runs on this beat.
@@ -157,7 +157,7 @@ impl Node {
         error
     }
 
-    async fn serve(&mut self) -> Result<std::convert::Infallible, NodeError> {
+    async fn serve(&mut self) -> Result<Infallible, NodeError> {
         let mut next_tick = Instant::now();
         let mut alarm = pin!(tokio::time::sleep_until(next_tick));
         loop {
@@ -180,6 +180,9 @@ impl Node {
                        }
             self.follow_through()?;
             self.handle.note_turn(Instant::now());
+            if let Some(outdated) = self.outdated() {
+                return self.stand_down(outdated).await;
+            }
             let wake_at = self.propose_at.map_or(next_tick, |at| at.min(next_tick));
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
@@ -187,10 +190,27 @@ impl Node {
         }
     }
 
+    fn outdated(&self) -> Option<Outdated> {
+        Outdated::by(&self.overlay.notarization()?.ballot)
+    }
+
+    /// Signs and sends nothing more, but stays up to say why.
+    async fn stand_down(&mut self, outdated: Outdated) -> Result<Infallible, NodeError> {
+        tracing::error!("{outdated}");
+        self.memory.sync()?;
+        self.publish(Instant::now());
+        loop {
+            self.handle.note_turn(Instant::now());
+            tokio::time::sleep(TICK).await;
+        }
+    }
+
     fn follow_through(&mut self) -> Result<(), NodeError> {
         loop {
             self.perform_actions()?;
-            if let Some((from, message)) = self.network.next_message() {
+            if self.outdated().is_some() {
+                return Ok(());
+            } else if let Some((from, message)) = self.network.next_message() {
                 self.on_message(from, message, Instant::now())?;
             } else if std::mem::take(&mut self.may_advance) {
                 self.advance()?;

@@ -2,7 +2,8 @@
 
 use super::Node;
 use crate::{
-    Applied, Fork, NodeError, Settled, Stats, Wait, catch_up::Gap, chain::Lineage, fork::ForkWatch,
+    Applied, Fork, NodeError, Outdated, Settled, Stats, Wait, catch_up::Gap, chain::Lineage,
+    fork::ForkWatch,
 };
 use lattice_ordering::Quorum;
 use lattice_protocol::{Digest, Finality, VoteKind};
@@ -17,7 +18,7 @@ impl Node {
     pub(super) fn settle_recovered(&mut self, quorums: &[Quorum]) -> Result<(), NodeError> {
         let fork = self.forks.fork().cloned();
         for quorum in quorums.iter().filter(|quorum| quorum.ballot.kind == VoteKind::Finalize) {
-            if self.is_unshown(quorum)
+            if self.is_to_be_shown(quorum)
                 && let Lineage::Whole(way) = self.chain.lineage(quorum.ballot.header)
                 && !self.way_contradicts_archive(&way)?
             {
@@ -34,8 +35,9 @@ impl Node {
     }
 
     /// A snapshot settles its height without a certificate, which is still to be shown.
-    fn is_unshown(&self, quorum: &Quorum) -> bool {
+    fn is_to_be_shown(&self, quorum: &Quorum) -> bool {
         quorum.ballot.view >= self.chain.settled().header.view.max(self.shown_view() + 1)
+            && Outdated::by(&quorum.ballot).is_none()
     }
 
     /// Settles all that the latest finalization covers, or says what is missing.
@@ -43,7 +45,7 @@ impl Node {
         let (goal, newest) = (self.catch_up.goal().cloned(), self.overlay.finalization().cloned());
         let mut unreached = None;
         for quorum in goal.filter(|goal| Some(goal) != newest.as_ref()).into_iter().chain(newest) {
-            if !self.is_unshown(&quorum) {
+            if !self.is_to_be_shown(&quorum) {
                 continue;
             }
             match self.chain.lineage(quorum.ballot.header) {
@@ -103,6 +105,7 @@ impl Node {
     pub(super) fn is_ready(&self) -> bool {
         self.catch_up.anchor().is_none()
             && !self.forks.is_outrun()
+            && self.outdated().is_none()
             && self.overlay.joined().is_some_and(|joined| self.shown_view() >= joined)
     }
 
@@ -125,6 +128,7 @@ impl Node {
             tracing::warn!("{wait}");
         }
         published.wait = wait;
+        published.outdated = self.outdated();
         published.fork = self.forks.fork().cloned();
         self.memory.fill_in(&mut self.stats);
         published.stats = Stats {

@@ -1,6 +1,11 @@
-use super::{empty_chain, grow};
-use crate::chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, UNSETTLED_STATES};
-use lattice_protocol::Digest;
+use super::{COMMITTEE, body, empty_chain, grow};
+use crate::{
+    NodeError,
+    body::Body,
+    chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, State, UNSETTLED_STATES},
+};
+use lattice_ordering::Batch;
+use lattice_protocol::{Committee, Digest, Genesis, Header};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -33,4 +38,39 @@ fn heights_that_are_not_final_keep_few_ledgers_and_the_rest_come_back_when_neede
     }
     assert_eq!(stalled.settled().ledger, finalizing.settled().ledger);
     assert_eq!(stalled.snapshot_height(), 3 * SNAPSHOT_HEIGHTS);
+}
+
+/// Has `chain` execute an empty height of this protocol on `parent`, as if a quorum had signed it.
+fn certify(chain: &mut Chain, parent: Header, version: u16) -> Result<Header, NodeError> {
+    let (view, body) = (parent.view + 1, body(parent.view + 1, &[]));
+    let header = Header {
+        version,
+        height: view,
+        view,
+        time_us: view,
+        parent: parent.digest(),
+        body: Digest::of(&[&body]),
+        ..parent
+    };
+    chain.hold(Batch { header, body }, Instant::now());
+    chain.execute_certified(&header.digest()).map(|state| state.header)
+}
+
+#[test]
+fn protocol_1_is_only_replayed_and_never_follows_protocol_2() {
+    let committee = Committee::new(Genesis { version: 1, ..COMMITTEE.genesis().clone() }).unwrap();
+    let mut chain = Chain::new(State::genesis(&committee, Instant::now()));
+    let genesis = chain.settled().header;
+    let old = certify(&mut chain, genesis, 1).unwrap();
+
+    let (parent, empty) = (chain.tip(), Body::decode(&body(2, &[])).unwrap());
+    assert_eq!(parent.child(2, 2, Digest::default(), empty, parent.drift).header.version, 2);
+
+    let new = certify(&mut chain, old, 2).unwrap();
+    assert!(matches!(certify(&mut chain, new, 1), Err(NodeError::Diverged(3))));
+    assert!(certify(&mut chain, new, 2).is_ok() && certify(&mut chain, old, 1).is_ok());
+
+    let mut born_new = empty_chain();
+    let genesis = born_new.settled().header;
+    assert!(matches!(certify(&mut born_new, genesis, 1), Err(NodeError::Diverged(1))));
 }

@@ -1,8 +1,11 @@
 //! The layout of a datagram: origin, serial, content, and a tag that only its two ends can compute.
 
-use lattice_protocol::{Digest, PROTOCOL_VERSION, Signers, ValidatorId};
+use lattice_protocol::{Digest, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
 
+/// The last protocol that changed what validators send. One that changes only the ledger's rules
+/// leaves this alone, so that older nodes hear of its first certificate.
+const MESSAGES_VERSION: u16 = 2;
 /// Fits the least MTU that IPv6 allows, 1,280, with the IPv6 and UDP headers.
 pub const DATAGRAM_BYTES: usize = 1232;
 /// The payload of a fragment that goes directly.
@@ -41,7 +44,7 @@ pub struct Origin {
 impl Origin {
     pub fn new(network: &Digest, sender: ValidatorId) -> Self {
         let [a, b, c, d, ..] = network.0;
-        Self { version: PROTOCOL_VERSION, network: [a, b, c, d], sender }
+        Self { version: MESSAGES_VERSION, network: [a, b, c, d], sender }
     }
 
     pub fn read(datagram: &[u8]) -> Option<Self> {

@@ -1,0 +1,73 @@
+//! A node that hears of a protocol after its own.
+
+use crate::{
+    Folder,
+    released::{Node, start_nodes, unpack},
+};
+use lattice_api::{client::Client, wire::Health};
+use lattice_ordering::{Ballot, Link, Message, Quorum, Socket, UdpSocket};
+use lattice_protocol::{Certificate, Committee, Header, PROTOCOL_VERSION, Secret, VoteKind};
+use serde_json::Value;
+use std::{future::poll_fn, sync::Arc};
+
+fn secret(folder: &Folder, validator: u16) -> Secret {
+    let mut file: Value = serde_json::from_str(&folder.read(&format!("v{validator}.key"))).unwrap();
+    Secret::from_seed(serde_json::from_value(file["secret"].take()).unwrap())
+}
+
+/// As validator 3, shows validator `to` a finalization of the next protocol by `signers`.
+async fn announce(folder: &Folder, to: u16, signers: &[u16]) {
+    let genesis = serde_json::from_str(&folder.read("genesis.json")).unwrap();
+    let committee = Arc::new(Committee::new(genesis).unwrap());
+    let header = Header { version: PROTOCOL_VERSION + 1, view: 9000, ..Header::default() };
+    let ballot = Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, 8999) };
+    let vote = |&by: &u16| (by, ballot.sign(committee.id(), &secret(folder, by)).signature);
+    let certificate = Certificate::aggregate(&Vec::from_iter(signers.iter().map(vote))).unwrap();
+    let message = lattice_node::Message::Ordering(Message::Quorum(Quorum { ballot, certificate }));
+    let address = committee.genesis().validators[3].address.parse().unwrap();
+    let mut socket = UdpSocket::bind(address, committee.genesis()).unwrap();
+    Link::new(committee, secret(folder, 3), 3, 1).send(&[to], message.encode(), &mut socket);
+    // A new socket sends once it is polled. The nodes keep calling on validator 3.
+    poll_fn(|context| socket.poll_receive(context, &mut |_| {})).await.unwrap();
+}
+
+async fn assert_outdated(folder: &Folder, node: &mut Node) {
+    let is_outdated = |health: &Health| matches!(health, Health::Outdated { protocol: 3, .. });
+    node.eventually(folder, async |api| api.health().await.ok().filter(is_outdated)).await;
+    let said = "the network runs protocol 3 in view 9000";
+    folder.says(&format!("status --node {}", node.client.url()), 1, said);
+    node.eventually(folder, async |_| folder.read("log0").contains(said).then_some(())).await;
+    let status = node.client.status().await.unwrap();
+    assert_eq!((status.ready, status.node.voting), (false, 0));
+}
+
+#[tokio::test]
+async fn a_quorum_on_a_later_protocol_stops_a_node_for_good_and_fewer_signers_do_not() {
+    let folder = unpack("0.1.0.tar.gz");
+    let mut nodes = start_nodes::<3>(&folder);
+    let mut height = 0;
+    for node in &mut nodes {
+        height = node.eventually(&folder, async |api| api.validators().await.ok()).await.height;
+    }
+
+    // The log needs all three, so it moves only while each of them votes.
+    announce(&folder, 1, &[2, 3]).await;
+    let has_moved = async |api: &Client| {
+        api.status()
+            .await
+            .ok()
+            .filter(|status| status.node.peers_shunned > 0 && status.height > height + 3)
+    };
+    nodes[1].eventually(&folder, has_moved).await;
+
+    announce(&folder, 0, &[1, 2, 3]).await;
+    assert_outdated(&folder, &mut nodes[0]).await;
+    let stands_still = async |api: &Client| {
+        api.status().await.ok().filter(|status| status.final_age_ms > Some(4000))
+    };
+    nodes[1].eventually(&folder, stands_still).await;
+
+    drop(nodes);
+    let [mut restarted] = start_nodes(&folder);
+    assert_outdated(&folder, &mut restarted).await;
+}
