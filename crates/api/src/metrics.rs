@@ -81,6 +81,7 @@ impl Default for Totals {
             AlarmKind::ReferenceAdrift,
             AlarmKind::BenchFull,
             AlarmKind::Overloaded,
+            AlarmKind::BadBlockFlood,
         ] {
             totals.alarms.with_label_values(&[word(&kind)]);
         }

@@ -25,6 +25,8 @@ pub enum AlarmKind {
     BenchFull,
     /// A block was rejected only because its backers and checkers could not get to it in time.
     Overloaded,
+    /// Backers are passing on several blocks at once, so every block needs more vouches.
+    BadBlockFlood,
 }
 
 impl From<Alarm> for AlarmKind {
@@ -63,7 +65,7 @@ impl Alarms {
         block: Option<BlockRef>,
         at_us: u64,
     ) -> Option<AlarmRecord> {
-        if matches!(kind, AlarmKind::BenchFull | AlarmKind::Overloaded) {
+        if matches!(kind, AlarmKind::BenchFull | AlarmKind::Overloaded | AlarmKind::BadBlockFlood) {
             if self.raised_us.get(&kind).is_some_and(|last_us| at_us < last_us + REPEAT_US) {
                 return None;
             }

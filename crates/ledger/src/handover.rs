@@ -27,6 +27,7 @@ impl From<&v1::Ledger> for Ledger {
             now_us: old.now_us,
             verdict_count: old.verdict_count,
             dispute_count: old.dispute_count,
+            wary_until_us: 0,
             blocks,
             roster,
             ratios: ratios(&old.ratios),

@@ -4,6 +4,7 @@ use crate::{
     AlarmKind, AlarmRecord, Dispute, Offence, OpenBlock, Phase, Standing, Validator,
     admission::{Action, Admission},
     alarms::Alarms,
+    backing,
     blocks::Blocks,
     closing::{Closing, Progress},
     lifecycle::{Step, next_step},
@@ -31,6 +32,8 @@ pub struct Ledger {
     pub(crate) now_us: u64,
     pub(crate) verdict_count: u64,
     pub(crate) dispute_count: u64,
+    /// Until this log time, every block that starts needs a margin of vouches.
+    pub(crate) wary_until_us: u64,
     pub(crate) blocks: Blocks,
     pub(crate) roster: Roster,
     pub(crate) ratios: Ratios,
@@ -60,6 +63,7 @@ impl Ledger {
             now_us: 0,
             verdict_count: 0,
             dispute_count: 0,
+            wary_until_us: 0,
             blocks: Blocks::new(rules),
             roster: Roster::new(rules),
             ratios: Ratios::new(rules),
@@ -141,6 +145,10 @@ impl Ledger {
         let blocks: Vec<BlockRef> = self.open_blocks().map(|open| open.reference).collect();
         blocks.iter().for_each(|block| self.advance(block, &drawable, beacon, effects));
 
+        if backing::is_flooded(&self.rules, self.blocks.iter()) {
+            self.wary_until_us = self.now_us + backing::WARY_FOR_US;
+            self.raise(AlarmKind::BadBlockFlood, None, effects);
+        }
         let reference_probe = self.ratios.reference();
         let turns =
             queue::take_turns(&self.seating(), reference_probe.and(Some(&drawable)), &self.blocks);
@@ -148,6 +156,7 @@ impl Ledger {
         for block in &turns.started {
             let open = self.blocks.get_mut(block);
             (open.phase, open.reference_probe) = (Phase::Backing, reference_probe);
+            open.needs_margin = self.now_us < self.wary_until_us;
             self.advance(block, &drawable, beacon, effects);
         }
     }
@@ -278,7 +287,10 @@ impl Ledger {
     }
 
     fn seating(&self) -> Seating<'_> {
-        Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us }
+        let has_backlog = self
+            .open_blocks()
+            .any(|open| open.phase == Phase::Queued && open.logged_us < self.now_us);
+        Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us, has_backlog }
     }
 
     fn admission(&self) -> Admission<'_> {

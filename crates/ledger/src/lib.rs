@@ -5,11 +5,12 @@
 //!
 //! Call [`Ledger::apply`] once for each height, with or without entries. Everything else only reads.
 //! Inside, `blocks`, `roster`, `ratios`, `offences` and `alarms` each own a part of the state;
-//! `admission`, `queue`, `seating`, `lifecycle`, `closing` and `sanctions` only decide; and `ledger`
+//! `admission`, `queue`, `seating`, `backing`, `lifecycle`, `closing` and `sanctions` only decide; and `ledger`
 //! carries their decisions out.
 
 mod admission;
 mod alarms;
+mod backing;
 mod block;
 mod blocks;
 mod closing;

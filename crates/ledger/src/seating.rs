@@ -1,4 +1,4 @@
-//! Who may be drawn, how many backers and checkers, and when (B1, B3, S1, S3).
+//! Who may be drawn, how long they are waited for, and how many checkers (B3, S1, S3).
 //!
 //! Every draw is work for a lane. Silence that comes from busy lanes must therefore not lead to
 //! more draws, or a passing overload would feed itself for ever.
@@ -10,12 +10,8 @@ use lattice_rules::{
     sampling::{self, APPROVAL_WEIGHT, Draw},
 };
 
-/// Draws allowed beyond the first `backers`.
-const FURTHER_BACKERS: usize = 17;
 /// A validator that is answering other blocks gets this many times the patience.
 const BUSY_PATIENCE: u64 = 3;
-/// When this many backers are all silent, the fault is more likely the log's than theirs.
-const UNLIKELY_SILENCE: usize = 5;
 
 /// How long a seat may stay silent before others are drawn: a slow machine's run of the heaviest
 /// block that may be backed, and the way to the log.
@@ -23,15 +19,12 @@ fn patience_us(rules: &Rules) -> u64 {
     2 * rules.back_limit_us + SECOND_US
 }
 
-/// Drawn at once, so that the slowest machines are not waited for. Whoever vouches cannot check,
-/// so a network with few validators to spare draws none.
-fn spare_backers(rules: &Rules) -> usize {
-    (rules.backers * 2 / 3).min((rules.validators - rules.backers - rules.checkers) / 8).into()
-}
-
-/// These come in pairs, since a slow checker takes two more to outweigh (S2).
-fn spare_checkers(rules: &Rules) -> usize {
-    (rules.checkers / 15 * 2).into()
+/// Enough to outweigh one slow checker in 15 (S2).
+fn spare_checkers(rules: &Rules, silence_weight: u8) -> usize {
+    let weight = if k!(WSPARE, 0) == 1 { silence_weight } else { APPROVAL_WEIGHT };
+    let each = (usize::from(APPROVAL_WEIGHT) + usize::from(weight)) * usize::from(rules.checkers)
+        / k!(SLOW, 15) as usize;
+    if rules.checkers < 15 { 0 } else { each.div_ceil(APPROVAL_WEIGHT.into()) }
 }
 
 /// The validators that draws are made from.
@@ -99,13 +92,25 @@ pub(crate) struct Seating<'a> {
     pub rules: &'a Rules,
     pub roster: &'a Roster,
     pub now_us: u64,
+    /// Blocks are waiting for the lanes to have room.
+    pub has_backlog: bool,
 }
 
 impl Seating<'_> {
+    /// A busy holder is waited for in proportion to the draws that it would take to outweigh it.
+    /// Those are many only when the faulty are mostly left out, so liars cannot stretch it far.
     fn is_overdue(&self, seat: &Seat, at_us: u64) -> bool {
         let is_busy = self.roster.get(seat.validator).answered_us > seat.drawn_us;
-        let patience_us = patience_us(self.rules) * if is_busy { BUSY_PATIENCE } else { 1 };
-        seat.answer == Answer::Awaited && at_us >= seat.drawn_us + patience_us
+        let (approval, silence) = (u64::from(APPROVAL_WEIGHT), u64::from(seat.silence_weight));
+        let usual_us = patience_us(self.rules);
+        let busy_us = k!(BUSY, 20) * usual_us * (approval + silence) / (2 * approval) / 10;
+        let busy_us = if k!(LIN, 0) == 1 {
+            k!(BUSY, 20) * usual_us * silence / approval / 10
+        } else {
+            busy_us
+        };
+        seat.answer == Answer::Awaited
+            && at_us >= seat.drawn_us + if is_busy { busy_us } else { usual_us }
     }
 
     /// V3: only an accepted block shows that a seat could have been answered.
@@ -117,51 +122,52 @@ impl Seating<'_> {
         backers.chain(checkers).copied().collect()
     }
 
-    /// A lapsed seat says nothing about the block, and uses up no draw.
-    pub fn backer_draws_left(&self, open: &OpenBlock) -> usize {
-        let used = open.backers.iter().filter(|seat| seat.answer != Answer::Lapsed).count();
-        let undrawn = usize::from(self.rules.validators) - open.backers.len();
-        (usize::from(self.rules.backers) + FURTHER_BACKERS - used).min(undrawn)
+    /// Overdue even if its holder were busy.
+    pub fn is_long_overdue(&self, seat: &Seat) -> bool {
+        self.now_us >= seat.drawn_us + BUSY_PATIENCE * patience_us(self.rules)
     }
 
-    /// A pass is replaced by one draw. Silence is replaced by two, since it costs a wait each time.
-    pub fn backers_to_draw(&self, open: &OpenBlock) -> usize {
-        let is_awaited = |seat: &&Seat| seat.answer == Answer::Awaited;
-        let awaited = || open.backers.iter().filter(is_awaited);
-        let long_wait_us = BUSY_PATIENCE * patience_us(self.rules);
-        if awaited().count() == open.backers.len()
-            && open.backers.len() >= UNLIKELY_SILENCE
-            && awaited().any(|seat| self.now_us < seat.drawn_us + long_wait_us)
-        {
-            return 0;
-        }
-        let missing = usize::from(self.rules.backers) - open.reports_as(Role::Backer).count();
-        let overdue = awaited().filter(|seat| self.is_overdue(seat, self.now_us)).count();
-        let wanted = if overdue > 0 { 2 * missing } else { missing } + spare_backers(self.rules);
-        wanted.saturating_sub(awaited().count() - overdue).min(self.backer_draws_left(open))
+    /// How many of these seats are awaited and not overdue.
+    pub fn hopeful(&self, seats: &[Seat]) -> usize {
+        let awaited = seats.iter().filter(|seat| seat.answer == Answer::Awaited);
+        awaited.filter(|seat| !self.is_overdue(seat, self.now_us)).count()
     }
 
-    /// Enough to make up a margin that is `short` at the response rate seen, with half to spare.
-    pub fn checkers_to_draw(&self, open: &OpenBlock, short: u32) -> usize {
+    /// Enough to make up a margin that is `short`. Each round has twice as much to spare as the last,
+    /// since a third that picks its silences could otherwise hold a block off for all its life.
+    pub fn checkers_to_draw(&self, drawable: &Drawable, open: &OpenBlock, short: u32) -> usize {
         let checkers = usize::from(self.rules.checkers);
-        let Some(last) = open.checkers.last() else {
-            return checkers + spare_checkers(self.rules);
+        let rounds = || open.checkers.chunk_by(|a, b| a.drawn_us == b.drawn_us);
+        let Some(last_round) = rounds().next_back() else {
+            let spares = if self.has_backlog && k!(NOSPARE, 1) == 1 {
+                0
+            } else {
+                spare_checkers(self.rules, drawable.silence_weight)
+            };
+            return checkers + spares;
         };
-        if self.now_us < last.drawn_us + patience_us(self.rules) {
+        if self.now_us < last_round[0].drawn_us + patience_us(self.rules) {
             return 0;
         }
-        let (approval, silence) = (usize::from(APPROVAL_WEIGHT), usize::from(last.silence_weight));
-        let seats = open.checkers.len();
-        let count = |answer| open.checkers.iter().filter(|seat| seat.answer == answer).count();
-        let overdue =
-            open.checkers.iter().filter(|seat| self.is_overdue(seat, self.now_us)).count();
-        let (hopeful, silent) = (count(Answer::Awaited) - overdue, count(Answer::Lapsed) + overdue);
+        let (approval, silence) =
+            (usize::from(APPROVAL_WEIGHT), usize::from(last_round[0].silence_weight));
+        let approvals =
+            |seats: &[Seat]| seats.iter().filter(|s| s.answer == Answer::Reported).count();
+        let (seats, hopeful) = (open.checkers.len(), self.hopeful(&open.checkers));
         let short = (short as usize).saturating_sub(hopeful * (approval + silence));
+        let few = checkers.div_ceil(4);
         // So much silence points at the block or the log, and more checkers would only add to it.
-        if short > 0 && count(Answer::Reported) * 4 < seats {
-            return checkers * k!(TRICKLE, 27) as usize / 100 + 1;
+        if short > 0 && last_round.len() >= few && approvals(last_round) * 4 < last_round.len() {
+            return few;
         }
+        let silent = seats - approvals(&open.checkers) - hopeful;
         let gain = ((seats - silent) * approval).saturating_sub(silent * silence);
-        (3 * short * seats).div_ceil(2 * gain.max(seats * approval / 3))
+        let at_this_rate = (short * seats).div_ceil(gain.max(seats * approval / 3));
+        let doublings = if k!(DOUBLE, 1) == 1 && !(self.has_backlog && k!(BDOUBLE, 0) == 0) {
+            (rounds().count() - 1).min(4)
+        } else {
+            0
+        };
+        ((3 * at_this_rate).div_ceil(2) << doublings).min(k!(CAP, 4) as usize * checkers)
     }
 }

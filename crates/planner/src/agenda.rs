@@ -68,7 +68,11 @@ impl Duty {
     /// passed an estimate.
     pub fn order(&self, rules: &Rules, has_run: impl Fn(u64) -> bool) -> (Priority, u64) {
         let priority = match self.priority {
-            Priority::Seated if !has_run(rules.back_limit_us) => Priority::Seated,
+            Priority::Seated
+                if !has_run(rules.back_limit_us * lattice_rules::k!(LONG, 10) / 10) =>
+            {
+                Priority::Seated
+            }
             Priority::Seated if !has_run(rules.refuting_us()) => Priority::Overlong,
             Priority::Seated if self.kind == DutyKind::Check => Priority::Overlong,
             Priority::Seated => Priority::Booked,
@@ -92,11 +96,23 @@ impl Planner {
 
     fn duty(&self, ledger: &Ledger, open: &OpenBlock, me: ValidatorId) -> Option<Duty> {
         let rules = ledger.rules();
+        // A backlog is logged all at once, so that time would not order it.
+        let started_us = match lattice_rules::k!(RANK, 1) {
+            0 => open.logged_us,
+            2 if open.phase == Phase::Backing => 0,
+            _ => open.backers.first()?.drawn_us,
+        };
         let routine =
-            |kind, limit_us| (kind, Priority::Seated, Depth::exactly(limit_us), open.logged_us);
+            |kind, limit_us| (kind, Priority::Seated, Depth::exactly(limit_us), started_us);
         let (kind, priority, depth, rank) = match open.phase {
             Phase::Backing if open.awaits_backer(me) => {
-                routine(DutyKind::Back, rules.back_limit_us)
+                let count =
+                    |answer| open.backers.iter().filter(|seat| seat.answer == answer).count();
+                let is_doubted = count(lattice_ledger::Answer::Passed)
+                    > count(lattice_ledger::Answer::Reported)
+                    && lattice_rules::k!(DOUBT, 1) == 1;
+                let priority = if is_doubted { Priority::Overlong } else { Priority::Seated };
+                (DutyKind::Back, priority, Depth::exactly(rules.back_limit_us), started_us)
             }
             Phase::Checking if open.awaits_checker(me) => {
                 routine(DutyKind::Check, rules.check_depth_us())
@@ -104,14 +120,17 @@ impl Planner {
             Phase::Checking
                 if self.head_starts.contains(&open.reference) && !open.has_reported(me) =>
             {
-                let depth = Depth::full(&self.settings, ledger, open);
+                let depth = Depth::of(&self.settings, ledger, open, false);
                 (DutyKind::HeadStart, Priority::Early, depth, head_start::rank(rules, open, me))
             }
             Phase::Disputed(dispute) if !open.has_reported(me) => {
                 let crew = self.crews.of(&dispute)?;
                 let (priority, rank) = match crew.priority(me) {
                     Priority::Urgent => (Priority::Urgent, crew.rank()),
-                    _ if open.awaits_checker(me) => (Priority::Seated, open.logged_us),
+                    _ if open.awaits_checker(me) && crew.needs_checkers => {
+                        (Priority::Seated, started_us)
+                    }
+                    Priority::Seated => (Priority::Seated, started_us),
                     priority => (priority, crew.rank()),
                 };
                 (DutyKind::Dispute, priority, crew.depth, rank)

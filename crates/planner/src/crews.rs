@@ -27,6 +27,10 @@ pub(crate) struct Crew {
     is_long: bool,
     is_hurried: bool,
     is_urgent: bool,
+    /// Whether its checkers still go before other lanes.
+    pub needs_checkers: bool,
+    /// Its crew serves it in turn with their seats, and no longer after them.
+    is_routine: bool,
     /// Whether idle lanes join in.
     takes_spares: bool,
     /// When it first had a quorum of reports.
@@ -73,7 +77,11 @@ impl Crew {
         if self.members.binary_search(&validator).is_err() {
             return if self.takes_spares { Priority::Spare } else { Priority::IfBegun };
         }
-        if self.is_urgent { Priority::Urgent } else { Priority::Booked }
+        match self {
+            Self { is_urgent: true, .. } => Priority::Urgent,
+            Self { is_routine: true, .. } => Priority::Seated,
+            _ => Priority::Booked,
+        }
     }
 
     /// W3: quick disputes before long ones, and within each the admitted in their turn.
@@ -81,6 +89,15 @@ impl Crew {
         let class = 2 * u64::from(self.is_long) + u64::from(self.turn.is_none());
         class << 60 | self.turn.unwrap_or(self.dispute)
     }
+}
+
+/// Whether its checkers' reports would clear its opener (V2), with some to spare.
+fn is_borne_out(_settings: &Settings, open: &OpenBlock) -> bool {
+    let approvals = open
+        .reports_as(Role::Checker)
+        .filter(|r| r.finding == lattice_protocol::Finding::Valid)
+        .count();
+    open.reports_as(Role::Checker).count() >= 2 * approvals + lattice_rules::k!(UNSEAT, 4) as usize
 }
 
 /// The planning of one height.
@@ -105,17 +122,25 @@ impl Round<'_> {
         let is_late =
             now_us + settings.hurry_before_deadline.of_window(rules) >= dispute.deadline_us;
         let is_hurried = was_hurried || is_late || !is_alone;
-        let hurried = Depth::hurried(settings, rules);
+        let depth = Depth::of(settings, ledger, open, is_hurried);
+        let is_long = work_us(open, depth) > rules.back_limit_us;
         // W7
         let last_few = 1..=settings.urgent_reports.of_validators(rules).max(1);
         let to_quorum = rules.quorum().saturating_sub(open.evidence.len());
         Crew {
-            depth: if is_hurried { hurried } else { Depth::full(settings, ledger, open) },
+            depth,
             dispute: dispute.number,
-            is_long: work_us(open, hurried) > rules.back_limit_us,
+            is_long,
             is_hurried,
             is_urgent: last_few.contains(&to_quorum)
                 && age_us >= settings.urgent_after.of_window(rules),
+            is_routine: !is_long
+                && now_us >= open.logged_us + lattice_rules::k!(URGAGE, 20) * 1_000_000
+                && (ledger.disputes().count() as u64 <= lattice_rules::k!(URGMAX, 8)
+                    || ledger
+                        .open_blocks()
+                        .all(|open| open.phase != lattice_ledger::Phase::Queued)),
+            needs_checkers: !is_long || is_alone || !is_borne_out(settings, open),
             takes_spares: is_alone || age_us >= settings.idle_lanes_join_after.of_window(rules),
             quorum_us: quorum_us.or((to_quorum == 0).then_some(now_us)),
             turn,

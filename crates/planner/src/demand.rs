@@ -1,7 +1,7 @@
 //! What a dispute asks of the lanes: how deep, how long, and how many more reports (W1 to W4).
 
 use crate::Settings;
-use lattice_ledger::{Ledger, OpenBlock};
+use lattice_ledger::{Answer, Ledger, OpenBlock};
 use lattice_protocol::{Evidence, Finding, Role, Rules};
 use lattice_rules::{Claim, refutes};
 
@@ -16,30 +16,36 @@ impl Depth {
         Self { depth_us, reach_us: depth_us }
     }
 
-    fn reaching(settings: &Settings, rules: &Rules, depth_us: u64) -> Self {
-        Self { depth_us, reach_us: settings.reach.of(depth_us).min(rules.check_limit_us) }
-    }
-
-    /// W1: the rules' depth, or enough to refute the highest approval that can be refuted. The
-    /// benched are left out, since they may have no stake left to make the work worthwhile.
-    pub fn full(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> Self {
+    /// W1 and W2: enough to refute those who have vouched for the block. With time to spare, also
+    /// enough for the checkers who have approved it. The benched are left out of that, since they
+    /// may have no stake left to make the work worthwhile.
+    pub fn of(settings: &Settings, ledger: &Ledger, open: &OpenBlock, is_hurried: bool) -> Self {
         let rules = ledger.rules();
         let approvals = open.reports_as(Role::Checker).filter(|r| r.finding == Finding::Valid);
         let refuting = approvals
-            .filter(|report| ledger.validator(report.validator).benched.is_none())
+            .filter(|report| !is_hurried && ledger.validator(report.validator).benched.is_none())
             .filter(|report| refutes(rules.check_limit_us, report.estimate_us, rules.slash_factor))
             .map(|report| rules.estimate_refuting(report.estimate_us));
-        Self::reaching(settings, rules, refuting.fold(rules.depth_us, u64::max))
+        let depth_us = refuting.fold(refuting_vouches_us(settings, rules, open), u64::max);
+        Self { depth_us, reach_us: settings.reach.of(depth_us).min(rules.check_limit_us) }
     }
+}
 
-    /// W2: for when lanes have no time to spare. A depth of `check_limit` asks for the plain rule.
-    pub fn hurried(settings: &Settings, rules: &Rules) -> Self {
-        if rules.depth_us == rules.check_limit_us {
-            return Self::reaching(settings, rules, rules.depth_us);
-        }
-        let depth_us = settings.hurried_depth.of(rules.depth_us).max(rules.refuting_us());
-        Self::reaching(settings, rules, depth_us)
+/// Rules that ask for more depth than the default get it. At `check_limit` that is the plain rule.
+fn refuting_vouches_us(settings: &Settings, rules: &Rules, open: &OpenBlock) -> u64 {
+    if rules.depth_us > settings.usual_depth.of(rules.refuting_us())
+        || lattice_rules::k!(SHALLOW, 2) == 0
+    {
+        return rules.depth_us;
     }
+    if open.backers.iter().any(|seat| seat.answer == Answer::Awaited)
+        || lattice_rules::k!(SHALLOW, 2) == 1
+    {
+        return rules.refuting_us();
+    }
+    let vouches = open.evidence.iter().filter(|report| report.reading().is_vouch(rules));
+    let refuting = vouches.map(|report| rules.estimate_refuting(report.estimate_us));
+    refuting.fold(settings.least_depth.of(rules.back_limit_us).min(rules.refuting_us()), u64::max)
 }
 
 /// W3: a median machine's time for one report, going by the median report so far.

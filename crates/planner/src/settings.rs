@@ -26,8 +26,12 @@ pub struct Settings {
     /// W1, of the depth: a run that is on course to end by here goes on. It is more than honest
     /// estimates differ by, so where some lanes stop, those that finish refute the backers too.
     pub reach: Fraction,
-    /// W2, of the rules' depth: where lanes stop when they have no time to spare.
-    pub hurried_depth: Fraction,
+    /// W1, of the least estimate that refutes any backer: the rules' `depth` is a ceiling up to
+    /// here, and a demand beyond.
+    pub usual_depth: Fraction,
+    /// W1, of `back_limit`: however little the backers claim, a good block is run to its end, and
+    /// an unfinished one bears its accuser out.
+    pub least_depth: Fraction,
     /// W2, of the window: lanes hurry when this much is left.
     pub hurry_before_deadline: Fraction,
     /// W4, of all validators: reports sought beyond a quorum, since forecasts are rough.
@@ -80,7 +84,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             reach: Fraction(3, 2),
-            hurried_depth: Fraction(4, 5),
+            usual_depth: Fraction(5, 4),
+            least_depth: Fraction(8, 5),
             hurry_before_deadline: Fraction(1, 3),
             spare_reports: Fraction(1, 45),
             idle_lanes_join_after: Fraction(1, 7),
@@ -90,7 +95,7 @@ impl Default for Settings {
             admission_margin: Fraction(2, 7),
             urgent_after: Fraction(1, 3),
             urgent_reports: Fraction(1, 20),
-            head_start_grace_us: lattice_rules::k!(HEAD, 800) * 1000,
+            head_start_grace_us: lattice_rules::k!(HEAD, 250) * 1000,
             head_start_below: Fraction(2, 5),
             head_start_blocks_max: 8,
             usual_pace_us: 650_000,

@@ -55,7 +55,7 @@ pub fn silence_weight(rules: &Rules, absent: usize) -> u8 {
     (weight as u8).max(APPROVAL_WEIGHT)
 }
 
-/// How far a block's checkers are from accepting it, in the units of [`APPROVAL_WEIGHT`].
+/// How far a block's seats are from their margin, in the units of [`APPROVAL_WEIGHT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Margin {
     Reached,
@@ -63,10 +63,10 @@ pub enum Margin {
     ShortBy(u32),
 }
 
-/// S2: looks for a prefix of `seats` whose approvals outweigh the rest by `rules.checkers`. A seat
+/// S2: looks for a prefix of `seats` whose approvals outweigh the rest by `needed`. A seat
 /// is `None` if it has approved, and otherwise its silence weight.
-pub fn margin(rules: &Rules, seats: impl IntoIterator<Item = Option<u8>>) -> Margin {
-    let mut short = u32::from(rules.checkers) * u32::from(APPROVAL_WEIGHT);
+pub fn margin(needed: u16, seats: impl IntoIterator<Item = Option<u8>>) -> Margin {
+    let mut short = u32::from(needed) * u32::from(APPROVAL_WEIGHT);
     for silence in seats {
         match silence {
             Some(weight) => short += u32::from(weight),

@@ -47,10 +47,10 @@ fn a_third_passes_a_bad_block_too_rarely_to_matter() {
 fn any_prefix_may_hold_the_margin() {
     let rules = Rules { checkers: 2, ..Rules::default() };
     let (yes, silent) = (None, Some(APPROVAL_WEIGHT));
-    assert_eq!(margin(&rules, [yes, yes, silent, silent]), Margin::Reached);
-    assert_eq!(margin(&rules, [silent, yes, yes, yes]), Margin::Reached);
-    assert_eq!(margin(&rules, [silent, yes, yes]), Margin::ShortBy(APPROVAL_WEIGHT.into()));
-    assert_ne!(margin(&rules, [Some(APPROVAL_WEIGHT + 1), yes, yes, yes]), Margin::Reached);
+    assert_eq!(margin(rules.checkers, [yes, yes, silent, silent]), Margin::Reached);
+    assert_eq!(margin(rules.checkers, [silent, yes, yes, yes]), Margin::Reached);
+    assert_eq!(margin(rules.checkers, [silent, yes, yes]), Margin::ShortBy(APPROVAL_WEIGHT.into()));
+    assert_ne!(margin(rules.checkers, [Some(APPROVAL_WEIGHT + 1), yes, yes, yes]), Margin::Reached);
 }
 
 #[test]

@@ -1,0 +1,137 @@
+//! When a block is backed, and how many backers it draws (B1, B2).
+//!
+//! If backers were simply drawn until enough vouch, a third of liars could back any block, and
+//! start more disputes than the lanes can judge. So where backers disagree, vouches need a margin.
+
+use crate::{
+    Answer, OpenBlock, Phase, SECOND_US, Seat,
+    lifecycle::Step,
+    seating::{Drawable, Seating},
+};
+use lattice_protocol::{Decision, Role, Rules};
+use lattice_rules::{
+    k,
+    sampling::{self, APPROVAL_WEIGHT, Margin},
+};
+
+/// Draws allowed beyond the first `backers`, for a block that needs no margin.
+const FURTHER_BACKERS: usize = 17;
+/// When this many backers are all silent, the fault is more likely the log's than theirs.
+const UNLIKELY_SILENCE: usize = 5;
+/// The margin is this much above `backers`. A third reaches a margin `m` with probability 2^−m.
+const EXTRA_MARGIN: u16 = 3;
+/// Passes that outnumber vouches by this reject a block. A third that passes on a good block gets
+/// this far once in 2^22.
+const REJECTING_MARGIN: usize = 22;
+/// With this many contested blocks open at once, every new block needs the margin for a while.
+const CONTESTED_BLOCKS: usize = 4;
+pub(crate) const WARY_FOR_US: u64 = 60 * SECOND_US;
+
+/// Drawn at once, so that the slowest machines are not waited for. Whoever vouches cannot check,
+/// so a network with few validators to spare draws none.
+fn spare_backers(rules: &Rules) -> usize {
+    (rules.backers * 2 / 3).min((rules.validators - rules.backers - rules.checkers) / 8).into()
+}
+
+/// `None` in a network too small for it. Against a third, it takes twice the margin in vouches.
+fn margin(rules: &Rules) -> Option<u16> {
+    let margin = rules.backers + k!(EXTRA, EXTRA_MARGIN.into()) as u16;
+    Some(margin).filter(|margin| {
+        8 * margin <= rules.validators - rules.backers - rules.checkers && k!(MARGIN, 1) == 1
+    })
+}
+
+fn count(open: &OpenBlock, answer: Answer) -> usize {
+    open.backers.iter().filter(|seat| seat.answer == answer).count()
+}
+
+/// More have passed than its first draw had to spare.
+fn is_contested(rules: &Rules, open: &OpenBlock) -> bool {
+    open.phase == Phase::Backing && count(open, Answer::Passed) > spare_backers(rules)
+}
+
+pub(crate) fn is_flooded<'a>(rules: &Rules, blocks: impl Iterator<Item = &'a OpenBlock>) -> bool {
+    margin(rules).is_some()
+        && blocks.filter(|open| is_contested(rules, open)).count() >= CONTESTED_BLOCKS
+}
+
+pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock) -> Step {
+    let rules = seating.rules;
+    let step = match margin(rules) {
+        Some(margin) if open.needs_margin || is_contested(rules, open) => {
+            by_margin(seating, open, margin)
+        }
+        _ => by_count(seating, open),
+    };
+    let is_anyone_left = || drawable.candidates(open, Role::Backer).contains(&true);
+    match step {
+        Step::Draw(_, 0) => Step::Wait,
+        Step::Draw(..) if is_log_silent(seating, open) => Step::Wait,
+        Step::Draw(..) if !is_anyone_left() => last_resort(seating, open),
+        step => step,
+    }
+}
+
+/// With everyone drawn there is no sample left to doubt, and the absent may still return.
+fn last_resort(seating: &Seating, open: &OpenBlock) -> Step {
+    let (vouches, passes) = (count(open, Answer::Reported), count(open, Answer::Passed));
+    match vouches >= seating.rules.backers.into() && vouches > passes {
+        true => Step::Backed,
+        false
+            if 2 * passes >= seating.rules.validators.into()
+                && count(open, Answer::Awaited) == 0 =>
+        {
+            Step::Close(Decision::Reject)
+        }
+        false => Step::Wait,
+    }
+}
+
+fn is_log_silent(seating: &Seating, open: &OpenBlock) -> bool {
+    open.backers.len() >= UNLIKELY_SILENCE
+        && open.backers.iter().all(|seat| seat.answer == Answer::Awaited)
+        && open.backers.iter().any(|seat| !seating.is_long_overdue(seat))
+}
+
+/// Silence is replaced by two draws, since it costs a wait each time.
+fn by_count(seating: &Seating, open: &OpenBlock) -> Step {
+    let rules = seating.rules;
+    let missing = usize::from(rules.backers).saturating_sub(count(open, Answer::Reported));
+    if missing == 0 {
+        return Step::Backed;
+    }
+    // A lapsed seat says nothing about the block, and uses up no draw.
+    let used = open.backers.len() - count(open, Answer::Lapsed);
+    let undrawn = usize::from(rules.validators) - open.backers.len();
+    let draws_left = (usize::from(rules.backers) + FURTHER_BACKERS - used).min(undrawn);
+    let awaited = count(open, Answer::Awaited);
+    if awaited + draws_left < missing {
+        return Step::Close(Decision::Reject);
+    }
+    let hopeful = seating.hopeful(&open.backers);
+    let wanted = match () {
+        _ if hopeful < awaited => 2 * missing + spare_backers(rules),
+        _ if open.backers.is_empty() => missing + spare_backers(rules),
+        _ => missing,
+    };
+    Step::Draw(Role::Backer, wanted.saturating_sub(hopeful).min(draws_left))
+}
+
+fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
+    let seats = || open.backers.iter().filter(|seat| seat.answer != Answer::Lapsed);
+    let against = |seat: &Seat| (seat.answer != Answer::Reported).then_some(APPROVAL_WEIGHT);
+    let Margin::ShortBy(short) = sampling::margin(margin, seats().map(against)) else {
+        return Step::Backed;
+    };
+    let (vouches, passes) = (count(open, Answer::Reported), count(open, Answer::Passed));
+    if passes >= vouches + REJECTING_MARGIN {
+        return Step::Close(Decision::Reject);
+    }
+    // Enough to end it one way or the other, if all who are still to answer were to agree.
+    let hopeful = seating.hopeful(&open.backers);
+    let to_back = (short as usize / usize::from(APPROVAL_WEIGHT) + spare_backers(seating.rules))
+        .saturating_sub(2 * hopeful);
+    let to_reject =
+        (vouches + REJECTING_MARGIN - passes + k!(REJSPARE, 4) as usize).saturating_sub(hopeful);
+    Step::Draw(Role::Backer, to_back.min(to_reject))
+}
