@@ -6,13 +6,10 @@
 use crate::{
     Answer, OpenBlock, Phase, SECOND_US, Seat,
     lifecycle::Step,
-    seating::{Drawable, Seating},
+    seating::{Drawable, Seating, patience_us},
 };
 use lattice_protocol::{Decision, Role, Rules};
-use lattice_rules::{
-    k,
-    sampling::{self, APPROVAL_WEIGHT, Margin},
-};
+use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Margin};
 
 /// Draws allowed beyond the first `backers`, for a block that needs no margin.
 const FURTHER_BACKERS: usize = 17;
@@ -23,6 +20,8 @@ const EXTRA_MARGIN: u16 = 3;
 /// Passes that outnumber vouches by this reject a block. A third that passes on a good block gets
 /// this far once in 2^22.
 const REJECTING_MARGIN: usize = 22;
+/// Drawn beyond the passes that would reject it, so that the slowest are not waited for.
+const SPARE_PASSES: usize = 4;
 /// With this many contested blocks open at once, every new block needs the margin for a while.
 const CONTESTED_BLOCKS: usize = 4;
 pub(crate) const WARY_FOR_US: u64 = 60 * SECOND_US;
@@ -35,10 +34,8 @@ fn spare_backers(rules: &Rules) -> usize {
 
 /// `None` in a network too small for it. Against a third, it takes twice the margin in vouches.
 fn margin(rules: &Rules) -> Option<u16> {
-    let margin = rules.backers + k!(EXTRA, EXTRA_MARGIN.into()) as u16;
-    Some(margin).filter(|margin| {
-        8 * margin <= rules.validators - rules.backers - rules.checkers && k!(MARGIN, 1) == 1
-    })
+    let margin = rules.backers + EXTRA_MARGIN;
+    Some(margin).filter(|margin| 8 * margin <= rules.validators - rules.backers - rules.checkers)
 }
 
 fn count(open: &OpenBlock, answer: Answer) -> usize {
@@ -75,22 +72,18 @@ pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock
 /// With everyone drawn there is no sample left to doubt, and the absent may still return.
 fn last_resort(seating: &Seating, open: &OpenBlock) -> Step {
     let (vouches, passes) = (count(open, Answer::Reported), count(open, Answer::Passed));
-    match vouches >= seating.rules.backers.into() && vouches > passes {
-        true => Step::Backed,
-        false
-            if 2 * passes >= seating.rules.validators.into()
-                && count(open, Answer::Awaited) == 0 =>
-        {
-            Step::Close(Decision::Reject)
-        }
-        false => Step::Wait,
+    if vouches >= seating.rules.backers.into() && vouches > passes {
+        return Step::Backed;
     }
+    let is_outvoted = passes >= seating.rules.majority();
+    if is_outvoted { Step::Close(Decision::Reject) } else { Step::Wait }
 }
 
 fn is_log_silent(seating: &Seating, open: &OpenBlock) -> bool {
+    let long_wait_us = 3 * patience_us(seating.rules);
     open.backers.len() >= UNLIKELY_SILENCE
         && open.backers.iter().all(|seat| seat.answer == Answer::Awaited)
-        && open.backers.iter().any(|seat| !seating.is_long_overdue(seat))
+        && open.backers.iter().any(|seat| seating.now_us < seat.drawn_us + long_wait_us)
 }
 
 /// Silence is replaced by two draws, since it costs a wait each time.
@@ -109,11 +102,9 @@ fn by_count(seating: &Seating, open: &OpenBlock) -> Step {
         return Step::Close(Decision::Reject);
     }
     let hopeful = seating.hopeful(&open.backers);
-    let wanted = match () {
-        _ if hopeful < awaited => 2 * missing + spare_backers(rules),
-        _ if open.backers.is_empty() => missing + spare_backers(rules),
-        _ => missing,
-    };
+    let spares = if open.backers.is_empty() { spare_backers(rules) } else { 0 };
+    let wanted =
+        if hopeful < awaited { 2 * missing + spare_backers(rules) } else { missing + spares };
     Step::Draw(Role::Backer, wanted.saturating_sub(hopeful).min(draws_left))
 }
 
@@ -131,7 +122,6 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     let hopeful = seating.hopeful(&open.backers);
     let to_back = (short as usize / usize::from(APPROVAL_WEIGHT) + spare_backers(seating.rules))
         .saturating_sub(2 * hopeful);
-    let to_reject =
-        (vouches + REJECTING_MARGIN - passes + k!(REJSPARE, 4) as usize).saturating_sub(hopeful);
+    let to_reject = (vouches + REJECTING_MARGIN - passes + SPARE_PASSES).saturating_sub(hopeful);
     Step::Draw(Role::Backer, to_back.min(to_reject))
 }

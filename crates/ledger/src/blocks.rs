@@ -1,7 +1,7 @@
 //! The blocks that have no verdict yet, and the slots that are taken.
 
 use crate::{
-    Dispute, OpenBlock, Refusal,
+    Dispute, OpenBlock, Phase, Refusal,
     shard::{Shard, SlotState},
 };
 use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
@@ -26,6 +26,11 @@ impl Blocks {
 
     pub fn of_shard(&self, shard: u16) -> impl Iterator<Item = &OpenBlock> {
         self.open.range((shard, 0)..=(shard, u32::MAX)).map(|(_, open)| open.as_ref())
+    }
+
+    /// Those that are being backed or checked.
+    pub fn under_way(&self) -> impl Iterator<Item = &OpenBlock> {
+        self.iter().filter(|open| matches!(open.phase, Phase::Backing | Phase::Checking))
     }
 
     pub fn disputes(&self) -> impl Iterator<Item = (&OpenBlock, Dispute)> + Clone {

@@ -28,11 +28,7 @@ impl Closing<'_> {
         let all_reported = open.evidence.len() == usize::from(self.rules.validators);
         let decided_us =
             self.is_decided(open, dispute).then(|| dispute.decided_us.unwrap_or(self.now_us));
-        let wait_us = if self.is_alone {
-            lattice_rules::k!(STRAG, STRAGGLER_WAIT_US / 1000) * 1000
-        } else {
-            0
-        };
+        let wait_us = if self.is_alone { STRAGGLER_WAIT_US } else { 0 };
         let waited = decided_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
         if all_reported || waited || self.now_us >= dispute.deadline_us {
             return Progress::Over;
@@ -71,18 +67,7 @@ impl Closing<'_> {
         let window_us = self.rules.window_us;
         if self.now_us < (dispute.opened_us + window_us * 2 / 3).min(open.logged_us + OLD_BLOCK_US)
         {
-            let is_gone = |v: &Validator| {
-                v.absent.is_some()
-                    && v.answered_us + lattice_rules::k!(GONEFOR, 17500) * 1000 <= self.now_us
-            };
-            let gone = if lattice_rules::k!(GONE, 0) == 1 {
-                (0..self.rules.validators)
-                    .filter(|&v| is_gone(self.roster.get(v)) && !open.has_reported(v))
-                    .count()
-            } else {
-                0
-            };
-            return usize::from(self.rules.validators) - open.evidence.len() - gone;
+            return usize::from(self.rules.validators) - open.evidence.len();
         }
         let is_live = |validator: &&Validator| validator.answered_us + window_us / 2 > self.now_us;
         let reporters = open.evidence.iter().map(|report| self.roster.get(report.validator));

@@ -8,12 +8,17 @@ use crate::{
     seating::{Drawable, Seating},
 };
 use lattice_protocol::{BlockRef, Role, Rules};
-use lattice_rules::{Claim, k};
+use lattice_rules::Claim;
 
 /// Undisputed blocks that one shard may have under way.
-pub const ROUTINE_BLOCKS_MAX: usize = 6;
+pub const ROUTINE_BLOCKS_MAX: usize = 10;
 /// A block that has waited this long could not be checked in the time left.
 const LONGEST_WAIT_US: u64 = 40 * SECOND_US;
+/// For this long a block also waits for the good blocks in dispute. It may be disputed in its turn,
+/// and needs the rest of its life for that.
+const WAIT_FOR_DISPUTES_US: u64 = 20 * SECOND_US;
+/// The lanes have a window for a dispute, so only this part of its work counts as due.
+const DISPUTE_WORK_DIVISOR: u64 = 6;
 /// A validator that has answered nothing for this long is not working on its seats.
 const IDLE_AFTER_US: u64 = 15 * SECOND_US;
 
@@ -23,69 +28,87 @@ pub(crate) struct Turns {
     pub expired: Vec<BlockRef>,
 }
 
-/// Oldest first. Nothing starts while `drawable` is `None`, before the network has.
+/// The work that may be due from each lane, on average.
+fn room_per_lane_us(rules: &Rules) -> u64 {
+    rules.back_limit_us * 3 / 2
+}
+
+/// Oldest first. `drawable` is `None` before the network has started.
 pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks: &Blocks) -> Turns {
+    let (rules, mut turns) = (seating.rules, Turns::default());
     let mut queue: Vec<&OpenBlock> = blocks.iter().filter(|o| o.phase == Phase::Queued).collect();
-    let mut turns = Turns::default();
     if queue.is_empty() {
         return turns;
     }
     queue.sort_by_key(|open| (open.logged_us, open.reference.slot));
-    let mut under_way = vec![0; seating.rules.shards.into()];
-    for open in blocks.iter().filter(|o| matches!(o.phase, Phase::Backing | Phase::Checking)) {
-        under_way[usize::from(open.block.shard)] += 1;
-    }
-    let room = drawable.map_or(0, |drawable| k!(LOAD, 35) as usize * drawable.count() / 10);
-    let mut load = executions_due(seating, blocks);
-    let defence: usize =
-        blocks.disputes().map(|(open, _)| reports_to_save(seating.rules, open)).sum::<usize>()
-            * k!(DLOAD, 17) as usize
-            / 100;
+    let mut under_way = vec![0; rules.shards.into()];
+    blocks.under_way().for_each(|open| under_way[usize::from(open.block.shard)] += 1);
+
+    let room_us = drawable.map_or(0, |lanes| lanes.count() as u64 * room_per_lane_us(rules));
+    let usual_us = usual_length_us(rules, blocks);
+    let mut due_us = seats_work_us(seating, blocks, usual_us);
+    let disputes = blocks.disputes().map(|(open, _)| work_to_save_us(rules, open));
+    let disputes_us = disputes.sum::<u64>() / DISPUTE_WORK_DIVISOR;
     for open in queue {
+        let age_us = seating.now_us - open.logged_us;
+        let ahead_us = due_us + if age_us < WAIT_FOR_DISPUTES_US { disputes_us } else { 0 };
         let of_its_shard = &mut under_way[usize::from(open.block.shard)];
-        let is_patient = seating.now_us < open.logged_us + k!(QHOLD, 20) * SECOND_US;
-        if load + if is_patient { defence } else { 0 } < room && *of_its_shard < ROUTINE_BLOCKS_MAX
-        {
-            (load, *of_its_shard) = (load + usual_seats(seating), *of_its_shard + 1);
+        if ahead_us < room_us && *of_its_shard < ROUTINE_BLOCKS_MAX {
+            due_us += u64::from(rules.backers) * usual_us + coming_checks_us(rules, usual_us);
+            *of_its_shard += 1;
             turns.started.push(open.reference);
-        } else if seating.now_us
-            >= open.logged_us + k!(QUEUE, LONGEST_WAIT_US / SECOND_US) * SECOND_US
-        {
+        } else if age_us >= LONGEST_WAIT_US {
             turns.expired.push(open.reference);
         }
     }
     turns
 }
 
-/// The reports that a disputed block lacks for a quorum, if most so far have found it good.
-fn reports_to_save(rules: &Rules, open: &OpenBlock) -> usize {
-    let others = open.evidence.iter().filter(|report| report.role != Role::Backer);
-    let in_time = others.clone().filter(|&report| Claim::from(report).is_in_time(rules)).count();
-    if 2 * in_time > others.count() { rules.quorum().saturating_sub(in_time) } else { 0 }
+fn length_us(rules: &Rules, backed: &OpenBlock) -> u64 {
+    backed.backed_estimate_us().max(rules.floor_us)
 }
 
-fn usual_seats(seating: &Seating) -> usize {
-    usize::from(seating.rules.backers) + usize::from(seating.rules.checkers)
+/// What a block that is not yet backed is expected to take: the mean of those being checked.
+fn usual_length_us(rules: &Rules, blocks: &Blocks) -> u64 {
+    let checking = || blocks.iter().filter(|open| open.phase == Phase::Checking);
+    let total_us: u64 = checking().map(|open| length_us(rules, open)).sum();
+    total_us.checked_div(checking().count() as u64).unwrap_or(rules.back_limit_us / 2)
 }
 
-/// What the blocks under way still ask of their backers and checkers.
-fn executions_due(seating: &Seating, blocks: &Blocks) -> usize {
-    let (mut held, mut undrawn) = (vec![0; seating.rules.validators.into()], 0);
-    for open in blocks.iter().filter(|open| open.dispute().is_none()) {
-        let is_backing = open.phase == Phase::Backing;
-        undrawn += if is_backing { usize::from(seating.rules.checkers) } else { 0 };
-        let seats = if is_backing { &open.backers } else { &open.checkers };
+/// The checks of a block that is being backed count a third, since the lanes have a while for others.
+fn coming_checks_us(rules: &Rules, usual_us: u64) -> u64 {
+    u64::from(rules.checkers) * usual_us / 3
+}
+
+/// What the undisputed blocks under way ask of the lanes. No lane counts for more than twice its
+/// room, so a third cannot stop the queue by sitting on its seats.
+fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64) -> u64 {
+    let rules = seating.rules;
+    let (mut held_us, mut coming_us) = (vec![0; rules.validators.into()], 0);
+    for open in blocks.under_way() {
+        let (seats, each_us) = if open.phase == Phase::Backing {
+            coming_us += coming_checks_us(rules, usual_us);
+            (&open.backers, usual_us)
+        } else {
+            (&open.checkers, length_us(rules, open))
+        };
         for seat in seats.iter().filter(|seat| seat.answer == Answer::Awaited) {
-            held[usize::from(seat.validator)] += 1;
+            held_us[usize::from(seat.validator)] += each_us;
         }
     }
     let is_working = |holder: &Validator| {
         let seen_us = holder.answered_us.max(holder.greeted_us.unwrap_or(0));
         holder.absent.is_none() && seen_us + IDLE_AFTER_US > seating.now_us
     };
-    let holders = seating.roster.validators().iter().zip(held);
-    let counted = holders
-        .filter(|(holder, _)| is_working(holder))
-        .map(|(_, seats): (_, usize)| seats.min(k!(HOLD, 6) as usize));
-    undrawn + counted.sum::<usize>()
+    let working = seating.roster.validators().iter().zip(held_us).filter(|(v, _)| is_working(v));
+    coming_us + working.map(|(_, us): (_, u64)| us.min(2 * room_per_lane_us(rules))).sum::<u64>()
+}
+
+/// What a disputed block lacks of a quorum of approvals, if most so far have found it good.
+fn work_to_save_us(rules: &Rules, open: &OpenBlock) -> u64 {
+    let others = open.evidence.iter().filter(|report| report.role != Role::Backer);
+    let in_time = others.clone().filter(|&report| Claim::from(report).is_in_time(rules)).count();
+    let lacking =
+        if 2 * in_time > others.count() { rules.quorum().saturating_sub(in_time) } else { 0 };
+    lacking as u64 * length_us(rules, open)
 }

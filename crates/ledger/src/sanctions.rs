@@ -30,8 +30,8 @@ pub(crate) fn sanctions(
         let is_contradicted = majority.is_some_and(|bounds| contradicts(rules, bounds, claim));
         let cause = match claim.role {
             _ if slash.is_none() && !is_contradicted => {
-                let is_unconfirmed = opener == Some(claim.validator)
-                    && !is_borne_out(rules, claims, claim, majority);
+                let is_unconfirmed =
+                    opener == Some(claim.validator) && !is_borne_out(rules, claims, claim);
                 is_unconfirmed.then_some(BenchCause::Unconfirmed)?
             }
             Role::Backer => BenchCause::Backer,
@@ -54,9 +54,9 @@ fn contradicts(rules: &Rules, majority: Bounds, claim: &Claim) -> bool {
     claim.is_party(rules) && Bounds { factor, ..majority }.excludes(claim.span(rules)).is_some()
 }
 
-/// Whether others too found that the block should not have been backed: a majority of all, or else
+/// Whether others too found that the block should not have been backed: more than can lie, or else
 /// half of the opener's fellow checkers. Those were drawn, where witnesses who lie answer first.
-fn is_borne_out(rules: &Rules, claims: &[Claim], opener: &Claim, majority: Option<Bounds>) -> bool {
+fn is_borne_out(rules: &Rules, claims: &[Claim], opener: &Claim) -> bool {
     let is_too_long = |lower_us| refutes(lower_us, rules.back_limit_us, BENCH_FACTOR);
     let is_against =
         |claim: &&Claim| claim.is_objection(rules) || is_too_long(claim.span(rules).lower_us);
@@ -64,6 +64,6 @@ fn is_borne_out(rules: &Rules, claims: &[Claim], opener: &Claim, majority: Optio
     let role =
         if others(Role::Checker).next().is_some() { Role::Checker } else { Role::Escalation };
     let against = others(role).filter(is_against).count();
-    majority.is_some_and(|majority| is_too_long(majority.low_us))
+    claims.iter().filter(is_against).count() > usize::from(rules.validators) - rules.quorum()
         || (against > 0 && 2 * against >= others(role).count())
 }

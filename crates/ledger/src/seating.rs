@@ -5,26 +5,20 @@
 
 use crate::{Answer, BenchCause, OpenBlock, SECOND_US, Seat, blocks::Blocks, roster::Roster};
 use lattice_protocol::{Digest, Role, Rules, ValidatorId};
-use lattice_rules::{
-    k,
-    sampling::{self, APPROVAL_WEIGHT, Draw},
-};
+use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Draw};
 
-/// A validator that is answering other blocks gets this many times the patience.
-const BUSY_PATIENCE: u64 = 3;
+/// No round of checkers is more than this many times `checkers`.
+const LARGEST_ROUND: usize = 4;
 
 /// How long a seat may stay silent before others are drawn: a slow machine's run of the heaviest
 /// block that may be backed, and the way to the log.
-fn patience_us(rules: &Rules) -> u64 {
+pub(crate) fn patience_us(rules: &Rules) -> u64 {
     2 * rules.back_limit_us + SECOND_US
 }
 
-/// Enough to outweigh one slow checker in 15 (S2).
-fn spare_checkers(rules: &Rules, silence_weight: u8) -> usize {
-    let weight = if k!(WSPARE, 0) == 1 { silence_weight } else { APPROVAL_WEIGHT };
-    let each = (usize::from(APPROVAL_WEIGHT) + usize::from(weight)) * usize::from(rules.checkers)
-        / k!(SLOW, 15) as usize;
-    if rules.checkers < 15 { 0 } else { each.div_ceil(APPROVAL_WEIGHT.into()) }
+/// These come in pairs, since a slow checker takes two more to outweigh (S2).
+fn spare_checkers(rules: &Rules) -> usize {
+    (rules.checkers / 15 * 2).into()
 }
 
 /// The validators that draws are made from.
@@ -101,16 +95,10 @@ impl Seating<'_> {
     /// Those are many only when the faulty are mostly left out, so liars cannot stretch it far.
     fn is_overdue(&self, seat: &Seat, at_us: u64) -> bool {
         let is_busy = self.roster.get(seat.validator).answered_us > seat.drawn_us;
-        let (approval, silence) = (u64::from(APPROVAL_WEIGHT), u64::from(seat.silence_weight));
-        let usual_us = patience_us(self.rules);
-        let busy_us = k!(BUSY, 20) * usual_us * (approval + silence) / (2 * approval) / 10;
-        let busy_us = if k!(LIN, 0) == 1 {
-            k!(BUSY, 20) * usual_us * silence / approval / 10
-        } else {
-            busy_us
-        };
-        seat.answer == Answer::Awaited
-            && at_us >= seat.drawn_us + if is_busy { busy_us } else { usual_us }
+        let approval = u64::from(APPROVAL_WEIGHT);
+        let weight = if is_busy { approval + u64::from(seat.silence_weight) } else { approval };
+        let patience_us = patience_us(self.rules) * weight / approval;
+        seat.answer == Answer::Awaited && at_us >= seat.drawn_us + patience_us
     }
 
     /// V3: only an accepted block shows that a seat could have been answered.
@@ -122,29 +110,20 @@ impl Seating<'_> {
         backers.chain(checkers).copied().collect()
     }
 
-    /// Overdue even if its holder were busy.
-    pub fn is_long_overdue(&self, seat: &Seat) -> bool {
-        self.now_us >= seat.drawn_us + BUSY_PATIENCE * patience_us(self.rules)
-    }
-
     /// How many of these seats are awaited and not overdue.
     pub fn hopeful(&self, seats: &[Seat]) -> usize {
         let awaited = seats.iter().filter(|seat| seat.answer == Answer::Awaited);
         awaited.filter(|seat| !self.is_overdue(seat, self.now_us)).count()
     }
 
-    /// Enough to make up a margin that is `short`. Each round has twice as much to spare as the last,
-    /// since a third that picks its silences could otherwise hold a block off for all its life.
-    pub fn checkers_to_draw(&self, drawable: &Drawable, open: &OpenBlock, short: u32) -> usize {
+    /// Enough to make up a margin that is `short`. Each round has twice as much to spare as the
+    /// last, since a third that picks its silences could otherwise hold a block off for all its
+    /// life. Behind a backlog there are no spares: they would only lengthen it.
+    pub fn checkers_to_draw(&self, open: &OpenBlock, short: u32) -> usize {
         let checkers = usize::from(self.rules.checkers);
         let rounds = || open.checkers.chunk_by(|a, b| a.drawn_us == b.drawn_us);
         let Some(last_round) = rounds().next_back() else {
-            let spares = if self.has_backlog && k!(NOSPARE, 1) == 1 {
-                0
-            } else {
-                spare_checkers(self.rules, drawable.silence_weight)
-            };
-            return checkers + spares;
+            return checkers + if self.has_backlog { 0 } else { spare_checkers(self.rules) };
         };
         if self.now_us < last_round[0].drawn_us + patience_us(self.rules) {
             return 0;
@@ -163,11 +142,7 @@ impl Seating<'_> {
         let silent = seats - approvals(&open.checkers) - hopeful;
         let gain = ((seats - silent) * approval).saturating_sub(silent * silence);
         let at_this_rate = (short * seats).div_ceil(gain.max(seats * approval / 3));
-        let doublings = if k!(DOUBLE, 1) == 1 && !(self.has_backlog && k!(BDOUBLE, 0) == 0) {
-            (rounds().count() - 1).min(4)
-        } else {
-            0
-        };
-        ((3 * at_this_rate).div_ceil(2) << doublings).min(k!(CAP, 4) as usize * checkers)
+        let doublings = if self.has_backlog { 0 } else { (rounds().count() - 1).min(4) };
+        ((3 * at_this_rate).div_ceil(2) << doublings).min(LARGEST_ROUND * checkers)
     }
 }

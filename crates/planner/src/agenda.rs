@@ -1,7 +1,7 @@
 //! What a validator should execute, how deep, and in what order.
 
 use crate::{Anchors, Peers, Planner, demand::Depth, head_start};
-use lattice_ledger::{Ledger, OpenBlock, Phase};
+use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
 use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
 use lattice_rules::Calibration;
 use std::sync::Arc;
@@ -49,10 +49,10 @@ pub enum DutyKind {
 pub enum Priority {
     /// It is one of the last few whose reports an ageing dispute lacks.
     Urgent,
-    /// It was drawn as a backer or checker.
+    /// It was drawn as a backer or checker, or is in the crew of a quick dispute on an old block.
     Seated,
-    /// It was drawn, and has already run for longer than a good block takes.
-    Overlong,
+    /// It was drawn, but the block has run for longer than a good one, or most backers pass on it.
+    Doubted,
     /// It is in the dispute's crew.
     Booked,
     /// It joins the dispute when it has nothing else to do.
@@ -68,13 +68,9 @@ impl Duty {
     /// passed an estimate.
     pub fn order(&self, rules: &Rules, has_run: impl Fn(u64) -> bool) -> (Priority, u64) {
         let priority = match self.priority {
-            Priority::Seated
-                if !has_run(rules.back_limit_us * lattice_rules::k!(LONG, 10) / 10) =>
-            {
-                Priority::Seated
-            }
-            Priority::Seated if !has_run(rules.refuting_us()) => Priority::Overlong,
-            Priority::Seated if self.kind == DutyKind::Check => Priority::Overlong,
+            Priority::Seated if !has_run(rules.back_limit_us) => Priority::Seated,
+            Priority::Seated if !has_run(rules.refuting_us()) => Priority::Doubted,
+            Priority::Seated if self.kind == DutyKind::Check => Priority::Doubted,
             Priority::Seated => Priority::Booked,
             Priority::IfBegun => Priority::Spare,
             priority => priority,
@@ -97,25 +93,18 @@ impl Planner {
     fn duty(&self, ledger: &Ledger, open: &OpenBlock, me: ValidatorId) -> Option<Duty> {
         let rules = ledger.rules();
         // A backlog is logged all at once, so that time would not order it.
-        let started_us = match lattice_rules::k!(RANK, 1) {
-            0 => open.logged_us,
-            2 if open.phase == Phase::Backing => 0,
-            _ => open.backers.first()?.drawn_us,
-        };
+        let started_us = open.backers.first()?.drawn_us;
         let routine =
-            |kind, limit_us| (kind, Priority::Seated, Depth::exactly(limit_us), started_us);
+            |kind, priority, limit_us| (kind, priority, Depth::exactly(limit_us), started_us);
         let (kind, priority, depth, rank) = match open.phase {
             Phase::Backing if open.awaits_backer(me) => {
-                let count =
-                    |answer| open.backers.iter().filter(|seat| seat.answer == answer).count();
-                let is_doubted = count(lattice_ledger::Answer::Passed)
-                    > count(lattice_ledger::Answer::Reported)
-                    && lattice_rules::k!(DOUBT, 1) == 1;
-                let priority = if is_doubted { Priority::Overlong } else { Priority::Seated };
-                (DutyKind::Back, priority, Depth::exactly(rules.back_limit_us), started_us)
+                let count = |answer| open.backers.iter().filter(|s| s.answer == answer).count();
+                let is_doubted = count(Answer::Passed) > count(Answer::Reported);
+                let priority = if is_doubted { Priority::Doubted } else { Priority::Seated };
+                routine(DutyKind::Back, priority, rules.back_limit_us)
             }
             Phase::Checking if open.awaits_checker(me) => {
-                routine(DutyKind::Check, rules.check_depth_us())
+                routine(DutyKind::Check, Priority::Seated, rules.check_depth_us())
             }
             Phase::Checking
                 if self.head_starts.contains(&open.reference) && !open.has_reported(me) =>
@@ -127,10 +116,10 @@ impl Planner {
                 let crew = self.crews.of(&dispute)?;
                 let (priority, rank) = match crew.priority(me) {
                     Priority::Urgent => (Priority::Urgent, crew.rank()),
+                    Priority::Seated => (Priority::Seated, started_us),
                     _ if open.awaits_checker(me) && crew.needs_checkers => {
                         (Priority::Seated, started_us)
                     }
-                    Priority::Seated => (Priority::Seated, started_us),
                     priority => (priority, crew.rank()),
                 };
                 (DutyKind::Dispute, priority, crew.depth, rank)

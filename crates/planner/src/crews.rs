@@ -5,8 +5,8 @@ use crate::{
     demand::{Depth, reports_lacking, work_us},
     forecast::{Forecast, LaneState, Task},
 };
-use lattice_ledger::{Dispute, Effects, Ledger, OpenBlock};
-use lattice_protocol::{Role, ValidatorId};
+use lattice_ledger::{Dispute, Effects, Ledger, OpenBlock, Phase};
+use lattice_protocol::{Finding, Role, ValidatorId};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,7 +57,8 @@ impl Crews {
             lanes[usize::from(report.validator)].has_stalled = false;
         }
         let forecast = Forecast::new(settings, ledger, lanes);
-        let mut round = Round { settings, ledger, forecast, admissions };
+        let has_queue = ledger.open_blocks().any(|open| open.phase == Phase::Queued);
+        let mut round = Round { settings, ledger, forecast, has_queue, admissions };
         let review = |(open, dispute): (_, Dispute)| {
             (open, dispute, round.review(open, &dispute, old.remove(&dispute.number)))
         };
@@ -92,12 +93,10 @@ impl Crew {
 }
 
 /// Whether its checkers' reports would clear its opener (V2), with some to spare.
-fn is_borne_out(_settings: &Settings, open: &OpenBlock) -> bool {
-    let approvals = open
-        .reports_as(Role::Checker)
-        .filter(|r| r.finding == lattice_protocol::Finding::Valid)
-        .count();
-    open.reports_as(Role::Checker).count() >= 2 * approvals + lattice_rules::k!(UNSEAT, 4) as usize
+fn is_borne_out(settings: &Settings, open: &OpenBlock) -> bool {
+    let reports = || open.reports_as(Role::Checker);
+    let approvals = reports().filter(|report| report.finding == Finding::Valid).count();
+    reports().count() >= 2 * approvals + settings.checkers_lead
 }
 
 /// The planning of one height.
@@ -105,6 +104,8 @@ struct Round<'a> {
     settings: &'a Settings,
     ledger: &'a Ledger,
     forecast: Forecast,
+    /// Some block has yet to start.
+    has_queue: bool,
     admissions: u64,
 }
 
@@ -135,11 +136,8 @@ impl Round<'_> {
             is_urgent: last_few.contains(&to_quorum)
                 && age_us >= settings.urgent_after.of_window(rules),
             is_routine: !is_long
-                && now_us >= open.logged_us + lattice_rules::k!(URGAGE, 20) * 1_000_000
-                && (ledger.disputes().count() as u64 <= lattice_rules::k!(URGMAX, 8)
-                    || ledger
-                        .open_blocks()
-                        .all(|open| open.phase != lattice_ledger::Phase::Queued)),
+                && now_us >= open.logged_us + settings.routine_from_age_us
+                && (ledger.disputes().count() <= settings.routine_disputes_max || !self.has_queue),
             needs_checkers: !is_long || is_alone || !is_borne_out(settings, open),
             takes_spares: is_alone || age_us >= settings.idle_lanes_join_after.of_window(rules),
             quorum_us: quorum_us.or((to_quorum == 0).then_some(now_us)),
@@ -150,7 +148,7 @@ impl Round<'_> {
 
     /// W4 and W6: books lanes until enough reports can be expected.
     fn staff(&mut self, open: &OpenBlock, dispute: &Dispute, crew: &mut Crew) {
-        let Self { settings, ledger, forecast, admissions } = self;
+        let Self { settings, ledger, forecast, admissions, .. } = self;
         let rules = ledger.rules();
         let task = Task { dispute: dispute.number, work_us: work_us(open, crew.depth) };
         let mut is_free = vec![true; rules.validators.into()];

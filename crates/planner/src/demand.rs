@@ -33,14 +33,10 @@ impl Depth {
 
 /// Rules that ask for more depth than the default get it. At `check_limit` that is the plain rule.
 fn refuting_vouches_us(settings: &Settings, rules: &Rules, open: &OpenBlock) -> u64 {
-    if rules.depth_us > settings.usual_depth.of(rules.refuting_us())
-        || lattice_rules::k!(SHALLOW, 2) == 0
-    {
+    if rules.depth_us > settings.usual_depth.of(rules.refuting_us()) {
         return rules.depth_us;
     }
-    if open.backers.iter().any(|seat| seat.answer == Answer::Awaited)
-        || lattice_rules::k!(SHALLOW, 2) == 1
-    {
+    if open.backers.iter().any(|seat| seat.answer == Answer::Awaited) {
         return rules.refuting_us();
     }
     let vouches = open.evidence.iter().filter(|report| report.reading().is_vouch(rules));

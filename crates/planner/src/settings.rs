@@ -34,6 +34,12 @@ pub struct Settings {
     pub least_depth: Fraction,
     /// W2, of the window: lanes hurry when this much is left.
     pub hurry_before_deadline: Fraction,
+    /// W3: from this age of its block, a quick dispute no longer waits behind younger blocks' seats.
+    pub routine_from_age_us: u64,
+    /// W3: more disputes than this would keep queued blocks from ever starting, so they do wait.
+    pub routine_disputes_max: usize,
+    /// W3: in a storm, checkers go first on a long dispute until those against it lead by this.
+    pub checkers_lead: usize,
     /// W4, of all validators: reports sought beyond a quorum, since forecasts are rough.
     pub spare_reports: Fraction,
     /// W4, of the window: the age at which idle lanes join one of several disputes. Every node
@@ -51,8 +57,7 @@ pub struct Settings {
     pub urgent_after: Fraction,
     /// W7, of all validators: how many reports are a dispute's last.
     pub urgent_reports: Fraction,
-    /// W8: how long past `back_limit` checkers get before their silence counts. It is for a seat
-    /// to reach its holder, and the report to reach the log.
+    /// W8: how long past `back_limit` checkers get before their silence counts.
     pub head_start_grace_us: u64,
     /// W8: a block gets a head start while less than this of its first checkers have reported. A
     /// third of the seats can neither hide that by covering for it, nor fake it by staying silent.
@@ -87,6 +92,9 @@ impl Default for Settings {
             usual_depth: Fraction(5, 4),
             least_depth: Fraction(8, 5),
             hurry_before_deadline: Fraction(1, 3),
+            routine_from_age_us: 20_000_000,
+            routine_disputes_max: 8,
+            checkers_lead: 4,
             spare_reports: Fraction(1, 45),
             idle_lanes_join_after: Fraction(1, 7),
             book_everyone_after_us: 3_000_000,
@@ -95,7 +103,7 @@ impl Default for Settings {
             admission_margin: Fraction(2, 7),
             urgent_after: Fraction(1, 3),
             urgent_reports: Fraction(1, 20),
-            head_start_grace_us: lattice_rules::k!(HEAD, 250) * 1000,
+            head_start_grace_us: 250_000,
             head_start_below: Fraction(2, 5),
             head_start_blocks_max: 8,
             usual_pace_us: 650_000,

@@ -12,17 +12,3 @@ pub use case::{Case, CaseError, CaseReport, CaseRules};
 pub use lattice_protocol::Side;
 pub use log_scale::Log2;
 pub use verdict::{Bounds, Claim, Judgement, Span, judge, refutes};
-
-/// EXPERIMENT
-#[macro_export]
-macro_rules! k {
-    ($name:ident, $default:expr) => {{
-        static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", stringify!($name)))
-                .ok()
-                .and_then(|v| v.parse().ok())
-                .unwrap_or($default)
-        });
-        *V
-    }};
-}

@@ -23,13 +23,13 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
 
 #[test]
 fn a_flooding_shard_waits_and_others_do_not() {
-    let mut net = Net::new(9, 1, 2);
+    let mut net = Net::new(30, 1, 2);
     let flood: Vec<_> = (0..70).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
     assert_eq!(net.log(&flood).standings[64..], [Refusal::ShardBusy.into(); 6]);
-    assert_eq!(net.ledger.open_blocks().filter(|open| !open.backers.is_empty()).count(), 6);
+    assert_eq!(net.ledger.open_blocks().filter(|open| !open.backers.is_empty()).count(), 10);
     assert_eq!(net.log_one(Entry::Block(signed(block(1, 0)))), Standing::Admissible);
     assert_eq!(net.backers(block(1, 0).reference()).len(), 1);
-    net.wait(35);
+    net.wait(40);
     assert!(net.ledger.wants(&flood[64]));
 }
 

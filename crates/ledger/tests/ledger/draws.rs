@@ -27,7 +27,7 @@ fn a_late_vouch_makes_a_backer_who_is_slashed_with_the_rest() {
 
 #[test]
 fn a_checker_that_is_busy_elsewhere_is_replaced_later_than_a_silent_one() {
-    for (is_busy, seconds) in [(false, 3), (true, 9)] {
+    for (is_busy, seconds) in [(false, 3), (true, 6)] {
         let mut net = Net::new(60, 1, 10);
         let (elsewhere, ..) = net.disputed();
         let (block, _) = net.backed();
@@ -48,12 +48,36 @@ fn a_checker_that_is_busy_elsewhere_is_replaced_later_than_a_silent_one() {
 #[test]
 fn a_backlog_is_logged_at_once_and_started_oldest_first() {
     let mut net = Net::new(9, 1, 2);
-    let blocks: Vec<_> = (0..12).map(|_| net.submit()).collect();
-    let is_queued = |net: &Net, index: usize| net.open(blocks[index]).phase == Phase::Queued;
-    assert!((0..12).all(|index| is_queued(&net, index) == (index >= 9)));
-    net.report_all(&net.backers(blocks[0]), blocks[0], valid(400));
-    net.report_all(&net.checkers(blocks[0]), blocks[0], valid(400));
-    assert!(!is_queued(&net, 9) && is_queued(&net, 11));
+    let blocks: Vec<_> = (0..30).map(|_| net.submit()).collect();
+    let started = |net: &Net| {
+        let is_queued = |block: &BlockRef| {
+            net.ledger.open_block(block.shard, block.slot).is_some_and(|o| o.phase == Phase::Queued)
+        };
+        let first_queued = blocks.iter().position(is_queued).unwrap();
+        assert!(blocks[first_queued..].iter().all(is_queued));
+        first_queued
+    };
+    let at_first = started(&net);
+    for &block in &blocks[..3] {
+        net.report_all(&net.backers(block), block, valid(500));
+        net.report_all(&net.checkers(block), block, valid(500));
+    }
+    assert!(at_first > 3 && started(&net) > at_first);
+}
+
+#[test]
+fn the_lanes_have_room_for_more_blocks_when_they_are_short() {
+    let under_way = |time_ms| {
+        let mut net = Net::new(40, 1, 10);
+        (0..200).position(|_| {
+            let block = net.submit();
+            let vouches: Vec<_> =
+                net.backers(block).iter().map(|&v| report(v, block, valid(time_ms))).collect();
+            net.after(0, &vouches);
+            vouches.is_empty()
+        })
+    };
+    assert!(under_way(100).unwrap() > 5 * under_way(800).unwrap());
 }
 
 #[test]

@@ -1,4 +1,5 @@
 mod admission;
+mod backing;
 mod calibration;
 mod disputes;
 mod draws;

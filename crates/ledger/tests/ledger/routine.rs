@@ -44,7 +44,7 @@ fn withheld_hellos_only_delay_the_start() {
 
 #[test]
 fn a_block_that_everyone_passes_is_rejected_without_a_slash() {
-    for validators in [4, 100] {
+    for (validators, passes_needed) in [(4, 3), (40, 18), (100, 22)] {
         let mut net = Net::new(validators, 2, 2);
         let block = net.submit();
         let mut passes = 0;
@@ -54,7 +54,7 @@ fn a_block_that_everyone_passes_is_rejected_without_a_slash() {
                 break verdict;
             }
         };
-        assert_eq!(passes, validators.min(19) - 1);
+        assert_eq!(passes, passes_needed);
         assert_eq!((verdict.decision, verdict.disputed), (Decision::Reject, false));
         assert_eq!((verdict.slashed, verdict.alarm), (vec![], None));
     }

@@ -26,15 +26,41 @@ fn booked_duty(net: &Net, block: BlockRef) -> Duty {
     duty(net, called(net, block, Priority::Booked)[0], block).unwrap()
 }
 
+/// A dispute in which a second checker has approved the block with this claim.
+fn covered(net: &mut Net, claim_ms: u64) -> BlockRef {
+    let (block, ..) = net.disputed();
+    net.log_one(report(net.checkers(block)[0], block, valid(claim_ms)));
+    block
+}
+
 #[test]
 fn lanes_hurry_under_a_backlog_and_near_the_deadline() {
     let mut net = net();
-    let (first, ..) = net.disputed();
-    assert_eq!(booked_duty(&net, first).depth_us, 2_500_000);
+    let first = covered(&mut net, 2000);
+    assert_eq!(booked_duty(&net, first).depth_us, 4_000_001);
     net.wait(24);
-    assert_eq!(booked_duty(&net, first).depth_us, 2_000_001);
-    let (second, ..) = net.disputed();
-    assert_eq!(booked_duty(&net, second).depth_us, 2_000_001);
+    assert_eq!(booked_duty(&net, first).depth_us, 1_600_000);
+    let second = covered(&mut net, 2000);
+    assert_eq!(booked_duty(&net, second).depth_us, 1_600_000);
+}
+
+#[test]
+fn lanes_go_deep_enough_for_a_backer_that_may_yet_vouch() {
+    let mut net = Net::new(VALIDATORS, 3, 2);
+    let (block, ..) = net.disputed();
+    assert_eq!(booked_duty(&net, block).depth_us, 2_000_001);
+    net.report_all(&net.backers(block), block, valid(900));
+    assert_eq!(booked_duty(&net, block).depth_us, 1_800_001);
+}
+
+#[test]
+fn a_quick_dispute_on_an_old_block_goes_before_the_seats_of_younger_ones() {
+    let mut net = net();
+    let (block, _) = net.backed();
+    net.log_one(report(net.checkers(block)[0], block, reading(Finding::Invalid, 300)));
+    assert_eq!(called(&net, block, Priority::Seated).len(), 1);
+    net.wait(20);
+    assert!(called(&net, block, Priority::Seated).len() >= net.ledger.rules().quorum());
 }
 
 #[test]
@@ -47,10 +73,9 @@ fn a_depth_of_check_limit_is_the_plain_rule() {
 
 #[test]
 fn lanes_go_deeper_only_for_an_approval_that_they_can_refute() {
-    for (claim_ms, depth_us) in [(900, 2_500_000), (4000, 8_000_001), (6000, 2_500_000)] {
+    for (claim_ms, depth_us) in [(900, 1_800_001), (4000, 8_000_001), (6000, 1_600_000)] {
         let mut net = net();
-        let (block, ..) = net.disputed();
-        net.log_one(report(net.checkers(block)[0], block, valid(claim_ms)));
+        let block = covered(&mut net, claim_ms);
         assert_eq!(booked_duty(&net, block).depth_us, depth_us);
     }
 }
@@ -162,7 +187,7 @@ fn lanes_without_a_seat_start_early_on_a_block_whose_checkers_are_silent() {
     let early = called(&net, block, Priority::Early);
     assert_eq!(early.len(), usize::from(VALIDATORS) - 1 - 10);
     let duty = duty(&net, early[0], block).unwrap();
-    assert_eq!((duty.kind, duty.depth_us), (DutyKind::HeadStart, 2_500_000));
+    assert_eq!((duty.kind, duty.depth_us), (DutyKind::HeadStart, 1_600_000));
 }
 
 #[test]
