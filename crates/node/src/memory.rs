@@ -3,13 +3,15 @@
 use crate::{Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles};
 use lattice_ordering::{Quorum, SigningRecord};
 use lattice_protocol::{Digest, Entry, ValidatorId};
-use lattice_store::{Found, Journal, SigningDisk, SigningStore, StoreError};
+use lattice_store::{Found, Journal, Note, SigningDisk, SigningStore, StoreError};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 pub struct Memory {
     journal: Journal,
     signing: SigningStore,
+    /// The last finalization that clients were shown, which the journal gets only with its next sync.
+    note: Note,
     /// The height of the snapshot that the journal starts with.
     pub journal_height: u64,
     holds_unsynced_batch: bool,
@@ -30,7 +32,7 @@ pub struct Recovered {
 impl Memory {
     /// Puts the journal's snapshot and batches into `chain`, and returns the rest.
     pub fn recover(
-        (journal, records): (Journal, Vec<Vec<u8>>),
+        (journal, records, note): (Journal, Vec<Vec<u8>>, Note),
         signing: Arc<dyn SigningDisk>,
         (network, me): (&Digest, ValidatorId),
         chain: &mut Chain,
@@ -50,6 +52,11 @@ impl Memory {
                 Record::Quorum(quorum) => recovered.quorums.push(quorum),
             }
         }
+        // It comes first, since nothing that the journal holds may replace what was served.
+        let shown =
+            note.read().and_then(|bytes| postcard::from_bytes::<(Digest, Quorum)>(&bytes).ok());
+        let shown = shown.filter(|(of, _)| of == network).map(|(_, quorum)| quorum);
+        recovered.quorums.splice(..0, shown);
         let (signing, found) = SigningStore::open(signing, network, me)?;
         match found {
             Found::Record(bytes) => recovered.record = postcard::from_bytes(&bytes)?,
@@ -63,6 +70,7 @@ impl Memory {
         let mut memory = Self {
             journal,
             signing,
+            note,
             journal_height: chain.snapshot_height(),
             holds_unsynced_batch: false,
             syncs: 0,
@@ -92,6 +100,17 @@ impl Memory {
             self.sync()?;
         }
         record.map_or(Ok(()), |record| self.save(record))
+    }
+
+    /// After this, a restart comes back to the height that `finalization` names, whatever peers say.
+    pub fn prepare_to_show(
+        &mut self,
+        network: &Digest,
+        finalization: &Quorum,
+    ) -> Result<(), NodeError> {
+        self.prepare_to_vote(None)?;
+        let bytes = postcard::to_stdvec(&(network, finalization)).expect("a quorum is plain data");
+        Ok(self.note.write(&bytes)?)
     }
 
     /// Replaces all that the journal holds.

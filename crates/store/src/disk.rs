@@ -9,11 +9,12 @@ pub enum DataFile {
     Verdicts,
     Tree,
     Index,
+    Note,
 }
 
 impl DataFile {
-    pub const ALL: [Self; 5] =
-        [Self::JournalEven, Self::JournalOdd, Self::Verdicts, Self::Tree, Self::Index];
+    pub const ALL: [Self; 6] =
+        [Self::JournalEven, Self::JournalOdd, Self::Verdicts, Self::Tree, Self::Index, Self::Note];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -21,6 +22,7 @@ impl DataFile {
             Self::JournalOdd => "journal-1",
             Self::Verdicts => "verdicts",
             Self::Tree => "tree",
+            Self::Note => "last-final",
             Self::Index => "index.redb",
         }
     }

@@ -7,6 +7,7 @@ mod error;
 mod folder;
 mod journal;
 mod memory;
+mod note;
 mod page;
 mod signing;
 
@@ -16,6 +17,7 @@ pub use error::StoreError;
 pub use folder::FolderDisk;
 pub use journal::Journal;
 pub use memory::MemoryDisk;
+pub use note::Note;
 pub use signing::{Found, MemorySigningDisk, SigningDisk, SigningFile, SigningStore};
 
 use journal::Owner;
@@ -32,6 +34,7 @@ pub struct Store {
     /// Why `records` may be those of an earlier time, as in a folder restored from a backup.
     pub journal_damage: Option<String>,
     pub archive: Archive,
+    pub note: Note,
 }
 
 /// Recovers this validator's store, or creates one on an empty disk.
@@ -44,6 +47,6 @@ pub fn open(
     let (journal, records, damage) = Journal::recover(disk.clone(), owner)?;
     let journal_damage = damage.map(|damage| damage.to_string());
     journal_damage.iter().for_each(|damage| tracing::error!("{damage}; keeping what came before"));
-    let archive = Archive::open(disk)?;
-    Ok(Store { journal, records, journal_damage, archive })
+    let archive = Archive::open(disk.clone())?;
+    Ok(Store { journal, records, journal_damage, archive, note: Note(disk) })
 }

@@ -39,7 +39,8 @@ impl Worker for Greeter {
 pub struct Member {
     pub client: Client,
     pub address: SocketAddr,
-    handle: Handle,
+    pub handle: Handle,
+    pub disk: Arc<MemoryDisk>,
     node: JoinHandle<lattice_node::NodeError>,
 }
 
@@ -83,10 +84,11 @@ impl Network {
             drop(reservation);
             let socket = UdpSocket::bind(addresses[usize::from(me)], committee.genesis()).unwrap();
             let (sender, outputs) = mpsc::channel(16);
+            let disk = Arc::new(MemoryDisk::new());
             let (handle, node) = lattice_node::start(Setup {
                 committee: committee.clone(),
                 secret: Secret::test_validator(SEED, me),
-                disk: Arc::new(MemoryDisk::new()),
+                disk: disk.clone(),
                 signing: Arc::new(MemorySigningDisk::default()),
                 socket: Box::new(socket),
                 tap: None,
@@ -101,7 +103,7 @@ impl Network {
                 lattice_api::router(handle.clone(), Arc::default(), || 0, lattice_pages::routes());
             tokio::spawn(lattice_api::serve(listener, router));
             let client = Client::new(&format!("http://{address}"));
-            members.push(Member { client, address, handle, node: tokio::spawn(node.run()) });
+            members.push(Member { client, address, handle, disk, node: tokio::spawn(node.run()) });
         }
         Self { committee, members }
     }

@@ -3,6 +3,7 @@
 use crate::network::{Network, eventually, reading};
 use lattice_api::wire::{ErrorBody, ErrorCode, Health};
 use lattice_protocol::{Block, Finding, Report, Signed};
+use lattice_store::{DataFile, Disk};
 use serde_json::{Value, json};
 
 async fn refusal(network: &Network, request: &str, body: &str) -> (u16, ErrorBody) {
@@ -112,4 +113,26 @@ async fn a_node_without_a_quorum_says_what_it_waits_for_wherever_it_is_asked() {
     assert!(says("/v1/status", r#""wait":{"for":"quorum","answered":2,"needed":3}"#).await);
     assert!(says("/metrics", "\nlattice_waiting_for_quorum 1\n").await);
     assert!(says("/metrics", "\nlattice_voting 0\n").await);
+}
+
+#[tokio::test]
+async fn a_damaged_verdict_is_unavailable_and_never_unknown() {
+    let network = Network::ready().await;
+    let block = network.open(1).await;
+    let [_, checker] = network.back(block, 100).await;
+    network.count(checker, block, reading(Finding::Valid, 100)).await;
+    network.verdict(0, block).await;
+    // Or it would repair the damage before it could be seen.
+    network.stop(0);
+    let member = &network.members[0];
+    member.handle.archive().flush().unwrap();
+    member.disk.write_at(DataFile::Verdicts, 20, b"rot").unwrap();
+    for request in ["GET /v1/verdicts/0/1", "GET /v1/verdicts"] {
+        let (status, ErrorBody { code, error }) = refusal(&network, request, "").await;
+        assert_eq!((status, code), (503, ErrorCode::Damaged));
+        assert!(error.contains("`verdicts` is damaged: verdict 0"), "{error}");
+    }
+    let status = member.client.status().await.unwrap();
+    assert!(status.damage.unwrap().contains("verdict 0"));
+    assert!(network.ask("GET", "/metrics", "").await.1.contains("\nlattice_damaged 1"));
 }

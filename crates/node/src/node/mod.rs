@@ -86,13 +86,13 @@ pub struct Node {
 pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let Setup { committee, secret, disk, signing, socket, tap, worker, outputs, seed } = setup;
     let me = committee.validator_of(&secret).ok_or(NodeError::NotAValidator)?;
-    let Store { journal, records, journal_damage, archive } =
+    let Store { journal, records, journal_damage, archive, note } =
         lattice_store::open(disk, committee.id(), me)?;
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
     let mut chain = Chain::new(State::genesis(&committee, now));
     let (memory, Recovered { quorums, signed, record, fork }) =
-        Memory::recover((journal, records), signing, (committee.id(), me), &mut chain, now)?;
+        Memory::recover((journal, records, note), signing, (committee.id(), me), &mut chain, now)?;
     archive.resume(chain.settled().verdicts())?;
     let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
     let scrubber = Scrubber::new(rng.random(), now);

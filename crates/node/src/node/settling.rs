@@ -82,6 +82,9 @@ impl Node {
             states.push((state.header, state.entries.clone(), state.effects.clone()));
             self.chain.settle(state);
         }
+        if states.iter().any(|(.., effects)| !effects.verdicts.is_empty()) {
+            self.memory.prepare_to_show(self.committee.id(), &quorum)?;
+        }
         self.publish_finality(quorum.clone());
         self.finalization = Some(quorum);
         self.forks.note_progress();

@@ -47,7 +47,7 @@ fn a_damaged_journal_is_named_and_goes_on_from_what_it_held_earlier() {
     let (disk, all) = (used_disk(), [&[1; 5_000][..], b"second", b"latest"]);
     for offset in (0..3 * PAGE).step_by(37) {
         let disk = flipped(&disk, DataFile::JournalEven, offset);
-        let Store { mut journal, records, journal_damage, archive } = open(&disk).unwrap();
+        let Store { mut journal, records, journal_damage, archive, .. } = open(&disk).unwrap();
         assert!(journal_damage.unwrap().contains("`journal-0` is damaged"), "at {offset}");
         let kept = &all[..usize::from(offset >= 2 * PAGE)];
         assert_eq!((records == kept, archive.len()), (true, 20), "at {offset}");
@@ -254,4 +254,15 @@ fn scrubbing_finds_damage_that_no_one_reads() {
     assert_eq!(archive.damage(), None);
     (0..6).fold(100, |next, _| archive.scrub(next));
     assert!(archive.damage().unwrap().contains("`verdicts` is damaged: verdict 77"));
+}
+
+#[test]
+fn a_note_outlasts_a_kill_and_is_whole_or_absent() {
+    let disk = Arc::new(MemoryDisk::new());
+    let note = open(&disk).unwrap().note;
+    note.write(b"a longer value").and_then(|()| note.write(b"value")).unwrap();
+    assert_eq!(open(&Arc::new(disk.copy())).unwrap().note.read().unwrap(), b"value");
+    for offset in 0..13 {
+        assert_eq!(open(&flipped(&disk, DataFile::Note, offset)).unwrap().note.read(), None);
+    }
 }
