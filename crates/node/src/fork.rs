@@ -12,8 +12,12 @@ use utoipa::ToSchema;
 
 /// The rival must grow for this long while our history does not.
 const OUTRUN_AFTER: Duration = Duration::from_secs(3);
-/// An outrun node listens now and then, in case old certificates were replayed during an outage.
+/// A history that has stopped can still show a finalization and a later notarization.
+const OUTRUN_BY_VIEWS: u32 = 3;
+/// An outrun node listens now and then. If it then hears no more of the rival for as long, it votes
+/// again, in case old certificates were replayed during an outage.
 const DEAF_FOR: Duration = Duration::from_secs(10);
+const REMEMBERED_RIVALS: usize = 16;
 /// Each costs a pairing check.
 const SUSPECTS_APART: Duration = Duration::from_millis(900);
 
@@ -68,11 +72,20 @@ impl fmt::Display for Fork {
     }
 }
 
+/// The rival's certificates since our own last finalization.
+struct Challenge {
+    since: Instant,
+    view: u64,
+    /// How many have each raised `view`.
+    views: u32,
+}
+
 #[derive(Default)]
 pub struct ForkWatch {
     fork: Option<Fork>,
-    /// The first rival finalization since our own last: its view, and when it came.
-    challenge: Option<(u64, Instant)>,
+    challenge: Option<Challenge>,
+    /// The latest batches that were found to conflict, newest first.
+    rivals: Vec<Digest>,
     deaf_until: Option<Instant>,
     /// An old finalization whose header is being fetched.
     pub suspect: Option<Quorum>,
@@ -80,8 +93,9 @@ pub struct ForkWatch {
 }
 
 impl ForkWatch {
-    pub fn new(fork: Option<Fork>) -> Self {
-        Self { fork, ..Self::default() }
+    pub fn new(fork: Option<Fork>, now: Instant) -> Self {
+        let deaf_until = fork.as_ref().filter(|fork| fork.is_outrun).map(|_| now);
+        Self { fork, deaf_until, ..Self::default() }
     }
 
     pub fn fork(&self) -> Option<&Fork> {
@@ -92,8 +106,16 @@ impl ForkWatch {
         self.fork.as_ref().is_some_and(|fork| fork.is_outrun)
     }
 
+    pub fn is_rival(&self, digest: &Digest) -> bool {
+        self.rivals.contains(digest)
+    }
+
     pub fn is_deaf(&self, now: Instant) -> bool {
         self.deaf_until.is_some_and(|until| now < until)
+    }
+
+    pub fn may_vote(&self, now: Instant) -> bool {
+        self.deaf_until.is_none_or(|until| now >= until + DEAF_FOR)
     }
 
     /// Whether it is time to look into another old finalization.
@@ -108,9 +130,13 @@ impl ForkWatch {
     /// Returns whether [`Self::fork`] has changed.
     pub fn note_conflict(&mut self, ours: Option<Finality>, rival: Rival, now: Instant) -> bool {
         let (before, mut is_outrun) = (self.fork.clone(), self.is_outrun());
-        if rival.is_final {
-            let (view, since) = *self.challenge.get_or_insert((rival.view, now));
-            is_outrun |= rival.view > view && now - since >= OUTRUN_AFTER;
+        self.rivals.insert(0, rival.header);
+        self.rivals.truncate(REMEMBERED_RIVALS);
+        let challenge = self.challenge.get_or_insert(Challenge { since: now, view: 0, views: 0 });
+        if rival.view > challenge.view {
+            (challenge.view, challenge.views) = (rival.view, challenge.views + 1);
+            is_outrun |=
+                challenge.views >= OUTRUN_BY_VIEWS && now - challenge.since >= OUTRUN_AFTER;
         }
         self.deaf_until = is_outrun.then_some(now + DEAF_FOR);
         // A finalization is the stronger evidence.

@@ -36,6 +36,21 @@ impl Node {
         if is_news || self.forks.is_outrun() { self.restart_journal() } else { Ok(()) }
     }
 
+    /// As the chain's, but a batch that descends from a known rival is stale, though the way
+    /// further back may be pruned everywhere.
+    pub(super) fn lineage(&self, digest: Digest) -> Lineage {
+        let parent = |digest: &Digest| self.chain.batch(digest).map(|batch| batch.header.parent);
+        match self.chain.lineage(digest) {
+            Lineage::Broken { .. }
+                if std::iter::successors(Some(digest), parent)
+                    .any(|at| self.forks.is_rival(&at)) =>
+            {
+                Lineage::Stale
+            }
+            lineage => lineage,
+        }
+    }
+
     /// The overlay ignores finalizations that are behind ours. Each must be one of our own.
     pub(super) fn check_old_finalizations(
         &mut self,

@@ -125,7 +125,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         catch_up,
         uploads: Uploads::new(now),
         finalization: None,
-        forks: ForkWatch::new(fork),
+        forks: ForkWatch::new(fork, now),
         scrubber,
         memory,
         standstill,

@@ -28,7 +28,7 @@ impl Node {
         // Only what became final after the evidence counts as progress.
         let is_still_there = |fork: &Fork| fork.ours == self.handle.settled().finality;
         if let Some(fork) = fork.filter(is_still_there) {
-            self.forks = ForkWatch::new(Some(fork));
+            self.forks = ForkWatch::new(Some(fork), Instant::now());
         }
         self.forks.fork().into_iter().for_each(|fork| tracing::error!("{fork}"));
         self.settle().map(drop)
@@ -48,7 +48,7 @@ impl Node {
             if !self.is_to_be_shown(&quorum) {
                 continue;
             }
-            match self.chain.lineage(quorum.ballot.header) {
+            match self.lineage(quorum.ballot.header) {
                 Lineage::Broken { missing, anchor } => {
                     unreached.get_or_insert((quorum, Gap { missing, anchor }));
                     continue;
@@ -66,7 +66,7 @@ impl Node {
         // Every later notarization builds on a final batch.
         let is_astray = |Quorum { ballot, .. }: &&Quorum| {
             ballot.view > self.chain.settled().header.view
-                && self.chain.lineage(ballot.header) == Lineage::Stale
+                && self.lineage(ballot.header) == Lineage::Stale
         };
         match self.overlay.notarization().filter(is_astray).cloned() {
             Some(rival) => self.on_conflict(rival, None).map(|()| None),
@@ -127,12 +127,17 @@ impl Node {
         let needed = self.committee.rules().quorum() as u64;
         let joining = |answered| Wait::Quorum { answered: answered as u64, needed };
         let wait = self.overlay.answers().map(joining).or(self.standstill.wait(now));
+        let wait = wait.filter(|_| !self.forks.is_outrun());
         if let Some(wait @ Wait::History { .. }) = wait.filter(|_| published.wait != wait) {
             tracing::warn!("{wait}");
         }
         published.wait = wait;
         published.outdated = self.outdated();
-        published.fork = self.forks.fork().cloned();
+        // A node that cannot join the network since a conflict is left behind just the same.
+        published.fork = self.forks.fork().map(|fork| {
+            let is_stranded = !is_ready && fork.ours == published.settled.finality;
+            Fork { is_outrun: fork.is_outrun || is_stranded, ..fork.clone() }
+        });
         self.memory.fill_in(&mut self.stats);
         published.stats = Stats {
             height,

@@ -29,6 +29,10 @@ impl Node {
     /// Casts the votes that it can. Returns a batch that another one waits for.
     pub(super) fn vote(&mut self) -> Result<Option<Gap>, NodeError> {
         self.propose_at = None;
+        if !self.forks.may_vote(Instant::now()) {
+            self.overlay.set_fit_to_lead(false);
+            return Ok(None);
+        }
         let notarized = self.overlay.notarization().map(|quorum| quorum.ballot.header);
         let reach = self.reach(notarized.unwrap_or(self.chain.settled().digest))?;
         self.overlay.set_fit_to_lead(matches!(reach, Reach::Held(_)));
