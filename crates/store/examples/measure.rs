@@ -1,5 +1,5 @@
 //! Measures a store as it grows. Run it twice on one folder: it exits as a crash would, so the
-//! second run's `open` is a recovery.
+//! second run's `open` is a recovery. Delete `tree` or `index.redb` first, and it is a repair.
 
 use clap::Parser;
 use lattice_protocol::{Decision, Digest, Evidence, Finding, HexBytes, Role, Verdict};
@@ -122,6 +122,7 @@ fn main() -> anyhow::Result<()> {
     let (args, start) = (Args::parse(), Instant::now());
     let disk = Arc::new(FolderDisk::open(&args.folder)?);
     let mut store = lattice_store::open(disk, &Digest::default(), 0)?;
+    store.archive.resume(&store.archive.frontier())?;
     println!("open with {} verdicts: {:.2?}", store.archive.len(), start.elapsed());
     store.records.clear();
     grow(&store.archive, &args)?;

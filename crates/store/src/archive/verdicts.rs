@@ -8,6 +8,8 @@ const FILE: DataFile = DataFile::Verdicts;
 const WRITE_BYTES: usize = 256 << 10;
 /// A search reads this much of a verdict, and more only if it goes on. The last fits any dispute.
 const SEARCHED_BYTES: [u64; 3] = [128, 96 << 10, 8 << 20];
+/// Only the version comes before the sequence.
+const SEQUENCE_WITHIN: usize = 16;
 
 pub fn next_page(offset: u64) -> u64 {
     offset.next_multiple_of(PAGE as u64)
@@ -26,15 +28,19 @@ impl Verdicts {
     }
 
     /// What passes for verdict `sequence`, if the one before ends at `after`. Only its hash can
-    /// tell whether it is. The next page comes first, since a torn flush may have left a broken
-    /// copy in the padding.
+    /// tell whether it is. If both places pass, the one that ends later is right: the other is the
+    /// tail of it, or a broken copy that a torn flush left in the padding.
     pub fn search(&self, sequence: u64, after: u64, len: u64) -> Option<(Verdict, Range<u64>)> {
-        [next_page(after), after].into_iter().find_map(|start| self.at(sequence, start, len))
+        let found = [next_page(after), after].map(|start| self.at(sequence, start, len));
+        found.into_iter().flatten().max_by_key(|(_, place)| place.end)
     }
 
     fn at(&self, sequence: u64, start: u64, len: u64) -> Option<(Verdict, Range<u64>)> {
+        let number = postcard::to_stdvec(&sequence).expect("a number always encodes");
         for size in SEARCHED_BYTES {
             let bytes = self.bytes(&(start..len.min(start + size).max(start)))?;
+            // Other bytes can seem to begin a very long verdict, and are slow to rule out.
+            bytes.windows(number.len()).take(SEQUENCE_WITHIN).find(|&part| part == number)?;
             match postcard::take_from_bytes::<Verdict>(&bytes) {
                 Ok((verdict, rest)) => {
                     let end = start + (bytes.len() - rest.len()) as u64;

@@ -4,7 +4,7 @@ use crate::{
     archive::{assert_serves, frontier},
     open, refusal, verdict, verdicts,
 };
-use lattice_protocol::merkle::Frontier;
+use lattice_protocol::{Verdict, merkle::Frontier};
 use lattice_store::{Archive, DataFile, Disk, MemoryDisk, Store, StoreError};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -265,4 +265,22 @@ fn a_note_outlasts_a_kill_and_is_whole_or_absent() {
     for offset in 0..13 {
         assert_eq!(open(&flipped(&disk, DataFile::Note, offset)).unwrap().note.read(), None);
     }
+}
+
+#[test]
+fn verdicts_of_both_protocols_are_found_wherever_a_page_begins_in_them() {
+    let disk = Arc::new(MemoryDisk::new());
+    let archive = open(&disk).unwrap().archive;
+    let routine = |sequence| {
+        let penalties = (sequence >= 10_000).then(Vec::new);
+        let slashed = vec![1; (sequence * sequence % 7) as usize];
+        Verdict { sequence, slot: sequence as u32, slashed, penalties, ..verdict(sequence * 10) }
+    };
+    let all: Vec<_> = (0..30_000).map(routine).collect();
+    for flush in all.chunks(997) {
+        archive.append(flush).and_then(|()| archive.flush()).unwrap();
+    }
+    disk.set_len(DataFile::Tree, 0).unwrap();
+    let archive = resumed(&Arc::new(disk.copy()), &archive.frontier());
+    assert!(archive.page(0, usize::MAX, usize::MAX).unwrap() == all);
 }
