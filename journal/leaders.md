@@ -49,3 +49,8 @@ that a proposal is evidence of life. It is evidence only of life a moment ago.
 By the unit test's arithmetic, twenty dead leaders in a row take under 40 s and eight stalling liars under 51 s. Nine outlast a
 minute. A run of nine starts at one term in 3⁹ ≈ 20,000 if a full third stalls whenever it leads. No protocol with one leader at a
 time removes that tail; it can only be made thinner.
+
+**A limit for each view too.** With only the term's limit, one liar in six that showed its ticket and never proposed kept a
+whole-window dispute open past 60 s (seed 199). Each such term took 4.5 s and counted as 3 s of log time, on which blocks' deadlines
+run. Letting log time catch up would have made every outage eat into the windows. Instead a view now ends after 2.5 s, so a leader
+can use more only by making heights, which move the clock.

@@ -54,3 +54,27 @@ The length makes no difference to CPU, and short terms are plainly better agains
 runs, of 60 blocks each, show only noise. By arithmetic, with a third dead the log stands still for 14% of the time
 at 8 views and 40% at 2. `third-down` meets its 30 s by less than a second at 8, and we did not run it at 2 with 900
 processes, so 8 stays. That run is the one to make next: if it holds, a shorter term is the better default.
+
+## After the engine went
+
+Terms are now 4 views; [leaders.md](leaders.md) says why. Without the engine a height is cheaper, so we measured the pace again:
+`mixed --duration 100s --seed 101`, 900 processes on six idle 8-core machines, commit `4b23f1f` with one constant changed, one run each.
+
+| Pace | Undisputed p50 / p99 | Disputed, from submission, p50 / longest | Protocol cores |
+|---|---|---|---|
+| 650 ms | 2.4 / 4.2 s | 3.6 / 10.7 s | 8.6 |
+| 400 ms | 1.7 / 3.6 s | 3.1 / 9.8 s | 11.8 |
+
+So a height costs a validator 3.7 ms, and all else 3.9 ms a second. A profile at 100 validators put about 40% of protocol time in
+BLS, 18% in Ed25519 and 22% in the kernel. The budget of 12 cores allows about 400 ms on idle cores; we took 450 ms, and kept 650 ms
+for storms, where signatures bind. The brisk pace for a lone dispute went: a leader now looks at its pool every 25 ms, and proposes
+after 150 ms if the batch would open a dispute or bring one enough reports. That saves half a pace twice in each dispute, for two
+extra heights. The simulator does not model it, so it errs by about 0.3 s on the slow side.
+
+Ways to make heights cheaper, by arithmetic only:
+
+| Option | Gain | Why not |
+|---|---|---|
+| Stream uncertified batches every 200 ms, and vote on every fifth | An uncertified height would cost about 1.2 ms. Within 12 cores, a block's three waits shrink by 0.37 s in all, but it then waits 0.4 s on average for a vote | No gain within the budget, and voters would have to tell fetched drafts from certified batches |
+| Finalize only heights that hold a verdict | At 6.7 blocks a second nearly all do | |
+| Send each finalize vote with the next notarize vote, and check both certificates in one pairing | A quarter of a height's cost, so 340 ms for 450 | Saves 0.16 s in three waits and adds 0.34 s at the end |

@@ -7,23 +7,24 @@ use std::time::Duration;
 impl Settings {
     /// The least time from the height that gave `ledger` to the next.
     pub fn pace(&self, ledger: &Ledger) -> Duration {
-        let mut disputes = ledger.disputes().map(|(_, dispute)| dispute);
-        Duration::from_micros(match (disputes.next(), disputes.next()) {
-            (Some(lone), None) if ledger.now_us() < lone.opened_us + self.brisk_for_us => {
-                self.brisk_pace_us
-            }
-            _ => self.usual_pace_us,
+        Duration::from_micros(if self.is_calm(ledger) {
+            self.calm_pace_us
+        } else {
+            self.storm_pace_us
         })
     }
 
     /// The pace for a leader that holds `pool`. A height that opens or decides a dispute is not
     /// kept waiting: there are two for each, which costs little until disputes come in storms.
     pub fn pace_with(&self, pool: &Pool, ledger: &Ledger) -> Duration {
-        let is_calm = ledger.disputes().nth(self.hasty_disputes_max).is_none();
-        match is_calm && pool.moves_a_dispute(ledger, self) {
+        match self.is_calm(ledger) && pool.moves_a_dispute(ledger, self) {
             true => Duration::from_micros(self.hasty_pace_us),
             false => self.pace(ledger),
         }
+    }
+
+    fn is_calm(&self, ledger: &Ledger) -> bool {
+        ledger.disputes().nth(self.calm_disputes_max).is_none()
     }
 
     /// How many entries to take after a height that had this limit and took `step_us`. A batch that

@@ -65,17 +65,15 @@ pub struct Settings {
     /// W8: with more blocks than this silent or disputed, the log is at fault or no lane is idle.
     pub head_start_blocks_max: usize,
 
-    /// The least time between proposals. Most of a validator's work is by the height, and most of a
-    /// block's wait is execution, so a faster pace costs much and gains little.
-    pub usual_pace_us: u64,
-    /// The pace during a lone dispute, which waits mostly for heights.
-    pub brisk_pace_us: u64,
-    /// An older dispute waits for lanes, and gets the usual pace.
-    pub brisk_for_us: u64,
+    /// The least time between proposals. A block waits for three or four of them, but most of a
+    /// validator's work is by the height.
+    pub calm_pace_us: u64,
     /// The pace for a height that opens or decides a dispute.
     pub hasty_pace_us: u64,
-    /// With more disputes open, no height is hastened.
-    pub hasty_disputes_max: usize,
+    /// With more disputes open, they wait for lanes, and validators are busy checking reports.
+    pub calm_disputes_max: usize,
+    /// The pace of every height then.
+    pub storm_pace_us: u64,
     /// Batches shrink when a height takes longer. It is well inside the timeout for a notarization.
     pub slowest_height_us: u64,
     /// They shrink no further: two seconds of routine entries on 40 shards.
@@ -106,11 +104,10 @@ impl Default for Settings {
             head_start_grace_us: 250_000,
             head_start_below: Fraction(2, 5),
             head_start_blocks_max: 8,
-            usual_pace_us: 650_000,
-            brisk_pace_us: 500_000,
-            brisk_for_us: 4_000_000,
+            calm_pace_us: 450_000,
             hasty_pace_us: 150_000,
-            hasty_disputes_max: 3,
+            calm_disputes_max: 3,
+            storm_pace_us: 650_000,
             slowest_height_us: 1_500_000,
             least_entry_limit: 600,
             calm_batch_entries: 500,

@@ -162,22 +162,22 @@ impl Node {
         let mut alarm = pin!(tokio::time::sleep_until(next_tick));
         loop {
             tokio::select! {
-                           biased;
-                           () = &mut alarm => {
-                               let now = Instant::now();
-                               if now >= next_tick {
-                                   next_tick = now + TICK;
-                                   self.tick(now);
-            self.tend_archive(now)?;
-                               }
-                               self.may_advance = true;
-                           }
-                           output = self.outputs.recv() => {
-                               self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?)?;
-                           }
-                           read = poll_fn(|context| self.network.poll_read(context)) => read?,
-                           Some(submission) = self.submissions.recv() => self.on_submission(submission),
-                       }
+                biased;
+                () = &mut alarm => self.may_advance = true,
+                output = self.outputs.recv() => {
+                    self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?)?;
+                }
+                read = poll_fn(|context| self.network.poll_read(context)) => read?,
+                Some(submission) = self.submissions.recv() => self.on_submission(submission),
+            }
+            // Not left to the alarm, which rings only once the runtime has been idle.
+            let now = Instant::now();
+            if now >= next_tick {
+                next_tick = now + TICK;
+                self.tick(now);
+                self.tend_archive(now)?;
+                self.may_advance = true;
+            }
             self.follow_through()?;
             self.handle.note_turn(Instant::now());
             if let Some(outdated) = self.outdated() {

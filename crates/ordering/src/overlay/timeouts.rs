@@ -10,6 +10,9 @@ use tokio::time::Instant;
 
 /// From entering a view, or from the last word of its leader.
 const SILENCE: Duration = Duration::from_millis(1500);
+/// From entering a view to its notarization. It is less than a height may add to log time, so a
+/// leader that stalls does not stop the clock on which blocks' deadlines run.
+const VIEW: Duration = Duration::from_millis(2500);
 /// The longest that a term may last, however busy its leader keeps it.
 const TERM: Duration = Duration::from_millis(4500);
 
@@ -59,7 +62,9 @@ impl Timeouts {
 
     pub fn deadline(&self) -> Instant {
         let extra = self.lag() + self.delays.sync * SYNCS_IN_A_VIEW;
-        (self.heard + SILENCE + extra).min(self.term_began + TERM + extra * 2)
+        (self.heard + SILENCE + extra)
+            .min(self.view_began + VIEW + extra * 3 / 2)
+            .min(self.term_began + TERM + extra * 2)
     }
 
     pub fn begin_term(&mut self, now: Instant) {

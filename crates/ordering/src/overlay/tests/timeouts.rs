@@ -25,9 +25,9 @@ fn fail(timeouts: &mut Timeouts, terms: u64, is_leader_alive: bool) -> Duration 
 }
 
 #[test]
-fn twenty_dead_leaders_in_a_row_or_eight_that_stall_take_under_a_minute() {
+fn twenty_dead_leaders_in_a_row_or_twelve_that_stall_take_under_a_minute() {
     assert!(fail(&mut Timeouts::new(Instant::now()), 20, false) < 40 * SECOND);
-    assert!(fail(&mut Timeouts::new(Instant::now()), 8, true) < 51 * SECOND);
+    assert!(fail(&mut Timeouts::new(Instant::now()), 12, true) < 56 * SECOND);
 }
 
 #[test]
