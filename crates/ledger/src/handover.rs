@@ -39,8 +39,9 @@ impl From<&v1::Ledger> for Ledger {
 
 /// Each validator's usual probe stands for its first, and no genesis of protocol 1 pins the reference.
 fn ratios(old: &v1::Ratios) -> Ratios {
-    let probes =
-        (0u16..).zip(&old.profiles).filter_map(|(id, profile)| Some((id, (*profile)?.probe)));
+    let probes = (0u16..)
+        .zip(&old.profiles)
+        .filter_map(|(id, profile)| Some((id, (*profile)?.probe, None::<()>)));
     recode(&(old, probes.collect::<Vec<_>>(), None::<Log2>))
 }
 

@@ -1,10 +1,13 @@
 //! The reference probe and every validator's profile, as the log shows them (C2 to C6).
 
-use crate::{AlarmKind, Effects, Ledger, OpenBlock, SECOND_US, suspicion::Suspicion};
+use crate::{
+    AlarmKind, Effects, Ledger, OpenBlock, SECOND_US,
+    suspicion::{self, Suspicion},
+};
 use lattice_protocol::{BlockRef, Evidence, Finding, Rules, ValidatorId};
 use lattice_rules::{
     Calibration, Log2,
-    calibration::{Profile, block_length, is_same_hardware, reference_step},
+    calibration::{Profile, block_length, is_near_length, is_same_hardware, reference_step},
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,11 +27,11 @@ pub(crate) struct Ratios {
     /// `None` until the validator has given a probe.
     profiles: Vec<Option<Profile>>,
     suspicions: Vec<Suspicion>,
-    /// `first_probes` has changed in this height.
+    /// A first probe has come or been refuted since the reference was last looked at.
     has_news: bool,
     /// Each validator's first probe, until it is refuted or the warm-up ends. Later probes would make
     /// each new setting of the reference a jump to the latest upgrades.
-    first_probes: Vec<(ValidatorId, Log2)>,
+    first_probes: Vec<FirstProbe>,
     /// The reference that the genesis has fixed.
     pinned: Option<Log2>,
 }
@@ -39,6 +42,14 @@ struct Reference {
     started_us: u64,
     reviewed_us: u64,
     adrift: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct FirstProbe {
+    validator: ValidatorId,
+    probe: Log2,
+    /// The shard and slot of its last report that came sooner than a machine so slow could send it.
+    too_soon_on: Option<(u16, u32)>,
 }
 
 impl Reference {
@@ -75,7 +86,7 @@ impl Ratios {
     pub(crate) fn note_probe(&mut self, validator: ValidatorId, probe_ns: u32, now_us: u64) {
         let (index, probe) = (usize::from(validator), Log2::of(probe_ns.into()));
         if self.profiles[index].is_none() {
-            self.first_probes.push((validator, probe));
+            self.first_probes.push(FirstProbe { validator, probe, too_soon_on: None });
             self.has_news = true;
         }
         if self.profiles[index].get_or_insert(Profile::new(probe)).note_probe(probe) {
@@ -87,15 +98,15 @@ impl Ratios {
         let calibration = self.calibration(report.validator, open.reference_probe);
         if Suspicion::is_implausible(open, report, calibration, now_us) {
             self.suspicions[usize::from(report.validator)].strike(now_us);
-            self.refute_first_probe(report);
         }
+        self.note_haste(open, report, now_us);
         self.note_probe(report.validator, report.probe_ns, now_us);
     }
 
     /// C3 and C4. Each `time ÷ probe` measures the block in probes, whatever the hardware and
     /// however its author scales time and probe together.
     fn learn_trims(&mut self, rules: &Rules, accepted: &OpenBlock) {
-        let profiles = &mut self.profiles;
+        let profiles = &self.profiles;
         let measure = |report: &Evidence| {
             let (index, probe) = (usize::from(report.validator), Log2::of(report.probe_ns.into()));
             profiles[index]?.trim_at(probe).map(|_| (index, Log2::of(report.time_us) - probe))
@@ -104,20 +115,50 @@ impl Ratios {
         let lengths: Vec<(usize, Log2)> = finished.filter_map(measure).collect();
         let agreed = block_length(lengths.iter().map(|&(_, length)| length).collect());
         let Some((agreed, reference)) = agreed.zip(accepted.reference_probe) else { return };
+        self.refute_first_probes(accepted, &lengths, agreed);
         if agreed + reference < Log2::of(rules.floor_us) {
             return;
         }
         for (index, length) in lengths {
-            profiles[index].iter_mut().for_each(|profile| profile.learn(length - agreed));
+            self.profiles[index].iter_mut().for_each(|profile| profile.learn(length - agreed));
         }
     }
 
-    /// C5. One implausible report is enough here, since each second with a false reference rejects
-    /// good blocks. A lie about another probe says nothing of the first.
-    fn refute_first_probe(&mut self, report: &Evidence) {
-        let (count, probe) = (self.first_probes.len(), Log2::of(report.probe_ns.into()));
-        self.first_probes
-            .retain(|&(id, first)| id != report.validator || !is_same_hardware(first, probe));
+    /// C5. Only a claim of slowness can be refuted, and only in a validator's first reports. Else
+    /// liars could move the reference at will, by refuting probes that were true.
+    fn note_haste(&mut self, open: &OpenBlock, report: &Evidence, now_us: u64) {
+        let is_new = self.profiles[usize::from(report.validator)].is_some_and(|p| !p.is_settled());
+        let elapsed_us = suspicion::since_draw_us(open, report.validator, now_us);
+        if !is_new || elapsed_us.is_none_or(|elapsed_us| report.time_us <= elapsed_us) {
+            return;
+        }
+        let probe = Log2::of(report.probe_ns.into());
+        let is_refutable = |first: &&mut FirstProbe| {
+            first.validator == report.validator
+                && is_same_hardware(first.probe, probe)
+                && Some(first.probe) > open.reference_probe
+        };
+        if let Some(first) = self.first_probes.iter_mut().find(is_refutable) {
+            first.too_soon_on = Some((open.block.shard, open.block.slot));
+        }
+    }
+
+    /// C5. A report that came too soon and yet has the block's length right was measured on a
+    /// faster machine than it claims. One is enough: a false reference rejects good blocks.
+    fn refute_first_probes(
+        &mut self,
+        accepted: &OpenBlock,
+        lengths: &[(usize, Log2)],
+        agreed: Log2,
+    ) {
+        let is_refuted = |first: &FirstProbe| {
+            first.too_soon_on == Some((accepted.block.shard, accepted.block.slot))
+                && lengths.iter().any(|&(index, length)| {
+                    index == usize::from(first.validator) && is_near_length(length, agreed)
+                })
+        };
+        let count = self.first_probes.len();
+        self.first_probes.retain(|first| !is_refuted(first));
         self.has_news |= self.first_probes.len() < count;
     }
 
@@ -141,7 +182,7 @@ impl Ratios {
     }
 
     fn first_median(&self) -> Option<Log2> {
-        Log2::median(self.first_probes.iter().map(|&(_, probe)| probe).collect())
+        Log2::median(self.first_probes.iter().map(|first| first.probe).collect())
     }
 
     /// C5: whether the reference has just come adrift.
@@ -157,8 +198,14 @@ impl Ratios {
         }
         let probes = self.trusted_probes(now_us);
         let median = Log2::median(probes.clone()).unwrap_or(reference.probe);
-        let followed =
-            reference.probe + reference_step(reference.probe, median, &probes, elapsed_us);
+        let followed = reference.probe
+            + reference_step(
+                reference.probe,
+                median,
+                &probes,
+                self.profiles.iter().flatten().count(),
+                elapsed_us,
+            );
         let reset = resets.then(|| self.first_median()).flatten();
         reference.probe = self.pinned.or(reset).unwrap_or(followed);
         reference.reviewed_us = now_us;

@@ -2,7 +2,7 @@
 //! true and can look like new hardware, so it costs only its say in the reference, never stake.
 
 use crate::{OpenBlock, SECOND_US};
-use lattice_protocol::Evidence;
+use lattice_protocol::{Evidence, ValidatorId};
 use lattice_rules::{Calibration, Log2};
 use serde::{Deserialize, Serialize};
 
@@ -40,9 +40,14 @@ impl Suspicion {
         let claimed = Log2::of_fraction(report.ratio_ppm.into(), 1_000_000);
         let due =
             calibration.map(|calibration| calibration.ratio(Log2::of(report.probe_ns.into())));
-        let mut seats = open.backers.iter().chain(&open.checkers);
-        let seat = seats.find(|seat| seat.validator == report.validator);
         due.is_some_and(|due| due.distance(claimed) > RATIO_SLACK)
-            || seat.is_some_and(|seat| report.time_us / 5 > (now_us - seat.drawn_us) / 4)
+            || since_draw_us(open, report.validator, now_us)
+                .is_some_and(|elapsed_us| report.time_us / 5 > elapsed_us / 4)
     }
+}
+
+/// The log time since the validator was first drawn for this block, if it was.
+pub(crate) fn since_draw_us(open: &OpenBlock, validator: ValidatorId, now_us: u64) -> Option<u64> {
+    let mut seats = open.backers.iter().chain(&open.checkers);
+    seats.find(|seat| seat.validator == validator).map(|seat| now_us - seat.drawn_us)
 }

@@ -64,6 +64,11 @@ impl Profile {
         Self { probe, trim: Log2::default(), lessons: 0, strayed: false }
     }
 
+    /// Whether the trim has had all its quick lessons.
+    pub fn is_settled(&self) -> bool {
+        self.lessons + 1 == SETTLED_DIVISOR
+    }
+
     /// C2: a trim holds only for the hardware that it was learned on.
     pub fn trim_at(&self, probe: Log2) -> Option<Log2> {
         is_same_hardware(self.probe, probe).then_some(self.trim)
@@ -93,15 +98,27 @@ impl Profile {
 /// plain median to the edge of the honest, so it is taken again without them.
 pub fn block_length(mut lengths: Vec<Log2>) -> Option<Log2> {
     let rough = Log2::median(lengths.clone()).filter(|_| lengths.len() >= REPORTS_MIN)?;
-    lengths.retain(|length| length.distance(rough) <= TRIM_MAX);
+    lengths.retain(|length| is_near_length(*length, rough));
     Log2::median(lengths)
 }
 
-/// C5: how far the reference moves toward `median`, the median of `probes`, in `elapsed_us`.
-pub fn reference_step(reference: Log2, median: Log2, probes: &[Log2], elapsed_us: u64) -> Log2 {
+/// C3: whether an honest machine could measure this length for a block.
+pub fn is_near_length(length: Log2, agreed: Log2) -> bool {
+    length.distance(agreed) <= TRIM_MAX
+}
+
+/// C5: how far the reference moves toward `median`, the median of `probes`, in `elapsed_us`. It
+/// hurries only for two-thirds of all `validators`, so leaving some out cannot make it.
+pub fn reference_step(
+    reference: Log2,
+    median: Log2,
+    probes: &[Log2],
+    validators: usize,
+    elapsed_us: u64,
+) -> Log2 {
     let side = median.cmp(&reference);
     let on_that_side = probes.iter().filter(|&probe| probe.cmp(&reference) == side).count();
-    let period_s = if 3 * on_that_side >= 2 * probes.len() { 60 } else { 3600 };
+    let period_s = if 3 * on_that_side >= 2 * validators { 60 } else { 3600 };
     let two_percent = Log2::of_fraction(102, 100).0 as u64;
     let limit = two_percent * elapsed_us.min(3_600_000_000) / (period_s * 1_000_000);
     (median - reference).within(Log2(limit as i32))

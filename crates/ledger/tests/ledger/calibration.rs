@@ -4,6 +4,8 @@ use lattice_protocol::*;
 
 const VALIDATORS: u16 = 30;
 
+type Group = fn(ValidatorId) -> bool;
+
 fn network() -> Net {
     Net::new(VALIDATORS, 3, 10)
 }
@@ -153,19 +155,55 @@ fn cartel_network(pinned_ns: Option<u32>) -> Net {
     net
 }
 
-fn run_with_impossible_times(net: &mut Net) {
-    run(net, 30, |v| {
-        Some((if v < 10 { 4.5 } else { 1.0 }, spread(v) * if v < 10 { 3.0 } else { 1.0 }))
-    });
-}
-
 #[test]
 fn whoever_claims_more_time_than_has_passed_loses_its_say_in_the_reference() {
     let mut net = cartel_network(None);
     assert!(reference(&net) > 1.45);
-    run_with_impossible_times(&mut net);
-    let honest_median = (spread(19) * spread(20)).sqrt();
-    assert_near(reference(&net), honest_median);
+    run_in_haste(&mut net, 30, |v| v < 10, |v| spread(v) * if v < 10 { 3.0 } else { 1.0 }, 1.0);
+    assert_near(reference(&net), (spread(19) * spread(20)).sqrt());
+}
+
+#[test]
+fn liars_cannot_move_the_reference_by_refuting_their_true_probes() {
+    let (fastest, slowest) = (|v| v < 10, |v| v >= 20);
+    let liars: [(Group, f64, usize); 3] =
+        [(fastest, 1.0, 0), (|v| v >= 26, 1.9, 0), (slowest, 1.0, 80)];
+    for (is_hasty, factor, honest_blocks) in liars {
+        let mut net = spread_network();
+        run_in_haste(&mut net, honest_blocks, |_| false, spread, 1.0);
+        run_in_haste(&mut net, 20, is_hasty, spread, factor);
+        assert!(net.ledger.now_us() < 300 * SECOND);
+        assert_near(reference(&net), 1.0);
+    }
+}
+
+/// Runs 450 ms blocks. The hasty report at once, with `factor` times the time that their `slowness`
+/// gives, and the others a second after they are drawn.
+fn run_in_haste(
+    net: &mut Net,
+    blocks: usize,
+    is_hasty: Group,
+    slowness: impl Fn(ValidatorId) -> f64,
+    factor: f64,
+) {
+    for _ in 0..blocks {
+        let block = net.submit();
+        while net.ledger.open_block(block.shard, block.slot).is_some() {
+            let is_backed = !net.open(block).checkers.is_empty();
+            let asked = if is_backed { net.checkers(block) } else { net.backers(block) };
+            let report_by = |v| {
+                let probe_ns = (f64::from(PROBE_NS) * slowness(v)) as u32;
+                let ratio_ppm = net.ledger.calibration(v).unwrap().ratio_ppm(probe_ns).unwrap();
+                let time_us = (4.5e5 * slowness(v) * if is_hasty(v) { factor } else { 1.0 }) as u64;
+                report(v, block, Reading { time_us, ratio_ppm, probe_ns, ..valid(0) })
+            };
+            let (hasty, others): (Vec<_>, Vec<_>) = asked.into_iter().partition(|&v| is_hasty(v));
+            let [hasty, others] =
+                [hasty, others].map(|all| all.into_iter().map(report_by).collect::<Vec<_>>());
+            net.log(&hasty);
+            net.after(SECOND, &others);
+        }
+    }
 }
 
 #[test]
