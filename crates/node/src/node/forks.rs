@@ -21,8 +21,11 @@ impl Node {
         let held = std::iter::successors(self.chain.batch(&rival.ballot.header), parent);
         let headers = held.map(|batch| batch.header).take(KEPT_HEADERS).chain(last).collect();
         self.overlay.disown(&rival.ballot, self.finalization.as_ref());
-        self.catch_up.abandon();
-        self.chain.forget_unrooted();
+        // An old certificate was never followed, and replaying it must not undo a catch-up.
+        if rival.ballot.view >= self.chain.settled().header.view {
+            self.catch_up.abandon();
+            self.chain.forget_unrooted();
+        }
         self.may_advance = true;
 
         let (ours, now) = (self.handle.settled().finality.clone(), Instant::now());

@@ -62,7 +62,10 @@ impl Flushed {
         let mut next = from.checked_rem(len).unwrap_or(0);
         for sequence in (next..len).take(SCRUBBED_VERDICTS) {
             if let Ok((verdict, size)) = self.read(sequence) {
-                if let Ok(None) = self.find((verdict.shard, verdict.slot)) {
+                // One look-up reads a page that many verdicts share, and costs more than the rest.
+                if bytes == 0
+                    && let Ok(None) = self.find((verdict.shard, verdict.slot))
+                {
                     self.index.read().condemn();
                     self.damage.note(Part::Index);
                 }

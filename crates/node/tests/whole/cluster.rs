@@ -1,0 +1,145 @@
+//! Four nodes with perfect links and idle lanes, so each block gets its verdict by expiring.
+
+use lattice_execution::{Output, Worker};
+use lattice_ledger::Ledger;
+use lattice_node::{Handle, NodeError, Setup, Tap};
+use lattice_ordering::{DATAGRAM_BYTES, Socket};
+use lattice_planner::Planner;
+use lattice_protocol::{
+    Block, Committee, Entry, Genesis, HexBytes, Proof, Rules, Secret, ValidatorId, Verdict,
+};
+use lattice_store::{MemoryDisk, MemorySigningDisk};
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+use tokio::{sync::mpsc, task::JoinHandle};
+
+type Wires = Arc<Mutex<[Option<mpsc::UnboundedSender<Vec<u8>>>; 4]>>;
+
+struct Wired(Wires, mpsc::UnboundedReceiver<Vec<u8>>);
+
+impl Socket for Wired {
+    fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
+        if let Some(wire) = &self.0.lock().unwrap()[usize::from(to)] {
+            datagrams.chunks(DATAGRAM_BYTES).for_each(|datagram| _ = wire.send(datagram.to_vec()));
+        }
+    }
+
+    fn poll_receive(
+        &mut self,
+        context: &mut Context<'_>,
+        deliver: &mut dyn FnMut(&[u8]),
+    ) -> Poll<io::Result<()>> {
+        deliver(&ready!(self.1.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?);
+        Poll::Ready(Ok(()))
+    }
+}
+
+struct IdleLane {
+    _outputs: mpsc::Sender<Output>,
+}
+
+impl Worker for IdleLane {
+    fn observe(&mut self, _: &Ledger, _: &Planner) {}
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: Arc<MemoryDisk>,
+    signing: Arc<MemorySigningDisk>,
+    process: Option<(Handle, JoinHandle<NodeError>)>,
+}
+
+pub struct Cluster {
+    committee: Arc<Committee>,
+    pub machines: [Machine; 4],
+    wires: Wires,
+    starts: u8,
+    slot: u32,
+}
+
+pub async fn pass(seconds: u64) {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+}
+
+impl Cluster {
+    pub fn started(shards: u16) -> Self {
+        let rules = Rules { validators: 4, shards, backers: 1, checkers: 1, ..Rules::default() };
+        let committee = Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap();
+        let (machines, wires) = <_>::default();
+        let mut cluster = Self { committee: committee.into(), machines, wires, starts: 0, slot: 0 };
+        (0..4).for_each(|node| cluster.start(node, None));
+        cluster
+    }
+
+    pub fn start(&mut self, node: usize, tap: Option<Box<dyn Tap>>) {
+        let ((wire, incoming), (_outputs, outputs)) = (mpsc::unbounded_channel(), mpsc::channel(1));
+        self.wires.lock().unwrap()[node] = Some(wire);
+        self.starts += 1;
+        let machine = &mut self.machines[node];
+        let (handle, running) = lattice_node::start(Setup {
+            committee: self.committee.clone(),
+            secret: Secret::test_validator(0, node as ValidatorId),
+            disk: machine.disk.clone(),
+            signing: machine.signing.clone(),
+            socket: Box::new(Wired(self.wires.clone(), incoming)),
+            tap,
+            worker: Box::new(IdleLane { _outputs }),
+            outputs,
+            seed: [self.starts; 32],
+        })
+        .unwrap();
+        machine.process = Some((handle, tokio::spawn(running.run())));
+    }
+
+    pub fn kill(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        let (_, task) = machine.process.take().unwrap();
+        assert!(!task.is_finished(), "node {node} had stopped");
+        task.abort();
+        machine.disk = Arc::new(machine.disk.copy());
+    }
+
+    pub fn node(&self, node: usize) -> &Handle {
+        let (handle, task) = self.machines[node].process.as_ref().unwrap();
+        assert!(!task.is_finished(), "node {node} has stopped");
+        handle
+    }
+
+    pub fn height(&self, node: usize) -> u64 {
+        self.node(node).stats().height
+    }
+
+    /// Submits a new block of every shard to node 0, and lets ten seconds pass, `rounds` times.
+    pub async fn produce(&mut self, rounds: u32) {
+        for _ in 0..rounds {
+            self.slot += 1;
+            for shard in 0..self.committee.rules().shards {
+                let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
+                let block = Block { shard, slot: self.slot, units: 1, salt, result };
+                let block = Secret::test_producer(0, shard).sign(self.committee.id(), block);
+                let node = self.node(0).clone();
+                tokio::spawn(async move { node.submit(Entry::Block(block)).await });
+            }
+            pass(10).await;
+        }
+    }
+
+    /// Every final verdict of the node, each found by its slot and proved.
+    pub fn served(&self, node: usize) -> Vec<Verdict> {
+        let (node, settled) = (self.node(node), self.node(node).settled());
+        let finality = settled.finality.clone().unwrap();
+        let count = finality.header.verdict_count;
+        let verdicts = node.archive().page(0, count as usize, usize::MAX).unwrap();
+        for verdict in &verdicts {
+            let found = node.archive().find(verdict.shard, verdict.slot).unwrap();
+            assert_eq!(found.as_ref(), Some(verdict));
+            let path = node.archive().path(verdict.sequence, count).unwrap();
+            Proof { finality: finality.clone(), path }.verify(&self.committee, verdict).unwrap();
+        }
+        verdicts
+    }
+}

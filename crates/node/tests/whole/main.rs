@@ -1,0 +1,6 @@
+//! Whole nodes in virtual time, in what lies outside the fault simulation's promises and sizes.
+
+mod cluster;
+mod damage;
+mod rivals;
+mod snapshots;
