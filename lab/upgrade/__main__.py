@@ -60,6 +60,28 @@ def kill_in_a_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random) -> lis
     return served
 
 
+def upgrade_one_too_early(nodes: Nodes, new: str) -> None:
+    """It waits alone, and falls behind by heights of the old protocol."""
+    old, nodes.lattice = nodes.lattice, new
+    nodes.kill(1)
+    nodes.start(1)
+    nodes.lattice = old
+
+
+def restart(nodes: Nodes, rng: random.Random) -> float:
+    """Sometimes the new build is killed too, around its first heights. Returns the last start."""
+    for is_last in rng.choice([[True], [False, True]]):
+        gap_s = rng.choice([0, 1, 20]) / nodes.count
+        for validator in rng.sample(range(nodes.count), nodes.count):
+            time.sleep(gap_s)
+            nodes.start(validator)
+        if not is_last:
+            time.sleep(rng.uniform(0, 5))
+            for validator in range(nodes.count):
+                nodes.kill(validator)
+    return time.monotonic()
+
+
 def check_verdicts(verdicts: list[Json], traffic: Traffic) -> None:
     for verdict in verdicts:
         place, slashed = formats.place(verdict), verdict["slashed"]
@@ -102,18 +124,18 @@ def check_history(nodes: Nodes, validator: int, verdicts: list[Json]) -> None:
 
 def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Json:
     rng, everyone = random.Random(arguments.seed), range(nodes.count)
+    new = str(arguments.new.absolute())
     for validator in everyone:
         nodes.start(validator)
     nodes.get(0, "/health")
     traffic.producer.start()
     time.sleep(arguments.calm or rng.uniform(2, 60))
+    if rng.random() < 0.3:
+        upgrade_one_too_early(nodes, new)
     served = kill_in_a_dispute(nodes, traffic, rng)
 
-    nodes.lattice, gap_s = str(arguments.new.absolute()), rng.choice([0, 1, 20]) / nodes.count
-    for validator in rng.sample(everyone, nodes.count):
-        time.sleep(gap_s)
-        nodes.start(validator)
-    started = time.monotonic()
+    nodes.lattice = new
+    started = restart(nodes, rng)
     for validator in everyone:
         nodes.get(validator, "/health")
     ready_s = time.monotonic() - started

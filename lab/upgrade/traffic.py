@@ -50,7 +50,7 @@ class Traffic:
 
     def lie_once(self) -> Json:
         via = self.rng.randrange(self.nodes.count)
-        served = self.nodes.get(via, "/v1/blocks")
+        served = self.nodes.ask(via, "/v1/blocks") or {"blocks": []}
         if any(block["phase"] == "disputed" for block in served["blocks"]):
             return served
         for block in served["blocks"]:
