@@ -7,8 +7,9 @@ use lattice_rules::{Bounds, Claim};
 /// How long stragglers get once the outcome is decided, so that lying witnesses are caught too.
 /// While another dispute is open, they have better things to do.
 const STRAGGLER_WAIT_US: u64 = SECOND_US;
-/// From this age of its block, no dispute waits for validators that have gone silent.
-const OLD_BLOCK_US: u64 = 30 * SECOND_US;
+/// Until its block is this old, a dispute waits even for validators that have gone silent: their
+/// return would let it slash.
+const WAIT_FOR_SILENT_US: u64 = 34 * SECOND_US;
 
 pub(crate) struct Closing<'a> {
     pub rules: &'a Rules,
@@ -26,8 +27,7 @@ pub(crate) enum Progress {
 impl Closing<'_> {
     pub fn progress(&self, open: &OpenBlock, dispute: &Dispute) -> Progress {
         let all_reported = open.evidence.len() == usize::from(self.rules.validators);
-        let decided_us =
-            self.is_decided(open, dispute).then(|| dispute.decided_us.unwrap_or(self.now_us));
+        let decided_us = self.is_decided(open).then(|| dispute.decided_us.unwrap_or(self.now_us));
         let wait_us = if self.is_alone { STRAGGLER_WAIT_US } else { 0 };
         let waited = decided_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
         if all_reported || waited || self.now_us >= dispute.deadline_us {
@@ -40,7 +40,7 @@ impl Closing<'_> {
     ///
     /// More reports only draw the bounds in. They are tightest if every further report is extreme,
     /// which lowers each quantile's rank among the present reports by their number.
-    fn is_decided(&self, open: &OpenBlock, dispute: &Dispute) -> bool {
+    fn is_decided(&self, open: &OpenBlock) -> bool {
         let (rules, quorum) = (self.rules, self.rules.quorum());
         if open.evidence.len() < quorum {
             return false;
@@ -56,17 +56,16 @@ impl Closing<'_> {
         {
             return false;
         }
-        let tightest = bounds_after(self.awaited_reports(open, dispute));
+        let tightest = bounds_after(self.awaited_reports(open));
         let mut parties = claims.iter().filter(|c| c.is_party(rules)).map(|c| c.span(rules));
         parties.all(|span| present.excludes(span).is_some() == tightest.excludes(span).is_some())
     }
 
     /// In the end, those who have answered nothing for half a window are no longer waited for. With
     /// a third down, every dispute would otherwise last its whole window.
-    fn awaited_reports(&self, open: &OpenBlock, dispute: &Dispute) -> usize {
+    fn awaited_reports(&self, open: &OpenBlock) -> usize {
         let window_us = self.rules.window_us;
-        if self.now_us < (dispute.opened_us + window_us * 2 / 3).min(open.logged_us + OLD_BLOCK_US)
-        {
+        if self.now_us < open.logged_us + WAIT_FOR_SILENT_US {
             return usize::from(self.rules.validators) - open.evidence.len();
         }
         let is_live = |validator: &&Validator| validator.answered_us + window_us / 2 > self.now_us;

@@ -3,6 +3,7 @@ mod backing;
 mod calibration;
 mod disputes;
 mod draws;
+mod golden;
 mod handover;
 mod harness;
 mod hostile;

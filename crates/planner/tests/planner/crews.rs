@@ -147,9 +147,11 @@ fn past_the_ceiling_the_newest_disputes_get_no_crew() {
 }
 
 #[test]
-fn a_dead_third_is_waited_for_two_thirds_of_the_window() {
+fn a_dead_third_is_waited_for_until_the_block_is_34_s_old() {
     let mut net = net();
-    let (block, ..) = net.disputed();
+    let (block, _) = net.backed();
+    net.wait(10);
+    net.log_one(report(net.checkers(block)[0], block, timeout()));
     net.report_all(&net.unreported(block)[..58], block, unfinished());
     let seconds = (1..).find(|_| !net.wait(1).verdicts.is_empty());
     assert_eq!(seconds, Some(25));

@@ -1,0 +1,144 @@
+//! Pins the ledger's rules and the encoding of its state (`docs/state.md`). If a digest here
+//! changes, nodes of two builds would disagree: that needs a new protocol version.
+//!
+//! `UPDATE_GOLDEN=1 cargo test -p lattice-ledger golden` writes the digests anew.
+
+use crate::harness::*;
+use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
+use lattice_protocol::*;
+use std::{collections::BTreeSet, fmt::Write};
+
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ledger/golden.txt");
+const VALIDATORS: ValidatorId = 900;
+const HEIGHTS: u32 = 448;
+const HEIGHTS_PER_LINE: u32 = 32;
+/// The height before which the bench's first term passes.
+const LEAP: u32 = 400;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Truth {
+    Good,
+    /// A checker objects to it.
+    Accused,
+    /// Every backer vouches for it, and so do the cartel's checkers.
+    Overlong,
+    /// Every backer vouches for it.
+    Invalid,
+    /// Only the cartel vouches for it.
+    Flood,
+}
+
+/// A number below `bound` that depends only on `parts`. No generator's version can change it.
+fn lot(parts: &[u32], bound: u32) -> u32 {
+    let bytes: Vec<u8> = parts.iter().flat_map(|part| part.to_be_bytes()).collect();
+    let [a, b, c, d, ..] = Digest::of(&[&bytes]).0;
+    u32::from_be_bytes([a, b, c, d]) % bound
+}
+
+/// A block's slot is the height that logs it.
+fn truth(Block { shard, slot, .. }: Block) -> Truth {
+    match lot(&[shard.into(), slot], 40) {
+        0..20 if (60..70).contains(&slot) => Truth::Flood,
+        0 => Truth::Accused,
+        1 if slot > 180 => Truth::Overlong,
+        2 => Truth::Invalid,
+        _ => Truth::Good,
+    }
+}
+
+/// A fifth are down for a while, and for part of it so are most others.
+fn is_up(validator: ValidatorId, height: u32) -> bool {
+    match height {
+        100..180 => !validator.is_multiple_of(5),
+        240..320 => validator % 3 == 1,
+        _ => true,
+    }
+}
+
+/// Speeds differ fourfold, and most machines are upgraded at one height.
+fn probe_ns(validator: ValidatorId, height: u32) -> u32 {
+    let probe_ns = PROBE_NS / 2 + lot(&[validator.into()], 3 * PROBE_NS / 2);
+    if height > 340 && !validator.is_multiple_of(4) { probe_ns / 2 } else { probe_ns }
+}
+
+fn answer(open: &OpenBlock, validator: ValidatorId, height: u32) -> Entry {
+    let (block, truth) = (open.reference, truth(open.block));
+    let (backs, is_cartel) = (open.phase == Phase::Backing, validator % 4 == 1);
+    let accuser = open.checkers.iter().map(|seat| seat.validator).find(|v| v % 3 == 1);
+    let noise = lot(&[validator.into(), block.shard.into(), block.slot], 100);
+    let honest_ms = (300 + lot(&[block.slot], 300) + noise).into();
+    let claim = match truth {
+        Truth::Accused if accuser == Some(validator) => timeout(),
+        Truth::Flood if backs && !is_cartel => return pass(validator, block),
+        Truth::Overlong | Truth::Flood if !backs && !is_cartel => overrun(),
+        Truth::Invalid if !backs => reading(Finding::Invalid, honest_ms),
+        _ => valid(honest_ms),
+    };
+    let probe_ns = probe_ns(validator, height);
+    let time_us = (claim.time_us * u64::from(probe_ns)).div_ceil(PROBE_NS.into());
+    report(validator, block, Reading { time_us, ratio_ppm: probe_ns, probe_ns, ..claim })
+}
+
+fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
+    let shards = (0..40).filter(|&shard| height == 200 || u32::from(shard) % 20 == height % 20);
+    let slots = if height == 200 { 0..4 } else { 0..1 };
+    let blocks =
+        shards.flat_map(|shard| slots.clone().map(move |n| block(shard, height + 1000 * n)));
+    let mut entries: Vec<Entry> = blocks.map(|block| Entry::Block(signed(block))).collect();
+    for validator in (0..VALIDATORS).filter(|&v| is_up(v, height) && ledger.awaits_hello(v)) {
+        let (seen_us, probe_ns) = (ledger.now_us(), probe_ns(validator, height));
+        entries.push(Entry::Hello(signed(Hello { validator, seen_us, probe_ns })));
+    }
+    for open in ledger.open_blocks() {
+        let seats = if open.phase == Phase::Backing { &open.backers } else { &open.checkers };
+        let asked: Vec<ValidatorId> = match open.dispute() {
+            Some(_) => (0..VALIDATORS).filter(|&v| !open.has_reported(v)).collect(),
+            None => {
+                seats.iter().filter(|s| s.answer == Answer::Awaited).map(|s| s.validator).collect()
+            }
+        };
+        let answers_now = |&v: &ValidatorId| is_up(v, height) && lot(&[v.into(), height], 2) == 0;
+        entries.extend(asked.into_iter().filter(answers_now).map(|v| answer(open, v, height)));
+        // One second version and one wild ratio, for the evidence that the ledger keeps.
+        if let Some(first) = open.evidence.first().filter(|_| height == 30) {
+            entries.push(report(first.validator, open.reference, timeout()));
+            entries.push(report(7, open.reference, Reading { ratio_ppm: 1, ..valid(1) }));
+        }
+    }
+    entries
+}
+
+#[test]
+fn a_log_of_900_validators_gives_the_golden_digests() {
+    let (mut ledger, mut verdicts) = (Ledger::new(&Rules::default()), merkle::Frontier::default());
+    let (mut lines, mut seen) = (String::new(), BTreeSet::new());
+    for height in 1..=HEIGHTS {
+        let step_us = if height == LEAP { 3600 * SECOND } else { 650_000 };
+        let (beacon, entries) = (Digest::of(&[&height.to_be_bytes()]), entries(&ledger, height));
+        let effects = ledger.apply(ledger.now_us() + step_us, &beacon, &entries);
+        effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
+        seen.extend(effects.alarms.iter().map(|alarm| format!("{:?}", alarm.kind)));
+        seen.extend(effects.standings.iter().map(|standing| format!("{standing:?}")));
+        seen.extend(ledger.offences().map(|offence| format!("{:?}", offence.kind)));
+        seen.extend(
+            ledger.validators().iter().flat_map(|v| v.benched).map(|b| format!("{:?}", b.cause)),
+        );
+        seen.extend(
+            ledger.open_blocks().any(|o| o.phase == Phase::Queued).then(|| "Queued".into()),
+        );
+        if height.is_multiple_of(HEIGHTS_PER_LINE) {
+            let snapshot = postcard::to_stdvec(&(&ledger, &verdicts)).unwrap();
+            let (size, digest) = (snapshot.len(), Digest::of(&[&snapshot]));
+            writeln!(lines, "{height} {} {} {size} {digest}", verdicts.size(), verdicts.root())
+                .unwrap();
+        }
+    }
+    let covered = "NoQuorum Inconclusive ReferenceAdrift BenchFull Overloaded BadBlockFlood \
+        DoubleReport RefusedRatio Backer Witness Unconfirmed Objector Queued Refused(Lapsed)";
+    let missed: Vec<_> = covered.split(' ').filter(|&case| !seen.contains(case)).collect();
+    assert_eq!(missed, [""; 0], "the log no longer meets these cases");
+    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+        std::fs::write(FILE, &lines).unwrap();
+    }
+    assert_eq!(lines, std::fs::read_to_string(FILE).unwrap());
+}
