@@ -40,7 +40,7 @@ fn truth(Block { shard, slot, .. }: Block) -> Truth {
     match lot(&[shard.into(), slot], 40) {
         0..20 if (60..70).contains(&slot) => Truth::Flood,
         0 => Truth::Accused,
-        1 if slot > 180 => Truth::Overlong,
+        1 if slot > 325 => Truth::Overlong,
         2 => Truth::Invalid,
         _ => Truth::Good,
     }
