@@ -1,7 +1,7 @@
 //! The state, and the order in which a height changes it.
 
 use crate::{
-    AlarmKind, AlarmRecord, Dispute, Offence, OpenBlock, Phase, Standing, Validator,
+    AlarmKind, AlarmRecord, Dispute, OpenBlock, Phase, Standing,
     admission::{Action, Admission},
     alarms::Alarms,
     backing,
@@ -72,6 +72,12 @@ impl Ledger {
         }
     }
 
+    /// For a new ledger: fixes the reference for good, if the genesis gives one.
+    pub fn with_reference(mut self, probe_ns: Option<u32>) -> Self {
+        self.ratios.pin(probe_ns);
+        self
+    }
+
     /// Applies one height at log time `now_us`. The entries' signatures have been checked, but
     /// anything else about them may be hostile. `beacon` was unknown before this height.
     pub fn apply(&mut self, now_us: u64, beacon: &Digest, entries: &[Entry]) -> Effects {
@@ -98,7 +104,7 @@ impl Ledger {
             Action::Count(report, role) => {
                 let (block, evidence) = (report.message.block, Evidence::new(report, role));
                 self.roster.note_answer(evidence.validator, self.now_us);
-                self.note_reading(&block, &evidence);
+                self.ratios.note_reading(&self.blocks[&block], &evidence, self.now_us);
                 let open = self.blocks.get_mut(&block);
                 open.count(evidence);
                 if open.dispute().is_none() && Claim::from(&evidence).is_objection(&self.rules) {
@@ -277,13 +283,25 @@ impl Ledger {
         self.verdict_count += 1;
     }
 
-    pub(crate) fn raise(
-        &mut self,
-        kind: AlarmKind,
-        block: Option<BlockRef>,
-        effects: &mut Effects,
-    ) {
+    fn raise(&mut self, kind: AlarmKind, block: Option<BlockRef>, effects: &mut Effects) {
         effects.alarms.extend(Arc::make_mut(&mut self.alarms).raise(kind, block, self.now_us));
+    }
+
+    fn learn_trims(&mut self, accepted: &OpenBlock) {
+        // With more absent, colluders would hold too many seats.
+        if 6 * self.roster.absent_count() <= usize::from(self.rules.validators) {
+            self.ratios.learn_trims(&self.rules, accepted);
+        }
+    }
+
+    fn advance_reference(&mut self, effects: &mut Effects) {
+        if self.ratios.reference().is_none() {
+            if self.ratios.try_to_start(&self.rules, self.now_us) {
+                self.roster.mark_strangers_absent(self.now_us);
+            }
+        } else if self.ratios.review_reference(self.now_us) {
+            self.raise(AlarmKind::ReferenceAdrift, None, effects);
+        }
     }
 
     fn seating(&self) -> Seating<'_> {
@@ -293,78 +311,9 @@ impl Ledger {
         Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us, has_backlog }
     }
 
-    fn admission(&self) -> Admission<'_> {
+    pub(crate) fn admission(&self) -> Admission<'_> {
         let Self { rules, blocks, roster, offences, now_us, .. } = self;
         Admission { rules, blocks, roster, offences, now_us: *now_us }
-    }
-}
-
-/// Reading the state.
-impl Ledger {
-    /// What [`Ledger::apply`] would make of this entry now.
-    pub fn standing(&self, entry: &Entry) -> Standing {
-        self.admission().admit(entry).standing()
-    }
-
-    /// Whether logging this entry would change anything: it counts, or is new evidence.
-    pub fn wants(&self, entry: &Entry) -> bool {
-        !matches!(self.admission().admit(entry), Action::Ignore(_))
-    }
-
-    pub fn rules(&self) -> &Rules {
-        &self.rules
-    }
-
-    /// The log time of the last height applied.
-    pub fn now_us(&self) -> u64 {
-        self.now_us
-    }
-
-    pub fn verdict_count(&self) -> u64 {
-        self.verdict_count
-    }
-
-    /// Disputes ever opened.
-    pub fn dispute_count(&self) -> u64 {
-        self.dispute_count
-    }
-
-    /// Indexed by validator.
-    pub fn validators(&self) -> &[Validator] {
-        self.roster.validators()
-    }
-
-    pub fn validator(&self, id: ValidatorId) -> &Validator {
-        self.roster.get(id)
-    }
-
-    /// Whether a hello from this validator would count now.
-    pub fn awaits_hello(&self, id: ValidatorId) -> bool {
-        self.validator(id).hello_from_us().is_some_and(|from_us| from_us <= self.now_us)
-    }
-
-    /// The open disputes, by shard and slot.
-    pub fn disputes(&self) -> impl Iterator<Item = (&OpenBlock, Dispute)> + Clone {
-        self.blocks.disputes()
-    }
-
-    /// Blocks without a verdict, by shard and slot.
-    pub fn open_blocks(&self) -> impl ExactSizeIterator<Item = &OpenBlock> + Clone {
-        self.blocks.iter()
-    }
-
-    pub fn open_block(&self, shard: u16, slot: u32) -> Option<&OpenBlock> {
-        self.blocks.get(shard, slot)
-    }
-
-    /// The most recent alarms, oldest first.
-    pub fn alarms(&self) -> &[AlarmRecord] {
-        &self.alarms.recent
-    }
-
-    /// Signed evidence of misconduct that is not slashed: each validator's latest of each kind.
-    pub fn offences(&self) -> impl Iterator<Item = &Offence> {
-        self.offences.iter()
     }
 }
 

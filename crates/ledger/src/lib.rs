@@ -20,6 +20,7 @@ mod lifecycle;
 mod offences;
 mod queue;
 mod ratios;
+mod reading;
 mod roster;
 mod sanctions;
 mod seating;

@@ -1,10 +1,10 @@
 //! The reference probe and every validator's profile, as the log shows them (C2 to C6).
 
 use crate::{
-    AlarmKind, Effects, Ledger, OpenBlock, SECOND_US,
+    OpenBlock, SECOND_US,
     suspicion::{self, Suspicion},
 };
-use lattice_protocol::{BlockRef, Evidence, Finding, Rules, ValidatorId};
+use lattice_protocol::{Evidence, Finding, Rules, ValidatorId};
 use lattice_rules::{
     Calibration, Log2,
     calibration::{Profile, block_length, is_near_length, is_same_hardware, reference_step},
@@ -71,15 +71,23 @@ impl Ratios {
         }
     }
 
+    pub(crate) fn pin(&mut self, probe_ns: Option<u32>) {
+        self.pinned = probe_ns.map(|probe_ns| Log2::of(probe_ns.into()));
+    }
+
     pub(crate) fn reference(&self) -> Option<Log2> {
         self.reference.map(|reference| reference.probe)
     }
 
-    fn calibration(&self, validator: ValidatorId, reference: Option<Log2>) -> Option<Calibration> {
+    pub(crate) fn calibration(
+        &self,
+        validator: ValidatorId,
+        reference: Option<Log2>,
+    ) -> Option<Calibration> {
         Some(Calibration { reference: reference?, profile: self.profiles[usize::from(validator)]? })
     }
 
-    fn is_suspected(&self, validator: ValidatorId, now_us: u64) -> bool {
+    pub(crate) fn is_suspected(&self, validator: ValidatorId, now_us: u64) -> bool {
         self.suspicions[usize::from(validator)].is_raised(now_us)
     }
 
@@ -94,7 +102,7 @@ impl Ratios {
         }
     }
 
-    fn note_reading(&mut self, open: &OpenBlock, report: &Evidence, now_us: u64) {
+    pub(crate) fn note_reading(&mut self, open: &OpenBlock, report: &Evidence, now_us: u64) {
         let calibration = self.calibration(report.validator, open.reference_probe);
         if Suspicion::is_implausible(open, report, calibration, now_us) {
             self.suspicions[usize::from(report.validator)].strike(now_us);
@@ -105,7 +113,7 @@ impl Ratios {
 
     /// C3 and C4. Each `time ÷ probe` measures the block in probes, whatever the hardware and
     /// however its author scales time and probe together.
-    fn learn_trims(&mut self, rules: &Rules, accepted: &OpenBlock) {
+    pub(crate) fn learn_trims(&mut self, rules: &Rules, accepted: &OpenBlock) {
         let profiles = &self.profiles;
         let measure = |report: &Evidence| {
             let (index, probe) = (usize::from(report.validator), Log2::of(report.probe_ns.into()));
@@ -169,7 +177,7 @@ impl Ratios {
     }
 
     /// C5: whether the network has started now.
-    fn try_to_start(&mut self, rules: &Rules, now_us: u64) -> bool {
+    pub(crate) fn try_to_start(&mut self, rules: &Rules, now_us: u64) -> bool {
         let (greeted, quorum) = (self.first_probes.len(), rules.quorum());
         let faulty_max = usize::from(rules.validators) - quorum;
         if greeted >= quorum || (greeted > faulty_max && now_us >= START_PATIENCE_US) {
@@ -186,7 +194,7 @@ impl Ratios {
     }
 
     /// C5: whether the reference has just come adrift.
-    fn review_reference(&mut self, now_us: u64) -> bool {
+    pub(crate) fn review_reference(&mut self, now_us: u64) -> bool {
         let Some(mut reference) = self.reference else { return false };
         if !reference.is_warming_up(now_us) {
             self.first_probes.clear();
@@ -215,60 +223,5 @@ impl Ratios {
         reference.adrift = median.distance(reference.probe) > limit;
         self.reference = Some(reference);
         reference.adrift && !was_adrift
-    }
-}
-
-impl Ledger {
-    /// For a new ledger: fixes the reference for good, if the genesis gives one.
-    pub fn with_reference(mut self, probe_ns: Option<u32>) -> Self {
-        self.ratios.pinned = probe_ns.map(|probe_ns| Log2::of(probe_ns.into()));
-        self
-    }
-
-    /// The probe time that stands for a ratio of 1. `None` until the network has started.
-    pub fn reference_probe_ns(&self) -> Option<u64> {
-        self.ratios.reference().map(|reference| reference.scale(1))
-    }
-
-    /// How a validator would work out its ratio for a new block.
-    pub fn calibration(&self, validator: ValidatorId) -> Option<Calibration> {
-        self.ratios.calibration(validator, self.ratios.reference())
-    }
-
-    pub fn calibration_for(&self, open: &OpenBlock, me: ValidatorId) -> Option<Calibration> {
-        self.ratios.calibration(me, open.reference_probe)
-    }
-
-    /// The ratio at the validator's usual probe. `None` before the start or its hello.
-    pub fn ratio_ppm(&self, validator: ValidatorId) -> Option<u32> {
-        let calibration = self.calibration(validator)?;
-        let ratio_ppm = calibration.ratio(calibration.profile.probe).scale(1_000_000);
-        Some(ratio_ppm.try_into().unwrap_or(u32::MAX))
-    }
-
-    /// C6. A suspect loses its say in the reference, and nothing else.
-    pub fn is_suspected_co_scaler(&self, validator: ValidatorId) -> bool {
-        self.ratios.is_suspected(validator, self.now_us)
-    }
-
-    pub(crate) fn note_reading(&mut self, block: &BlockRef, report: &Evidence) {
-        self.ratios.note_reading(&self.blocks[block], report, self.now_us);
-    }
-
-    pub(crate) fn learn_trims(&mut self, accepted: &OpenBlock) {
-        // With more absent, colluders would hold too many seats.
-        if 6 * self.roster.absent_count() <= usize::from(self.rules.validators) {
-            self.ratios.learn_trims(&self.rules, accepted);
-        }
-    }
-
-    pub(crate) fn advance_reference(&mut self, effects: &mut Effects) {
-        if self.ratios.reference.is_none() {
-            if self.ratios.try_to_start(&self.rules, self.now_us) {
-                self.roster.mark_strangers_absent(self.now_us);
-            }
-        } else if self.ratios.review_reference(self.now_us) {
-            self.raise(AlarmKind::ReferenceAdrift, None, effects);
-        }
     }
 }

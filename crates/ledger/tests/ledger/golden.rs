@@ -20,6 +20,10 @@ enum Truth {
     Good,
     /// A checker objects to it.
     Accused,
+    /// A checker objects to it, and no one answers.
+    Ignored,
+    /// A checker objects to it, and it takes too long for that to be slashed.
+    Borderline,
     /// Every backer vouches for it, and so do the cartel's checkers.
     Overlong,
     /// Every backer vouches for it.
@@ -38,6 +42,8 @@ fn lot(parts: &[u32], bound: u32) -> u32 {
 /// A block's slot is the height that logs it.
 fn truth(Block { shard, slot, .. }: Block) -> Truth {
     match lot(&[shard.into(), slot], 40) {
+        _ if slot == 10 => Truth::Ignored,
+        _ if slot == 11 => Truth::Borderline,
         0..20 if (60..70).contains(&slot) => Truth::Flood,
         0 => Truth::Accused,
         1 if slot > 325 => Truth::Overlong,
@@ -68,7 +74,9 @@ fn answer(open: &OpenBlock, validator: ValidatorId, height: u32) -> Entry {
     let noise = lot(&[validator.into(), block.shard.into(), block.slot], 100);
     let honest_ms = (300 + lot(&[block.slot], 300) + noise).into();
     let claim = match truth {
-        Truth::Accused if accuser == Some(validator) => timeout(),
+        Truth::Accused | Truth::Ignored if accuser == Some(validator) => timeout(),
+        Truth::Borderline if accuser == Some(validator) => overrun(),
+        Truth::Borderline => valid(if backs { 1000 } else { 1700 }),
         Truth::Flood if backs && !is_cartel => return pass(validator, block),
         Truth::Overlong | Truth::Flood if !backs && !is_cartel => overrun(),
         Truth::Invalid if !backs => reading(Finding::Invalid, honest_ms),
@@ -92,6 +100,7 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
     for open in ledger.open_blocks() {
         let seats = if open.phase == Phase::Backing { &open.backers } else { &open.checkers };
         let asked: Vec<ValidatorId> = match open.dispute() {
+            Some(_) if truth(open.block) == Truth::Ignored => Vec::new(),
             Some(_) => (0..VALIDATORS).filter(|&v| !open.has_reported(v)).collect(),
             None => {
                 seats.iter().filter(|s| s.answer == Answer::Awaited).map(|s| s.validator).collect()

@@ -1,0 +1,101 @@
+//! What other crates can read of the ledger.
+
+use crate::{
+    AlarmRecord, Dispute, Ledger, Offence, OpenBlock, Standing, Validator, admission::Action,
+};
+use lattice_protocol::{Entry, Rules, ValidatorId};
+use lattice_rules::Calibration;
+
+impl Ledger {
+    /// What [`Ledger::apply`] would make of this entry now.
+    pub fn standing(&self, entry: &Entry) -> Standing {
+        self.admission().admit(entry).standing()
+    }
+
+    /// Whether logging this entry would change anything: it counts, or is new evidence.
+    pub fn wants(&self, entry: &Entry) -> bool {
+        !matches!(self.admission().admit(entry), Action::Ignore(_))
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    /// The log time of the last height applied.
+    pub fn now_us(&self) -> u64 {
+        self.now_us
+    }
+
+    pub fn verdict_count(&self) -> u64 {
+        self.verdict_count
+    }
+
+    /// Disputes ever opened.
+    pub fn dispute_count(&self) -> u64 {
+        self.dispute_count
+    }
+
+    /// Indexed by validator.
+    pub fn validators(&self) -> &[Validator] {
+        self.roster.validators()
+    }
+
+    pub fn validator(&self, id: ValidatorId) -> &Validator {
+        self.roster.get(id)
+    }
+
+    /// Whether a hello from this validator would count now.
+    pub fn awaits_hello(&self, id: ValidatorId) -> bool {
+        self.validator(id).hello_from_us().is_some_and(|from_us| from_us <= self.now_us)
+    }
+
+    /// The open disputes, by shard and slot.
+    pub fn disputes(&self) -> impl Iterator<Item = (&OpenBlock, Dispute)> + Clone {
+        self.blocks.disputes()
+    }
+
+    /// Blocks without a verdict, by shard and slot.
+    pub fn open_blocks(&self) -> impl ExactSizeIterator<Item = &OpenBlock> + Clone {
+        self.blocks.iter()
+    }
+
+    pub fn open_block(&self, shard: u16, slot: u32) -> Option<&OpenBlock> {
+        self.blocks.get(shard, slot)
+    }
+
+    /// The most recent alarms, oldest first.
+    pub fn alarms(&self) -> &[AlarmRecord] {
+        &self.alarms.recent
+    }
+
+    /// Signed evidence of misconduct that is not slashed: each validator's latest of each kind.
+    pub fn offences(&self) -> impl Iterator<Item = &Offence> {
+        self.offences.iter()
+    }
+
+    /// The probe time that stands for a ratio of 1. `None` until the network has started.
+    pub fn reference_probe_ns(&self) -> Option<u64> {
+        self.ratios.reference().map(|reference| reference.scale(1))
+    }
+
+    /// How a validator would work out its ratio for a new block.
+    pub fn calibration(&self, validator: ValidatorId) -> Option<Calibration> {
+        self.ratios.calibration(validator, self.ratios.reference())
+    }
+
+    pub fn calibration_for(&self, open: &OpenBlock, me: ValidatorId) -> Option<Calibration> {
+        self.ratios.calibration(me, open.reference_probe)
+    }
+
+    /// The ratio at the validator's usual probe. `None` before the start or its hello.
+    pub fn ratio_ppm(&self, validator: ValidatorId) -> Option<u32> {
+        let calibration = self.calibration(validator)?;
+        let ratio_ppm = calibration.ratio(calibration.profile.probe).scale(1_000_000);
+        Some(ratio_ppm.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// C6. A suspect loses its say in the reference, and nothing else.
+    pub fn is_suspected_co_scaler(&self, validator: ValidatorId) -> bool {
+        self.ratios.is_suspected(validator, self.now_us)
+    }
+}
