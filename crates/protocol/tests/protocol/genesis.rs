@@ -68,3 +68,19 @@ fn a_pinned_reference_is_part_of_the_id_and_needs_protocol_2() {
     let old = |genesis: &mut Genesis| (genesis.version, genesis.reference_probe_ns) = (1, Some(1));
     assert_eq!(refusal(old), GenesisError::Reference);
 }
+
+#[test]
+fn rules_too_slow_for_a_verdict_in_a_minute_are_refused_unless_the_network_exists() {
+    type Change = fn(&mut Rules);
+    let changes: [(Change, &str); 3] = [
+        (|rules| rules.check_limit_us = 3_600_000_000, "back_limit + check_limit"),
+        (|rules| rules.check_limit_us = 49_000_001, "back_limit + check_limit"),
+        (|rules| (rules.overrun_us, rules.depth_us) = (11_000_000, 12_000_000), "overrun + depth"),
+    ];
+    for (change, cause) in changes {
+        assert!(refusal(|genesis| change(&mut genesis.rules)).to_string().contains(cause));
+        let mut old = Genesis { version: 1, ..genesis(4) };
+        change(&mut old.rules);
+        assert!(Committee::new(old).is_ok());
+    }
+}
