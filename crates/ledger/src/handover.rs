@@ -41,7 +41,7 @@ impl From<&v1::Ledger> for Ledger {
 fn ratios(old: &v1::Ratios) -> Ratios {
     let probes = (0u16..)
         .zip(&old.profiles)
-        .filter_map(|(id, profile)| Some((id, (*profile)?.probe, None::<()>)));
+        .filter_map(|(id, profile)| Some((id, (*profile)?.probe, None::<()>, false)));
     recode(&(old, probes.collect::<Vec<_>>(), None::<Log2>))
 }
 

@@ -29,7 +29,7 @@ pub(crate) struct Ratios {
     suspicions: Vec<Suspicion>,
     /// A first probe has come or been refuted since the reference was last looked at.
     has_news: bool,
-    /// Each validator's first probe, until it is refuted or the warm-up ends. Later probes would make
+    /// Each validator's first probe, until the warm-up ends. Later probes would make
     /// each new setting of the reference a jump to the latest upgrades.
     first_probes: Vec<FirstProbe>,
     /// The reference that the genesis has fixed.
@@ -50,6 +50,7 @@ struct FirstProbe {
     probe: Log2,
     /// The shard and slot of its last report that came sooner than a machine so slow could send it.
     too_soon_on: Option<(u16, u32)>,
+    is_refuted: bool,
 }
 
 impl Reference {
@@ -94,7 +95,12 @@ impl Ratios {
     pub(crate) fn note_probe(&mut self, validator: ValidatorId, probe_ns: u32, now_us: u64) {
         let (index, probe) = (usize::from(validator), Log2::of(probe_ns.into()));
         if self.profiles[index].is_none() {
-            self.first_probes.push(FirstProbe { validator, probe, too_soon_on: None });
+            self.first_probes.push(FirstProbe {
+                validator,
+                probe,
+                too_soon_on: None,
+                is_refuted: false,
+            });
             self.has_news = true;
         }
         if self.profiles[index].get_or_insert(Profile::new(probe)).note_probe(probe) {
@@ -143,6 +149,7 @@ impl Ratios {
         let probe = Log2::of(report.probe_ns.into());
         let is_refutable = |first: &&mut FirstProbe| {
             first.validator == report.validator
+                && !first.is_refuted
                 && is_same_hardware(first.probe, probe)
                 && Some(first.probe) > open.reference_probe
         };
@@ -165,9 +172,9 @@ impl Ratios {
                     index == usize::from(first.validator) && is_near_length(length, agreed)
                 })
         };
-        let count = self.first_probes.len();
-        self.first_probes.retain(|first| !is_refuted(first));
-        self.has_news |= self.first_probes.len() < count;
+        for first in self.first_probes.iter_mut().filter(|first| is_refuted(first)) {
+            (first.is_refuted, self.has_news) = (true, true);
+        }
     }
 
     /// The usual probes of those who are not suspects.
@@ -189,8 +196,14 @@ impl Ratios {
         self.reference.is_some()
     }
 
+    /// The refuted are faster than they claim. Leaving them out would be right if they were a random
+    /// lot, and counting them as the fastest if they were that, so this goes halfway.
     fn first_median(&self) -> Option<Log2> {
-        Log2::median(self.first_probes.iter().map(|first| first.probe).collect())
+        let standing = self.first_probes.iter().filter(|first| !first.is_refuted);
+        let mut probes: Vec<Log2> = standing.map(|first| first.probe).collect();
+        let (fastest, refuted) = (*probes.iter().min()?, self.first_probes.len() - probes.len());
+        probes.extend(std::iter::repeat_n(fastest, refuted / 2));
+        Log2::median(probes)
     }
 
     /// C5: whether the reference has just come adrift.

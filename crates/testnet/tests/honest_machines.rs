@@ -59,6 +59,6 @@ fn a_third_that_only_claims_to_be_slow_rejects_few_blocks_and_none_under_a_pinne
         })
     };
     let (free, pinned) = (cartel(false), cartel(true));
-    assert!(free.whole.good_rejected <= 14 && free.estimate_bias.unwrap() > 1.25, "{free}");
+    assert!(free.whole.good_rejected <= 14 && free.estimate_bias.unwrap() > 1.1, "{free}");
     assert!(pinned.whole.good_rejected == 0 && pinned.estimate_bias.unwrap() < 1.05, "{pinned}");
 }

@@ -160,7 +160,7 @@ fn whoever_claims_more_time_than_has_passed_loses_its_say_in_the_reference() {
     let mut net = cartel_network(None);
     assert!(reference(&net) > 1.45);
     run_in_haste(&mut net, 30, |v| v < 10, |v| spread(v) * if v < 10 { 3.0 } else { 1.0 }, 1.0);
-    assert_near(reference(&net), (spread(19) * spread(20)).sqrt());
+    assert_near(reference(&net), spread(17));
 }
 
 #[test]
