@@ -78,7 +78,8 @@ fn rules_too_slow_for_a_verdict_in_a_minute_are_refused_unless_the_network_exist
         (|rules| (rules.overrun_us, rules.depth_us) = (11_000_000, 12_000_000), "overrun + depth"),
     ];
     for (change, cause) in changes {
-        assert!(refusal(|genesis| change(&mut genesis.rules)).to_string().contains(cause));
+        let refused = refusal(|genesis| change(&mut genesis.rules));
+        assert!(matches!(refused, GenesisError::Rules(why) if why.0.contains(cause)));
         let mut old = Genesis { version: 1, ..genesis(4) };
         change(&mut old.rules);
         assert!(Committee::new(old).is_ok());
