@@ -25,6 +25,7 @@ mod scrubber;
 mod tests;
 mod wait;
 
+pub use chain::LONGEST_TERM_US;
 pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Busy, Handle, Settled, Stats};

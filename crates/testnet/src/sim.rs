@@ -36,6 +36,8 @@ use validator::{Validator, unsigned};
 
 /// Virtual time at the scenario's start. Validators say hello before it.
 const START_US: u64 = 3_000_000;
+/// How often a leader looks whether its entries call for a height before the pace is up.
+const LOOK_US: usize = 75_000;
 
 /// How fast the ideal log is.
 #[derive(Clone, Copy, Debug)]
@@ -83,10 +85,6 @@ pub fn simulate_with(
     while now_us < end_us
         && (client.awaits_verdicts() || since_start(now_us) < plan.scenario.duration)
     {
-        while let Some(block) = unsent.next_if(|block| START_US + micros(block.due) <= now_us) {
-            let entry = Entry::Block(unsigned(machine::block(block, &plan.scenario)));
-            log.send(START_US + micros(block.due), entry, Condition::default());
-        }
         let conditions = conditions(&plan, since_start(now_us));
         log.forget(|id| conditions[usize::from(id)].crashed.is_some_and(|disk| disk != Disk::Kept));
         if let Some(effects) = log.extend(now_us, &conditions) {
@@ -94,19 +92,35 @@ pub fn simulate_with(
             watch(&log.ledger, &effects);
             client.note(since_start(now_us + 2 * round_us), &log.ledger, effects);
         }
-        let Log { ledger, planner, .. } = &log;
-        let step_us =
-            micros(timing.height_interval.unwrap_or_else(|| planner.settings.pace(ledger)));
-        let (span_us, mut sent) = ((now_us + round_us, now_us + round_us + step_us), Vec::new());
+        set_time(now_us + round_us);
         for (validator, &condition) in validators.iter_mut().zip(&conditions) {
-            let send = |at_us, mut entry| {
-                tamper(ledger, &mut entry);
-                sent.push((at_us, entry, condition));
-            };
-            validator.work((ledger, planner), condition, span_us, set_time, send);
+            validator.see((&log.ledger, &log.planner), condition, now_us + round_us);
         }
-        sent.into_iter().for_each(|(at_us, entry, condition)| log.send(at_us, entry, condition));
-        now_us += step_us;
+        let mut work_until = |log: &mut Log, until_us| {
+            while let Some(block) = unsent.next_if(|b| START_US + micros(b.due) <= until_us) {
+                let entry = Entry::Block(unsigned(machine::block(block, &plan.scenario)));
+                log.send(START_US + micros(block.due), entry, Condition::default());
+            }
+            let mut sent = Vec::new();
+            let running = validators.iter_mut().zip(&conditions).filter(|(_, each)| each.runs());
+            for (validator, &condition) in running {
+                validator.work(&log.ledger, until_us, set_time, |at_us, mut entry| {
+                    tamper(&log.ledger, &mut entry);
+                    sent.push((at_us, entry, condition));
+                });
+            }
+            sent.into_iter().for_each(|(at_us, entry, sender)| log.send(at_us, entry, sender));
+        };
+        let steps_us = match timing.height_interval {
+            Some(interval) => micros(interval)..micros(interval),
+            None => log.steps_us(round_us, &conditions),
+        };
+        let is_due = |&step_us: &u64| {
+            work_until(&mut log, now_us + step_us);
+            log.is_in_haste(now_us + step_us, &conditions)
+        };
+        now_us += steps_us.clone().step_by(LOOK_US).find(is_due).unwrap_or(steps_us.end);
+        work_until(&mut log, now_us + round_us);
     }
     let usage = validators.into_iter().map(Validator::into_usage).collect();
     client.into_records(since_start(now_us + 2 * round_us), usage)

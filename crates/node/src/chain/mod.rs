@@ -3,7 +3,7 @@
 mod protocol_1;
 mod state;
 
-pub use state::State;
+pub use state::{LONGEST_TERM_US, State};
 
 use crate::{NodeError, body::Body};
 use bytes::Bytes;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 
 /// Or a censor could stretch all its views to their timeouts. Honest heights of 1.4 s fit.
-const LONGEST_TERM_US: u64 = 2_900_000;
+pub const LONGEST_TERM_US: u64 = 2_900_000;
 
 /// The ledger after one batch.
 #[derive(Debug)]

@@ -1,9 +1,10 @@
 //! The ideal log: it never forks, and makes a height at the planner's pace while a quorum takes
 //! part. Leaders have terms, and choose their batches as nodes do.
 
-use super::faults::Condition;
+use super::{faults::Condition, micros};
 use crate::plan::Plan;
 use lattice_ledger::{Effects, Ledger, MAX_ENTRIES, Standing};
+use lattice_node::LONGEST_TERM_US;
 use lattice_ordering::TERM_VIEWS;
 use lattice_planner::{Planner, Pool};
 use lattice_protocol::{Entry, HexBytes, ValidatorId};
@@ -17,6 +18,8 @@ const DELIVERY_US: Range<u64> = 40_000..160_000;
 const RESEND_US: u64 = 1_000_000;
 /// The most that one height moves log time, however long the outage before it.
 const LONGEST_STEP_US: u64 = 3_000_000;
+/// Voters give up on a leader that takes longer for one height.
+const LONGEST_VIEW_US: u64 = 2_500_000;
 /// For how much log time a node goes on offering a report that is refused: a dispute may want it.
 pub(super) const OFFERED_US: u64 = 60_000_000;
 
@@ -32,11 +35,13 @@ pub(super) struct Log {
     pub ledger: Ledger,
     pub planner: Planner,
     offers: Vec<Offer>,
-    view: u64,
     /// The virtual time of the latest height.
     extended_us: u64,
     entry_limit: usize,
-    leader: ValidatorId,
+    /// Who makes the next height. `None` while there is no quorum.
+    leader: Option<ValidatorId>,
+    /// The log time of each height that it has made in this term.
+    term: Vec<u64>,
     rng: ChaCha8Rng,
 }
 
@@ -47,10 +52,10 @@ impl Log {
             ledger: Ledger::new(plan.rules()).with_reference(pinned_ns),
             planner: Planner::default(),
             offers: Vec::new(),
-            view: 0,
             extended_us: 0,
             entry_limit: MAX_ENTRIES,
-            leader: 0,
+            leader: None,
+            term: Vec::new(),
             rng: plan.scenario.rng("log", 0),
         }
     }
@@ -70,49 +75,71 @@ impl Log {
         self.offers.retain(|offer| !offer.entry.validator().is_some_and(&lost));
     }
 
+    /// The time to the next height: the start if the leader is in haste, and at most the end.
+    pub fn steps_us(&self, round_us: u64, all: &[Condition]) -> Range<u64> {
+        let settings = &self.planner.settings;
+        // A leader's lag holds up both its proposal and its certificate.
+        let lag_us = self.leader.map_or(0, |leader| 2 * micros(all[usize::from(leader)].delay));
+        let least_us = (round_us + lag_us).min(LONGEST_VIEW_US).max(settings.hasty_pace_us);
+        least_us..micros(settings.pace(&self.ledger)).max(least_us)
+    }
+
+    pub fn is_in_haste(&mut self, now_us: u64, all: &[Condition]) -> bool {
+        let (pool, settings) = (self.pool(now_us, all), &self.planner.settings);
+        settings.pace_with(&pool, &self.ledger) < settings.pace(&self.ledger)
+    }
+
     /// Makes a height at `now_us`, if a quorum takes part.
     pub fn extend(&mut self, now_us: u64, all: &[Condition]) -> Option<Effects> {
-        let takes_part = |validator: ValidatorId| all[usize::from(validator)].takes_part();
         if all.iter().filter(|each| each.takes_part()).count() < self.ledger.rules().quorum() {
+            self.leader = None;
             return None;
         }
-        if self.view.is_multiple_of(TERM_VIEWS) || !takes_part(self.leader) {
-            let present: Vec<_> = (0..all.len() as u16).filter(|&v| takes_part(v)).collect();
-            self.leader = *present.choose(&mut self.rng)?;
-            self.view = self.view.next_multiple_of(TERM_VIEWS);
+        if !self.leader.is_some_and(|leader| all[usize::from(leader)].takes_part()) {
+            self.draw_leader(all);
         }
         let step_us = (now_us - self.extended_us).clamp(1, LONGEST_STEP_US);
-        (self.view, self.extended_us) = (self.view + 1, now_us);
-
-        let (batch, beacon) = (self.choose_batch(now_us, all), HexBytes(self.rng.random()));
-        let effects = self.ledger.apply(self.ledger.now_us() + step_us, &beacon, &batch);
+        let (time_us, mut pool) = (self.ledger.now_us() + step_us, self.pool(now_us, all));
+        let settings = self.planner.settings;
+        let batch = pool.select(&self.ledger, &settings, self.entry_limit, |_| true).entries;
+        let effects = self.ledger.apply(time_us, &HexBytes(self.rng.random()), &batch);
         self.planner.follow(&self.ledger, &effects);
-        self.entry_limit = self.planner.settings.next_entry_limit(self.entry_limit, step_us);
+        self.entry_limit = settings.next_entry_limit(self.entry_limit, step_us);
         self.offers.retain(|offer| may_yet_count(&self.ledger, offer));
+        self.extended_us = now_us;
+
+        self.term.push(time_us);
+        if self.term.len() as u64 == TERM_VIEWS || time_us - self.term[0] >= LONGEST_TERM_US {
+            self.draw_leader(all);
+        }
         Some(effects)
     }
 
-    fn choose_batch(&mut self, now_us: u64, all: &[Condition]) -> Vec<Entry> {
-        let censored = all[usize::from(self.leader)].censors;
+    fn draw_leader(&mut self, all: &[Condition]) {
+        let present = (0..).zip(all).filter_map(|(v, each)| each.takes_part().then_some(v));
+        self.leader = present.collect::<Vec<_>>().choose(&mut self.rng).copied();
+        self.term.clear();
+    }
+
+    /// What the leader holds at `now_us`.
+    fn pool(&mut self, now_us: u64, all: &[Condition]) -> Pool {
+        let mut pool = Pool::default();
+        let Some(leader) = self.leader else { return pool };
+        let censored = all[usize::from(leader)].censors;
         let is_heard = |sender: Condition| sender.takes_part() && (!censored || sender.censors);
         self.offers.sort_by_key(|offer| offer.arrives_us);
-        let mut queues = vec![Vec::new(); all.len()];
         for Offer { entry, .. } in self.offers.iter().take_while(|o| o.arrives_us <= now_us) {
             let peer = match (entry, entry.validator()) {
                 // Each shard's producer is the client of another node.
-                (Entry::Block(block), _) => usize::from(block.message.shard) % all.len(),
-                (_, Some(signer)) if is_heard(all[usize::from(signer)]) => signer.into(),
+                (Entry::Block(block), _) => block.message.shard % self.ledger.rules().validators,
+                (_, Some(signer)) if is_heard(all[usize::from(signer)]) => signer,
                 _ => continue,
             };
             if self.ledger.wants(entry) {
-                queues[peer].push(*entry);
+                pool.add(peer, vec![*entry]);
             }
         }
-        let mut pool = Pool::default();
-        for (peer, entries) in (0..).zip(queues).filter(|(_, entries)| !entries.is_empty()) {
-            pool.add(peer, entries);
-        }
-        pool.select(&self.ledger, &self.planner.settings, self.entry_limit, |_| true).entries
+        pool
     }
 }
 

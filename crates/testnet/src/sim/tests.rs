@@ -120,6 +120,21 @@ fn a_second_lie_about_a_bad_block_takes_nothing() {
 }
 
 #[test]
+fn a_lagging_leader_is_slow_but_its_term_ends_on_time() {
+    let text = "duration = '2m'
+        network = { validators = 60, shards = 4, checkers = 10 }
+        groups.slow = { count = 6 }
+        event = [{ at = '0s', kind = 'lag', group = 'slow', delay = '1s' }]";
+    let mut times_us = Vec::new();
+    let watch = |ledger: &Ledger, _: &Effects| times_us.push(ledger.now_us());
+    simulate_with(Plan::new(Scenario::parse(text).unwrap()), Timing::default(), |_, _| {}, watch);
+    let is_slow: Vec<_> = times_us.windows(2).map(|pair| pair[1] - pair[0] > 2_000_000).collect();
+    let runs = is_slow.chunk_by(bool::eq).filter(|run| run[0]).map(<[_]>::len);
+    // Two such steps after its first height use up a term.
+    assert_eq!(runs.map(|heights| heights % 3).max(), Some(0));
+}
+
+#[test]
 fn no_batch_is_larger_than_a_node_may_make() {
     let text =
         "duration = '12s'\nevent = [{ at = '0s', kind = 'invalid-blocks', per_minute = 400 }]";

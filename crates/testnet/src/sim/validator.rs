@@ -69,15 +69,12 @@ impl<C: Clock> Validator<C> {
         (self.agenda, self.held) = Default::default();
     }
 
-    /// Sees `ledger` at `from_us` and works until `until_us`. It calls `set_time` before each turn,
-    /// and `send` with each entry and the time at which it is signed.
-    pub fn work(
+    /// Sees `ledger` at `from_us`, as far as its condition allows.
+    pub fn see(
         &mut self,
         (ledger, planner): (&Ledger, &Planner),
         condition: Condition,
-        (from_us, until_us): (u64, u64),
-        set_time: impl Fn(u64),
-        mut send: impl FnMut(u64, Entry),
+        from_us: u64,
     ) {
         if let Some(disk) = condition.crashed {
             self.stop();
@@ -87,7 +84,6 @@ impl<C: Clock> Validator<C> {
             return;
         }
         let lane = self.lane.get_or_insert_with(|| {
-            set_time(from_us);
             let (plan, clock) = (self.plan.clone(), self.clock.clone());
             let machine = VirtualMachine(Hardware::new(&plan, self.id, clock.clone()));
             Conduct::new(plan, self.id, machine, clock, self.objections.clone())
@@ -100,6 +96,18 @@ impl<C: Clock> Validator<C> {
             }
         }
         self.busy_until_us = self.busy_until_us.max(from_us);
+    }
+
+    /// Works until `until_us`. It calls `set_time` before each turn, and `send` with each entry and
+    /// the time at which it is signed.
+    pub fn work(
+        &mut self,
+        ledger: &Ledger,
+        until_us: u64,
+        set_time: impl Fn(u64),
+        mut send: impl FnMut(u64, Entry),
+    ) {
+        let Some(lane) = &mut self.lane else { return };
         while !self.idle && self.busy_until_us < until_us {
             let is_first =
                 |output: &Output| note_report(&mut self.reported, output, ledger.now_us());
