@@ -23,6 +23,7 @@ use ways::Ways;
 /// Messages are spread over this many, so a relay that passes only echoes cannot keep a peer cut off.
 const DETOURS_IN_USE: usize = 3;
 const DETOURS_ON_TRIAL: usize = 2;
+/// For direct paths, and as many again for detours, so that neither kind holds up the other.
 const PINGS_A_TICK: usize = 40;
 /// Checked for each peer that falls silent. A wide cut is thus soon known in full, and one death
 /// costs a few pings.
@@ -73,6 +74,8 @@ pub struct Routes {
     peers: Vec<Peer>,
     /// Those with a check under way.
     checking: BTreeSet<ValidatorId>,
+    /// The last of them whose direct path, and whose detours, could be pinged.
+    last_served: [ValidatorId; 2],
     silent: BTreeSet<ValidatorId>,
     detoured: BTreeSet<ValidatorId>,
     /// Silent peers that have spoken, or whose run is in doubt.
@@ -97,6 +100,7 @@ impl Routes {
             rng: StdRng::seed_from_u64(seed),
             peers: (0..validators).map(|_| Peer::default()).collect(),
             checking: BTreeSet::new(),
+            last_served: [me; 2],
             silent: BTreeSet::new(),
             detoured: BTreeSet::new(),
             stirring: BTreeSet::new(),
@@ -236,12 +240,7 @@ impl Routes {
             self.greet(peer, now);
         }
         self.search(now);
-        let mut pings = PINGS_A_TICK;
-        for peer in std::mem::take(&mut self.checking) {
-            if self.go_on_checking(peer, &mut pings, now) {
-                self.checking.insert(peer);
-            }
-        }
+        self.check_all(now);
         self.call_the_silent(now);
         std::mem::take(&mut self.errands)
     }
@@ -328,6 +327,25 @@ impl Routes {
             }
         } else {
             self.check_if_stale(peer, SECOND / 4, now);
+        }
+    }
+
+    /// Each kind goes on where its pings ran out, so that every peer gets its turn.
+    fn check_all(&mut self, now: Instant) {
+        let checking = std::mem::take(&mut self.checking).into_iter();
+        let (silent, others): (Vec<_>, _) = checking.partition(|peer| self.silent.contains(peer));
+        for (kind, mut peers) in [others, silent].into_iter().enumerate() {
+            let done = peers.partition_point(|&peer| peer <= self.last_served[kind]);
+            peers.rotate_left(done);
+            let mut pings = PINGS_A_TICK;
+            for peer in peers {
+                if pings > 0 {
+                    self.last_served[kind] = peer;
+                }
+                if self.go_on_checking(peer, &mut pings, now) {
+                    self.checking.insert(peer);
+                }
+            }
         }
     }
 

@@ -188,6 +188,8 @@ impl Routes {
         }
         let mut ways: Vec<_> = ways.into_iter().collect();
         ways.shuffle(&mut self.rng);
+        // Our own neighbours are the most that one way can give, and must not be left out.
+        ways.sort_by_key(|(relays, _)| !relays.is_empty());
         let route = self.choose(asker, now);
         let mut bytes = 0;
         let fitting = ways.into_iter().take(WAYS_IN_AN_OFFER).take_while(|(relays, ends)| {

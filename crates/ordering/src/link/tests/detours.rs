@@ -185,10 +185,15 @@ fn only_silent_peers_are_looked_up_and_one_that_speaks_at_once() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn at_900_validators() {
-    upkeep(900, 0, 0.0);
-    upkeep(900, 300, 0.0);
-    for shapes in SHAPES.chunks(4) {
+fn upkeep_is_no_higher_at_900_validators() {
+    assert!(upkeep(900, 0, 0.0) < 1.5);
+    assert!(upkeep(900, 300, 0.0) < 14.0);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn all_of_900_validators_reach_all() {
+    for shapes in SHAPES.rchunks(4) {
         std::thread::scope(|scope| {
             for &(name, shape) in shapes {
                 scope.spawn(move || lead(name, &mut cut(900, 7, shape)));
