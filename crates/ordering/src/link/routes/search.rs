@@ -105,6 +105,10 @@ impl Routes {
             trails.remove(&oldest.expect("it is full"));
         }
         trails.insert(from, (walk.clone(), now));
+        if walk.iter().any(|&peer| self.is_lost(peer)) {
+            // Asks carry it on to those who are not silent.
+            self.search.hurry(now);
+        }
         let has_come_round = after_me.len() < trail.len();
         for (index, &end) in walk.iter().enumerate() {
             if self.is_lost(end) && has_come_round && index > 0 {
