@@ -109,13 +109,10 @@ impl Routes {
             // Asks carry it on to those who are not silent.
             self.search.hurry(now);
         }
-        let has_come_round = after_me.len() < trail.len();
+        let start = &[self.me][..usize::from(after_me.len() < trail.len())];
         for (index, &end) in walk.iter().enumerate() {
-            if self.is_lost(end) && has_come_round && index > 0 {
-                self.consider(&walk[..index], vec![end], now);
-            }
             if self.is_lost(end) {
-                self.learn(&walk[..index], [end].into_iter(), now);
+                self.learn(&[start, &walk[..index]].concat(), [end].into_iter(), now);
             } else {
                 self.check_if_stale(end, CHECK_EVERY, now);
             }
@@ -223,14 +220,16 @@ impl Routes {
         ends: impl Iterator<Item = ValidatorId>,
         now: Instant,
     ) {
-        let walk = self.part_after_me(walk);
-        if !self.is_path_to(self.me, walk) {
+        let (passes_me, walk) = (walk.contains(&self.me), self.part_after_me(walk));
+        if walk.is_empty() || !self.is_path_to(self.me, walk) {
             return;
         }
         let joined_at = |index: usize| {
-            let approach = match self.silent.contains(&walk[index]) {
-                true => &self.peer(walk[index]).shortest_detour()?.relays[..],
-                false => &[],
+            // If the walk passes us, its next step is said to work even if no echo has shown that.
+            let is_direct = !self.silent.contains(&walk[index]) || (passes_me && index == 0);
+            let approach = match is_direct {
+                true => &[],
+                false => &self.peer(walk[index]).shortest_detour()?.relays[..],
             };
             Some([approach, &walk[index..]].concat()).filter(|path| self.is_path_to(self.me, path))
         };

@@ -80,8 +80,8 @@ fn a_network_that_starts_cut_finds_its_ways() {
 
 #[test]
 fn any_connected_graph_is_crossed() {
-    // Seed 581 needs the far part of an offered path, and 2625 a trail that goes a long way round.
-    for seed in (0..96).chain([581, 2625]) {
+    // The last three need the far part of an offered path, or a trail that goes a long way round.
+    for seed in (0..96).chain([581, 2136, 2625]) {
         let (size, is_two_way) = (5 + seed % 12, seed % 24 >= 12);
         let mut mesh = cut(size, seed.into(), |_, _, _| true);
         let mut order: Vec<_> = (0..size).collect();
