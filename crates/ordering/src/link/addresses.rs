@@ -1,61 +1,94 @@
 //! Where each validator is. Names are looked up in the background, so that one operator's lapsed
 //! or slow name cannot keep the others from starting.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, Semaphore, watch},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 const RETRY: Duration = Duration::from_secs(10);
 const REFRESH: Duration = Duration::from_secs(300);
-/// A look-up takes a thread. Spaced out, the quick ones share a few.
-const SPACING: Duration = Duration::from_millis(1);
+/// A look-up takes a thread, so only this many run at once. One that takes longer than `SLOW` gives
+/// up its place, or a few hung names would hold up all others.
+const AT_ONCE: usize = 4;
+const SLOW: Duration = Duration::from_millis(100);
+
+/// Validators with the same host name share one.
+#[derive(Clone)]
+struct Host {
+    address: watch::Receiver<Option<SocketAddr>>,
+    doubt: Arc<Notify>,
+}
 
 pub(super) struct Addresses {
-    known: Vec<watch::Receiver<Option<SocketAddr>>>,
-    doubts: Vec<Arc<Notify>>,
+    /// Each validator's host, and its port there.
+    known: Vec<(Host, u16)>,
     /// Dropping it ends the look-ups.
     _followers: JoinSet<()>,
 }
 
 impl Addresses {
     /// Each of `peers` is `HOST:PORT`. Only addresses of the IP version of `own` are of use.
-    pub fn new<F: Future<Output = io::Result<Vec<SocketAddr>>> + Send>(
+    pub fn new<F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static>(
         own: SocketAddr,
         peers: impl Iterator<Item = String>,
         look_up: impl Fn(String) -> F + Clone + Send + 'static,
     ) -> io::Result<Self> {
-        let (mut known, mut doubts, mut followers) = (Vec::new(), Vec::new(), JoinSet::new());
+        let (mut known, mut hosts, mut followers) = (Vec::new(), HashMap::new(), JoinSet::new());
+        let places = Arc::new(Semaphore::new(AT_ONCE));
         for peer in peers {
             let literal = peer.parse().ok().map(|address| usable(own, vec![address])).transpose();
             let literal = literal.map_err(|cause| {
                 io::Error::other(format!("cannot use the address {peer}: {cause}"))
             })?;
-            let (address, receiver) = watch::channel(literal);
-            let doubt = Arc::new(Notify::new());
-            known.push(receiver);
-            doubts.push(doubt.clone());
-            if literal.is_none() {
-                let (delay, look_up) = (SPACING * followers.len() as u32, look_up.clone());
-                followers.spawn(async move {
-                    sleep(delay).await;
-                    follow(own, peer, address, &doubt, look_up).await;
-                });
-            }
+            // Without a port, the look-up fails and says so.
+            let parts = peer.rsplit_once(':').and_then(|(name, p)| Some((name, p.parse().ok()?)));
+            let (name, port) = parts.unwrap_or((&peer, 0));
+            let host = hosts.entry(name.to_owned()).or_insert_with(|| {
+                let (address, receiver) = watch::channel(literal);
+                let host = Host { address: receiver, doubt: Arc::default() };
+                if literal.is_none() {
+                    let (doubt, places) = (host.doubt.clone(), places.clone());
+                    followers.spawn(follow(
+                        own,
+                        peer.clone(),
+                        address,
+                        doubt,
+                        places,
+                        look_up.clone(),
+                    ));
+                }
+                host
+            });
+            known.push((host.clone(), port));
         }
-        Ok(Self { known, doubts, _followers: followers })
+        Ok(Self { known, _followers: followers })
     }
 
     /// Looks the peer's name up now, if it has one.
     pub fn doubt(&self, peer: usize) {
-        self.doubts[peer].notify_one();
+        self.known[peer].0.doubt.notify_one();
     }
 
     /// `None` until the peer's name has resolved.
     pub fn of(&self, peer: usize) -> Option<SocketAddr> {
-        *self.known[peer].borrow()
+        let (host, port) = &self.known[peer];
+        let mut address = (*host.address.borrow())?;
+        address.set_port(*port);
+        Some(address)
+    }
+}
+
+/// Runs `work` once a place is free, and holds the place for at most [`SLOW`].
+async fn in_turn<T>(places: &Semaphore, work: impl Future<Output = T>) -> T {
+    let (place, mut work) = (places.acquire().await, pin!(work));
+    let quick = timeout(SLOW, &mut work).await;
+    drop(place);
+    match quick {
+        Ok(done) => done,
+        Err(_) => work.await,
     }
 }
 
@@ -69,12 +102,14 @@ async fn follow<F: Future<Output = io::Result<Vec<SocketAddr>>>>(
     own: SocketAddr,
     peer: String,
     address: watch::Sender<Option<SocketAddr>>,
-    doubt: &Notify,
+    doubt: Arc<Notify>,
+    places: Arc<Semaphore>,
     look_up: impl Fn(String) -> F,
 ) {
     let mut is_failing = false;
     loop {
-        let found = look_up(peer.clone()).await.and_then(|found| usable(own, found));
+        let found = look_up(peer.clone());
+        let found = in_turn(&places, found).await.and_then(|found| usable(own, found));
         match &found {
             Ok(found) => {
                 if let Some(old) = address.send_replace(Some(*found)).filter(|old| old != found) {
@@ -92,9 +127,11 @@ async fn follow<F: Future<Output = io::Result<Vec<SocketAddr>>>>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use tokio::time::sleep;
 
-    fn at(port: u16) -> SocketAddr {
-        ([127, 0, 0, 1], port).into()
+    fn at(host: u8) -> SocketAddr {
+        ([127, 0, 0, host], 1).into()
     }
 
     #[tokio::test(start_paused = true)]
@@ -105,29 +142,50 @@ mod tests {
             async move {
                 match &*name {
                     "hung:1" => std::future::pending().await,
-                    "lapsed:1" => found.map(|port| vec![at(port)]).ok_or(io::Error::other("gone")),
+                    "lapsed:1" => found.map(|host| vec![at(host)]).ok_or(io::Error::other("gone")),
                     _ => Ok(vec!["[::1]:3".parse().unwrap(), at(3)]),
                 }
             }
         };
-        let peers = ["hung:1", "lapsed:1", "good:3", "127.0.0.1:4"].into_iter().map(String::from);
+        let peers = ["hung:1", "lapsed:1", "good:1", "127.0.0.4:1"].into_iter().map(String::from);
         let addresses = Addresses::new(at(9), peers, look_up).unwrap();
         sleep(Duration::from_secs(1)).await;
         assert_eq!([0, 1, 2, 3].map(|v| addresses.of(v)), [None, None, Some(at(3)), Some(at(4))]);
 
-        for (entry, wait, port) in [(Some(1), RETRY, 1), (Some(2), REFRESH, 2), (None, REFRESH, 2)]
+        for (entry, wait, host) in [(Some(1), RETRY, 1), (Some(2), REFRESH, 2), (None, REFRESH, 2)]
         {
             directory.send_replace(entry);
             sleep(wait).await;
-            assert_eq!(addresses.of(1), Some(at(port)));
+            assert_eq!(addresses.of(1), Some(at(host)));
         }
 
-        for port in [5, 6] {
-            directory.send_replace(Some(port));
+        for host in [5, 6] {
+            directory.send_replace(Some(host));
             addresses.doubt(1);
-            sleep(SPACING).await;
-            assert_eq!(addresses.of(1), Some(at(port)), "a doubted name is looked up at once");
+            sleep(SLOW).await;
+            assert_eq!(addresses.of(1), Some(at(host)), "a doubted name is looked up at once");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_host_is_looked_up_once_and_only_a_few_at_a_time() {
+        let begun = Arc::new(AtomicUsize::new(0));
+        let counter = begun.clone();
+        let look_up = move |name: String| {
+            let counter = counter.clone();
+            async move {
+                counter.fetch_add(1, Relaxed);
+                sleep(if name.starts_with("host0") { REFRESH } else { SLOW / 2 }).await;
+                Ok(vec![at(7)])
+            }
+        };
+        let peers = (0..900).map(|v| format!("host{:02}:{}", v % 60, 1000 + v));
+        let addresses = Addresses::new(at(9), peers, look_up).unwrap();
+        sleep(SLOW / 4).await;
+        assert_eq!(begun.load(Relaxed), AT_ONCE);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(begun.load(Relaxed), 60, "ten hung names hold up no other");
+        assert_eq!(addresses.of(899), Some(([127, 0, 0, 7], 1899).into()));
     }
 
     #[tokio::test]
