@@ -4,7 +4,7 @@ use crate::{
     genesis, key_files, signing_record,
 };
 use anyhow::{Context, ensure};
-use lattice_execution::{CpuShare, Workload};
+use lattice_execution::{CpuShare, Executor};
 use lattice_node::Setup;
 use lattice_ordering::UdpSocket;
 use lattice_store::FolderDisk;
@@ -39,7 +39,7 @@ pub struct Args {
     print_config: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
     let config = Config::resolve(args.choices, args.config.as_deref())?;
     let (key, genesis) = (config.key.display(), config.genesis.display());
     let secret = key_files::read_secret(&config.key)?;
@@ -64,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
         let rules = committee.rules().clone();
         let (worker, lane) =
-            lattice_execution::spawn(me, rules, Workload, CpuShare::FULL, lane_outputs)?;
+            lattice_execution::spawn(me, rules, executor(), CpuShare::FULL, lane_outputs)?;
         let (committee, worker, seed) = (committee.clone(), Box::new(worker), rand::random());
         Ok((
             Setup { committee, secret, disk, signing, socket, tap: None, worker, outputs, seed },

@@ -1,5 +1,5 @@
 use crate::output::Output;
-use lattice_execution::Workload;
+use lattice_execution::Executor;
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
 
@@ -21,8 +21,8 @@ struct Measured {
     probe_ns: u32,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    args.output.print(&Measured { probe_ns: lattice_execution::probe_ns(Workload) })?;
+pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
+    args.output.print(&Measured { probe_ns: lattice_execution::probe_ns(executor) })?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -3,6 +3,7 @@ use crate::{
     exit::{self, Unavailable},
     genesis, key_files,
     output::{Output, describe},
+    producing,
     remote::{Remote, repeat},
 };
 use anyhow::{Context, bail, ensure};
@@ -10,7 +11,7 @@ use lattice_api::{
     client::{Client, ClientError},
     wire::{Outcome, ProvedVerdict},
 };
-use lattice_execution::{Speed, result_of};
+use lattice_execution::Executor;
 use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Signed};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
@@ -41,7 +42,7 @@ pub struct Args {
     /// Needed only if the key produces for several shards
     #[arg(long)]
     shard: Option<u16>,
-    /// The block's size, in steps of the workload
+    /// The block's size, in the executor's units
     #[arg(long, default_value_t = 10_000_000)]
     units: u64,
     /// Size the block to take this long on this machine, such as 300ms
@@ -75,9 +76,9 @@ enum Answer {
     Decided(Box<ProvedVerdict>),
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
     let (committee, secret) = (genesis::load(&args.genesis)?, key_files::read_secret(&args.key)?);
-    let block = secret.sign(committee.id(), args.block(&committee, &secret)?);
+    let block = secret.sign(committee.id(), args.block(&committee, &secret, executor)?);
     let answer = args.remote.ask(async |client| {
         let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
         let late = format!("nothing was final in {time}; to try again, give --units {units}");
@@ -96,7 +97,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
-    fn block(&self, committee: &Committee, secret: &Secret) -> anyhow::Result<Block> {
+    fn block(
+        &self,
+        committee: &Committee,
+        secret: &Secret,
+        mut executor: impl Executor,
+    ) -> anyhow::Result<Block> {
         let producers = (0..).zip(&committee.genesis().producers);
         let own = producers.filter(|(_, key)| **key == secret.signing_key());
         let shards: Vec<u16> = own.map(|(shard, _)| shard).collect();
@@ -107,27 +113,24 @@ impl Args {
             (Some(shard), _) if shards.contains(&shard) => shard,
             _ => bail!("{key} produces for shards {shards:?}; choose one with --shard"),
         };
-        let units = self.work.map_or(self.units, |work| Speed::measure().units(work));
         let place = Digest::of(&[&committee.id().0, &shard.to_be_bytes(), &slot.to_be_bytes()]);
-        let salt = self.salt.unwrap_or(place);
-        let result = self.result.map_or_else(|| self.execute(committee, units, &salt), Ok)?;
-        Ok(Block { shard, slot, units, salt, result })
-    }
-
-    fn execute(
-        &self,
-        committee: &Committee,
-        units: u64,
-        salt: &HexBytes<32>,
-    ) -> anyhow::Result<HexBytes<32>> {
-        let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
-        ensure!(
-            units <= Speed::measure().units(limit),
-            "finding the result of {units} units would take over {}; give --result, or a longer \
-             --timeout",
-            humantime::format_duration(limit)
-        );
-        Ok(result_of(units, salt))
+        let (salt, result) = (self.salt.unwrap_or(place), self.result.unwrap_or_default());
+        let mut block = Block { shard, slot, units: self.units, salt, result };
+        if let Some(work) = self.work {
+            block.units = producing::speed(&mut executor, &block)?.units(work);
+        }
+        if self.result.is_none() {
+            let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
+            ensure!(
+                block.units <= producing::speed(&mut executor, &block)?.units(limit),
+                "finding the result of {} units would take over {}; give --result, or a longer \
+                 --timeout",
+                block.units,
+                humantime::format_duration(limit)
+            );
+            block.result = producing::result(&mut executor, &block)?;
+        }
+        Ok(block)
     }
 }
 

@@ -1,10 +1,15 @@
 //! Runs the shell blocks of `docs/operating.md`.
 
 use crate::{Folder, LATTICE, repository};
-use std::{env, fs, net::Ipv4Addr, path::Path, process::Command};
+use std::{env, fs, net::Ipv4Addr, os::unix::fs::PermissionsExt, path::Path, process::Command};
 
 /// Returns what the steps printed. `extra` runs before the last, while the nodes are up.
 fn follow_the_manual(folder: &Folder, extra: &str) -> String {
+    follow_the_manual_with(Path::new(LATTICE).parent().unwrap(), folder, extra)
+}
+
+/// With the `lattice` that is in `bin`.
+fn follow_the_manual_with(bin: &Path, folder: &Folder, extra: &str) -> String {
     let manual = fs::read_to_string(repository("docs/operating.md")).unwrap();
     let blocks = manual.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     let mut steps: Vec<_> = blocks.collect();
@@ -14,7 +19,7 @@ fn follow_the_manual(folder: &Folder, extra: &str) -> String {
     let script = steps.join("\n").replace("127.0.0.1", &host);
     folder.write("steps.sh", format!("trap 'jobs -pr | xargs -r kill' EXIT\n{script}"));
 
-    let bin = Path::new(LATTICE).parent().unwrap().display();
+    let bin = bin.display();
     let output = Command::new("timeout")
         .args(["300", "bash", "-ex", "steps.sh"])
         .current_dir(&folder.0)
@@ -174,4 +179,18 @@ fn status_says_that_the_network_waits_for_the_history() {
     );
     assert!(printed.contains("warning: this node's data folder is empty or older"), "{printed}");
     assert!(printed.contains("validator  3 of 4, ready"), "{printed}");
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn a_chain_with_its_own_executor_accepts_only_its_own_blocks() {
+    let (bin, example) = (Folder::new(), Path::new(LATTICE).with_file_name("examples/own_chain"));
+    // Its units are dearer than those that the manual's block is sized in.
+    let sized = r#"[ "$1" != submit ] || set -- "$@" --work 100ms"#;
+    bin.write("lattice", format!("#!/bin/sh\n{sized}\nexec '{}' \"$@\"", example.display()));
+    fs::set_permissions(bin.path("lattice"), PermissionsExt::from_mode(0o755)).unwrap();
+    let foreign =
+        format!("'{LATTICE}' submit --key producer/shard0.key --slot 2 --units 99 || true");
+    let printed = follow_the_manual_with(bin.0.path(), &Folder::new(), &foreign);
+    assert!(printed.contains("slot 1: accept") && printed.contains("slot 2: reject"), "{printed}");
 }

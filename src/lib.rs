@@ -1,0 +1,110 @@
+//! The `lattice` command, for any [`Executor`]. Each subcommand has its own file.
+
+mod completions;
+mod config;
+mod evidence;
+mod exit;
+mod explain;
+mod files;
+mod genesis;
+mod judge;
+mod key_files;
+mod keygen;
+mod node;
+mod output;
+mod probe;
+mod producing;
+mod remote;
+mod reset;
+mod signing_record;
+mod status;
+mod submit;
+mod verify;
+
+pub use lattice_execution::{Executor, LocalError};
+pub use lattice_protocol::{Block, Digest};
+
+use clap::{Parser, Subcommand};
+use std::process::ExitCode;
+
+const EXAMPLES: &str = "\
+Examples:
+  lattice run                    Run a small test network and print its verdicts
+  lattice sim storm              Simulate a dispute storm on 900 validators
+  lattice status                 Ask the node on this machine how it is
+  lattice explain 17 3/20        Why validator 17 was or was not slashed on shard 3, slot 20
+
+Exit codes:
+  0  Success
+  1  The answer is no: a broken promise, a wrong proof, a rejected block, a node in trouble
+  2  Bad input
+  3  A node could not be reached or has failed; trying again may help";
+
+#[derive(Parser)]
+#[command(version, about, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a test network of real processes through a scenario, and audit it
+    Run(lattice_testnet::run::Args),
+    /// Simulate a scenario in virtual time, with the real rules, ledger and lanes
+    Sim(lattice_testnet::sim::Args),
+    /// Simulate a scenario on many seeds, and total the figures
+    Sweep(lattice_testnet::sweep::Args),
+    /// List the built-in scenarios, or print one
+    Scenarios(lattice_testnet::commands::ScenariosArgs),
+    /// Check a run's records against the promises
+    Audit(lattice_testnet::commands::AuditArgs),
+    #[command(name = lattice_testnet::validator::SUBCOMMAND, hide = true)]
+    TestValidator(lattice_testnet::validator::Args),
+    /// Apply the verdict rule to disputes written as JSON
+    Judge(judge::Args),
+    /// Make a validator's or a producer's keys
+    Keygen(keygen::Args),
+    /// Print this machine's probe time in nanoseconds, for a genesis file's reference
+    Probe(probe::Args),
+    /// Build a network's genesis file from public keys
+    Genesis(genesis::Args),
+    /// Run a validator
+    Node(node::Args),
+    /// Make a stopped validator forget its history and its votes, to start a network afresh
+    Reset(reset::Args),
+    /// Sign and submit a block, and wait for its verdict
+    Submit(submit::Args),
+    /// Show a node's state, and warn if its estimates near a slashing bound
+    Status(status::Args),
+    /// Check a verdict against the genesis file alone
+    Verify(verify::Args),
+    /// Show from signed evidence why a validator was or was not slashed
+    Explain(explain::Args),
+    /// Print a shell's completion script
+    Completions(completions::Args),
+}
+
+/// Runs the command that the process was started with. `executor` makes one for each lane.
+pub fn main_with<E: Executor>(executor: impl Fn() -> E) -> ExitCode {
+    let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
+        Command::Run(args) => lattice_testnet::run::run(args),
+        Command::Sim(args) => lattice_testnet::sim::run(args),
+        Command::Sweep(args) => lattice_testnet::sweep::run(args),
+        Command::Scenarios(args) => lattice_testnet::commands::scenarios(args),
+        Command::Audit(args) => lattice_testnet::commands::audit(args),
+        Command::TestValidator(args) => lattice_testnet::validator::run(args),
+        Command::Judge(args) => judge::run(args),
+        Command::Keygen(args) => keygen::run(args),
+        Command::Probe(args) => probe::run(args, executor()),
+        Command::Genesis(args) => genesis::run(args),
+        Command::Node(args) => node::run(args, executor),
+        Command::Reset(args) => reset::run(args),
+        Command::Submit(args) => submit::run(args, executor()),
+        Command::Status(args) => status::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Explain(args) => explain::run(args),
+        Command::Completions(args) => completions::run(args),
+    };
+    outcome.unwrap_or_else(exit::report)
+}
