@@ -1,9 +1,9 @@
 //! The tap on every process: it notes what the node says, and can cut the power as it does.
 
+use crate::drive::Drive;
 use lattice_node::{Message, Tap};
 use lattice_ordering::{self as ordering, Ballot};
 use lattice_protocol::{Entry, ValidatorId, VoteKind};
-use lattice_store::MemoryDisk;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Something that left a node.
@@ -11,6 +11,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 pub enum Deed {
     Voted(Ballot),
     Signed(Entry),
+    /// It passed another's proposal on.
+    Relayed {
+        view: u64,
+        copies: usize,
+    },
     Shunned(ValidatorId, String),
 }
 
@@ -27,9 +32,9 @@ pub enum Fuse {
 pub struct Notes {
     pub deeds: Vec<Deed>,
     pub fuse: Option<Fuse>,
-    /// The disk at the moment that the fuse blew. The process runs on to the end of its step, but
+    /// The drive at the moment that the fuse blew. The process runs on to the end of its step, but
     /// nothing more leaves it.
-    pub blown: Option<MemoryDisk>,
+    pub blown: Option<Drive>,
 }
 
 #[derive(Clone, Default)]
@@ -43,7 +48,7 @@ impl Notebook {
 
 pub struct Witness {
     pub me: ValidatorId,
-    pub disk: Arc<MemoryDisk>,
+    pub drive: Drive,
     pub notebook: Notebook,
     pub liar: Option<Box<dyn Tap>>,
 }
@@ -56,8 +61,7 @@ impl Witness {
                 Some((Fuse::Vote(vote.ballot.kind), vec![Deed::Voted(vote.ballot)]))
             }
             Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
-                let is_own = proposal.leader() == self.me;
-                is_own.then(|| (Fuse::Proposal, Vec::new()))
+                (proposal.leader() == self.me).then(|| (Fuse::Proposal, Vec::new()))
             }
             Message::Entries(entries) => {
                 let own = entries.iter().filter(|entry| entry.validator() == Some(self.me));
@@ -85,10 +89,15 @@ impl Tap for Witness {
         if notes.blown.is_some() {
             return Vec::new();
         }
+        if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &message
+            && proposal.leader() != self.me
+        {
+            notes.deeds.push(Deed::Relayed { view: proposal.ballot().view, copies: to.len() });
+        }
         if let Some((kind, deeds)) = self.read(&message) {
             notes.deeds.extend(deeds);
             if notes.fuse.take_if(|fuse| *fuse == kind).is_some() {
-                notes.blown = Some(self.disk.copy());
+                notes.blown = Some(self.drive.copy());
             }
         }
         match &mut self.liar {

@@ -2,6 +2,7 @@
 
 mod distortion;
 mod double_signing;
+mod stalling;
 
 use crate::{Millis, Rng, keys::Keys};
 use double_signing::DoubleSigner;
@@ -10,6 +11,7 @@ use lattice_ordering as ordering;
 use lattice_protocol::{ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
 use std::sync::Arc;
+use tokio::time::Instant;
 
 const REMEMBERED: usize = 256;
 /// A flooder adds messages to this share of its own.
@@ -29,8 +31,18 @@ pub enum Trick {
     Censor,
     /// Censors, and hears everything late while it leads, so that its terms drag on.
     Dawdle,
-    /// Gives proposals and certificates to only a few.
+    /// Gives tickets, proposals and certificates to only a few.
     Withhold,
+    /// Gives them to some at once, and to others up to a term later.
+    Hoard,
+    /// Stands for leader, and then proposes nothing.
+    Squat,
+    /// Builds on old batches, and votes for whatever the gang proposes.
+    Backslide,
+    /// Asks its relays to pass each proposal on again and again.
+    Resend,
+    /// Sends hundreds of copies of its entries.
+    Stuff,
     /// Sends false signatures.
     Forge,
     /// Lies to nodes that are catching up.
@@ -47,12 +59,17 @@ pub enum Trick {
 }
 
 impl Trick {
-    pub const DRAWN: [Self; 10] = [
+    pub const DRAWN: [Self; 15] = [
         Self::DoubleSign,
         Self::Mispropose,
         Self::Censor,
         Self::Dawdle,
         Self::Withhold,
+        Self::Hoard,
+        Self::Squat,
+        Self::Backslide,
+        Self::Resend,
+        Self::Stuff,
         Self::Forge,
         Self::Mislead,
         Self::DoubleReport,
@@ -84,12 +101,14 @@ pub struct Liar {
     double_signer: DoubleSigner,
     /// Leaves with the node's next message.
     waiting: Sends,
+    /// The same, once its time has come.
+    hoarded: Vec<(Instant, Vec<ValidatorId>, Message)>,
 }
 
 impl Liar {
     pub fn new(keys: Arc<Keys>, me: ValidatorId, lies: Lies, rng: Rng) -> Self {
-        let (heard, double_signer, waiting) = <_>::default();
-        Self { keys, me, lies, rng, heard, double_signer, waiting }
+        let (heard, double_signer, waiting, hoarded) = <_>::default();
+        Self { keys, me, lies, rng, heard, double_signer, waiting, hoarded }
     }
 
     fn plays(&self, trick: Trick) -> bool {
@@ -107,14 +126,19 @@ impl Liar {
     }
 
     fn play(&mut self, trick: Trick, to: Vec<ValidatorId>, message: Message) -> Sends {
-        use ordering::Message::{Answer, Proposal, Quorum};
+        use ordering::Message::{Answer, Proposal, Quorum, Ticket};
         let message = match (trick, message) {
             (Trick::DoubleSign, message) => return self.double_sign(to, message),
             (Trick::Mispropose, message) => self.mispropose(message),
             (
                 Trick::Withhold,
-                message @ Message::Ordering(Quorum(_) | Proposal { .. } | Answer { .. }),
+                message
+                @ Message::Ordering(Quorum(_) | Proposal { .. } | Answer { .. } | Ticket(_)),
             ) => return vec![(self.some_of(to), message)],
+            (Trick::Hoard, message) => return self.hoard(to, message),
+            (Trick::Squat, Message::Ordering(Proposal { .. })) => return Vec::new(),
+            (Trick::Resend, message) => return self.resend(to, message),
+            (Trick::Stuff, message) if self.rng.random_bool(0.2) => self.stuff(message),
             (Trick::Forge, message) if self.rng.random_bool(0.02) => self.forge(message),
             (Trick::Mislead, message) => self.mislead(message),
             (Trick::DoubleReport, message) => self.double_report(message),
@@ -144,7 +168,7 @@ fn is_finalize_vote(message: &Message) -> bool {
 
 impl Tap for Liar {
     fn inbound(&mut self, from: ValidatorId, message: Message) -> Option<Message> {
-        if self.plays(Trick::DoubleSign) {
+        if self.plays(Trick::DoubleSign) || self.plays(Trick::Backslide) {
             self.overhear(from, &message);
         }
         if self.heard.len() == REMEMBERED {
@@ -154,7 +178,8 @@ impl Tap for Liar {
         let censors = self.plays(Trick::Censor) || self.plays(Trick::Dawdle);
         let is_censored = censors && matches!(message, Message::Entries(_));
         let is_uncollected = self.plays(Trick::NeverFinalize) && is_finalize_vote(&message);
-        (!is_censored && !is_uncollected).then_some(message)
+        let is_unwelcome = self.plays(Trick::Backslide) && stalling::is_unwelcome(&message);
+        (!is_censored && !is_uncollected && !is_unwelcome).then_some(message)
     }
 
     /// It tells itself the truth, so that it stays alive to lie.
@@ -164,6 +189,7 @@ impl Tap for Liar {
         for trick in self.lies.tricks.clone() {
             sends = sends.into_iter().flat_map(|(to, sent)| self.play(trick, to, sent)).collect();
         }
+        sends.extend(self.release_hoard());
         sends.into_iter().chain(self.waiting.drain(..)).chain([own]).collect()
     }
 }

@@ -1,5 +1,8 @@
 //! A few seeds, and plans written out for faults that seeds seldom draw.
 
+mod hardships;
+mod lost_folders;
+
 use crate::{
     Millis, Plan,
     keys::{Keys, quorum_of},
@@ -12,12 +15,15 @@ use std::time::Duration;
 
 /// Honest machines with true clocks. The lowest numbers are healed.
 fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan {
-    let host =
-        |validator| Host { validator, lies: None, may_lose_disk: false, clock_permille: 1000 };
+    let host = |validator| Host { validator, lies: None, may_forget: false, clock_permille: 1000 };
     let hosts = (0..validators).map(host).collect();
     let healed = (0..quorum_of(validators)).collect();
     let style = Style::Calm;
     Plan { seed: 0, style, validators, hosts, faults, heal_at, healed, liars_stay: true }
+}
+
+fn crash(machine: usize, aftermath: Aftermath, down_for: Millis) -> Fault {
+    Fault::Crash(machine, Crash { moment: Moment::Now, aftermath, down_for })
 }
 
 fn with_two_liars(mut plan: Plan, trick: Trick) -> Plan {
@@ -42,13 +48,6 @@ fn a_seed_always_gives_the_same_trace() {
     let [first, again, other] = [31, 31, 25].map(|seed| run(&Plan::new(seed)).unwrap());
     assert_eq!(first, again);
     assert_ne!(first.trace, other.trace);
-}
-
-#[test]
-fn an_empty_disk_catches_up_from_a_snapshot_and_is_then_needed() {
-    let crash = Crash { moment: Moment::Now, aftermath: Aftermath::Wipe, down_for: Millis::MAX };
-    let summary = run(&plan(4, 110_000, vec![(10_000, Fault::Crash(0, crash))])).unwrap();
-    assert_eq!(summary.snapshots_installed, 1);
 }
 
 #[test]
@@ -80,11 +79,8 @@ fn slow_censors_cannot_hold_the_log_for_long() {
 
 #[test]
 fn minutes_of_heights_that_a_liar_kept_from_finality_become_final_at_the_healing() {
-    let crash = |down_for| Crash { moment: Moment::Now, aftermath: Aftermath::PowerCut, down_for };
-    let faults = vec![
-        (10_000, Fault::Crash(0, crash(Millis::MAX))),
-        (120_000, Fault::Crash(1, crash(2000))),
-    ];
+    let power_cut = |machine, down_for| crash(machine, Aftermath::PowerCut, down_for);
+    let faults = vec![(10_000, power_cut(0, Millis::MAX)), (120_000, power_cut(1, 2000))];
     let mut plan = Plan { style: Style::Chaos, ..plan(4, 240_000, faults) };
     plan.hosts[3].lies = Some(Lies { tricks: vec![Trick::NeverFinalize], gang: vec![3] });
     let summary = run(&plan).unwrap();
@@ -107,7 +103,7 @@ fn nodes_with_different_geneses_tell_their_operators_why() {
     for turn in 0..100 {
         let (from, to) = (turn % 2, 1 - turn % 2);
         nodes[from].run_for(Duration::from_millis(10));
-        for (_, datagram) in nodes[from].cable.outgoing.try_iter() {
+        for (_, _, datagram) in nodes[from].cable.outgoing.try_iter() {
             nodes[to].cable.incoming.try_send(datagram).unwrap();
         }
     }

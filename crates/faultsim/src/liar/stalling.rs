@@ -1,0 +1,75 @@
+//! Tries to wear honest nodes out, or to leave them with different leaders and locks.
+
+use super::{Liar, Sends};
+use lattice_node::Message;
+use lattice_ordering::{self as ordering, TERM_VIEWS, term_of};
+use lattice_protocol::{Digest, ValidatorId, VoteKind};
+use rand::{RngExt, seq::IndexedRandom};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// More than a term.
+const LONGEST_HOARDING_MS: u64 = 8000;
+const RESENDS: usize = 20;
+const COPIES: usize = 800;
+
+impl Liar {
+    /// Some get it now, and the others when it may do the most harm.
+    pub(super) fn hoard(&mut self, to: Vec<ValidatorId>, message: Message) -> Sends {
+        use ordering::Message::{Proposal, Quorum, Ticket};
+        let is_hoarded =
+            matches!(message, Message::Ordering(Proposal { .. } | Quorum(_) | Ticket(_)));
+        if !is_hoarded || self.rng.random() {
+            return vec![(to, message)];
+        }
+        let first = if self.rng.random() { self.some_of(to.clone()) } else { Vec::new() };
+        let (later, wait) = (self.some_of(to), self.rng.random_range(0..LONGEST_HOARDING_MS));
+        self.hoarded.push((Instant::now() + Duration::from_millis(wait), later, message.clone()));
+        vec![(first, message)]
+    }
+
+    pub(super) fn release_hoard(&mut self) -> Sends {
+        let due = self.hoarded.extract_if(.., |(at, ..)| *at <= Instant::now());
+        due.map(|(_, to, message)| (to, message)).collect()
+    }
+
+    pub(super) fn resend(&mut self, to: Vec<ValidatorId>, message: Message) -> Sends {
+        let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &message else {
+            return vec![(to, message)];
+        };
+        let (others, share) = (self.others(), usize::from(self.keys.validators()).isqrt() + 1);
+        let again = (0..RESENDS).map(|_| {
+            let relay_to = others.sample(&mut self.rng, share).copied().collect();
+            let proposal = proposal.clone();
+            (to.clone(), Message::Ordering(ordering::Message::Proposal { proposal, relay_to }))
+        });
+        [(to.clone(), message.clone())].into_iter().chain(again).collect()
+    }
+
+    pub(super) fn stuff(&mut self, mut message: Message) -> Message {
+        if let Message::Entries(entries) = &mut message {
+            *entries = entries.iter().copied().cycle().take(COPIES).collect();
+        }
+        message
+    }
+}
+
+/// Whether a backslider keeps this from its own node. It hears no more of the second half of most
+/// terms, so if such a term is given up and it leads the next, it builds on an old batch.
+pub(super) fn is_unwelcome(message: &Message) -> bool {
+    let is_skipped = |view: u64| {
+        let is_chosen = !Digest::of(&[&term_of(view).to_be_bytes()]).0[0].is_multiple_of(4);
+        is_chosen && view.wrapping_sub(1) % TERM_VIEWS >= TERM_VIEWS / 2
+    };
+    let is_news = |quorum: &ordering::Quorum| {
+        quorum.ballot.kind != VoteKind::Nullify && is_skipped(quorum.ballot.view)
+    };
+    match message {
+        Message::Ordering(ordering::Message::Quorum(quorum)) => is_news(quorum),
+        Message::Ordering(ordering::Message::Answer { quorums, .. }) => quorums.iter().any(is_news),
+        Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
+            is_skipped(proposal.ballot().view)
+        }
+        _ => false,
+    }
+}
