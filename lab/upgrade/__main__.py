@@ -10,7 +10,7 @@ from pathlib import Path
 
 from checker import formats
 from checker.formats import Json
-from lab.upgrade.nodes import BrokenError, Nodes, eventually
+from lab.nodes import BrokenError, Nodes, eventually
 from lab.upgrade.traffic import Traffic
 
 INITIAL_STAKE = 1_000_000_000

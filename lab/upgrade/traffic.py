@@ -1,15 +1,12 @@
 """Good and invalid blocks, and false reports on them, signed with the network's key files."""
 
-import json
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from checker import formats
 from checker.formats import Json, Place
-from lab.upgrade.nodes import SHARDS, BrokenError, Nodes, eventually
+from lab.nodes import SHARDS, BrokenError, Nodes, eventually
 
 BLOCK_GAP_S = 0.8
 UNITS = 100_000_000
@@ -19,7 +16,6 @@ UNITS = 100_000_000
 class Traffic:
     def __init__(self, nodes: Nodes, liars: range, rng: random.Random) -> None:
         self.nodes, self.liars, self.rng = nodes, liars, rng
-        self.network = formats.network_id(json.loads((nodes.folder / "genesis.json").read_text()))
         self.is_good: dict[Place, bool] = {}
         self.lies_about_good = rng.random() < 0.5
         self.logged: set[Place] = set()
@@ -64,8 +60,4 @@ class Traffic:
         finding = "invalid" if self.lies_about_good else "valid"
         reading = {"finding": finding, "time_us": 250_000, "ratio_ppm": 10**6, "probe_ns": 20_000}
         message = {"validator": liar, "block": formats.reference(block), "reading": reading}
-        secret = json.loads((self.nodes.folder / f"v{liar}.key").read_text())["secret"]
-        seed = formats.sha256(b"lattice-signing-key" + bytes.fromhex(secret))
-        signed_bytes = formats.signed_bytes(self.network, message)
-        signature = Ed25519PrivateKey.from_private_bytes(seed).sign(signed_bytes)
-        return {"message": message, "signature": signature.hex()}
+        return self.nodes.sign(f"v{liar}", message)

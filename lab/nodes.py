@@ -4,11 +4,15 @@ import json
 import random
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from checker import formats
 from checker.formats import Json
 
 SHARDS = 3
@@ -18,7 +22,7 @@ Answer = TypeVar("Answer")
 
 
 class BrokenError(Exception):
-    """The upgrade did not keep a promise."""
+    """The network did not keep a promise."""
 
 
 def eventually(what: str, attempt: Callable[[], Answer | None]) -> Answer:
@@ -31,18 +35,22 @@ def eventually(what: str, attempt: Callable[[], Answer | None]) -> Answer:
 
 
 class Nodes:
-    def __init__(self, lattice: str, folder: Path, count: int) -> None:
+    def __init__(self, lattice: str, folder: Path, count: int, shards: int = SHARDS) -> None:
         self.lattice, self.folder, self.count = lattice, folder, count
         self.host = f"127.{random.randint(1, 254)}.{random.randint(0, 254)}.1"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         for validator in range(count):
-            self.run(f"keygen v{validator} --address {self.address(validator)}")
-        for shard in range(SHARDS):
+            self.run(f"keygen v{validator} --address {self.peer_address(validator)}")
+        for shard in range(shards):
             self.run(f"keygen shard{shard}")
         validators = " ".join(f"v{validator}.pub" for validator in range(count))
-        producers = " ".join(f"shard{shard}.pub" for shard in range(SHARDS))
+        producers = " ".join(f"shard{shard}.pub" for shard in range(shards))
         # With one backer, a lone liar can get a bad block backed.
         self.run(f"genesis --name up --backers 1 --validators {validators} --producers {producers}")
+        self.network = formats.network_id(json.loads((folder / "genesis.json").read_text()))
+
+    def peer_address(self, validator: int) -> str:
+        return self.address(validator)
 
     def address(self, validator: int) -> str:
         return f"{self.host}:{FIRST_PORT + validator}"
@@ -54,10 +62,15 @@ class Nodes:
             raise BrokenError(f"lattice {arguments}: {done.stdout}{done.stderr}")
         return done.stdout
 
+    def flags(self, validator: int) -> str:
+        return f"--key v{validator}.key --data data{validator} --api {self.address(validator)}"
+
+    def node_command(self, validator: int) -> list[str]:
+        return [self.lattice, "node", *self.flags(validator).split()]
+
     def start(self, validator: int) -> None:
-        flags = f"--key v{validator}.key --data data{validator} --api {self.address(validator)}"
         with (self.folder / f"log{validator}").open("a") as log:
-            command = [self.lattice, "node", *flags.split()]
+            command = self.node_command(validator)
             self.processes[validator] = subprocess.Popen(command, cwd=self.folder, stderr=log)
 
     def kill(self, validator: int) -> None:
@@ -65,15 +78,29 @@ class Nodes:
         process.kill()
         process.wait()
 
-    def ask(self, validator: int, path: str, body: Json = None) -> Json:
-        """None unless the node answers 200."""
+    def sign(self, key_name: str, message: Json) -> Json:
+        secret = json.loads((self.folder / f"{key_name}.key").read_text())["secret"]
+        seed = formats.sha256(b"lattice-signing-key" + bytes.fromhex(secret))
+        signed_bytes = formats.signed_bytes(self.network, message)
+        signature = Ed25519PrivateKey.from_private_bytes(seed).sign(signed_bytes)
+        return {"message": message, "signature": signature.hex()}
+
+    def request(self, validator: int, path: str, body: Json = None) -> tuple[int, Json]:
+        """The status and the body, or 0 and None if there is no answer."""
         data = None if body is None else json.dumps(body).encode()
         try:
             url = f"http://{self.address(validator)}{path}"
             with urllib.request.urlopen(url, data, timeout=10) as response:
-                return json.load(response) if response.status == 200 else None
+                return response.status, json.load(response)
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, json.load(refusal)
         except OSError:
-            return None
+            return 0, None
+
+    def ask(self, validator: int, path: str, body: Json = None) -> Json:
+        """None unless the node answers 200."""
+        status, answer = self.request(validator, path, body)
+        return answer if status == 200 else None
 
     def get(self, validator: int, path: str) -> Json:
         return eventually(f"{path} from validator {validator}", lambda: self.ask(validator, path))

@@ -1,0 +1,1 @@
+"""Faults that once broke a promise, each on a few `lattice node` processes (docs/testing.md)."""
