@@ -8,6 +8,7 @@ from lab.drills.network import SHARDS, NamedNetwork, Network, demand
 from lab.drills.relay import ThinLine
 
 IPV6_AND_UDP_HEADERS = 48
+LONG_HISTORY = 4000
 
 
 def narrow(network: Network) -> None:
@@ -31,13 +32,13 @@ def thin(network: Network) -> None:
     network.bring_up()
 
     def produce(shard: int) -> None:
-        while network.get(shard % 4, "/v1/status")["height"] < PAST_TWO_SNAPSHOTS:
-            network.verdict(shard % 4, shard)
+        while network.get(shard % 4, "/v1/status")["verdict_count"] < LONG_HISTORY:
+            network.submit(shard % 4, network.new_block(shard))
 
     with ThreadPoolExecutor(SHARDS) as pool:
         list(pool.map(produce, range(SHARDS)))
-    network.await_height(2 * PAST_TWO_SNAPSHOTS)
-    size = sum((network.data(0) / name).stat().st_size for name in ("verdicts",))
+    network.await_height(network.get(0, "/v1/status")["height"] + PAST_TWO_SNAPSHOTS)
+    size = (network.data(0) / "verdicts").stat().st_size
     network.relay.rule = line = ThinLine(3, 64_000)
     network.restart_empty(3)
     started = time.monotonic()

@@ -14,7 +14,7 @@ from lab.drills.relay import Relay
 from lab.nodes import FIRST_PORT, BrokenError, Nodes, eventually
 
 PROMISED_S = 60
-SHARDS = 40
+SHARDS = 120
 
 
 def demand(is_true: object, complaint: str) -> None:

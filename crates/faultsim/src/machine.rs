@@ -184,6 +184,11 @@ impl Machine {
         self.drive = match aftermath {
             Aftermath::Kill => drive,
             Aftermath::PowerCut => drive.after_power_cut(self.rng.random()),
+            Aftermath::DamagedJournal => {
+                drive.rot(DataFile::JournalEven, &mut self.rng);
+                drive.rot(DataFile::JournalOdd, &mut self.rng);
+                drive
+            }
             Aftermath::RestoredFolder => drive.with_folder(self.backup.folder.copy()),
             Aftermath::EmptyFolder => drive.with_folder(MemoryDisk::new()),
             Aftermath::RestoredMachine => self.backup.copy(),

@@ -2,7 +2,7 @@
 
 use crate::{
     Millis, Rng,
-    checks::{Conduct, History, Losses, Reader, check_durable, patience},
+    checks::{Conduct, History, Losses, PROMISED, Reader, check_durable, patience},
     clients::Clients,
     keys::Keys,
     machine::Machine,
@@ -220,6 +220,8 @@ impl<'a> World<'a> {
             match owed_since {
                 Some(since) => {
                     ensure!(self.now < since + patience, "no progress: {}", self.describe());
+                    let still_for = self.now - since.max(self.history.grew_at);
+                    ensure!(still_for < PROMISED, "standstill: {}", self.describe());
                 }
                 None if self.now >= start + WATCHED_FOR => return Ok(false),
                 None => {}

@@ -1,7 +1,7 @@
 //! One history, whichever node shows it and whenever.
 
 use crate::{Millis, keys::Keys, process::Process};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lattice_node::{Applied, Handle};
 use lattice_ordering::TERM_VIEWS;
 use lattice_protocol::{BlockRef, Finality, Header, Proof, ValidatorId, Verdict, merkle};
@@ -14,6 +14,8 @@ const MAX_STEP_US: u64 = 3_000_000;
 #[derive(Default)]
 pub struct History {
     headers: BTreeMap<u64, Header>,
+    /// When the highest of them was first shown.
+    pub grew_at: Millis,
     pub verdicts: Vec<Verdict>,
     pub decided: BTreeMap<BlockRef, u64>,
     /// The height at which each report was counted.
@@ -69,6 +71,9 @@ impl History {
         while let Ok(applied) = process.applied.try_recv() {
             self.note_height(&applied, now)?;
         }
+        if let Some(fork) = process.handle.fork() {
+            bail!("fork: it holds the evidence: {fork:?}");
+        }
         let (is_ready, settled) = (process.handle.is_ready(), process.handle.settled());
         let height = settled.finality.as_ref().map_or(0, |finality| finality.header.height);
         let owed = reader.height.max(if is_ready { reader.owed } else { 0 });
@@ -96,6 +101,9 @@ impl History {
 
     fn note_header(&mut self, header: Header, now: Millis) -> Result<()> {
         let height = header.height;
+        if height > self.height() {
+            self.grew_at = now;
+        }
         let first = *self.headers.entry(height).or_insert(header);
         ensure!(first == header, "fork: {first:?} was final, and now {header:?}");
         let near: Vec<_> = self.headers.range(height - 1..=height + 1).map(|(_, h)| h).collect();

@@ -7,10 +7,15 @@ use crate::{
 };
 use std::collections::BTreeSet;
 
-const PROMISED: Millis = 60_000;
+pub const PROMISED: Millis = 60_000;
 /// A dispute that uses its whole window takes about this many heights, from its submission to a
 /// node that has just started.
 const SLOWEST_DISPUTE_HEIGHTS: u64 = 20;
+
+/// What a leader that is killed as its term begins may cost, in a long run of them.
+const HUNTED_LEADER: Millis = 2500;
+/// P5's minute has room for this many.
+const LEADERS_IN_A_MINUTE: usize = 5;
 
 /// The honest machines that have lost data.
 #[derive(Default)]
@@ -46,16 +51,19 @@ impl Losses {
     }
 }
 
-/// P5's minute. A dispute's window runs on log time, of which a height holds at most 3 s, so where
-/// distance or disks make every height slow for good, their time comes on top: a height is four
-/// one-way trips and three syncs in a row.
+/// P5's minute. A dispute's window runs on log time, of which a height holds at most 3 s, so what
+/// holds up the heights comes on top: a long hunt for leaders, or distance and disks that stay slow.
 pub fn patience(plan: &Plan) -> Millis {
+    let slow_heights = |each| if each > 2000 { SLOWEST_DISPUTE_HEIGHTS * each } else { 0 };
     let lasting = plan.faults.iter().filter(|&&(at, _)| at >= plan.heal_at);
-    let height_times = lasting.map(|(_, fault)| match *fault {
-        Fault::Weather(weather) => 4 * weather.delay,
-        Fault::SlowSyncs { each, .. } => 3 * each,
+    let extras = lasting.map(|(_, fault)| match *fault {
+        // A height is four one-way trips and three syncs in a row.
+        Fault::Weather(weather) => slow_heights(4 * weather.delay),
+        Fault::SlowSyncs { each, .. } => slow_heights(3 * each),
+        Fault::Hunt { leaders, .. } if leaders > LEADERS_IN_A_MINUTE => {
+            HUNTED_LEADER * leaders as Millis
+        }
         _ => 0,
     });
-    let height_time = height_times.filter(|&time| time > 2000).max().unwrap_or(0);
-    PROMISED + SLOWEST_DISPUTE_HEIGHTS * height_time
+    PROMISED + extras.max().unwrap_or(0)
 }

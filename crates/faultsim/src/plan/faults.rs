@@ -220,7 +220,7 @@ impl<'a> Draw<'a> {
     }
 
     fn rot(&mut self) {
-        let file = self.pick(&[DataFile::Verdicts, DataFile::Index]);
+        let file = self.pick(&[DataFile::Verdicts, DataFile::Tree, DataFile::Index]);
         self.add(Fault::Rot(self.rotting, file));
     }
 
@@ -298,7 +298,8 @@ impl<'a> Draw<'a> {
 
     fn lose_folder(&mut self) {
         let (machine, down_for) = (self.machine(), self.length());
-        self.lose(machine, [Aftermath::RestoredFolder, Aftermath::EmptyFolder], down_for);
+        let older = self.pick(&[Aftermath::RestoredFolder, Aftermath::DamagedJournal]);
+        self.lose(machine, [older, Aftermath::EmptyFolder], down_for);
     }
 
     fn lose_machine(&mut self) {

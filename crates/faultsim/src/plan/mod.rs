@@ -129,6 +129,8 @@ pub enum Aftermath {
     Kill,
     /// All that was synced, and any sectors of the rest.
     PowerCut,
+    /// All that was written, but for a bit in each file of the journal.
+    DamagedJournal,
     /// The data folder of its last backup.
     RestoredFolder,
     EmptyFolder,

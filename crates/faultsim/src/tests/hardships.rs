@@ -65,7 +65,7 @@ fn an_empty_node_catches_up_over_a_bad_line() {
 
 #[test]
 fn a_node_whose_files_rot_goes_on_voting_and_serves_every_verdict_again() {
-    for file in [DataFile::Verdicts, DataFile::Index] {
+    for file in [DataFile::Verdicts, DataFile::Tree, DataFile::Index] {
         let faults = (0..5).map(|flip| (90_000 + 100 * flip, Fault::Rot(0, file))).collect();
         assert_recovers(&plan(4, 100_000, faults));
     }
