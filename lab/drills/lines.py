@@ -1,6 +1,5 @@
 """Networks that are narrow, thin, partly cut or rearranged."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lab.drills.disks import PAST_TWO_SNAPSHOTS
@@ -9,6 +8,7 @@ from lab.drills.relay import ThinLine
 
 IPV6_AND_UDP_HEADERS = 48
 LONG_HISTORY = 4000
+SNAPSHOT_AND_VOTES_BYTES = 256_000
 
 
 def narrow(network: Network) -> None:
@@ -37,14 +37,12 @@ def thin(network: Network) -> None:
 
     with ThreadPoolExecutor(SHARDS) as pool:
         list(pool.map(produce, range(SHARDS)))
-    network.await_height(network.get(0, "/v1/status")["height"] + PAST_TWO_SNAPSHOTS)
+    network.await_height(network.height() + PAST_TWO_SNAPSHOTS)
     size = (network.data(0) / "verdicts").stat().st_size
     network.relay.rule = line = ThinLine(3, 64_000)
     network.restart_empty(3)
-    started = time.monotonic()
     network.await_health([3])
-    print(size, line.bytes_offered, time.monotonic() - started)
-    most = 2 * size + 256_000
+    most = 2 * size + SNAPSHOT_AND_VOTES_BYTES
     demand(line.bytes_offered < most, f"{line.bytes_offered} bytes were sent for {size}")
     demand(len(network.history(3)) == len(network.history(0)), "verdicts are missing")
 

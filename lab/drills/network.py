@@ -11,7 +11,7 @@ from pathlib import Path
 from checker import formats
 from checker.formats import Json
 from lab.drills.relay import Relay
-from lab.nodes import FIRST_PORT, BrokenError, Nodes, eventually
+from lab.nodes import FIRST_PORT, BrokenError, Nodes
 
 PROMISED_S = 60
 SHARDS = 120
@@ -83,15 +83,16 @@ class Network(Nodes):
         shutil.rmtree(self.data(validator))
         self.start(validator)
 
-    def await_height(self, height: int) -> None:
-        for step in range(0, height + 20, 20):
-            self._await_step(min(step, height))
+    def height(self) -> int:
+        return int(self.get(0, "/v1/status")["height"])
 
-    def _await_step(self, height: int) -> None:
-        def reached() -> bool | None:
-            return self.get(0, "/v1/status")["height"] >= height or None
-
-        eventually(f"height {height}", reached)
+    def await_height(self, goal: int) -> None:
+        height, moved = 0, time.monotonic()
+        while height < goal:
+            if (reached := self.height()) > height:
+                height, moved = reached, time.monotonic()
+            demand(time.monotonic() < moved + PROMISED_S, f"the log stands still at {height}")
+            time.sleep(0.5)
 
     def status_text(self, validator: int) -> str:
         command = [self.lattice, "status", "--node", self.address(validator)]

@@ -6,20 +6,24 @@ use rand::RngExt;
 use std::{
     io,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, Mutex, MutexGuard},
     task::{Context, Waker},
     time::Duration,
 };
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Slowness {
+    pub each_sync: Millis,
+    /// How much longer it lasts, since one step of a process can hold many syncs.
+    pub left: Millis,
+}
 
 /// Clones are the same drive.
 #[derive(Clone, Debug, Default)]
 pub struct Drive {
     pub folder: Arc<MemoryDisk>,
     record: Arc<MemorySigningDisk>,
-    sync_ms: Arc<AtomicU64>,
+    slowness: Arc<Mutex<Slowness>>,
 }
 
 impl Drive {
@@ -37,12 +41,12 @@ impl Drive {
         Self {
             folder: Arc::new(folder),
             record: Arc::new(self.record.copy()),
-            sync_ms: Arc::default(),
+            slowness: Arc::default(),
         }
     }
 
-    pub fn set_sync_time(&self, time: Millis) {
-        self.sync_ms.store(time, Ordering::Relaxed);
+    pub fn slowness(&self) -> MutexGuard<'_, Slowness> {
+        self.slowness.lock().expect("no holder panics")
     }
 
     /// Flips a bit in one of the bytes that are in use. Returns whether there was any.
@@ -64,7 +68,10 @@ impl Drive {
 
     /// A sync blocks the node's thread, so the process's clock jumps and nothing else happens.
     fn block(&self) {
-        let time = Duration::from_millis(self.sync_ms.load(Ordering::Relaxed));
+        let mut slowness = self.slowness();
+        let time = slowness.each_sync.min(slowness.left);
+        slowness.left -= time;
+        let time = Duration::from_millis(time);
         // The index also syncs when its last reader drops it, which is outside any process.
         if !time.is_zero() && tokio::runtime::Handle::try_current().is_ok() {
             // The first poll moves the clock. The rest would only yield.

@@ -2,7 +2,7 @@
 
 use crate::{
     Millis, Rng,
-    drive::Drive,
+    drive::{Drive, Slowness},
     keys::Keys,
     liar::Liar,
     plan::{Aftermath, Crash, Host, Moment},
@@ -124,8 +124,8 @@ impl Machine {
             step.crashed = Some(self.crash(self.drive.copy(), now));
             return Ok(step);
         }
-        let (slow_until, sync_time) = self.slow_syncs;
-        self.drive.set_sync_time(if now < slow_until { sync_time } else { 0 });
+        let (until, each_sync) = self.slow_syncs;
+        *self.drive.slowness() = Slowness { each_sync, left: until.saturating_sub(now) };
         if self.process.is_none() && now >= self.start_at {
             match self.start(keys) {
                 Ok(process) => (self.process, step.started) = (Some(process), true),

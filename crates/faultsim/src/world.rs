@@ -150,7 +150,9 @@ impl<'a> World<'a> {
                 self.network.ports[machine].line = Some((now + lasts, line));
             }
             Fault::SlowSyncs { machine, each, lasts } => {
-                self.machines[machine].slow_syncs = (now + lasts, each);
+                let heal_at = self.plan.heal_at;
+                let until = if now < heal_at { heal_at.min(now + lasts) } else { now + lasts };
+                self.machines[machine].slow_syncs = (until, each);
             }
             Fault::Rot(machine, file) => {
                 self.machines[machine].rot(file);
@@ -188,7 +190,6 @@ impl<'a> World<'a> {
         for (index, machine) in self.machines.iter_mut().enumerate() {
             let stays_up = healed.contains(&index) || (*liars_stay && !machine.is_honest());
             machine.settle(stays_up, self.now);
-            machine.slow_syncs = (0, 0);
         }
         loop {
             self.step()?;

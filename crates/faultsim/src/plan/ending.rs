@@ -27,7 +27,14 @@ impl Draw<'_> {
             self.add(Fault::Weather(Weather { delay: self.fair.delay, ..MILD }));
         }
         if self.rng.random_bool(hardship) {
+            let first = self.faults.len();
             self.hardship(healed);
+            // Half began while more than a quorum was up, and so may have left a machine behind.
+            if self.rng.random() {
+                let began = heal_at - self.rng.random_range(1000..heal_at.min(40_000));
+                let hardship = self.faults[first..].to_vec();
+                self.faults.extend(hardship.into_iter().map(|(_, fault)| (began, fault)));
+            }
         }
         if self.rng.random_bool(restarts) {
             self.restarts(healed);

@@ -33,6 +33,12 @@ fn every_sync_takes_two_seconds() {
 }
 
 #[test]
+fn a_slow_disk_that_was_not_needed_for_a_minute_is_then_needed() {
+    let slow = Fault::SlowSyncs { machine: 0, each: 600, lasts: FOR_GOOD };
+    assert_recovers(&plan(4, 65_000, vec![(5000, slow.clone()), (65_000, slow)]));
+}
+
+#[test]
 fn every_datagram_takes_a_second_and_a_half() {
     assert_recovers(&lasting(4, [Fault::Weather(Weather { delay: 1500, ..Weather::default() })]));
 }
