@@ -54,3 +54,38 @@ time removes that tail; it can only be made thinner.
 whole-window dispute open past 60 s (seed 199). Each such term took 4.5 s and counted as 3 s of log time, on which blocks' deadlines
 run. Letting log time catch up would have made every outage eat into the windows. Instead a view now ends after 2.5 s, so a leader
 can use more only by making heights, which move the clock.
+
+## Liars that do not lead
+
+"Faulty validators win a third of the terms" says nothing if they can waste the other two thirds. The fault simulation's
+liars never did, and hundreds of seeds passed. A second model then read the voter as an attacker would, and found three
+ways to do it in every term. Each became a test in `overlay/tests/liveness.rs` that failed before its fix.
+
+**An early proposal.** A proposal for the next term was held if its ticket was the best so far, and judged when that term began,
+even if a better ticket had been shown since. Any candidate could get an invalid batch in before the honest tickets, which
+wait for a tick and their rank, and all then gave up at once. With a third of liars, 99% of terms have such a candidate.
+A held proposal now counts only while its ticket is the best.
+
+**A hidden lock.** Anyone could prod for notarize votes. Liars that withhold their own votes from the leader can thus complete
+its notarization in private, and show it to two honest validators just before the term's end. Those lock and refuse the
+next leader's batch, whose votes give the liars their next private notarization. We had thought it enough to send one's lock
+to the next leader on giving up, but the lock can come later.
+
+| Option | Why not, or what it costs |
+|---|---|
+| No lock once a node has given up | A nullification needs only 301 of 600 honest votes, so the rest can still be locked |
+| Votes only for the proposer | Ends the private notarizations of honest batches, but a liar's own term still costs the next one. Kept as well |
+| The next leader proposes again when told of a lock | Its voters have used up the view, and only a certificate opens another |
+| The next leader ends the failed term for all, asks, and waits, as in HotStuff-2 (chosen) | A round trip and up to 200 ms after each failed term, and nothing otherwise |
+
+Only the second and the last were built. The rule "no lock once the term has ended" also had a hole: it compared views, and a
+nullification opens the same view as the term's last notarization does.
+
+**Crowding out relays.** A proposal was resent through those who had asked for it, signers of the last certificate first. Liars
+that sign nullifications, always ask and never relay soon make up all the relays. Among 100 validators, 57 of the 67 honest had the
+proposal after five rounds, and all 67 are needed. Sending it straight to all who ask would cost the leader up to 299 × 256 KiB. It now goes
+through those who have voted for it, whom a liar can join only by helping or by forging a vote.
+
+**Left as it is.** Votes are checked only as a sum, and forgers are found by halving. Among 900, a collector needs 2 ms with no forger,
+0.2 s with 30, 0.4 s with 100 and 1.1 s with 299 (one run, test profile, on a busy machine). It then shuns them, but each leader must
+find them for itself. So a third that forges every vote costs most terms about a second, and a slow leader its term.

@@ -33,6 +33,11 @@ impl Certificates {
         self.opening.as_ref()
     }
 
+    /// If it is what opened the current view.
+    pub fn nullification(&self) -> Option<&Quorum> {
+        self.opening().filter(|opening| opening.ballot.kind == VoteKind::Nullify)
+    }
+
     pub fn notarization(&self) -> Option<&Quorum> {
         self.notarization.as_ref()
     }
@@ -56,10 +61,10 @@ impl Certificates {
         advances(ballot, self.progress()) && !self.disowned.contains(&ballot.header)
     }
 
-    /// Whether the batch of this ballot is known to be notarized.
-    pub fn vouches_for(&self, ballot: &Ballot) -> bool {
+    /// The certificate of this ballot's batch, if one is held.
+    pub fn of_batch(&self, ballot: &Ballot) -> Option<&Quorum> {
         let mut known = self.notarization.iter().chain(&self.finalization);
-        known.any(|known| (known.ballot.view, known.ballot.header) == (ballot.view, ballot.header))
+        known.find(|known| (known.ballot.view, known.ballot.header) == (ballot.view, ballot.header))
     }
 
     pub fn add(&mut self, quorum: &Quorum) {

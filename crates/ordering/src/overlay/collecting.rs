@@ -13,7 +13,7 @@ const PRODDING_LASTS: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
 pub struct Collection {
-    tally: Tally,
+    pub tally: Tally,
     prodding: Option<Prodding>,
 }
 

@@ -1,14 +1,18 @@
 //! Standing for leader, and spreading proposals.
 
 use super::{Overlay, lottery::Standing, proposals::Held};
-use crate::{Ballot, Batch, Message, Proposal, Ticket, term::starts_term, term_of};
+use crate::{
+    Ballot, Batch, Message, Progress, Proposal, Quorum, Ticket, term::starts_term, term_of,
+};
 use lattice_protocol::{ValidatorId, VoteKind};
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// How long a candidate listens for a better ticket before it leads.
 const CONTEST: Duration = Duration::from_millis(300);
+/// How long, beyond a round trip, a leader waits for locks after a failed term.
+const POLL: Duration = Duration::from_millis(90);
 const LIFE_SHOWN_EVERY: Duration = Duration::from_millis(450);
 
 impl Overlay {
@@ -23,7 +27,31 @@ impl Overlay {
         let (_, shown) = self.lottery.won(term_of(view))?;
         let has_proposed = self.proposals.get(&view).is_some_and(|held| self.is_own(held));
         let is_undisputed = now >= shown + CONTEST + self.timeouts.lag() / 2;
-        (is_undisputed && !has_proposed && self.may_vote(view)).then_some(view)
+        let is_answered =
+            |(polled, at)| polled == view && now >= at + POLL + self.timeouts.lag() / 2;
+        let knows_locks =
+            self.end_of_failed_term().is_none() || self.polled.is_some_and(is_answered);
+        (is_undisputed && knows_locks && !has_proposed && self.may_vote(view)).then_some(view)
+    }
+
+    /// The nullification that opened this view, if a higher notarization than ours may exist.
+    fn end_of_failed_term(&self) -> Option<&Quorum> {
+        let Progress { view, notarized, .. } = self.progress();
+        self.certificates.nullification().filter(|_| notarized + 1 < view)
+    }
+
+    /// A liar can show a notarization to a few just as a term fails, and those that lock on it
+    /// refuse what passes it over. So the next leader ends that term for all, after which no one
+    /// locks in it, and then asks what they hold.
+    pub(super) fn poll_for_locks(&mut self, now: Instant) {
+        let view = self.progress().view;
+        let is_due = self.lottery.won(term_of(view)).is_some()
+            && self.polled.is_none_or(|(polled, _)| polled != view);
+        if let Some(end) = self.end_of_failed_term().filter(|_| is_due) {
+            self.send(self.others().collect(), Message::Quorum(end.clone()));
+            self.ask(self.others().collect());
+            self.polled = Some((view, now));
+        }
     }
 
     /// `batch` is for [`Self::view_to_propose`] and builds on [`Self::notarization`]. It leaves
@@ -35,7 +63,7 @@ impl Overlay {
         let ballot = self.secret.sign(self.committee.id(), ballot);
         self.hold(Proposal { ticket, ballot, parent: self.notarization().cloned(), batch }, now);
         self.collect((view, VoteKind::Notarize), now);
-        // Another node can complete the notarization too, from the votes that it prods for.
+        // A better ticket's holder can complete the notarization too.
         self.collections.entry((view, VoteKind::Finalize)).or_default();
         self.spread(view, self.others().collect());
     }
@@ -48,7 +76,7 @@ impl Overlay {
         let view = self.progress().view;
         // A term that is under way is left to its leader.
         let is_open = starts_term(view) && self.may_vote(view) && self.given_up.is_none();
-        let is_open = is_open && !self.proposals.contains_key(&view);
+        let is_open = is_open && self.leaders_proposal(view).is_none();
         let terms = is_open.then_some(term_of(view)).into_iter().chain([term_of(view) + 1]);
         for term in terms {
             if self.is_fit_to_lead
@@ -86,7 +114,7 @@ impl Overlay {
             Standing::Beaten(best) if best.holder == self.me && from == ticket.holder => {
                 self.send(vec![from], Message::Ticket(best));
             }
-            Standing::Best | Standing::Beaten(_) => {}
+            Standing::Best(_) | Standing::Beaten(_) => {}
             Standing::Forged => self.blame(from, "forged a ticket"),
         }
     }
@@ -108,18 +136,25 @@ impl Overlay {
         }
     }
 
-    /// Sends the proposal to at most about √n of `peers`, each of whom passes it to a share of the
-    /// rest. Those who signed the last certificate relay first: they were up a moment ago.
+    /// Sends the proposal to at most about √n relays, each of whom passes it to a share of `peers`.
+    ///
+    /// Those who have voted for it relay first: liars can crowd out the honest among those who ask
+    /// for it, but not among its voters without helping to notarize it. Next come those of `peers`
+    /// who signed the last certificate, since they were up a moment ago.
     fn spread(&mut self, view: u64, mut peers: Vec<ValidatorId>) {
-        let proposal = self.proposals[&view].proposal.clone();
+        let (proposal, width) = (self.proposals[&view].proposal.clone(), self.relay_width());
+        let votes =
+            self.collections.get(&(view, VoteKind::Notarize)).filter(|_| peers.len() > width);
+        let voters = votes.into_iter().flat_map(|votes| votes.tally.voters_for(proposal.ballot()));
+        let mut relays = voters.filter(|&voter| voter != self.me).sample(&mut self.rng, width);
+        peers.retain(|peer| !relays.contains(peer));
         peers.shuffle(&mut self.rng);
         if let Some(opening) = self.certificates.opening() {
             peers.sort_by_key(|&peer| !opening.certificate.signers.contains(peer));
         }
-        let width = self.relay_width();
-        let (relays, rest) = peers.split_at(width.min(peers.len()));
-        for (index, &relay) in relays.iter().enumerate() {
-            let relay_to = rest.iter().copied().skip(index).step_by(width).collect();
+        relays.extend(peers.drain(..peers.len().min(width - relays.len())));
+        for (index, relay) in relays.into_iter().enumerate() {
+            let relay_to = peers.iter().copied().skip(index).step_by(width).collect();
             let proposal = Box::new(proposal.clone());
             self.send(vec![relay], Message::Proposal { proposal, relay_to });
         }

@@ -27,7 +27,8 @@ struct Candidacy {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Standing {
-    Best,
+    /// With the copy that was checked.
+    Best(Ticket),
     Beaten(Ticket),
     Forged,
 }
@@ -56,12 +57,13 @@ impl Lottery {
     pub fn offer(&mut self, ticket: Ticket, committee: &Committee) -> Standing {
         let best = &mut self.terms.entry(ticket.term).or_default().best;
         match *best {
-            Some(best) if best == ticket => Standing::Best,
+            // A holder has one lot, but any number of proofs for it, each dear to check.
+            Some(best) if best.holder == ticket.holder => Standing::Best(best),
             Some(best) if best.beats(&ticket) => Standing::Beaten(best),
             _ if !ticket.is_valid(committee) => Standing::Forged,
             _ => {
                 *best = Some(ticket);
-                Standing::Best
+                Standing::Best(ticket)
             }
         }
     }

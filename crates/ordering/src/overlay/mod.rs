@@ -82,6 +82,8 @@ pub struct Overlay {
     collections: BTreeMap<Topic, Collection>,
     /// Set once we have voted to end the current term.
     given_up: Option<GivenUp>,
+    /// The last view for which we asked all for their locks, and when.
+    polled: Option<(u64, Instant)>,
     /// Whether the node holds the state that a proposal would build on.
     is_fit_to_lead: bool,
     actions: Vec<Action>,
@@ -115,6 +117,7 @@ impl Overlay {
             own_votes: BTreeMap::new(),
             collections: BTreeMap::new(),
             given_up: None,
+            polled: None,
             is_fit_to_lead: false,
             actions: Vec::new(),
         }
@@ -162,7 +165,7 @@ impl Overlay {
         let view = self.progress().view;
         match self.has_given_up() {
             true => next_term_start(view),
-            false => view + u64::from(self.proposals.contains_key(&view)),
+            false => view + u64::from(self.leaders_proposal(view).is_some()),
         }
     }
 
@@ -184,7 +187,7 @@ impl Overlay {
                 self.on_proposal(from, *proposal, relay_to, now);
             }
             Message::Vote(vote) => self.on_vote(from, vote, now),
-            Message::Quorum(quorum) => self.on_quorum(from, quorum, now),
+            Message::Quorum(quorum) => _ = self.on_quorum(from, quorum, now),
             Message::Prod { kind, view } => self.on_prod(from, kind, view, now),
             Message::WantProposal { view } => self.on_want_proposal(from, view),
             Message::Ask { nonce, progress } => self.on_ask(from, nonce, progress),
@@ -200,6 +203,7 @@ impl Overlay {
         self.ask_if_due(now);
         if self.joined().is_some() {
             self.show_tickets(now);
+            self.poll_for_locks(now);
             self.give_up_if_overdue(now);
             self.resend_proposal(now);
             self.show_life(now);
@@ -220,15 +224,24 @@ impl Overlay {
         (0..self.committee.rules().validators).filter(move |&peer| peer != me)
     }
 
-    fn on_quorum(&mut self, from: ValidatorId, quorum: Quorum, now: Instant) {
-        if !self.certificates.is_news(&quorum.ballot) {
-            return;
-        }
-        if quorum.is_valid(&self.committee) {
+    /// Returns false for news that proves to be forged.
+    fn on_quorum(&mut self, from: ValidatorId, quorum: Quorum, now: Instant) -> bool {
+        if self.certificates.is_news(&quorum.ballot) {
+            if !self.check_quorum(from, &quorum) {
+                return false;
+            }
             self.learn(quorum, now);
-        } else {
+        }
+        true
+    }
+
+    /// It costs a pairing check, so no peer may fail it twice.
+    fn check_quorum(&mut self, from: ValidatorId, quorum: &Quorum) -> bool {
+        let is_valid = quorum.is_valid(&self.committee);
+        if !is_valid {
             self.blame(from, "forged a certificate");
         }
+        is_valid
     }
 
     /// Takes a certificate that has been verified.
@@ -249,6 +262,7 @@ impl Overlay {
         if term_of(progress.view) > term_of(before.view) {
             self.given_up = None;
             self.timeouts.begin_term(now);
+            self.poll_for_locks(now);
         }
         self.forget_the_past(progress);
     }

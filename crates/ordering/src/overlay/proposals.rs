@@ -26,6 +26,11 @@ impl Overlay {
         usize::from(self.committee.rules().validators).isqrt() + 1
     }
 
+    /// The held proposal, unless a better ticket has been shown since it came.
+    pub(super) fn leaders_proposal(&self, view: u64) -> Option<&Held> {
+        self.proposals.get(&view).filter(|held| self.leader(view) == Some(held.proposal.leader()))
+    }
+
     pub(super) fn hold(&mut self, proposal: Proposal, now: Instant) {
         self.actions.push(Action::Hold(proposal.batch.clone()));
         let view = proposal.ballot().view;
@@ -46,7 +51,7 @@ impl Overlay {
         now: Instant,
     ) {
         let (view, leader) = (proposal.ballot().view, proposal.leader());
-        self.timeouts.note_life(view);
+        self.heard_from(from, view, now);
         if leader == self.me || view < self.progress().view {
             return;
         }
@@ -55,44 +60,44 @@ impl Overlay {
             return self.blame(from, "forged a proposal");
         }
         let is_held = self.proposals.get(&view).is_some_and(|held| held.proposal == proposal);
-        if !is_held && !self.admit(from, &proposal, now) {
+        if !is_held && !self.admit(from, proposal, now) {
             return;
         }
         let allowance = RELAYED_SHARES * self.relay_width();
         let held = self.proposals.get_mut(&view).expect("an admitted proposal's view has one");
+        relay_to.sort_unstable();
+        relay_to.dedup();
         relay_to.truncate(if from == leader { allowance - held.relayed } else { 0 });
         held.relayed += relay_to.len();
         if !relay_to.is_empty() {
-            let proposal = Box::new(proposal);
+            let proposal = Box::new(held.proposal.clone());
             self.send(relay_to, Message::Proposal { proposal, relay_to: Vec::new() });
         }
     }
 
     /// Returns whether this is a proposal of the leader of a view that is open or about to be. The
-    /// leader's first is held.
-    fn admit(&mut self, from: ValidatorId, proposal: &Proposal, now: Instant) -> bool {
+    /// leader's first is held, with only checked parts: a relay answers for what it passes on.
+    fn admit(&mut self, from: ValidatorId, mut proposal: Proposal, now: Instant) -> bool {
         if !proposal.is_authentic(&self.committee) {
             self.blame(from, "forged a proposal");
             return false;
         }
         let (ballot, leader) = (*proposal.ballot(), proposal.leader());
         if let Some(parent) = &proposal.parent
-            && !self.certificates.vouches_for(&parent.ballot)
+            && !self.on_quorum(from, parent.clone(), now)
         {
-            // A relay that knew the parent has not checked this copy of its certificate.
-            if !parent.is_valid(&self.committee) {
-                return false;
-            }
-            self.learn(parent.clone(), now);
+            return false;
         }
         let current = self.progress().view;
         if ballot.view != current && ballot.view != next_term_start(current) {
             return false;
         }
         match self.lottery.offer(proposal.ticket, &self.committee) {
-            Standing::Best => {}
+            Standing::Best(checked) => proposal.ticket = checked,
             Standing::Beaten(best) => {
-                self.send(vec![leader], Message::Ticket(best));
+                if from == leader {
+                    self.send(vec![leader], Message::Ticket(best));
+                }
                 return false;
             }
             Standing::Forged => {
@@ -100,12 +105,20 @@ impl Overlay {
                 return false;
             }
         }
-        if self.proposals.get(&ballot.view).is_none_or(|held| held.proposal.leader() != leader) {
-            self.hold(proposal.clone(), now);
-            if ballot.parent_view < self.record.locked_view() {
-                let lock = self.record.lock.clone().expect("a locked view has a lock");
-                self.send(vec![leader], Message::Quorum(lock));
+        if self.leaders_proposal(ballot.view).is_some() {
+            return true;
+        }
+        if let Some(parent) = &mut proposal.parent {
+            if let Some(checked) = self.certificates.of_batch(&parent.ballot) {
+                parent.clone_from(checked);
+            } else if !self.check_quorum(from, parent) {
+                return false;
             }
+        }
+        self.hold(proposal, now);
+        if ballot.parent_view < self.record.locked_view() {
+            let lock = self.record.lock.clone().expect("a locked view has a lock");
+            self.send(vec![leader], Message::Quorum(lock));
         }
         true
     }

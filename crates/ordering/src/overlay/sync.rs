@@ -73,7 +73,7 @@ impl Overlay {
         if quorums.len() > MOST_CERTIFICATES {
             return self.blame(from, "sent a bad answer");
         }
-        quorums.into_iter().for_each(|quorum| self.on_quorum(from, quorum, now));
+        quorums.into_iter().for_each(|quorum| _ = self.on_quorum(from, quorum, now));
         if nonce != self.asking.nonce {
             return;
         }

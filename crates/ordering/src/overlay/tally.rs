@@ -24,6 +24,10 @@ impl Tally {
         self.voters.contains(voter)
     }
 
+    pub fn voters_for(&self, ballot: &Ballot) -> impl Iterator<Item = ValidatorId> {
+        self.ballots.get(ballot).into_iter().flatten().map(|&(voter, _)| voter)
+    }
+
     /// Keeps each voter's first vote. Votes are checked only as a sum, once there are enough.
     pub fn add(&mut self, voter: ValidatorId, vote: Vote, committee: &Committee) -> Count {
         let mut count = Count::default();

@@ -14,7 +14,7 @@ impl Overlay {
     /// The proposal that waits for [`Self::notarize`] or [`Self::refuse`].
     pub fn undecided_proposal(&self) -> Option<&Proposal> {
         let view = self.progress().view;
-        let held = self.proposals.get(&view).filter(|held| !held.is_refused)?;
+        let held = self.leaders_proposal(view).filter(|held| !held.is_refused)?;
         let may_notarize = self.record.may_notarize(view, held.proposal.ballot().parent_view);
         (self.joined().is_some() && may_notarize).then_some(&held.proposal)
     }
@@ -33,7 +33,9 @@ impl Overlay {
         let Some(notarization) = self.notarization().cloned() else { return };
         let (view, progress) = (notarization.ballot.view, self.progress());
         // After a term has ended, a new lock could only make us refuse the next leader's proposal.
-        let is_fresh = view + 1 == progress.view && view > progress.finalized;
+        let is_fresh = view + 1 == progress.view
+            && view > progress.finalized
+            && self.certificates.nullification().is_none();
         if !(is_fresh && self.joined().is_some() && self.record.may_finalize(view)) {
             return;
         }
@@ -62,7 +64,11 @@ impl Overlay {
         if kind == VoteKind::Notarize {
             self.heard_from(from, view, now);
         }
-        if let Some(&vote) = self.own_votes.get(&(view, kind)) {
+        // Anyone else could complete the notarization, and keep it to itself.
+        let is_proposer =
+            self.proposals.get(&view).is_some_and(|held| held.proposal.leader() == from);
+        let may_collect = kind != VoteKind::Notarize || is_proposer;
+        if let Some(&vote) = self.own_votes.get(&(view, kind)).filter(|_| may_collect) {
             return self.send(vec![from], Message::Vote(vote));
         }
         let progress = self.progress();
@@ -71,10 +77,7 @@ impl Overlay {
             VoteKind::Finalize => progress.notarized < view,
             VoteKind::Nullify => Ballot::nullify(progress.view).view < view,
         };
-        let lacks_proposal = kind == VoteKind::Notarize
-            && view >= progress.view
-            && self.proposals.get(&view).is_none_or(|held| held.proposal.leader() != from);
-        if lacks_proposal {
+        if kind == VoteKind::Notarize && view >= progress.view && !is_proposer {
             self.send(vec![from], Message::WantProposal { view });
         }
         if is_behind {

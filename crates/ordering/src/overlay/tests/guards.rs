@@ -1,6 +1,6 @@
 //! What the overlay does with messages that no honest peer sends.
 
-use super::network::{Network, PEERS};
+use super::network::{Network, PEERS, sent};
 use crate::{
     Action, Ballot, Message, Overlay, Progress, TERM_VIEWS, Vote,
     fixtures::{certify, vote},
@@ -46,6 +46,49 @@ fn a_forgery_is_blamed_on_its_sender_and_goes_no_further() {
         assert!(is_only_blame(&network.receive(liar, message.clone()), liar), "{message:?}");
         assert_eq!((network.overlay.progress(), network.overlay.leader(1)), (progress, None));
     }
+}
+
+/// Otherwise one peer could have a node check thousands of pairings a second.
+#[test]
+fn a_forged_parent_is_blamed_on_its_sender_since_a_relay_passes_on_only_a_true_one() {
+    let mut network = Network::joined(<_>::default());
+    let [best, liar, peer] = network.tickets(1);
+    let parent = *network.proposal(best, 1, None, 1).ballot();
+    let forged = certify(&network.committee, 2, parent);
+    let proposal = network.proposal(best, 2, Some(&forged), 2);
+    let message = Message::Proposal { proposal, relay_to: vec![peer.holder] };
+    assert!(is_only_blame(&network.receive(liar.holder, message.clone()), liar.holder));
+
+    let true_one = network.certify(parent);
+    let proposal = network.proposal(best, 2, Some(&true_one), 2);
+    let passed_on = (peer.holder, Message::Proposal { proposal, relay_to: Vec::new() });
+    assert_eq!(sent(network.receive(best.holder, message)), [passed_on]);
+}
+
+#[test]
+fn a_known_lot_is_not_checked_again_and_a_relay_passes_on_the_checked_copy() {
+    let mut network = Network::joined(<_>::default());
+    let [best, _, peer] = network.tickets(1);
+    network.receive(best.holder, Message::Ticket(best));
+    let mut bytes = postcard::to_stdvec(&best).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    let [other_proof, proposal] =
+        [postcard::from_bytes(&bytes).unwrap(), best].map(|lot| network.proposal(lot, 1, None, 1));
+    let message = Message::Proposal { proposal: other_proof, relay_to: vec![peer.holder] };
+    let passed_on = (peer.holder, Message::Proposal { proposal, relay_to: Vec::new() });
+    assert_eq!(sent(network.receive(best.holder, message)), [passed_on]);
+}
+
+/// The copies would use up this node's allowance at an honest peer.
+#[test]
+fn no_peer_can_aim_a_flood_of_this_nodes_messages_at_another() {
+    let mut network = Network::joined(<_>::default());
+    let [best, beaten, liar] = network.tickets(1);
+    let (proposal, relay_to) = (network.proposal(best, 1, None, 1), vec![beaten.holder; 3]);
+    let copies = sent(network.receive(best.holder, Message::Proposal { proposal, relay_to }));
+    assert_eq!(copies.len(), 1);
+    let (proposal, relay_to) = (network.proposal(beaten, 1, None, 1), Vec::new());
+    assert_eq!(sent(network.receive(liar.holder, Message::Proposal { proposal, relay_to })), []);
 }
 
 #[test]

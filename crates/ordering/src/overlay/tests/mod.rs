@@ -1,4 +1,5 @@
 mod guards;
+mod liveness;
 mod network;
 mod safety;
 mod tally;

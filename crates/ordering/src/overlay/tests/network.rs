@@ -6,7 +6,7 @@ use crate::{
     term_of,
 };
 use lattice_protocol::{Committee, Digest, Header, ValidatorId, VoteKind};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 pub const ME: ValidatorId = 0;
@@ -23,7 +23,11 @@ pub struct Network {
 impl Network {
     /// The node has an empty journal, and has heard from no one.
     pub fn starting(saved: SigningRecord) -> Self {
-        let (committee, now) = (committee(4), Instant::now());
+        Self::starting_among(4, saved)
+    }
+
+    fn starting_among(validators: u16, saved: SigningRecord) -> Self {
+        let (committee, now) = (committee(validators), Instant::now());
         let me = (ME, secret(ME));
         let overlay = Overlay::new(committee.clone(), me, saved.clone(), &[], [0; 32], now);
         Self { committee, overlay, now, saved }
@@ -31,9 +35,13 @@ impl Network {
 
     /// Its peers have said that they are at the genesis.
     pub fn joined(saved: SigningRecord) -> Self {
-        let mut network = Self::starting(saved);
+        Self::joined_among(4, saved)
+    }
+
+    pub fn joined_among(validators: u16, saved: SigningRecord) -> Self {
+        let mut network = Self::starting_among(validators, saved);
         let progress = Progress { view: 1, notarized: 0, finalized: 0 };
-        for peer in PEERS {
+        for peer in 1..validators {
             let nonce = network.overlay.asking.nonce;
             network.receive(peer, Message::Answer { nonce, progress, quorums: Vec::new() });
         }
@@ -43,6 +51,13 @@ impl Network {
     pub fn receive(&mut self, from: ValidatorId, message: Message) -> Vec<Action> {
         self.overlay.receive(from, message, self.now);
         self.overlay.take_actions()
+    }
+
+    /// Lets 50 ms pass. Returns what the node sends, with each recipient.
+    pub fn step(&mut self) -> Vec<(ValidatorId, Message)> {
+        self.now += Duration::from_millis(50);
+        self.overlay.tick(self.now);
+        sent(self.overlay.take_actions())
     }
 
     pub fn certify(&mut self, ballot: Ballot) -> Quorum {
@@ -109,4 +124,14 @@ impl Network {
 
 pub fn finalize(ballot: Ballot) -> Ballot {
     Ballot { kind: VoteKind::Finalize, ..ballot }
+}
+
+pub fn sent(actions: Vec<Action>) -> Vec<(ValidatorId, Message)> {
+    let mut sent = Vec::new();
+    for action in actions {
+        if let Action::Send { to, message } = action {
+            sent.extend(to.into_iter().map(|peer| (peer, message.clone())));
+        }
+    }
+    sent
 }

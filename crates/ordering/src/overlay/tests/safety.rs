@@ -1,7 +1,7 @@
 //! The voting rules, also across a restart with nothing but the signing record.
 
 use super::network::{Network, finalize};
-use crate::{Ballot, Quorum};
+use crate::{Ballot, Message, Quorum};
 
 /// A node that has notarized view 5, and the certificate.
 fn notarized() -> (Network, Quorum) {
@@ -58,6 +58,24 @@ fn nothing_is_signed_before_a_quorum_has_said_how_far_it_is() {
     assert_eq!(network.votes(), []);
     network.certify(ballot);
     assert_eq!(network.votes(), []);
+}
+
+#[test]
+fn a_node_without_its_record_takes_its_view_and_lock_from_the_answers() {
+    let (peer, lock) = notarized();
+    let mut network = Network::starting(<_>::default());
+    for from in [1, 2] {
+        let (nonce, progress) = (network.overlay.asking.nonce, peer.overlay.progress());
+        network.receive(from, Message::Answer { nonce, progress, quorums: vec![lock.clone()] });
+    }
+    network.propose(6, Some(&lock), 2);
+    assert_eq!((network.overlay.joined(), network.votes()), (Some(6), vec![]));
+    network.certify(Ballot::nullify(6));
+    network.propose(9, None, 3);
+    assert_eq!(network.votes(), []);
+    network.certify(Ballot::nullify(9));
+    let ballot = network.propose(13, Some(&lock), 4);
+    assert_eq!(network.votes(), [ballot]);
 }
 
 #[test]
