@@ -7,9 +7,9 @@ use lattice_rules::{Bounds, Claim};
 /// How long stragglers get once the outcome is decided, so that lying witnesses are caught too.
 /// While another dispute is open, they have better things to do.
 const STRAGGLER_WAIT_US: u64 = SECOND_US;
-/// Until it is this old, a dispute waits even for validators that have gone silent: their
+/// Until its block is this old, a dispute waits even for validators that have gone silent: their
 /// return would let it slash.
-const WAIT_FOR_SILENT_US: u64 = 6 * SECOND_US;
+const WAIT_FOR_SILENT_US: u64 = 34 * SECOND_US;
 
 pub(crate) struct Closing<'a> {
     pub rules: &'a Rules,
@@ -65,10 +65,10 @@ impl Closing<'_> {
     /// a third down, every dispute would otherwise last its whole window.
     fn awaited_reports(&self, open: &OpenBlock) -> usize {
         let window_us = self.rules.window_us;
-        if open.dispute().is_some_and(|d| self.now_us < d.opened_us + WAIT_FOR_SILENT_US) {
+        if self.now_us < open.logged_us + WAIT_FOR_SILENT_US {
             return usize::from(self.rules.validators) - open.evidence.len();
         }
-        let is_live = |validator: &&Validator| validator.answered_us + window_us / 3 > self.now_us;
+        let is_live = |validator: &&Validator| validator.answered_us + window_us / 2 > self.now_us;
         let reporters = open.evidence.iter().map(|report| self.roster.get(report.validator));
         self.roster.validators().iter().filter(is_live).count() - reporters.filter(is_live).count()
     }
