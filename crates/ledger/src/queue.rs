@@ -30,7 +30,7 @@ pub(crate) struct Turns {
 
 /// The work that may be due from each lane, on average.
 fn room_per_lane_us(rules: &Rules) -> u64 {
-    rules.back_limit_us * 3 / 2
+    rules.back_limit_us * 6 / 5
 }
 
 /// Oldest first. `drawable` is `None` before the network has started.

@@ -9,6 +9,10 @@ use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Draw};
 
 /// No round of checkers is more than this many times `checkers`.
 const LARGEST_ROUND: usize = 4;
+/// A block with this long to live stops waiting for its last few checkers. Doing so any sooner, or
+/// for more of them, makes a backlog grow.
+const LAST_CHANCE_US: u64 = 10 * SECOND_US;
+const LAST_SEATS: usize = 2;
 
 /// How long a seat may stay silent before others are drawn: a slow machine's run of the heaviest
 /// block that may be backed, and the way to the log.
@@ -133,6 +137,9 @@ impl Seating<'_> {
         let approvals =
             |seats: &[Seat]| seats.iter().filter(|s| s.answer == Answer::Reported).count();
         let (seats, hopeful) = (open.checkers.len(), self.hopeful(&open.checkers));
+        let is_last_chance =
+            hopeful <= LAST_SEATS && self.now_us + LAST_CHANCE_US >= open.expires_us;
+        let hopeful = if is_last_chance { 0 } else { hopeful };
         let short = (short as usize).saturating_sub(hopeful * (approval + silence));
         let few = checkers.div_ceil(4);
         // So much silence points at the block or the log, and more checkers would only add to it.

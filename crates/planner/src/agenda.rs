@@ -68,7 +68,8 @@ impl Duty {
     /// passed an estimate.
     pub fn order(&self, rules: &Rules, has_run: impl Fn(u64) -> bool) -> (Priority, u64) {
         let priority = match self.priority {
-            Priority::Seated if !has_run(rules.back_limit_us) => Priority::Seated,
+            // With noise a good block can pass `back_limit`, and a busy lane would never return to it.
+            Priority::Seated if !has_run(rules.back_limit_us * 3 / 2) => Priority::Seated,
             Priority::Seated if !has_run(rules.refuting_us()) => Priority::Doubted,
             Priority::Seated if self.kind == DutyKind::Check => Priority::Doubted,
             Priority::Seated => Priority::Booked,

@@ -46,6 +46,23 @@ fn a_checker_that_is_busy_elsewhere_is_replaced_later_than_a_silent_one() {
 }
 
 #[test]
+fn a_block_near_its_end_stops_waiting_for_its_last_checker() {
+    for (age, is_replaced) in [(30, false), (37, true)] {
+        let mut net = Net::new(60, 1, 10);
+        let block = net.submit();
+        net.wait(age);
+        net.report_all(&net.backers(block)[..1], block, valid(400));
+        let checkers = net.checkers(block);
+        let elsewhere = net.seat(checkers[0]);
+        net.log_one(report(checkers[0], elsewhere, valid(400)));
+        net.report_all(&checkers[1..], block, valid(400));
+        let drawn_us = net.open(block).checkers[0].drawn_us;
+        net.after(drawn_us + 5 * SECOND - net.ledger.now_us(), &[]);
+        assert_eq!(net.checkers(block).len() > 1, is_replaced);
+    }
+}
+
+#[test]
 fn a_backlog_is_logged_at_once_and_started_oldest_first() {
     let mut net = Net::new(9, 1, 2);
     let blocks: Vec<_> = (0..30).map(|_| net.submit()).collect();
