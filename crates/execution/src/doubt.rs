@@ -15,7 +15,7 @@ const NEAR: Log2 = Log2::of_fraction(6, 5);
 /// So many objections spare a sound machine the check of its `invalid`. To catch it out, as many
 /// liars must give up stake on the very run in which it first fails.
 const CORROBORATORS: usize = 10;
-/// Until a block is this old, an untested machine holds its objection in the hope of an anchor.
+/// For this long an untested machine holds its objection in the hope of an anchor.
 const ANCHOR_PATIENCE_US: u64 = 8_000_000;
 
 /// How this machine's results have compared with the network's.
@@ -42,6 +42,8 @@ pub(crate) struct Context<'a> {
     pub duty: &'a Duty,
     pub anchors: &'a Anchors,
     pub now_us: u64,
+    /// The log time at which this lane got its first duty.
+    pub first_duty_us: u64,
     pub record: Record,
     /// Measurements on this machine can agree by chance, and the lane has an attempt to spare.
     pub may_start_again: bool,
@@ -101,11 +103,15 @@ impl Context<'_> {
             && self.duty.peers.approvals > usize::from(self.rules.validators) / 2
     }
 
-    /// Whether to wait, when there is no anchor, for the network to accept a block.
+    /// Whether to wait, when there is no anchor, for the network to accept a block. A lane that has
+    /// just started also waits on an old block, if others are approving it.
     pub fn awaits_anchor(&self, claim: &Claim) -> bool {
+        let (peers, logged_us) = (self.duty.peers, self.duty.logged_us);
+        let looks_good = peers.approvals > usize::from(self.rules.backers) + peers.open_ended;
+        let since_us = if looks_good { logged_us.max(self.first_duty_us) } else { logged_us };
         claim.finding != Finding::Valid
             && matches!(self.record, Record::Untested | Record::Unsound)
-            && self.now_us < self.duty.logged_us + ANCHOR_PATIENCE_US
+            && self.now_us < since_us + ANCHOR_PATIENCE_US
     }
 
     pub fn doubts(&self, claim: &Claim, latest: Sample) -> bool {

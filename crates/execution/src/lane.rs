@@ -58,6 +58,7 @@ pub struct Lane<M: Meter> {
     readings: VecDeque<(BlockRef, Reading)>,
     anchors: Arc<Anchors>,
     now_us: u64,
+    first_duty_us: Option<u64>,
     record: Record,
     hello_due: bool,
     hello_said: bool,
@@ -74,6 +75,7 @@ impl<M: Meter> Lane<M> {
             readings: VecDeque::new(),
             anchors: Arc::default(),
             now_us: 0,
+            first_duty_us: None,
             record: Record::Untested,
             hello_due: false,
             hello_said: false,
@@ -129,8 +131,10 @@ impl<M: Meter> Lane<M> {
         gauge.probe_if_stale(meter);
         let attempt = attempt.get_or_insert_with(|| Attempt::new(gauge));
         let (now_us, record) = (self.now_us, self.record);
+        let first_duty_us = *self.first_duty_us.get_or_insert(now_us);
         let may_start_again = gauge.is_noisy() && *failures + 1 < ATTEMPTS;
-        let context = Context { rules, duty, anchors, now_us, record, may_start_again };
+        let context =
+            Context { rules, duty, anchors, now_us, first_duty_us, record, may_start_again };
         let mut tools = Instruments { meter, gauge, used_us: 0 };
         let was_checking = attempt.check.has_begun();
         let progress = attempt.advance(&mut tools, &context);

@@ -228,6 +228,17 @@ fn an_untested_machine_holds_its_objection_until_a_block_is_accepted() {
 }
 
 #[test]
+fn a_wrong_executor_that_starts_in_an_old_dispute_waits_for_the_others() {
+    let dispute =
+        |approvals| [opposed(approved(duty(Dispute, 0, 300_000), approvals, [300_000; 2]), 1)];
+    let mut bench = Bench::with(&dispute(40));
+    bench.script().is_wrong = true;
+    assert_eq!(bench.wait(5 * SECOND, &dispute(40)), []);
+    assert_eq!(bench.wait(20 * SECOND, &dispute(500)), []);
+    assert_eq!(bench.lane.figures().fault, Some(Fault::Contradicted));
+}
+
+#[test]
 fn where_no_block_is_ever_accepted_an_objection_is_only_delayed() {
     let young = [Duty { logged_us: 60 * SECOND, ..invalid(seat(0, 300_000)) }];
     let mut bench = Bench::with(&young);

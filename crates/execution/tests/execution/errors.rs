@@ -1,8 +1,12 @@
 //! An executor's errors.
 
-use crate::bench::{Bench, SECOND, duty};
+use crate::{
+    bench::{Bench, SECOND, duty},
+    harness::{Net, pass, report},
+};
 use lattice_execution::{Fault, Output, Runner};
 use lattice_planner::DutyKind::*;
+use lattice_protocol::Decision;
 
 #[test]
 fn a_block_whose_data_comes_late_is_answered_in_every_role() {
@@ -15,6 +19,33 @@ fn a_block_whose_data_comes_late_is_answered_in_every_role() {
         bench.script().missing.clear();
         assert!(matches!(bench.wait(2 * SECOND, &duties)[..], [Output::Report(..)]));
         assert_eq!(bench.lane.figures().withheld, 0);
+    }
+}
+
+#[test]
+fn a_network_accepts_a_block_whose_data_comes_late_to_everyone() {
+    for (validators, backers, checkers, late_s) in [(4, 1, 1, 8), (30, 3, 10, 20), (120, 3, 30, 8)]
+    {
+        let mut net = Net::new(validators, backers, checkers);
+        let mut benches: Vec<Bench> = (0..validators).map(|_| Bench::with(&[])).collect();
+        let block = net.submit();
+        let verdict = std::iter::repeat(()).find_map(|()| {
+            let mut entries = Vec::new();
+            for (me, bench) in (0..).zip(&mut benches) {
+                let is_late = net.ledger.now_us() < late_s * SECOND;
+                bench.script().missing = if is_late { vec![block.slot] } else { vec![] };
+                bench.lane.observe(net.agenda(me));
+                entries.extend(bench.drain().into_iter().filter_map(|output| match output {
+                    Output::Report(block, reading) => Some(report(me, block, reading)),
+                    Output::Pass(block) => Some(pass(me, block)),
+                    Output::Hello { .. } => None,
+                }));
+            }
+            net.after(SECOND / 2, &entries).verdicts.pop()
+        });
+        let verdict = verdict.expect("the loop ends only with a verdict");
+        assert_eq!((verdict.decision, verdict.disputed), (Decision::Accept, false));
+        assert!(verdict.closed_us < (late_s + 4) * SECOND, "{verdict:?}");
     }
 }
 

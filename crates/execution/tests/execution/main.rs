@@ -1,6 +1,9 @@
 mod bench;
 mod checking;
 mod errors;
+#[allow(dead_code, reason = "the ledger's own tests use the rest")]
+#[path = "../../../ledger/tests/ledger/harness.rs"]
+mod harness;
 mod lane;
 mod stopwatch;
 mod thread;
