@@ -1,13 +1,13 @@
 //! A test network's validator process: a real node, on planned hardware, with planned faults.
 
+mod liar;
 mod logs;
 mod socket;
 #[cfg(test)]
 mod tests;
-mod traitor;
 
+pub use liar::ScriptedLiar;
 pub use socket::FaultySocket;
-pub use traitor::Traitor;
 
 use crate::{clock::ScenarioClock, conduct, plan::Plan, records::files};
 use anyhow::{Result, ensure};
@@ -81,14 +81,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let clock = move || clock.now().unwrap_or_default();
         let (worker, lane) = conduct::spawn(plan.clone(), me, share, clock.clone(), sender)?;
         let committee = Arc::new(Committee::new(genesis)?);
-        let traitor = Traitor::new(plan.clone(), &committee, me, clock.clone());
+        let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());
         let setup = Setup {
             committee,
             secret: Secret::test_validator(plan.scenario.seed, me),
             disk: Arc::new(FolderDisk::open(&args.data)?),
             signing: Arc::new(SigningFile::open(args.data.with_extension("signed"))?),
             socket: Box::new(FaultySocket::new(socket, plan, me, clock)),
-            tap: traitor.map(|traitor| Box::new(traitor) as _),
+            tap: liar.map(|liar| Box::new(liar) as _),
             worker,
             outputs,
             seed: rand::random(),

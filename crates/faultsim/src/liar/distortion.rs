@@ -3,14 +3,14 @@
 use super::Liar;
 use lattice_node::{Fetch, Fetched, Item, Message, Piece};
 use lattice_ordering::{self as ordering, Ballot, Progress};
-use lattice_protocol::{Entry, Finding, HexBytes, VoteKind};
+use lattice_protocol::{Entry, Finding, HexBytes, Reading, Report, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
 
 impl Liar {
     pub(super) fn forge(&mut self, mut message: Message) -> Message {
         match &mut message {
             Message::Ordering(ordering::Message::Vote(vote)) => {
-                vote.signature = self.sign_vote(Ballot::nullify(u64::MAX)).signature;
+                vote.signature = self.signer.vote(Ballot::nullify(u64::MAX)).signature;
             }
             Message::Ordering(ordering::Message::Quorum(quorum)) => {
                 quorum.ballot = Ballot { kind: VoteKind::Finalize, ..quorum.ballot };
@@ -56,15 +56,14 @@ impl Liar {
 
     pub(super) fn double_report(&mut self, message: Message) -> Message {
         let Message::Entries(entries) = message else { return message };
-        let versions = entries.into_iter().flat_map(|entry| match entry {
-            Entry::Report(signed) if signed.message.validator == self.me => {
-                let mut other = signed.message;
-                other.reading.finding = Finding::Invalid;
-                let other =
-                    Entry::Report(self.keys.secret(self.me).sign(self.keys.network(), other));
-                if self.rng.random() { vec![entry, other] } else { vec![other, entry, entry] }
+        let objects =
+            |report: &Report| Some(Reading { finding: Finding::Invalid, ..report.reading });
+        let versions = entries.into_iter().flat_map(|entry| {
+            match self.signer.second_report(&entry, objects) {
+                Some(other) if self.rng.random() => vec![entry, other],
+                Some(other) => vec![other, entry, entry],
+                None => vec![entry],
             }
-            _ => vec![entry],
         });
         Message::Entries(versions.collect())
     }
@@ -89,7 +88,7 @@ impl Liar {
             Message::Fetch(Fetch { item, transfer: 0, stamp: 0, pieces: vec![0, other as u16] })
         };
         Message::Ordering(match self.rng.random_range(0..10) {
-            0 => ordering::Message::Vote(self.sign_vote(Ballot::nullify(view))),
+            0 => ordering::Message::Vote(self.signer.vote(Ballot::nullify(view))),
             1 => ordering::Message::Prod { kind, view },
             2 => ordering::Message::WantProposal { view },
             3 => ordering::Message::Ask { nonce: other, progress },

@@ -2,7 +2,7 @@
 
 use super::{Liar, Sends};
 use lattice_node::Message;
-use lattice_ordering::{self as ordering, Ballot, Batch, Proposal, Quorum, Vote};
+use lattice_ordering::{self as ordering, Ballot, Batch, Quorum, Vote};
 use lattice_protocol::{Certificate, Digest, HexBytes, ValidatorId, VoteKind, VoteSignature};
 use rand::RngExt;
 use std::collections::BTreeMap;
@@ -13,30 +13,13 @@ pub struct DoubleSigner {
 }
 
 impl Liar {
-    pub(super) fn sign_vote(&self, ballot: Ballot) -> Vote {
-        ballot.sign(self.keys.network(), self.keys.secret(self.me))
-    }
-
-    /// Its own proposal, changed and signed again.
-    fn redo(&self, proposal: &mut Proposal, change: impl FnOnce(&mut Ballot, &mut Batch)) {
-        let mut ballot = *proposal.ballot();
-        if proposal.leader() == self.me {
-            change(&mut ballot, &mut proposal.batch);
-            proposal.batch.header.body = Digest::of(&[&proposal.batch.body]);
-            ballot.header = proposal.batch.header.digest();
-            proposal.ballot = self.keys.secret(self.me).sign(self.keys.network(), ballot);
-        }
-    }
-
     /// A certificate goes only to its signers, so that each side sees only its own version.
     pub(super) fn double_sign(&mut self, mut to: Vec<ValidatorId>, mut message: Message) -> Sends {
         match &mut message {
             Message::Ordering(ordering::Message::Proposal { proposal, .. })
                 if self.rng.random() =>
             {
-                self.redo(proposal, |_, batch| {
-                    batch.header.time_us = batch.header.time_us.wrapping_add(1)
-                });
+                self.signer.make_rival(proposal);
             }
             Message::Ordering(ordering::Message::Quorum(quorum)) => {
                 to.retain(|&peer| quorum.certificate.signers.contains(peer));
@@ -50,7 +33,7 @@ impl Liar {
         if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &mut message {
             // By view, so that every recipient gets the same lie.
             let choice = Digest::of(&[&proposal.ballot().view.to_be_bytes()]).0[0] % 20;
-            self.redo(proposal, |ballot, Batch { header, body }| match choice {
+            self.signer.revise(proposal, |ballot, Batch { header, body }| match choice {
                 0 => header.height = u64::MAX,
                 1 => header.height = 0,
                 2 => header.time_us = u64::MAX,
@@ -82,7 +65,7 @@ impl Liar {
                     (leader, finalize),
                     (self.others(), Ballot::nullify(ballot.view)),
                 ] {
-                    let vote = ordering::Message::Vote(self.sign_vote(ballot));
+                    let vote = ordering::Message::Vote(self.signer.vote(ballot));
                     self.waiting.push((to, Message::Ordering(vote)));
                 }
             }
@@ -117,6 +100,7 @@ mod tests {
         keys::Keys,
         liar::{Lies, Trick},
     };
+    use lattice_ordering::Proposal;
     use lattice_protocol::Header;
     use rand::SeedableRng;
     use std::{collections::BTreeSet, sync::Arc};

@@ -6,6 +6,7 @@ mod stalling;
 
 use crate::{Millis, Rng, keys::Keys};
 use double_signing::DoubleSigner;
+use lattice_liar::{Sends, Signer};
 use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
 use lattice_protocol::{ValidatorId, VoteKind};
@@ -18,8 +19,6 @@ const REMEMBERED: usize = 256;
 const FLOOD_CHANCE: f64 = 0.02;
 const FLOOD_MESSAGES: usize = 60;
 const DAWDLE: Millis = 2500;
-
-type Sends = Vec<(Vec<ValidatorId>, Message)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trick {
@@ -94,7 +93,7 @@ impl Lies {
 
 pub struct Liar {
     keys: Arc<Keys>,
-    me: ValidatorId,
+    signer: Signer,
     lies: Lies,
     rng: Rng,
     heard: Vec<Message>,
@@ -108,7 +107,8 @@ pub struct Liar {
 impl Liar {
     pub fn new(keys: Arc<Keys>, me: ValidatorId, lies: Lies, rng: Rng) -> Self {
         let (heard, double_signer, waiting, hoarded) = <_>::default();
-        Self { keys, me, lies, rng, heard, double_signer, waiting, hoarded }
+        let signer = Signer { me, secret: keys.secret(me).clone(), network: *keys.network() };
+        Self { keys, signer, lies, rng, heard, double_signer, waiting, hoarded }
     }
 
     fn plays(&self, trick: Trick) -> bool {
@@ -116,7 +116,7 @@ impl Liar {
     }
 
     fn others(&self) -> Vec<ValidatorId> {
-        (0..self.keys.validators()).filter(|&peer| peer != self.me).collect()
+        (0..self.keys.validators()).filter(|&peer| peer != self.signer.me).collect()
     }
 
     fn some_of(&mut self, mut peers: Vec<ValidatorId>) -> Vec<ValidatorId> {
@@ -184,7 +184,7 @@ impl Tap for Liar {
 
     /// It tells itself the truth, so that it stays alive to lie.
     fn outbound(&mut self, mut to: Vec<ValidatorId>, message: Message) -> Sends {
-        let own = (to.extract_if(.., |peer| *peer == self.me).collect(), message.clone());
+        let own = (to.extract_if(.., |peer| *peer == self.signer.me).collect(), message.clone());
         let mut sends = vec![(to, message)];
         for trick in self.lies.tricks.clone() {
             sends = sends.into_iter().flat_map(|(to, sent)| self.play(trick, to, sent)).collect();

@@ -93,27 +93,27 @@ async fn lag_delays_and_loses_what_members_send() {
 }
 
 #[test]
-fn a_censor_drops_only_the_reports_of_others_and_only_while_it_should() {
+fn a_censor_drops_only_the_entries_of_outsiders_and_only_while_it_should() {
     let plan = plan(3, "kind = \"censor\"");
     let committee = committee(&plan);
-    let entries = vec![report(&committee, 0), report(&committee, 5)];
+    let entries = vec![report(&committee, 0), report(&committee, 1), report(&committee, 5)];
     let pass = |clock| {
-        let mut censor = Traitor::new(plan.clone(), &committee, 0, clock).unwrap();
+        let mut censor = ScriptedLiar::new(plan.clone(), &committee, 0, clock).unwrap();
         censor.inbound(5, Message::Entries(entries.clone()))
     };
-    assert_eq!(pass(DURING), Some(Message::Entries(entries[..1].into())));
+    assert_eq!(pass(DURING), Some(Message::Entries(entries[..2].into())));
     assert_eq!(pass(AFTER), Some(Message::Entries(entries.clone())));
-    assert!(Traitor::new(plan, &committee, 5, DURING).is_none());
+    assert!(ScriptedLiar::new(plan, &committee, 5, DURING).is_none());
 }
 
 #[test]
 fn an_equivocator_sends_two_rightly_signed_versions_to_different_peers() {
     let plan = plan(3, "kind = \"equivocate\"");
     let committee = committee(&plan);
-    let mut traitor = Traitor::new(plan, &committee, 0, DURING).unwrap();
+    let mut liar = ScriptedLiar::new(plan, &committee, 0, DURING).unwrap();
     let next_leader = Ticket::draw(&committee, 2, &Secret::test_validator(1, 2), 2).unwrap();
-    traitor.inbound(2, Message::Ordering(ordering::Message::Ticket(next_leader)));
-    let sends = traitor.outbound(vec![4], Message::Entries(vec![report(&committee, 0)]));
+    liar.inbound(2, Message::Ordering(ordering::Message::Ticket(next_leader)));
+    let sends = liar.outbound(vec![4], Message::Entries(vec![report(&committee, 0)]));
     let [(to, Message::Entries(first)), (other, Message::Entries(second))] = &sends[..] else {
         panic!("{sends:?}");
     };
@@ -133,11 +133,11 @@ fn a_double_signer_proposes_and_votes_for_two_headers_in_one_view() {
     let ticket = Ticket::draw(&committee, leader, &secret, 1).unwrap();
     let ballot = secret.sign(network, ballot);
     let proposal = Box::new(Proposal { ticket, ballot, parent: None, batch });
-    let mut traitor = Traitor::new(plan, &committee, leader, DURING).unwrap();
+    let mut liar = ScriptedLiar::new(plan, &committee, leader, DURING).unwrap();
     let proposal = ordering::Message::Proposal { proposal, relay_to: Vec::new() };
     for message in [proposal, ordering::Message::Vote(vote)] {
         let mut headers = BTreeSet::new();
-        for (to, sent) in traitor.outbound((0..10).collect(), Message::Ordering(message)) {
+        for (to, sent) in liar.outbound((0..10).collect(), Message::Ordering(message)) {
             let Message::Ordering(sent) = sent else { panic!("{sent:?}") };
             let ballot = signed_ballot(&committee, leader, sent);
             headers.extend(to.iter().map(|_| ballot.header));

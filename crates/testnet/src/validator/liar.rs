@@ -1,55 +1,52 @@
 //! `censor`, `equivocate` and `double-sign`, done to an honest node's messages.
 
 use crate::{conduct::false_version, machine::Clock, plan::Plan, scenario::Kind};
+use lattice_liar::{Sends, Signer};
 use lattice_node::{Message, Tap};
 use lattice_ordering::{self as ordering, Ballot, Proposal, Ticket, Vote};
-use lattice_protocol::{Committee, Digest, Entry, Report, Secret, ValidatorId, VoteKind};
+use lattice_protocol::{Committee, Digest, Entry, Secret, ValidatorId, VoteKind};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::sync::Arc;
 
-type Sends = Vec<(Vec<ValidatorId>, Message)>;
-
-/// Does no IO and is told the time, so that a simulation can use it too.
-pub struct Traitor<C> {
+pub struct ScriptedLiar<C> {
     plan: Arc<Plan>,
-    me: ValidatorId,
+    signer: Signer,
     clock: C,
-    secret: Secret,
-    network: Digest,
     rng: ChaCha8Rng,
     /// The best that it has seen for the latest term.
     ticket: Option<Ticket>,
 }
 
-impl<C: Clock> Traitor<C> {
+impl<C: Clock> ScriptedLiar<C> {
     /// `None` if the plan has none of these events for this validator.
     pub fn new(plan: Arc<Plan>, committee: &Committee, me: ValidatorId, clock: C) -> Option<Self> {
         let betrays = |kind| matches!(kind, Kind::Censor | Kind::Equivocate | Kind::DoubleSign);
-        let is_traitor = plan.events_of(me).any(|event| betrays(event.kind));
-        is_traitor.then(|| Self {
-            secret: Secret::test_validator(plan.scenario.seed, me),
-            network: *committee.id(),
-            rng: plan.scenario.rng("traitor", me.into()),
+        let lies = plan.events_of(me).any(|event| betrays(event.kind));
+        lies.then(|| Self {
+            signer: Signer {
+                me,
+                secret: Secret::test_validator(plan.scenario.seed, me),
+                network: *committee.id(),
+            },
+            rng: plan.scenario.rng("liar", me.into()),
             ticket: None,
             plan,
-            me,
             clock,
         })
     }
 
-    fn does(&self, kind: Kind) -> bool {
+    fn does(&self, validator: ValidatorId, kind: Kind) -> bool {
         let now = (self.clock)();
-        self.plan.events_of(self.me).any(|event| event.kind == kind && event.covers(now))
+        self.plan.events_of(validator).any(|event| event.kind == kind && event.covers(now))
     }
 
     fn false_twin(&self, entry: &Entry) -> Option<Entry> {
-        let Entry::Report(signed) = entry else { return None };
-        let report = Some(signed.message).filter(|report| report.validator == self.me)?;
-        let block = self.plan.block(report.block.shard, report.block.slot)?;
-        self.plan.events_on(self.me, block).find(|event| event.kind == Kind::Equivocate)?;
-        let reading = false_version(report.reading, self.plan.rules());
-        Some(Entry::Report(self.secret.sign(&self.network, Report { reading, ..report })))
+        self.signer.second_report(entry, |report| {
+            let block = self.plan.block(report.block.shard, report.block.slot)?;
+            self.plan.events_on(report.validator, block).find(|e| e.kind == Kind::Equivocate)?;
+            Some(false_version(report.reading, self.plan.rules()))
+        })
     }
 
     /// The leader gets one version of each report, and the next leader gets the other.
@@ -78,12 +75,10 @@ impl<C: Clock> Traitor<C> {
         relay_to: &[ValidatorId],
     ) -> Sends {
         let mut twin = proposal.clone();
-        twin.batch.header.time_us += 1;
-        let ballot = Ballot { header: twin.batch.header.digest(), ..*proposal.ballot() };
-        twin.ballot = self.secret.sign(&self.network, ballot);
-        let one_in = if ballot.view.is_multiple_of(4) { 2 } else { 5 };
+        self.signer.make_rival(&mut twin);
+        let one_in = if proposal.ballot().view.is_multiple_of(4) { 2 } else { 5 };
         let (misled, rest) =
-            to.into_iter().partition(|&peer| peer % one_in == 0 && peer != self.me);
+            to.into_iter().partition(|&peer| peer % one_in == 0 && peer != self.signer.me);
         let message = |proposal| {
             let (proposal, relay_to) = (Box::new(proposal), relay_to.to_vec());
             Message::Ordering(ordering::Message::Proposal { proposal, relay_to })
@@ -100,8 +95,8 @@ impl<C: Clock> Traitor<C> {
             VoteKind::Finalize => vec![rival, Ballot::nullify(view)],
             VoteKind::Nullify => Vec::new(),
         };
-        let others: Vec<_> = to.iter().copied().filter(|&peer| peer != self.me).collect();
-        let sign = |ballot: Ballot| (others.clone(), ballot.sign(&self.network, &self.secret));
+        let others: Vec<_> = to.iter().copied().filter(|&peer| peer != self.signer.me).collect();
+        let sign = |ballot: Ballot| (others.clone(), self.signer.vote(ballot));
         let mut votes: Vec<_> =
             [(to, vote)].into_iter().chain(conflicting.into_iter().map(sign)).collect();
         if self.rng.random() {
@@ -112,7 +107,7 @@ impl<C: Clock> Traitor<C> {
     }
 }
 
-impl<C: Clock> Tap for Traitor<C> {
+impl<C: Clock> Tap for ScriptedLiar<C> {
     fn inbound(&mut self, _from: ValidatorId, mut message: Message) -> Option<Message> {
         if let Message::Ordering(ordering::Message::Ticket(ticket)) = message
             && self.ticket.is_none_or(|best| ticket.term > best.term || ticket.beats(&best))
@@ -120,9 +115,9 @@ impl<C: Clock> Tap for Traitor<C> {
             self.ticket = Some(ticket);
         }
         if let Message::Entries(entries) = &mut message
-            && self.does(Kind::Censor)
+            && self.does(self.signer.me, Kind::Censor)
         {
-            entries.retain(|entry| !matches!(entry, Entry::Report(report) if report.message.validator != self.me));
+            entries.retain(|entry| entry.validator().is_none_or(|by| self.does(by, Kind::Censor)));
         }
         Some(message)
     }
@@ -130,10 +125,10 @@ impl<C: Clock> Tap for Traitor<C> {
     fn outbound(&mut self, to: Vec<ValidatorId>, message: Message) -> Sends {
         match message {
             Message::Entries(entries) => self.equivocate(to, entries),
-            _ if !self.does(Kind::DoubleSign) => vec![(to, message)],
+            _ if !self.does(self.signer.me, Kind::DoubleSign) => vec![(to, message)],
             Message::Ordering(ordering::Message::Vote(vote)) => self.vote_twice(to, vote),
             Message::Ordering(ordering::Message::Proposal { proposal, relay_to })
-                if proposal.leader() == self.me =>
+                if proposal.leader() == self.signer.me =>
             {
                 self.propose_twice(to, &proposal, &relay_to)
             }
