@@ -1,5 +1,7 @@
 """P7: each verdict against the truth about its block, as docs/promises.md words it."""
 
+from collections import defaultdict
+
 from checker import formats, scenario
 from checker.checks.findings import Findings
 from checker.checks.history import History
@@ -13,6 +15,7 @@ GOOD_SHARE_OF_BACK_LIMIT = 0.8
 MOST_REFERENCE_SHIFT = 1.7
 # From this many checkers on, the sampling bound is below one in a million.
 SURE_SAMPLE = 22
+BENCH_TERM_US = 3_600_000_000
 
 
 class Truths:
@@ -94,7 +97,7 @@ def take_liar(culprits: list[int], taken: dict[int, list[int]], tried: set[int])
 
 def check(history: History, findings: Findings) -> None:
     truths = Truths(history)
-    taken: dict[int, list[int]] = {}
+    taken_by_hour: defaultdict[int, dict[int, list[int]]] = defaultdict(dict)
     for place, verdict in sorted(history.verdicts.items(), key=lambda item: item[1]["sequence"]):
         if (block := truths.blocks.get(place)) is None:
             continue
@@ -102,6 +105,7 @@ def check(history: History, findings: Findings) -> None:
         if truths.is_bad(block):
             holds = not accepted or truths.may_slip_through(block, verdict)
         elif truths.is_good(block):
+            taken = taken_by_hour[verdict["closed_us"] // BENCH_TERM_US]
             holds = (
                 accepted
                 or truths.is_past_budget(place)

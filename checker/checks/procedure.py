@@ -7,6 +7,7 @@ from math import inf
 from checker import formats
 from checker.checks.findings import Findings
 from checker.checks.history import History
+from checker.checks.rule import is_objection
 from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
@@ -38,10 +39,12 @@ def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: 
             admitted = finding == "valid" and estimate_us <= rules["back_limit_us"]
             highest_vouch_us = max(highest_vouch_us, estimate_us)
         elif not verdict["disputed"]:
-            admitted = report["role"] == "checker" and finding == "valid"
+            in_time = estimate_us <= rules["overrun_us"] or formats.protocol(verdict) == 1
+            admitted = report["role"] == "checker" and finding == "valid" and in_time
         else:
             refutes = estimate_us * 1000 > highest_vouch_us * formats.factor_thousandths(rules)
-            admitted = finding != "unfinished" or refutes
+            objects = is_objection(rules, report, formats.protocol(verdict))
+            admitted = finding != "unfinished" or refutes or objects
         findings.expect(
             "admission",
             admitted and report["ratio_ppm"] in RATIOS_PPM,

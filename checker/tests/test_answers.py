@@ -66,6 +66,16 @@ class OldBehaviour(unittest.TestCase):
         self.assertNotIn("rule", check_record(old.record(), []).broken())
         self.assertIn("rule", check_record(new.record(), []).broken())
 
+    def test_a_block_passes_undisputed_on_approvals_past_overrun(self) -> None:
+        forms: list[tuple[Json, bool]] = [(None, True), ([], False)]
+        for penalties, is_admitted in forms:
+            first, *rest = verdicts()
+            sample = Sample([first | {"penalties": penalties}, *rest])
+            sample.exchanges["feed"].answer["reports"][1]["estimate_us"] = 6_000_000
+            sample.blocks.append(sample.blocks[0] | {"slot": 0, "truth": "slow", "work_ms": 6000})
+            broken = check_record(sample.record(), []).broken()
+            self.assertEqual(broken, ["admission"] * (not is_admitted) + ["right-answer"])
+
     def test_one_objector_rejects_good_blocks_again_and_again(self) -> None:
         for slots, wrong in (([1], 0), ([1, 2], 1)):
             sample = old_network(dict.fromkeys(slots, OBJECTED), "good", 300)

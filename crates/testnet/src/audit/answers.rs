@@ -8,7 +8,10 @@ use crate::{
 };
 use lattice_api::wire::word;
 use lattice_protocol::{Decision, Evidence, Role, ValidatorId, Verdict};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 /// A valid block up to this share of `back_limit` is good.
 const GOOD_SHARE: f64 = 0.8;
@@ -16,6 +19,8 @@ const GOOD_SHARE: f64 = 0.8;
 const OVERLONG_MULTIPLE: f64 = 4.0 / 3.0;
 /// How far a third that lies from the start can move the reference machine.
 const MOST_REFERENCE_SHIFT: f64 = 1.7;
+/// A liar with stake leaves the bench after this, and may then force another rejection.
+const BENCH_TERM_US: u64 = 3_600_000_000;
 /// With this many `checkers`, the sampling bound of (15/8)^-checkers is below one in a million.
 const SURE_SAMPLE: u16 = 22;
 
@@ -32,17 +37,19 @@ pub struct Answers {
 impl Answers {
     pub fn of(records: &Records) -> Self {
         let (plan, rules) = (&records.plan, records.plan.rules());
-        let (faulty, scale) = (Faulty::of(records), reference_scale(records));
+        let (faulty, scales) = (Faulty::of(records), reference_scales(records));
         let budget = usize::from(rules.validators) - rules.quorum();
-        let (mut answers, mut blame) = (Self::default(), Blame::default());
+        let (mut answers, mut blames) = (Self::default(), BTreeMap::<u64, Blame>::new());
         for (record, verdict) in records.outcomes() {
             let Some((block, verdict)) = plan.block(record.shard, record.slot).zip(verdict) else {
                 continue;
             };
-            let (time_us, ms) = (block.work.as_micros() as f64 * scale, block.work.as_millis());
+            let (work_us, ms) = (block.work.as_micros() as f64, block.work.as_millis());
             let is_valid = block.truth != Truth::Invalid;
-            let is_good = is_valid && time_us <= rules.back_limit_us as f64 * GOOD_SHARE;
-            let is_overlong = time_us >= (rules.overrun_us as f64 * OVERLONG_MULTIPLE).floor();
+            let is_good =
+                is_valid && work_us * scales.end() <= rules.back_limit_us as f64 * GOOD_SHARE;
+            let is_overlong =
+                work_us * scales.start() >= (rules.overrun_us as f64 * OVERLONG_MULTIPLE).floor();
             let flaw = match verdict.decision {
                 Decision::Accept
                     if (!is_valid || is_overlong) && may_slip_through(plan, block, verdict) =>
@@ -62,7 +69,8 @@ impl Answers {
                         None => "no liar forced that".into(),
                         Some(liar) => format!("liar {liar} has forced a rejection already"),
                     };
-                    if blame.place(culprits) {
+                    if blames.entry(verdict.closed_us / BENCH_TERM_US).or_default().place(culprits)
+                    {
                         answers.forced += 1;
                         continue;
                     }
@@ -77,19 +85,22 @@ impl Answers {
     }
 }
 
-/// A block's time on the ledger's reference machine ÷ its planned work. That is 1 unless some
-/// validators lie about their speed, or are missing, when an unpinned reference is first taken.
-fn reference_scale(records: &Records) -> f64 {
-    let moves_it = |event: &Event| {
-        let hides = event.kind.stops_process() || matches!(event.kind, Kind::Partition { .. });
-        event.at.is_zero() && (hides || matches!(event.kind, Kind::CoScale { .. }))
-    };
+/// What a block's time on the ledger's reference machine ÷ its planned work may have been. That is
+/// 1 unless some validators lie about their speed, or are missing, when an unpinned reference is
+/// first taken. The missing move it for good, so the run's estimates show how far.
+fn reference_scales(records: &Records) -> RangeInclusive<f64> {
     let scenario = &records.plan.scenario;
-    let may_have_moved = !scenario.pin_reference && scenario.events.iter().any(moves_it);
-    let medians = records.measurements.estimates.iter().map(|window| f64::from(window.median));
-    let furthest =
-        medians.filter(|_| may_have_moved).max_by(|a, b| a.ln().abs().total_cmp(&b.ln().abs()));
-    furthest.unwrap_or(1.0).clamp(1.0 / MOST_REFERENCE_SHIFT, MOST_REFERENCE_SHIFT)
+    let from_the_start = |test: fn(Kind) -> bool| {
+        !scenario.pin_reference && scenario.events.iter().any(|e| e.at.is_zero() && test(e.kind))
+    };
+    let (least, most) = (1.0 / MOST_REFERENCE_SHIFT, MOST_REFERENCE_SHIFT);
+    if from_the_start(|kind| matches!(kind, Kind::CoScale { .. })) {
+        return least..=most;
+    }
+    let hides = |kind: Kind| kind.stops_process() || matches!(kind, Kind::Partition { .. });
+    let first = records.measurements.estimates.first().filter(|_| from_the_start(hides));
+    let scale = first.map_or(1.0, |window| f64::from(window.median).clamp(least, most));
+    scale.min(1.0)..=scale.max(1.0)
 }
 
 /// Whether the sampling bound says too little to call this acceptance wrong: more than `n − q` would

@@ -99,17 +99,24 @@ fn force(records: &mut Records) -> &mut Verdict {
 }
 
 #[test]
-fn a_liar_may_force_one_rejection_and_no_more() {
+fn a_liar_may_force_one_rejection_and_no_more_until_it_leaves_the_bench() {
     assert_eq!(tally(|records| _ = force(records)), (0, 1, 0));
-    let twice = tally(|records| {
-        let first = force(records).clone();
-        everyone_does(&mut records.plan, Kind::FalseTimeouts { per_minute: 1.0, silent: false });
-        let objector = first.reports.iter().find(|r| r.finding.is_objection()).unwrap().validator;
-        records.plan.groups.insert(EVERYONE.into(), vec![objector]);
-        let second = &mut records.verdicts[0];
-        *second = Verdict { shard: second.shard, slot: second.slot, ..first };
-    });
-    assert_eq!(twice, (1, 1, 0));
+    let twice = |later_s: u64| {
+        tally(|records| {
+            let first = force(records).clone();
+            everyone_does(
+                &mut records.plan,
+                Kind::FalseTimeouts { per_minute: 1.0, silent: false },
+            );
+            let objector =
+                first.reports.iter().find(|r| r.finding.is_objection()).unwrap().validator;
+            records.plan.groups.insert(EVERYONE.into(), vec![objector]);
+            let second = &mut records.verdicts[0];
+            *second = Verdict { shard: second.shard, slot: second.slot, ..first };
+            second.closed_us += later_s * 1_000_000;
+        })
+    };
+    assert_eq!([twice(0), twice(3600)], [(1, 1, 0), (0, 2, 0)]);
 }
 
 #[test]
@@ -125,20 +132,26 @@ fn an_objection_forces_nothing_if_it_is_slashed_or_honest() {
 }
 
 #[test]
-fn only_a_lie_from_the_start_moves_the_reference_and_only_so_far() {
-    let judged = |ms, lie_from_s, median, is_pinned| {
-        tally(|records| {
-            records.plan.scenario.pin_reference = is_pinned;
+fn only_what_happens_from_the_start_moves_an_unpinned_reference_and_only_so_far() {
+    let lie = Kind::CoScale { factor: 3.0 };
+    for (kind, from_s, is_pinned, ms, breaches) in [
+        (lie, 0, false, 480, 0),
+        (lie, 0, false, 470, 1),
+        (lie, 0, true, 800, 1),
+        (lie, 1, false, 800, 1),
+        (Kind::Pause, 0, false, 700, 0),
+        (Kind::Pause, 0, false, 600, 1),
+        (Kind::Pause, 1, false, 800, 1),
+    ] {
+        let found = tally(|records| {
             recast_first(records, Truth::Good, ms, Decision::Reject);
-            add_event(records, 0..13, lie_from_s, Kind::CoScale { factor: 3.0 });
-            records.measurements.estimates =
-                vec![EstimateWindow { from_s: 0, reports: 99, median }];
-        })
-    };
-    let with = |ms, lie_from_s, median| judged(ms, lie_from_s, median, false);
-    assert_eq!(judged(600, 0, 1.5, true), (1, 0, 0));
-    assert_eq!([with(600, 0, 1.5), with(500, 0, 1.5)], [(0, 0, 0), (1, 0, 0)]);
-    assert_eq!([with(600, 1, 1.5), with(450, 0, 3.0)], [(1, 0, 0); 2]);
+            add_event(records, 0..13, from_s, kind);
+            records.plan.scenario.pin_reference = is_pinned;
+            let window = EstimateWindow { from_s: 0, reports: 99, median: 1.25 };
+            records.measurements.estimates = vec![window];
+        });
+        assert_eq!(found, (breaches, 0, 0), "{kind:?} {from_s} {is_pinned} {ms}");
+    }
 }
 
 #[test]
