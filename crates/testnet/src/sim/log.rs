@@ -18,8 +18,9 @@ const DELIVERY_US: Range<u64> = 40_000..160_000;
 const RESEND_US: u64 = 1_000_000;
 /// The most that one height moves log time, however long the outage before it.
 const LONGEST_STEP_US: u64 = 3_000_000;
-/// Voters give up on a leader that takes longer for one height.
-const LONGEST_VIEW_US: u64 = 2_500_000;
+/// Voters give up on a leader that takes longer for one height, or for its whole term.
+const VIEW_TIMEOUT_US: u64 = 2_500_000;
+const TERM_TIMEOUT_US: u64 = 4_500_000;
 /// For how much log time a node goes on offering a report that is refused: a dispute may want it.
 pub(super) const OFFERED_US: u64 = 60_000_000;
 
@@ -40,8 +41,8 @@ pub(super) struct Log {
     entry_limit: usize,
     /// Who makes the next height. `None` while there is no quorum.
     leader: Option<ValidatorId>,
-    /// The log time of each height that it has made in this term.
-    term: Vec<u64>,
+    /// How long each of its heights in this term took.
+    term_steps_us: Vec<u64>,
     rng: ChaCha8Rng,
 }
 
@@ -55,7 +56,7 @@ impl Log {
             extended_us: 0,
             entry_limit: MAX_ENTRIES,
             leader: None,
-            term: Vec::new(),
+            term_steps_us: Vec::new(),
             rng: plan.scenario.rng("log", 0),
         }
     }
@@ -80,7 +81,9 @@ impl Log {
         let settings = &self.planner.settings;
         // A leader's lag holds up both its proposal and its certificate.
         let lag_us = self.leader.map_or(0, |leader| 2 * micros(all[usize::from(leader)].delay));
-        let least_us = (round_us + lag_us).min(LONGEST_VIEW_US).max(settings.hasty_pace_us);
+        let left_us = VIEW_TIMEOUT_US.min(TERM_TIMEOUT_US - self.term_us());
+        let least_us =
+            (round_us + lag_us.min(left_us.saturating_sub(round_us))).max(settings.hasty_pace_us);
         least_us..micros(settings.pace(&self.ledger)).max(least_us)
     }
 
@@ -108,17 +111,24 @@ impl Log {
         self.offers.retain(|offer| may_yet_count(&self.ledger, offer));
         self.extended_us = now_us;
 
-        self.term.push(time_us);
-        if self.term.len() as u64 == TERM_VIEWS || time_us - self.term[0] >= LONGEST_TERM_US {
+        self.term_steps_us.push(step_us);
+        if self.term_steps_us.len() as u64 == TERM_VIEWS
+            || self.term_us() - self.term_steps_us[0] >= LONGEST_TERM_US
+            || self.term_us() >= TERM_TIMEOUT_US
+        {
             self.draw_leader(all);
         }
         Some(effects)
     }
 
+    fn term_us(&self) -> u64 {
+        self.term_steps_us.iter().sum()
+    }
+
     fn draw_leader(&mut self, all: &[Condition]) {
         let present = (0..).zip(all).filter_map(|(v, each)| each.takes_part().then_some(v));
         self.leader = present.collect::<Vec<_>>().choose(&mut self.rng).copied();
-        self.term.clear();
+        self.term_steps_us.clear();
     }
 
     /// What the leader holds at `now_us`.

@@ -1,0 +1,82 @@
+//! P5 and P7 in the simulator, at full size, on the scenarios that protocol 1 got wrong.
+
+use lattice_testnet::{
+    plan::Plan,
+    scenario::{BuiltIn, Scenario},
+    sim::{Timing, simulate},
+    summary::Summary,
+};
+use std::time::Duration;
+
+/// Every promise must hold, and no bad block pass.
+#[track_caller]
+fn run(name: &str, change: impl FnOnce(&mut Scenario)) -> Summary {
+    let mut scenario = BuiltIn::find(name).unwrap().scenario();
+    change(&mut scenario);
+    let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));
+    assert!(summary.promises_held && summary.whole.bad_accepted == 0, "{summary}");
+    summary
+}
+
+fn for_seconds(seconds: u64) -> impl FnOnce(&mut Scenario) {
+    move |scenario| scenario.end_at(Duration::from_secs(seconds))
+}
+
+#[test]
+fn an_overlong_block_is_rejected_with_exactly_a_quorum_up() {
+    assert_eq!(run("overlong-third-down", |_| {}).whole.disputes, 4);
+}
+
+#[test]
+fn a_third_cannot_cover_for_an_overlong_block() {
+    for seed in 0..20 {
+        assert_eq!(run("overlong-covered", |scenario| scenario.seed = seed).whole.bad_punished, 1);
+    }
+}
+
+#[test]
+fn objectors_are_all_slashed_and_reject_nothing() {
+    for (name, objectors) in [("objector-flood", 39), ("objector-third", 299)] {
+        let summary = run(name, for_seconds(120));
+        assert_eq!(summary.whole.good_rejected, 0, "{summary}");
+        let objections = (summary.false_objections, summary.false_objections_slashed);
+        assert_eq!(objections, (objectors, objectors), "{summary}");
+    }
+}
+
+#[test]
+fn silent_objectors_spend_themselves_and_leave_the_network_calm() {
+    let summary = run("silent-objectors", for_seconds(180));
+    assert_eq!(summary.false_objections, 299, "{summary}");
+    assert_eq!(summary.whole.good_rejected, summary.good_rejected_forced, "{summary}");
+    let last = summary.minutes.last().unwrap();
+    assert_eq!((last.disputes, last.good_rejected), (0, 0), "{summary}");
+}
+
+#[test]
+fn wild_approvals_reject_nothing_even_just_past_the_fault_budget() {
+    let summary = run("wild-approvals", for_seconds(180));
+    assert_eq!(summary.whole.good_rejected, 0, "{summary}");
+}
+
+#[test]
+fn silent_censors_reject_nothing() {
+    let summary = run("silent-censors", |_| {});
+    assert_eq!(summary.whole.good_rejected, 0, "{summary}");
+}
+
+#[test]
+fn verdicts_come_in_time_however_many_blocks_run_away() {
+    let flood = run("runaway-flood", for_seconds(90));
+    let overload = run("overload", |scenario| scenario.resize(200).unwrap());
+    for summary in [flood, overload] {
+        assert_eq!(summary.whole.good_rejected, 0, "{summary}");
+    }
+}
+
+#[test]
+fn the_backlog_of_an_outage_clears_within_45_s() {
+    let summary = run("outage-backlog", |_| {});
+    assert_eq!(summary.whole.good_rejected, 0, "{summary}");
+    assert!(summary.longest_wait_after_heal_s.unwrap() <= 45.0, "{summary}");
+}
