@@ -118,10 +118,18 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     if passes >= vouches + REJECTING_MARGIN {
         return Step::Close(Decision::Reject);
     }
-    // Enough to end it one way or the other, if all who are still to answer were to agree.
-    let hopeful = seating.hopeful(&open.backers);
-    let to_back = (short as usize / usize::from(APPROVAL_WEIGHT) + spare_backers(seating.rules))
-        .saturating_sub(2 * hopeful);
-    let to_reject = (vouches + REJECTING_MARGIN - passes + SPARE_PASSES).saturating_sub(hopeful);
-    Step::Draw(Role::Backer, to_back.min(to_reject))
+    let patience_us = patience_us(seating.rules);
+    let is_fresh = |seat: &&Seat| seating.now_us < seat.drawn_us + patience_us;
+    let fresh = seats().filter(|seat| seat.answer == Answer::Awaited).filter(is_fresh).count();
+    let age_us = open.started_us().map_or(0, |at_us| seating.now_us - at_us);
+    let doublings = (age_us / (2 * patience_us)).min(3);
+    // Against a third that passes or stalls, each draw gains only a third of a vouch.
+    let lacking = (short as usize / usize::from(APPROVAL_WEIGHT)).saturating_sub(fresh);
+    let is_opposed = vouches + fresh < seats().count();
+    let to_back = if is_opposed { (3 * lacking) << doublings } else { lacking };
+    let to_back = (to_back + spare_backers(seating.rules)).saturating_sub(fresh);
+    // A block that looks bad gets no more draws than it would take to reject it.
+    let to_reject = vouches + REJECTING_MARGIN + SPARE_PASSES - passes;
+    let to_reject = if passes > vouches { to_reject } else { to_reject << doublings };
+    Step::Draw(Role::Backer, to_back.min(to_reject.saturating_sub(seating.hopeful(&open.backers))))
 }

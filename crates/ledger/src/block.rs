@@ -97,6 +97,11 @@ impl OpenBlock {
         }
     }
 
+    /// When it left the queue.
+    pub fn started_us(&self) -> Option<u64> {
+        self.backers.first().map(|seat| seat.drawn_us)
+    }
+
     pub fn has_reported(&self, validator: ValidatorId) -> bool {
         self.reporters.contains(&validator)
     }

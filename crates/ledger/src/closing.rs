@@ -1,6 +1,8 @@
 //! When a dispute closes (D2).
 
-use crate::{Dispute, OpenBlock, SECOND_US, Validator, roster::Roster};
+use crate::{
+    BenchCause, Dispute, OpenBlock, SECOND_US, Validator, roster::Roster, sanctions::sanctions,
+};
 use lattice_protocol::{Decision, Rules};
 use lattice_rules::{Bounds, Claim};
 
@@ -36,7 +38,8 @@ impl Closing<'_> {
         Progress::Open { decided_us }
     }
 
-    /// Whether no missing report could save the block, and no awaited one slash a further party.
+    /// Whether no missing report could save the block, and no awaited one slash a further party, or
+    /// put a price on a dispute that so far has none.
     ///
     /// More reports only draw the bounds in. They are tightest if every further report is extreme,
     /// which lowers each quantile's rank among the present reports by their number.
@@ -56,7 +59,14 @@ impl Closing<'_> {
         {
             return false;
         }
-        let tightest = bounds_after(self.awaited_reports(open));
+        let awaited = self.awaited_reports(open);
+        let opener = open.dispute().and_then(|dispute| dispute.opener);
+        let sanctions = sanctions(rules, &claims, Some(present), opener);
+        let is_free = sanctions.iter().all(|sanction| sanction.cause == BenchCause::Witness);
+        if opener.is_some() && is_free && awaited > 0 {
+            return false;
+        }
+        let tightest = bounds_after(awaited);
         let mut parties = claims.iter().filter(|c| c.is_party(rules)).map(|c| c.span(rules));
         parties.all(|span| present.excludes(span).is_some() == tightest.excludes(span).is_some())
     }

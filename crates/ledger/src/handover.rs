@@ -25,6 +25,7 @@ impl From<&v1::Ledger> for Ledger {
         Self {
             rules: old.rules.clone(),
             now_us: old.now_us,
+            beacon: Default::default(),
             verdict_count: old.verdict_count,
             dispute_count: old.dispute_count,
             wary_until_us: 0,

@@ -30,6 +30,8 @@ pub const MAX_ENTRIES: usize = 1500;
 pub struct Ledger {
     pub(crate) rules: Rules,
     pub(crate) now_us: u64,
+    /// Every beacon so far, hashed together. A leader knows its own long in advance, but not this.
+    pub(crate) beacon: Digest,
     pub(crate) verdict_count: u64,
     pub(crate) dispute_count: u64,
     /// Until this log time, every block that starts needs a margin of vouches.
@@ -61,6 +63,7 @@ impl Ledger {
         Self {
             rules: rules.clone(),
             now_us: 0,
+            beacon: Digest::default(),
             verdict_count: 0,
             dispute_count: 0,
             wary_until_us: 0,
@@ -82,6 +85,7 @@ impl Ledger {
     /// anything else about them may be hostile. `beacon` was unknown before this height.
     pub fn apply(&mut self, now_us: u64, beacon: &Digest, entries: &[Entry]) -> Effects {
         self.now_us = self.now_us.max(now_us);
+        self.beacon = Digest::of(&[&self.beacon.0, &beacon.0]);
         let standings = vec![Standing::Admissible; entries.len()];
         let mut effects = Effects { standings, ..Effects::default() };
         for turn in 0..3 {
@@ -94,7 +98,7 @@ impl Ledger {
         self.advance_reference(&mut effects);
         self.roster.end_bench_terms(self.now_us);
         self.advance_disputes(&mut effects);
-        self.advance_undisputed(beacon, &mut effects);
+        self.advance_undisputed(&mut effects);
         effects
     }
 
@@ -146,10 +150,11 @@ impl Ledger {
     }
 
     /// Those under way go first, since each that ends makes room for one in the queue.
-    fn advance_undisputed(&mut self, beacon: &Digest, effects: &mut Effects) {
-        let drawable = Drawable::new(&self.rules, &self.roster, &self.blocks);
+    fn advance_undisputed(&mut self, effects: &mut Effects) {
+        let has_backlog = queue::has_backlog(&self.rules, &self.blocks, self.now_us);
+        let mut drawable = Drawable::new(&self.rules, &self.roster, &self.blocks, has_backlog);
         let blocks: Vec<BlockRef> = self.open_blocks().map(|open| open.reference).collect();
-        blocks.iter().for_each(|block| self.advance(block, &drawable, beacon, effects));
+        blocks.iter().for_each(|block| self.advance(block, &mut drawable, effects));
 
         if backing::is_flooded(&self.rules, self.blocks.iter()) {
             self.wary_until_us = self.now_us + backing::WARY_FOR_US;
@@ -163,26 +168,20 @@ impl Ledger {
             let open = self.blocks.get_mut(block);
             (open.phase, open.reference_probe) = (Phase::Backing, reference_probe);
             open.needs_margin = self.now_us < self.wary_until_us;
-            self.advance(block, &drawable, beacon, effects);
+            self.advance(block, &mut drawable, effects);
         }
     }
 
-    fn advance(
-        &mut self,
-        block: &BlockRef,
-        drawable: &Drawable,
-        beacon: &Digest,
-        effects: &mut Effects,
-    ) {
+    fn advance(&mut self, block: &BlockRef, drawable: &mut Drawable, effects: &mut Effects) {
         match next_step(&self.seating(), drawable, &self.blocks[block]) {
             Step::Wait => {}
             Step::Draw(role, count) => {
-                drawable.draw(self.blocks.get_mut(block), role, count, beacon, self.now_us)
+                drawable.draw(self.blocks.get_mut(block), role, count, &self.beacon, self.now_us)
             }
             Step::Backed => {
                 let open = self.blocks.get_mut(block);
                 (open.phase, open.draw) = (Phase::Checking, None);
-                self.advance(block, drawable, beacon, effects);
+                self.advance(block, drawable, effects);
             }
             Step::Dispute => self.open_dispute(block, None, effects),
             Step::Close(decision) => self.record(block, decision, Vec::new(), None, effects),
@@ -305,10 +304,7 @@ impl Ledger {
     }
 
     fn seating(&self) -> Seating<'_> {
-        let has_backlog = self
-            .open_blocks()
-            .any(|open| open.phase == Phase::Queued && open.logged_us < self.now_us);
-        Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us, has_backlog }
+        Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us }
     }
 
     pub(crate) fn admission(&self) -> Admission<'_> {

@@ -36,7 +36,7 @@ fn checking_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock) -> St
     else {
         return Step::Close(Decision::Accept);
     };
-    match seating.checkers_to_draw(open, short) {
+    match seating.checkers_to_draw(open, short, drawable.has_backlog) {
         0 => Step::Wait,
         _ if !drawable.candidates(open, Role::Checker).contains(&true) => Step::Dispute,
         count => Step::Draw(Role::Checker, count),

@@ -5,7 +5,7 @@
 use crate::{
     Answer, OpenBlock, Phase, SECOND_US, Validator,
     blocks::Blocks,
-    seating::{Drawable, Seating},
+    seating::{Drawable, Seating, patience_us},
 };
 use lattice_protocol::{BlockRef, Role, Rules};
 use lattice_rules::Claim;
@@ -33,16 +33,35 @@ fn room_per_lane_us(rules: &Rules) -> u64 {
     rules.back_limit_us * 6 / 5
 }
 
-/// Oldest first. `drawable` is `None` before the network has started.
+fn count_by_shard<'a>(rules: &Rules, blocks: impl Iterator<Item = &'a OpenBlock>) -> Vec<usize> {
+    let mut counts = vec![0; rules.shards.into()];
+    blocks.for_each(|open| counts[usize::from(open.block.shard)] += 1);
+    counts
+}
+
+/// Whether a block of an earlier height waits for the lanes, and not merely for its own shard.
+pub(crate) fn has_backlog(rules: &Rules, blocks: &Blocks, now_us: u64) -> bool {
+    let under_way = count_by_shard(rules, blocks.under_way());
+    let mut waiting = blocks.iter().filter(|o| o.phase == Phase::Queued && o.logged_us < now_us);
+    waiting.any(|open| under_way[usize::from(open.block.shard)] < ROUTINE_BLOCKS_MAX)
+}
+
+/// `drawable` is `None` before the network has started.
 pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks: &Blocks) -> Turns {
     let (rules, mut turns) = (seating.rules, Turns::default());
     let mut queue: Vec<&OpenBlock> = blocks.iter().filter(|o| o.phase == Phase::Queued).collect();
     if queue.is_empty() {
         return turns;
     }
+    let mut under_way = count_by_shard(rules, blocks.under_way());
     queue.sort_by_key(|open| (open.logged_us, open.reference.slot));
-    let mut under_way = vec![0; rules.shards.into()];
-    blocks.under_way().for_each(|open| under_way[usize::from(open.block.shard)] += 1);
+    // Shards take turns, so that those which flood the queue delay only themselves.
+    let mut ahead = count_by_shard(rules, blocks.under_way().filter(|open| is_new(seating, open)));
+    queue.sort_by_cached_key(|open| {
+        let ahead = &mut ahead[usize::from(open.block.shard)];
+        *ahead += 1;
+        *ahead
+    });
 
     let room_us = drawable.map_or(0, |lanes| lanes.count() as u64 * room_per_lane_us(rules));
     let usual_us = usual_length_us(rules, blocks);
@@ -64,8 +83,16 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
     turns
 }
 
+/// It started no longer ago than backing and checking should take.
+fn is_new(seating: &Seating, open: &OpenBlock) -> bool {
+    open.started_us().is_some_and(|at_us| seating.now_us < at_us + 2 * patience_us(seating.rules))
+}
+
+/// The backers' median, so that one liar among them cannot stretch it.
 fn length_us(rules: &Rules, backed: &OpenBlock) -> u64 {
-    backed.backed_estimate_us().max(rules.floor_us)
+    let mut estimates: Vec<u64> = backed.reports_as(Role::Backer).map(|r| r.estimate_us).collect();
+    estimates.sort_unstable();
+    estimates.get(estimates.len() / 2).copied().unwrap_or(0).max(rules.floor_us)
 }
 
 /// What a block that is not yet backed is expected to take: the mean of those being checked.
@@ -87,7 +114,7 @@ fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64) -> u64 {
     let (mut held_us, mut coming_us) = (vec![0; rules.validators.into()], 0);
     for open in blocks.under_way() {
         let (seats, each_us) = if open.phase == Phase::Backing {
-            coming_us += coming_checks_us(rules, usual_us);
+            coming_us += if is_new(seating, open) { coming_checks_us(rules, usual_us) } else { 0 };
             (&open.backers, usual_us)
         } else {
             (&open.checkers, length_us(rules, open))

@@ -6,6 +6,7 @@
 use crate::{Answer, BenchCause, OpenBlock, SECOND_US, Seat, blocks::Blocks, roster::Roster};
 use lattice_protocol::{Digest, Role, Rules, ValidatorId};
 use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Draw};
+use std::collections::HashMap;
 
 /// No round of checkers is more than this many times `checkers`.
 const LARGEST_ROUND: usize = 4;
@@ -25,17 +26,21 @@ fn spare_checkers(rules: &Rules) -> usize {
     (rules.checkers / 15 * 2).into()
 }
 
-/// The validators that draws are made from.
+/// The validators that one height's draws are made from.
 pub(crate) struct Drawable {
     /// By validator.
     flags: Vec<bool>,
     silence_weight: u8,
+    /// The last draw that each shard has begun in each role.
+    begun: HashMap<(u16, Role), u16>,
+    /// Blocks are waiting for their lanes to have room.
+    pub has_backlog: bool,
 }
 
 impl Drawable {
     /// S1 and S3. Those left out who may be honest raise the liars' share of the rest, so there is
     /// one limit for them all. Whoever could open another dispute comes before the absent.
-    pub fn new(rules: &Rules, roster: &Roster, blocks: &Blocks) -> Self {
+    pub fn new(rules: &Rules, roster: &Roster, blocks: &Blocks, has_backlog: bool) -> Self {
         let validators = || (0..rules.validators).map(|id| (id, roster.get(id)));
         let mut flags: Vec<bool> = validators().map(|(_, v)| v.benched.is_none()).collect();
         let causes = validators().filter_map(|(_, v)| v.benched.map(|bench| bench.cause));
@@ -49,7 +54,12 @@ impl Drawable {
                 maybe_honest += 1;
             }
         }
-        Self { flags, silence_weight: sampling::silence_weight(rules, maybe_honest) }
+        Self {
+            flags,
+            silence_weight: sampling::silence_weight(rules, maybe_honest),
+            begun: HashMap::new(),
+            has_backlog,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -69,15 +79,18 @@ impl Drawable {
     }
 
     pub fn draw(
-        &self,
+        &mut self,
         open: &mut OpenBlock,
         role: Role,
         count: usize,
         beacon: &Digest,
         drawn_us: u64,
     ) {
-        let (eligible, block) = (self.candidates(open, role), open.reference);
-        let draw = open.draw.get_or_insert_with(|| Draw::new(role, &block, beacon));
+        let (eligible, shard) = (self.candidates(open, role), open.block.shard);
+        let draw = open.draw.get_or_insert_with(|| {
+            let nth = self.begun.entry((shard, role)).and_modify(|nth| *nth += 1).or_default();
+            Draw::new(role, shard, *nth, beacon)
+        });
         let (silence_weight, answer) = (self.silence_weight, Answer::Awaited);
         let drawn = draw.take(count, eligible).into_iter();
         let seats = if role == Role::Backer { &mut open.backers } else { &mut open.checkers };
@@ -90,8 +103,6 @@ pub(crate) struct Seating<'a> {
     pub rules: &'a Rules,
     pub roster: &'a Roster,
     pub now_us: u64,
-    /// Blocks are waiting for the lanes to have room.
-    pub has_backlog: bool,
 }
 
 impl Seating<'_> {
@@ -122,12 +133,12 @@ impl Seating<'_> {
 
     /// Enough to make up a margin that is `short`. Each round has twice as much to spare as the
     /// last, since a third that picks its silences could otherwise hold a block off for all its
-    /// life. Behind a backlog there are no spares: they would only lengthen it.
-    pub fn checkers_to_draw(&self, open: &OpenBlock, short: u32) -> usize {
+    /// life. Behind a backlog there are no spares, and doubling starts a round later.
+    pub fn checkers_to_draw(&self, open: &OpenBlock, short: u32, has_backlog: bool) -> usize {
         let checkers = usize::from(self.rules.checkers);
         let rounds = || open.checkers.chunk_by(|a, b| a.drawn_us == b.drawn_us);
         let Some(last_round) = rounds().next_back() else {
-            return checkers + if self.has_backlog { 0 } else { spare_checkers(self.rules) };
+            return checkers + if has_backlog { 0 } else { spare_checkers(self.rules) };
         };
         if self.now_us < last_round[0].drawn_us + patience_us(self.rules) {
             return 0;
@@ -149,7 +160,7 @@ impl Seating<'_> {
         let silent = seats - approvals(&open.checkers) - hopeful;
         let gain = ((seats - silent) * approval).saturating_sub(silent * silence);
         let at_this_rate = (short * seats).div_ceil(gain.max(seats * approval / 3));
-        let doublings = if self.has_backlog { 0 } else { (rounds().count() - 1).min(4) };
+        let doublings = (rounds().count() - 1).saturating_sub(has_backlog.into()).min(4);
         ((3 * at_this_rate).div_ceil(2) << doublings).min(LARGEST_ROUND * checkers)
     }
 }

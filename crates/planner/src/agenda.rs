@@ -94,7 +94,7 @@ impl Planner {
     fn duty(&self, ledger: &Ledger, open: &OpenBlock, me: ValidatorId) -> Option<Duty> {
         let rules = ledger.rules();
         // A backlog is logged all at once, so that time would not order it.
-        let started_us = open.backers.first()?.drawn_us;
+        let started_us = open.started_us()?;
         let routine =
             |kind, priority, limit_us| (kind, priority, Depth::exactly(limit_us), started_us);
         let (kind, priority, depth, rank) = match open.phase {

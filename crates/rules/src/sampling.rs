@@ -1,7 +1,7 @@
 //! Drawing validators, and the margin by which checkers accept a block (S1 to S3).
 
 use crate::Log2;
-use lattice_protocol::{BlockRef, Digest, Role, Rules, ValidatorId};
+use lattice_protocol::{Digest, Role, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 /// S1: an endless, seeded sequence of validators. Skipping repeats makes it a random order.
@@ -12,10 +12,11 @@ pub struct Draw {
 }
 
 impl Draw {
-    /// The block's digest is left out, since its producer could grind it.
-    pub fn new(role: Role, block: &BlockRef, beacon: &Digest) -> Self {
-        let (shard, slot) = (block.shard.to_be_bytes(), block.slot.to_be_bytes());
-        let seed = Digest::of(&[b"lattice-draw", &[role as u8], &shard, &slot, &beacon.0]);
+    /// The `nth` draw that this shard begins in this role under this beacon, from 0. The block's
+    /// slot and digest are left out, since its producer could grind them.
+    pub fn new(role: Role, shard: u16, nth: u16, beacon: &Digest) -> Self {
+        let (shard, nth) = (shard.to_be_bytes(), nth.to_be_bytes());
+        let seed = Digest::of(&[b"lattice-draw", &[role as u8], &shard, &nth, &beacon.0]);
         Self { seed, position: 0 }
     }
 

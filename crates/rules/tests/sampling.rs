@@ -1,4 +1,4 @@
-use lattice_protocol::{BlockRef, Digest, Role, Rules};
+use lattice_protocol::{Digest, Role, Rules};
 use lattice_rules::sampling::{APPROVAL_WEIGHT, Draw, Margin, margin, silence_weight};
 
 /// The exact chance that some prefix of a random order reaches the margin, if every colluder
@@ -54,18 +54,16 @@ fn any_prefix_may_hold_the_margin() {
 }
 
 #[test]
-fn draws_are_even_and_ignore_the_content() {
-    let take = |slot, content: u8, count| {
-        let block = BlockRef { shard: 0, slot, digest: Digest::of(&[&[content]]) };
+fn draws_are_even() {
+    let take = |nth, count| {
         let eligible = (0..10).map(|validator| validator != 7).collect();
-        Draw::new(Role::Checker, &block, &Digest::default()).take(count, eligible)
+        Draw::new(Role::Checker, 0, nth, &Digest::default()).take(count, eligible)
     };
-    assert_eq!(take(0, 1, 5), take(0, 2, 5));
-    let mut everyone = take(0, 0, 99);
+    let mut everyone = take(0, 99);
     everyone.sort();
     assert_eq!(everyone, [0, 1, 2, 3, 4, 5, 6, 8, 9]);
 
     let mut seats = [0; 10];
-    (0..3000).flat_map(|slot| take(slot, 0, 3)).for_each(|drawn| seats[usize::from(drawn)] += 1);
+    (0..3000).flat_map(|nth| take(nth, 3)).for_each(|drawn| seats[usize::from(drawn)] += 1);
     assert!(everyone.iter().all(|&v| (900..1100).contains(&seats[usize::from(v)])), "{seats:?}");
 }

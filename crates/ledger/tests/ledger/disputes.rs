@@ -146,3 +146,21 @@ fn without_a_quorum_only_fellow_checkers_clear_the_opener() {
         assert_eq!(net.benched(opener), benched.then_some(BenchCause::Unconfirmed));
     }
 }
+
+#[test]
+fn liars_who_answer_first_cannot_close_a_dispute_before_it_costs_a_party() {
+    let mut net = Net::new(30, 1, 5);
+    let block = net.submit();
+    let backer = net.backers(block)[0];
+    net.log_one(report(backer, block, valid(1000)));
+    let checkers = net.checkers(block);
+    net.log_one(report(checkers[0], block, overrun()));
+    net.report_all(&checkers[1..], block, valid(2200));
+    let rest = net.unreported(block);
+    net.report_all(&rest[..10], block, valid(1500));
+    net.report_all(&rest[10..14], block, valid(2200));
+    net.report_all(&rest[14..19], block, valid(2000));
+    assert_eq!((net.wait(2).verdicts, net.wait(2).verdicts), (vec![], vec![]));
+    net.report_all(&rest[19..], block, valid(2200));
+    assert_eq!(net.benched(backer), Some(BenchCause::Backer));
+}

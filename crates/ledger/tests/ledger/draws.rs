@@ -82,6 +82,57 @@ fn a_backlog_is_logged_at_once_and_started_oldest_first() {
     assert!(at_first > 3 && started(&net) > at_first);
 }
 
+fn flood(net: &mut Net, shards: u16) {
+    let blocks = (1..=shards).flat_map(|shard| (0..64).map(move |slot| block(shard, slot)));
+    net.log(&blocks.map(|block| Entry::Block(signed(block))).collect::<Vec<_>>());
+}
+
+#[test]
+fn shards_that_flood_the_queue_do_not_hold_up_a_modest_one() {
+    let mut net = Net::new(100, 3, 30);
+    flood(&mut net, 10);
+    let modest = net.submit();
+    let under_way = net.ledger.open_blocks().filter(|open| open.phase == Phase::Backing);
+    let under_way: Vec<_> = under_way.map(|open| open.reference).collect();
+    assert!(!under_way.contains(&modest));
+    for &block in &under_way[..under_way.len() / 2] {
+        net.report_all(&net.backers(block), block, valid(500));
+        net.report_all(&net.checkers(block), block, valid(500));
+    }
+    assert_eq!(net.open(modest).phase, Phase::Backing);
+}
+
+#[test]
+fn one_flooding_shard_costs_others_no_spare_checkers() {
+    let mut net = Net::new(900, 3, 30);
+    flood(&mut net, 1);
+    let (block, _) = net.backed();
+    assert_eq!(net.checkers(block).len(), 34);
+}
+
+#[test]
+fn a_producer_cannot_choose_its_backers_by_the_slot() {
+    let backers = |slots: [u32; 2]| {
+        let (mut net, blocks) = (Net::new(900, 3, 30), slots.map(|slot| block(0, slot)));
+        net.log(&blocks.map(|block| Entry::Block(signed(block))));
+        blocks.map(|block| net.backers(block.reference()))
+    };
+    let [first, second] = backers([0, 1]);
+    assert_ne!(first, second);
+    assert_eq!(backers([7, 4_000_000_000]), [first, second]);
+}
+
+#[test]
+fn a_leader_cannot_foresee_draws_from_its_own_beacon_alone() {
+    let backers = |earlier: &[u8]| {
+        let mut net = Net::new(900, 3, 30);
+        net.ledger.apply(SECOND, &Digest::of(&[earlier]), &[]);
+        let block = net.submit();
+        net.backers(block)
+    };
+    assert_ne!(backers(b"one"), backers(b"another"));
+}
+
 #[test]
 fn the_lanes_have_room_for_more_blocks_when_they_are_short() {
     let under_way = |time_ms| {
