@@ -216,3 +216,45 @@ fn rules_that_only_protocol_1_allowed_still_give_verdicts() {
         assert_eq!(outcome(&carry_on(&old, &[], valid(400)).1), (Accept, Vec::new()));
     }
 }
+
+/// A later build may have to replay the first height of protocol 2, so the conversion is as fixed as
+/// the rules. `UPDATE_GOLDEN=1` writes the digest anew, as in `golden.rs`.
+#[test]
+fn the_converted_state_has_its_golden_digest() {
+    const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ledger/handover.txt");
+    let mut old = Old::new(&rules(900, 3, 30));
+    let (runaway, backers, _) = old.backed(0);
+    let rest = Vec::from_iter((0..900).filter(|validator| !backers.contains(validator)));
+    assert_eq!(old.report_all(&rest.repeat(2), runaway, timeout())[0].slashed, backers);
+    let (disputed, _, checkers) = old.backed(1);
+    old.report_all(&checkers[..2], disputed, timeout());
+    let (checked, _, checkers) = old.backed(2);
+    old.report_all(&checkers[..9], checked, valid(4200));
+    old.report_all(&checkers[5..20], checked, valid(400));
+    old.submit(3);
+    old.wait(5);
+
+    let encoded = postcard::to_stdvec(&Ledger::from(&old.0)).unwrap();
+    let line = format!("{} {}\n", encoded.len(), Digest::of(&[&encoded]));
+    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+        std::fs::write(FILE, &line).unwrap();
+    }
+    assert_eq!(line, std::fs::read_to_string(FILE).unwrap());
+}
+
+/// In a small network every validator is needed to use up the draws, and a benched one is not drawn.
+#[test]
+fn a_block_that_all_pass_on_does_not_wait_for_the_benched() {
+    let mut old = Old::new(&rules(7, 1, 2));
+    let (runaway, backers, _) = old.backed(0);
+    let rest = Vec::from_iter((0..7).filter(|validator| !backers.contains(validator)));
+    assert_eq!(old.report_all(&rest.repeat(2), runaway, timeout())[0].slashed, backers);
+    let invalid = old.submit(1);
+
+    let mut ledger = Ledger::from(&old.0);
+    let passes = Vec::from_iter(rest.iter().map(|&validator| pass(validator, invalid)));
+    let heights = (1..=7).map(|height| old.0.now_us + height * SECOND);
+    let verdicts =
+        heights.flat_map(|now_us| ledger.apply(now_us, &Digest::default(), &passes).verdicts);
+    assert_eq!(outcome(&Vec::from_iter(verdicts)), (Reject, Vec::new()));
+}
