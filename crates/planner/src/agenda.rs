@@ -85,7 +85,7 @@ impl Planner {
     pub fn agenda(&self, ledger: &Ledger, me: ValidatorId) -> Agenda {
         let duties = ledger.open_blocks().filter_map(|open| self.duty(ledger, open, me));
         let mut duties: Vec<Duty> = duties.collect();
-        duties.sort_by_key(|duty| (duty.priority, duty.rank));
+        duties.sort_by_cached_key(|duty| (duty.priority, duty.rank));
         let anchors = (!duties.is_empty()).then(|| self.anchors.clone());
         let now_us = if duties.is_empty() { 0 } else { ledger.now_us() };
         Agenda { duties, hello_due: ledger.awaits_hello(me), now_us, anchors }

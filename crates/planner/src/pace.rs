@@ -23,7 +23,8 @@ impl Settings {
         }
     }
 
-    fn is_calm(&self, ledger: &Ledger) -> bool {
+    /// Whether disputes are few enough for any haste.
+    pub fn is_calm(&self, ledger: &Ledger) -> bool {
         ledger.disputes().nth(self.calm_disputes_max).is_none()
     }
 

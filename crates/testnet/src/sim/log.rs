@@ -84,7 +84,8 @@ impl Log {
         let left_us = VIEW_TIMEOUT_US.min(TERM_TIMEOUT_US - self.term_us());
         let least_us =
             (round_us + lag_us.min(left_us.saturating_sub(round_us))).max(settings.hasty_pace_us);
-        least_us..micros(settings.pace(&self.ledger)).max(least_us)
+        let most_us = micros(settings.pace(&self.ledger)).max(least_us);
+        if settings.is_calm(&self.ledger) { least_us..most_us } else { most_us..most_us }
     }
 
     pub fn is_in_haste(&mut self, now_us: u64, all: &[Condition]) -> bool {

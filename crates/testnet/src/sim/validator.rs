@@ -10,7 +10,7 @@ use crate::{
 };
 use lattice_execution::{Output, Runner};
 use lattice_ledger::Ledger;
-use lattice_planner::{Agenda, Planner};
+use lattice_planner::Planner;
 use lattice_protocol::{BlockRef, Entry, Hello, HexBytes, Pass, Report, Signed, ValidatorId};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -21,7 +21,8 @@ pub(super) struct Validator<C: Clock> {
     objections: Objections,
     /// `None` while crashed.
     lane: Option<Conduct<VirtualMachine<C>, C>>,
-    agenda: Agenda,
+    /// What tells its latest agenda from the next. A copy would be dear in a storm.
+    agenda_mark: (usize, bool, u64),
     idle: bool,
     /// When the lane's current turn ends, and what it will then say.
     busy_until_us: u64,
@@ -45,7 +46,7 @@ impl<C: Clock> Validator<C> {
             clock,
             objections,
             lane: None,
-            agenda: Agenda::default(),
+            agenda_mark: Default::default(),
             idle: true,
             busy_until_us: 0,
             held: None,
@@ -66,7 +67,7 @@ impl<C: Clock> Validator<C> {
         self.usage.withheld += figures.withheld;
         self.usage.busy_us += figures.busy_us;
         self.usage.check_us += figures.check_us;
-        (self.agenda, self.held) = Default::default();
+        (self.agenda_mark, self.held) = Default::default();
     }
 
     /// Sees `ledger` at `from_us`, as far as its condition allows.
@@ -90,9 +91,10 @@ impl<C: Clock> Validator<C> {
         });
         if !condition.cut_off {
             let agenda = planner.agenda(ledger, self.id);
-            if agenda != self.agenda {
-                lane.observe(agenda.clone());
-                (self.agenda, self.idle) = (agenda, false);
+            let mark = (agenda.duties.len(), agenda.hello_due, agenda.now_us);
+            if mark != self.agenda_mark {
+                lane.observe(agenda);
+                (self.agenda_mark, self.idle) = (mark, false);
             }
         }
         self.busy_until_us = self.busy_until_us.max(from_us);
