@@ -53,6 +53,8 @@ pub struct Summary {
     pub longest_term_ms: u64,
     /// The most heights that one finalization made final.
     pub longest_leap: u64,
+    /// While P5 applied.
+    pub longest_standstill_ms: u64,
     /// From when P5 applied until all healed machines served a verdict on every block.
     pub recovery_ms: u64,
 }
@@ -223,6 +225,8 @@ impl<'a> World<'a> {
                     ensure!(self.now < since + patience, "no progress: {}", self.describe());
                     let still_for = self.now - since.max(self.history.grew_at);
                     ensure!(still_for < PROMISED, "standstill: {}", self.describe());
+                    let longest = &mut self.summary.longest_standstill_ms;
+                    *longest = still_for.max(*longest);
                 }
                 None if self.now >= start + WATCHED_FOR => return Ok(false),
                 None => {}

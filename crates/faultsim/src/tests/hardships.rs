@@ -34,8 +34,13 @@ fn every_sync_takes_two_seconds() {
 
 #[test]
 fn a_slow_disk_that_was_not_needed_for_a_minute_is_then_needed() {
-    let slow = Fault::SlowSyncs { machine: 0, each: 600, lasts: FOR_GOOD };
-    assert_recovers(&plan(4, 65_000, vec![(5000, slow.clone()), (65_000, slow)]));
+    for (each, needed_at) in [(600, 65_000), (1000, 50_000), (1000, 65_000), (1600, 80_000)] {
+        let slow = Fault::SlowSyncs { machine: 0, each, lasts: FOR_GOOD };
+        let plan = plan(4, needed_at, vec![(5000, slow.clone()), (needed_at, slow)]);
+        // It must not first vote on all the views that have passed it by.
+        let still_ms = run(&plan).unwrap().longest_standstill_ms;
+        assert!(still_ms < 5000 + 12 * each, "{still_ms} ms with syncs of {each} ms");
+    }
 }
 
 #[test]
