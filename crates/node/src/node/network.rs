@@ -5,10 +5,15 @@ use lattice_ordering::{Link, Socket};
 use lattice_protocol::ValidatorId;
 use std::{
     collections::VecDeque,
+    future::poll_fn,
     io,
+    pin::pin,
     task::{Context, Poll, ready},
 };
-use tokio::time::Instant;
+use tokio::{task::unconstrained, time::Instant};
+
+/// In one turn, so that a flood cannot keep the node from voting.
+const MOST_READS: usize = 1024;
 
 pub struct Network {
     me: ValidatorId,
@@ -63,8 +68,21 @@ impl Network {
         self.link.tick(now, self.socket.as_mut());
     }
 
-    /// Reads the socket once. [`Self::next_message`] then gives what came.
+    /// Reads all that has come, which [`Self::next_message`] then gives. A node that took one
+    /// datagram at a time would sync for each view in its backlog, and on a slow disk never get through.
     pub fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_read_once(context))?;
+        // Only the first read counts toward the task's turn, or Tokio would cut the backlog short.
+        let mut next = pin!(unconstrained(poll_fn(|context| self.poll_read_once(context))));
+        for _ in 1..MOST_READS {
+            if next.as_mut().poll(context)?.is_pending() {
+                break;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_read_once(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut datagrams = Vec::new();
         ready!(
             self.socket.poll_receive(context, &mut |datagram| datagrams.push(datagram.to_vec()))
