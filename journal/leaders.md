@@ -78,7 +78,11 @@ to the next leader on giving up, but the lock can come later.
 | The next leader proposes again when told of a lock | Its voters have used up the view, and only a certificate opens another |
 | The next leader ends the failed term for all, asks, and waits, as in HotStuff-2 (chosen) | A round trip and up to 200 ms after each failed term, and nothing otherwise |
 
-Only the second and the last were built. The rule "no lock once the term has ended" also had a hole: it compared views, and a
+Only the second and the last were built. At first the leader waited after every nullification. But on a slow network every term
+ends in one, by its leader's resignation, and the slowest dispute among seven with 1.2 s of one-way delay went from 81 s to 98 s.
+No valid batch can follow one that used up its term, so the wait is now left out there, which gave 81 s again.
+
+The rule "no lock once the term has ended" also had a hole: it compared views, and a
 nullification opens the same view as the term's last notarization does.
 
 **Crowding out relays.** A proposal was resent through those who had asked for it, signers of the last certificate first. Liars

@@ -55,7 +55,8 @@ impl Node {
     }
 
     fn propose_if_due(&mut self, parent: &State, now: Instant) {
-        let Some(view) = self.overlay.view_to_propose(now) else { return };
+        let is_term_spent = parent.ends_term_before(self.overlay.progress().view - 1);
+        let Some(view) = self.overlay.view_to_propose(is_term_spent, now) else { return };
         let due = parent.drift.seen + parent.planner.settings.pace_with(&self.pool, &parent.ledger);
         if parent.ends_term_before(view) {
             self.overlay.resign(now);

@@ -21,16 +21,18 @@ impl Overlay {
         self.is_fit_to_lead = is_fit;
     }
 
-    /// The view that waits for this node's proposal, if any.
-    pub fn view_to_propose(&self, now: Instant) -> Option<u64> {
+    /// The view that waits for this node's proposal, if any. `is_term_spent` if the batch of
+    /// [`Self::notarization`] used up the last term's time, so that no later one can be hidden.
+    pub fn view_to_propose(&self, is_term_spent: bool, now: Instant) -> Option<u64> {
         let view = self.progress().view;
         let (_, shown) = self.lottery.won(term_of(view))?;
         let has_proposed = self.proposals.get(&view).is_some_and(|held| self.is_own(held));
         let is_undisputed = now >= shown + CONTEST + self.timeouts.lag() / 2;
         let is_answered =
             |(polled, at)| polled == view && now >= at + POLL + self.timeouts.lag() / 2;
-        let knows_locks =
-            self.end_of_failed_term().is_none() || self.polled.is_some_and(is_answered);
+        let knows_locks = is_term_spent
+            || self.end_of_failed_term().is_none()
+            || self.polled.is_some_and(is_answered);
         (is_undisputed && knows_locks && !has_proposed && self.may_vote(view)).then_some(view)
     }
 

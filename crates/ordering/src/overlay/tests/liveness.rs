@@ -31,8 +31,9 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
     // A liar has shown the locked peer the notarization, and shows us only the end of the term.
     let ended = Message::Quorum(certify(&network.committee, 3, Ballot::nullify(1)));
     let (mut on_their_way, mut may_lock_again) = (sent(network.receive(1, ended.clone())), true);
+    assert_eq!(network.overlay.view_to_propose(true, network.now), Some(5));
     for _ in 0..10 {
-        if network.overlay.view_to_propose(network.now).is_some() {
+        if network.overlay.view_to_propose(false, network.now).is_some() {
             break;
         }
         for (_, message) in on_their_way.into_iter().filter(|(to, _)| *to == locked) {
@@ -46,7 +47,7 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
         }
         on_their_way = network.step();
     }
-    assert_eq!(network.overlay.view_to_propose(network.now), Some(5));
+    assert_eq!(network.overlay.view_to_propose(false, network.now), Some(5));
     assert_eq!(network.overlay.notarization(), Some(&hidden));
 }
 
@@ -102,7 +103,7 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
         Certificate::aggregate(&Vec::from_iter((33..VALIDATORS).map(sign))).unwrap();
     network.receive(1, Message::Quorum(opening));
     network.overlay.set_fit_to_lead(true);
-    while network.overlay.view_to_propose(network.now).is_none() {
+    while network.overlay.view_to_propose(false, network.now).is_none() {
         network.step();
     }
     let header = Header { view, body: Digest::of(&[]), ..<_>::default() };
