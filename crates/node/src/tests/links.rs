@@ -2,8 +2,8 @@
 
 use super::{SECOND, catch_up::empty_archive, decoding::proved_verdict, empty_chain, grow};
 use crate::{
-    Fetch, Fetched, Item, Message,
-    catch_up::{Arrival, CatchUp, Gap, MAX_SNAPSHOT_BYTES, Uploads},
+    Fetch, Fetched, Item, Message, Piece,
+    catch_up::{Arrival, CatchUp, Gap, MAX_SNAPSHOT_BYTES, PIECE_BYTES, Uploads},
     chain::Chain,
 };
 use bytes::Bytes;
@@ -243,6 +243,22 @@ fn liars_with_endless_false_snapshots_cost_only_seconds() {
             let seconds = network.catch_up(link(2000.0, 40), &peers, seed).seconds;
             assert!(seconds < 30.0, "seed {seed}, trickles {trickles}: {seconds} s");
         }
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_longer_than_allowed_is_refused_at_its_first_piece() {
+    let (network, now) = (Network::with_history(0, 1, 1), Instant::now());
+    let most = MAX_SNAPSHOT_BYTES.div_ceil(PIECE_BYTES) as u16;
+    for (count, is_taken) in [(most, true), (most + 1, false)] {
+        let mut laggard = CatchUp::new(1, 2, [0; 32], now);
+        laggard.set_goal(Some(network.goal.clone()));
+        laggard.plan(Some(network.gap), &empty_chain(), 0, now);
+        let (peer, Fetch { transfer, stamp, .. }) = laggard.requests(None, now).remove(0);
+        let piece = Some(Piece { index: 0, count, bytes: vec![0; PIECE_BYTES].into() });
+        laggard.receive(peer, Fetched { transfer, stamp, piece }, now);
+        let next = laggard.requests(None, now + TICK);
+        assert_eq!(next.iter().any(|(_, fetch)| fetch.transfer == transfer), is_taken);
     }
 }
 
