@@ -10,6 +10,8 @@ use tokio::time::Instant;
 const PROD_EVERY: Duration = Duration::from_millis(190);
 /// How long after it was asked for that prodding goes on. It outlasts 30% loss among 600 voters.
 const PRODDING_LASTS: Duration = Duration::from_secs(6);
+/// At 30% loss each way one prod brings a vote half of the time, and three nearly always do.
+const MOST_COPIES: usize = 3;
 
 #[derive(Default)]
 pub struct Collection {
@@ -20,12 +22,13 @@ pub struct Collection {
 struct Prodding {
     next: Instant,
     until: Instant,
+    has_begun: bool,
 }
 
 impl Overlay {
-    /// The pause between two repairs of one loss.
+    /// The pause between two repairs of one loss. It leaves out the stretch, which loss makes grow.
     pub(super) fn repair_pause(&self) -> Duration {
-        PROD_EVERY + self.timeouts.lag() / 8
+        PROD_EVERY.max(self.timeouts.delays.round_trip / 2)
     }
 
     /// Takes such votes from now on, and soon asks for those that have not come.
@@ -33,7 +36,7 @@ impl Overlay {
         let next = now + self.repair_pause();
         let until = now + PRODDING_LASTS + self.timeouts.lag() * 4;
         let prodding = &mut self.collections.entry(topic).or_default().prodding;
-        prodding.get_or_insert(Prodding { next, until }).until = until;
+        prodding.get_or_insert(Prodding { next, until, has_begun: false }).until = until;
     }
 
     pub(super) fn prod_the_silent(&mut self, now: Instant) {
@@ -43,8 +46,12 @@ impl Overlay {
             prodding.take_if(|prodding| now >= prodding.until);
             if let Some(prodding) = prodding.as_mut().filter(|prodding| now >= prodding.next) {
                 prodding.next = next;
-                let silent = (0..validators).filter(|&peer| !tally.has(peer)).collect();
-                prods.push((silent, Message::Prod { kind, view }));
+                let silent: Vec<_> = (0..validators).filter(|&peer| !tally.has(peer)).collect();
+                // While most are silent they are more likely busy, and copies would be dear.
+                let is_few = silent.len() * 3 <= usize::from(validators) * 2;
+                let is_repeat = std::mem::replace(&mut prodding.has_begun, true);
+                let copies = if is_repeat && is_few { MOST_COPIES } else { 1 };
+                prods.extend(std::iter::repeat_n((silent, Message::Prod { kind, view }), copies));
             }
         }
         prods.into_iter().for_each(|(silent, prod)| self.send(silent, prod));
