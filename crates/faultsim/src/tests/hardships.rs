@@ -50,8 +50,11 @@ fn every_datagram_takes_a_second_and_a_half() {
 
 #[test]
 fn three_datagrams_in_ten_are_lost() {
-    let weather = Weather { loss: 0.3, delay: 20, ..Weather::default() };
-    assert_recovers(&lasting(9, [Fault::Weather(weather)]));
+    let weather = Weather { loss: 0.3, delay: 20, jitter: 20, ..Weather::default() };
+    // Each vote of exactly a quorum is needed, so it gets harder with size.
+    for (seed, validators) in (0..).zip([4, 6, 9, 16, 16, 31, 46]) {
+        assert_recovers(&Plan { seed, ..lasting(validators, [Fault::Weather(weather)]) });
+    }
 }
 
 #[test]
