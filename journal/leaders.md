@@ -93,3 +93,11 @@ through those who have voted for it, whom a liar can join only by helping or by 
 **Left as it is.** Votes are checked only as a sum, and forgers are found by halving. Among 900, a collector needs 2 ms with no forger,
 0.2 s with 30, 0.4 s with 100 and 1.1 s with 299 (one run, test profile, on a busy machine). It then shuns them, but each leader must
 find them for itself. So a third that forges every vote costs most terms about a second, and a slow leader its term.
+
+## Loss with exactly a quorum
+
+At 30% loss among six of nine, the slowest dispute missed its minute on 2 of 18 seeds, and on 5 of 18 once leaders polled for locks. The
+pause between prods held an eighth of the stretch, so loss slowed its own repair, and ticks rounded it up to 300 ms. Without the stretch
+1 of 24 missed. Taking the stretch out of the pause between resent proposals changed nothing, and was dropped. Three copies of each later
+prod took the median from 49 s to 44 s, and gave 38 to 46 s on 24 seeds among eleven of sixteen. One seed among six of nine still misses: its
+heights are brisk, but its last entries reach the log 21 s after the submission, and the dispute then uses its whole window.
