@@ -99,5 +99,8 @@ find them for itself. So a third that forges every vote costs most terms about a
 At 30% loss among six of nine, the slowest dispute missed its minute on 2 of 18 seeds, and on 5 of 18 once leaders polled for locks. The
 pause between prods held an eighth of the stretch, so loss slowed its own repair, and ticks rounded it up to 300 ms. Without the stretch
 1 of 24 missed. Taking the stretch out of the pause between resent proposals changed nothing, and was dropped. Three copies of each later
-prod took the median from 49 s to 44 s, and gave 38 to 46 s on 24 seeds among eleven of sixteen. One seed among six of nine still misses: its
-heights are brisk, but its last entries reach the log 21 s after the submission, and the dispute then uses its whole window.
+prod took the median from 49 s to 44 s, and gave 38 to 46 s on 24 seeds among eleven of sixteen. One seed among six of nine still missed: its
+heights were brisk, but its last entries reached the log 21 s after the submission, and the dispute then used its whole window.
+
+The test's largest networks still failed then, with heights of 1.7 s: a voter that had lost a one-datagram proposal needed a prod, its
+request and one or two more hops. Small proposals now go again directly, in three copies, which gave 39 to 44 s on six seeds with 31 and 46 validators.

@@ -11,7 +11,7 @@ const PROD_EVERY: Duration = Duration::from_millis(190);
 /// How long after it was asked for that prodding goes on. It outlasts 30% loss among 600 voters.
 const PRODDING_LASTS: Duration = Duration::from_secs(6);
 /// At 30% loss each way one prod brings a vote half of the time, and three nearly always do.
-const MOST_COPIES: usize = 3;
+pub const MOST_COPIES: usize = 3;
 
 #[derive(Default)]
 pub struct Collection {

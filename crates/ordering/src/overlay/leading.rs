@@ -1,6 +1,6 @@
 //! Standing for leader, and spreading proposals.
 
-use super::{Overlay, lottery::Standing, proposals::Held};
+use super::{Overlay, collecting::MOST_COPIES, lottery::Standing, proposals::Held};
 use crate::{
     Ballot, Batch, Message, Progress, Proposal, Quorum, Ticket, term::starts_term, term_of,
 };
@@ -13,6 +13,9 @@ use tokio::time::Instant;
 const CONTEST: Duration = Duration::from_millis(300);
 /// How long, beyond a round trip, a leader waits for locks after a failed term.
 const POLL: Duration = Duration::from_millis(90);
+/// Such a proposal is a datagram or two. It is cheap to send again directly, and often lost whole,
+/// which the link cannot repair.
+const SMALL_BODY_BYTES: usize = 1024;
 const LIFE_SHOWN_EVERY: Duration = Duration::from_millis(450);
 
 impl Overlay {
@@ -134,7 +137,12 @@ impl Overlay {
         if let Some(held) = self.proposals.get_mut(&view).filter(is_due) {
             held.sent = now;
             let wanting = std::mem::take(&mut held.wanted_by).iter().collect();
-            self.spread(view, wanting);
+            if held.proposal.batch.body.len() > SMALL_BODY_BYTES {
+                return self.spread(view, wanting);
+            }
+            let proposal = Box::new(held.proposal.clone());
+            let copy = (wanting, Message::Proposal { proposal, relay_to: Vec::new() });
+            std::iter::repeat_n(copy, MOST_COPIES).for_each(|(to, copy)| self.send(to, copy));
         }
     }
 

@@ -106,9 +106,10 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
     while network.overlay.view_to_propose(false, network.now).is_none() {
         network.step();
     }
-    let header = Header { view, body: Digest::of(&[]), ..<_>::default() };
+    let body = vec![0; 10_000];
+    let header = Header { view, body: Digest::of(&[&body]), ..<_>::default() };
     let ballot = Ballot::notarize(&header, 0);
-    network.overlay.propose(Batch { header, body: <_>::default() }, network.now);
+    network.overlay.propose(Batch { header, body: body.into() }, network.now);
 
     let mut on_their_way = sent(network.overlay.take_actions());
     let mut holders = Signers::from_iter([ME]);
