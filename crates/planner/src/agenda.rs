@@ -1,7 +1,7 @@
 //! What a validator should execute, how deep, and in what order.
 
-use crate::{Anchors, Peers, Planner, demand::Depth, head_start};
-use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
+use crate::{Anchors, Peers, Planner, demand::Depth, head_start, seats};
+use lattice_ledger::{Ledger, OpenBlock, Phase};
 use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
 use lattice_rules::Calibration;
 use std::sync::Arc;
@@ -51,8 +51,8 @@ pub enum Priority {
     Urgent,
     /// It was drawn as a backer or checker, or is in the crew of a quick dispute on an old block.
     Seated,
-    /// It was drawn, but the block has run for longer than a good one, or most backers pass on it.
-    Doubted,
+    /// It was drawn, but the block is likely to be bad, or to be accepted without this seat.
+    Deferred,
     /// It is in the dispute's crew.
     Booked,
     /// It joins the dispute when it has nothing else to do.
@@ -70,8 +70,8 @@ impl Duty {
         let priority = match self.priority {
             // With noise a good block can pass `back_limit`, and a busy lane would never return to it.
             Priority::Seated if !has_run(rules.back_limit_us * 3 / 2) => Priority::Seated,
-            Priority::Seated if !has_run(rules.refuting_us()) => Priority::Doubted,
-            Priority::Seated if self.kind == DutyKind::Check => Priority::Doubted,
+            Priority::Seated if !has_run(rules.refuting_us()) => Priority::Deferred,
+            Priority::Seated if self.kind == DutyKind::Check => Priority::Deferred,
             Priority::Seated => Priority::Booked,
             Priority::IfBegun => Priority::Spare,
             priority => priority,
@@ -95,17 +95,17 @@ impl Planner {
         let rules = ledger.rules();
         // A backlog is logged all at once, so that time would not order it.
         let started_us = open.started_us()?;
-        let routine =
-            |kind, priority, limit_us| (kind, priority, Depth::exactly(limit_us), started_us);
+        let seated = |kind, limit_us, can_wait| {
+            let priority = if can_wait { Priority::Deferred } else { Priority::Seated };
+            (kind, priority, Depth::exactly(limit_us), started_us)
+        };
         let (kind, priority, depth, rank) = match open.phase {
             Phase::Backing if open.awaits_backer(me) => {
-                let count = |answer| open.backers.iter().filter(|s| s.answer == answer).count();
-                let is_doubted = count(Answer::Passed) > count(Answer::Reported);
-                let priority = if is_doubted { Priority::Doubted } else { Priority::Seated };
-                routine(DutyKind::Back, priority, rules.back_limit_us)
+                seated(DutyKind::Back, rules.back_limit_us, seats::is_backing_doubted(open))
             }
             Phase::Checking if open.awaits_checker(me) => {
-                routine(DutyKind::Check, Priority::Seated, rules.check_depth_us())
+                let is_surplus = seats::is_surplus(&self.settings, ledger, open, me);
+                seated(DutyKind::Check, rules.check_depth_us(), is_surplus)
             }
             Phase::Checking
                 if self.head_starts.contains(&open.reference) && !open.has_reported(me) =>

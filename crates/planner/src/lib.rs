@@ -14,6 +14,7 @@ mod head_start;
 mod pace;
 mod peers;
 mod pool;
+mod seats;
 mod settings;
 
 pub use agenda::{Agenda, Duty, DutyKind, Priority};

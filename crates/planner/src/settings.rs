@@ -64,6 +64,10 @@ pub struct Settings {
     pub head_start_below: Fraction,
     /// W8: with more blocks than this silent or disputed, the log is at fault or no lane is idle.
     pub head_start_blocks_max: usize,
+    /// W9, of `back_limit`: a checker that has been silent for this long is no longer counted on.
+    pub seat_late_after: Fraction,
+    /// W9, of `checkers`: a seat can wait if those before it would exceed the margin by this.
+    pub surplus_margin: Fraction,
 
     /// The least time between proposals. A block waits for three or four of them, but most of a
     /// validator's work is by the height.
@@ -104,6 +108,8 @@ impl Default for Settings {
             head_start_grace_us: 250_000,
             head_start_below: Fraction(2, 5),
             head_start_blocks_max: 8,
+            seat_late_after: Fraction(5, 2),
+            surplus_margin: Fraction(1, 5),
             calm_pace_us: 450_000,
             hasty_pace_us: 150_000,
             calm_disputes_max: 3,

@@ -64,6 +64,20 @@ fn a_quick_dispute_on_an_old_block_goes_before_the_seats_of_younger_ones() {
 }
 
 #[test]
+fn checkers_that_the_margin_is_unlikely_to_need_go_after_other_seats() {
+    let mut net = Net::new(VALIDATORS, 1, 15);
+    let (block, _) = net.backed();
+    assert_eq!(called(&net, block, Priority::Deferred), [0; 0]);
+    net.report_all(&net.checkers(block)[..10], block, valid(400));
+    net.wait(3);
+    let redrawn = net.checkers(block)[7..].to_vec();
+    let deferred = called(&net, block, Priority::Deferred);
+    let is_deferred: Vec<bool> = redrawn.iter().map(|v| deferred.contains(v)).collect();
+    // The margin stands at 3, and 18 would exceed it by a fifth.
+    assert!(redrawn.len() > 15 && is_deferred.iter().enumerate().all(|(i, &is)| is == (i >= 15)));
+}
+
+#[test]
 fn a_depth_of_check_limit_is_the_plain_rule() {
     let mut net = Net::cold(Rules { depth_us: 12 * SECOND, ..rules(VALIDATORS, 1, 2) });
     net.greet(0..VALIDATORS);
