@@ -5,7 +5,7 @@ use crate::{
     demand::{Depth, reports_lacking, work_us},
     forecast::{Forecast, LaneState, Task},
 };
-use lattice_ledger::{Dispute, Effects, Ledger, OpenBlock, Phase};
+use lattice_ledger::{Answer, Dispute, Effects, Ledger, OpenBlock, Phase};
 use lattice_protocol::{Finding, Role, ValidatorId};
 use std::collections::BTreeMap;
 
@@ -92,11 +92,11 @@ impl Crew {
     }
 }
 
-/// Whether its checkers' reports would clear its opener (V2), with some to spare.
-fn is_borne_out(settings: &Settings, open: &OpenBlock) -> bool {
-    let reports = || open.reports_as(Role::Checker);
-    let approvals = reports().filter(|report| report.finding == Finding::Valid).count();
-    reports().count() >= 2 * approvals + settings.checkers_lead
+/// Whether its checkers will clear its opener (V2) whatever the rest of them report. Until then
+/// they are needed: liars answer first, and would otherwise clear one of their own.
+fn is_borne_out(open: &OpenBlock) -> bool {
+    let against = open.reports_as(Role::Checker).filter(|r| r.finding != Finding::Valid).count();
+    2 * against > open.checkers.iter().filter(|seat| seat.answer != Answer::Lapsed).count()
 }
 
 /// The planning of one height.
@@ -138,7 +138,7 @@ impl Round<'_> {
             is_routine: !is_long
                 && now_us >= open.logged_us + settings.routine_from_age_us
                 && (ledger.disputes().count() <= settings.routine_disputes_max || !self.has_queue),
-            needs_checkers: !is_long || is_alone || !is_borne_out(settings, open),
+            needs_checkers: !is_long || is_alone || !is_borne_out(open),
             takes_spares: is_alone || age_us >= settings.idle_lanes_join_after.of_window(rules),
             quorum_us: quorum_us.or((to_quorum == 0).then_some(now_us)),
             turn,

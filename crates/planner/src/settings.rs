@@ -38,8 +38,6 @@ pub struct Settings {
     pub routine_from_age_us: u64,
     /// W3: more disputes than this would keep queued blocks from ever starting, so they do wait.
     pub routine_disputes_max: usize,
-    /// W3: in a storm, checkers go first on a long dispute until those against it lead by this.
-    pub checkers_lead: usize,
     /// W4, of all validators: reports sought beyond a quorum, since forecasts are rough.
     pub spare_reports: Fraction,
     /// W4, of the window: the age at which idle lanes join one of several disputes. Every node
@@ -96,7 +94,6 @@ impl Default for Settings {
             hurry_before_deadline: Fraction(1, 3),
             routine_from_age_us: 20_000_000,
             routine_disputes_max: 8,
-            checkers_lead: 4,
             spare_reports: Fraction(1, 45),
             idle_lanes_join_after: Fraction(1, 7),
             book_everyone_after_us: 3_000_000,

@@ -78,6 +78,16 @@ fn checkers_that_the_margin_is_unlikely_to_need_go_after_other_seats() {
 }
 
 #[test]
+fn in_a_storm_checkers_go_first_until_most_seats_are_against_the_block() {
+    let mut net = Net::new(VALIDATORS, 1, 12);
+    let (_, (block, ..)) = (net.disputed(), net.disputed());
+    net.report_all(&net.checkers(block)[..5], block, timeout());
+    assert_eq!(called(&net, block, Priority::Seated).len(), 6);
+    net.report_all(&net.checkers(block)[..1], block, timeout());
+    assert_eq!(called(&net, block, Priority::Seated), [0; 0]);
+}
+
+#[test]
 fn a_depth_of_check_limit_is_the_plain_rule() {
     let mut net = Net::cold(Rules { depth_us: 12 * SECOND, ..rules(VALIDATORS, 1, 2) });
     net.greet(0..VALIDATORS);
