@@ -15,7 +15,7 @@ const NEAR: Log2 = Log2::of_fraction(6, 5);
 /// So many objections spare a sound machine the check of its `invalid`. To catch it out, as many
 /// liars must give up stake on the very run in which it first fails.
 const CORROBORATORS: usize = 10;
-/// For this long an untested machine holds its objection in the hope of an anchor.
+/// For this long a lane holds a risky report in the hope of an anchor.
 const ANCHOR_PATIENCE_US: u64 = 8_000_000;
 
 /// How this machine's results have compared with the network's.
@@ -109,9 +109,19 @@ impl Context<'_> {
         let (peers, logged_us) = (self.duty.peers, self.duty.logged_us);
         let looks_good = peers.approvals > usize::from(self.rules.backers) + peers.open_ended;
         let since_us = if looks_good { logged_us.max(self.first_duty_us) } else { logged_us };
-        claim.finding != Finding::Valid
-            && matches!(self.record, Record::Untested | Record::Unsound)
-            && self.now_us < since_us + ANCHOR_PATIENCE_US
+        let is_at_risk = match claim.finding {
+            Finding::Valid => self.is_outside_approvals(claim.estimate_us),
+            _ => matches!(self.record, Record::Untested | Record::Unsound),
+        };
+        is_at_risk && self.now_us < since_us + ANCHOR_PATIENCE_US
+    }
+
+    /// Whether a short block's estimate is far from two-thirds of its approvals, all on one side.
+    fn is_outside_approvals(&self, estimate_us: u64) -> bool {
+        let is_outside =
+            |[low, high]: [u64; 2]| self.is_far(estimate_us, estimate_us.clamp(low, high));
+        estimate_us <= self.rules.refuting_us()
+            && self.duty.peers.terciles_us.is_some_and(is_outside)
     }
 
     pub fn doubts(&self, claim: &Claim, latest: Sample) -> bool {
@@ -129,11 +139,9 @@ impl Context<'_> {
     /// seldom can. Where they do not, it takes two-thirds to lay one.
     fn doubts_approval(&self, estimate_us: u64) -> bool {
         let is_far = |expected_us| self.is_far(estimate_us, expected_us);
-        let is_outside = |[low_us, high_us]: [u64; 2]| is_far(estimate_us.clamp(low_us, high_us));
         match (self.predicted_us(self.duty.block.units), self.duty.peers.terciles_us) {
-            (Some(predicted_us), terciles_us) => {
-                let is_short = estimate_us <= self.rules.refuting_us();
-                is_far(predicted_us) || (is_short && terciles_us.is_some_and(is_outside))
+            (Some(predicted_us), _) => {
+                is_far(predicted_us) || self.is_outside_approvals(estimate_us)
             }
             (None, Some(terciles_us)) if self.duty.kind != DutyKind::Back => {
                 terciles_us.into_iter().any(is_far)

@@ -239,6 +239,18 @@ fn a_wrong_executor_that_starts_in_an_old_dispute_waits_for_the_others() {
 }
 
 #[test]
+fn an_outlier_in_a_new_network_waits_for_an_anchor_and_is_then_corrected() {
+    let young = [Duty { logged_us: 60 * SECOND, ..approved(seat(0, 400_000), 3, [400_000; 2]) }];
+    let mut bench = Bench::with(&young);
+    bench.script().hidden = 0.5;
+    assert_eq!(bench.wait(SECOND, &young), []);
+    bench.anchors.add(anchor(0, 200_000));
+    bench.now_us += SECOND;
+    bench.assign(&young);
+    assert_within(bench.only_reading(), 1.3, 400_000);
+}
+
+#[test]
 fn where_no_block_is_ever_accepted_an_objection_is_only_delayed() {
     let young = [Duty { logged_us: 60 * SECOND, ..invalid(seat(0, 300_000)) }];
     let mut bench = Bench::with(&young);
