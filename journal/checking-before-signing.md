@@ -67,6 +67,22 @@ earlier anchors, and errors compound. The prototype had used time ÷ probe, and 
 **Two bad anchors could have stopped a shard for good.** Every lane picks the shortest, fails it, and then needs an anchor for
 each approval, so no new block is ever accepted. I saw this by reading. A lane that has failed now varies its choice.
 
+**The first blocks.** Liars who wait for an outlier came to a headroom of 1.01 at a jitter of 0.12. I guessed checkers with no anchor yet,
+and made them wait for one, which costs no time that I could measure. The headroom stayed at 1.02: six of the seven reports beyond 1.75× were
+by *backers* in slot 0, and the seventh was in slot 0 too. They have nothing to compare with, so this stays a limit.
+
+## With and without, on `96059c5`
+
+| | The check switched off | On |
+|---|---|---|
+| `modest-upgrade`: slashes; headroom | 0; 1.02 (48 seeds) | 0; 1.55 (1,000) |
+| `noisy-upgrade` | 7; 0.88 (48) | 0; 1.22 (1,000) |
+| `faulty-machines`: slashes | 17,360 (8) | 0 (32) |
+| `steady`, mean of 16: undisputed p50; disputed p99 | 2.70 s; 8.23 s | 2.70 s; 8.36 s |
+| Invalid blocks, from submission: p50; p99 | 4.08 s; 5.17 s | 4.76 s; 5.74 s |
+
+Over five more factors and two shadings, 48 seeds each, no one was slashed, and the worst headrooms were 1.54 and 1.29.
+
 ## Smaller choices
 
 - Anchors are in the planner, not the hashed state. They would be about 23 kB to hash, and no verdict needs them. The price is
