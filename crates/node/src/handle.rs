@@ -2,6 +2,7 @@
 
 use crate::{Fork, Outdated, Wait};
 use lattice_ledger::{Effects, Ledger, Standing};
+use lattice_ordering::{Attendance, Link};
 use lattice_protocol::{Committee, Entry, Finality, Header, ValidatorId};
 use lattice_store::Archive;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ use tokio::{
 
 const WAITING_SUBMISSIONS: usize = 512;
 const UNREAD_HEIGHTS: usize = 128;
+/// Long enough for the link to ask every peer once.
+const ROLL_CALL_LASTS: Duration = Duration::from_secs(6);
 
 /// The latest final state. The archive holds every verdict that `finality` covers.
 #[derive(Debug)]
@@ -95,6 +98,8 @@ pub(crate) struct Published {
     pub wait: Option<Wait>,
     pub fork: Option<Fork>,
     pub outdated: Option<Outdated>,
+    roll_call_until: Option<Instant>,
+    attendance: Option<Attendance>,
 }
 
 #[derive(Clone)]
@@ -124,6 +129,8 @@ impl Handle {
             wait: None,
             fork: None,
             outdated: None,
+            roll_call_until: None,
+            attendance: None,
         };
         let published = Arc::new(Mutex::new(published));
         let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
@@ -171,6 +178,19 @@ impl Handle {
 
     pub fn outdated(&self) -> Option<Outdated> {
         self.published().outdated
+    }
+
+    /// Has the node find out who is up, for the next few seconds. `None` until it has begun.
+    pub fn attendance(&self) -> Option<Attendance> {
+        let mut published = self.published();
+        published.roll_call_until = Some(Instant::now() + ROLL_CALL_LASTS);
+        published.attendance.clone()
+    }
+
+    pub(crate) fn call_roll_if_asked(&self, link: &mut Link, now: Instant) {
+        let mut published = self.published();
+        let is_asked = published.roll_call_until.is_some_and(|until| now < until);
+        published.attendance = is_asked.then(|| link.call_roll(now));
     }
 
     pub fn settled(&self) -> Arc<Settled> {

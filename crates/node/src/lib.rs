@@ -29,6 +29,7 @@ pub use chain::LONGEST_TERM_US;
 pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Busy, Handle, Settled, Stats};
+pub use lattice_ordering::Attendance;
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
 pub use outdated::Outdated;

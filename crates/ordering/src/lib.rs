@@ -15,7 +15,7 @@ mod signing_record;
 mod term;
 mod ticket;
 
-pub use link::{DATAGRAM_BYTES, Link, Socket, Traffic, UdpSocket};
+pub use link::{Attendance, DATAGRAM_BYTES, Link, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
 pub use overlay::{Action, Delays, Overlay};
 pub use signing_record::SigningRecord;

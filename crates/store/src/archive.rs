@@ -11,7 +11,7 @@ mod verdicts;
 
 pub use repair::Lack;
 
-use crate::{Disk, StoreError};
+use crate::{DataFile, Disk, StoreError};
 use flushed::{Flushed, Row};
 use lattice_protocol::{
     Digest, Verdict,
@@ -89,6 +89,12 @@ impl Archive {
     pub fn restore(&self, before: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
         let _flushing = self.0.flushing.lock();
         self.0.flushed.restore(before, verdicts)
+    }
+
+    /// The size of the whole data folder.
+    pub fn disk_bytes(&self) -> Result<u64, StoreError> {
+        let disk = &self.0.flushed.tree.0;
+        DataFile::ALL.iter().map(|&file| disk.len(file).map_err(StoreError::io(file))).sum()
     }
 
     pub fn len(&self) -> u64 {

@@ -234,6 +234,7 @@ impl Node {
     }
 
     fn tick(&mut self, now: Instant) {
+        self.handle.call_roll_if_asked(&mut self.network.link, now);
         self.network.tick(now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.overlay.set_delays(Delays { sync, round_trip });

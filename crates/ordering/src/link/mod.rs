@@ -16,6 +16,7 @@ mod socket;
 mod tests;
 
 pub use frame::DATAGRAM_BYTES;
+pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 
 use admission::{Admission, Age};
@@ -111,6 +112,11 @@ impl Link {
     pub fn traffic(&self) -> Traffic {
         let (peers_silent, peers_detoured) = self.routes.census();
         Traffic { peers_silent, peers_detoured, ..self.traffic }
+    }
+
+    /// Call it on every tick for as long as someone wants to know who is up.
+    pub fn call_roll(&mut self, now: Instant) -> Attendance {
+        self.routes.call_roll(now)
     }
 
     /// Why the last peer to be refused within `within` was refused.

@@ -5,8 +5,11 @@
 //! while echoes come back. Nothing is spent on a peer that nobody sends to.
 
 mod check;
+mod roll_call;
 mod search;
 mod ways;
+
+pub use roll_call::Attendance;
 
 use super::{
     SECOND,
@@ -82,6 +85,7 @@ pub struct Routes {
     stirring: BTreeSet<ValidatorId>,
     /// The silent peers that were last pinged and last looked up, in their turns.
     turns: [ValidatorId; 2],
+    last_called: ValidatorId,
     looked_up: Option<Instant>,
     /// The median over peers, which liars cannot move far.
     usual_round_trip: Duration,
@@ -105,6 +109,7 @@ impl Routes {
             detoured: BTreeSet::new(),
             stirring: BTreeSet::new(),
             turns: [me; 2],
+            last_called: me,
             looked_up: None,
             usual_round_trip: Duration::ZERO,
             averaged: None,

@@ -2,6 +2,7 @@ mod detours;
 mod mesh;
 mod repair;
 mod replay;
+mod roll_call;
 
 use super::{
     allowance::{PEER_ALLOWANCE, RELAY_ALLOWANCE},

@@ -1,0 +1,40 @@
+//! Who is up. A certificate holds only the first quorum of votes, and a node sends to few but the
+//! leader, so it knows of the rest only by asking.
+
+use super::{CHECK_EVERY, FRESH_FOR, Routes, is_within};
+use lattice_protocol::ValidatorId;
+use std::collections::BTreeSet;
+use tokio::time::Instant;
+
+/// A round takes this long at most, so that it leaves pings for the paths that are in use.
+const TICKS_A_ROUND: usize = 50;
+const LEAST_A_TICK: usize = 10;
+
+/// Validators in neither set are up: this node, and those that have just answered it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Attendance {
+    /// They answer neither directly nor through others.
+    pub unreached: BTreeSet<ValidatorId>,
+    /// They have not answered lately, and have not been given up yet.
+    pub unchecked: BTreeSet<ValidatorId>,
+}
+
+impl Routes {
+    /// Checks the next few peers.
+    pub fn call_roll(&mut self, now: Instant) -> Attendance {
+        let validators = self.peers.len();
+        for _ in 0..validators.div_ceil(TICKS_A_ROUND).max(LEAST_A_TICK) {
+            self.last_called = (self.last_called + 1) % validators as ValidatorId;
+            self.check_if_stale(self.last_called, CHECK_EVERY, now);
+        }
+        let is_unchecked = |peer: &ValidatorId| {
+            *peer != self.me
+                && !is_within(self.peer(*peer).direct.answered, FRESH_FOR, now)
+                && !self.silent.contains(peer)
+        };
+        Attendance {
+            unreached: &self.silent - &self.detoured,
+            unchecked: (0..validators as ValidatorId).filter(is_unchecked).collect(),
+        }
+    }
+}
