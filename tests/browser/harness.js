@@ -16,6 +16,7 @@ const PATIENCE_MS = 120_000;
 
 /**
  * @typedef {object} Verdict
+ * @property {number} sequence
  * @property {number} shard
  * @property {number} slot
  * @property {boolean} disputed
@@ -99,4 +100,23 @@ export async function assertShowsWhoFell(plot, verdict) {
   const quantiles = await centres(".quantile line");
   assert.ok(quantiles.length > 0 && quantiles.every((x) => least < x && x < most));
   assert.ok((await centres(".outside path")).every((x) => x <= least || x >= most));
+}
+
+/**
+ * Checks that at 390 px nothing scrolls sideways, and no plot or label is cut off or shrunk.
+ * @param {import("playwright-core").Page} page
+ */
+export async function assertFitsAPhone(page) {
+  await page.setViewportSize({ width: 390, height: 800 });
+  const misfits = await page.locator("html, section, .plot, .plot text").evaluateAll((parts) =>
+    parts
+      .filter((part) => {
+        const frame = part.closest("figure")?.getBoundingClientRect();
+        if (!frame) return part.scrollWidth > part.clientWidth;
+        const { left, right, height } = part.getBoundingClientRect();
+        return height > 0 && (left < frame.left || right > frame.right || height < 11);
+      })
+      .map((part) => `${part.nodeName} ${part.textContent.slice(0, 40)}`),
+  );
+  assert.deepEqual(misfits, [], page.url());
 }

@@ -1,27 +1,13 @@
 // The live page and the metrics of a real network.
 
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
-import { once } from "node:events";
-import { existsSync, readFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, test } from "node:test";
-import { LATTICE, assertShowsWhoFell, eventually, openTab, scratch } from "./harness.js";
+import { spawnSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { assertShowsWhoFell, openTab } from "./harness.js";
+import { startNetwork } from "./network.js";
 
-const out = scratch();
-const run = spawn(LATTICE, ["run", "tests/browser/live.toml", "--out", out], { stdio: "inherit" });
-const ended = once(run, "exit");
-const stop = async () => {
-  run.kill("SIGINT");
-  await ended;
-};
-after(stop);
-
-/** @type {string} */
-const node = await eventually(async () => {
-  const file = join(out, "cluster.json");
-  return existsSync(file) ? JSON.parse(readFileSync(file, "utf8")).nodes[0].api : undefined;
-});
+const { node, stop } = await startNetwork("tests/browser/live.toml");
 
 test("a dispute can be followed from its opening to its verdict without reloading", async (t) => {
   const { page, problems } = await openTab(t, node);
@@ -46,7 +32,7 @@ test("the overview shows shards, the closed dispute and every validator", async 
   await page.locator("#shards a.accepted").first().waitFor();
   assert.equal(await page.locator(".shard").count(), 2);
   assert.equal(await page.locator("#closed .badge.bad").count(), 1);
-  assert.match((await page.locator("#ratios").textContent()) ?? "", /[1-9] slashed or benched/);
+  assert.match((await page.locator("#ratios").textContent()) ?? "", /[1-9] slashed/);
   await page.getByRole("link", { name: "Validators" }).click();
   await page.locator("tbody tr").nth(12).waitFor();
   assert.match(await page.locator("tbody tr").first().innerText(), /0%\s+slashed/);
@@ -57,6 +43,9 @@ test("promtool accepts the metrics, and the alerts, dashboard and manual match t
   const metrics = await (await fetch(`${node}/metrics`)).text();
   const lint = spawnSync("promtool", ["check", "metrics"], { input: metrics, encoding: "utf8" });
   assert.equal(lint.status, 0, lint.error?.message ?? lint.stderr);
+
+  assert.match(metrics, /^lattice_data_bytes [1-9]/m);
+  assert.match(metrics, /^lattice_build_info{protocol="\d+",version="[\d.]+"} 1$/m);
 
   /** @param {string} text */
   const names = (text) =>

@@ -6,7 +6,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
-import { LATTICE, assertShowsWhoFell, openTab, readVerdicts, scratch } from "./harness.js";
+import { LATTICE, assertFitsAPhone, assertShowsWhoFell, openTab, readVerdicts, scratch } from "./harness.js";
 
 const NAME = "</title><script>steady</script> & co";
 const out = scratch();
@@ -39,5 +39,7 @@ test("every dispute opens into a plot of who fell outside", async (t) => {
     const plot = details.locator("svg.dispute");
     if (await plot.isHidden()) await title.click();
     await assertShowsWhoFell(plot, verdict);
+    assert.match(await details.locator(".story").innerText(), /opened because .* since .* slashed/);
   }
+  await assertFitsAPhone(page);
 });

@@ -2,6 +2,7 @@
 //! the two exchange. Routes from other crates read the node through [`Api`].
 
 pub mod client;
+mod disputes;
 mod error;
 mod feed;
 #[cfg(test)]
@@ -16,8 +17,13 @@ mod server;
 mod state;
 pub mod wire;
 
+pub use disputes::{DisputeQuery, Found};
 pub use history::History;
+pub use lattice_node::Attendance;
 pub use recent::{Recent, VERDICTS_PER_SHARD};
-pub use routes::{extract::Path, openapi, router};
+pub use routes::{
+    extract::{Path, Query},
+    no_such_path, openapi, router,
+};
 pub use server::serve;
 pub use state::Api;

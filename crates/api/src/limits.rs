@@ -50,3 +50,8 @@ pub const EVENT_STREAMS: Allowance = Allowance { capacity: 128, reserved_share: 
 pub const UNSENT_BYTES: Allowance = Allowance { capacity: 16 << 20, reserved_share: PAGE_BYTES };
 /// Smaller answers are bounded by the number of connections.
 pub const LARGE_ANSWER_BYTES: usize = 8 << 10;
+
+/// How long one request may search the archive for disputes.
+pub const SEARCH_TIME: Duration = Duration::from_millis(150);
+/// How many of a validator's penalties are served.
+pub const LATEST_PENALTIES: usize = 20;

@@ -4,7 +4,7 @@ use crate::wire::{Status, ValidatorEntry, word};
 use lattice_execution::Fault;
 use lattice_ledger::{AlarmKind, Effects};
 use lattice_node::Wait;
-use lattice_protocol::{Decision, ValidatorId};
+use lattice_protocol::{Decision, PROTOCOL_VERSION, ValidatorId};
 use prometheus::{
     Counter, Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry,
     TextEncoder, core::Collector,
@@ -117,7 +117,7 @@ impl Totals {
 type Reading = (&'static str, &'static str, Option<f64>);
 
 #[rustfmt::skip]
-fn readings(status: &Status, own: &ValidatorEntry) -> Vec<Reading> {
+fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> Vec<Reading> {
     let Status { rules, node, lane, process, .. } = status;
     let whole = |value: u64| Some(value as f64);
     vec![
@@ -137,10 +137,12 @@ fn readings(status: &Status, own: &ValidatorEntry) -> Vec<Reading> {
         ("lattice_datagrams_dropped_total", "Forged, replayed, foreign or excess datagrams.", whole(node.datagrams_dropped)),
         ("lattice_datagrams_relayed_total", "Datagrams passed on for validators that do not reach each other.", whole(node.datagrams_relayed)),
         ("lattice_send_errors_total", "Sends to validators that failed on this machine.", whole(node.send_errors)),
+        ("lattice_peers_reached", "Other validators that answered when last asked, directly or through others.", whole(u64::from(rules.validators) - 1 + node.peers_detoured - node.peers_silent)),
         ("lattice_peers_silent", "Validators that do not answer this node directly.", whole(node.peers_silent)),
         ("lattice_peers_detoured", "Validators that answer only through others.", whole(node.peers_detoured)),
         ("lattice_peers_shunned_total", "Times that a peer sent what no honest node would.", whole(node.peers_shunned)),
         ("lattice_snapshots_installed_total", "Snapshots taken from peers to catch up.", whole(node.snapshots_installed)),
+        ("lattice_data_bytes", "The size of the data folder.", data_bytes.and_then(whole)),
         ("lattice_damaged", "1 while damage in the data folder awaits repair.", whole(status.damage.is_some().into())),
         ("lattice_damage_found_total", "Times that damage was found in the data folder.", whole(node.damage_found)),
         ("lattice_forked", "1 if the node holds certificates of a rival history.", whole(status.fork.is_some().into())),
@@ -168,9 +170,14 @@ fn readings(status: &Status, own: &ValidatorEntry) -> Vec<Reading> {
     ]
 }
 
-pub fn encode(totals: &Totals, status: &Status, validators: &[ValidatorEntry]) -> String {
+pub fn encode(
+    totals: &Totals,
+    status: &Status,
+    validators: &[ValidatorEntry],
+    data_bytes: Option<u64>,
+) -> String {
     let (now, own) = (Registry::new(), &validators[usize::from(status.validator)]);
-    for (name, help, value) in readings(status, own) {
+    for (name, help, value) in readings(status, own, data_bytes) {
         match value {
             Some(value) if name.ends_with("_total") => {
                 register(&now, Counter::new(name, help)).inc_by(value);
@@ -194,6 +201,9 @@ pub fn encode(totals: &Totals, status: &Status, validators: &[ValidatorEntry]) -
     for fault in Fault::ALL {
         faults.with_label_values(&[&word(&fault)]).set((status.lane.fault == Some(fault)).into());
     }
+    let build = Opts::new("lattice_build_info", "Always 1; the labels name the build.");
+    let build = register(&now, GaugeVec::new(build, &["version", "protocol"]));
+    build.with_label_values(&[&status.version, &PROTOCOL_VERSION.to_string()]).set(1.0);
     let families = [totals.registry.gather(), now.gather()].concat();
     TextEncoder::new().encode_to_string(&families).expect("gathered families are not empty")
 }

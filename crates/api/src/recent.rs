@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 /// 512 KiB: about a minute of 40 shards, or 18 disputes among 900 validators.
 const REPORTS: usize = 16_384;
 pub const VERDICTS_PER_SHARD: usize = 12;
-const DISPUTES: usize = 10;
 
 #[derive(Clone, Default)]
 pub struct Recent {
@@ -19,7 +18,6 @@ pub struct Recent {
     complete_after: u64,
     reports: VecDeque<CountedReport>,
     by_shard: BTreeMap<u16, VecDeque<VerdictSummary>>,
-    disputes: VecDeque<VerdictSummary>,
 }
 
 /// Returns what fell off the front to make room.
@@ -54,9 +52,6 @@ impl Recent {
         for verdict in verdicts {
             let shard = self.by_shard.entry(verdict.shard).or_default();
             push_bounded(shard, verdict.into(), VERDICTS_PER_SHARD);
-            if verdict.disputed {
-                push_bounded(&mut self.disputes, verdict.into(), DISPUTES);
-            }
         }
     }
 
@@ -67,10 +62,6 @@ impl Recent {
 
     pub fn verdicts_of(&self, shard: u16) -> impl Iterator<Item = &VerdictSummary> {
         self.by_shard.get(&shard).into_iter().flatten()
-    }
-
-    pub fn disputes(&self) -> &VecDeque<VerdictSummary> {
-        &self.disputes
     }
 
     pub fn reports_after(&self, after: u64) -> ReportPage {

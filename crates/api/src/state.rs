@@ -1,6 +1,7 @@
 //! What request handlers share, and the task that keeps it current.
 
 use crate::{
+    disputes::{DisputeIndex, DisputeQuery, Found},
     history::History,
     limits,
     margin::margin,
@@ -36,6 +37,7 @@ pub struct Shared {
     last_final: Mutex<Option<Instant>>,
     /// The node's thread writes here, so readers copy what they need and let go.
     recent: Mutex<Recent>,
+    disputes: Mutex<DisputeIndex>,
 }
 
 /// Starts following the node on the current runtime. That is the node's own, so a height wakes no
@@ -52,6 +54,7 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         started: Instant::now(),
         last_final: Mutex::default(),
         recent: Mutex::default(),
+        disputes: Mutex::default(),
     });
     tokio::spawn(api.clone().record(heights));
     api
@@ -83,6 +86,24 @@ impl Shared {
             ErrorCode::CatchingUp
                 .because(causes.into_iter().flatten().collect::<Vec<_>>().join("; "))
         })
+    }
+
+    /// Closed disputes. This is bulk work.
+    pub fn disputes(
+        &self,
+        history: &History,
+        query: DisputeQuery,
+    ) -> Result<Found<Verdict>, ErrorBody> {
+        let most = query.slashing.map(|validator| history.ledger().validator(validator).slashes);
+        let limit = most.map_or(query.limit, |slashes| query.limit.min(slashes as usize));
+        let query =
+            DisputeQuery { before: query.before.min(history.verdict_count()), limit, ..query };
+        let deadline = Instant::now() + limits::SEARCH_TIME;
+        let read =
+            |sequence| (Instant::now() < deadline).then(|| history.verdict(sequence)).transpose();
+        let Found { disputes, unsearched } = lock(&self.disputes).find(query, read)?;
+        let disputes = disputes.into_iter().map(|sequence| history.verdict(sequence));
+        Ok(Found { disputes: disputes.collect::<Result<_, _>>()?, unsearched })
     }
 
     pub fn health(&self) -> HealthReport {

@@ -34,5 +34,6 @@ pub use ledger::{Effects, Ledger, MAX_ENTRIES};
 pub use offences::{Offence, OffenceKind};
 pub use queue::ROUTINE_BLOCKS_MAX;
 pub use roster::{Absence, Bench, BenchCause, INITIAL_STAKE, Validator};
+pub use sanctions::{Sanction, sanctions};
 
 const SECOND_US: u64 = 1_000_000;

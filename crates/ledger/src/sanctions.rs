@@ -11,14 +11,14 @@ use lattice_rules::{Bounds, Claim, refutes};
 /// backers are.
 const BENCH_FACTOR: Factor = Factor::from_thousandths(1500);
 
-pub(crate) struct Sanction {
+pub struct Sanction {
     pub validator: ValidatorId,
     pub slash: Option<Side>,
     pub cause: BenchCause,
 }
 
 /// By validator. `slashing` is `None` without a quorum.
-pub(crate) fn sanctions(
+pub fn sanctions(
     rules: &Rules,
     claims: &[Claim],
     slashing: Option<Bounds>,

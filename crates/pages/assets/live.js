@@ -1,22 +1,69 @@
-// Keeps a page current by fetching it again and swapping in the parts that changed.
+// Keeps a page current by fetching it again and changing only what differs, so that focus,
+// selection and scrolling stay as they are.
 
 const REFRESH_MS = 1000;
 const TIMEOUT_MS = 5000;
 
 /**
- * Parts that did not change are left alone, so that they keep their focus and selection.
+ * What makes a node the same one in the next version of the page. A link that leads elsewhere is
+ * another link.
+ * @param {Node} node
+ */
+function keyOf(node) {
+  if (!(node instanceof Element)) return node.nodeName;
+  const name = node.id || (node.getAttribute("data-key") ?? node.getAttribute("href") ?? "");
+  return `${node.nodeName} ${name}`;
+}
+
+/** @param {Node} node */
+const hasFocus = (node) => node.contains(document.activeElement);
+
+/**
+ * @param {Node} shown
+ * @param {Node} fresh It has the same key.
+ */
+function update(shown, fresh) {
+  if (shown.isEqualNode(fresh)) return;
+  if (!(shown instanceof Element && fresh instanceof Element)) {
+    shown.nodeValue = fresh.nodeValue;
+    return;
+  }
+  for (const name of shown.getAttributeNames()) {
+    if (!fresh.hasAttribute(name)) shown.removeAttribute(name);
+  }
+  for (const { name, value } of fresh.attributes) {
+    if (shown.getAttribute(name) !== value) shown.setAttribute(name, value);
+  }
+  updateChildren(shown, fresh);
+}
+
+/**
  * @param {Element} shown
  * @param {Element} fresh
  */
-function update(shown, fresh) {
-  const parts = [...fresh.children];
-  if (parts.length !== shown.children.length) {
-    shown.replaceChildren(...parts);
-    return;
+function updateChildren(shown, fresh) {
+  /** @type {Map<string, ChildNode[]>} */
+  const unused = new Map();
+  for (const old of shown.childNodes) {
+    const key = keyOf(old);
+    if (!unused.get(key)?.push(old)) unused.set(key, [old]);
   }
-  for (const [index, part] of parts.entries()) {
-    const old = shown.children[index];
-    if (!old?.isEqualNode(part)) old?.replaceWith(part);
+  const children = [...fresh.childNodes].map((child) => {
+    const old = unused.get(keyOf(child))?.shift();
+    if (old) update(old, child);
+    return old ?? child;
+  });
+  for (const old of [...unused.values()].flat()) {
+    // What the reader is about to open stays, dimmed, until the focus moves on.
+    if (old instanceof Element && hasFocus(old)) old.classList.add("gone");
+    else old.remove();
+  }
+  // A node that is moved loses the focus, so the others move around it.
+  let next = shown.firstChild;
+  for (const child of children) {
+    while (next instanceof Element && next.classList.contains("gone")) next = next.nextSibling;
+    if (child === next || hasFocus(child)) next = child.nextSibling;
+    else shown.insertBefore(child, next);
   }
 }
 
@@ -31,17 +78,21 @@ async function fetchMain() {
   }
 }
 
+function noteTime() {
+  document.querySelector("#offline time")?.replaceChildren(new Date().toLocaleString());
+}
+
 /** @param {Element} main */
 async function follow(main) {
-  let isLive = main.hasAttribute("data-live");
-  while (isLive) {
+  noteTime();
+  while (main.hasAttribute("data-live")) {
     await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
     if (document.hidden) continue;
     const fresh = await fetchMain();
     document.querySelector("#offline")?.toggleAttribute("hidden", fresh !== null);
     if (fresh) {
       update(main, fresh);
-      isLive = fresh.hasAttribute("data-live");
+      noteTime();
     }
   }
 }

@@ -1,15 +1,11 @@
 //! Wording and HTML shared by the live page and the run report. `maud` escapes all text.
 
-use crate::plot;
-use lattice_api::wire::word;
-use lattice_protocol::{Alarm, Decision, Evidence, Finding, Rules, Verdict};
-use lattice_rules::{Claim, Side, judge};
+use lattice_api::wire::{PenaltyEntry, word};
+use lattice_ledger::INITIAL_STAKE;
+use lattice_protocol::{Alarm, Decision, Evidence, Finding, ValidatorId, Verdict};
 use maud::{Markup, html};
 
 pub const STYLE: &str = include_str!("../assets/style.css");
-
-/// A verdict can slash hundreds. Beyond this many, its JSON has the rest.
-const SLASHED_ROWS: usize = 40;
 
 /// To about three digits, without trailing zeros.
 pub fn duration(us: u64) -> String {
@@ -20,6 +16,46 @@ pub fn duration(us: u64) -> String {
         9_950..999_500 => format!("{} ms", rounded(us as f64 / 1e3, 0)),
         999_500..10_000_000 => format!("{} s", rounded(us as f64 / 1e6, 2)),
         _ => format!("{} s", rounded(us as f64 / 1e6, 1)),
+    }
+}
+
+/// A longer time, roughly.
+pub fn span(us: u64) -> String {
+    match us / 1_000_000 {
+        seconds @ 0..120 => format!("{seconds} s"),
+        seconds @ 120..7200 => format!("{} min", seconds / 60),
+        seconds @ 7200..172_800 => format!("{} h", seconds / 3600),
+        seconds => format!("{} days", seconds / 86_400),
+    }
+}
+
+/// `noun` has a regular plural.
+pub fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// As a share of the first stake.
+pub fn stake(amount: u64) -> String {
+    match amount * 1000 / INITIAL_STAKE {
+        0 if amount > 0 => "under 0.1%".into(),
+        permille => format!("{}%", permille as f64 / 10.0),
+    }
+}
+
+pub fn thousands(amount: u64) -> String {
+    match amount / 1000 {
+        0 => amount.to_string(),
+        more => format!("{},{:03}", thousands(more), amount % 1000),
+    }
+}
+
+pub fn stake_lost(verdict: &Verdict, validator: ValidatorId) -> Markup {
+    html! {
+        @match PenaltyEntry::new(verdict, validator).lost {
+            None => span.muted { "not recorded" },
+            Some(0) => "none was left",
+            Some(lost) => { (stake(lost)) " " span.muted.wide { "(" (thousands(lost)) ")" } },
+        }
     }
 }
 
@@ -53,45 +89,6 @@ pub fn claim(report: &Evidence) -> String {
         Finding::Valid => duration(report.estimate_us),
         Finding::Unfinished => format!("over {}", duration(report.estimate_us)),
         Finding::Timeout | Finding::Invalid => word(&report.finding),
-    }
-}
-
-/// A closed dispute: the plot of its reports, and who was slashed for what.
-pub fn dispute(rules: &Rules, verdict: &Verdict) -> Markup {
-    let bounds = judge(rules, &verdict.reports).bounds;
-    let side = |report| bounds?.excludes(Claim::from(report).span(rules));
-    let slashed = verdict.reports.iter().filter_map(|report| Some((report, side(report)?)));
-    html! {
-        figure { (plot::dispute(rules, &verdict.reports)) }
-        @match verdict.alarm {
-            Some(Alarm::NoQuorum) => p {
-                "Fewer than " (rules.quorum()) " validators reported in time, so the block is "
-                "rejected and no one is slashed."
-            },
-            Some(Alarm::Inconclusive) => p {
-                "The reports neither clear the block nor refute its backers, so it is rejected "
-                "and no one is slashed."
-            },
-            None if verdict.slashed.is_empty() => p { "Every report lies within the bounds." },
-            None => table.slashed {
-                (headings(&["Slashed", "Role", "Reported", "Ratio", "Why"]))
-                tbody { @for (report, side) in slashed.take(SLASHED_ROWS) {
-                    tr {
-                        td { "Validator " (report.validator) }
-                        td { (word(&report.role)) }
-                        td { (claim(report)) }
-                        td { (ratio(report.ratio_ppm)) }
-                        td { @match side {
-                            Side::TooLow => { "too low: loses " (rules.low_penalty_percent) },
-                            Side::TooHigh => { "too high: loses " (rules.high_penalty_percent) },
-                        } "% of its stake" }
-                    }
-                } }
-            },
-        }
-        @if verdict.slashed.len() > SLASHED_ROWS {
-            p.muted { "And " (verdict.slashed.len() - SLASHED_ROWS) " more." }
-        }
     }
 }
 

@@ -4,7 +4,7 @@ mod disputes;
 mod waits;
 
 use crate::{audit::Audit, records::Records, summary::Summary};
-use lattice_pages::view::{STYLE, figures};
+use lattice_pages::view::{STYLE, counted, figures};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:";
@@ -33,7 +33,7 @@ pub fn render(records: &Records, summary: &Summary) -> String {
                     }
                 }
                 main {
-                    section #headline { (headline(summary)) }
+                    section #headline { (headline(summary)) (mishaps(records, summary)) }
                     section #waits { h2 { "Waits and faults over time" } (waits::plot(records)) }
                     div.columns {
                         section #promises { h2 { "Promises" } (promises(&summary.promises)) }
@@ -64,6 +64,30 @@ fn headline(summary: &Summary) -> Markup {
         ("Good blocks rejected", whole.good_rejected.to_string()),
         ("Honest slashed", summary.honest_slashed.to_string()),
     ])
+}
+
+/// What the waits in the headline leave out, or owe to something outside the protocol.
+fn mishaps(records: &Records, summary: &Summary) -> Markup {
+    let unfinished = || records.blocks.iter().filter(|block| block.final_s.is_none());
+    let disputed = unfinished().filter(|block| block.disputed_s.is_some()).count();
+    html! {
+        @if unfinished().next().is_some() {
+            p #unfinished .status.bad {
+                b { (counted(unfinished().count(), "block")) " had no verdict when the run ended" }
+                @if disputed > 0 { ", " (disputed) " of them in dispute" }
+                ". The waits above leave them out."
+            }
+        }
+        @if summary.outage_s > 0.0 {
+            p.notice { (format!("There was no quorum for {:.0} s.", summary.outage_s)) }
+        }
+        @if summary.nodes_silent > 0 {
+            p.notice {
+                "Something outside the scenario stopped or cut off "
+                (counted(summary.nodes_silent, "validator")) "."
+            }
+        }
+    }
 }
 
 fn promises(audit: &Audit) -> Markup {

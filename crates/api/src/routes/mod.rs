@@ -84,7 +84,12 @@ async fn get_openapi() -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/json")], DESCRIPTION.as_str())
 }
 
+pub fn no_such_path(uri: &Uri) -> ErrorBody {
+    ErrorCode::NotFound.because(format!("there is no {}; see /v1/openapi.json", uri.path()))
+}
+
 /// The API and `pages`, under the same limits, for [`crate::serve`]. Call it inside the node's runtime.
+/// `pages` has the fallback, which gives programs [`no_such_path`].
 pub fn router(
     node: Handle,
     lane: Arc<LaneStats>,
@@ -94,9 +99,6 @@ pub fn router(
     let api = follow(node, lane, dropped_log_lines);
     Router::from(documented())
         .merge(pages)
-        .fallback(async |uri: Uri| {
-            ErrorCode::NotFound.because(format!("there is no {}; see /v1/openapi.json", uri.path()))
-        })
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             ErrorCode::MethodNotAllowed.because(format!("{} does not take {method}", uri.path()))
         })

@@ -49,6 +49,9 @@ pub async fn get_genesis(State(api): State<Api>) -> Response {
 )]
 pub async fn get_metrics(State(api): State<Api>) -> Response {
     let validators = ValidatorEntry::all(History::of(&api.node).ledger());
-    let text = metrics::encode(&api.totals, &api.status(), &validators);
+    // So that the counts of peers are fresh by the next scrape.
+    api.node.attendance();
+    let data_bytes = api.node.archive().disk_bytes().ok();
+    let text = metrics::encode(&api.totals, &api.status(), &validators, data_bytes);
     ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }

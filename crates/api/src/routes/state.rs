@@ -2,10 +2,12 @@
 
 use super::extract::{Path, Query};
 use crate::{
+    DisputeQuery,
+    limits::LATEST_PENALTIES,
     state::Api,
     wire::{
-        AlarmList, ErrorBody, ErrorCode, OpenBlock, OpenBlockList, ReportPage, ValidatorDetail,
-        ValidatorEntry, ValidatorList,
+        AlarmList, ErrorBody, ErrorCode, OpenBlock, OpenBlockList, PenaltyEntry, ReportPage,
+        ValidatorDetail, ValidatorEntry, ValidatorList,
     },
 };
 use axum::{Json, extract::State};
@@ -23,7 +25,7 @@ pub async fn list_validators(State(api): State<Api>) -> Result<Json<ValidatorLis
     Ok(Json(ValidatorList { height: history.header().height, validators }))
 }
 
-/// One validator, with the signed evidence behind its flags
+/// One validator, with its penalties and the signed evidence behind its flags
 #[utoipa::path(get, path = "/v1/validators/{validator}", tag = "ledger",
     params(("validator" = u16, Path)),
     responses(
@@ -41,7 +43,12 @@ pub async fn get_validator(
         .ok_or_else(|| ErrorCode::NotFound.because(format!("there is no validator {validator}")))?;
     let offences = history.ledger().offences().copied();
     let offences = offences.filter(|offence| offence.report.message.validator == validator);
-    Ok(Json(ValidatorDetail { entry, offences: offences.collect() }))
+    let query =
+        DisputeQuery { before: u64::MAX, slashing: Some(validator), limit: LATEST_PENALTIES };
+    // Damage in old verdicts must not hide the stake and the flags.
+    let slashes = api.disputes(&history, query).map(|found| found.disputes).unwrap_or_default();
+    let penalties = slashes.iter().map(|verdict| PenaltyEntry::new(verdict, validator)).collect();
+    Ok(Json(ValidatorDetail { entry, offences: offences.collect(), penalties }))
 }
 
 /// Recent alarms

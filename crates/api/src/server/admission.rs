@@ -73,7 +73,7 @@ fn cost(method: &Method, path: &str) -> u32 {
 
 /// A route that is not named here counts as bulk, where it can hold up the least.
 fn weight(method: &Method, path: &str) -> Weight {
-    let folders = ["/v1/verdicts/", "/v1/validators/", "/assets/"];
+    let folders = ["/v1/verdicts/", "/assets/"];
     match path {
         _ if method == Method::POST => Weight::Light,
         "/v1/status" | "/metrics" | "/v1/blocks" | "/v1/alarms" | "/v1/events" => Weight::Light,

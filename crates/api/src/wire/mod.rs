@@ -10,8 +10,8 @@ mod warnings;
 pub use event::{AlarmRaised, DisputeOpened, Event};
 pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt};
 pub use state::{
-    AlarmList, CountedReport, OpenBlock, OpenBlockList, Phase, ReportPage, ValidatorDetail,
-    ValidatorEntry, ValidatorList,
+    AlarmList, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase, ReportPage,
+    ValidatorDetail, ValidatorEntry, ValidatorList,
 };
 pub use status::{Health, HealthReport, Margin, ProcessStatus, Side, Status};
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};

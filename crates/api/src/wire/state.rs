@@ -1,7 +1,7 @@
 //! Views of the final ledger.
 
 use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind};
-use lattice_protocol::{Digest, Finding, Role, ValidatorId};
+use lattice_protocol::{Digest, Finding, Role, Side, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,6 +33,30 @@ pub struct ValidatorDetail {
     pub entry: ValidatorEntry,
     /// The signed reports behind its flags: the latest of each kind.
     pub offences: Vec<Offence>,
+    /// Its latest slashes, newest first. While the node is still looking for old ones, some are missing.
+    #[serde(default)]
+    pub penalties: Vec<PenaltyEntry>,
+}
+
+/// What one verdict took from a validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PenaltyEntry {
+    pub sequence: u64,
+    pub shard: u16,
+    pub slot: u32,
+    /// This and `lost` are null for a verdict of protocol 1.
+    #[schema(inline)]
+    pub side: Option<Side>,
+    pub lost: Option<u64>,
+}
+
+impl PenaltyEntry {
+    pub fn new(verdict: &Verdict, validator: ValidatorId) -> Self {
+        let Verdict { sequence, shard, slot, .. } = *verdict;
+        let penalty = verdict.penalties.iter().flatten().find(|each| each.validator == validator);
+        let (side, lost) = penalty.map(|penalty| (penalty.side, penalty.lost)).unzip();
+        Self { sequence, shard, slot, side, lost }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

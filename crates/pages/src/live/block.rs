@@ -1,13 +1,18 @@
 //! One block's page: its dispute as it fills, and then its verdict.
 
-use super::{Content, block_path, frame};
+use super::{
+    Content, block_path, frame,
+    search::{missing, no_page},
+    validator_link,
+};
 use crate::{
+    dispute::{Dispute, opening},
     plot,
-    view::{self, alarm_badge, decision_badge, duration, figures},
+    view::{alarm_badge, decision_badge, duration, figures},
 };
 use axum::{
     extract::State,
-    http::header::CONTENT_TYPE,
+    http::{Uri, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use lattice_api::{
@@ -18,7 +23,15 @@ use lattice_ledger::{Ledger, OpenBlock};
 use lattice_protocol::{Decision, Rules, Verdict};
 use maud::{Markup, html};
 
-pub async fn page(State(api): State<Api>, Path((shard, slot)): Path<(u16, u32)>) -> Response {
+pub async fn page(
+    State(api): State<Api>,
+    uri: Uri,
+    path: Result<Path<(u16, u32)>, ErrorBody>,
+) -> Response {
+    let Ok(Path((shard, slot))) = path else { return no_page(&api, &uri) };
+    if shard >= api.rules().shards {
+        return missing(&api, &format!("There is no shard {shard}."));
+    }
     let title = format!("Shard {shard}, slot {slot}");
     let content = api.history().and_then(|history| content(&history, &title, shard, slot));
     frame(&api, &title, content)
@@ -33,19 +46,19 @@ pub async fn picture(
     let verdict = verdict.ok_or_else(|| {
         ErrorCode::NotFound.because(format!("shard {shard}, slot {slot} has no closed dispute"))
     })?;
-    let svg = plot::dispute(api.rules(), &verdict.reports).into_string();
+    let svg = plot::dispute(api.rules(), &verdict.reports).file();
     Ok(([(CONTENT_TYPE, "image/svg+xml")], svg).into_response())
 }
 
 fn content(history: &History, title: &str, shard: u16, slot: u32) -> Result<Content, ErrorBody> {
     let ledger = history.ledger();
     if let Some(block) = ledger.open_block(shard, slot) {
-        return Ok(Content { is_live: true, body: open(ledger, title, block) });
+        return Ok(Content::live(open(ledger, title, block)));
     }
     let verdict = history.find(shard, slot)?.ok_or_else(|| {
         ErrorCode::NotFound.because(format!("the log has no block for shard {shard}, slot {slot}"))
     })?;
-    Ok(Content { is_live: false, body: closed(ledger.rules(), title, &verdict) })
+    Ok(Content::fixed(closed(ledger.rules(), title, &verdict)))
 }
 
 fn open(ledger: &Ledger, title: &str, block: &OpenBlock) -> Markup {
@@ -60,6 +73,7 @@ fn open(ledger: &Ledger, title: &str, block: &OpenBlock) -> Markup {
         }
         section {
             h2 { "Estimates so far" }
+            @if block.dispute().is_some() { p.story { (opening(ledger.rules(), &block.evidence, validator_link)) } }
             p.muted { "Nothing here is final: the bounds move as reports come in." }
             (plot::dispute(ledger.rules(), &block.evidence))
         }
@@ -93,9 +107,9 @@ fn closed(rules: &Rules, title: &str, verdict: &Verdict) -> Markup {
         }
         section {
             @match verdict.decision {
-                _ if verdict.disputed => { h2 { "Estimates" } (view::dispute(rules, verdict)) },
+                _ if verdict.disputed => { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link)) },
                 Decision::Accept => p { "Its checkers approved it, and no one objected." },
-                Decision::Reject => p { "Too few validators would back it. No one is slashed." },
+                Decision::Reject => p { "Too few validators would back it, or its backers and checkers could not get to it in time. No one is slashed." },
             }
         }
     }

@@ -1,20 +1,20 @@
 //! The front page: progress, disputes, alarms, shards and ratios.
 
-use super::{Content, block_link, block_path, frame};
+use super::{Content, ago, block_link, block_path, frame, history, validator_link};
 use crate::{
     plot::{self, colour},
-    view::{alarm_badge, decision_badge, duration, figures, headings, ratio},
+    view::{duration, figures, headings, ratio},
 };
 use axum::{extract::State, response::Response};
 use lattice_api::{
-    Api, Recent, VERDICTS_PER_SHARD,
+    Api, DisputeQuery, History, Recent, VERDICTS_PER_SHARD,
     wire::{Status, ValidatorEntry, word},
 };
 use lattice_ledger::Ledger;
 use lattice_protocol::{Decision, Rules};
 use maud::{Markup, html};
 
-const ALARM_ROWS: usize = 10;
+const ROWS: usize = 10;
 
 pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
@@ -24,7 +24,7 @@ pub async fn page(State(api): State<Api>) -> Response {
             section #progress { (progress(&status, &validators[usize::from(status.validator)])) }
             section #open { h2 { "Open disputes" } (open_disputes(ledger)) }
             div.columns {
-                section #closed { h2 { "Recent disputes" } (closed_disputes(ledger, &recent)) }
+                section #closed { h2 { "Recent disputes" } (closed_disputes(&api, &history)) }
                 section #alarms { h2 { "Alarms" } (alarms(ledger)) }
             }
             section #shards { h2 { "Recent verdicts by shard" } (shards(ledger, &recent)) }
@@ -37,7 +37,7 @@ pub async fn page(State(api): State<Api>) -> Response {
                 (plot::ratios(&validators, status.validator))
             }
         };
-        Content { is_live: true, body }
+        Content::live(body)
     });
     frame(&api, "Overview", content)
 }
@@ -50,25 +50,17 @@ fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
             ("Final height", status.height.to_string()),
             ("Verdicts", status.verdict_count.to_string()),
             ("Open blocks", status.open_blocks.to_string()),
-            ("Quorum", format!("{} of {}", status.rules.quorum(), status.rules.validators)),
             ("Own ratio", own.ratio_ppm.map_or_else(unknown, ratio)),
             ("Room to a slashing bound", headroom.unwrap_or_else(unknown)),
         ]))
-        @for warning in &status.warnings { p.notice { (sentence(warning)) } }
         @if let Some(margin) = status.margin.filter(|margin| margin.warning) {
             p.notice {
                 "This validator's estimate for block " (block_link(margin.shard, margin.slot))
                 " was near or past the " (word(&margin.side)) " slashing bound."
             }
         }
-        @for flag in own.flags() { p.notice { "This validator is flagged: " (flag) "." } }
+        @for flag in own.flags() { p.notice { "This validator, " (validator_link(own.validator)) ", is flagged: " (flag) "." } }
     }
-}
-
-fn sentence(clause: &str) -> String {
-    let mut rest = clause.chars();
-    let first = rest.next().into_iter().flat_map(char::to_uppercase);
-    first.chain(rest).chain(['.']).collect()
 }
 
 fn open_disputes(ledger: &Ledger) -> Markup {
@@ -81,7 +73,7 @@ fn open_disputes(ledger: &Ledger) -> Markup {
             table {
                 (headings(&["Block", "Toward the quorum", "Reports", "Open for", "Window left"]))
                 tbody { @for (open, dispute) in disputes {
-                    tr {
+                    tr data-key=(dispute.number) {
                         td { (block_link(open.reference.shard, open.reference.slot)) }
                         td { (quorum_bar(ledger.rules(), open.evidence.len())) }
                         td { (open.evidence.len()) " in, " (ledger.rules().quorum()) " needed" }
@@ -108,31 +100,14 @@ fn quorum_bar(rules: &Rules, reports: usize) -> Markup {
     }
 }
 
-fn ago(ledger: &Ledger, at_us: u64) -> String {
-    match ledger.now_us().saturating_sub(at_us) / 1_000_000 {
-        seconds @ 0..120 => format!("{seconds} s ago"),
-        seconds @ 120..7200 => format!("{} min ago", seconds / 60),
-        seconds => format!("{} h ago", seconds / 3600),
-    }
-}
-
-fn closed_disputes(ledger: &Ledger, recent: &Recent) -> Markup {
+fn closed_disputes(api: &Api, history: &History) -> Markup {
+    let query = DisputeQuery { before: u64::MAX, slashing: None, limit: ROWS };
     html! {
-        @if recent.disputes().is_empty() { p.muted { "None since this node started." } } @else {
-            table {
-                (headings(&["Block", "Verdict", "Slashed", "Took", "Closed"]))
-                tbody { @for verdict in recent.disputes().iter().rev() {
-                    @let took_us = verdict.disputed_us.map_or(0, |us| verdict.closed_us - us);
-                    tr {
-                        td { (block_link(verdict.shard, verdict.slot)) }
-                        td { (decision_badge(verdict.decision)) " " (alarm_badge(verdict.alarm)) }
-                        td { (verdict.slashed.len()) }
-                        td { (duration(took_us)) }
-                        td { (ago(ledger, verdict.closed_us)) }
-                    }
-                } }
-            }
+        @match api.disputes(history, query) {
+            Ok(found) => (history::findings(&found, |list| history::table(history.ledger(), list))),
+            Err(error) => p.muted { "They cannot be listed: " (error) "." },
         }
+        nav.pager { a href="/disputes" { "All disputes" } }
     }
 }
 
@@ -141,8 +116,8 @@ fn alarms(ledger: &Ledger) -> Markup {
         @if ledger.alarms().is_empty() { p.muted { "None." } } @else {
             table {
                 (headings(&["Alarm", "Block", "Raised"]))
-                tbody { @for alarm in ledger.alarms().iter().rev().take(ALARM_ROWS) {
-                    tr {
+                tbody { @for alarm in ledger.alarms().iter().rev().take(ROWS) {
+                    tr data-key=(alarm.sequence) {
                         td { span.badge.warn { (word(&alarm.kind)) } }
                         td { @if let Some(at) = alarm.block { (block_link(at.shard, at.slot)) } }
                         td { (ago(ledger, alarm.at_us)) }
@@ -186,7 +161,7 @@ fn shards(ledger: &Ledger, recent: &Recent) -> Markup {
             }
         } }
         p.key.muted { @for (class, meaning) in [ACCEPTED, UPHELD, REJECTED, DISPUTED, OPEN] {
-            span class={"slot " (class)} {} " " (meaning)
+            span { span class={"slot " (class)} {} " " (meaning) }
         } }
     }
 }

@@ -1,39 +1,68 @@
 //! The table of all validators.
 
-use super::{Content, frame};
+use super::{Content, frame, validator_link};
 use crate::{
     plot,
-    view::{headings, ratio},
+    view::{headings, ratio, span, stake},
 };
 use axum::{extract::State, response::Response};
 use lattice_api::{Api, wire::ValidatorEntry};
-use lattice_ledger::INITIAL_STAKE;
-use maud::html;
+use lattice_protocol::ValidatorId;
+use maud::{Markup, html};
+use std::collections::BTreeSet;
 
 pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
-        let mut validators = ValidatorEntry::all(history.ledger());
-        let chart = plot::ratios(&validators, api.node.validator());
-        validators.sort_by_key(|entry| entry.flags().next().is_none());
-        let body = html! {
-            section { h2 { "Ratios at height " (history.header().height) } (chart) }
-            section {
-                h2 { "Validators, flagged ones first" }
-                table {
-                    (headings(&["Validator", "Ratio", "Stake left", "Flags"]))
-                    tbody { @for entry in &validators {
-                        tr {
-                            td { a href={"/v1/validators/" (entry.validator)} { (entry.validator) } }
-                            td { @if let Some(ppm) = entry.ratio_ppm { (ratio(ppm)) } }
-                            td { (entry.stake * 100 / INITIAL_STAKE) "%" }
-                            td { @for flag in entry.flags() { span.badge.warn { (flag) } " " } }
-                        }
-                    } }
-                }
-            }
-        };
-        // Redrawing a long table every second would get in a reader's way.
-        Content { is_live: false, body }
+        let (ledger, down) =
+            (history.ledger(), api.node.attendance().unwrap_or_default().unreached);
+        Content::live(roster(
+            &ValidatorEntry::all(ledger),
+            api.node.validator(),
+            &down,
+            ledger.now_us(),
+        ))
     });
     frame(&api, "Validators", content)
+}
+
+/// Every validator, as a plot and a table.
+pub fn roster(
+    validators: &[ValidatorEntry],
+    me: ValidatorId,
+    down: &BTreeSet<ValidatorId>,
+    now_us: u64,
+) -> Markup {
+    let mut rows: Vec<_> = validators.iter().collect();
+    rows.sort_by_key(|entry| (!down.contains(&entry.validator), entry.flags().next().is_none()));
+    html! {
+        section #ratios { h2 { "Ratios" } (plot::ratios(validators, me)) }
+        section #validators {
+            h2 { "Validators, those that are down or flagged first" }
+            table {
+                (headings(&["Validator", "Ratio", "Stake left", "Flags", "Bench ends"]))
+                tbody { @for entry in rows {
+                    tr data-key=(entry.validator) {
+                        td { (validator_link(entry.validator)) }
+                        td { @if let Some(ppm) = entry.ratio_ppm { (ratio(ppm)) } }
+                        td { (stake(entry.stake)) }
+                        td { (badges(entry, down)) }
+                        td { @if entry.benched { (bench_end(entry, now_us)) } }
+                    }
+                } }
+            }
+        }
+    }
+}
+
+pub(super) fn badges(entry: &ValidatorEntry, down: &BTreeSet<ValidatorId>) -> Markup {
+    html! {
+        @if down.contains(&entry.validator) { span.badge.bad { "down" } " " }
+        @for flag in entry.flags() { span.badge.warn { (flag) } " " }
+    }
+}
+
+/// `entry` is benched.
+pub(super) fn bench_end(entry: &ValidatorEntry, now_us: u64) -> String {
+    let wait = |until_us: u64| format!("in {}", span(until_us.saturating_sub(now_us)));
+    entry.benched_until_us.map_or("never".into(), wait)
 }

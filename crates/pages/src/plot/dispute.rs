@@ -1,14 +1,14 @@
 //! A dispute's reports on a log axis, with the quantiles, the bounds, and who fell outside.
 
-use super::{Mark, Scale, WIDTH, canvas, colour, dots, horizontal, label, legend, vertical};
+use super::{ACROSS, Mark, Plot, Scale, axis, band, colour, dots, horizontal, label, vertical};
 use crate::view::{claim, duration};
 use lattice_api::wire::word;
 use lattice_protocol::{Evidence, Finding, Role, Rules};
 use lattice_rules::{Bounds, Claim, judge};
 use maud::{Markup, html};
 
-const LEFT: f64 = 104.0;
-const RIGHT: f64 = WIDTH - 16.0;
+/// Where the names of the rows begin, in the left margin.
+const ROW_NAME: (f64, f64) = (0.0, -64.0);
 const TOP: f64 = 50.0;
 const ROW_PADDING: f64 = 11.0;
 /// With more slashed than this in a row, their numbers would overlap.
@@ -37,31 +37,31 @@ struct Row<'a> {
 }
 
 /// Without a quorum of `reports` there are no bounds to draw.
-pub fn dispute(rules: &Rules, reports: &[Evidence]) -> Markup {
+pub fn dispute(rules: &Rules, reports: &[Evidence]) -> Plot {
     let judgement = judge(rules, reports);
     let scale = scale(rules, reports, judgement.bounds);
     let rows = rows(rules, reports, judgement.bounds, &scale);
     let bottom = rows.last().map_or(TOP, |row| row.bottom);
     let outside = judgement.slashed.len();
     let description = format!("{} estimates, {outside} outside the bounds", reports.len());
+    let ticks = scale.ticks().into_iter().map(|us| (scale.at(us), duration(us as u64)));
+    let ticks: Vec<_> = ticks.collect();
     let content = html! {
         @if let Some(bounds) = judgement.bounds { (zones(bounds, &scale, bottom)) }
-        @for tick in scale.ticks() {
-            (vertical(scale.at(tick), (TOP, bottom + 4.0), colour::GRID))
-            (label(scale.at(tick), bottom + 18.0, "middle", colour::MUTED, &duration(tick as u64)))
-        }
-        (horizontal(TOP, (16.0, RIGHT), colour::GRID))
+        @for &(x, _) in &ticks { (vertical(x, (TOP, bottom + 4.0), colour::GRID)) }
+        (axis(bottom + 18.0, &ticks))
+        (horizontal(TOP, colour::GRID))
         @for row in &rows { (row.draw()) }
         @match judgement.bounds {
             Some(bounds) => (rulers(bounds, &scale, bottom)),
-            None => (label(LEFT, TOP - 10.0, "start", colour::MUTED, &format!(
+            None => (label(ROW_NAME, TOP - 10.0, "start", colour::MUTED, format!(
                 "No bounds: {} reports, and a quorum is {}", reports.len(), rules.quorum()
             ))),
         }
-        (label(RIGHT, bottom + 44.0, "end", colour::MUTED, "estimated run time, log scale"))
-        (legend(LEFT, bottom + 44.0, &key(reports, outside)))
+        (label((50.0, 0.0), bottom + 36.0, "middle", colour::MUTED, "estimated run time, log scale"))
     };
-    canvas("dispute", bottom + 58.0, &description, content)
+    let legend = legend(rules, reports, outside);
+    Plot { class: "dispute", height: bottom + 42.0, description, content, legend }
 }
 
 /// Shows every report, but for absurd ones, which are put at the edge.
@@ -72,7 +72,7 @@ fn scale(rules: &Rules, reports: &[Evidence], bounds: Option<Bounds>) -> Scale {
     let (least, most) =
         shown.fold((u64::MAX, 0), |(least, most), us| (us.min(least), us.max(most)));
     let most = most.min(rules.check_limit_us * 100) as f64;
-    Scale::logarithmic(least as f64 / 1.7..=most * 2.5, (LEFT, RIGHT))
+    Scale::logarithmic(least as f64 / 2.5..=most * 2.5, ACROSS)
 }
 
 fn rows<'a>(
@@ -109,9 +109,9 @@ impl Row<'_> {
             self.points.iter().filter(move |point| point.report.finding == finding).map(|p| p.at)
         };
         html! {
-            (horizontal(self.bottom, (16.0, RIGHT), colour::GRID))
-            g font-weight="600" { (label(16.0, middle - 2.0, "start", colour::INK, self.name)) }
-            (label(16.0, middle + 13.0, "start", colour::MUTED, &self.points.len().to_string()))
+            (horizontal(self.bottom, colour::GRID))
+            g font-weight="600" { (label(ROW_NAME, middle - 2.0, "start", colour::INK, self.name)) }
+            (label(ROW_NAME, middle + 13.0, "start", colour::MUTED, self.points.len()))
             @for (finding, mark, colour, _) in FINDINGS {
                 @if finding != Finding::Valid { (tails(colour, found(finding))) }
                 (dots(mark, colour, radius, found(finding)))
@@ -131,8 +131,8 @@ impl Row<'_> {
                     (dots(Mark::Ring, colour::RED, if is_named { 7.0 } else { 4.0 }, [(*x, *y)]))
                     @if is_named {
                         @let () = name_y = (y + 4.0).max(name_y + NAME_HEIGHT - 2.0).round();
-                        @let (dx, anchor) = if *x > RIGHT - 50.0 { (-12.0, "end") } else { (12.0, "start") };
-                        (label((x + dx).round(), name_y, anchor, colour::RED, &format!("#{}", report.validator)))
+                        @let (dx, anchor) = if *x > 85.0 { (-12.0, "end") } else { (12.0, "start") };
+                        (label((*x, dx), name_y, anchor, colour::RED, format!("#{}", report.validator)))
                     }
                 }
             }
@@ -142,33 +142,38 @@ impl Row<'_> {
 
 /// A report without an upper end stands for everything to its right.
 fn tails(colour: &str, points: impl Iterator<Item = (f64, f64)>) -> Markup {
-    let path: String = points.map(|(x, y)| format!("M{x:.0} {y:.0}H{RIGHT}")).collect();
-    html! { @if !path.is_empty() { path d=(path) stroke=(colour) stroke-width="2" opacity="0.1" {} } }
+    let path: String = points.map(|(x, y)| format!("M{x} {y:.0}H100")).collect();
+    html! {
+        @if !path.is_empty() {
+            svg viewBox="0 0 100 1" height="1" preserveAspectRatio="none" overflow="visible" {
+                path d=(path) stroke=(colour) stroke-width="2" opacity="0.1" {}
+            }
+        }
+    }
 }
 
 fn zones(bounds: Bounds, scale: &Scale, bottom: f64) -> Markup {
-    let too_low = (LEFT, scale.at(bounds.least_safe_us() as f64));
-    let too_high = bounds.most_safe_us().map(|us| (scale.at(us as f64), RIGHT));
+    let too_low = (ACROSS.0, scale.at(bounds.least_safe_us() as f64));
+    let too_high = bounds.most_safe_us().map(|us| (scale.at(us as f64), ACROSS.1));
     html! {
-        @for (from, to) in [too_low].into_iter().chain(too_high) {
-            rect x=(from) y=(TOP) width=((to - from).round()) height=(bottom - TOP) fill=(colour::RED_WASH) {}
+        @for zone in [too_low].into_iter().chain(too_high) {
+            (band(zone, (TOP, bottom), colour::RED_WASH))
         }
     }
 }
 
 /// The quantiles are named on one line and the bounds below, back to back, so no text is crossed.
 fn rulers(bounds: Bounds, scale: &Scale, bottom: f64) -> Markup {
-    const TEXT_WIDTH: f64 = 140.0;
     let ruler = |class: &str, us: u64, is_upper: bool, words: &str| {
         let is_bound = class == "bound";
         let (y, colour) = if is_bound { (38.0, colour::RED) } else { (18.0, colour::INK) };
         let x = scale.at(us as f64);
-        let goes_right = if is_upper { x + TEXT_WIDTH < WIDTH } else { x < TEXT_WIDTH };
+        let goes_right = if is_upper { x < 78.0 } else { x < 12.0 };
         let (dx, anchor) = if goes_right { (6.0, "start") } else { (-6.0, "end") };
         html! {
             g class=(class) stroke-dasharray=[(!is_bound).then_some("4 3")] {
                 (vertical(x, (y - 10.0, bottom), colour))
-                (label((x + dx).round(), y, anchor, colour, &format!("{words} {}", duration(us))))
+                (label((x, dx), y, anchor, colour, html! { tspan.wide { (words) " " } (duration(us)) }))
             }
         }
     };
@@ -178,16 +183,28 @@ fn rulers(bounds: Bounds, scale: &Scale, bottom: f64) -> Markup {
         @if let Some(us) = bounds.most_safe_us() { (ruler("bound", us, true, "slashed above")) }
         @match bounds.high_us {
             Some(us) => (ruler("quantile", us, true, "high quantile")),
-            None => (label(RIGHT, 18.0, "end", colour::MUTED, "high quantile ∞")),
+            None => g.wide { (label((ACROSS.1, 0.0), 18.0, "end", colour::MUTED, "high quantile ∞")) },
         }
     }
 }
 
-fn key(reports: &[Evidence], outside: usize) -> Vec<(Mark, &'static str, String)> {
+fn legend(
+    rules: &Rules,
+    reports: &[Evidence],
+    outside: usize,
+) -> Vec<(Mark, &'static str, String)> {
     let found = |finding| reports.iter().filter(|report| report.finding == finding).count();
-    let entries =
-        FINDINGS.map(|(finding, mark, colour, name)| (mark, colour, name, found(finding)));
-    let entries = entries.into_iter().chain([(Mark::Ring, colour::RED, "outside", outside)]);
+    let entries = FINDINGS.map(|(finding, mark, colour, name)| {
+        let note = format!(": counts as {} or longer", duration(rules.check_limit_us));
+        let note = if finding.is_objection() { &note } else { "" };
+        (mark, colour, format!("{name}{note}"), found(finding))
+    });
+    let entries = entries.into_iter().chain([(
+        Mark::Ring,
+        colour::RED,
+        "outside the bounds".into(),
+        outside,
+    )]);
     let present = entries.filter(|&(.., count)| count > 0);
     present.map(|(mark, colour, name, count)| (mark, colour, format!("{count} {name}"))).collect()
 }
@@ -209,9 +226,9 @@ mod tests {
         reports.extend([valid(898, Role::Backer, 0), valid(899, Role::Checker, u64::MAX)]);
         let unanimous: Vec<_> = (0..900).map(|v| valid(v, Role::Checker, u64::MAX)).collect();
         for (reports, outside) in [(&reports[..], 2), (&unanimous, 0), (&[], 0)] {
-            let svg = dispute(&Rules::default(), reports).into_string();
+            let svg = dispute(&Rules::default(), reports).file();
             assert_eq!(svg.matches(r#"class="outside""#).count(), outside);
-            assert!(!svg.contains("NaN") && !svg.contains("inf") && !svg.contains(r#"="-"#));
+            assert!(!svg.contains("NaN") && !svg.contains("inf") && !svg.contains(r#" x="-"#));
         }
     }
 }

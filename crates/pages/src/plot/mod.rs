@@ -1,15 +1,11 @@
-//! SVG plots, shared by the live page and the run report. They use attributes and no style sheet,
-//! so that each also stands alone as a file.
+//! SVG plots, shared by the live page and the run report.
 
 mod canvas;
 mod dispute;
 mod ratios;
 mod scale;
 
-pub use canvas::{Mark, canvas, colour, dots, horizontal, label, legend, vertical};
+pub use canvas::{ACROSS, Mark, Plot, axis, band, colour, dots, horizontal, label, vertical};
 pub use dispute::dispute;
 pub use ratios::ratios;
 pub use scale::Scale;
-
-/// Every plot's width, in its own units.
-pub const WIDTH: f64 = 960.0;

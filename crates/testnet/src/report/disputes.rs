@@ -6,7 +6,10 @@ use crate::{
     records::{BlockRecord, Records},
 };
 use lattice_api::wire::word;
-use lattice_pages::view::{self, alarm_badge, decision_badge, duration};
+use lattice_pages::{
+    Dispute,
+    view::{alarm_badge, decision_badge, duration},
+};
 use lattice_protocol::{Decision, Verdict};
 use maud::{Markup, html};
 
@@ -31,15 +34,27 @@ pub fn list(records: &Records) -> Markup {
         .map(|(block, verdict)| (went_wrong(records, block, verdict), block, verdict))
         .collect();
     disputes.sort_by_key(|&(is_wrong, _, verdict)| (!is_wrong, verdict.disputed_us));
+    let unclosed = records.blocks.iter().filter(|block| block.final_s.is_none());
+    let unclosed: Vec<_> = unclosed.filter_map(|block| Some((block, block.disputed_s?))).collect();
     html! {
-        @if disputes.is_empty() { p.muted { "None." } }
+        @if disputes.is_empty() && unclosed.is_empty() { p.muted { "None." } }
+        @for &(block, opened_s) in unclosed.iter().take(MOST_SHOWN) {
+            p.unclosed {
+                b { "Shard " (block.shard) ", slot " (block.slot) } " "
+                span.badge.bad { "never closed" } " "
+                span.muted { (describe(block)) (format!(" · opened at {opened_s:.0} s")) }
+            }
+        }
+        @if unclosed.len() > MOST_SHOWN {
+            p.muted { (unclosed.len() - MOST_SHOWN) " more that never closed are in blocks.jsonl." }
+        }
         @if disputes.first().is_some_and(|&(is_wrong, ..)| is_wrong) {
             p.muted { "Those with an alarm, a wrong decision or an honest slash come first." }
         }
         @for (index, &(_, block, verdict)) in disputes.iter().take(MOST_SHOWN).enumerate() {
             details open[index == 0] {
                 summary { (heading(block, verdict)) }
-                (view::dispute(records.plan.rules(), verdict))
+                (Dispute::new(records.plan.rules(), verdict, |validator| html! { "#" (validator) }))
             }
         }
         @if disputes.len() > MOST_SHOWN {
@@ -48,14 +63,18 @@ pub fn list(records: &Records) -> Markup {
     }
 }
 
+fn describe(block: &BlockRecord) -> String {
+    let (truth, work) = (word(&block.truth), duration((block.work_ms * 1e3) as u64));
+    format!("{truth} block of {work}, due at {:.0} s", block.submitted_s)
+}
+
 fn heading(block: &BlockRecord, verdict: &Verdict) -> Markup {
     let wait_s = block.final_s.zip(block.disputed_s).map(|(final_s, opened_s)| final_s - opened_s);
     html! {
         b { "Shard " (block.shard) ", slot " (block.slot) } " "
         (decision_badge(verdict.decision)) " " (alarm_badge(verdict.alarm)) " "
         span.muted {
-            (word(&block.truth)) " block of " (duration((block.work_ms * 1e3) as u64))
-            ", due at " (format!("{:.0}", block.submitted_s)) " s · "
+            (describe(block)) " · "
             (verdict.reports.len()) " reports, " (verdict.slashed.len()) " slashed"
             @if let Some(wait_s) = wait_s { (format!(" · decided in {wait_s:.1} s")) }
         }

@@ -1,4 +1,4 @@
-//! Every block's wait against the time that it was due, above the scenario's events.
+//! Every block's wait against the time that it was due, above the faults and outages.
 
 use crate::{
     records::{BlockRecord, Records},
@@ -6,16 +6,16 @@ use crate::{
 };
 use lattice_api::wire::word;
 use lattice_pages::plot::{
-    Mark, Scale, WIDTH, canvas, colour, dots, horizontal, label, legend, vertical,
+    ACROSS, Mark, Plot, Scale, axis, band, colour, dots, horizontal, label, vertical,
 };
+use lattice_pages::view::counted;
 use maud::{Markup, html};
+use std::{collections::BTreeSet, ops::Range};
 
-const LEFT: f64 = 48.0;
-const RIGHT: f64 = WIDTH - 24.0;
-const TOP: f64 = 36.0;
-const BOTTOM: f64 = 290.0;
+const TOP: f64 = 12.0;
+const BOTTOM: f64 = 266.0;
 const EVENTS_TOP: f64 = BOTTOM + 32.0;
-const EVENT_HEIGHT: f64 = 22.0;
+const EVENT_HEIGHT: f64 = 28.0;
 
 struct Series {
     name: &'static str,
@@ -48,58 +48,104 @@ fn series(records: &Records) -> Vec<Series> {
     all.into_iter().filter(|series| !series.points.is_empty()).collect()
 }
 
-pub fn plot(records: &Records) -> Markup {
-    let (scenario, series) = (&records.plan.scenario, series(records));
+/// A row below the waits.
+struct Bar {
+    class: &'static str,
+    text: String,
+    colour: &'static str,
+    spans: Vec<Range<f64>>,
+}
+
+pub fn plot(records: &Records) -> Plot {
+    let (series, bars) = (series(records), bars(records));
     let waits = series.iter().flat_map(|series| &series.points).map(|&(_, wait_s)| wait_s);
     let up = Scale::linear(0.0..=waits.fold(1.0, f64::max) * 1.06, (BOTTOM, TOP));
-    let across = Scale::linear(0.0..=scenario.duration.as_secs_f64(), (LEFT, RIGHT));
+    let end_s = records.measurements.end_s.max(records.plan.scenario.duration.as_secs_f64());
+    let across = Scale::linear(0.0..=end_s, ACROSS);
     // Narrowing drops the last digits of a tick like 3 × 0.2.
     let seconds = |tick: f64| format!("{} s", tick as f32);
-    let key: Vec<_> = series.iter().map(|s| (s.mark, s.colour, s.name.to_owned())).collect();
+    let ticks: Vec<_> = across.ticks().into_iter().map(|s| (across.at(s), seconds(s))).collect();
     let content = html! {
-        (legend(LEFT, 16.0, &key))
+        @for outage in records.outages() {
+            (band((across.at(outage.start), across.at(outage.end)), (TOP, BOTTOM), colour::RED_WASH))
+        }
         @for tick in up.ticks() {
-            (horizontal(up.at(tick), (LEFT, RIGHT), colour::GRID))
-            (label(LEFT - 6.0, up.at(tick) + 4.0, "end", colour::MUTED, &seconds(tick)))
+            (horizontal(up.at(tick), colour::GRID))
+            (label((0.0, -6.0), up.at(tick) + 4.0, "end", colour::MUTED, seconds(tick)))
         }
-        @for tick in across.ticks() {
-            (vertical(across.at(tick), (BOTTOM, BOTTOM + 4.0), colour::MUTED))
-            (label(across.at(tick), BOTTOM + 18.0, "middle", colour::MUTED, &seconds(tick)))
-        }
-        @for (row, event) in (0..).zip(&scenario.events) {
-            (fault(records, event, &across, EVENTS_TOP + f64::from(row) * EVENT_HEIGHT))
+        @for &(x, _) in &ticks { (vertical(x, (BOTTOM, BOTTOM + 4.0), colour::MUTED)) }
+        (axis(BOTTOM + 18.0, &ticks))
+        @for (row, bar) in (0..).zip(&bars) {
+            (bar.draw(&across, EVENTS_TOP + f64::from(row) * EVENT_HEIGHT))
         }
         @for Series { mark, colour, points, .. } in &series {
             @let radius = if points.len() > 400 { 1.5 } else { 3.2 };
             (dots(*mark, colour, radius, points.iter().map(|&(x, y)| (across.at(x), up.at(y)))))
         }
     };
-    let height = EVENTS_TOP + scenario.events.len() as f64 * EVENT_HEIGHT;
-    canvas("waits", height, "Each block's wait for its verdict, and the faults", content)
+    Plot {
+        class: "waits",
+        height: EVENTS_TOP + bars.len() as f64 * EVENT_HEIGHT,
+        description: "Each block's wait for its verdict, and the faults".into(),
+        content,
+        legend: series.iter().map(|s| (s.mark, s.colour, s.name.to_owned())).collect(),
+    }
 }
 
-/// A bar for the event's span, with a line up through the waits where it starts and ends.
-fn fault(records: &Records, event: &Event, across: &Scale, top: f64) -> Markup {
-    const FILL: &str = "#d9e0ea";
-    const EDGE: &str = "#aab3c0";
-    const TEXT_WIDTH: f64 = 280.0;
-    let start = across.at(event.at.as_secs_f64());
-    let end = event.until.map_or(RIGHT, |until| across.at(until.as_secs_f64()));
+fn bars(records: &Records) -> Vec<Bar> {
+    let no_quorum = Bar {
+        class: "outage",
+        text: "no quorum".into(),
+        colour: colour::RED,
+        spans: records.outages(),
+    };
+    let planned = records.plan.scenario.events.iter().map(|event| fault(records, event));
+    let all = [no_quorum, outside_faults(records)].into_iter().chain(planned);
+    all.filter(|bar| !bar.spans.is_empty()).collect()
+}
+
+fn fault(records: &Records, event: &Event) -> Bar {
     let members = event
         .group
         .as_ref()
         .map(|name| format!(": {name} ({})", records.plan.groups.get(name).map_or(0, Vec::len)));
     let text = [event.kind.name(), &settings(event.kind), &members.unwrap_or_default()].concat();
-    let (x, anchor) =
-        if start + TEXT_WIDTH < RIGHT { (start + 6.0, "start") } else { (end - 6.0, "end") };
-    html! {
-        g.fault {
-            @for x in [start, end].into_iter().filter(|&x| LEFT < x && x < RIGHT) {
-                g stroke-dasharray="2 3" { (vertical(x, (TOP, BOTTOM), EDGE)) }
+    let span = event.at.as_secs_f64()..event.until.map_or(f64::INFINITY, |at| at.as_secs_f64());
+    Bar { class: "fault", text, colour: "#aab3c0", spans: vec![span] }
+}
+
+/// The times at which any validator was down that the scenario had not stopped.
+fn outside_faults(records: &Records) -> Bar {
+    let mut silences = records.measurements.silences.clone();
+    silences.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
+    let mut spans: Vec<Range<f64>> = Vec::new();
+    for silence in &silences {
+        match spans.last_mut() {
+            Some(last) if silence.from_s <= last.end => last.end = last.end.max(silence.until_s),
+            _ => spans.push(silence.from_s..silence.until_s),
+        }
+    }
+    let validators: BTreeSet<_> = silences.iter().map(|silence| silence.validator).collect();
+    let text = format!("stopped from outside: {}", counted(validators.len(), "validator"));
+    Bar { class: "outside-fault", text, colour: colour::AMBER, spans }
+}
+
+impl Bar {
+    /// Each span has a line up through the waits where it starts and ends.
+    fn draw(&self, across: &Scale, top: f64) -> Markup {
+        const LEAST_WIDTH: f64 = 0.5;
+        html! {
+            g class=(self.class) {
+                (label((0.0, 0.0), top + 11.0, "start", colour::INK, &self.text))
+                (horizontal(top + 18.0, colour::GRID))
+                @for span in &self.spans {
+                    @let (start, end) = (across.at(span.start), across.at(span.end));
+                    @for x in [start, end].into_iter().filter(|&x| ACROSS.0 < x && x < ACROSS.1) {
+                        g stroke-dasharray="2 3" { (vertical(x, (TOP, BOTTOM), self.colour)) }
+                    }
+                    (band((start, end.max(start + LEAST_WIDTH)), (top + 15.0, top + 21.0), self.colour))
+                }
             }
-            rect x=(start) y=(top) width=((end - start).max(2.0).round()) height=(EVENT_HEIGHT - 4.0)
-                rx="3" fill=(FILL) {}
-            (label(x, top + 13.0, anchor, colour::INK, &text))
         }
     }
 }

@@ -1,0 +1,89 @@
+//! What every live page has around its content.
+
+use super::attendance::status_line;
+use axum::{
+    http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY},
+    response::{IntoResponse, Response},
+};
+use lattice_api::{Api, wire::ErrorBody};
+use maud::{DOCTYPE, Markup, html};
+
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+                      connect-src 'self'; form-action 'self'; img-src data:";
+
+pub struct Content {
+    /// Whether it can still change. It then comes under the state of the network and the node.
+    pub is_live: bool,
+    pub body: Markup,
+}
+
+impl Content {
+    pub fn live(body: Markup) -> Self {
+        Self { is_live: true, body }
+    }
+
+    pub fn fixed(body: Markup) -> Self {
+        Self { is_live: false, body }
+    }
+}
+
+/// A failure becomes a page too, which keeps trying: a block may yet come, or the node catch up.
+pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Response {
+    let status = content.as_ref().err().map(|error| error.code.status());
+    let Content { is_live, body } = content.unwrap_or_else(|error| {
+        Content::live(html! { p.notice { "Nothing to show yet: " (error) "." } })
+    });
+    let (name, validator) = (&api.node.committee().genesis().name, api.node.validator());
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (title) " · " (name) " · Lattice" }
+                link rel="icon" href="data:,";
+                link rel="stylesheet" href="/assets/style.css";
+                script type="module" src="/assets/live.js" {}
+            }
+            body {
+                header {
+                    h1 { a href="/" { "Lattice" } }
+                    span.muted { (name) ", as validator " (validator) " sees it" }
+                    nav {
+                        a href="/" { "Overview" }
+                        a href="/validators" { "Validators" }
+                        a href="/disputes" { "Disputes" }
+                        a href="/history" { "History" }
+                        a href="/v1/openapi.json" { "API" }
+                    }
+                    form action="/search" role="search" {
+                        input type="search" name="q" required aria-label="Block, validator or verdict"
+                            placeholder="3/17, validator 5, verdict 80";
+                        button { "Search" }
+                    }
+                }
+                p #offline .notice role="alert" hidden {
+                    "The node is not answering, so this page is stale. It is from " time {} "."
+                }
+                main data-live[is_live] { @if is_live { (condition(api)) } (body) }
+            }
+        }
+    };
+    let headers = [(CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
+    (status.unwrap_or_default(), headers, page).into_response()
+}
+
+fn condition(api: &Api) -> Markup {
+    html! {
+        div #condition {
+            (status_line(api.rules(), api.node.attendance().as_ref()))
+            @for warning in api.health().warnings { p.notice { (sentence(&warning)) } }
+        }
+    }
+}
+
+fn sentence(clause: &str) -> String {
+    let mut rest = clause.chars();
+    let first = rest.next().into_iter().flat_map(char::to_uppercase);
+    first.chain(rest).chain(['.']).collect()
+}

@@ -1,0 +1,131 @@
+//! One validator's page: its standing, and the disputes that went against it.
+
+use super::{
+    Content, ago, block_link, frame,
+    history::{Paging, paged_disputes},
+    search::{missing, no_page},
+    validator_link,
+    validators::{badges, bench_end},
+};
+use crate::{
+    dispute::{Dispute, benched_for},
+    view::{claim, figures, headings, ratio, stake, stake_lost, thousands},
+};
+use axum::{extract::State, http::Uri, response::Response};
+use lattice_api::{
+    Api, History, Path, Query,
+    wire::{ErrorBody, ValidatorEntry, word},
+};
+use lattice_ledger::Ledger;
+use lattice_protocol::{ValidatorId, Verdict};
+use maud::{Markup, html};
+
+pub async fn page(
+    State(api): State<Api>,
+    uri: Uri,
+    path: Result<Path<ValidatorId>, ErrorBody>,
+    paging: Result<Query<Paging>, ErrorBody>,
+) -> Response {
+    let (Ok(Path(validator)), Ok(Query(Paging { before }))) = (path, paging) else {
+        return no_page(&api, &uri);
+    };
+    if validator >= api.rules().validators {
+        return missing(&api, &format!("There is no validator {validator}."));
+    }
+    let content = api.history().and_then(|history| {
+        let list = |verdicts: &[Verdict]| slashes(history.ledger(), validator, verdicts);
+        let slashes = paged_disputes(&api, &history, before, Some(validator), list)?;
+        Ok(Content::live(html! {
+            section #standing { (standing(&api, &history, validator)?) }
+            section #slashes { h2 { "Disputes that slashed it" } (slashes) }
+        }))
+    });
+    frame(&api, &format!("Validator {validator}"), content)
+}
+
+fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Markup, ErrorBody> {
+    let ledger = history.ledger();
+    let entry = ValidatorEntry::all(ledger).swap_remove(validator.into());
+    let down = api.node.attendance().unwrap_or_default().unreached;
+    let end = entry.benched.then(|| format!("ends {}", bench_end(&entry, ledger.now_us())));
+    let bench = end.map(|end| if entry.stake == 0 { "for good".into() } else { end });
+    let offences = ledger.offences().filter(|each| each.report.message.validator == validator);
+    Ok(html! {
+        h2 { "Validator " (validator) " " (badges(&entry, &down)) }
+        (figures(&[
+            ("Stake left", stake(entry.stake)),
+            ("Ratio", entry.ratio_ppm.map_or("–".into(), ratio)),
+            ("Slashes", entry.slashes.to_string()),
+            ("Bench", bench.unwrap_or("not on it".into())),
+        ]))
+        @if let Some(bench) = ledger.validator(validator).benched {
+            p #bench {
+                "It is left out of draws because it " (benched_for(bench.cause)) ", "
+                (ago(ledger, bench.since_us))
+                @for verdict in disputes_closed_at(history, bench.since_us)? {
+                    @if Dispute::new(ledger.rules(), &verdict, validator_link).goes_against(validator) {
+                        ", in the dispute over " (block_link(verdict.shard, verdict.slot))
+                    }
+                }
+                "." @if entry.stake == 0 { " It has no stake to return with." }
+            }
+        }
+        @if let Some(absence) = ledger.validator(validator).absent {
+            p { "It was marked absent " (ago(ledger, absence.since_us)) ", and returns to the draws when it says hello." }
+        }
+        @for offence in offences {
+            @let block = offence.report.message.block;
+            p {
+                "The log holds evidence of a " (word(&offence.kind)) " on block "
+                (block_link(block.shard, block.slot)) ", from " (ago(ledger, offence.at_us)) "."
+            }
+        }
+        p.muted {
+            (thousands(entry.stake)) " staked · "
+            code { (api.node.committee().genesis().validators[usize::from(validator)].address) }
+            " · " a href={"/v1/validators/" (validator)} { "JSON" }
+        }
+    })
+}
+
+/// Verdicts are in the order of their times, so these are found by halving.
+fn disputes_closed_at(history: &History, at_us: u64) -> Result<Vec<Verdict>, ErrorBody> {
+    let (mut start, mut end) = (0, history.verdict_count());
+    while start < end {
+        let middle = start.midpoint(end);
+        if history.verdict(middle)?.closed_us < at_us {
+            start = middle + 1;
+        } else {
+            end = middle;
+        }
+    }
+    let mut disputes = Vec::new();
+    for sequence in start..history.verdict_count() {
+        let verdict = history.verdict(sequence)?;
+        if verdict.closed_us > at_us {
+            break;
+        }
+        disputes.extend(verdict.disputed.then_some(verdict));
+    }
+    Ok(disputes)
+}
+
+fn slashes(ledger: &Ledger, validator: ValidatorId, verdicts: &[Verdict]) -> Markup {
+    html! {
+        table {
+            (headings(&["Block", "Reported", "Why", "Stake lost", "When"]))
+            tbody { @for verdict in verdicts {
+                @let dispute = Dispute::new(ledger.rules(), verdict, validator_link);
+                @if let Some(report) = dispute.report_of(validator) {
+                    tr data-key=(verdict.sequence) {
+                        td { (block_link(verdict.shard, verdict.slot)) }
+                        td { (claim(report)) " " span.muted { (word(&report.role)) } }
+                        td { (dispute.slashed_for(report).unwrap_or_default()) }
+                        td { (stake_lost(verdict, validator)) }
+                        td { (ago(ledger, verdict.closed_us)) }
+                    }
+                }
+            } }
+        }
+    }
+}
