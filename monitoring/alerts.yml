@@ -54,6 +54,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches some validators only through others"
 
+      - alert: LatticeFewPeers
+        expr: >-
+          lattice_validators - 1 - lattice_peers_reached
+          > 0.75 * (lattice_validators - lattice_quorum)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach {{ $value }} validators"
+
       - alert: LatticeCatchingUp
         expr: lattice_ready == 0
         for: 5m
@@ -119,10 +128,22 @@ groups:
   - name: lattice-network
     rules:
       - alert: LatticeAlarm
-        expr: max by (job, kind) (increase(lattice_alarms_total[10m])) > 0
+        expr: max by (job, kind) (increase(lattice_alarms_total{kind!~"bench-full|overloaded"}[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "The ledger raised {{ $labels.kind }}"
+
+      - alert: LatticeBenchFull
+        expr: max by (job) (increase(lattice_alarms_total{kind="bench-full"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "More than a third deserve the bench, so some are back in the draws"
+
+      - alert: LatticeOverloaded
+        expr: max by (job) (increase(lattice_alarms_total{kind="overloaded"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Blocks are being rejected because no lane gets to them in time"
 
       - alert: LatticeQuorumAtRisk
         expr: >-

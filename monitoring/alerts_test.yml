@@ -176,3 +176,39 @@ tests:
         exp_alerts:
           - exp_labels: {job: lattice, severity: warning}
             exp_annotations: {summary: 12 disputes are open}
+
+  - name: a full bench, an overload and lost peers each have an alert of their own
+    interval: 1m
+    input_series:
+      - series: 'lattice_alarms_total{job="lattice", instance="a", kind="bench-full"}'
+        values: '0x10 1x10'
+      - series: 'lattice_alarms_total{job="lattice", instance="a", kind="overloaded"}'
+        values: '0x10 1x10'
+      - series: 'lattice_validators{job="lattice", instance="a"}'
+        values: '900x20'
+      - series: 'lattice_quorum{job="lattice", instance="a"}'
+        values: '600x20'
+      - series: 'lattice_peers_reached{job="lattice", instance="a"}'
+        values: '674x10 673x10'
+    alert_rule_test:
+      - {alertname: LatticeAlarm, eval_time: 15m}
+      - {alertname: LatticeBenchFull, eval_time: 10m}
+      - alertname: LatticeBenchFull
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, severity: critical}
+            exp_annotations:
+              summary: More than a third deserve the bench, so some are back in the draws
+      - {alertname: LatticeOverloaded, eval_time: 10m}
+      - alertname: LatticeOverloaded
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, severity: critical}
+            exp_annotations:
+              summary: Blocks are being rejected because no lane gets to them in time
+      - {alertname: LatticeFewPeers, eval_time: 10m}
+      - alertname: LatticeFewPeers
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: a cannot reach 226 validators}
