@@ -38,7 +38,9 @@ test("the Validators page follows a slash, and its legend has the API's counts",
   await page.goto(`${node}/validators`);
   assert.equal(await page.locator("#validators .badge", { hasText: "slashed" }).count(), 0);
   const { slashed } = await dispute();
-  await page.locator(`tr[data-key="${slashed[0]}"]`, { hasText: /\b0%slashed benched never/ }).waitFor();
+  const row = page.locator(`tr[data-key="${slashed[0]}"]`);
+  await row.getByText("slashed").waitFor();
+  assert.match(await row.innerText(), /\s0%\s+slashed benched\s+never/);
 
   await eventually(async () => {
     /** @type {{validators: {benched: boolean, absent: boolean}[]}} */
