@@ -104,3 +104,7 @@ heights were brisk, but its last entries reached the log 21 s after the submissi
 
 The test's largest networks still failed then, with heights of 1.7 s: a voter that had lost a one-datagram proposal needed a prod, its
 request and one or two more hops. Small proposals now go again directly, in three copies, which gave 39 to 44 s on six seeds with 31 and 46 validators.
+
+**The term's limit went to 3.3 s.** At the 450 ms pace an honest term takes 1.8 s, so a third of censors who also stalled for 4.5 s
+held 56% of the time. In the simulator that cost 34 good blocks on 2 of 18 seeds; at 3.3 s, none on 30. It also moves the run that
+outlasts a minute from nine to eleven.

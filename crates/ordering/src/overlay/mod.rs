@@ -34,8 +34,8 @@ use rand::{SeedableRng, rngs::StdRng};
 use rejoin::Rejoin;
 use std::{collections::BTreeMap, sync::Arc};
 use sync::Asking;
-pub use timeouts::Delays;
 use timeouts::Timeouts;
+pub use timeouts::{Delays, TERM_TIMEOUT, VIEW_TIMEOUT};
 use tokio::time::Instant;
 
 /// What the node must do, in order.

@@ -12,9 +12,10 @@ use tokio::time::Instant;
 const SILENCE: Duration = Duration::from_millis(1500);
 /// From entering a view to its notarization. It is less than a height may add to log time, so a
 /// leader that stalls does not stop the clock on which blocks' deadlines run.
-const VIEW: Duration = Duration::from_millis(2500);
-/// The longest that a term may last, however busy its leader keeps it.
-const TERM: Duration = Duration::from_millis(4500);
+pub const VIEW_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The longest that a term may last, however busy its leader keeps it. An honest one takes
+/// 1.8 s, or 2.6 s in a storm, and what is allowed beyond that adds to censors' share of the time.
+pub const TERM_TIMEOUT: Duration = Duration::from_millis(3300);
 
 const STRETCH_IF_SILENT: Duration = Duration::from_millis(50);
 const STRETCH_IF_LATE: Duration = Duration::from_millis(200);
@@ -63,8 +64,8 @@ impl Timeouts {
     pub fn deadline(&self) -> Instant {
         let extra = self.lag() + self.delays.sync * SYNCS_IN_A_VIEW;
         (self.heard + SILENCE + extra)
-            .min(self.view_began + VIEW + extra * 3 / 2)
-            .min(self.term_began + TERM + extra * 2)
+            .min(self.view_began + VIEW_TIMEOUT + extra * 3 / 2)
+            .min(self.term_began + TERM_TIMEOUT + extra * 2)
     }
 
     pub fn begin_term(&mut self, now: Instant) {

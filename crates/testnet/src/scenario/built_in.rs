@@ -51,6 +51,8 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "outside-faults",
     "spread-100",
     "spread-250",
+    "sites-calm",
+    "sites-peak",
 ];
 
 impl BuiltIn {

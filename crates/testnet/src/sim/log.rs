@@ -19,8 +19,8 @@ const RESEND_US: u64 = 1_000_000;
 /// The most that one height moves log time, however long the outage before it.
 const LONGEST_STEP_US: u64 = 3_000_000;
 /// Voters give up on a leader that takes longer for one height, or for its whole term.
-const VIEW_TIMEOUT_US: u64 = 2_500_000;
-const TERM_TIMEOUT_US: u64 = 4_500_000;
+const VIEW_TIMEOUT_US: u64 = lattice_ordering::VIEW_TIMEOUT.as_micros() as u64;
+const TERM_TIMEOUT_US: u64 = lattice_ordering::TERM_TIMEOUT.as_micros() as u64;
 /// For how much log time a node goes on offering a report that is refused: a dispute may want it.
 pub(super) const OFFERED_US: u64 = 60_000_000;
 
