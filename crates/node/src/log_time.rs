@@ -6,7 +6,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// An outage of any length uses this much of a dispute's window.
-const MAX_STEP: Duration = Duration::from_secs(3);
+const USUAL_STEP: Duration = Duration::from_secs(3);
+/// Where heights are slower than that, log time must keep up, or every deadline would run late.
+const MAX_STEP: Duration = Duration::from_secs(10);
 const MAX_AHEAD: Duration = Duration::from_secs(1);
 /// More than one step, because a voter that was paused sees a whole one that the leader did not.
 const MAX_BEHIND: Duration = Duration::from_millis(3500);
@@ -32,9 +34,10 @@ impl Drift {
         Self { seen, ahead: Duration::ZERO, behind: Duration::ZERO }
     }
 
-    /// The step of a child proposed now.
-    pub fn step_us(&self, now: Instant) -> u64 {
-        ((now - self.seen).min(MAX_STEP).as_micros() as u64).max(1)
+    /// The step of a child proposed now, by a leader whose timeouts have this `allowance`.
+    pub fn step_us(&self, allowance: Duration, now: Instant) -> u64 {
+        let longest = (USUAL_STEP + allowance).min(MAX_STEP);
+        ((now - self.seen).min(longest).as_micros() as u64).max(1)
     }
 
     pub fn judge(&self, step_us: u64, now: Instant) -> Step {
@@ -54,7 +57,7 @@ impl Drift {
         Self {
             seen,
             ahead: (self.ahead + step).saturating_sub(elapsed + elapsed / 20),
-            behind: (self.behind * 19 / 20 + elapsed.min(MAX_STEP)).saturating_sub(step),
+            behind: (self.behind * 19 / 20 + elapsed.min(USUAL_STEP)).saturating_sub(step),
         }
     }
 
@@ -62,7 +65,7 @@ impl Drift {
     /// only part of the error is held against later leaders.
     pub fn after_certified(&self, step_us: u64, seen: Instant) -> Self {
         let Self { ahead, behind, .. } = self.after(step_us, seen);
-        Self { seen, ahead: ahead.min(MAX_AHEAD / 2), behind: behind.min(MAX_BEHIND - MAX_STEP) }
+        Self { seen, ahead: ahead.min(MAX_AHEAD / 2), behind: behind.min(MAX_BEHIND - USUAL_STEP) }
     }
 }
 
@@ -87,7 +90,8 @@ mod tests {
         assert_eq!(accepted(500, 500), 1000);
         assert_eq!(accepted(510, 500), 1000);
         assert_eq!(accepted(3000, 3_600_000), 1000);
-        assert_eq!(accepted(3001, 3_600_000), 0);
+        assert_eq!(accepted(7000, 7000), 1000);
+        assert_eq!(accepted(10_001, 3_600_000), 0);
     }
 
     #[test]

@@ -18,7 +18,8 @@ const REMEMBERED: usize = 256;
 /// A flooder adds messages to this share of its own.
 const FLOOD_CHANCE: f64 = 0.02;
 const FLOOD_MESSAGES: usize = 60;
-const DAWDLE: Millis = 2500;
+/// Short enough for its views to end in time, or its terms would only be silent ones.
+const DAWDLE: Millis = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trick {

@@ -78,7 +78,7 @@ impl Node {
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
         let bytes = Body::encode(self.committee.id(), view, &self.secret, &entries);
         let body = Body::decode(&bytes).expect("the most entries fit the largest body");
-        let step_us = parent.drift.step_us(now);
+        let step_us = parent.drift.step_us(self.overlay.allowance(), now);
         let (time_us, drift) = (parent.header.time_us + step_us, parent.drift.after(step_us, now));
         let state =
             self.chain.insert(parent.child(view, time_us, Digest::of(&[&bytes]), body, drift));

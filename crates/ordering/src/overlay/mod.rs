@@ -169,6 +169,11 @@ impl Overlay {
         }
     }
 
+    /// How much longer than on a brisk network this node expects a view to take.
+    pub fn allowance(&self) -> std::time::Duration {
+        self.timeouts.allowance()
+    }
+
     pub fn set_delays(&mut self, delays: Delays) {
         self.timeouts.delays = delays;
     }

@@ -57,12 +57,17 @@ impl Timeouts {
         self.stretch + self.delays.round_trip * ROUND_TRIPS_IN_A_VIEW
     }
 
+    /// How much longer than on a brisk network a whole view is taken to need.
+    pub fn allowance(&self) -> Duration {
+        self.lag() + self.delays.sync * SYNCS_IN_A_VIEW
+    }
+
     pub fn view_began(&self) -> Instant {
         self.view_began
     }
 
     pub fn deadline(&self) -> Instant {
-        let extra = self.lag() + self.delays.sync * SYNCS_IN_A_VIEW;
+        let extra = self.allowance();
         (self.heard + SILENCE + extra)
             .min(self.view_began + VIEW_TIMEOUT + extra * 3 / 2)
             .min(self.term_began + TERM_TIMEOUT + extra * 2)

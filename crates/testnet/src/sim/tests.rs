@@ -130,8 +130,8 @@ fn a_lagging_leader_is_slow_but_its_term_ends_on_time() {
     simulate_with(Plan::new(Scenario::parse(text).unwrap()), Timing::default(), |_, _| {}, watch);
     let is_slow: Vec<_> = times_us.windows(2).map(|pair| pair[1] - pair[0] > 2_000_000).collect();
     let runs = is_slow.chunk_by(bool::eq).filter(|run| run[0]).map(<[_]>::len);
-    // Two such heights leave only a fifth of a second of a term.
-    assert_eq!(runs.max(), Some(2));
+    // A second such height does not fit in a term.
+    assert_eq!(runs.max(), Some(1));
 }
 
 #[test]
