@@ -108,3 +108,17 @@ request and one or two more hops. Small proposals now go again directly, in thre
 **The term's limit went to 3.3 s.** At the 450 ms pace an honest term takes 1.8 s, so a third of censors who also stalled for 4.5 s
 held 56% of the time. In the simulator that cost 34 good blocks on 2 of 18 seeds; at 3.3 s, none on 30. It also moves the run that
 outlasts a minute from nine to eleven.
+
+**Slow networks still missed the minute.** The reviewer measured 81 s at 1.2 s of one-way delay and 76 s with 2 s syncs, for a dispute that
+uses its whole window with five of seven up. Heights took 5 s and counted as 3. An honest leader now counts up to 3 s *plus its
+allowance*, which leaves an outage on a brisk network as cheap as before. Then terms were the cost: one or two heights, and a change
+of leader worth another. So a term is also as long as five views on measured delays. The slowest verdict of four seeds, in seconds:
+
+| Exactly a quorum of seven | Log time keeps up | And terms fit |
+|---|---|---|
+| 1.2 s of delay | 57 to 64 | 52 to 62 |
+| 1.6 s syncs | 53 to 68 | 48 to 65 |
+| 2 s syncs | 57 to 74 | 49 to 65 |
+
+What is left over 60 s is a block's 50 s in the ledger and the heights before and after. The simulation's judge went from allowing
+20 slow heights on top to 5. Its check that no height holds more than 3 s became 10 s, and 3.5 s in plain outages.

@@ -347,6 +347,9 @@ impl<'a> World<'a> {
         let starved = self.history.verdicts.iter().find(|v| v.alarm == Some(Alarm::NoQuorum));
         let is_excused = !matches!(self.plan.style, Style::Calm | Style::Outage | Style::Rolling);
         ensure!(is_excused || starved.is_none(), "window: it ran out for {starved:?}");
+        if self.plan.style == Style::Outage {
+            self.history.check_outage_was_forgiven()?;
+        }
         Ok(())
     }
 

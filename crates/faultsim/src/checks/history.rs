@@ -8,8 +8,10 @@ use lattice_protocol::{BlockRef, Finality, Header, Proof, ValidatorId, Verdict, 
 use lattice_store::StoreError;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The most that an outage may take from a dispute's window.
-const MAX_STEP_US: u64 = 3_000_000;
+const MAX_STEP_US: u64 = 10_000_000;
+/// The most that an outage may take from a dispute's window, where nothing else is slow: 3 s, and
+/// the allowance for brisk links and a failed term or two.
+const OUTAGE_STEP_US: u64 = 3_500_000;
 
 #[derive(Default)]
 pub struct History {
@@ -48,6 +50,14 @@ impl History {
         let terms =
             headers.chunk_by(|a, b| a.view.div_ceil(TERM_VIEWS) == b.view.div_ceil(TERM_VIEWS));
         terms.map(|term| term[term.len() - 1].time_us - term[0].time_us).max().unwrap_or(0)
+    }
+
+    pub fn check_outage_was_forgiven(&self) -> Result<()> {
+        let times = self.headers.values().map(|header| (header.height, header.time_us));
+        let mut steps = times.clone().zip(times.skip(1)).filter(|(a, b)| a.0 + 1 == b.0);
+        let long = steps.find(|(parent, child)| child.1 - parent.1 > OUTAGE_STEP_US);
+        ensure!(long.is_none(), "log time: an outage counted from and to {long:?}");
+        Ok(())
     }
 
     /// The most heights that one finalization made final.

@@ -11,7 +11,7 @@ use lattice_ordering::term_of;
 use lattice_planner::Planner;
 use lattice_protocol::{Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier};
 use serde::Serialize;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// Or a censor could stretch all its views to their timeouts. Honest heights of 1.4 s fit.
@@ -107,8 +107,9 @@ impl State {
     }
 
     /// Whether this height's leader has had its time, and may not go on to `view`.
-    pub fn ends_term_before(&self, view: u64) -> bool {
-        self.shares_term(view) && self.header.time_us - self.term_began_us >= LONGEST_TERM_US
+    pub fn ends_term_before(&self, view: u64, slow_term: Duration) -> bool {
+        let longest_us = LONGEST_TERM_US.max(slow_term.as_micros() as u64);
+        self.shares_term(view) && self.header.time_us - self.term_began_us >= longest_us
     }
 
     /// Applies `body`, whose digest is `body_digest`, and works out the header that follows.

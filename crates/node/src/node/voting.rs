@@ -55,10 +55,11 @@ impl Node {
     }
 
     fn propose_if_due(&mut self, parent: &State, now: Instant) {
-        let is_term_spent = parent.ends_term_before(self.overlay.progress().view - 1);
+        let is_term_spent =
+            parent.ends_term_before(self.overlay.progress().view - 1, self.overlay.slow_term());
         let Some(view) = self.overlay.view_to_propose(is_term_spent, now) else { return };
         let due = parent.drift.seen + parent.planner.settings.pace_with(&self.pool, &parent.ledger);
-        if parent.ends_term_before(view) {
+        if parent.ends_term_before(view, self.overlay.slow_term()) {
             self.overlay.resign(now);
         } else if now < due {
             self.propose_at = Some(due.min(now + POOL_WATCHED_EVERY));
@@ -120,7 +121,7 @@ impl Node {
         now: Instant,
     ) -> Option<bool> {
         let (view, digest) = (header.view, header.digest());
-        if parent.ends_term_before(view) {
+        if parent.ends_term_before(view, self.overlay.slow_term()) {
             return Some(false);
         }
         if self.chain.state(&digest).is_some() {

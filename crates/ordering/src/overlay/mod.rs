@@ -32,7 +32,7 @@ use lottery::Lottery;
 use proposals::Held;
 use rand::{SeedableRng, rngs::StdRng};
 use rejoin::Rejoin;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use sync::Asking;
 use timeouts::Timeouts;
 pub use timeouts::{Delays, TERM_TIMEOUT, VIEW_TIMEOUT};
@@ -170,8 +170,13 @@ impl Overlay {
     }
 
     /// How much longer than on a brisk network this node expects a view to take.
-    pub fn allowance(&self) -> std::time::Duration {
+    pub fn allowance(&self) -> Duration {
         self.timeouts.allowance()
+    }
+
+    /// How long a whole term takes on this node's round trips and syncs alone.
+    pub fn slow_term(&self) -> Duration {
+        self.timeouts.slow_term()
     }
 
     pub fn set_delays(&mut self, delays: Delays) {

@@ -4,7 +4,7 @@
 //! can inflate. Failed terms stretch them only a little: doubling after each would let a run of
 //! bad leaders hold up the log for minutes.
 
-use crate::term_of;
+use crate::{TERM_VIEWS, term_of};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -62,15 +62,22 @@ impl Timeouts {
         self.lag() + self.delays.sync * SYNCS_IN_A_VIEW
     }
 
+    /// What all the views of a term need on measured delays alone, with a view to spare. On a slow
+    /// network a term that is cut short costs more than a censor could.
+    pub fn slow_term(&self) -> Duration {
+        (self.allowance() - self.stretch) * (TERM_VIEWS as u32 + 1)
+    }
+
     pub fn view_began(&self) -> Instant {
         self.view_began
     }
 
     pub fn deadline(&self) -> Instant {
         let extra = self.allowance();
+        let term = (TERM_TIMEOUT + extra * 2).max(self.slow_term());
         (self.heard + SILENCE + extra)
             .min(self.view_began + VIEW_TIMEOUT + extra * 3 / 2)
-            .min(self.term_began + TERM_TIMEOUT + extra * 2)
+            .min(self.term_began + term)
     }
 
     pub fn begin_term(&mut self, now: Instant) {
