@@ -37,6 +37,7 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "silent-objectors",
     "wild-approvals",
     "silent-censors",
+    "stalling-censors",
     "outage-backlog",
     "cut-cable",
     "modest-upgrade",
