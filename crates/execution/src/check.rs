@@ -94,9 +94,6 @@ impl Check {
         if context.risks_nothing(&claim) || (self.failed == 0 && context.is_borne_out(&claim)) {
             return sign;
         }
-        if context.is_contradicted(&claim) {
-            return Step::Withhold(Fault::Contradicted);
-        }
         let is_doubted = context.doubts(&claim, latest);
         let wants_run = is_doubted && context.wants_another_run(&claim, &runs);
         let wants_anchor = self.wants_anchor(context, &claim, is_doubted, probed);
@@ -109,6 +106,7 @@ impl Check {
             None if wants_run && claim.finding == Finding::Invalid => {
                 Step::Withhold(Fault::Unrepeatable)
             }
+            None if context.is_contradicted(&claim) => Step::Withhold(Fault::Contradicted),
             None if wants_anchor && context.awaits_anchor(&claim) => Step::AwaitAnchor,
             None if context.may_start_again && context.is_grossly_off(&claim) => Step::StartAgain,
             None => sign,

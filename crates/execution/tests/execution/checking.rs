@@ -178,6 +178,13 @@ fn a_flipped_bit_is_no_objection() {
 }
 
 #[test]
+fn a_flipped_bit_is_mended_even_where_a_majority_has_approved() {
+    let mut bench = Bench::anchored(&accepted(), &[approved(seat(0, 300_000), 451, [300_000; 2])]);
+    bench.script().flips = 1;
+    assert_within(bench.only_reading(), 1.01, 300_000);
+}
+
+#[test]
 fn only_a_machine_that_has_never_erred_takes_ten_objections_for_a_check() {
     for (flips, runs) in [(0, 1), (1, 2)] {
         let mut bench = Bench::anchored(&accepted(), &[seat(0, 300_000)]);
