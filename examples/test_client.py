@@ -27,7 +27,7 @@ class VectorTest(unittest.TestCase):
         other_view, other_signers = (copy.deepcopy(VECTORS["verdict"]) for _ in range(2))
         other_view["proof"]["finality"]["parent_view"] += 1
         other_signers["proof"]["finality"]["certificate"]["signers"] = "15"
-        edited = [VECTORS["verdict"] | change for change in ({"slashed": [1]}, {"penalties": []})]
+        edited = [VECTORS["verdict"] | {"slashed": [1]}, VECTORS["verdict"] | {"penalties": []}]
         for forged in (*edited, other_view, other_signers):
             with self.assertRaises(client.ProofError):
                 client.verify(VECTORS["genesis"], forged)
