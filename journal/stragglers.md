@@ -41,3 +41,19 @@ theirs: one dispute closed at 24.5 s with 609 reports while honest ones were sti
 
 What is left: leaders who censor the same honest validators for 17.5 s on end can still close a dispute without them,
 where it took 35 s before. The block is then rejected as `inconclusive`; no one is wrongly slashed.
+
+## Protocol 2: how long to wait for the dead
+
+A dispute now never gives up on a report that could save the block, so the wait for the silent decides only slashes. With
+exactly 600 up, no one can be slashed unless some of the dead return. Disputes also open about 5 s sooner, so the old
+two-thirds of a window ended sooner too. Bad blocks punished, on 10 seeds of `third-down` and 100 of `small-third-down`:
+
+| Give up on the silent | `third-down` | `small-third-down` | `third-down`'s p99 from submission, four seeds |
+|---|---|---|---|
+| Protocol 1 | 137 | 251 | not run |
+| Two-thirds of the window, or at a block age of 30 s | 135 | 231 | not run |
+| 6 s after the opening, if silent for 12 s (commit `488fda4`) | 124 | 137 | 19 to 29 s |
+| **When the block is 34 s old** | 141 | 254 | 35 to 37 s |
+
+Giving up early takes 6 to 16 s off the wait with a third down, and the backers are benched either way. We kept the wait, because
+punishing no fewer liars than before comes first. Without the stragglers' second, `mixed` took 8.9 s where it takes 9.6 s, on six seeds.
