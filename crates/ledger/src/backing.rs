@@ -17,9 +17,12 @@ const FURTHER_BACKERS: usize = 17;
 const UNLIKELY_SILENCE: usize = 5;
 /// The margin is this much above `backers`. A third reaches a margin `m` with probability 2^−m.
 const EXTRA_MARGIN: u16 = 3;
-/// Passes that outnumber vouches by this reject a block. A third that passes on a good block gets
+/// Passes that outnumber the other seats by this, in some prefix, reject a block. A third that passes on a good block gets
 /// this far once in 2^22.
-const REJECTING_MARGIN: usize = 22;
+const REJECTING_MARGIN: u16 = 22;
+/// A block at `back_limit` may reach neither margin, and goes by the majority of this many. A third
+/// holds half of them once in two million.
+const BACKERS_MAX: usize = 160;
 /// Drawn beyond the passes that would reject it, so that the slowest are not waited for.
 const SPARE_PASSES: usize = 4;
 /// With this many contested blocks open at once, every new block needs the margin for a while.
@@ -114,8 +117,18 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     let Margin::ShortBy(short) = sampling::margin(margin, seats().map(against)) else {
         return Step::Backed;
     };
+    // Liars answer first, so a seat that is still awaited counts for the block here.
+    let not_passed = |seat: &Seat| (seat.answer != Answer::Passed).then_some(APPROVAL_WEIGHT);
+    let Margin::ShortBy(short_of_rejection) =
+        sampling::margin(REJECTING_MARGIN, seats().map(not_passed))
+    else {
+        return Step::Close(Decision::Reject);
+    };
     let (vouches, passes) = (count(open, Answer::Reported), count(open, Answer::Passed));
-    if passes >= vouches + REJECTING_MARGIN {
+    if 2 * vouches > BACKERS_MAX {
+        return Step::Backed;
+    }
+    if 2 * passes >= BACKERS_MAX {
         return Step::Close(Decision::Reject);
     }
     let patience_us = patience_us(seating.rules);
@@ -129,7 +142,10 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     let to_back = if is_opposed { (3 * lacking) << doublings } else { lacking };
     let to_back = (to_back + spare_backers(seating.rules)).saturating_sub(fresh);
     // A block that looks bad gets no more draws than it would take to reject it.
-    let to_reject = vouches + REJECTING_MARGIN + SPARE_PASSES - passes;
-    let to_reject = if passes > vouches { to_reject } else { to_reject << doublings };
-    Step::Draw(Role::Backer, to_back.min(to_reject.saturating_sub(seating.hopeful(&open.backers))))
+    let hopeful = seating.hopeful(&open.backers);
+    let to_reject = short_of_rejection as usize / usize::from(APPROVAL_WEIGHT) + SPARE_PASSES;
+    let to_reject = to_reject.saturating_sub(hopeful);
+    let to_reject = if passes > vouches + hopeful { to_reject } else { to_reject << doublings };
+    let left = BACKERS_MAX - seats().count();
+    Step::Draw(Role::Backer, to_back.min(to_reject.saturating_sub(hopeful)).min(left))
 }

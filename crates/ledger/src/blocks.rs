@@ -37,6 +37,13 @@ impl Blocks {
         self.iter().filter_map(|open| Some((open, *open.dispute()?)))
     }
 
+    /// Those of the open disputes, oldest first.
+    pub fn openers(&self) -> Vec<ValidatorId> {
+        let mut disputes: Vec<Dispute> = self.disputes().map(|(_, dispute)| dispute).collect();
+        disputes.sort_unstable_by_key(|dispute| dispute.number);
+        disputes.into_iter().filter_map(|dispute| dispute.opener).collect()
+    }
+
     pub fn get(&self, shard: u16, slot: u32) -> Option<&OpenBlock> {
         self.open.get(&(shard, slot)).map(Arc::as_ref)
     }

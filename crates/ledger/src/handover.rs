@@ -20,7 +20,7 @@ impl From<&v1::Ledger> for Ledger {
             .map(|(&key, open)| (key, Arc::new(block(&old.rules, open, old.now_us))));
         let mut blocks = Blocks { shards: recode(&old.shards), open: open.collect() };
         let benched = (0..old.rules.validators).filter(|&id| roster.get(id).benched.is_some());
-        let openers = blocks.disputes().filter_map(|(_, dispute)| dispute.opener);
+        let openers = blocks.openers();
         blocks.lapse_seats(&benched.chain(openers).collect::<Vec<ValidatorId>>());
         Self {
             rules: old.rules.clone(),
@@ -61,6 +61,7 @@ fn validator(old: &v1::Validator, now_us: u64) -> Validator {
         absent: recode(&old.absent),
         greeted_us: old.greeted_us,
         answered_us: old.answered_us,
+        heights_out: 0,
         misses: old.misses,
         back_off_us: old.back_off_us,
     }

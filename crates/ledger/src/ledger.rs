@@ -1,7 +1,7 @@
 //! The state, and the order in which a height changes it.
 
 use crate::{
-    AlarmKind, AlarmRecord, Dispute, OpenBlock, Phase, Standing,
+    AlarmKind, AlarmRecord, Answer, Dispute, OpenBlock, Phase, Standing,
     admission::{Action, Admission},
     alarms::Alarms,
     backing,
@@ -152,7 +152,9 @@ impl Ledger {
     /// Those under way go first, since each that ends makes room for one in the queue.
     fn advance_undisputed(&mut self, effects: &mut Effects) {
         let has_backlog = queue::has_backlog(&self.rules, &self.blocks, self.now_us);
-        let mut drawable = Drawable::new(&self.rules, &self.roster, &self.blocks, has_backlog);
+        let openers = self.blocks.openers();
+        self.roster.count_heights_out(&openers);
+        let mut drawable = Drawable::new(&self.rules, &self.roster, &openers, has_backlog);
         let blocks: Vec<BlockRef> = self.open_blocks().map(|open| open.reference).collect();
         blocks.iter().for_each(|block| self.advance(block, &mut drawable, effects));
 
@@ -287,8 +289,11 @@ impl Ledger {
     }
 
     fn learn_trims(&mut self, accepted: &OpenBlock) {
-        // With more absent, colluders would hold too many seats.
-        if 6 * self.roster.absent_count() <= usize::from(self.rules.validators) {
+        // With more absent, or more seats unanswered, colluders could be most of those who reported.
+        let unanswered = accepted.checkers.iter().filter(|seat| seat.answer != Answer::Reported);
+        let is_answered =
+            accepted.dispute().is_some() || 6 * unanswered.count() <= accepted.checkers.len();
+        if is_answered && 6 * self.roster.absent_count() <= usize::from(self.rules.validators) {
             self.ratios.learn_trims(&self.rules, accepted);
         }
     }

@@ -28,6 +28,8 @@ pub struct Validator {
     pub greeted_us: Option<u64>,
     /// The log time of its last report or pass.
     pub(crate) answered_us: u64,
+    /// For how many heights it has been absent, benched or an opener, up to 255.
+    pub(crate) heights_out: u8,
     /// Seats missed since its last answer.
     pub(crate) misses: u8,
     /// How long its next absence will last at least.
@@ -99,6 +101,7 @@ impl Roster {
             absent: None,
             greeted_us: None,
             answered_us: 0,
+            heights_out: 0,
             misses: 0,
             back_off_us: 0,
         };
@@ -168,6 +171,15 @@ impl Roster {
         benched.sort_by_key(|validator| (validator.stake == 0, validator.benched));
         benched.into_iter().take(excess).for_each(|validator| validator.benched = None);
         excess > 0
+    }
+
+    /// Call it once in each height.
+    pub(crate) fn count_heights_out(&mut self, openers: &[ValidatorId]) {
+        for (id, validator) in (0..).zip(&mut self.validators) {
+            let is_out = !validator.can_be_drawn() || openers.contains(&id);
+            validator.heights_out =
+                if is_out { validator.heights_out.saturating_add(1) } else { 0 };
+        }
     }
 
     pub(crate) fn note_answer(&mut self, id: ValidatorId, now_us: u64) {

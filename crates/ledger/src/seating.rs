@@ -3,13 +3,16 @@
 //! Every draw is work for a lane. Silence that comes from busy lanes must therefore not lead to
 //! more draws, or a passing overload would feed itself for ever.
 
-use crate::{Answer, BenchCause, OpenBlock, SECOND_US, Seat, blocks::Blocks, roster::Roster};
+use crate::{Answer, BenchCause, OpenBlock, SECOND_US, Seat, Validator, roster::Roster};
 use lattice_protocol::{Digest, Role, Rules, ValidatorId};
 use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Draw};
 use std::collections::HashMap;
 
 /// No round of checkers is more than this many times `checkers`.
 const LARGEST_ROUND: usize = 4;
+/// Leaders who know a coming seed could have just the honest checkers that it draws left out. So a
+/// validator is passed over only after it has been out for this many heights, which is 12 terms.
+const HEIGHTS_UNTIL_PASSED_OVER: u8 = 48;
 /// A block with this long to live stops waiting for its last few checkers. Doing so any sooner, or
 /// for more of them, makes a backlog grow.
 const LAST_CHANCE_US: u64 = 10 * SECOND_US;
@@ -30,6 +33,8 @@ fn spare_checkers(rules: &Rules) -> usize {
 pub(crate) struct Drawable {
     /// By validator.
     flags: Vec<bool>,
+    /// By validator: it is left out, but too recently to be passed over. Its seat lapses at once.
+    is_newly_out: Vec<bool>,
     silence_weight: u8,
     /// The last draw that each shard has begun in each role.
     begun: HashMap<(u16, Role), u16>,
@@ -40,26 +45,28 @@ pub(crate) struct Drawable {
 impl Drawable {
     /// S1 and S3. Those left out who may be honest raise the liars' share of the rest, so there is
     /// one limit for them all. Whoever could open another dispute comes before the absent.
-    pub fn new(rules: &Rules, roster: &Roster, blocks: &Blocks, has_backlog: bool) -> Self {
-        let validators = || (0..rules.validators).map(|id| (id, roster.get(id)));
-        let mut flags: Vec<bool> = validators().map(|(_, v)| v.benched.is_none()).collect();
-        let causes = validators().filter_map(|(_, v)| v.benched.map(|bench| bench.cause));
-        let mut maybe_honest = causes.filter(|&cause| cause == BenchCause::Unconfirmed).count();
-        let mut openers: Vec<(u64, ValidatorId)> =
-            blocks.disputes().filter_map(|(_, d)| Some((d.number, d.opener?))).collect();
-        openers.sort_unstable();
-        let absent = validators().filter(|(_, v)| v.absent.is_some()).map(|(id, _)| id);
-        for id in openers.into_iter().map(|(_, opener)| opener).chain(absent) {
-            if maybe_honest < roster.left_out_max() && std::mem::take(&mut flags[usize::from(id)]) {
-                maybe_honest += 1;
+    pub fn new(rules: &Rules, roster: &Roster, openers: &[ValidatorId], has_backlog: bool) -> Self {
+        let those = |test: fn(&Validator) -> bool| {
+            (0..rules.validators).filter(move |&id| test(roster.get(id)))
+        };
+        let is_unconfirmed =
+            |v: &Validator| v.benched.is_some_and(|bench| bench.cause == BenchCause::Unconfirmed);
+        let mut flags: Vec<bool> =
+            roster.validators().iter().map(|v| v.benched.is_none()).collect();
+        let mut maybe_honest: Vec<ValidatorId> = those(is_unconfirmed).collect();
+        for id in openers.iter().copied().chain(those(|v| v.absent.is_some())) {
+            if maybe_honest.len() < roster.left_out_max()
+                && std::mem::take(&mut flags[usize::from(id)])
+            {
+                maybe_honest.push(id);
             }
         }
-        Self {
-            flags,
-            silence_weight: sampling::silence_weight(rules, maybe_honest),
-            begun: HashMap::new(),
-            has_backlog,
-        }
+        let (passed_over, newly_out): (Vec<ValidatorId>, Vec<ValidatorId>) = (maybe_honest.iter())
+            .partition(|&&id| roster.get(id).heights_out > HEIGHTS_UNTIL_PASSED_OVER);
+        let mut is_newly_out = vec![false; flags.len()];
+        newly_out.into_iter().for_each(|id| is_newly_out[usize::from(id)] = true);
+        let silence_weight = sampling::silence_weight(rules, passed_over.len());
+        Self { flags, is_newly_out, silence_weight, begun: HashMap::new(), has_backlog }
     }
 
     pub fn count(&self) -> usize {
@@ -68,7 +75,10 @@ impl Drawable {
 
     /// For each validator, whether it may be drawn for this block in this role.
     pub fn candidates(&self, open: &OpenBlock, role: Role) -> Vec<bool> {
-        let mut eligible = self.flags.clone();
+        Self::unseated(self.flags.clone(), open, role)
+    }
+
+    fn unseated(mut eligible: Vec<bool>, open: &OpenBlock, role: Role) -> Vec<bool> {
         // Those who passed may check: leaving them out would thin the honest share of the draw.
         let seats = if role == Role::Backer { &open.backers } else { &open.checkers };
         let seated = seats.iter().map(|seat| seat.validator);
@@ -78,6 +88,7 @@ impl Drawable {
         eligible
     }
 
+    /// A block's first checkers are `count` more than it takes to outweigh the lapsed among them.
     pub fn draw(
         &mut self,
         open: &mut OpenBlock,
@@ -86,15 +97,46 @@ impl Drawable {
         beacon: &Digest,
         drawn_us: u64,
     ) {
-        let (eligible, shard) = (self.candidates(open, role), open.block.shard);
+        let is_first_check = role == Role::Checker && open.checkers.is_empty();
+        let approval = usize::from(APPROVAL_WEIGHT);
+        let mut short = count * approval;
+        while short > 0 {
+            let drawn = self.take(open, role, short.div_ceil(approval), beacon);
+            let lapsed = drawn.iter().filter(|&&id| self.is_newly_out[usize::from(id)]).count();
+            short = match is_first_check && !drawn.is_empty() {
+                true => (short + lapsed * usize::from(self.silence_weight))
+                    .saturating_sub((drawn.len() - lapsed) * approval),
+                false => 0,
+            };
+            let seat = |validator: ValidatorId| {
+                let answer = if self.is_newly_out[usize::from(validator)] {
+                    Answer::Lapsed
+                } else {
+                    Answer::Awaited
+                };
+                Seat { validator, drawn_us, silence_weight: self.silence_weight, answer }
+            };
+            let seats = if role == Role::Backer { &mut open.backers } else { &mut open.checkers };
+            seats.extend(drawn.into_iter().map(seat));
+        }
+    }
+
+    fn take(
+        &mut self,
+        open: &mut OpenBlock,
+        role: Role,
+        count: usize,
+        beacon: &Digest,
+    ) -> Vec<ValidatorId> {
+        let flags = self.flags.iter().zip(&self.is_newly_out);
+        let flags =
+            flags.map(|(&is_in, &is_newly_out)| is_in || (is_newly_out && role == Role::Checker));
+        let (eligible, shard) = (Self::unseated(flags.collect(), open, role), open.block.shard);
         let draw = open.draw.get_or_insert_with(|| {
             let nth = self.begun.entry((shard, role)).and_modify(|nth| *nth += 1).or_default();
             Draw::new(role, shard, *nth, beacon)
         });
-        let (silence_weight, answer) = (self.silence_weight, Answer::Awaited);
-        let drawn = draw.take(count, eligible).into_iter();
-        let seats = if role == Role::Backer { &mut open.backers } else { &mut open.checkers };
-        seats.extend(drawn.map(|validator| Seat { validator, drawn_us, silence_weight, answer }));
+        draw.take(count, eligible)
     }
 }
 
@@ -120,7 +162,10 @@ impl Seating<'_> {
     pub fn missed_seats(&self, accepted: &OpenBlock) -> Vec<Seat> {
         // A backer's duty ends with the backing, so it had only until checkers were drawn.
         let backed_us = accepted.checkers.first().map_or(self.now_us, |seat| seat.drawn_us);
-        let backers = accepted.backers.iter().filter(|seat| self.is_overdue(seat, backed_us));
+        // Later rounds of a contested block are served when lanes have time.
+        let first_round =
+            accepted.backers.iter().take_while(|seat| Some(seat.drawn_us) == accepted.started_us());
+        let backers = first_round.filter(|seat| self.is_overdue(seat, backed_us));
         let checkers = accepted.checkers.iter().filter(|seat| self.is_overdue(seat, self.now_us));
         backers.chain(checkers).copied().collect()
     }

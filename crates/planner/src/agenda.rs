@@ -100,9 +100,11 @@ impl Planner {
             (kind, priority, Depth::exactly(limit_us), started_us)
         };
         let (kind, priority, depth, rank) = match open.phase {
-            Phase::Backing if open.awaits_backer(me) => {
-                seated(DutyKind::Back, rules.back_limit_us, seats::is_backing_doubted(open))
-            }
+            Phase::Backing if open.awaits_backer(me) => seated(
+                DutyKind::Back,
+                rules.back_limit_us,
+                seats::is_backing_doubted(&self.settings, ledger, open),
+            ),
             Phase::Checking if open.awaits_checker(me) => {
                 let is_surplus = seats::is_surplus(&self.settings, ledger, open, me);
                 seated(DutyKind::Check, rules.check_depth_us(), is_surplus)

@@ -5,10 +5,14 @@ use lattice_ledger::{Answer, Ledger, OpenBlock, Seat};
 use lattice_protocol::ValidatorId;
 use lattice_rules::sampling::{self, Margin};
 
-/// Most backers who have answered have passed, so the block is unlikely to be backed.
-pub(crate) fn is_backing_doubted(open: &OpenBlock) -> bool {
-    let count = |answer| open.backers.iter().filter(|seat| seat.answer == answer).count();
-    count(Answer::Passed) > count(Answer::Reported)
+/// Most backers who have had time to answer have passed. Among the others, liars would be first.
+pub(crate) fn is_backing_doubted(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> bool {
+    let due = || open.backers.iter().filter(|seat| is_due(settings, ledger, seat));
+    2 * due().filter(|seat| seat.answer == Answer::Passed).count() > due().count()
+}
+
+fn is_due(settings: &Settings, ledger: &Ledger, seat: &Seat) -> bool {
+    ledger.now_us() > seat.drawn_us + settings.seat_late_after.of(ledger.rules().back_limit_us)
 }
 
 /// The seats before this checker's would give the margin, with some to spare, if all those that
@@ -20,10 +24,8 @@ pub(crate) fn is_surplus(
     me: ValidatorId,
 ) -> bool {
     let rules = ledger.rules();
-    let late_us = settings.seat_late_after.of(rules.back_limit_us);
     let silence = |seat: &Seat| {
-        let is_hoped_for =
-            seat.answer == Answer::Awaited && ledger.now_us() <= seat.drawn_us + late_us;
+        let is_hoped_for = seat.answer == Answer::Awaited && !is_due(settings, ledger, seat);
         (seat.answer != Answer::Reported && !is_hoped_for).then_some(seat.silence_weight)
     };
     let earlier = open.checkers.iter().take_while(|seat| seat.validator != me);

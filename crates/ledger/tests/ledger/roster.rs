@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, BenchCause, Refusal, Standing};
+use lattice_ledger::{AlarmKind, Answer, BenchCause, Refusal, Seat, Standing};
 use lattice_protocol::*;
 use lattice_rules::sampling::silence_weight;
 use std::collections::BTreeSet;
@@ -64,18 +64,25 @@ fn a_benched_checker_neither_starts_a_dispute_nor_stands_against_acceptance() {
 }
 
 #[test]
-fn openers_who_are_left_out_weigh_and_are_limited_like_the_absent() {
+fn openers_are_limited_like_the_absent_and_weigh_once_they_are_passed_over() {
     let mut net = Net::new(30, 1, 3);
-    let weight = |net: &mut Net| {
-        let (block, ..) = net.disputed();
-        net.open(block).checkers[0].silence_weight
-    };
-    let weights: Vec<u8> = (0..14).map(|_| weight(&mut net)).collect();
-    let rules = net.ledger.rules().clone();
-    assert!(weights.into_iter().eq((0..14).map(|openers| silence_weight(&rules, openers))));
+    (0..14).for_each(|_| _ = net.disputed());
     let first_ten = net.ledger.disputes().filter(|(_, dispute)| dispute.number < 10);
     let left_out: BTreeSet<_> = first_ten.filter_map(|(_, dispute)| dispute.opener).collect();
+    let seats = |net: &mut Net| {
+        let (block, _) = net.backed();
+        net.open(block).checkers.clone()
+    };
+    let lapsed = |seats: &[Seat]| seats.iter().filter(|seat| seat.answer == Answer::Lapsed).count();
+    let at_first: Vec<Seat> = (0..3).flat_map(|_| seats(&mut net)).collect();
+    assert!(lapsed(&at_first) > 0 && at_first.len() == 3 * 3 + 2 * lapsed(&at_first));
+
     assert!(drawn(&mut net).into_iter().eq((0..30).filter(|v| !left_out.contains(v))));
+    let later = seats(&mut net);
+    assert_eq!(
+        (lapsed(&later), later[0].silence_weight),
+        (0, silence_weight(net.ledger.rules(), 10))
+    );
 }
 
 #[test]
