@@ -65,11 +65,23 @@ What it taught, mostly by failing:
 
 ## Result
 
-RESULT
+`lattice sweep`, 30 seeds that no tuning had seen (from 7000; protocol 1 from 5000), on commit `f5b7774`. Counts are sums.
+
+| Scenario | Protocol 1 | Now |
+|---|---|---|
+| `overlong-third-down` | 26 of 120 accepted | None |
+| `overlong-covered` | 3 accepted on the prototype's 500 seeds | None on 2,000 |
+| `objector-flood` | 5,957 good blocks rejected | None; 1,170 of 1,170 objections slashed |
+| `objector-third` | 14,778 | None; 8,970 of 8,970 |
+| `silent-objectors` | 56,362 | 6,863 for 8,970 objectors, each forced by a different one |
+| `wild-approvals` | 3,973 | None |
+| `silent-censors` | 1,002, and a wait of 208 s | None, and 24 s |
+| `runaway-flood`; `overload --validators 200` | Waits of 99 s; 104 s | 43 s; 44 s |
+| `outage-backlog` | 59 s after the heal | 43 s, none rejected |
 
 ## What an independent review found
 
-A second model session, which wrote none of the rules, attacked them. All five findings were real.
+A second model session, which wrote none of the rules, attacked them. All nine findings were real.
 
 | Finding | Mended by |
 |---|---|
@@ -78,3 +90,7 @@ A second model session, which wrote none of the rules, attacked them. All five f
 | Twenty flooding shards had 250 of the other shards' 600 blocks rejected | Shards take turns: 0 |
 | A third that stalls, but answers just before it would be missed, had 150 to 190 of 1,200 good blocks rejected | [queue.md](queue.md#a-third-that-stalls); it remains with heavy traffic |
 | Liars who objected together made honest checkers look unneeded, and cleared their own opener 17 or 18 times | Checkers go first until most seats are against the block: 0 in 6 runs |
+| A leader that knew its next seed could have just the honest checkers left out, as openers (3 tries of 140) or as absent (7 of 7), and liars then accepted a bad block. S3 had assumed that who is left out is independent of the seed | For 48 heights they get lapsed seats and are not skipped. Just after a third has crashed, a block therefore takes twice the checks for 31 s longer: with heavy blocks the p99 went from 16 to 23 s |
+| Floods of 1 s blocks, on which half vouch, drew backers without end, and made up to 174 honest validators absent | At most 160 backers; only the first round can be missed: 21 |
+| Our own mend for stalling let passes be counted by who answered first, and rejected 22 good blocks | Rejection needs a prefix, with awaited seats counting for the block |
+| Liars who stalled and then answered together were most of a block's reports, and moved honest trims: 59 and 73 good blocks rejected | Trims learn only where five in six seats reported: 0 |

@@ -102,6 +102,13 @@ impl OpenBlock {
         self.backers.first().map(|seat| seat.drawn_us)
     }
 
+    /// Whether five in six of its checkers have reported, or everyone was asked. Otherwise liars,
+    /// who answer first, could be most of those who have.
+    pub fn is_well_answered(&self) -> bool {
+        let unanswered = self.checkers.iter().filter(|seat| seat.answer != Answer::Reported);
+        self.dispute().is_some() || 6 * unanswered.count() <= self.checkers.len()
+    }
+
     pub fn has_reported(&self, validator: ValidatorId) -> bool {
         self.reporters.contains(&validator)
     }

@@ -1,7 +1,7 @@
 //! The state, and the order in which a height changes it.
 
 use crate::{
-    AlarmKind, AlarmRecord, Answer, Dispute, OpenBlock, Phase, Standing,
+    AlarmKind, AlarmRecord, Dispute, OpenBlock, Phase, Standing,
     admission::{Action, Admission},
     alarms::Alarms,
     backing,
@@ -289,11 +289,10 @@ impl Ledger {
     }
 
     fn learn_trims(&mut self, accepted: &OpenBlock) {
-        // With more absent, or more seats unanswered, colluders could be most of those who reported.
-        let unanswered = accepted.checkers.iter().filter(|seat| seat.answer != Answer::Reported);
-        let is_answered =
-            accepted.dispute().is_some() || 6 * unanswered.count() <= accepted.checkers.len();
-        if is_answered && 6 * self.roster.absent_count() <= usize::from(self.rules.validators) {
+        // With more absent, colluders would hold too many seats.
+        if accepted.is_well_answered()
+            && 6 * self.roster.absent_count() <= usize::from(self.rules.validators)
+        {
             self.ratios.learn_trims(&self.rules, accepted);
         }
     }
