@@ -72,3 +72,85 @@ Seeds 0 to 159 passed with all the fixes above and the storm rules, before the d
 recovery took 41.0 s of the 60 allowed.
 
 At `41996b1`, with the sharper liar, 27 seeds from 160 on were run, and passed.
+
+## Second round: it had passed a fork
+
+Everything above passed on 0.1.0, and then six real processes replaced a final verdict with nobody lying. The
+simulation could not have seen it. It kept lost disks within the fault budget, because the docs did, and it always
+healed to a mild network before it asked for progress. It tested the excuses and not the promises.
+
+So the plans were widened first and run against 0.1.0 (`8a24b84`), before any fix existed.
+
+| Style, seeds 0 to 511 on 0.1.0 | Failed | How |
+|---|---|---|
+| Calm, Outage, Rolling | 0 of 40 | |
+| Amnesia | 36 of 64 | 26 `conflicting votes`, 2 `disappearance`, 8 `no progress` |
+| Brink | 4 of 64 | `no progress` |
+| Hardship | 22 of 64 | `no progress` |
+| Hunt | 5 of 8 | `no progress`, with the plain 60 s deadline |
+| Chaos | 72 of 272 | 29 `conflicting votes`, 4 `disappearance`, 33 `no progress`, 4 `stopped`, and 2 from a bug of the simulation |
+
+- **The fork.** A conflicting vote or a denied verdict always comes first and ends the run. With those two checks
+  taken out, 16 of the 50 Amnesia seeds 3, 11, ... 395 went on to two final headers at one height, the first being
+  11, 27, 43 and 59.
+- **The stall.** 6 of the 100 Brink seeds 4, 12, ... 796: 148, 204, 444, 468, 532 and 556. Views advance and
+  nothing becomes final. Half of Brink's crashes come as the leader changes, since that is where the script had found it.
+- Of the written plans in `tests/lost_folders.rs` and `tests/hardships.rs`, nine failed on 0.1.0. The one with 30%
+  loss passed there.
+
+### A sync that takes time
+
+The node syncs on its loop, and a blocking call cannot wait for a paused clock.
+
+| Option | Why not, or why |
+|---|---|
+| A thread for each process, parked inside the sync | Exact, but a seed would depend on a hand-made scheduler. Not built |
+| Freeze the process after a step in which it synced | The node would measure syncs of 0 ms, and its timeouts follow what it measures. Its vote would also leave before the sync. Not built |
+| Poll `tokio::time::advance` once inside the sync | Chosen. The clock jumps, datagrams carry the time at which they were sent, and the process waits for the world to catch up |
+
+My first version charged a whole step's syncs at the rate of the step's start, so a backlog of 21 syncs cost 42 s
+although the disk had recovered after 2 s. That artefact (seed 687) pointed at a real bug, below.
+
+### Who counts as up
+
+A run no longer knows in advance whether it owes verdicts. It tracks who has lost data and not been ready since, and
+starts the 60 s when P5's count reaches a quorum. If it never does, all honest machines come back. I then demand more
+than P5 says: progress whenever one of them holds the newest batch that got an honest finalize vote. That demand found
+the fetch bug below, which P5 alone would have excused.
+
+### Two deadlines are longer than 60 s
+
+The last block is the worst case on purpose: an invalid one with lying backers and exactly a quorum up, which can use
+its whole 35 s window. Windows run on log time, and a height holds at most 3 s of it.
+
+- **Slow heights.** With 2 s syncs a height takes 6 s, so the window alone takes 70 s. I set the allowance of 20 such
+  heights before the first run.
+- **Hunts.** I set this one after seeing failures, so it deserves suspicion. With leaders drawn by lot there is no
+  public order to attack, so the hunt kills each leader within 5 ms of any node naming it. After the timeouts were
+  mended, 15 such leaders held the log for 31 s and 20 for 46 s (0.1.0: 64 s and 124 s), and the dispute came on top.
+  Only a cost under about a second a leader would fit 20 of them. The deadline grows by 2.5 s a leader, and a new check
+  demands that the log never stands still for 60 s. The first new voter, at 55 s for eight leaders, would fail that too.
+
+### Bugs found in the new code
+
+No seed has shown a fork, a conflicting vote or a denied verdict since the signing record.
+
+| Bug | How it showed |
+|---|---|
+| A leader that proposed and died was taken for a late one, so each stretched the next timeout: 4.3, 5.4, 6.5, 7.7, 8.8, 9.9, 11 s. Eight in a row stopped the log for 55 s, worse than 0.1.0 | 3 of 3 Hunt seeds |
+| Nodes asked only a certificate's signers for a batch. When all of those had lost their folders, they waited for ever beside a node that held it | 4 of 192 seeds |
+| A liar that showed its ticket and never proposed held each of its terms for 5 s, of which log time counted 3 | 1 of 384 seeds, with one liar of six |
+| With 30% loss, logging (7 s), backing (12.5 s) and a whole window came to just over 60 s | 2 of 384 seeds |
+| A node with a slow disk voted on every stale view in its socket, and fell behind without bound. When it became the last of a quorum the log waited for it, for over 60 s with 1.6 s syncs | Seed 687, then a written plan |
+
+### What I got wrong this time
+
+- **The first plan for the slow disk failed, then passed with no fix.** It asked only for verdicts in time, and other
+  changes had made the last dispute quicker. It now measures the standstill itself, at four settings.
+- **"A rejoining node trusts one answer" is a bug that 200 seeds do not find.** A node is ready only once it holds a
+  finalization beyond what it was told, and the next one that it hears is nearly always the newest. To be fooled it
+  must hear only a liar who feeds it old ones. The planted bug is now that it serves as soon as a quorum has answered.
+- **The first `thin` drill passed on the old catch-up**: its history was 37 KB. With 677 KB, 0.1.0 is not ready after
+  120 s, and the new code takes 18 s and is sent 1.2 MB.
+- **Two drills do not fail on 0.1.0 every time.** `last-of-a-quorum` passed there in its one run, since it must hit a
+  narrow moment. `bridged` passed in 141 s, against 22 s now, with no single wait over 60 s. The written plans for both do fail there.
