@@ -118,7 +118,8 @@ impl<'a> World<'a> {
         self.clients.finish(&self.keys);
         if !self.await_recovery(false)? {
             self.recall();
-            let holds = |&machine: &usize| self.conduct.holds_history(machine as ValidatorId);
+            let holds =
+                |&machine: &usize| self.conduct.holds_history(self.plan, machine as ValidatorId);
             let is_held = self.healed.iter().any(holds);
             let has_recovered = self.await_recovery(is_held)?;
             self.summary.outcome =

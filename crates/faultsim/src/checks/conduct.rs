@@ -2,6 +2,7 @@
 
 use crate::{
     Millis,
+    keys::quorum_of,
     plan::{Aftermath, Plan},
     witness::Deed,
 };
@@ -55,12 +56,18 @@ impl Conduct {
         self.memories.get(&validator).is_some_and(|memory| memory.stored.contains(ballot))
     }
 
-    /// Whether it has stored all that may be final: the newest batch that any honest validator has
-    /// voted to finalize.
-    pub fn holds_history(&self, validator: ValidatorId) -> bool {
-        let ballots = self.cast.iter().map(|&(_, ballot)| ballot);
-        let newest = ballots.filter(|ballot| ballot.kind == VoteKind::Finalize).max();
-        newest.is_none_or(|ballot| self.has_stored(validator, &ballot))
+    /// Whether it has stored all that may be final, as far as any node can tell: the newest batch
+    /// that may have been notarized.
+    pub fn holds_history(&self, plan: &Plan, validator: ValidatorId) -> bool {
+        let mut voters = BTreeMap::<Ballot, usize>::new();
+        for (_, ballot) in self.cast.iter().filter(|(_, b)| b.kind == VoteKind::Notarize) {
+            *voters.entry(*ballot).or_insert_with(|| plan.liars()) += 1;
+        }
+        voters.retain(|_, voters| *voters >= quorum_of(plan.validators));
+        voters.into_keys().max_by_key(|ballot| ballot.view).is_none_or(|newest| {
+            let finalize = Ballot { kind: VoteKind::Finalize, ..newest };
+            self.has_stored(validator, &newest) || self.has_stored(validator, &finalize)
+        })
     }
 
     /// Takes a deed of an honest validator.

@@ -43,9 +43,8 @@ impl Losses {
     /// A node that has lost its data counts as up once it has caught up, or while such nodes and
     /// the faulty together number under `2q - n`.
     pub fn is_quorum_up(&self, plan: &Plan, running: &[usize]) -> bool {
-        let liars = (0..plan.validators).filter(|&validator| plan.is_liar(validator)).count();
-        let all_count =
-            liars + self.behind.union(&self.forgetful).count() <= fault_budget(plan.validators);
+        let faulty = plan.liars() + self.behind.union(&self.forgetful).count();
+        let all_count = faulty <= fault_budget(plan.validators);
         let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
         up.count() >= quorum_of(plan.validators)
     }

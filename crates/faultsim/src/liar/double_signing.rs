@@ -56,7 +56,10 @@ impl Liar {
     pub(super) fn overhear(&mut self, from: ValidatorId, message: &Message) {
         match message {
             Message::Ordering(ordering::Message::Vote(vote)) => self.count(from, vote),
-            Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
+            Message::Ordering(ordering::Message::Proposal { proposal, .. })
+                // Another liar may have garbled it.
+                if proposal.leader() < self.keys.validators() =>
+            {
                 let ballot = *proposal.ballot();
                 let leader = vec![proposal.leader()];
                 let finalize = Ballot { kind: VoteKind::Finalize, ..ballot };

@@ -11,7 +11,7 @@ use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
 use lattice_protocol::{ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const REMEMBERED: usize = 256;
@@ -20,6 +20,8 @@ const FLOOD_CHANCE: f64 = 0.02;
 const FLOOD_MESSAGES: usize = 60;
 /// Short enough for its views to end in time, or its terms would only be silent ones.
 const DAWDLE: Millis = 1000;
+/// Or flooders that answer each other would flood ever faster.
+const FLOOD_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trick {
@@ -98,6 +100,7 @@ pub struct Liar {
     lies: Lies,
     rng: Rng,
     heard: Vec<Message>,
+    flooded: Option<Instant>,
     double_signer: DoubleSigner,
     /// Leaves with the node's next message.
     waiting: Sends,
@@ -109,7 +112,7 @@ impl Liar {
     pub fn new(keys: Arc<Keys>, me: ValidatorId, lies: Lies, rng: Rng) -> Self {
         let (heard, double_signer, waiting, hoarded) = <_>::default();
         let signer = Signer { me, secret: keys.secret(me).clone(), network: *keys.network() };
-        Self { keys, signer, lies, rng, heard, double_signer, waiting, hoarded }
+        Self { keys, signer, lies, rng, heard, flooded: None, double_signer, waiting, hoarded }
     }
 
     fn plays(&self, trick: Trick) -> bool {
@@ -143,7 +146,7 @@ impl Liar {
             (Trick::Forge, message) if self.rng.random_bool(0.02) => self.forge(message),
             (Trick::Mislead, message) => self.mislead(message),
             (Trick::DoubleReport, message) => self.double_report(message),
-            (Trick::Flood, message) if self.rng.random_bool(FLOOD_CHANCE) => {
+            (Trick::Flood, message) if self.may_flood() => {
                 let flood = (0..FLOOD_MESSAGES).map(|_| (self.others(), self.nonsense()));
                 return flood.chain([(to, message)]).collect();
             }
@@ -152,6 +155,13 @@ impl Liar {
             (_, message) => message,
         };
         vec![(to, message)]
+    }
+
+    fn may_flood(&mut self) -> bool {
+        let is_rested = self.flooded.is_none_or(|at| at.elapsed() >= FLOOD_PAUSE);
+        let floods = is_rested && self.rng.random_bool(FLOOD_CHANCE);
+        self.flooded = floods.then(Instant::now).or(self.flooded);
+        floods
     }
 
     fn nonsense(&mut self) -> Message {

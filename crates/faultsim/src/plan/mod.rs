@@ -192,6 +192,10 @@ impl Plan {
         self.style
     }
 
+    pub(crate) fn liars(&self) -> usize {
+        (0..self.validators).filter(|&validator| self.is_liar(validator)).count()
+    }
+
     pub(crate) fn is_liar(&self, validator: ValidatorId) -> bool {
         self.hosts[usize::from(validator)].lies.is_some()
     }
