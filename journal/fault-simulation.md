@@ -115,8 +115,10 @@ although the disk had recovered after 2 s. That artefact (seed 687) pointed at a
 
 A run no longer knows in advance whether it owes verdicts. It tracks who has lost data and not been ready since, and
 starts the 60 s when P5's count reaches a quorum. If it never does, all honest machines come back. I then demand more
-than P5 says: progress whenever one of them holds the newest batch that got an honest finalize vote. That demand found
-the fetch bug below, which P5 alone would have excused.
+than P5 says: progress whenever one of them holds the newest batch that may be notarized. That demand found
+the fetch bug below, which P5 alone would have excused. At first I asked it of a holder of the newest batch with an honest
+finalize vote. Seed 4955 waited for ever with such a holder up, and a liar and every other node without data. No node can tell
+that a later notarized batch is not final, so I weakened the demand.
 
 ### Two deadlines are longer than 60 s
 
@@ -143,8 +145,28 @@ No seed has shown a fork, a conflicting vote or a denied verdict since the signi
 | With 30% loss, logging (7 s), backing (12.5 s) and a whole window came to just over 60 s | 2 of 384 seeds |
 | A node with a slow disk voted on every stale view in its socket, and fell behind without bound. When it became the last of a quorum the log waited for it, for over 60 s with 1.6 s syncs | Seed 687, then a written plan |
 
+### Seeds run
+
+Seeds 0 to 6143 at `f5b7774`, on 192 cores in 190 s: 6,127 passed, 16 failed and one did not finish. None showed a fork, a
+conflicting vote or a denied verdict.
+
+| Seeds | Cause |
+|---|---|
+| 3391, 3464, 5311 | The simulation: a liar answered a garbled proposal, and its own node panicked on the address |
+| 250, unfinished | The simulation: three flooders set each other off |
+| 4955 | The simulation: the demand above |
+| 1586, 2214, 2696, 3179, 5513 | A cut just after long round trips or a pause is not detoured for 30 to 60 s. A peer's last round trip sets the wait for its echo, and a late direct echo ends a detour. A written plan missed the minute in 21 of 24 runs, and in 8 of 24 with both patched, so there is a third cause |
+| 740, 3532, 4404, 4604 | Round trips of 460 to 670 ms: a restart and a block's whole life pass the minute |
+| 1322, 2557 | With 1 s syncs most terms ran out before their views did |
+| 3217 | A flipped bit in the journal's version stopped the node for good |
+
+The seven planted bugs were found at seeds 1, 7, 5, 3, 24, 2 and 3, in the order of `docs/testing.md`. The script took 121 s on
+six threads of a busy machine.
+
 ### What I got wrong this time
 
+- **I blamed seed 3179 on the search for detours being slow to hurry.** A written plan for that stood still for only 6 to 9 s,
+  against the seed's 29. What the five seeds shared was a storm or a pause just before the cut.
 - **The first plan for the slow disk failed, then passed with no fix.** It asked only for verdicts in time, and other
   changes had made the last dispute quicker. It now measures the standstill itself, at four settings.
 - **"A rejoining node trusts one answer" is a bug that 200 seeds do not find.** A node is ready only once it holds a
