@@ -126,7 +126,7 @@ The last block is the worst case on purpose: an invalid one with lying backers a
 its whole 35 s window. Windows run on log time, and a height holds at most 3 s of it.
 
 - **Slow heights.** With 2 s syncs a height takes 6 s, so the window alone takes 70 s. I set the allowance of 20 such
-  heights before the first run.
+  heights before the first run. Once a slow height could hold up to 10 s of log time, it was cut to 5.
 - **Hunts.** I set this one after seeing failures, so it deserves suspicion. With leaders drawn by lot there is no
   public order to attack, so the hunt kills each leader within 5 ms of any node naming it. After the timeouts were
   mended, 15 such leaders held the log for 31 s and 20 for 46 s (0.1.0: 64 s and 124 s), and the dispute came on top.
