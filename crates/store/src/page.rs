@@ -62,9 +62,14 @@ pub fn begins_journal(content: &[u8]) -> Result<bool, StoreError> {
         Some([magic @ .., high, low]) if magic == MAGIC => {
             match u16::from_be_bytes([*high, *low]) {
                 FORMAT_VERSION => Ok(true),
+                _ if is_whole_but_for_its_version(content) => Ok(false),
                 other => Err(StoreError::Version(other)),
             }
         }
         Some(_) => Ok(false),
     }
+}
+
+fn is_whole_but_for_its_version(page: &[u8]) -> bool {
+    Label::of(&[&MAGIC[..], &FORMAT_VERSION.to_be_bytes(), &page[8..]].concat()).is_some()
 }

@@ -85,8 +85,15 @@ fn a_broken_last_batch_is_a_torn_tail_and_is_written_over() {
 }
 
 #[test]
-fn another_format_version_is_named() {
-    let error = refusal(open(&flipped(&used_disk(), DataFile::JournalEven, 7)));
+fn another_format_version_is_named_and_told_from_a_flipped_bit() {
+    let disk = flipped(&used_disk(), DataFile::JournalEven, 7);
+    assert!(open(&Arc::new(disk.copy())).unwrap().journal_damage.is_some());
+    // As another build would have written it.
+    let mut content = [0; PAGE as usize - 4];
+    disk.read_at(DataFile::JournalEven, 0, &mut content).unwrap();
+    let checksum = crc32fast::hash(&content).to_be_bytes();
+    disk.write_at(DataFile::JournalEven, PAGE - 4, &checksum).unwrap();
+    let error = refusal(open(&disk));
     assert!(error.contains("format version 5"), "{error}");
 }
 

@@ -49,8 +49,11 @@ impl Check {
     }
 
     pub fn note_echo(&mut self, round_trip: Duration, now: Instant) {
+        // A peer that wakes answers all its old pings at once, which is one sample and not many.
+        let in_burst = self.round_trip.filter(|_| is_within(self.answered, LEAST_GAP, now));
+        let sample = in_burst.map_or(round_trip, |estimate| estimate.min(round_trip));
         (self.is_wanted, self.tries, self.answered) = (false, 0, Some(now));
-        self.round_trip = Some(smooth(self.round_trip, round_trip));
+        self.round_trip = Some(smooth(self.round_trip, sample));
     }
 
     /// The first try and the last are given a whole round trip. Those between follow each other closely.
@@ -70,4 +73,14 @@ impl Check {
             _ => Step::Ping,
         }
     }
+}
+
+#[test]
+fn a_burst_of_late_echoes_does_not_make_a_path_look_long() {
+    let (mut check, now) = (Check::default(), Instant::now());
+    check.note_echo(Duration::from_millis(20), now);
+    for late in (10..40).rev() {
+        check.note_echo(Duration::from_secs(late), now + Duration::from_secs(40));
+    }
+    assert!(check.round_trip.unwrap() < Duration::from_millis(300), "{:?}", check.round_trip);
 }
