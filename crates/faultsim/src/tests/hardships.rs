@@ -84,3 +84,16 @@ fn a_node_whose_files_rot_goes_on_voting_and_serves_every_verdict_again() {
         assert_recovers(&plan(4, 100_000, faults));
     }
 }
+
+#[test]
+fn a_cut_that_follows_long_round_trips_is_soon_detoured() {
+    let storm = Weather { delay: 2500, jitter: 2000, stragglers: 0.05, ..Weather::default() };
+    let faults = vec![
+        (10_000, Fault::Weather(storm)),
+        (25_000, Fault::Weather(Weather { delay: 20, ..Weather::default() })),
+        (25_000, Fault::Partition { cut: [(1, 2), (2, 1)].into(), lasts: FOR_GOOD }),
+    ];
+    for seed in 0..8 {
+        assert_recovers(&Plan { seed, ..plan(4, 25_000, faults.clone()) });
+    }
+}
