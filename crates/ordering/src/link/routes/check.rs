@@ -36,7 +36,8 @@ pub fn is_within(at: Option<Instant>, span: Duration, now: Instant) -> bool {
 /// A peer that was paused answers very late, so one sample can at most about double the estimate.
 fn smooth(estimate: Option<Duration>, sample: Duration) -> Duration {
     let blend = |old: Duration| (old + sample.min(3 * old + 2 * GRACE)) / 2;
-    estimate.map_or(sample, blend).min(LONGEST_ROUND_TRIP)
+    // A much quicker echo proves that the path is short now.
+    estimate.filter(|&old| sample >= old / 2).map_or(sample, blend).min(LONGEST_ROUND_TRIP)
 }
 
 impl Check {
@@ -58,7 +59,10 @@ impl Check {
 
     /// The first try and the last are given a whole round trip. Those between follow each other closely.
     pub fn step(&self, most_tries: u32, usual_round_trip: Duration, now: Instant) -> Step {
-        let round_trip = self.round_trip.unwrap_or(usual_round_trip);
+        // A cut path gives no echo that could correct a long estimate. One that really is so long
+        // loses little by failing: it stays in use until a detour works.
+        let longest = 2 * usual_round_trip + 2 * GRACE;
+        let round_trip = self.round_trip.unwrap_or(usual_round_trip).min(longest);
         let is_last = self.tries >= most_tries;
         let wait = if self.tries == 1 || is_last {
             round_trip * 5 / 4 + GRACE

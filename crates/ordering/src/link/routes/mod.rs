@@ -210,9 +210,9 @@ impl Routes {
             }
             state.direct.note_echo(round_trip, now);
             state.detours = Vec::new();
-            if !is_within(self.averaged, FRESH_FOR / 2, now) {
+            if !is_within(self.averaged, SECOND, now) {
                 self.averaged = Some(now);
-                self.usual_round_trip = self.median_round_trip();
+                self.usual_round_trip = self.median_round_trip(now);
             }
             self.silent.remove(&peer);
             self.detoured.remove(&peer);
@@ -254,11 +254,17 @@ impl Routes {
         &self.peers[usize::from(peer)]
     }
 
-    fn median_round_trip(&self) -> Duration {
-        let known = self.peers.iter().filter_map(|peer| peer.direct.round_trip);
-        let mut known: Vec<_> = known.collect();
-        let middle = known.len() / 2;
-        *known.select_nth_unstable(middle).1
+    /// Old samples may date from a slow spell, and liars can crowd the fresh ones, so neither alone
+    /// can make it long.
+    fn median_round_trip(&self, now: Instant) -> Duration {
+        let median = |span| {
+            let checks = self.peers.iter().map(|peer| &peer.direct);
+            let known = checks.filter(|check| is_within(check.answered, span, now));
+            let mut known: Vec<_> = known.filter_map(|check| check.round_trip).collect();
+            let middle = known.len() / 2;
+            *known.select_nth_unstable(middle).1
+        };
+        median(Duration::MAX).min(median(2 * CHECK_EVERY))
     }
 
     /// The shorter of two working detours, or else a way that works for other peers.
