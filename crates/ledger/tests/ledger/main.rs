@@ -1,4 +1,5 @@
 mod admission;
+mod attacks;
 mod backing;
 mod calibration;
 mod disputes;
