@@ -38,6 +38,14 @@ send it. That goes only for claims of slowness, and only in a validator's first 
 The ledger cannot tell which third it is, and the error for a random one makes overlong blocks look short. At half, a 4 s block still
 reads over 3 s.
 
+## Trims are a reference too
+
+A review found that liars who stall a block until a large second round is drawn, and then all answer at once, are most of its reporters.
+They set its length, and pushed all honest trims one way: estimates moved 1.35× or 0.70×, pin or not, and blocks of 4 s were accepted. My
+attacks had changed only what liars say, never when. Trims and anchors now learn only from blocks that five in six checkers answered. Liars
+could still choose which blocks teach, so all trims are also divided by their median at each review. The plain median let a quarter
+with wild trims move the honest by 5%, so it leaves out trims beyond 4/3.
+
 ## What no rule can do
 
 A cartel that waits out the times it claims is a set of slow machines, and the slowest third claiming to be fast contradicts nothing:

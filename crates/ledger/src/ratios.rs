@@ -7,7 +7,9 @@ use crate::{
 use lattice_protocol::{Evidence, Finding, Rules, ValidatorId};
 use lattice_rules::{
     Calibration, Log2,
-    calibration::{Profile, block_length, is_near_length, is_same_hardware, reference_step},
+    calibration::{
+        Profile, block_length, is_near_length, is_same_hardware, median_trim, reference_step,
+    },
 };
 use serde::{Deserialize, Serialize};
 
@@ -177,6 +179,14 @@ impl Ratios {
         }
     }
 
+    /// C4. Liars who choose which blocks teach could otherwise push all honest trims one way, and
+    /// with them every estimate.
+    fn recentre_trims(&mut self) {
+        let trims = self.profiles.iter().flatten().map(|profile| profile.trim);
+        let median = median_trim(trims);
+        self.profiles.iter_mut().flatten().for_each(|profile| profile.recentre(median));
+    }
+
     /// The usual probes of those who are not suspects.
     fn trusted_probes(&self, now_us: u64) -> Vec<Log2> {
         let trusted = (0..).zip(&self.profiles).filter(|&(id, _)| !self.is_suspected(id, now_us));
@@ -217,6 +227,7 @@ impl Ratios {
         if !resets && elapsed_us < REVIEW_INTERVAL_US {
             return false;
         }
+        self.recentre_trims();
         let probes = self.trusted_probes(now_us);
         let median = Log2::median(probes.clone()).unwrap_or(reference.probe);
         let followed = reference.probe

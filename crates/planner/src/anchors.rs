@@ -18,7 +18,7 @@ const STEADY: Log2 = Log2::of_fraction(5, 4);
 pub struct Anchor {
     pub block: Block,
     /// Its estimate ÷ the reference, which holds on any hardware and at any later reference.
-    /// `None` if it is under `floor`, or its approvals disagree.
+    /// `None` if it is under `floor`, or its approvals are few or disagree.
     pub length: Option<Log2>,
 }
 
@@ -35,7 +35,8 @@ impl Anchor {
         let estimates: Vec<Log2> = approvals.filter_map(estimate).collect();
         let median = Log2::median(estimates.clone())?;
         let agreeing = estimates.iter().filter(|each| each.distance(median) <= AGREEMENT).count();
-        let is_timed = 4 * agreeing >= 3 * estimates.len() && median >= Log2::of(rules.floor_us);
+        let is_agreed = accepted.is_well_answered() && 4 * agreeing >= 3 * estimates.len();
+        let is_timed = is_agreed && median >= Log2::of(rules.floor_us);
         let anchor = Self { block: accepted.block, length: is_timed.then(|| median - reference) };
         (median <= Log2::of(rules.back_limit_us)).then_some(anchor)
     }

@@ -85,6 +85,11 @@ impl Profile {
         changed
     }
 
+    /// C4: takes off what all trims have in common.
+    pub fn recentre(&mut self, median_trim: Log2) {
+        self.trim = (self.trim - median_trim).within(TRIM_MAX);
+    }
+
     /// C4: moves the trim toward what one block has shown. A new trim learns fastest.
     pub fn learn(&mut self, shown: Log2) {
         let divisor = (self.lessons + 2).min(SETTLED_DIVISOR);
@@ -100,6 +105,12 @@ pub fn block_length(mut lengths: Vec<Log2>) -> Option<Log2> {
     let rough = Log2::median(lengths.clone()).filter(|_| lengths.len() >= REPORTS_MIN)?;
     lengths.retain(|length| is_near_length(*length, rough));
     Log2::median(lengths)
+}
+
+/// C4: what all trims have in common. Those that far-off lies have driven out are left out.
+pub fn median_trim(trims: impl Iterator<Item = Log2>) -> Log2 {
+    Log2::median(trims.filter(|&trim| trim.within(LESSON_MAX) == trim).collect())
+        .unwrap_or_default()
 }
 
 /// C3: whether an honest machine could measure this length for a block.

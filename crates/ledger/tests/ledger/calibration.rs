@@ -213,3 +213,16 @@ fn a_pinned_reference_never_moves_and_still_raises_the_alarm() {
     assert_near(reference(&net), 1.0);
     assert_eq!(net.ledger.alarms()[0].kind, AlarmKind::ReferenceAdrift);
 }
+
+#[test]
+fn liars_who_are_most_of_the_reporters_on_every_block_do_not_move_all_trims_one_way() {
+    let mut net = network();
+    for _ in 0..200 {
+        let asked = std::cell::Cell::new(0);
+        net.run_block(|_| Some(valid(if asked.replace(asked.get() + 1) < 7 { 300 } else { 420 })));
+    }
+    net.wait(10);
+    let mut ratios: Vec<f64> = (0..VALIDATORS).map(|v| ratio(&net, v, PROBE_NS)).collect();
+    ratios.sort_by(f64::total_cmp);
+    assert_near(ratios[15], 1.0);
+}
