@@ -14,7 +14,8 @@ use serde::Serialize;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
-/// Or a censor could stretch all its views to their timeouts. Honest heights of 1.4 s fit.
+/// A leader resigns after this much log time, rather than have a view cut short by the timeout of
+/// its term. Honest heights of 1.4 s fit.
 pub const LONGEST_TERM_US: u64 = 2_900_000;
 
 /// The ledger after one batch.
@@ -106,7 +107,7 @@ impl State {
         term_of(self.header.view) == term_of(view)
     }
 
-    /// Whether this height's leader has had its time, and may not go on to `view`.
+    /// Whether this height's leader has had its time, and should not go on to `view`.
     pub fn ends_term_before(&self, view: u64, slow_term: Duration) -> bool {
         let longest_us = LONGEST_TERM_US.max(slow_term.as_micros() as u64);
         self.shares_term(view) && self.header.time_us - self.term_began_us >= longest_us

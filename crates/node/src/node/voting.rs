@@ -121,9 +121,6 @@ impl Node {
         now: Instant,
     ) -> Option<bool> {
         let (view, digest) = (header.view, header.digest());
-        if parent.ends_term_before(view, self.overlay.slow_term()) {
-            return Some(false);
-        }
         if self.chain.state(&digest).is_some() {
             return Some(true);
         }

@@ -77,6 +77,12 @@ impl Overlay {
             VoteKind::Finalize => progress.notarized < view,
             VoteKind::Nullify => Ballot::nullify(progress.view).view < view,
         };
+        // A node that has just started sits this view out, so it has no reason to wait for the leader.
+        let has_voted = self.own_votes.contains_key(&(progress.view, VoteKind::Notarize));
+        let sits_out = self.joined().is_some() && !self.may_vote(progress.view) && !has_voted;
+        if sits_out && (view, kind) == (Ballot::nullify(progress.view).view, VoteKind::Nullify) {
+            self.give_up(now);
+        }
         if kind == VoteKind::Notarize && view >= progress.view && !is_proposer {
             self.send(vec![from], Message::WantProposal { view });
         }
