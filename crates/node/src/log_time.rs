@@ -40,9 +40,13 @@ impl Drift {
         ((now - self.seen).min(longest).as_micros() as u64).max(1)
     }
 
-    pub fn judge(&self, step_us: u64, now: Instant) -> Step {
+    /// Where a view takes long, nodes see a height that much apart, so the `allowance` is forgiven.
+    pub fn judge(&self, step_us: u64, allowance: Duration, now: Instant) -> Step {
         let child = self.after(step_us, now);
-        if step_us == 0 || Duration::from_micros(step_us) > MAX_STEP || child.behind > MAX_BEHIND {
+        if step_us == 0
+            || Duration::from_micros(step_us) > MAX_STEP
+            || child.behind > MAX_BEHIND + allowance
+        {
             Step::Unfair
         } else if child.ahead > MAX_AHEAD {
             Step::Early
@@ -78,7 +82,7 @@ mod tests {
         let mut drift = Drift::none(Instant::now());
         let accept = |_: &usize| {
             let now = drift.seen + Duration::from_millis(gap_ms);
-            let step = drift.judge(step_ms * 1000, now);
+            let step = drift.judge(step_ms * 1000, Duration::ZERO, now);
             drift = drift.after(step_ms * 1000, now);
             step == Step::Fair
         };

@@ -125,7 +125,7 @@ impl Node {
             return Some(true);
         }
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
-        match parent.drift.judge(step_us, now) {
+        match parent.drift.judge(step_us, self.overlay.allowance(), now) {
             Step::Fair => {}
             Step::Early => return None,
             Step::Unfair => return Some(false),

@@ -66,6 +66,10 @@ impl Overlay {
             // The next leader may be down too, and any fixed list of stand-ins could be.
             let volunteers = self.rng.random_ratio(1, self.committee.rules().validators.into());
             self.press_for_next_term(volunteers, now);
+            // Whoever missed our resignation would wait out its timeout.
+            if self.leader(view) == Some(self.me) {
+                self.send_nullify(self.others().collect());
+            }
         }
     }
 
