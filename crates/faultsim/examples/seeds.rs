@@ -1,7 +1,7 @@
 //! Runs seeds of the fault simulation side by side.
 
 use clap::Parser;
-use lattice_faultsim::{Plan, Summary, run};
+use lattice_faultsim::{Outcome, Plan, Summary, run};
 use rayon::prelude::*;
 use std::process::ExitCode;
 
@@ -13,50 +13,80 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// The distance between seeds. Seeds that lie 64 apart have the same style.
+    #[arg(long, default_value_t = 1)]
+    step: u64,
     /// Start no more seeds after a failure.
     #[arg(long)]
     fail_fast: bool,
     /// Print the plan, and the logs that match this filter, such as "info" or "lattice=debug".
     #[arg(long, conflicts_with = "count")]
     log: Option<String>,
+    /// Print and run the plan without the faults that its failure does not need.
+    #[arg(long, conflicts_with = "count")]
+    shrink: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, fail_fast, log } = Args::parse();
+    let Args { seed, count, step, fail_fast, log, shrink } = Args::parse();
+    let first = if shrink { shrunk(Plan::new(seed)) } else { Plan::new(seed) };
+    if shrink || log.is_some() {
+        println!("{first}");
+    }
     if let Some(filter) = log {
-        println!("{:?}", Plan::new(seed));
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }
-    let seeds = (seed..seed.saturating_add(count)).par_bridge();
-    let passes = seeds.map(try_seed).map(|pass| (pass.is_some() || !fail_fast).then_some(pass));
+    let others = (1..count).map(|index| seed.wrapping_add(index.wrapping_mul(step)));
+    let plans = [(seed, first)].into_iter().chain(others.map(|seed| (seed, Plan::new(seed))));
+    let passes = plans.par_bridge().map(|(seed, plan)| try_seed(seed, &plan));
+    let passes = passes.map(|pass| (pass.is_some() || !fail_fast).then_some(pass));
     let passes: Vec<Summary> = passes.while_some().flatten().collect();
     let sum = |field: fn(&Summary) -> u64| passes.iter().map(field).sum::<u64>();
     println!(
         "{} of {count} seeds passed: {} heights, {} verdicts, {} disputes, {} starts, \
-         {} snapshots installed, {} disks tested, {} liars shunned; slowest recovery {} ms",
+         {} folders lost, {} snapshots installed, {} disks tested, {} liars shunned; \
+         {} waited for a machine that held the history, and {} had none; slowest recovery {} ms",
         passes.len(),
         sum(|run| run.heights),
         sum(|run| run.verdicts),
         sum(|run| run.disputes),
         sum(|run| run.starts),
+        sum(|run| run.folders_lost),
         sum(|run| run.snapshots_installed),
         sum(|run| run.disks_tested),
         sum(|run| run.liars_shunned),
+        sum(|run| (run.outcome == Outcome::Waited).into()),
+        sum(|run| (run.outcome == Outcome::WaitsForEver).into()),
         passes.iter().map(|run| run.recovery_ms).max().unwrap_or(0),
     );
     if passes.len() as u64 == count { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn try_seed(seed: u64) -> Option<Summary> {
-    let outcome = std::panic::catch_unwind(|| run(&Plan::new(seed)));
-    match outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("it panicked"))) {
+fn try_plan(plan: &Plan) -> anyhow::Result<Summary> {
+    std::panic::catch_unwind(|| run(plan)).unwrap_or_else(|_| Err(anyhow::anyhow!("it panicked")))
+}
+
+fn shrunk(plan: Plan) -> Plan {
+    let failed_check = |plan: &Plan| {
+        let cause = try_plan(plan).err()?.root_cause().to_string();
+        cause.split(':').next().map(str::to_owned)
+    };
+    match failed_check(&plan) {
+        None => plan,
+        check => plan.shrink(|smaller| failed_check(smaller) == check),
+    }
+}
+
+fn try_seed(seed: u64, plan: &Plan) -> Option<Summary> {
+    let style = plan.style();
+    match try_plan(plan) {
         Ok(summary) => {
-            println!("seed {seed} passed: {summary:?}");
+            println!("seed {seed} ({style:?}) passed: {summary:?}");
             Some(summary)
         }
         Err(error) => {
             println!(
-                "seed {seed} FAILED {error:#}\n  replay: cargo run -p lattice-faultsim --example seeds -- {seed} --log info"
+                "seed {seed} ({style:?}) FAILED {error:#}\n  replay: cargo run -p lattice-faultsim --example seeds -- {seed} --log info"
             );
             None
         }

@@ -18,6 +18,11 @@ pub fn quorum_of(validators: u16) -> usize {
     usize::from(validators - validators / 3)
 }
 
+/// How many may be faulty: `2q - n - 1`.
+pub fn fault_budget(validators: u16) -> usize {
+    2 * quorum_of(validators) - usize::from(validators) - 1
+}
+
 impl Keys {
     pub fn new(seed: u64, validators: u16) -> Self {
         let (backers, checkers) = (1 + validators / 8, 1 + validators / 4);

@@ -4,7 +4,10 @@ use lattice_execution::{Lane, LocalError, Meter, Output, Schedule, Slice, Worker
 use lattice_ledger::{Agenda, DutyKind, Ledger};
 use lattice_protocol::{Block, HexBytes, Rules, ValidatorId};
 use std::time::Duration;
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 
 pub const RIGHT_RESULT: HexBytes<32> = HexBytes([1; 32]);
 /// What a backer claims, at most.
@@ -28,13 +31,17 @@ async fn drive(
     mut agendas: watch::Receiver<Agenda>,
     outputs: mpsc::Sender<Output>,
 ) -> Option<()> {
+    // A real lane has a thread of its own, so it loses no time while the node syncs.
+    let mut busy_until = Instant::now();
     loop {
         lane.observe(agendas.borrow_and_update().clone());
         let Some(turn) = lane.turn() else {
             agendas.changed().await.ok()?;
+            busy_until = Instant::now();
             continue;
         };
-        tokio::time::sleep(Duration::from_micros(turn.hold_us)).await;
+        busy_until += Duration::from_micros(turn.hold_us);
+        tokio::time::sleep_until(busy_until).await;
         if let Some(output) = turn.output {
             outputs.send(output).await.ok()?;
         }

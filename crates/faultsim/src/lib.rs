@@ -6,6 +6,7 @@
 
 mod checks;
 mod clients;
+mod drive;
 mod keys;
 mod lane;
 mod liar;
@@ -18,8 +19,8 @@ mod tests;
 mod witness;
 mod world;
 
-pub use plan::Plan;
-pub use world::{Summary, run};
+pub use plan::{Plan, Style};
+pub use world::{Outcome, Summary, run};
 
 type Rng = rand_chacha::ChaCha8Rng;
 /// Virtual time.

@@ -1,32 +1,38 @@
-//! A machine: its disk, and the process on it as that starts, freezes and dies.
+//! A machine: its drive, and the process on it as that starts, freezes and dies.
 
 use crate::{
     Millis, Rng,
+    drive::Drive,
     keys::Keys,
     liar::Liar,
     plan::{Aftermath, Crash, Host, Moment},
-    process::Process,
+    process::{Process, Sent},
     witness::Deed,
 };
 use anyhow::{Result, bail};
 use lattice_node::{NodeError, Tap};
-use lattice_protocol::ValidatorId;
-use lattice_store::MemoryDisk;
+use lattice_store::{DataFile, MemoryDisk};
 use rand::{RngExt, SeedableRng};
 use std::{sync::Arc, time::Duration};
 
 /// A crash that waits for a send or a write comes anyway after this long.
 const FUSE_BURNS: Millis = 2500;
+/// The same for one that waits for another leader.
+const TERM_ENDS: Millis = 12_000;
 
 pub struct Machine {
     pub host: Host,
-    pub disk: Arc<MemoryDisk>,
-    backup: MemoryDisk,
+    pub drive: Drive,
+    backup: Drive,
     pub process: Option<Process>,
     /// When it is next started, if it is down.
     pub start_at: Millis,
     /// Until when it is frozen, and whether its clock runs on meanwhile.
     pub pause: Option<(Millis, bool)>,
+    /// Until when its syncs are slow, and how long each takes.
+    pub slow_syncs: (Millis, Millis),
+    /// Whether a bit has ever flipped on its drive.
+    pub has_rotted: bool,
     missed: Duration,
     /// A crash that is on its way, and the time by which it comes.
     doom: Option<(Millis, Crash)>,
@@ -39,24 +45,30 @@ pub struct Step {
     pub started: bool,
     pub ran: bool,
     pub deeds: Vec<Deed>,
-    pub datagrams: Vec<(ValidatorId, Vec<u8>)>,
-    pub lost_disk: bool,
+    pub datagrams: Vec<Sent>,
+    pub crashed: Option<Aftermath>,
 }
 
 impl Machine {
     pub fn new(host: Host, rng: Rng) -> Self {
-        let (disk, backup, missed) = <_>::default();
+        let (drive, backup, slow_syncs, missed) = <_>::default();
         Self {
             host,
-            disk,
+            drive,
             backup,
             process: None,
             start_at: 0,
             pause: None,
+            slow_syncs,
+            has_rotted: false,
             missed,
             doom: None,
             rng,
         }
+    }
+
+    pub fn is_honest(&self) -> bool {
+        self.host.lies.is_none()
     }
 
     /// The process, if it can answer a client.
@@ -64,21 +76,34 @@ impl Machine {
         self.process.as_ref().filter(|_| self.pause.is_none())
     }
 
+    /// Whether it serves, with no crash on its way.
+    pub fn is_steady(&self) -> bool {
+        self.serving().is_some() && self.doom.is_none()
+    }
+
     pub fn back_up(&mut self) {
-        self.backup = self.disk.copy();
+        self.backup = self.drive.copy();
+    }
+
+    pub fn rot(&mut self, file: DataFile) {
+        self.has_rotted |= self.drive.rot(file, &mut self.rng);
     }
 
     /// A crash on a write can also hit the next start of a machine that is down.
     pub fn doom(&mut self, crash: Crash, now: Millis) {
         match (crash.moment, &self.process) {
             _ if self.doom.is_some() => return,
-            (Moment::Write(operations), _) => self.disk.fail_after(operations),
+            (Moment::Write(operations), _) => self.drive.folder.fail_after(operations),
             (Moment::Send(fuse), Some(process)) => process.notebook.open().fuse = Some(fuse),
-            (Moment::Now, Some(_)) => {}
+            (Moment::Now | Moment::NewLeader, Some(_)) => {}
             (_, None) => return,
         }
-        let wait = if crash.moment == Moment::Now { 0 } else { FUSE_BURNS };
-        self.doom = Some((now.max(self.start_at) + wait, crash));
+        let wait = match crash.moment {
+            Moment::Now => 0,
+            Moment::Write(_) | Moment::Send(_) => FUSE_BURNS,
+            Moment::NewLeader => TERM_ENDS,
+        };
+        self.doom = Some((now.max(self.start_at).saturating_add(wait), crash));
     }
 
     /// From now on it stays up, or stays down.
@@ -96,13 +121,15 @@ impl Machine {
     pub fn step(&mut self, keys: &Arc<Keys>, now: Millis, length: Millis) -> Result<Step> {
         let mut step = Step::default();
         if self.doom.is_some_and(|(by, _)| now >= by) {
-            step.lost_disk = self.crash(self.disk.copy(), now);
+            step.crashed = Some(self.crash(self.drive.copy(), now));
             return Ok(step);
         }
+        let (slow_until, sync_time) = self.slow_syncs;
+        self.drive.set_sync_time(if now < slow_until { sync_time } else { 0 });
         if self.process.is_none() && now >= self.start_at {
             match self.start(keys) {
                 Ok(process) => (self.process, step.started) = (Some(process), true),
-                Err(error) => step.lost_disk = self.stop_on(error, now)?,
+                Err(error) => step.crashed = Some(self.stop_on(error, now)?),
             }
         }
         let Some(process) = &mut self.process else { return Ok(step) };
@@ -115,15 +142,19 @@ impl Machine {
         if !self.missed.is_zero() {
             process.skip(std::mem::take(&mut self.missed));
         }
+        let leader = process.leader();
         process.run_for(time);
         step.ran = true;
-        step.datagrams = process.cable.outgoing.try_iter().collect();
+        step.datagrams = process.take_sent();
         step.deeds = std::mem::take(&mut process.notebook.open().deeds);
+        let awaits_leader = self.doom.is_some_and(|(_, crash)| crash.moment == Moment::NewLeader);
         let blown = process.notebook.open().blown.take();
-        if let Some(disk) = blown {
-            step.lost_disk = self.crash(disk, now);
+        if let Some(drive) = blown {
+            step.crashed = Some(self.crash(drive, now));
         } else if let Some(death) = process.death() {
-            step.lost_disk = self.stop_on(death?, now)?;
+            step.crashed = Some(self.stop_on(death?, now)?);
+        } else if awaits_leader && process.leader() != leader {
+            step.crashed = Some(self.crash(self.drive.copy(), now));
         }
         Ok(step)
     }
@@ -134,31 +165,32 @@ impl Machine {
             Box::new(Liar::new(keys.clone(), me, lies, Rng::from_rng(&mut self.rng)))
                 as Box<dyn Tap>
         });
-        Process::start(keys, me, self.disk.clone(), liar, self.rng.random())
+        Process::start(keys, me, self.drive.clone(), liar, self.rng.random())
     }
 
     /// Only a write that was made to fail may stop a node.
-    fn stop_on(&mut self, error: NodeError, now: Millis) -> Result<bool> {
+    fn stop_on(&mut self, error: NodeError, now: Millis) -> Result<Aftermath> {
         match (&error, self.doom) {
             (NodeError::Store(_), Some((_, Crash { moment: Moment::Write(_), .. }))) => {
-                Ok(self.crash(self.disk.copy(), now))
+                Ok(self.crash(self.drive.copy(), now))
             }
             _ => bail!("stopped: {error}"),
         }
     }
 
-    /// Returns whether the disk lost what had been synced.
-    fn crash(&mut self, disk: MemoryDisk, now: Millis) -> bool {
+    fn crash(&mut self, drive: Drive, now: Millis) -> Aftermath {
         let (_, Crash { aftermath, down_for, .. }) = self.doom.take().expect("a crash was due");
         tracing::info!(?aftermath, down_for, "crashed");
-        self.disk = Arc::new(match aftermath {
-            Aftermath::Kill => disk,
-            Aftermath::PowerCut => disk.crash(self.rng.random()),
-            Aftermath::Rollback => self.backup.copy(),
-            Aftermath::Wipe => MemoryDisk::new(),
-        });
+        self.drive = match aftermath {
+            Aftermath::Kill => drive,
+            Aftermath::PowerCut => drive.after_power_cut(self.rng.random()),
+            Aftermath::RestoredFolder => drive.with_folder(self.backup.folder.copy()),
+            Aftermath::EmptyFolder => drive.with_folder(MemoryDisk::new()),
+            Aftermath::RestoredMachine => self.backup.copy(),
+            Aftermath::EmptyMachine => Drive::default(),
+        };
         (self.process, self.pause, self.missed) = (None, None, Duration::ZERO);
         self.start_at = now.saturating_add(down_for);
-        matches!(aftermath, Aftermath::Rollback | Aftermath::Wipe)
+        aftermath
     }
 }

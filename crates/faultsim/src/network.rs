@@ -1,11 +1,18 @@
 //! Datagrams between machines.
 
 use crate::{Millis, Rng};
-use rand::RngExt;
+use rand::{RngExt, seq::IndexedRandom};
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
 };
+
+const STRAGGLER_DELAY: Millis = 20_000;
+/// The headers of IPv6 and UDP.
+const HEADER_BYTES: usize = 48;
+/// A thin line drops what would wait longer than this.
+const QUEUE_US: u64 = 200_000;
+const RECORDED_DATAGRAMS: usize = 256;
 
 /// How the network treats each datagram.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,20 +28,74 @@ pub struct Weather {
     pub stragglers: f64,
 }
 
-const STRAGGLER_DELAY: Millis = 20_000;
+/// What is wrong with one machine's line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Line {
+    /// It carries this much each way.
+    Thin { kbit_s: u64 },
+    /// It drops larger packets without a word.
+    Narrow { mtu: usize },
+    /// Someone on it sends the machine old datagrams again.
+    Replayed { per_ms: u64 },
+}
 
 /// Directed pairs of machines.
 pub type Cut = BTreeSet<(usize, usize)>;
+
+/// One direction of a line.
+#[derive(Clone, Copy, Default)]
+struct Queue {
+    free_at_us: u64,
+}
+
+impl Queue {
+    /// When the packet is through, if it gets through.
+    fn pass(&mut self, line: Option<Line>, datagram: &[u8], now: Millis) -> Option<Millis> {
+        let bytes = datagram.len() + HEADER_BYTES;
+        match line {
+            Some(Line::Narrow { mtu }) => (bytes <= mtu).then_some(now),
+            Some(Line::Thin { kbit_s }) if self.free_at_us <= now * 1000 + QUEUE_US => {
+                self.free_at_us = self.free_at_us.max(now * 1000) + bytes as u64 * 8000 / kbit_s;
+                Some(self.free_at_us / 1000)
+            }
+            Some(Line::Thin { .. }) => None,
+            Some(Line::Replayed { .. }) | None => Some(now),
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Port {
+    /// With the time at which it is mended.
+    pub line: Option<(Millis, Line)>,
+    /// An extra delay on what the machine is sent.
+    pub lag: Millis,
+    inward: Queue,
+    outward: Queue,
+    /// Some of all that was ever sent to the machine, its earlier processes included.
+    recorded: Vec<Vec<u8>>,
+}
+
+impl Port {
+    fn line(&self, now: Millis) -> Option<Line> {
+        self.line.filter(|&(until, _)| now < until).map(|(_, line)| line)
+    }
+}
+
+struct Packet {
+    to: usize,
+    datagram: Vec<u8>,
+    has_queued: bool,
+}
 
 pub struct Network {
     pub weather: Weather,
     /// Each with the time at which it heals.
     pub cuts: Vec<(Millis, Cut)>,
-    /// An extra delay on what each machine is sent.
-    pub lags: Vec<Millis>,
+    pub ports: Vec<Port>,
     rng: Rng,
     /// By arrival and then by order of sending.
-    in_flight: BTreeMap<(Millis, u64), (usize, Vec<u8>)>,
+    in_flight: BTreeMap<(Millis, u64), Packet>,
     sent: u64,
     trace: DefaultHasher,
 }
@@ -42,7 +103,8 @@ pub struct Network {
 impl Network {
     pub fn new(machines: usize, rng: Rng) -> Self {
         let (weather, cuts, in_flight, trace) = <_>::default();
-        Self { weather, cuts, lags: vec![0; machines], rng, in_flight, sent: 0, trace }
+        let ports = vec![Port::default(); machines];
+        Self { weather, cuts, ports, rng, in_flight, sent: 0, trace }
     }
 
     /// A hash of every datagram sent so far, with its time and its ends.
@@ -50,28 +112,97 @@ impl Network {
         self.trace.finish()
     }
 
+    pub fn mend(&mut self) {
+        self.cuts.clear();
+        self.ports.iter_mut().for_each(|port| port.line = None);
+    }
+
     pub fn send(&mut self, from: usize, to: usize, datagram: &[u8], now: Millis) {
         (from, to, datagram, now).hash(&mut self.trace);
+        let line = self.ports[from].line(now);
+        let Some(left) = self.ports[from].outward.pass(line, datagram, now) else { return };
         let Weather { loss, duplication, damage, delay, jitter, stragglers } = self.weather;
         let is_cut = self.cuts.iter().any(|(until, cut)| now < *until && cut.contains(&(from, to)));
         if is_cut || self.rng.random_bool(loss) {
             return;
         }
+        self.record(to, datagram);
         for _ in 0..=u8::from(self.rng.random_bool(duplication)) {
             let spread = if self.rng.random_bool(stragglers) { STRAGGLER_DELAY } else { jitter };
-            let arrival = now + delay + self.lags[to] + self.rng.random_range(0..=spread);
+            let arrival = left + delay + self.ports[to].lag + self.rng.random_range(0..=spread);
             let mut datagram = datagram.to_vec();
             if self.rng.random_bool(damage) {
                 let index = self.rng.random_range(0..datagram.len());
                 datagram[index] = self.rng.random();
             }
-            self.sent += 1;
-            self.in_flight.insert((arrival, self.sent), (to, datagram));
+            self.fly(arrival, Packet { to, datagram, has_queued: false });
+        }
+    }
+
+    /// Plays the recordings of the next `length` of time.
+    pub fn replay(&mut self, now: Millis, length: Millis) {
+        for to in 0..self.ports.len() {
+            let Some(Line::Replayed { per_ms }) = self.ports[to].line(now) else { continue };
+            for _ in 0..per_ms * length {
+                if let Some(datagram) = self.ports[to].recorded.choose(&mut self.rng).cloned() {
+                    self.fly(now, Packet { to, datagram, has_queued: true });
+                }
+            }
         }
     }
 
     pub fn next_arrival(&mut self, now: Millis) -> Option<(usize, Vec<u8>)> {
-        let first = self.in_flight.first_entry()?;
-        (first.key().0 <= now).then(|| first.remove())
+        loop {
+            let packet = self.in_flight.first_entry().filter(|at| at.key().0 <= now)?.remove();
+            let port = &mut self.ports[packet.to];
+            let line = port.line(now).filter(|_| !packet.has_queued);
+            match port.inward.pass(line, &packet.datagram, now) {
+                Some(at) if at > now => self.fly(at, Packet { has_queued: true, ..packet }),
+                Some(_) => return Some((packet.to, packet.datagram)),
+                None => {}
+            }
+        }
+    }
+
+    fn fly(&mut self, arrival: Millis, packet: Packet) {
+        self.sent += 1;
+        self.in_flight.insert((arrival, self.sent), packet);
+    }
+
+    fn record(&mut self, to: usize, datagram: &[u8]) {
+        let recorded = &mut self.ports[to].recorded;
+        if recorded.len() == RECORDED_DATAGRAMS {
+            recorded.swap_remove(self.rng.random_range(0..RECORDED_DATAGRAMS));
+        }
+        recorded.push(datagram.to_vec());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+
+    /// When each of a burst of datagrams arrives.
+    fn arrivals(line: Line, on: usize, datagram_bytes: usize) -> Vec<Millis> {
+        let mut network = Network::new(2, Rng::seed_from_u64(0));
+        network.ports[on].line = Some((Millis::MAX, line));
+        (0..100).for_each(|_| network.send(0, 1, &vec![0; datagram_bytes], 0));
+        let count = |now| vec![now; std::iter::from_fn(|| network.next_arrival(now)).count()];
+        (0..1000).flat_map(count).collect()
+    }
+
+    #[test]
+    fn a_thin_line_spaces_a_burst_and_drops_what_its_queue_cannot_hold() {
+        for on in [0, 1] {
+            let times = arrivals(Line::Thin { kbit_s: 160 }, on, 1000 - HEADER_BYTES);
+            assert_eq!(times, [50, 100, 150, 200, 250]);
+        }
+    }
+
+    #[test]
+    fn a_narrow_line_counts_the_headers() {
+        let line = Line::Narrow { mtu: 1280 };
+        assert_eq!([1232, 1233].map(|bytes| arrivals(line, 1, bytes).len()), [100, 0]);
     }
 }

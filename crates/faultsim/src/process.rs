@@ -1,6 +1,8 @@
 //! One run of a node, from its start to its death, on a runtime and a clock of its own.
 
 use crate::{
+    Millis,
+    drive::Drive,
     keys::Keys,
     lane,
     witness::{Notebook, Witness},
@@ -9,7 +11,6 @@ use lattice_ledger::Standing;
 use lattice_node::{Applied, Handle, NodeError, Setup, Tap};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Entry, ValidatorId};
-use lattice_store::MemoryDisk;
 use std::{
     io,
     sync::{Arc, mpsc as queue},
@@ -30,14 +31,14 @@ const MAX_POLLS_AT_ONCE: u32 = 200_000;
 
 pub struct MemorySocket {
     incoming: mpsc::Receiver<Vec<u8>>,
-    outgoing: queue::Sender<(ValidatorId, Vec<u8>)>,
+    outgoing: queue::Sender<(Instant, ValidatorId, Vec<u8>)>,
     polls: Option<(Instant, u32)>,
 }
 
 /// The network's end of a [`MemorySocket`].
 pub struct Cable {
     pub incoming: mpsc::Sender<Vec<u8>>,
-    pub outgoing: queue::Receiver<(ValidatorId, Vec<u8>)>,
+    pub outgoing: queue::Receiver<(Instant, ValidatorId, Vec<u8>)>,
 }
 
 impl MemorySocket {
@@ -51,7 +52,7 @@ impl MemorySocket {
 impl Socket for MemorySocket {
     fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
         for datagram in datagrams.chunks(DATAGRAM_BYTES) {
-            _ = self.outgoing.send((to, datagram.to_vec()));
+            _ = self.outgoing.send((Instant::now(), to, datagram.to_vec()));
         }
     }
 
@@ -69,6 +70,13 @@ impl Socket for MemorySocket {
     }
 }
 
+pub struct Sent {
+    pub to: ValidatorId,
+    pub datagram: Vec<u8>,
+    /// How long after this step it leaves, since slow syncs came before it.
+    pub late: Millis,
+}
+
 pub struct Process {
     pub handle: Handle,
     pub applied: broadcast::Receiver<Arc<Applied>>,
@@ -78,7 +86,7 @@ pub struct Process {
     pub receipts: queue::Receiver<(Entry, Standing)>,
     receipt_sender: queue::Sender<(Entry, Standing)>,
     node: JoinHandle<NodeError>,
-    /// How far its clock should have come.
+    /// How far its clock should have come. After a slow sync it is ahead, and the process waits.
     clock: Instant,
     runtime: Runtime,
 }
@@ -87,7 +95,7 @@ impl Process {
     pub fn start(
         keys: &Keys,
         me: ValidatorId,
-        disk: Arc<MemoryDisk>,
+        drive: Drive,
         liar: Option<Box<dyn Tap>>,
         seed: [u8; 32],
     ) -> Result<Self, NodeError> {
@@ -96,18 +104,19 @@ impl Process {
             .start_paused(true)
             .build()?;
         let entered = runtime.enter();
+        let clock = Instant::now();
         let (socket, cable) = MemorySocket::new();
         let (outputs_sender, outputs) = mpsc::channel(64);
         let notebook = Notebook::default();
         let (handle, node) = lattice_node::start(Setup {
             committee: keys.committee.clone(),
             secret: keys.secret(me).clone(),
-            disk: disk.clone(),
+            disk: Arc::new(drive.clone()),
             socket: Box::new(socket),
             tap: Some(Box::new(Witness {
                 me,
                 schedule: keys.schedule.clone(),
-                disk,
+                drive,
                 notebook: notebook.clone(),
                 liar,
             })),
@@ -120,7 +129,7 @@ impl Process {
             outputs,
             seed,
         })?;
-        let (applied, node, clock) = (handle.subscribe(), tokio::spawn(node.run()), Instant::now());
+        let (applied, node) = (handle.subscribe(), tokio::spawn(node.run()));
         drop(entered);
         let (receipt_sender, receipts) = queue::channel();
         Ok(Self {
@@ -138,13 +147,33 @@ impl Process {
 
     pub fn run_for(&mut self, time: Duration) {
         self.clock += time;
-        self.runtime.block_on(async { tokio::time::sleep_until(self.clock).await });
+        if !self.time_owed().is_zero() {
+            self.runtime.block_on(async { tokio::time::sleep_until(self.clock).await });
+        }
     }
 
     /// Moves its clock on without letting it run, as a pause does.
     pub fn skip(&mut self, time: Duration) {
         self.clock += time;
-        self.runtime.block_on(tokio::time::advance(time));
+        if !self.time_owed().is_zero() {
+            self.runtime.block_on(tokio::time::advance(self.time_owed()));
+        }
+    }
+
+    fn time_owed(&self) -> Duration {
+        let _entered = self.runtime.enter();
+        self.clock - Instant::now()
+    }
+
+    pub fn take_sent(&self) -> Vec<Sent> {
+        let late = |at: Instant| (at - self.clock).as_millis() as Millis;
+        let sent = self.cable.outgoing.try_iter();
+        sent.map(|(at, to, datagram)| Sent { to, datagram, late: late(at) }).collect()
+    }
+
+    /// Whom it takes for the leader.
+    pub fn leader(&self) -> Option<ValidatorId> {
+        self.handle.stats().leader.try_into().ok()
     }
 
     pub fn submit(&self, entry: Entry) {

@@ -13,8 +13,7 @@ use std::time::Duration;
 
 /// Honest machines with true clocks. The lowest numbers are healed.
 fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan {
-    let host =
-        |validator| Host { validator, lies: None, may_lose_disk: false, clock_permille: 1000 };
+    let host = |validator| Host { validator, lies: None, may_forget: false, clock_permille: 1000 };
     let hosts = (0..validators).map(host).collect();
     let healed = (0..quorum_of(validators)).collect();
     let style = Style::Calm;
@@ -49,7 +48,8 @@ fn a_seed_always_gives_the_same_trace() {
 
 #[test]
 fn an_empty_disk_catches_up_from_a_snapshot_and_is_then_needed() {
-    let crash = Crash { moment: Moment::Now, aftermath: Aftermath::Wipe, down_for: Millis::MAX };
+    let crash =
+        Crash { moment: Moment::Now, aftermath: Aftermath::EmptyFolder, down_for: Millis::MAX };
     let summary = run(&plan(4, 110_000, vec![(10_000, Fault::Crash(0, crash))])).unwrap();
     assert_eq!(summary.snapshots_installed, 1);
 }
@@ -112,7 +112,7 @@ fn nodes_with_different_geneses_tell_their_operators_why() {
     for turn in 0..100 {
         let (from, to) = (turn % 2, 1 - turn % 2);
         nodes[from].run_for(Duration::from_millis(10));
-        for (_, datagram) in nodes[from].cable.outgoing.try_iter() {
+        for (_, _, datagram) in nodes[from].cable.outgoing.try_iter() {
             nodes[to].cable.incoming.try_send(datagram).unwrap();
         }
     }

@@ -1,9 +1,9 @@
 //! The tap on every process: it notes what the node says, and can cut the power as it does.
 
+use crate::drive::Drive;
 use lattice_node::{Message, Tap};
 use lattice_ordering::{self as ordering, Ballot, Schedule};
 use lattice_protocol::{Entry, ValidatorId, VoteKind};
-use lattice_store::MemoryDisk;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Something that left a node.
@@ -27,9 +27,9 @@ pub enum Fuse {
 pub struct Notes {
     pub deeds: Vec<Deed>,
     pub fuse: Option<Fuse>,
-    /// The disk at the moment that the fuse blew. The process runs on to the end of its step, but
+    /// The drive at the moment that the fuse blew. The process runs on to the end of its step, but
     /// nothing more leaves it.
-    pub blown: Option<MemoryDisk>,
+    pub blown: Option<Drive>,
 }
 
 #[derive(Clone, Default)]
@@ -44,7 +44,7 @@ impl Notebook {
 pub struct Witness {
     pub me: ValidatorId,
     pub schedule: Schedule,
-    pub disk: Arc<MemoryDisk>,
+    pub drive: Drive,
     pub notebook: Notebook,
     pub liar: Option<Box<dyn Tap>>,
 }
@@ -89,7 +89,7 @@ impl Tap for Witness {
         if let Some((kind, deeds)) = self.read(&message) {
             notes.deeds.extend(deeds);
             if notes.fuse.take_if(|fuse| *fuse == kind).is_some() {
-                notes.blown = Some(self.disk.copy());
+                notes.blown = Some(self.drive.copy());
             }
         }
         match &mut self.liar {

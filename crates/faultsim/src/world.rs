@@ -2,43 +2,58 @@
 
 use crate::{
     Millis, Rng,
-    checks::{Conduct, History, Reader, check_durable},
+    checks::{Conduct, History, Losses, Reader, check_durable, patience},
     clients::Clients,
     keys::Keys,
     machine::Machine,
-    network::{Network, Weather},
-    plan::{Fault, Plan, Style},
+    network::Network,
+    plan::{Aftermath, Crash, FOR_GOOD, Fault, Moment, Plan, Style},
+    process::{Process, Sent},
 };
 use anyhow::{Context, Result, ensure};
 use lattice_node::Handle;
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Alarm, Finality, VoteKind};
+use lattice_protocol::{Alarm, Finality, ValidatorId, VoteKind};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
 /// Machines take turns of this length, so it is also the least delay of a datagram.
 const STEP: Millis = 5;
-/// P5.
-const PROGRESS_WITHIN: Millis = 60_000;
+/// How long a network that owes no verdicts is watched.
+const WATCHED_FOR: Millis = 30_000;
 /// The share of finalizations whose signers' disks are put to the test.
 const DURABILITY_CHANCE: f64 = 0.03;
+
+/// How a run that passed came to its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Outcome {
+    /// The healed machines gave every block its verdict.
+    #[default]
+    Recovered,
+    /// Too many of them had lost their data. They did so once all honest machines were back.
+    Waited,
+    /// No honest machine held the history any more, and none made one up.
+    WaitsForEver,
+}
 
 /// What a run that passed went through.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     /// A hash of every datagram, with its time and its ends.
     pub trace: u64,
+    pub outcome: Outcome,
     pub heights: u64,
     pub verdicts: u64,
     pub disputes: u64,
     pub starts: u64,
+    pub folders_lost: u64,
     pub snapshots_installed: u64,
     pub disks_tested: u64,
     pub liars_shunned: u64,
     pub longest_term_ms: u64,
     /// The most heights that one finalization made final.
     pub longest_leap: u64,
-    /// From the healing until the whole quorum served a verdict on every block.
+    /// From when P5 applied until all healed machines served a verdict on every block.
     pub recovery_ms: u64,
 }
 
@@ -53,6 +68,13 @@ struct World<'a> {
     clients: Clients,
     history: History,
     conduct: Conduct,
+    losses: Losses,
+    /// Those that are still to come.
+    faults: &'a [(Millis, Fault)],
+    /// The honest machines that are left up after the healing.
+    healed: Vec<usize>,
+    /// A hunt, with the leaders that it has yet to strike.
+    hunt: Option<Fault>,
     summary: Summary,
 }
 
@@ -77,27 +99,29 @@ impl<'a> World<'a> {
             rng,
             history: History::default(),
             conduct: Conduct::default(),
+            losses: Losses::default(),
+            faults: &plan.faults,
+            healed: plan.healed.clone(),
+            hunt: None,
             summary: Summary::default(),
         }
     }
 
     fn play(&mut self) -> Result<Summary> {
-        let mut faults = self.plan.faults.iter().peekable();
         while self.now < self.plan.heal_at {
-            while let Some((_, fault)) = faults.next_if(|&&(at, _)| at <= self.now) {
-                self.inflict(fault);
-            }
             self.step()?;
         }
         self.check_windows()?;
-        self.heal();
-        let healed_at = self.now;
-        while !self.has_recovered() {
-            ensure!(self.now < healed_at + PROGRESS_WITHIN, "no progress: {}", self.describe());
-            self.step()?;
+        self.heal()?;
+        self.clients.finish(&self.keys);
+        if !self.await_recovery(false)? {
+            self.recall();
+            let holds = |&machine: &usize| self.conduct.holds_history(machine as ValidatorId);
+            let is_held = self.healed.iter().any(holds);
+            let has_recovered = self.await_recovery(is_held)?;
+            self.summary.outcome =
+                if has_recovered { Outcome::Waited } else { Outcome::WaitsForEver };
         }
-        let honest = self.machines.iter().filter(|machine| machine.host.lies.is_none());
-        assert_eq!(honest.filter_map(Machine::serving).count(), self.keys.quorum());
         let verdicts = &self.history.verdicts;
         Ok(Summary {
             trace: self.network.trace(),
@@ -107,7 +131,6 @@ impl<'a> World<'a> {
             liars_shunned: self.conduct.liars_shunned,
             longest_term_ms: self.history.longest_term_us() / 1000,
             longest_leap: self.history.longest_leap(),
-            recovery_ms: self.now - healed_at,
             ..self.summary
         })
     }
@@ -123,32 +146,106 @@ impl<'a> World<'a> {
             Fault::Pause { machine, lasts, clock_runs } => {
                 self.machines[machine].pause = Some((now + lasts, clock_runs));
             }
+            Fault::Line { machine, line, lasts } => {
+                self.network.ports[machine].line = Some((now + lasts, line));
+            }
+            Fault::SlowSyncs { machine, each, lasts } => {
+                self.machines[machine].slow_syncs = (now + lasts, each);
+            }
+            Fault::Rot(machine, file) => {
+                self.machines[machine].rot(file);
+                self.readers[machine].verdicts = 0;
+            }
+            Fault::Hunt { .. } => self.hunt = Some(fault.clone()),
             Fault::Crash(machine, crash) => self.machines[machine].doom(crash, now),
             Fault::Backup(machine) => self.machines[machine].back_up(),
         }
     }
 
-    /// The network stays a little lossy, as real ones are.
-    fn heal(&mut self) {
+    /// Strikes the leader that the node with the highest view names.
+    fn hunt(&mut self) {
+        let Some(Fault::Hunt { leaders: leaders @ 1.., freezes, lasts }) = self.hunt else {
+            return;
+        };
+        let honest = self.machines.iter().filter(|machine| machine.is_honest());
+        let first = honest.filter_map(Machine::serving).max_by_key(|p| p.handle.stats().view);
+        let Some(machine) = first.and_then(Process::leader).map(usize::from) else { return };
+        if self.machines[machine].is_honest() && self.machines[machine].is_steady() {
+            let crash = Crash { moment: Moment::Now, aftermath: Aftermath::Kill, down_for: lasts };
+            let pause = Fault::Pause { machine, lasts, clock_runs: true };
+            self.inflict(&if freezes { pause } else { Fault::Crash(machine, crash) });
+            self.hunt = Some(Fault::Hunt { leaders: leaders - 1, freezes, lasts });
+            self.healed.retain(|&healed| healed != machine || lasts < FOR_GOOD);
+        }
+    }
+
+    /// Ends all faults so far, and plays the last ones.
+    fn heal(&mut self) -> Result<()> {
         let Plan { healed, liars_stay, .. } = self.plan;
         tracing::info!(ms = self.now, ?healed, liars_stay, "healing");
-        self.network.cuts.clear();
-        self.network.weather = Weather { loss: 0.01, delay: 20, jitter: 20, ..Weather::default() };
+        self.network.mend();
+        (self.healed, self.hunt) = (healed.clone(), None);
         for (index, machine) in self.machines.iter_mut().enumerate() {
-            let stays_up = healed.contains(&index) || (*liars_stay && machine.host.lies.is_some());
+            let stays_up = healed.contains(&index) || (*liars_stay && !machine.is_honest());
             machine.settle(stays_up, self.now);
+            machine.slow_syncs = (0, 0);
         }
-        self.clients.finish(&self.keys);
+        loop {
+            self.step()?;
+            if self.faults.is_empty() && self.healed.iter().all(|&i| self.machines[i].is_steady()) {
+                let honest = self.machines.iter().filter(|machine| machine.is_honest());
+                assert_eq!(honest.filter(|machine| machine.is_steady()).count(), self.healed.len());
+                return Ok(());
+            }
+        }
+    }
+
+    /// Brings back every honest machine.
+    fn recall(&mut self) {
+        tracing::info!(ms = self.now, behind = ?self.losses.behind(), "recalling all");
+        self.hunt = None;
+        self.healed = (0..self.machines.len()).filter(|&i| self.machines[i].is_honest()).collect();
+        self.healed.iter().for_each(|&index| self.machines[index].settle(true, self.now));
+    }
+
+    /// Returns false if the network owes no verdicts, and has given none for a while. It owes them
+    /// from the start if `is_owed`, and otherwise once a quorum counts as up.
+    fn await_recovery(&mut self, is_owed: bool) -> Result<bool> {
+        let (start, patience) = (self.now, patience(self.plan));
+        let mut owed_since = is_owed.then_some(start);
+        while !self.has_recovered() {
+            if self.losses.is_quorum_up(self.plan, &self.healed) {
+                owed_since.get_or_insert(self.now);
+            }
+            match owed_since {
+                Some(since) => {
+                    ensure!(self.now < since + patience, "no progress: {}", self.describe());
+                }
+                None if self.now >= start + WATCHED_FOR => return Ok(false),
+                None => {}
+            }
+            self.step()?;
+        }
+        self.summary.recovery_ms = self.now - owed_since.unwrap_or(start);
+        Ok(true)
     }
 
     fn step(&mut self) -> Result<()> {
+        while let Some(((_, fault), later)) =
+            self.faults.split_first().filter(|((at, _), _)| *at <= self.now)
+        {
+            self.faults = later;
+            self.inflict(fault);
+        }
+        self.hunt();
+        self.network.replay(self.now, STEP);
         while let Some((to, datagram)) = self.network.next_arrival(self.now) {
             if let Some(process) = &self.machines[to].process {
                 _ = process.cable.incoming.try_send(datagram);
             }
         }
         for entry in self.clients.due(&self.keys, self.now) {
-            let honest = self.machines.iter().filter(|machine| machine.host.lies.is_none());
+            let honest = self.machines.iter().filter(|machine| machine.is_honest());
             if let Some(process) = honest.filter_map(Machine::serving).choose(&mut self.rng) {
                 process.submit(entry);
             }
@@ -165,29 +262,27 @@ impl<'a> World<'a> {
         let (plan, now) = (self.plan, self.now);
         let validator = plan.hosts[index].validator;
         let step = self.machines[index].step(&self.keys, now, STEP)?;
-        for (to, datagram) in &step.datagrams {
+        for Sent { to, datagram, late } in &step.datagrams {
             for (to, _) in plan.hosts.iter().enumerate().filter(|(_, host)| host.validator == *to) {
-                self.network.send(index, to, datagram, now);
+                self.network.send(index, to, datagram, now + late);
             }
         }
         if step.ran {
             self.conduct.ran(validator, now);
         }
         if let Some(lies) = &plan.hosts[index].lies {
-            let leader = self.machines[index].serving().map(|p| p.handle.stats().leader);
-            self.network.lags[index] =
-                if leader == Some(validator.into()) { lies.lag() } else { 0 };
+            let leader = self.machines[index].serving().and_then(Process::leader);
+            self.network.ports[index].lag = if leader == Some(validator) { lies.lag() } else { 0 };
             return Ok(());
         }
         for deed in step.deeds {
             tracing::debug!(?deed);
             self.conduct.note(plan, validator, deed, now)?;
         }
-        if step.lost_disk {
-            self.conduct.excuse_reports(validator);
-            if plan.style != Style::Rolling {
-                self.conduct.excuse_votes(validator);
-            }
+        if let Some(aftermath) = step.crashed {
+            self.conduct.crashed(validator, aftermath);
+            self.losses.crashed(index, aftermath);
+            self.summary.folders_lost += u64::from(aftermath.loses_folder());
         }
         if step.started {
             self.summary.starts += 1;
@@ -197,8 +292,12 @@ impl<'a> World<'a> {
     }
 
     fn read(&mut self, index: usize) -> Result<()> {
-        let Some(process) = &mut self.machines[index].process else { return Ok(()) };
-        let reader = &mut self.readers[index];
+        let (machine, reader) = (&mut self.machines[index], &mut self.readers[index]);
+        let Some(process) = &mut machine.process else { return Ok(()) };
+        reader.excuses_damage = machine.has_rotted;
+        if process.handle.is_ready() {
+            self.losses.caught_up(index);
+        }
         for (entry, standing) in process.receipts.try_iter() {
             self.clients.hear(entry, standing, self.now)?;
         }
@@ -215,15 +314,19 @@ impl<'a> World<'a> {
         let ballot = Ballot { kind, view, parent_view, header: header.digest() };
         let finalization = Quorum { ballot, certificate };
         self.conduct.check_backing(self.plan, self.keys.quorum(), &finalization)?;
-        if self.plan.style == Style::Rolling || !self.rng.random_bool(DURABILITY_CHANCE) {
+        if !self.rng.random_bool(DURABILITY_CHANCE) {
             return Ok(());
         }
         let verdicts = &self.history.verdicts[..header.verdict_count as usize];
         let signers = finalization.certificate.signers.iter();
-        for signer in signers.filter(|&signer| self.conduct.remembers(signer, &ballot)) {
-            let disk = self.machines[usize::from(signer)].disk.crash(self.rng.random());
+        for signer in signers.filter(|&signer| self.conduct.has_stored(signer, &ballot)) {
+            let machine = &self.machines[usize::from(signer)];
+            if machine.has_rotted {
+                continue;
+            }
+            let drive = machine.drive.after_power_cut(self.rng.random());
             let _span = tracing::error_span!("copy", signer).entered();
-            check_durable(&self.keys, signer, disk, &finalization, verdicts)?;
+            check_durable(&self.keys, signer, drive, &finalization, verdicts)?;
             self.summary.disks_tested += 1;
         }
         Ok(())
@@ -232,14 +335,14 @@ impl<'a> World<'a> {
     /// Where every validator is there whenever the log moves, every dispute gets its quorum.
     fn check_windows(&self) -> Result<()> {
         let starved = self.history.verdicts.iter().find(|v| v.alarm == Some(Alarm::NoQuorum));
-        let is_excused = self.plan.style == Style::Chaos;
+        let is_excused = !matches!(self.plan.style, Style::Calm | Style::Outage | Style::Rolling);
         ensure!(is_excused || starved.is_none(), "window: it ran out for {starved:?}");
         Ok(())
     }
 
     fn has_recovered(&self) -> bool {
         let blocks = self.clients.blocks.len() as u64;
-        self.plan.healed.iter().all(|&index| {
+        self.healed.iter().all(|&index| {
             let takes_part = |node: &Handle| {
                 node.is_ready() && !node.settled().ledger.agenda(node.validator()).hello_due
             };
@@ -252,14 +355,16 @@ impl<'a> World<'a> {
         let undecided =
             self.clients.blocks.iter().filter(|b| !self.history.decided.contains_key(b));
         let undecided: Vec<_> = undecided.map(|block| (block.shard, block.slot)).collect();
-        let nodes = self.plan.healed.iter().filter_map(|&index| {
+        let nodes = self.healed.iter().filter_map(|&index| {
             let handle = &self.machines[index].process.as_ref()?.handle;
             let (stats, is_ready) = (handle.stats(), handle.is_ready());
             let (height, view, voting) = (stats.height, stats.view, stats.voting == 1);
+            let verdicts = self.readers[index].verdicts;
             Some(format!(
-                "\n  {index}: height {height}, view {view}, {voting} voting, {is_ready} ready"
+                "\n  {index}: height {height}, view {view}, {verdicts} verdicts, {voting} voting, {is_ready} ready"
             ))
         });
-        format!("undecided shards and slots {undecided:?}{}", nodes.collect::<String>())
+        let (behind, nodes) = (self.losses.behind(), nodes.collect::<String>());
+        format!("undecided shards and slots {undecided:?}; data lost on {behind:?}{nodes}")
     }
 }

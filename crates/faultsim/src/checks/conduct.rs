@@ -1,15 +1,22 @@
 //! What honest nodes may say and do.
 
-use crate::{Millis, plan::Plan, witness::Deed};
+use crate::{
+    Millis,
+    plan::{Aftermath, Plan},
+    witness::Deed,
+};
 use anyhow::{Result, bail, ensure};
 use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{BlockRef, Entry, Reading, ValidatorId, VoteKind};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What a validator has sent from the disk that it has now.
+/// What a validator has sent and cannot have forgotten.
 #[derive(Default)]
 struct Memory {
+    /// Since it last lost its signing record.
     votes: BTreeMap<(u64, VoteKind), Ballot>,
+    /// Since it last lost its data folder, as are the reports.
+    stored: BTreeSet<Ballot>,
     reports: BTreeMap<BlockRef, Reading>,
 }
 
@@ -29,18 +36,28 @@ impl Conduct {
         self.last_ran.insert(validator, now);
     }
 
-    pub fn excuse_votes(&mut self, validator: ValidatorId) {
-        self.memories.entry(validator).or_default().votes.clear();
+    pub fn crashed(&mut self, validator: ValidatorId, aftermath: Aftermath) {
+        let memory = self.memories.entry(validator).or_default();
+        if aftermath.loses_folder() {
+            memory.stored.clear();
+            memory.reports.clear();
+        }
+        if aftermath.loses_record() {
+            memory.votes.clear();
+        }
     }
 
-    pub fn excuse_reports(&mut self, validator: ValidatorId) {
-        self.memories.entry(validator).or_default().reports.clear();
+    /// Whether it cast this vote from the data folder that it has now.
+    pub fn has_stored(&self, validator: ValidatorId, ballot: &Ballot) -> bool {
+        self.memories.get(&validator).is_some_and(|memory| memory.stored.contains(ballot))
     }
 
-    /// Whether it cast this vote and has not been excused since.
-    pub fn remembers(&self, validator: ValidatorId, ballot: &Ballot) -> bool {
-        let memory = self.memories.get(&validator);
-        memory.and_then(|memory| memory.votes.get(&(ballot.view, ballot.kind))) == Some(ballot)
+    /// Whether it has stored all that may be final: the newest batch that any honest validator has
+    /// voted to finalize.
+    pub fn holds_history(&self, validator: ValidatorId) -> bool {
+        let ballots = self.cast.iter().map(|&(_, ballot)| ballot);
+        let newest = ballots.filter(|ballot| ballot.kind == VoteKind::Finalize).max();
+        newest.is_none_or(|ballot| self.has_stored(validator, &ballot))
     }
 
     /// Takes a deed of an honest validator.
@@ -54,6 +71,7 @@ impl Conduct {
                 if has(VoteKind::Nullify) && has(VoteKind::Finalize) {
                     bail!("conflicting votes: both nullify and finalize in view {}", ballot.view);
                 }
+                memory.stored.insert(ballot);
                 self.cast.insert((by, ballot));
                 self.first_votes.entry(ballot.view).or_insert(now);
             }

@@ -1,30 +1,28 @@
 //! A finalize vote promises that its height is on the voter's disk.
 
-use crate::{keys::Keys, process::MemorySocket, process::Process};
+use crate::{drive::Drive, keys::Keys, process::MemorySocket, process::Process};
 use anyhow::{Context, Result, ensure};
 use lattice_node::Message;
 use lattice_ordering::{self as ordering, Link, Quorum};
 use lattice_protocol::{ValidatorId, Verdict};
-use lattice_store::MemoryDisk;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 /// Starts `signer` alone on a disk that has lost power, and gives it nothing but the certificate.
 /// It must then serve all of `verdicts`.
 pub fn check_durable(
     keys: &Keys,
     signer: ValidatorId,
-    disk: MemoryDisk,
+    drive: Drive,
     finalization: &Quorum,
     verdicts: &[Verdict],
 ) -> Result<()> {
-    let mut process =
-        Process::start(keys, signer, Arc::new(disk), None, [0; 32]).context("durability")?;
+    let mut process = Process::start(keys, signer, drive, None, [0; 32]).context("durability")?;
     let peer = (signer + 1) % keys.validators();
     let (mut socket, cable) = MemorySocket::new();
     let message = Message::Ordering(ordering::Message::Quorum(finalization.clone()));
     let mut link = Link::new(keys.committee.clone(), keys.secret(peer).clone(), peer, 0);
     link.send(&[signer], message.encode(), &mut socket);
-    for (_, datagram) in cable.outgoing.try_iter() {
+    for (_, _, datagram) in cable.outgoing.try_iter() {
         process.cable.incoming.try_send(datagram)?;
     }
     process.run_for(Duration::from_millis(1));

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use lattice_node::{Applied, Handle};
 use lattice_ordering::TERM_VIEWS;
 use lattice_protocol::{BlockRef, Finality, Header, Proof, ValidatorId, Verdict, merkle};
+use lattice_store::StoreError;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The most that an outage may take from a dispute's window.
@@ -27,7 +28,10 @@ pub struct Reader {
     /// The highest height that any node had shown when this process started.
     owed: u64,
     height: u64,
+    /// How many verdicts it has served, from the first on.
     pub verdicts: u64,
+    /// Its drive has rotted, so it may say that it cannot read a verdict, until it is repaired.
+    pub excuses_damage: bool,
     pub snapshots_installed: u64,
 }
 
@@ -73,10 +77,14 @@ impl History {
             return Ok(None);
         };
         self.note_header(finality.header, now)?;
-        for sequence in reader.verdicts..finality.header.verdict_count {
-            self.read_verdict(&process.handle, finality, sequence)?;
+        while reader.verdicts < finality.header.verdict_count {
+            match self.read_verdict(&process.handle, finality, reader.verdicts) {
+                Err(error) if reader.excuses_damage && error.is::<StoreError>() => break,
+                read => read?,
+            }
+            reader.verdicts += 1;
         }
-        (reader.height, reader.verdicts) = (height, finality.header.verdict_count);
+        reader.height = height;
         if self.checked.insert(height, finality.clone()).as_ref() == Some(finality) {
             return Ok(None);
         }
@@ -118,6 +126,8 @@ impl History {
     fn read_verdict(&mut self, node: &Handle, finality: &Finality, sequence: u64) -> Result<()> {
         let verdict = node.archive().get(sequence)?;
         let verdict = verdict.with_context(|| format!("disappearance: verdict {sequence}"))?;
+        let found = node.archive().find(verdict.shard, verdict.slot)?;
+        ensure!(found.as_ref() == Some(&verdict), "disappearance: {verdict:?} is not found");
         let Header { verdict_count, verdict_root, .. } = finality.header;
         let path = node.archive().path(sequence, verdict_count)?;
         let root = merkle::root_from_path(verdict.leaf(), sequence, verdict_count, &path);

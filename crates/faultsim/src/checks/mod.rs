@@ -3,7 +3,9 @@
 mod conduct;
 mod durability;
 mod history;
+mod progress;
 
 pub use conduct::Conduct;
 pub use durability::check_durable;
 pub use history::{History, Reader};
+pub use progress::{Losses, patience};

@@ -1,19 +1,27 @@
 //! All that will go wrong in a run, drawn from its seed.
 
+mod ending;
 mod faults;
+mod shrinking;
 
 use crate::{
     Millis, Rng,
-    keys::quorum_of,
+    keys::{fault_budget, quorum_of},
     liar::{Lies, Trick},
-    network::{Cut, Weather},
+    network::{Cut, Line, Weather},
     witness::Fuse,
 };
+use faults::Draw;
 use lattice_protocol::ValidatorId;
+use lattice_store::DataFile;
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
 };
+use std::fmt;
+
+/// Longer than any run.
+pub const FOR_GOOD: Millis = 10_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -22,10 +30,12 @@ pub struct Plan {
     pub(crate) validators: u16,
     /// One for each validator, in order, and then the twins.
     pub(crate) hosts: Vec<Host>,
-    /// In order of time.
+    /// In order of time. Those from `heal_at` on leave a quorum up and connected, once they are over
+    /// or if they last for good.
     pub(crate) faults: Vec<(Millis, Fault)>,
+    /// When all earlier faults end.
     pub(crate) heal_at: Millis,
-    /// Exactly a quorum of honest machines.
+    /// The honest machines that stay up then: exactly a quorum, unless leaders are still to die.
     pub(crate) healed: Vec<usize>,
     /// Whether liars stay up after the healing. All other machines outside it go down.
     pub(crate) liars_stay: bool,
@@ -37,10 +47,17 @@ pub enum Style {
     Calm,
     /// The whole network stops for longer than a dispute's window, and nothing else goes wrong.
     Outage,
-    /// Validators lose their disks one at a time, far beyond the fault budget. The network is
-    /// never stuck without them, so they must still never contradict themselves.
+    /// Validators lose their data folders one at a time, while the network runs.
     Rolling,
-    /// A random choice of faults and liars.
+    /// Some validators lag, many others lose their data folders, and those that remember stay away.
+    Amnesia,
+    /// In a large network, each leader dies as soon as it is named, until only a quorum is left.
+    Hunt,
+    /// Round trips are long, exactly a quorum is left, and some of it restart.
+    Brink,
+    /// Exactly a quorum is left, in conditions that stay bad.
+    Hardship,
+    /// A random choice of faults and liars, which may end as the last two do.
     Chaos,
 }
 
@@ -49,7 +66,8 @@ pub struct Host {
     pub validator: ValidatorId,
     /// Twins have this too, perhaps with no tricks.
     pub lies: Option<Lies>,
-    pub may_lose_disk: bool,
+    /// Whether it may lose its signing record, which makes it one of the faulty.
+    pub may_forget: bool,
     /// How fast its clock runs.
     pub clock_permille: u64,
 }
@@ -57,10 +75,34 @@ pub struct Host {
 #[derive(Clone, Debug)]
 pub enum Fault {
     Weather(Weather),
-    Partition { cut: Cut, lasts: Millis },
-    Pause { machine: usize, lasts: Millis, clock_runs: bool },
+    Partition {
+        cut: Cut,
+        lasts: Millis,
+    },
+    Line {
+        machine: usize,
+        line: Line,
+        lasts: Millis,
+    },
+    Pause {
+        machine: usize,
+        lasts: Millis,
+        clock_runs: bool,
+    },
+    SlowSyncs {
+        machine: usize,
+        each: Millis,
+        lasts: Millis,
+    },
     Crash(usize, Crash),
     Backup(usize),
+    Rot(usize, DataFile),
+    /// The next honest leaders are killed or frozen, each as soon as any node names it.
+    Hunt {
+        leaders: usize,
+        freezes: bool,
+        lasts: Millis,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,40 +118,76 @@ pub enum Moment {
     /// After this many more writes and syncs, the next fails.
     Write(u64),
     Send(Fuse),
+    /// As the node turns to another leader.
+    NewLeader,
 }
 
-/// What the machine finds on its disk.
+/// What the machine finds on its drive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Aftermath {
     /// All that was written.
     Kill,
     /// All that was synced, and any sectors of the rest.
     PowerCut,
-    /// Its last backup.
-    Rollback,
-    Wipe,
+    /// The data folder of its last backup.
+    RestoredFolder,
+    EmptyFolder,
+    /// Its last backup, signing record included.
+    RestoredMachine,
+    /// Nothing but its key.
+    EmptyMachine,
+}
+
+impl Aftermath {
+    pub fn loses_folder(self) -> bool {
+        !matches!(self, Self::Kill | Self::PowerCut)
+    }
+
+    pub fn loses_record(self) -> bool {
+        matches!(self, Self::RestoredMachine | Self::EmptyMachine)
+    }
 }
 
 /// Most are small, since they cost less and each fault there is a larger share.
 const SIZES: [u16; 16] = [4, 4, 4, 4, 4, 5, 5, 6, 6, 6, 7, 7, 8, 9, 12, 16];
+/// For runs of 8 to 22 dead leaders.
+const HUNTED_SIZES: [u16; 4] = [25, 46, 61, 66];
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
         let mut rng = Rng::seed_from_u64(seed);
-        let style = match seed % 32 {
+        let style = match seed % 64 {
             0 => Style::Calm,
-            1 | 17 => Style::Outage,
-            2 | 18 => Style::Rolling,
+            32 => Style::Hunt,
+            1 | 33 => Style::Outage,
+            2 | 34 => Style::Rolling,
+            _ if seed % 8 == 3 => Style::Amnesia,
+            _ if seed % 8 == 4 => Style::Brink,
+            _ if seed % 8 == 5 => Style::Hardship,
             _ => Style::Chaos,
         };
-        let validators = *SIZES.choose(&mut rng).expect("sizes");
+        let sizes = if style == Style::Hunt { &HUNTED_SIZES[..] } else { &SIZES };
+        let validators = *sizes.choose(&mut rng).expect("sizes");
         let hosts = draw_hosts(style, validators, &mut rng);
-        let heal_at = rng.random_range(70_000..180_000);
-        let mut faults = faults::draw(style, &hosts, heal_at, &mut rng);
-        faults.sort_by_key(|&(at, _)| at);
+        let heal_at = rng.random_range(match style {
+            Style::Hunt | Style::Brink | Style::Hardship => 8000..20_000,
+            _ => 70_000..180_000,
+        });
         let honest: Vec<usize> = (0..hosts.len()).filter(|&i| hosts[i].lies.is_none()).collect();
-        let healed = honest.sample(&mut rng, quorum_of(validators)).copied().collect();
-        Self { seed, style, validators, hosts, faults, heal_at, healed, liars_stay: rng.random() }
+        let quorum = quorum_of(validators);
+        let is_hunt = style == Style::Hunt || (style == Style::Chaos && rng.random_bool(0.1));
+        let up = if is_hunt { honest.len() } else { quorum };
+        let healed: Vec<usize> = honest.sample(&mut rng, up).copied().collect();
+        let liars_stay = rng.random();
+        let mut draw = Draw::new(&hosts, validators, &mut rng);
+        draw.before_healing(style, heal_at);
+        draw.ending(style, heal_at, &healed);
+        let faults = draw.in_order();
+        Self { seed, style, validators, hosts, faults, heal_at, healed, liars_stay }
+    }
+
+    pub fn style(&self) -> Style {
+        self.style
     }
 
     pub(crate) fn is_liar(&self, validator: ValidatorId) -> bool {
@@ -117,32 +195,50 @@ impl Plan {
     }
 }
 
-/// Liars and lost disks share the fault budget, and a quorum is honest.
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { style, validators, heal_at, healed, liars_stay, .. } = self;
+        writeln!(f, "{style:?} among {validators} validators")?;
+        for (machine, Host { validator, lies, .. }) in self.hosts.iter().enumerate() {
+            if let Some(Lies { tricks, .. }) = lies {
+                writeln!(f, "machine {machine} lies as validator {validator}: {tricks:?}")?;
+            }
+        }
+        self.faults.iter().try_for_each(|(at, fault)| writeln!(f, "{at:>7} {fault:?}"))?;
+        write!(f, "healed at {heal_at}: {healed:?}, liars stay: {liars_stay}")
+    }
+}
+
+/// Liars and machines that forget what they signed share the fault budget, and a quorum is honest.
 fn draw_hosts(style: Style, validators: u16, rng: &mut Rng) -> Vec<Host> {
     let honest = |validator| Host {
         validator,
         lies: None,
-        may_lose_disk: style == Style::Rolling,
+        may_forget: false,
         clock_permille: rng.random_range(990..=1010),
     };
     let mut hosts: Vec<Host> = (0..validators).map(honest).collect();
-    if style != Style::Chaos {
+    let has_faulty = match style {
+        Style::Chaos => true,
+        Style::Amnesia | Style::Brink | Style::Hardship => rng.random_bool(0.3),
+        Style::Calm | Style::Outage | Style::Rolling | Style::Hunt => false,
+    };
+    if !has_faulty {
         return hosts;
     }
-    let (size, quorum) = (usize::from(validators), quorum_of(validators));
-    let budget = 2 * quorum - size - 1;
-    let most_liars = budget.min(size - quorum);
+    let budget = fault_budget(validators);
+    let most_liars = budget.min(usize::from(validators) - quorum_of(validators));
     let liar_count = if rng.random() { most_liars } else { rng.random_range(0..=most_liars) };
     let mut order: Vec<ValidatorId> = (0..validators).collect();
     order.shuffle(rng);
-    let (liars, forgetful) = order[..budget].split_at(liar_count);
-    forgetful.iter().for_each(|&validator| hosts[usize::from(validator)].may_lose_disk = true);
+    order[..budget].iter().for_each(|&faulty| hosts[usize::from(faulty)].may_forget = true);
+    let liars = &order[..liar_count];
     for &liar in liars {
         let has_twin = rng.random_bool(0.3);
         let trick_count = rng.random_range(usize::from(!has_twin)..=2);
         let tricks = Trick::DRAWN.sample(rng, trick_count).copied().collect();
         let host = &mut hosts[usize::from(liar)];
-        (host.lies, host.may_lose_disk) = (Some(Lies { tricks, gang: liars.to_vec() }), true);
+        host.lies = Some(Lies { tricks, gang: liars.to_vec() });
         let twin = has_twin.then(|| host.clone());
         hosts.extend(twin);
     }

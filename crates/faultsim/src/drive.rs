@@ -1,0 +1,92 @@
+//! All that a machine stores, on a drive whose syncs can take time.
+
+use crate::{Millis, Rng};
+use lattice_store::{DataFile, Disk, MemoryDisk};
+use rand::RngExt;
+use std::{
+    io,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    task::{Context, Waker},
+    time::Duration,
+};
+
+/// Clones are the same drive.
+#[derive(Clone, Debug, Default)]
+pub struct Drive {
+    pub folder: Arc<MemoryDisk>,
+    sync_ms: Arc<AtomicU64>,
+}
+
+impl Drive {
+    /// As a backup or a killed process leaves it.
+    pub fn copy(&self) -> Self {
+        self.with_folder(self.folder.copy())
+    }
+
+    pub fn after_power_cut(&self, seed: u64) -> Self {
+        self.with_folder(self.folder.crash(seed))
+    }
+
+    /// A copy, with another data folder.
+    pub fn with_folder(&self, folder: MemoryDisk) -> Self {
+        Self { folder: Arc::new(folder), sync_ms: Arc::default() }
+    }
+
+    pub fn set_sync_time(&self, time: Millis) {
+        self.sync_ms.store(time, Ordering::Relaxed);
+    }
+
+    /// Flips a bit in one of the bytes that are in use. Returns whether there was any.
+    pub fn rot(&self, file: DataFile, rng: &mut Rng) -> bool {
+        let mut flip = || {
+            let mut bytes = vec![0; self.folder.len(file)? as usize];
+            self.folder.read_at(file, 0, &mut bytes)?;
+            let used: Vec<usize> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
+            if used.is_empty() {
+                return Ok(false);
+            }
+            let at = used[rng.random_range(0..used.len())];
+            self.folder.write_at(file, at as u64, &[bytes[at] ^ 1 << rng.random_range(0..8)])?;
+            self.folder.sync(file).map(|()| true)
+        };
+        // A drive that was made to fail may have taken the write.
+        flip().unwrap_or(true)
+    }
+
+    /// A sync blocks the node's thread, so the process's clock jumps and nothing else happens.
+    fn block(&self) {
+        let time = Duration::from_millis(self.sync_ms.load(Ordering::Relaxed));
+        // The index also syncs when its last reader drops it, which is outside any process.
+        if !time.is_zero() && tokio::runtime::Handle::try_current().is_ok() {
+            // The first poll moves the clock. The rest would only yield.
+            _ = pin!(tokio::time::advance(time)).poll(&mut Context::from_waker(Waker::noop()));
+        }
+    }
+}
+
+impl Disk for Drive {
+    fn len(&self, file: DataFile) -> io::Result<u64> {
+        self.folder.len(file)
+    }
+
+    fn read_at(&self, file: DataFile, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.folder.read_at(file, offset, buffer)
+    }
+
+    fn write_at(&self, file: DataFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.folder.write_at(file, offset, bytes)
+    }
+
+    fn set_len(&self, file: DataFile, len: u64) -> io::Result<()> {
+        self.folder.set_len(file, len)
+    }
+
+    fn sync(&self, file: DataFile) -> io::Result<()> {
+        self.block();
+        self.folder.sync(file)
+    }
+}
