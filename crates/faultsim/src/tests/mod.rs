@@ -1,5 +1,8 @@
 //! A few seeds, and plans written out for faults that seeds seldom draw.
 
+mod hardships;
+mod lost_folders;
+
 use crate::{
     Millis, Plan,
     keys::{Keys, quorum_of},
@@ -18,6 +21,10 @@ fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan 
     let healed = (0..quorum_of(validators)).collect();
     let style = Style::Calm;
     Plan { seed: 0, style, validators, hosts, faults, heal_at, healed, liars_stay: true }
+}
+
+fn crash(machine: usize, aftermath: Aftermath, down_for: Millis) -> Fault {
+    Fault::Crash(machine, Crash { moment: Moment::Now, aftermath, down_for })
 }
 
 /// They lead one after the other.
@@ -44,14 +51,6 @@ fn a_seed_always_gives_the_same_trace() {
     let [first, again, other] = [31, 31, 25].map(|seed| run(&Plan::new(seed)).unwrap());
     assert_eq!(first, again);
     assert_ne!(first.trace, other.trace);
-}
-
-#[test]
-fn an_empty_disk_catches_up_from_a_snapshot_and_is_then_needed() {
-    let crash =
-        Crash { moment: Moment::Now, aftermath: Aftermath::EmptyFolder, down_for: Millis::MAX };
-    let summary = run(&plan(4, 110_000, vec![(10_000, Fault::Crash(0, crash))])).unwrap();
-    assert_eq!(summary.snapshots_installed, 1);
 }
 
 #[test]
@@ -85,11 +84,8 @@ fn slow_censors_cannot_hold_the_log_for_long() {
 
 #[test]
 fn minutes_of_heights_that_a_liar_kept_from_finality_become_final_at_the_healing() {
-    let crash = |down_for| Crash { moment: Moment::Now, aftermath: Aftermath::PowerCut, down_for };
-    let faults = vec![
-        (10_000, Fault::Crash(0, crash(Millis::MAX))),
-        (120_000, Fault::Crash(1, crash(2000))),
-    ];
+    let power_cut = |machine, down_for| crash(machine, Aftermath::PowerCut, down_for);
+    let faults = vec![(10_000, power_cut(0, Millis::MAX)), (120_000, power_cut(1, 2000))];
     let mut plan = Plan { style: Style::Chaos, ..plan(4, 240_000, faults) };
     plan.hosts[3].lies = Some(Lies { tricks: vec![Trick::NeverFinalize], gang: vec![3] });
     let summary = run(&plan).unwrap();
