@@ -108,8 +108,8 @@ the 4.5 s timeout: 56% of the time for a third of the terms. I made a lagging le
 | By 1.2 s | 4.5 s | 18 | 34, on 2 seeds | 55.0 |
 | By 1.2 s, with a shorter timeout | 3.3 s | 30 | 0 | 44.2 |
 
-That mix is the scenario `stalling-censors`. At 3d9512a it still breaks P7 on 3 of 30 seeds, with 81 rejections. The shorter
-timeout has been tried only in the simulator: whether honest terms fit in it during a storm takes 900 real processes to say.
+That mix is the scenario `stalling-censors`. At 3d9512a it broke P7 on 3 of 30 seeds, with 81 rejections. The timeout is now
+3.3 s, and at 9e701ee those seeds and 60 new ones have no rejection and a longest wait of 45.5 s.
 
 ## The simulator's speed
 

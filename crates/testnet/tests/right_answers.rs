@@ -60,9 +60,11 @@ fn wild_approvals_reject_nothing_even_just_past_the_fault_budget() {
 }
 
 #[test]
-fn silent_censors_reject_nothing() {
-    let summary = run("silent-censors", |_| {});
-    assert_eq!(summary.whole.good_rejected, 0, "{summary}");
+fn silent_censors_reject_nothing_even_if_they_stall() {
+    for name in ["silent-censors", "stalling-censors"] {
+        let summary = run(name, |_| {});
+        assert_eq!(summary.whole.good_rejected, 0, "{summary}");
+    }
 }
 
 #[test]
