@@ -59,6 +59,11 @@ The two in `chaos` are runaway blocks in the backlog of seed 5027, whose dispute
 same seeds punish all 1,230. The two small scenarios turn on when the dead return, and 30 seeds cannot tell: on 400 seeds
 they punish 1,013 and 14 at 63e5d0a, and 1,020 and 19 at 3d9512a.
 
+After a separate review of the rules I ran the table again at 3e28d1e, on seeds from 9000. It held, with 43.5 s from the heal
+in `outage-backlog`. The review's mends have a price where most of the network is on the bench or opening disputes:
+`overload --validators 200` punishes 1,689 of 3,990 where it punished 2,362 (0.1.0: 886), `runaway-flood` 276 of 12,000
+where it punished 597 (142), and the last silent objectors are spent in the third minute instead of the second.
+
 ## What the words left open
 
 | Question | Options | Choice |

@@ -46,11 +46,13 @@ fn objectors_are_all_slashed_and_reject_nothing() {
 
 #[test]
 fn silent_objectors_spend_themselves_and_leave_the_network_calm() {
-    let summary = run("silent-objectors", for_seconds(180));
+    let summary = run("silent-objectors", |_| {});
     assert_eq!(summary.false_objections, 299, "{summary}");
     assert_eq!(summary.whole.good_rejected, summary.good_rejected_forced, "{summary}");
-    let last = summary.minutes.last().unwrap();
-    assert_eq!((last.disputes, last.good_rejected), (0, 0), "{summary}");
+    for minute in &summary.minutes[3..] {
+        assert_eq!((minute.disputes, minute.good_rejected), (0, 0), "{summary}");
+        assert!(minute.undisputed_wait_s.unwrap().p99 < 6.0, "{summary}");
+    }
 }
 
 #[test]
