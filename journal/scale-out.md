@@ -1,6 +1,6 @@
 # Testing on many machines
 
-The results are in docs/scale.md. This is how the tests were shaped, and what they found.
+The results are in [protocol-1-figures.md](protocol-1-figures.md#many-machines). This is how the tests were shaped, and what they found.
 
 ## What load to compare across sizes
 
