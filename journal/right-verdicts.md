@@ -53,8 +53,9 @@ What it taught, mostly by failing:
 
 - **An opener is cleared only if borne out.** That bounds silent objectors at one rejection each. Such an opener may be
   honest, so it weighs in S3 like the absent. The jury is its fellow checkers, because witnesses who lie answer first.
-- **A dispute is never closed early against a block that missing reports could save.** Protocol 1 gave up on the silent
-  for every purpose, which is what censors used.
+- **A dispute is not closed early against a block that missing reports could save.** Protocol 1 gave up on the silent
+  for every purpose, which is what censors used. We first waited to the end, and the fault simulation then broke P5 on
+  slow logs, so the wait for the silent ends at a block age of 40 s.
 - **The 1.5× rule benches a backer only if the block is also over `back_limit`.** Otherwise noise would bench the honest
   backer of a good block, and the rule is not needed there: the accuser is benched.
 - **Terms are half as long.** We had hoped that the ledger alone could beat censors, with deadlines that do not run out
@@ -81,7 +82,7 @@ What it taught, mostly by failing:
 
 ## What an independent review found
 
-A second model session, which wrote none of the rules, attacked them. All nine findings were real.
+A second model session, which wrote none of the rules, attacked them. All ten findings were real.
 
 | Finding | Mended by |
 |---|---|
@@ -94,3 +95,8 @@ A second model session, which wrote none of the rules, attacked them. All nine f
 | Floods of 1 s blocks, on which half vouch, drew backers without end, and made up to 174 honest validators absent | At most 160 backers; only the first round can be missed: 21 |
 | Our own mend for stalling let passes be counted by who answered first, and rejected 22 good blocks | Rejection needs a prefix, with awaited seats counting for the block |
 | Liars who stalled and then answered together were most of a block's reports, and moved honest trims: 59 and 73 good blocks rejected | Trims learn only where five in six seats reported: 0 |
+| Censors who drop half of the honest made them absent until their back-off was minutes, and then went silent: 838 of 60,000 good blocks rejected | One that has answered since its return waits 5 s: 2 rejected. With 20 s it was 14. A flat 20 s gave 0, but plain withholders would then never be out for 48 heights, and would double the checks for good; we did not measure that |
+
+The lapsed seats also cost punishments past the lanes' ceiling. On 30 seeds, `runaway-flood` fell from 463 to 276 and
+`overload --validators 200` from 2,063 to 1,692, against 142 and 886 in protocol 1. Small networks run out of checkers more often
+just after a crash, and dispute good blocks that they then accept.

@@ -44,7 +44,7 @@ where it took 35 s before. The block is then rejected as `inconclusive`; no one 
 
 ## Protocol 2: how long to wait for the dead
 
-A dispute now never gives up on a report that could save the block, so the wait for the silent decides only slashes. With
+Until a block is 40 s old, its dispute waits for any report that could save it, so this wait decides only slashes. With
 exactly 600 up, no one can be slashed unless some of the dead return. Disputes also open about 5 s sooner, so the old
 two-thirds of a window ended sooner too. Bad blocks punished, on 10 seeds of `third-down` and 100 of `small-third-down`:
 

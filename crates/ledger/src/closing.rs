@@ -12,6 +12,9 @@ const STRAGGLER_WAIT_US: u64 = SECOND_US;
 /// Until its block is this old, a dispute waits even for validators that have gone silent: their
 /// return would let it slash.
 const WAIT_FOR_SILENT_US: u64 = 34 * SECOND_US;
+/// Until this age it waits for them to save the block. A dispute that opened late would otherwise
+/// leave P5 too little time on a slow log.
+const WAIT_TO_SAVE_US: u64 = 40 * SECOND_US;
 
 pub(crate) struct Closing<'a> {
     pub rules: &'a Rules,
@@ -52,14 +55,15 @@ impl Closing<'_> {
         let bounds_after = |further| {
             Bounds::at_rank(rules, &claims, quorum - further).expect("at most n − q are missing")
         };
-        let (present, missing) = (bounds_after(0), usize::from(rules.validators) - claims.len());
+        let (present, awaited) = (bounds_after(0), self.awaited_reports(open));
+        let is_old = self.now_us >= open.logged_us + WAIT_TO_SAVE_US;
+        let missing = if is_old { awaited } else { usize::from(rules.validators) - claims.len() };
         let kindest = Bounds { low_us: present.low_us, ..bounds_after(missing) };
         if present.decide(rules, &claims, 0) == Decision::Reject
             && kindest.decide(rules, &claims, missing) == Decision::Accept
         {
             return false;
         }
-        let awaited = self.awaited_reports(open);
         let opener = open.dispute().and_then(|dispute| dispute.opener);
         let sanctions = sanctions(rules, &claims, Some(present), opener);
         let is_free = sanctions.iter().all(|sanction| sanction.cause == BenchCause::Witness);

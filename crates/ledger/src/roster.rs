@@ -14,6 +14,9 @@ const MISSES_UNTIL_ABSENT: u8 = 3;
 const FIRST_BACK_OFF_US: u64 = 5 * SECOND_US;
 /// The longest wait, and the presence after which earlier absences are forgiven.
 const LONGEST_BACK_OFF_US: u64 = 300 * SECOND_US;
+/// The longest wait of one that has answered since its return. Censors can make the same honest
+/// validators absent again and again, and could otherwise keep them out for minutes.
+const ANSWERER_BACK_OFF_US: u64 = 5 * SECOND_US;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Validator {
@@ -217,7 +220,9 @@ impl Roster {
         let validator = self.get_mut(id);
         let repeats =
             validator.greeted_us.is_some_and(|at_us| now_us < at_us + LONGEST_BACK_OFF_US);
-        let wait_us = if repeats { validator.back_off_us } else { 0 };
+        let has_answered = Some(validator.answered_us) > validator.greeted_us;
+        let longest_us = if has_answered { ANSWERER_BACK_OFF_US } else { LONGEST_BACK_OFF_US };
+        let wait_us = if repeats { validator.back_off_us.min(longest_us) } else { 0 };
         validator.absent = Some(Absence { since_us: now_us, return_from_us: now_us + wait_us });
         validator.back_off_us = (2 * wait_us).clamp(FIRST_BACK_OFF_US, LONGEST_BACK_OFF_US);
     }

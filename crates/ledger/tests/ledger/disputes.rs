@@ -164,3 +164,16 @@ fn liars_who_answer_first_cannot_close_a_dispute_before_it_costs_a_party() {
     net.report_all(&rest[19..], block, valid(2200));
     assert_eq!(net.benched(backer), Some(BenchCause::Backer));
 }
+
+#[test]
+fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_40_s_old() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, _) = net.backed();
+    let logged_us = net.open(block).logged_us;
+    net.wait(15);
+    net.log_one(report(net.checkers(block)[0], block, timeout()));
+    net.report_all(&net.unreported(block)[..16], block, valid(400));
+    let verdict = (0..35).find_map(|_| net.wait(1).verdicts.pop()).unwrap();
+    // The stragglers' second comes on top.
+    assert_eq!((verdict.closed_us - logged_us) / SECOND, 41);
+}

@@ -146,6 +146,26 @@ fn the_absent_return_by_a_fresh_hello_and_repeaters_wait() {
 }
 
 #[test]
+fn only_one_that_answers_nothing_after_its_return_waits_for_minutes() {
+    for (answers, longest_s) in [(true, 5), (false, 160)] {
+        let mut net = Net::new(12, 1, 4);
+        let mut wait_us = 0;
+        for _ in 0..7 {
+            net.after(wait_us, &[]);
+            net.greet([0]);
+            if answers {
+                let block = net.seat(0);
+                net.report_all(&net.checkers(block), block, valid(400));
+            }
+            silence_until_absent(&mut net, 0);
+            let absence = net.ledger.validator(0).absent.unwrap();
+            wait_us = absence.return_from_us - absence.since_us;
+        }
+        assert_eq!(wait_us, longest_s * SECOND);
+    }
+}
+
+#[test]
 fn at_most_a_third_are_absent() {
     let mut net = Net::new(12, 1, 2);
     for silent in 0..4 {
