@@ -94,3 +94,5 @@ Over five more factors and two shadings, 48 seeds each, no one was slashed, and 
   `begin` is timed, and long preparation gets a method, `load`, that runs in slices.
 - I widened C6's slack to 1.75 to spare the 3 in 1,080 upgraded machines that a correction gets suspected. That let a ratio
   of twice the probe's go unflagged, so I put it back.
+
+The tables in docs/calibration.md were first taken with commit `96059c5`. There `modest-upgrade`'s undisputed median was 2.7 s, as without checks.

@@ -109,7 +109,7 @@ request and one or two more hops. Small proposals now go again directly, in thre
 held 56% of the time. In the simulator that cost 34 good blocks on 2 of 18 seeds; at 3.3 s, none on 30. It also moves the run that
 outlasts a minute from nine to eleven.
 
-**Slow networks still missed the minute.** The reviewer measured 81 s at 1.2 s of one-way delay and 76 s with 2 s syncs, for a dispute that
+**Slow networks still missed the minute.** An independent review measured 81 s at 1.2 s of one-way delay and 76 s with 2 s syncs, for a dispute that
 uses its whole window with five of seven up. Heights took 5 s and counted as 3. An honest leader now counts up to 3 s *plus its
 allowance*, which leaves an outage on a brisk network as cheap as before. Then terms were the cost: one or two heights, and a change
 of leader worth another. So a term is also as long as five views on measured delays. The slowest verdict of four seeds, in seconds:

@@ -1,5 +1,7 @@
 # Fitting the consensus engine to a quorum of 600
 
+This is the design of 0.1.0. [locks.md](locks.md) and [leaders.md](leaders.md) tell what replaced it.
+
 ## Problem
 
 `commonware-consensus` fixes its quorum at `n - f` with `f = (n - 1) / 3`: 601 of 900. P5 needs progress with

@@ -44,7 +44,7 @@ holds back only blocks under 20 s old.
 ## A third that stalls
 
 Liars can hold their seats silent and answer just before the block is accepted, so that they are never absent. Every
-block then needs about 90 checkers, 60 of them honest. The review built this; rejections are of 1,200 good blocks a run.
+block then needs about 90 checkers, 60 of them honest. An independent review built this attack; rejections are of 1,200 good blocks a run.
 
 | | Default traffic | Blocks of 0.6 s | Blocks of 0.8 s |
 |---|---|---|---|

@@ -82,7 +82,7 @@ What it taught, mostly by failing:
 
 ## What an independent review found
 
-A second model session, which wrote none of the rules, attacked them. All ten findings were real.
+An independent review, by a model that wrote none of the rules, attacked them. All ten findings were real.
 
 | Finding | Mended by |
 |---|---|
