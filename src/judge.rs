@@ -7,7 +7,7 @@ use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value, json};
 use std::{collections::BTreeMap, path::PathBuf, process::ExitCode};
 
-const USED_RULES: &str = "validators, slash_factor, check_limit_us and floor_us";
+const USED_RULES: &str = "validators, slash_factor, check_limit_us, floor_us and overrun_us";
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:

@@ -93,7 +93,7 @@ pub struct Reading {
     pub finding: Finding,
     /// How long the reporter's machine ran the block.
     pub time_us: u64,
-    /// The machine's slowness against the median checker, in millionths.
+    /// The machine's slowness against the reference machine, in millionths.
     pub ratio_ppm: u32,
     /// The machine's time for the probe workload.
     pub probe_ns: u32,

@@ -11,7 +11,7 @@ pub struct ValidatorEntry {
     pub stake: u64,
     /// How many verdicts have slashed it.
     pub slashes: u32,
-    /// The machine's slowness against the median checker, in millionths. Null until it is known.
+    /// The machine's slowness against the reference machine, in millionths. Null until it is known.
     pub ratio_ppm: Option<u32>,
     /// Left out of draws for being slashed or contradicted.
     pub benched: bool,
