@@ -17,6 +17,8 @@ pub struct GivenUp {
     view: u64,
     since: Instant,
     retry_at: Instant,
+    /// A leader whose own timeout ran out does not say so to all: slower nodes may have more patience.
+    is_resignation: bool,
 }
 
 impl Overlay {
@@ -35,7 +37,9 @@ impl Overlay {
 
     /// Ends our own term at once: all follow a leader's nullify vote.
     pub fn resign(&mut self, now: Instant) {
-        if self.give_up(now) {
+        self.give_up(now);
+        if let Some(given_up) = self.given_up.as_mut().filter(|given_up| !given_up.is_resignation) {
+            given_up.is_resignation = true;
             self.send_nullify(self.others().collect());
         }
     }
@@ -63,23 +67,24 @@ impl Overlay {
         if let Some(given_up) = self.given_up.as_mut().filter(is_due) {
             given_up.retry_at =
                 now + ((now - given_up.since) / 8).clamp(FIRST_RETRY, SLOWEST_RETRY);
+            let is_resignation = given_up.is_resignation;
             // The next leader may be down too, and any fixed list of stand-ins could be.
             let volunteers = self.rng.random_ratio(1, self.committee.rules().validators.into());
             self.press_for_next_term(volunteers, now);
             // Whoever missed our resignation would wait out its timeout.
-            if self.leader(view) == Some(self.me) {
+            if is_resignation {
                 self.send_nullify(self.others().collect());
             }
         }
     }
 
-    /// Returns whether that is news.
-    pub(super) fn give_up(&mut self, now: Instant) -> bool {
+    pub(super) fn give_up(&mut self, now: Instant) {
         let view = self.progress().view;
         if self.has_given_up() {
-            return false;
+            return;
         }
-        self.given_up = Some(GivenUp { view, since: now, retry_at: now + FIRST_RETRY });
+        self.given_up =
+            Some(GivenUp { view, since: now, retry_at: now + FIRST_RETRY, is_resignation: false });
         let ballot = Ballot::nullify(view);
         let sign = || ballot.sign(self.committee.id(), &self.secret);
         self.own_votes.entry((ballot.view, ballot.kind)).or_insert_with(sign);
@@ -88,7 +93,6 @@ impl Overlay {
             self.send(vec![next], Message::Quorum(quorum.clone()));
         }
         self.press_for_next_term(false, now);
-        true
     }
 
     fn press_for_next_term(&mut self, volunteers: bool, now: Instant) {
