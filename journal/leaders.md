@@ -121,4 +121,11 @@ of leader worth another. So a term is also as long as five views on measured del
 | 2 s syncs | 57 to 74 | 49 to 65 |
 
 What is left over 60 s is a block's 50 s in the ledger and the heights before and after. The simulation's judge went from allowing
-20 slow heights on top to 5. Its check that no height holds more than 3 s became 10 s, and 3.5 s in plain outages.
+20 slow heights on top to 5, and back: that was a guess from 48 runs without
+restarts or liars, and of 6,144 seeds with them a handful broke it. Its check that no height holds more than 3 s became 10 s, and 3.5 s in plain outages.
+
+Three more faults showed only at exactly a quorum on a slow network, where one node's refusal costs everyone's longest timeout: voters with
+fast disks refused a term's last view that the slow still allowed (now only the timeout ends a term); jitter added up to a refusal of
+the leader's clock (the allowance is now forgiven); and one lost resignation (now repeated). The last fix was wrong at first. It
+repeated *any* nullify vote of the leader, so a slow node that the quorum needed followed a fast leader's own timeout in every term, and the
+log stood still (seeds 20653 and 20965).

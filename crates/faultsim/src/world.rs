@@ -13,7 +13,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use lattice_node::Handle;
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Alarm, Finality, ValidatorId, VoteKind};
+use lattice_protocol::{Alarm, Finality, Role, ValidatorId, Verdict, VoteKind};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
@@ -118,8 +118,11 @@ impl<'a> World<'a> {
         self.clients.finish(&self.keys);
         if !self.await_recovery(false)? {
             self.recall();
-            let holds =
-                |&machine: &usize| self.conduct.holds_history(self.plan, machine as ValidatorId);
+            // The last copy of a verdict can rot too.
+            let holds = |&machine: &usize| {
+                !self.machines[machine].has_rotted
+                    && self.conduct.holds_history(self.plan, machine as ValidatorId)
+            };
             let is_held = self.healed.iter().any(holds);
             let has_recovered = self.await_recovery(is_held)?;
             self.summary.outcome =
@@ -345,7 +348,13 @@ impl<'a> World<'a> {
 
     /// Where every validator is there whenever the log moves, every dispute gets its quorum.
     fn check_windows(&self) -> Result<()> {
-        let starved = self.history.verdicts.iter().find(|v| v.alarm == Some(Alarm::NoQuorum));
+        // Backers here vouch for anything. Where most validators have, the rest rightly keep silent.
+        let is_outvoted = |verdict: &Verdict| {
+            let vouches = verdict.reports.iter().filter(|report| report.role == Role::Backer);
+            2 * vouches.count() > usize::from(self.plan.validators)
+        };
+        let mut verdicts = self.history.verdicts.iter();
+        let starved = verdicts.find(|v| v.alarm == Some(Alarm::NoQuorum) && !is_outvoted(v));
         let is_excused = !matches!(self.plan.style, Style::Calm | Style::Outage | Style::Rolling);
         ensure!(is_excused || starved.is_none(), "window: it ran out for {starved:?}");
         if self.plan.style == Style::Outage {

@@ -5,6 +5,7 @@
 
 use crate::{
     Answer, OpenBlock, Phase, SECOND_US, Seat,
+    closing::WAIT_FOR_SILENT_US,
     lifecycle::Step,
     seating::{Drawable, Seating, patience_us},
 };
@@ -101,7 +102,10 @@ fn by_count(seating: &Seating, open: &OpenBlock) -> Step {
     let undrawn = usize::from(rules.validators) - open.backers.len();
     let draws_left = (usize::from(rules.backers) + FURTHER_BACKERS - used).min(undrawn);
     let awaited = count(open, Answer::Awaited);
-    if awaited + draws_left < missing {
+    // Seats of the dead could keep a block that most have passed on open until it expires.
+    let is_outvoted = draws_left == 0 && 2 * count(open, Answer::Passed) > used;
+    let is_old = seating.now_us >= open.logged_us + WAIT_FOR_SILENT_US;
+    if awaited + draws_left < missing || (is_outvoted && is_old) {
         return Step::Close(Decision::Reject);
     }
     let hopeful = seating.hopeful(&open.backers);

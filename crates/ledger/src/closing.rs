@@ -11,7 +11,7 @@ use lattice_rules::{Bounds, Claim};
 const STRAGGLER_WAIT_US: u64 = SECOND_US;
 /// Until its block is this old, a dispute waits even for validators that have gone silent: their
 /// return would let it slash.
-const WAIT_FOR_SILENT_US: u64 = 34 * SECOND_US;
+pub(crate) const WAIT_FOR_SILENT_US: u64 = 34 * SECOND_US;
 /// Until this age it waits for them to save the block. A dispute that opened late would otherwise
 /// leave P5 too little time on a slow log.
 const WAIT_TO_SAVE_US: u64 = 40 * SECOND_US;

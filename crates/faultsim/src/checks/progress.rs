@@ -8,9 +8,9 @@ use crate::{
 use std::collections::BTreeSet;
 
 pub const PROMISED: Millis = 60_000;
-/// Heights outside a block's life in the ledger: for a node to start, for the block to be logged,
-/// and for its verdict to be final.
-const HEIGHTS_AROUND_A_LIFE: u64 = 5;
+/// A dispute that uses its whole window takes about this many heights, from its submission to a
+/// node that has just started.
+const SLOWEST_DISPUTE_HEIGHTS: u64 = 20;
 
 /// What a leader that is killed as its term begins may cost, in a long run of them.
 const HUNTED_LEADER: Millis = 2500;
@@ -53,7 +53,7 @@ impl Losses {
 /// P5's minute. A block's life in the ledger may take 50 s of it, so what holds up the heights
 /// comes on top: a long hunt for leaders, or distance and disks that stay slow.
 pub fn patience(plan: &Plan) -> Millis {
-    let slow_heights = |each| if each > 2000 { HEIGHTS_AROUND_A_LIFE * each } else { 0 };
+    let slow_heights = |each| if each > 2000 { SLOWEST_DISPUTE_HEIGHTS * each } else { 0 };
     let lasting = plan.faults.iter().filter(|&&(at, _)| at >= plan.heal_at);
     let extras = lasting.map(|(_, fault)| match *fault {
         // A height is four one-way trips and three syncs in a row.

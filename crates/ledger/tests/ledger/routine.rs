@@ -61,6 +61,22 @@ fn a_block_that_everyone_passes_is_rejected_without_a_slash() {
 }
 
 #[test]
+fn dead_backers_do_not_keep_a_block_that_the_others_pass_until_it_expires() {
+    let mut net = Net::new(40, 2, 2);
+    let block = net.submit();
+    let (dead, logged_us) = (net.backers(block)[..2].to_vec(), net.open(block).logged_us);
+    let verdict = loop {
+        let living = net.backers(block).into_iter().filter(|backer| !dead.contains(backer));
+        let passes: Vec<_> = living.map(|backer| pass(backer, block)).collect();
+        if let Some(verdict) = net.after(1_000_000, &passes).verdicts.pop() {
+            break verdict;
+        }
+    };
+    assert_eq!((verdict.decision, verdict.alarm), (Decision::Reject, None));
+    assert_eq!((verdict.closed_us - logged_us) / 1_000_000, 34);
+}
+
+#[test]
 fn silent_backers_are_replaced_and_may_still_vouch() {
     let mut net = Net::new(100, 1, 5);
     let block = net.submit();
