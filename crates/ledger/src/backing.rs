@@ -102,13 +102,15 @@ fn by_count(seating: &Seating, open: &OpenBlock) -> Step {
     let undrawn = usize::from(rules.validators) - open.backers.len();
     let draws_left = (usize::from(rules.backers) + FURTHER_BACKERS - used).min(undrawn);
     let awaited = count(open, Answer::Awaited);
-    // Seats of the dead could keep a block that most have passed on open until it expires.
-    let is_outvoted = draws_left == 0 && 2 * count(open, Answer::Passed) > used;
-    let is_old = seating.now_us >= open.logged_us + WAIT_FOR_SILENT_US;
-    if awaited + draws_left < missing || (is_outvoted && is_old) {
+    let (hopeful, passes) = (seating.hopeful(&open.backers), count(open, Answer::Passed));
+    // Seats of the dead could keep a block that most have passed on open until it expires. Unless
+    // too many have passed for all to be liars, the silent may be censored, and get long.
+    let is_outvoted = draws_left == 0 && hopeful == 0 && 2 * passes > used;
+    let is_certain = passes > usize::from(rules.validators) - rules.quorum()
+        || seating.now_us >= open.logged_us + WAIT_FOR_SILENT_US;
+    if awaited + draws_left < missing || (is_outvoted && is_certain) {
         return Step::Close(Decision::Reject);
     }
-    let hopeful = seating.hopeful(&open.backers);
     let spares = if open.backers.is_empty() { spare_backers(rules) } else { 0 };
     let wanted =
         if hopeful < awaited { 2 * missing + spare_backers(rules) } else { missing + spares };

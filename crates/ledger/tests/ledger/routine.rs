@@ -62,18 +62,23 @@ fn a_block_that_everyone_passes_is_rejected_without_a_slash() {
 
 #[test]
 fn dead_backers_do_not_keep_a_block_that_the_others_pass_until_it_expires() {
-    let mut net = Net::new(40, 2, 2);
-    let block = net.submit();
-    let (dead, logged_us) = (net.backers(block)[..2].to_vec(), net.open(block).logged_us);
-    let verdict = loop {
-        let living = net.backers(block).into_iter().filter(|backer| !dead.contains(backer));
-        let passes: Vec<_> = living.map(|backer| pass(backer, block)).collect();
-        if let Some(verdict) = net.after(1_000_000, &passes).verdicts.pop() {
-            break verdict;
-        }
-    };
-    assert_eq!((verdict.decision, verdict.alarm), (Decision::Reject, None));
-    assert_eq!((verdict.closed_us - logged_us) / 1_000_000, 34);
+    // Liars could be twelve of forty, but not of thirty.
+    for (validators, ages_s) in [(40, 34..35), (30, 3..20)] {
+        let mut net = Net::new(validators, 2, 2);
+        let block = net.submit();
+        let logged_us = net.open(block).logged_us;
+        let mut left = 12;
+        let verdict = loop {
+            let living = net.backers(block).into_iter().take(left);
+            let passes: Vec<_> = living.map(|backer| pass(backer, block)).collect();
+            left -= passes.len();
+            if let Some(verdict) = net.after(1_000_000, &passes).verdicts.pop() {
+                break verdict;
+            }
+        };
+        assert_eq!((verdict.decision, verdict.alarm), (Decision::Reject, None));
+        assert!(ages_s.contains(&((verdict.closed_us - logged_us) / 1_000_000)), "{verdict:?}");
+    }
 }
 
 #[test]
