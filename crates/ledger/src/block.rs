@@ -23,7 +23,7 @@ pub struct OpenBlock {
     /// Kept, since every report in a dispute is held against it.
     backed_estimate_us: u64,
     /// It started during a flood, so its vouches need a margin even if no one passes.
-    pub(crate) needs_margin: bool,
+    pub needs_margin: bool,
     /// Where this phase's seats come from, once the first are drawn.
     pub(crate) draw: Option<Draw>,
     /// The reference at its first draw. All its reports use this one, so that a move of the

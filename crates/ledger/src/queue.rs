@@ -33,6 +33,12 @@ fn room_per_lane_us(rules: &Rules) -> u64 {
     rules.back_limit_us * 6 / 5
 }
 
+/// The most that one lane counts for. A third that sits on its seats then takes 42% of the room,
+/// which leaves the others enough to stay busy.
+fn most_per_lane_us(rules: &Rules) -> u64 {
+    rules.back_limit_us * 3 / 2
+}
+
 fn count_by_shard<'a>(rules: &Rules, blocks: impl Iterator<Item = &'a OpenBlock>) -> Vec<usize> {
     let mut counts = vec![0; rules.shards.into()];
     blocks.for_each(|open| counts[usize::from(open.block.shard)] += 1);
@@ -57,10 +63,13 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
     queue.sort_by_key(|open| (open.logged_us, open.reference.slot));
     // Shards take turns, so that those which flood the queue delay only themselves.
     let mut ahead = count_by_shard(rules, blocks.under_way().filter(|open| is_new(seating, open)));
+    // When few blocks start, most shards have none ahead, and the flood's are always the oldest.
+    let queued = count_by_shard(rules, queue.iter().copied());
     queue.sort_by_cached_key(|open| {
+        let turns_lost = queued[usize::from(open.block.shard)] / ROUTINE_BLOCKS_MAX;
         let ahead = &mut ahead[usize::from(open.block.shard)];
         *ahead += 1;
-        *ahead
+        (*ahead + turns_lost, turns_lost)
     });
 
     let room_us = drawable.map_or(0, |lanes| lanes.count() as u64 * room_per_lane_us(rules));
@@ -107,8 +116,7 @@ fn coming_checks_us(rules: &Rules, usual_us: u64) -> u64 {
     u64::from(rules.checkers) * usual_us / 3
 }
 
-/// What the undisputed blocks under way ask of the lanes. No lane counts for more than twice its
-/// room, so a third cannot stop the queue by sitting on its seats.
+/// What the undisputed blocks under way ask of the lanes.
 fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64) -> u64 {
     let rules = seating.rules;
     let (mut held_us, mut coming_us) = (vec![0; rules.validators.into()], 0);
@@ -128,7 +136,7 @@ fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64) -> u64 {
         holder.absent.is_none() && seen_us + IDLE_AFTER_US > seating.now_us
     };
     let working = seating.roster.validators().iter().zip(held_us).filter(|(v, _)| is_working(v));
-    coming_us + working.map(|(_, us): (_, u64)| us.min(2 * room_per_lane_us(rules))).sum::<u64>()
+    coming_us + working.map(|(_, us): (_, u64)| us.min(most_per_lane_us(rules))).sum::<u64>()
 }
 
 /// What a disputed block lacks of a quorum of approvals, if most so far have found it good.

@@ -1,7 +1,7 @@
 //! What a validator should execute, how deep, and in what order.
 
 use crate::{Anchors, Peers, Planner, demand::Depth, head_start, seats};
-use lattice_ledger::{Ledger, OpenBlock, Phase};
+use lattice_ledger::{Ledger, OpenBlock, Phase, Seat};
 use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
 use lattice_rules::Calibration;
 use std::sync::Arc;
@@ -95,19 +95,24 @@ impl Planner {
         let rules = ledger.rules();
         // A backlog is logged all at once, so that time would not order it.
         let started_us = open.started_us()?;
-        let seated = |kind, limit_us, can_wait| {
+        // In the order of the blocks, a busy lane would reach its backer's seats last. In a flood
+        // their silence draws several more each. At other times that order clears a backlog sooner.
+        let seated = |kind, seats: &[Seat], limit_us, can_wait| {
+            let drawn_us = seats.iter().find(|seat| seat.validator == me)?.drawn_us;
             let priority = if can_wait { Priority::Deferred } else { Priority::Seated };
-            (kind, priority, Depth::exactly(limit_us), started_us)
+            let rank = if open.needs_margin { drawn_us } else { started_us };
+            Some((kind, priority, Depth::exactly(limit_us), rank))
         };
         let (kind, priority, depth, rank) = match open.phase {
             Phase::Backing if open.awaits_backer(me) => seated(
                 DutyKind::Back,
+                &open.backers,
                 rules.back_limit_us,
                 seats::is_backing_doubted(&self.settings, ledger, open),
-            ),
+            )?,
             Phase::Checking if open.awaits_checker(me) => {
                 let is_surplus = seats::is_surplus(&self.settings, ledger, open, me);
-                seated(DutyKind::Check, rules.check_depth_us(), is_surplus)
+                seated(DutyKind::Check, &open.checkers, rules.check_depth_us(), is_surplus)?
             }
             Phase::Checking
                 if self.head_starts.contains(&open.reference) && !open.has_reported(me) =>

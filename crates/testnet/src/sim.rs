@@ -66,6 +66,19 @@ pub fn simulate_with(
     tamper: impl Fn(&Ledger, &mut Entry),
     mut watch: impl FnMut(&Ledger, &Effects),
 ) -> Records {
+    simulate_against(plan, timing, tamper, |ledger, effects| {
+        watch(ledger, effects);
+        Vec::new()
+    })
+}
+
+/// Also sends the entries that `script` returns after each height, for liars who choose a moment.
+pub fn simulate_against(
+    plan: Plan,
+    timing: Timing,
+    tamper: impl Fn(&Ledger, &mut Entry),
+    mut script: impl FnMut(&Ledger, &Effects) -> Vec<Entry>,
+) -> Records {
     let plan = Arc::new(plan);
     let time_us = Arc::new(AtomicU64::new(0));
     let set_time = |now_us| time_us.store(now_us, Relaxed);
@@ -89,7 +102,9 @@ pub fn simulate_with(
         log.forget(|id| conditions[usize::from(id)].crashed.is_some_and(|disk| disk != Disk::Kept));
         if let Some(effects) = log.extend(now_us, &conditions) {
             objections.observe(&log.ledger);
-            watch(&log.ledger, &effects);
+            for entry in script(&log.ledger, &effects) {
+                log.send(now_us + round_us, entry, Condition::default());
+            }
             client.note(since_start(now_us + 2 * round_us), &log.ledger, effects);
         }
         set_time(now_us + round_us);
