@@ -60,3 +60,67 @@ Findings 1 and 6 are another: a draw is fair only if all its inputs were fixed b
 - That finding 6 was out of reach. Choosing openers greedily never won; a proper matching did.
 - That learning only from well-answered blocks would let liars move the trims by 30% an hour, by choosing the blocks. An
   hour of that moved them by 2%.
+
+## A second look at the stalling third and the producers' flood
+
+All figures are simulated, against 5740d62, and count the rejected of 1,200 good blocks (180 s) unless they say otherwise.
+They replace the first two rows of "What is left" where the commit "Keep the lanes fed while a third stalls or shards flood" is in.
+
+### Causes
+
+1. Stallers' seats could fill the queue's room: 300 × 2.4 s of 1,080 s, which left each honest lane 0.6 s of due work.
+2. Lanes served the oldest block first, so busy ones reached their backers' seats last. The rejected blocks looked at had
+   7 to 56 honest vouches, where a dozen should do.
+3. The flood's victims mostly died in the queue, unstarted. When few blocks start, every shard has none ahead, and the tie
+   went to the oldest block, which is a flooder's.
+
+### What was tried
+
+Seed 1, every block 0.8 s, where 565 were rejected before.
+
+| Change | Rejected | Cost |
+|---|---|---|
+| Surplus backers' seats wait, at a margin of 7 or 9 | 553, 519 | |
+| Early positions in a draw go first (two weights) | 571, 589 | |
+| No spare margin for surplus checkers | 580 | |
+| No doubling of backers | 505 | |
+| Seats in the order of their phase's start, or of their draw | 490, 422 | |
+| Room of 1.8 s or 3 s a lane, capped at twice that | 153, 281 | |
+| A lane counts for at most 1.5 s | 251 | |
+| Room of 1.8 s, capped at 2.4 s, and the order of the draw | 0 | `outage-backlog` 47.0 s, `stalling-censors` 50.6 s |
+| The 1.5 s cap and the order of the draw | 0 | `outage-backlog` over 45 s on 3 of 30 seeds, up to 48.3 s |
+| **The 1.5 s cap, and that order only during a flood** | 0 | `outage-backlog` 41.9 s on 30 seeds (43.5 s before). `runaway-flood` punishes 51 on 6 seeds (60 before) |
+
+Against the producers' flood (90 s, two seeds, 26 and 51 of 300 rejected), serving crowded shards last left 34 and 28, and
+deferring blocks with 8 passes left 0 and 27. Losing a turn for every 10 queued blocks left none. A flooder that keeps
+under 10 queued loses no turn; that was not scripted.
+
+### A stronger staller
+
+The first script approves as soon as the honest who are *drawn* would suffice, which spares them most of the work. The *late*
+one waits until their approvals are within 3 of the margin. It too loses no stake.
+
+| Attack | Before, 3 seeds | After, 2 seeds |
+|---|---|---|
+| First script, 0.7 s | 80, 127, 135 | 0, 0 |
+| First script, 0.8 s | 565, 569, 622 | 0, 0, but the backlog grows |
+| Late, 0.5 s | 5, 6, 5 | 0, 0 |
+| Late, 0.6 s | 549, 505, 449 | 16, 3 |
+| Late, 0.8 s | 843, 845, 840 | 728, 711, 710 (*) |
+| Producers' flood with 300 down, of 600 | 24, 51, 11 | 0, 0 |
+
+(*) With the order of the draw always on. That variant also ran for 420 s: of 2,800 it rejected none at 0.7 s, 172 at 0.8 s,
+and none against the late staller at 0.5 s.
+
+### The remainder is open
+
+P1 to P5 do not force it. At 0.8 s, 6.67 blocks a second × 72 honest runs is 384 median lanes, of the 668 that the honest 600
+are worth. The loss comes from uniform draws and the prefix margin. If the honest answer a share `s` of their seats, a seat gains
+`g = 4s/3 − 1`, and the margins of 30 and 6 take `24/g` honest seats. At `s` = 1 that loads a median lane to 0.64, so every lane
+over 1.56 times slower saturates. That makes `s` 0.96 and the load 0.75, and so on with no fixed point. By this estimate, which ignores
+waste, no order of work carries blocks much over 0.7 s.
+
+A cure must give a slow lane's seat to another without raising the liars' share, or leave habitual latecomers out of draws without
+reopening finding 10. Neither was tried.
+
+Wrong guess: that deferring surplus seats, in the planner alone, would do. No planner change got below 422.
