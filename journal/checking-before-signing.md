@@ -95,4 +95,4 @@ Over five more factors and two shadings, 48 seeds each, no one was slashed, and 
 - I widened C6's slack to 1.75 to spare the 3 in 1,080 upgraded machines that a correction gets suspected. That let a ratio
   of twice the probe's go unflagged, so I put it back.
 
-The tables in docs/calibration.md were first taken with commit `96059c5`, and those of the upgrades and attacks again with `ad6d511`. There `modest-upgrade`'s undisputed median was 2.7 s, as without checks.
+The tables in docs/calibration.md were first taken with commit `96059c5`, and those of the upgrades and attacks again with `ad6d511`. There `modest-upgrade`'s undisputed median was 2.7 s, as without checks. On `ad6d511`, 20 seeds with the checks cut out all gave 2.625 s, and with them 2.625 or 2.7 s.
