@@ -33,6 +33,8 @@ pub struct Machine {
     pub slow_syncs: (Millis, Millis),
     /// Whether a bit has ever flipped on its drive.
     pub has_rotted: bool,
+    /// The one file that a node cannot rebuild from its others.
+    pub verdicts_have_rotted: bool,
     missed: Duration,
     /// A crash that is on its way, and the time by which it comes.
     doom: Option<(Millis, Crash)>,
@@ -61,6 +63,7 @@ impl Machine {
             pause: None,
             slow_syncs,
             has_rotted: false,
+            verdicts_have_rotted: false,
             missed,
             doom: None,
             rng,
@@ -86,7 +89,9 @@ impl Machine {
     }
 
     pub fn rot(&mut self, file: DataFile) {
-        self.has_rotted |= self.drive.rot(file, &mut self.rng);
+        let has_rotted = self.drive.rot(file, &mut self.rng);
+        self.has_rotted |= has_rotted;
+        self.verdicts_have_rotted |= has_rotted && file == DataFile::Verdicts;
     }
 
     /// A crash on a write can also hit the next start of a machine that is down.

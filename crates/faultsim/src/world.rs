@@ -120,7 +120,7 @@ impl<'a> World<'a> {
             self.recall();
             // The last copy of a verdict can rot too.
             let holds = |&machine: &usize| {
-                !self.machines[machine].has_rotted
+                !self.machines[machine].verdicts_have_rotted
                     && self.conduct.holds_history(self.plan, machine as ValidatorId)
             };
             let is_held = self.healed.iter().any(holds);

@@ -228,7 +228,10 @@ mod tests {
         for (reports, outside) in [(&reports[..], 2), (&unanimous, 0), (&[], 0)] {
             let svg = dispute(&Rules::default(), reports).file();
             assert_eq!(svg.matches(r#"class="outside""#).count(), outside);
-            assert!(!svg.contains("NaN") && !svg.contains("inf") && !svg.contains(r#" x="-"#));
+            assert!(!svg.contains("NaN") && !svg.contains("inf"));
+            // Only a label's offset may be negative.
+            let mut negative = svg.match_indices(r#"="-"#).map(|(at, _)| &svg[at - 3..at]);
+            assert!(negative.all(|name| [" dx", " dy"].contains(&name)), "{svg}");
         }
     }
 }
