@@ -26,7 +26,7 @@ fn certified(change: impl FnOnce(&mut Verdict)) -> String {
     let certificate = Certificate::aggregate(&votes).unwrap();
     let mut served = json!(verdict);
     let finality = Finality { header, parent_view: 0, certificate };
-    served["proof"] = json!(Proof { finality, path: Vec::new() });
+    served["proof"] = json!(Proof { finality, path: Vec::new(), handovers: Vec::new() });
     served.to_string()
 }
 

@@ -55,7 +55,7 @@ impl History {
     pub fn proof(&self, verdict: &Verdict) -> Result<Proof, ErrorBody> {
         let path = self.archive.path(verdict.sequence, self.verdict_count())?;
         let finality = self.settled.finality.clone().expect("a verdict is final, so a height is");
-        Ok(Proof { finality, path })
+        Ok(Proof { finality, path, handovers: Vec::new() })
     }
 
     fn covers(&self, verdict: &Verdict) -> bool {

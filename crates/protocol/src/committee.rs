@@ -1,14 +1,15 @@
-//! Checks signatures and certificates against a genesis file's keys.
+//! Checks signatures and certificates against the keys of one era.
 
 use crate::{
-    Certificate, Digest, Entry, Genesis, GenesisError, HexBytes, Rules, Secret, Signature, Signed,
-    Signers, Statement, ValidatorId, bls, keys::signed_bytes,
+    Certificate, Change, ChangeError, Digest, ERA_VIEWS, Entry, Genesis, GenesisError, HexBytes,
+    Identity, Motion, Petition, Rules, Secret, Signature, Signed, Signers, Statement, ValidatorId,
+    bls, keys::signed_bytes,
 };
 use blst::{MultiPoint, blst_p2_affine, min_sig};
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SignatureError {
@@ -22,11 +23,22 @@ pub enum SignatureError {
     NotValidator(ValidatorId),
 }
 
-/// A genesis with its keys decoded.
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PetitionError {
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    #[error(transparent)]
+    Change(#[from] ChangeError),
+}
+
+/// The validators, producers and rules of one era, with their keys decoded.
+#[derive(Clone, Debug)]
 pub struct Committee {
     genesis: Genesis,
     id: Digest,
+    era: u64,
+    /// By its digest, the seat of every key that a validator has had. None may serve again.
+    used_keys: HashMap<Digest, ValidatorId>,
     signing_keys: Vec<VerifyingKey>,
     producer_keys: Vec<VerifyingKey>,
     /// Both of those, as the other Ed25519 library takes them.
@@ -53,6 +65,26 @@ impl Claim<'_> {
 
 fn decode_signature(signature: &Signature) -> signing::Signature {
     signing::Signature::decode(signature.0.to_vec()).expect("any 64 bytes decode")
+}
+
+pub(crate) fn is_signed_by<T: Statement>(
+    key: &HexBytes<32>,
+    network: &Digest,
+    signed: &Signed<T>,
+) -> bool {
+    let (message, signature) =
+        (signed_bytes(network, &signed.message), decode_signature(&signed.signature));
+    decode_key(key).is_some_and(|(key, _)| key.verify(T::NAMESPACE, &message, &signature))
+}
+
+/// For both libraries. Only the second checks that the key is a point.
+fn decode_key(bytes: &HexBytes<32>) -> Option<(VerifyingKey, ed25519::PublicKey)> {
+    let key = VerifyingKey::decode(bytes.0.to_vec()).expect("any 32 bytes decode");
+    Some((key, ed25519::PublicKey::decode(bytes.0.to_vec()).ok()?))
+}
+
+fn used_keys((validator, identity): (ValidatorId, &Identity)) -> [(Digest, ValidatorId); 4] {
+    identity.each_key().map(|key| (Digest::of(&[key]), validator))
 }
 
 /// Commonware's own curve code needs AVX-512 on x86, where curve25519-dalek makes do with AVX2.
@@ -97,10 +129,7 @@ impl Committee {
         genesis.validate()?;
         let mut dalek_keys = HashMap::new();
         let mut decode = |owner, (index, bytes): (usize, &HexBytes<32>)| {
-            // Only this library checks that the key is a point. The other takes any bytes.
-            let point = ed25519::PublicKey::decode(bytes.0.to_vec());
-            let point = point.map_err(|_| GenesisError::Key(owner, index))?;
-            let key = VerifyingKey::decode(bytes.0.to_vec()).expect("any 32 bytes decode");
+            let (key, point) = decode_key(bytes).ok_or(GenesisError::Key(owner, index))?;
             dalek_keys.insert(key.clone(), point);
             Ok(key)
         };
@@ -117,6 +146,8 @@ impl Committee {
         let voting_keys: Vec<_> = voting_keys.collect::<Result<_, _>>()?;
         Ok(Self {
             id: genesis.id(),
+            era: 0,
+            used_keys: (0..).zip(identities()).flat_map(used_keys).collect(),
             signing_keys,
             producer_keys,
             dalek_keys,
@@ -126,6 +157,60 @@ impl Committee {
         })
     }
 
+    /// Becomes the next era's. `None`, with nothing changed, if no honest validator would have
+    /// voted for these changes.
+    pub(crate) fn hand_over(&mut self, changes: &[Change]) -> Option<()> {
+        changes.iter().try_for_each(|change| change.fits(self.rules())).ok()?;
+        let (mut validators, mut producers) = (Vec::new(), Vec::new());
+        for change in changes {
+            if let Some((validator, identity)) = change.new_identity() {
+                let voting_key = min_sig::PublicKey::uncompress(&identity.voting_key.0).ok()?;
+                validators.push((
+                    validator,
+                    identity,
+                    decode_key(&identity.signing_key)?,
+                    voting_key,
+                ));
+            } else if let Change::Producer { shard, key } = change {
+                producers.push((usize::from(*shard), *key, decode_key(key)?));
+            }
+        }
+        for (validator, identity, (key, point), voting_key) in validators {
+            let index = usize::from(validator);
+            self.used_keys.extend(used_keys((validator, identity)));
+            self.genesis.validators[index].identity = identity.clone();
+            self.dalek_keys.insert(key.clone(), point);
+            (self.signing_keys[index], self.voting_keys[index]) = (key, voting_key);
+        }
+        for (shard, bytes, (key, point)) in producers {
+            self.dalek_keys.insert(key.clone(), point);
+            (self.genesis.producers[shard], self.producer_keys[shard]) = (bytes, key);
+        }
+        for (validator, address) in changes.iter().filter_map(Change::new_address) {
+            self.genesis.validators[usize::from(validator)].address = address.into();
+        }
+        if let Some(rules) = changes.iter().filter_map(Change::new_rules).next_back() {
+            self.genesis.rules = rules.clone();
+        }
+        self.voting_key_sum =
+            sum(self.voting_keys.iter().copied()).expect("at least four validators");
+        self.era += 1;
+        Some(())
+    }
+
+    pub fn era(&self) -> u64 {
+        self.era
+    }
+
+    pub fn first_view(&self) -> u64 {
+        self.era * ERA_VIEWS + 1
+    }
+
+    pub(crate) fn seat_with_key(&self, key: &[u8]) -> Option<ValidatorId> {
+        self.used_keys.get(&Digest::of(&[key])).copied()
+    }
+
+    /// With every change so far made to it. After the first era its own id means nothing.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
     }
@@ -194,6 +279,29 @@ impl Committee {
 
     pub fn verify_entry(&self, entry: &Entry) -> Result<(), SignatureError> {
         self.entry_claim(entry)?.verify()
+    }
+
+    /// Checks the signature, and of a motion all that does not depend on the ledger.
+    pub fn verify_petition(&self, petition: &Petition) -> Result<(), PetitionError> {
+        match petition {
+            Petition::Approval(signed) => Ok(self.verify_statement(petition.validator(), signed)?),
+            Petition::Motion(signed) => {
+                self.verify_statement(petition.validator(), signed)?;
+                Ok(self.check_motion(&signed.message)?)
+            }
+        }
+    }
+
+    pub fn check_motion(&self, motion: &Motion) -> Result<(), ChangeError> {
+        motion.fits(self.rules())?;
+        let mut new_keys = HashSet::new();
+        for (validator, identity) in motion.changes.iter().filter_map(Change::new_identity) {
+            let is_new = |key| self.seat_with_key(key).is_none() && new_keys.insert(key);
+            if !identity.each_key().into_iter().all(is_new) {
+                return Err(ChangeError::UsedKey(validator));
+            }
+        }
+        motion.changes.iter().try_for_each(Change::check_parts)
     }
 
     /// Whether every entry is rightly signed. It agrees with [`Self::verify_entry`] on all inputs

@@ -122,8 +122,7 @@ impl Genesis {
         }
         let mut owners = HashMap::new();
         for (index, Member { identity, .. }) in self.validators.iter().enumerate() {
-            let Identity { signing_key, voting_key, link_key, draw_key, .. } = identity;
-            for key in [&signing_key.0[..], &voting_key.0, &link_key.0, &draw_key.0] {
+            for key in identity.each_key() {
                 if let Some(first) = owners.insert(key, index) {
                     return Err(GenesisError::SharedKey(first, index));
                 }

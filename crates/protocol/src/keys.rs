@@ -42,8 +42,12 @@ pub enum IdentityError {
 }
 
 impl Identity {
+    pub fn each_key(&self) -> [&[u8]; 4] {
+        [&self.signing_key.0, &self.voting_key.0, &self.link_key.0, &self.draw_key.0]
+    }
+
     pub(crate) fn keys(&self) -> Vec<u8> {
-        [&self.signing_key.0[..], &self.voting_key.0, &self.link_key.0, &self.draw_key.0].concat()
+        self.each_key().concat()
     }
 
     /// Checks the proof of possession, and that each key is one that a secret gives.
@@ -101,6 +105,11 @@ impl Secret {
     /// A test network's producer key for a shard.
     pub fn test_producer(scenario_seed: u64, shard: u16) -> Self {
         Self::for_test(b's', scenario_seed, shard)
+    }
+
+    /// The `nth` key that comes into a test network after its genesis.
+    pub fn test_newcomer(scenario_seed: u64, nth: u16) -> Self {
+        Self::for_test(b'n', scenario_seed, nth)
     }
 
     fn for_test(role: u8, scenario_seed: u64, index: u16) -> Self {

@@ -3,6 +3,8 @@
 
 mod beacon;
 mod bls;
+mod change;
+mod checkpoint;
 mod committee;
 mod entry;
 mod genesis;
@@ -13,13 +15,16 @@ pub mod merkle;
 mod points;
 mod proof;
 mod rules;
+mod succession;
 pub mod text;
 mod verdict;
 mod versioned;
 
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
-pub use committee::{Committee, SignatureError};
+pub use change::{Approval, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Petition};
+pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
+pub use committee::{Committee, PetitionError, SignatureError};
 pub use entry::{Block, BlockRef, Entry, Finding, Hello, Pass, Reading, Report, Signed, Statement};
 pub use genesis::{Genesis, GenesisError, Member};
 pub use header::Header;
@@ -27,9 +32,10 @@ pub use hex_bytes::{Digest, HexBytes, Signature};
 pub use keys::{Identity, IdentityError, Secret};
 pub use proof::{Finality, Proof, ProofError, VoteKind};
 pub use rules::{BLOCK_LIFE_US, Factor, Rules, RulesError};
+pub use succession::{ERA_VIEWS, Handover, Succession, Tenure, era_of};
 pub use verdict::{Alarm, Decision, Evidence, Penalty, Role, Side, Verdict};
 
-/// A validator's position in the genesis file.
+/// A seat: a position in the genesis file's list of validators.
 pub type ValidatorId = u16;
 
 /// The rules by which this build extends the log. It replays and proves heights of earlier ones.

@@ -1,7 +1,11 @@
 //! What validators sign at each height, and how it proves a verdict to a client.
 
-use crate::{Certificate, Committee, Digest, Header, PROTOCOL_VERSION, Verdict, merkle};
+use crate::{
+    Certificate, Committee, Digest, Handover, Header, PROTOCOL_VERSION, Succession, Verdict,
+    era_of, merkle,
+};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use utoipa::ToSchema;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,23 +53,47 @@ pub enum ProofError {
     NotIncluded,
     #[error("the header is of protocol {0}, and this build knows none after {PROTOCOL_VERSION}")]
     Version(u16),
+    #[error("it is of era {found}, and the handovers at hand lead to era {known}")]
+    Era { found: u64, known: u64 },
+    #[error("the header is later than the handover that ended era {0}")]
+    EraOver(u64),
+    #[error("the changes that end era {0} are not those that its last header commits to")]
+    Changes(u64),
+    #[error("another handover is known to have ended era {0}")]
+    RivalHandover(u64),
+    #[error("the stakes are not those that the header commits to")]
+    Stakes,
+}
+
+pub(crate) fn verify_finalization(
+    committee: &Committee,
+    header: &Header,
+    (view, parent_view): (u64, u64),
+    certificate: &Certificate,
+) -> Result<(), ProofError> {
+    let known = committee.era();
+    if let Some(found) = [view, header.view].map(era_of).into_iter().find(|&era| era != known) {
+        return Err(ProofError::Era { found, known });
+    }
+    let (signers, quorum) = (certificate.signers.count(), committee.rules().quorum());
+    if signers < quorum {
+        return Err(ProofError::TooFewSigners { signers, quorum });
+    }
+    let message = VoteKind::Finalize.message(
+        header.version,
+        committee.id(),
+        view,
+        parent_view,
+        &header.digest(),
+    );
+    committee.verify_aggregate(&message, certificate).then_some(()).ok_or(ProofError::Signature)
 }
 
 impl Finality {
+    /// `committee` must be that of the header's era.
     pub fn verify(&self, committee: &Committee) -> Result<(), ProofError> {
         let Self { header, parent_view, certificate } = self;
-        let (signers, quorum) = (certificate.signers.count(), committee.rules().quorum());
-        if signers < quorum {
-            return Err(ProofError::TooFewSigners { signers, quorum });
-        }
-        let message = VoteKind::Finalize.message(
-            header.version,
-            committee.id(),
-            header.view,
-            *parent_view,
-            &header.digest(),
-        );
-        committee.verify_aggregate(&message, certificate).then_some(()).ok_or(ProofError::Signature)
+        verify_finalization(committee, header, (header.view, *parent_view), certificate)
     }
 }
 
@@ -76,15 +104,29 @@ pub struct Proof {
     /// The verdict's audit path, from its leaf upward.
     #[schema(value_type = Vec<String>)]
     pub path: Vec<Digest>,
+    /// Those that lead from the genesis to the header's era, oldest first. Left out in the first era.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
 }
 
 impl Proof {
-    pub fn verify(&self, committee: &Committee, verdict: &Verdict) -> Result<(), ProofError> {
-        let Header { version, verdict_count, verdict_root, .. } = self.finality.header;
-        if version > PROTOCOL_VERSION {
-            return Err(ProofError::Version(version));
+    /// `genesis` is the first era's committee. To check many proofs, keep a [`Succession`].
+    pub fn verify(&self, genesis: &Committee, verdict: &Verdict) -> Result<(), ProofError> {
+        if !self.handovers.is_empty() {
+            return Succession::new(Arc::new(genesis.clone())).verify(self, verdict);
         }
-        self.finality.verify(committee)?;
+        self.check_version()?;
+        self.finality.verify(genesis)?;
+        self.check_path(verdict)
+    }
+
+    pub(crate) fn check_version(&self) -> Result<(), ProofError> {
+        let version = self.finality.header.version;
+        (version <= PROTOCOL_VERSION).then_some(()).ok_or(ProofError::Version(version))
+    }
+
+    pub(crate) fn check_path(&self, verdict: &Verdict) -> Result<(), ProofError> {
+        let Header { verdict_count, verdict_root, .. } = self.finality.header;
         let root =
             merkle::root_from_path(verdict.leaf(), verdict.sequence, verdict_count, &self.path);
         (root == Some(verdict_root)).then_some(()).ok_or(ProofError::NotIncluded)

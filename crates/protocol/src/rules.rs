@@ -1,4 +1,4 @@
-//! The parameters fixed at genesis. All times are median-checker time, in microseconds.
+//! The parameters that the genesis sets, and a quorum can change. All times are median-checker time, in microseconds.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -90,7 +90,7 @@ impl Default for Rules {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct RulesError(pub &'static str);
 
@@ -102,6 +102,12 @@ impl Rules {
     /// `ceil(2n/3)`: 600 of 900.
     pub fn quorum(&self) -> usize {
         (2 * usize::from(self.validators)).div_ceil(3)
+    }
+
+    /// How many seats may go to new operators at one height. A quorum stays, so one of those that
+    /// finalized that height is honest and can give the newcomers the history.
+    pub fn seats_given_at_once(&self) -> usize {
+        usize::from(self.validators) - self.quorum()
     }
 
     /// More than half: 451 of 900.
@@ -142,8 +148,7 @@ impl Rules {
         ])
     }
 
-    /// All that protocol 1 required. A network that began with it cannot change its rules, so this
-    /// list never grows.
+    /// All that protocol 1 required. Its genesis files must stay valid, so this list never grows.
     pub(crate) fn validate_v1(&self) -> Result<(), RulesError> {
         let seats = u32::from(self.backers) + u32::from(self.checkers);
         first_unmet(&[

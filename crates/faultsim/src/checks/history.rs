@@ -154,7 +154,7 @@ impl History {
             ensure!(*first == verdict, "fork: {first:?} was final, and now {verdict:?}");
             return Ok(());
         }
-        let proof = Proof { finality: finality.clone(), path };
+        let proof = Proof { finality: finality.clone(), path, handovers: Vec::new() };
         proof.verify(node.committee(), &verdict).context("proof")?;
         let reporters: BTreeSet<_> = verdict.reports.iter().map(|r| r.validator).collect();
         ensure!(reporters.len() == verdict.reports.len(), "counted twice: in {verdict:?}");

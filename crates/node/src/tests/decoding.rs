@@ -68,7 +68,11 @@ pub fn proved_verdict() -> (Verdict, Proof, Quorum) {
     let sign = |v| (v, ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, v)).signature);
     let certificate = Certificate::aggregate(&[0, 1, 2].map(sign)).unwrap();
     let finality = Finality { header, parent_view, certificate: certificate.clone() };
-    (verdict, Proof { finality, path: Vec::new() }, Quorum { ballot, certificate })
+    (
+        verdict,
+        Proof { finality, path: Vec::new(), handovers: Vec::new() },
+        Quorum { ballot, certificate },
+    )
 }
 
 #[test]

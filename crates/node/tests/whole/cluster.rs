@@ -138,7 +138,9 @@ impl Cluster {
             let found = node.archive().find(verdict.shard, verdict.slot).unwrap();
             assert_eq!(found.as_ref(), Some(verdict));
             let path = node.archive().path(verdict.sequence, count).unwrap();
-            Proof { finality: finality.clone(), path }.verify(&self.committee, verdict).unwrap();
+            Proof { finality: finality.clone(), path, handovers: Vec::new() }
+                .verify(&self.committee, verdict)
+                .unwrap();
         }
         verdicts
     }

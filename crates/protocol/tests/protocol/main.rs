@@ -1,6 +1,7 @@
 mod genesis;
 mod proofs;
 mod statements;
+mod succession;
 mod vectors;
 mod versions;
 
@@ -87,7 +88,11 @@ fn prove(network: &Digest, verdict: &Verdict, kind: VoteKind, signers: &[Validat
     let votes: Vec<_> = signers.iter().map(|&by| (by, secret(by).vote(&message))).collect();
     let certificate = Certificate::aggregate(&votes).unwrap();
     let path = merkle::path(verdict.sequence, 7, |at| nodes.get(&at).copied().ok_or(())).unwrap();
-    Proof { finality: Finality { header, parent_view: 11, certificate }, path }
+    Proof {
+        finality: Finality { header, parent_view: 11, certificate },
+        path,
+        handovers: Vec::new(),
+    }
 }
 
 /// Copies of `value`, each with one number, flag or hexadecimal string changed, and which.

@@ -50,6 +50,7 @@ fn serve(records: &mut Records, signers: u16) {
         Finality { header, parent_view: 0, certificate: Certificate::aggregate(&votes).unwrap() };
     let proof = |sequence| Proof {
         finality: finality.clone(),
+        handovers: Vec::new(),
         path: merkle::path(sequence, total, |subtree| Ok::<_, Infallible>(tree[&subtree])).unwrap(),
     };
     let answer = |validator| Answer {

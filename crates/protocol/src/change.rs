@@ -1,0 +1,247 @@
+//! Changes to a network's keys, addresses and rules, and the signed statements that ask for them.
+
+use crate::{
+    Digest, HexBytes, Identity, IdentityError, Rules, RulesError, Signed, Statement, ValidatorId,
+    points,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A new identity takes every validator about a millisecond to check.
+pub const MAX_MOTION_CHANGES: usize = 16;
+const MAX_ADDRESS_BYTES: usize = 255;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Change {
+    /// The same operator, with its stake and its record, under new keys.
+    Keys { validator: ValidatorId, identity: Identity },
+    /// `host:port` of the validator's UDP socket.
+    Address { validator: ValidatorId, address: String },
+    /// A new operator, with a fresh stake.
+    Seat { validator: ValidatorId, identity: Identity, address: String },
+    Producer {
+        shard: u16,
+        #[schema(value_type = String)]
+        key: HexBytes<32>,
+    },
+    /// All the rules, as they are to be.
+    Rules(Rules),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    #[error("a motion holds at most {MAX_MOTION_CHANGES} changes")]
+    TooMany,
+    #[error("one motion may give away at most {0} seats, so that a quorum stays")]
+    TooManySeats(usize),
+    #[error("there is no validator {0} in this network")]
+    UnknownValidator(ValidatorId),
+    #[error("there is no shard {0} in this network")]
+    UnknownShard(u16),
+    #[error("the new identity of validator {0} is refused: {1}")]
+    Identity(ValidatorId, IdentityError),
+    #[error("a new key of validator {0} is, or once was, a validator's key in this network")]
+    UsedKey(ValidatorId),
+    #[error("the new key of shard {0} is not a valid public key")]
+    ProducerKey(u16),
+    #[error("the new address of validator {0} is not HOST:PORT in at most 255 ASCII characters")]
+    Address(ValidatorId),
+    #[error("the numbers of validators and shards never change")]
+    FixedRule,
+    #[error("the new rules are refused: {0}")]
+    Rules(RulesError),
+}
+
+fn is_address(address: &str) -> bool {
+    let has_parts =
+        |(host, port): (&str, &str)| !host.is_empty() && port.parse().is_ok_and(|p: u16| p > 0);
+    address.len() <= MAX_ADDRESS_BYTES
+        && address.bytes().all(|byte| byte.is_ascii_graphic())
+        && address.rsplit_once(':').is_some_and(has_parts)
+}
+
+impl Change {
+    /// The seat that it concerns.
+    pub fn validator(&self) -> Option<ValidatorId> {
+        match self {
+            Self::Keys { validator, .. }
+            | Self::Address { validator, .. }
+            | Self::Seat { validator, .. } => Some(*validator),
+            Self::Producer { .. } | Self::Rules(_) => None,
+        }
+    }
+
+    /// The seat whose keys it replaces, and the new ones.
+    pub fn new_identity(&self) -> Option<(ValidatorId, &Identity)> {
+        match self {
+            Self::Keys { validator, identity } | Self::Seat { validator, identity, .. } => {
+                Some((*validator, identity))
+            }
+            Self::Address { .. } | Self::Producer { .. } | Self::Rules(_) => None,
+        }
+    }
+
+    pub fn new_address(&self) -> Option<(ValidatorId, &str)> {
+        match self {
+            Self::Address { validator, address } | Self::Seat { validator, address, .. } => {
+                Some((*validator, address))
+            }
+            Self::Keys { .. } | Self::Producer { .. } | Self::Rules(_) => None,
+        }
+    }
+
+    pub fn new_rules(&self) -> Option<&Rules> {
+        if let Self::Rules(rules) = self { Some(rules) } else { None }
+    }
+
+    pub fn gives_a_seat(&self) -> bool {
+        matches!(self, Self::Seat { .. })
+    }
+
+    /// Whether it names only what a network with these rules has.
+    pub fn fits(&self, rules: &Rules) -> Result<(), ChangeError> {
+        match (self, self.validator()) {
+            (_, Some(id)) if id >= rules.validators => Err(ChangeError::UnknownValidator(id)),
+            (&Self::Producer { shard, .. }, _) if shard >= rules.shards => {
+                Err(ChangeError::UnknownShard(shard))
+            }
+            (Self::Rules(new), _)
+                if (new.validators, new.shards) != (rules.validators, rules.shards) =>
+            {
+                Err(ChangeError::FixedRule)
+            }
+            (Self::Rules(new), _) => new.validate_v1().map_err(ChangeError::Rules),
+            _ => Ok(()),
+        }
+    }
+
+    /// What a new change must meet, beyond [`Self::fits`]. A client takes the quorum's word for it.
+    pub(crate) fn check_parts(&self) -> Result<(), ChangeError> {
+        if let Some((validator, _)) = self.new_address().filter(|(_, new)| !is_address(new)) {
+            return Err(ChangeError::Address(validator));
+        }
+        match (self, self.new_identity()) {
+            (_, Some((id, new))) => new.check().map_err(|why| ChangeError::Identity(id, why)),
+            (Self::Producer { shard, key }, _) if !points::is_signing_key(key) => {
+                Err(ChangeError::ProducerKey(*shard))
+            }
+            (Self::Rules(new), _) => new.validate().map_err(ChangeError::Rules),
+            _ => Ok(()),
+        }
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let whole = |identity: &Identity| [&identity.keys()[..], &identity.possession.0].concat();
+        let text = |text: &str| [&(text.len() as u32).to_be_bytes(), text.as_bytes()].concat();
+        let (kind, subject, content) = match self {
+            Self::Keys { validator, identity } => (0, *validator, whole(identity)),
+            Self::Address { validator, address } => (1, *validator, text(address)),
+            Self::Seat { validator, identity, address } => {
+                (2, *validator, [whole(identity), text(address)].concat())
+            }
+            Self::Producer { shard, key } => (3, *shard, key.0.to_vec()),
+            Self::Rules(rules) => (4, 0, rules.to_bytes()),
+        };
+        [&[kind][..], &subject.to_be_bytes(), &content].concat()
+    }
+
+    /// The digest of a list that starts with this change, given that of the rest. So a list can be
+    /// checked one change at a time.
+    pub fn digest_before(&self, rest: &Digest) -> Digest {
+        Digest::of(&[b"lattice-change", &self.to_bytes(), &rest.0])
+    }
+
+    /// Zeros for an empty list.
+    pub fn digest_of(changes: &[Self]) -> Digest {
+        changes.iter().rfold(Digest::default(), |rest, change| change.digest_before(&rest))
+    }
+}
+
+/// A validator asks for changes, which take effect together. An empty motion only withdraws the
+/// one that the validator has open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Motion {
+    pub validator: ValidatorId,
+    /// How many motions the log has taken from this seat, so that none counts twice.
+    pub serial: u32,
+    pub changes: Vec<Change>,
+}
+
+impl Motion {
+    /// What approvals name it by.
+    pub fn id(&self) -> Digest {
+        Digest::of(&[Self::NAMESPACE, &self.to_bytes()])
+    }
+
+    /// Whether it changes only its author's keys and address, and so needs no approval.
+    pub fn is_own(&self) -> bool {
+        let is_own =
+            |change: &Change| !change.gives_a_seat() && change.validator() == Some(self.validator);
+        !self.changes.is_empty() && self.changes.iter().all(is_own)
+    }
+
+    /// As [`Change::fits`], and whether it is small enough.
+    pub fn fits(&self, rules: &Rules) -> Result<(), ChangeError> {
+        let most_seats = rules.seats_given_at_once();
+        if self.changes.len() > MAX_MOTION_CHANGES {
+            Err(ChangeError::TooMany)
+        } else if self.changes.iter().filter(|change| change.gives_a_seat()).count() > most_seats {
+            Err(ChangeError::TooManySeats(most_seats))
+        } else {
+            self.changes.iter().try_for_each(|change| change.fits(rules))
+        }
+    }
+}
+
+impl Statement for Motion {
+    const NAMESPACE: &'static [u8] = b"lattice-motion";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let (validator, serial) = (self.validator.to_be_bytes(), self.serial.to_be_bytes());
+        [&validator[..], &serial, &Change::digest_of(&self.changes).0].concat()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Approval {
+    pub validator: ValidatorId,
+    /// The motion's id.
+    #[schema(value_type = String)]
+    pub motion: Digest,
+}
+
+impl Statement for Approval {
+    const NAMESPACE: &'static [u8] = b"lattice-approval";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        [&self.validator.to_be_bytes()[..], &self.motion.0].concat()
+    }
+}
+
+/// What a height logs about changes. These are rare and large, so they travel apart from entries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Petition {
+    Motion(Signed<Motion>),
+    Approval(Signed<Approval>),
+}
+
+impl Petition {
+    /// Its signer.
+    pub fn validator(&self) -> ValidatorId {
+        match self {
+            Self::Motion(signed) => signed.message.validator,
+            Self::Approval(signed) => signed.message.validator,
+        }
+    }
+
+    pub fn changes(&self) -> &[Change] {
+        match self {
+            Self::Motion(signed) => &signed.message.changes,
+            Self::Approval(_) => &[],
+        }
+    }
+}

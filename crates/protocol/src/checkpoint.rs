@@ -1,0 +1,84 @@
+//! What a header's `snapshot` commits to. A client can open two parts of it without the snapshot
+//! itself: the stakes, and the changes with which an era ends.
+
+use crate::{Digest, Finality, Handover, HexBytes, ProofError, Succession};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Every so many heights the header commits to the whole ledger. An era can end only at these.
+pub const SNAPSHOT_HEIGHTS: u64 = 64;
+
+/// No snapshot of protocol 1 starts like this: it would have more backers than validators.
+const TAG: &[u8] = b"lattice-snapshot";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub height: u64,
+    /// See [`Self::digest_of_stakes`].
+    pub stakes: Digest,
+    /// See [`crate::Change::digest_of`]. Zeros unless an era ends at this height.
+    pub changes: Digest,
+    /// Of the encoded ledger and tree of verdicts.
+    pub state: Digest,
+}
+
+impl Checkpoint {
+    pub fn digest_of_stakes(stakes: impl IntoIterator<Item = u64>) -> Digest {
+        Digest::of(&[&stakes.into_iter().flat_map(u64::to_be_bytes).collect::<Vec<u8>>()])
+    }
+
+    /// What a snapshot's bytes start with. The encoded state follows.
+    pub fn head(height: u64, stakes: &Digest, changes: &Digest) -> Vec<u8> {
+        [TAG, &height.to_be_bytes(), &stakes.0, &changes.0].concat()
+    }
+
+    /// A snapshot's checkpoint and its encoded state. `None` for a snapshot of protocol 1.
+    pub fn read(snapshot: &[u8]) -> Option<(Self, &[u8])> {
+        let (height, rest) = snapshot.strip_prefix(TAG)?.split_first_chunk()?;
+        let (stakes, rest) = rest.split_first_chunk()?;
+        let (changes, encoded) = rest.split_first_chunk()?;
+        let (height, state) = (u64::from_be_bytes(*height), Digest::of(&[encoded]));
+        let checkpoint =
+            Self { height, stakes: HexBytes(*stakes), changes: HexBytes(*changes), state };
+        Some((checkpoint, encoded))
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest::of(&[&Self::head(self.height, &self.stakes, &self.changes), &self.state.0])
+    }
+
+    /// What a header names these bytes by, in any protocol.
+    pub fn digest_of_snapshot(snapshot: &[u8]) -> Digest {
+        Self::read(snapshot).map_or_else(|| Digest::of(&[snapshot]), |(read, _)| read.digest())
+    }
+}
+
+/// Proves every validator's stake, as of the latest snapshot, to a client that has only the genesis
+/// file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StakeProof {
+    /// The height after which these were the stakes.
+    pub height: u64,
+    /// By validator.
+    pub stakes: Vec<u64>,
+    #[schema(value_type = String)]
+    pub changes: Digest,
+    #[schema(value_type = String)]
+    pub state: Digest,
+    pub finality: Finality,
+    /// As in a verdict's proof.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
+}
+
+impl Succession {
+    /// Checks the proof, and keeps the handovers in it.
+    pub fn verify_stakes(&mut self, proof: &StakeProof) -> Result<(), ProofError> {
+        self.extend(&proof.handovers)?;
+        self.verify_finality(&proof.finality)?;
+        let StakeProof { height, changes, state, .. } = *proof;
+        let stakes = Checkpoint::digest_of_stakes(proof.stakes.iter().copied());
+        let digest = Checkpoint { height, stakes, changes, state }.digest();
+        (digest == proof.finality.header.snapshot).then_some(()).ok_or(ProofError::Stakes)
+    }
+}

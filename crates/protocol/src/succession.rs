@@ -1,0 +1,215 @@
+//! Who has held the seats, and under which rules, from the genesis on.
+//!
+//! An *era* is a run of heights with one committee. Its last header commits to the changes that
+//! make the next committee, and its own quorum finalizes that header. That is a *handover*.
+
+use crate::{
+    Certificate, Change, Checkpoint, Committee, Digest, Evidence, Finality, Header, HexBytes,
+    Identity, Proof, ProofError, Rules, ValidatorId, Verdict, committee::is_signed_by,
+    proof::verify_finalization,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use utoipa::ToSchema;
+
+/// Each era has views of its own, so every vote and header says which committee it is for. At a
+/// view every 450 ms they last 140 years.
+pub const ERA_VIEWS: u64 = 10_000_000_000;
+
+/// The genesis file's era is 0.
+pub fn era_of(view: u64) -> u64 {
+    view / ERA_VIEWS
+}
+
+/// The end of an era.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Handover {
+    /// The era's last. The changes are in force from the next height.
+    pub header: Header,
+    /// In which it was finalized: its own, or a later one in which it was proposed again.
+    pub view: u64,
+    pub parent_view: u64,
+    pub certificate: Certificate,
+    /// This and `state` are the other parts of `header.snapshot`.
+    #[schema(value_type = String)]
+    pub stakes: Digest,
+    #[schema(value_type = String)]
+    pub state: Digest,
+    /// Applied in this order.
+    pub changes: Vec<Change>,
+}
+
+impl Handover {
+    /// The era that it ends.
+    pub fn era(&self) -> u64 {
+        era_of(self.view)
+    }
+
+    /// Whether `committee` has ended its era with changes that have this digest. It does not look
+    /// at [`Self::changes`].
+    pub fn verify_head(&self, committee: &Committee, changes: Digest) -> Result<(), ProofError> {
+        let Self { header, view, parent_view, stakes, state, .. } = *self;
+        let checkpoint = Checkpoint { height: header.height, stakes, changes, state };
+        if changes == Digest::default() || checkpoint.digest() != header.snapshot {
+            return Err(ProofError::Changes(self.era()));
+        }
+        verify_finalization(committee, &header, (view, parent_view), &self.certificate)
+    }
+}
+
+/// One identity's time in a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tenure<'a> {
+    pub identity: &'a Identity,
+    /// The header after which it began. `None` for an identity in the genesis file.
+    pub after: Option<&'a Header>,
+    /// Its last header. `None` if it has not ended.
+    pub until: Option<&'a Header>,
+    /// False if it began with the same operator's rotation of its keys.
+    pub is_new_operator: bool,
+}
+
+/// A genesis file and the handovers that are known to follow it. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Succession {
+    first: Arc<Committee>,
+    handovers: Arc<Vec<Handover>>,
+    current: Arc<Committee>,
+    /// The last one that was asked for. Proofs that are read together are mostly of one era.
+    recalled: Arc<Committee>,
+}
+
+impl Succession {
+    /// `first` is a genesis file's.
+    pub fn new(first: Arc<Committee>) -> Self {
+        let (current, recalled) = (first.clone(), first.clone());
+        Self { first, handovers: Arc::default(), current, recalled }
+    }
+
+    pub fn first(&self) -> &Arc<Committee> {
+        &self.first
+    }
+
+    /// That of the latest era that is known.
+    pub fn current(&self) -> &Arc<Committee> {
+        &self.current
+    }
+
+    /// Indexed by the era that each ends.
+    pub fn handovers(&self) -> &[Handover] {
+        &self.handovers
+    }
+
+    /// Those that a client needs in order to check this header.
+    pub fn handovers_before(&self, header: &Header) -> &[Handover] {
+        &self.handovers[..self.handovers.partition_point(|each| each.era() < era_of(header.view))]
+    }
+
+    /// Checks and keeps those that are new. They must be in order, with no gap.
+    pub fn extend(&mut self, handovers: &[Handover]) -> Result<(), ProofError> {
+        for handover in handovers {
+            match self.handovers.get(handover.era() as usize) {
+                Some(known)
+                    if (known.header, &known.changes) == (handover.header, &handover.changes) => {}
+                Some(_) => return Err(ProofError::RivalHandover(handover.era())),
+                None => {
+                    handover.verify_head(&self.current, Change::digest_of(&handover.changes))?;
+                    self.push_checked(handover.clone())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the next handover, whose certificate and changes the caller has checked.
+    pub fn push_checked(&mut self, handover: Handover) -> Result<(), ProofError> {
+        if handover.era() != self.current.era() {
+            return Err(ProofError::Era { found: handover.era(), known: self.current.era() });
+        }
+        let unusable = ProofError::Changes(handover.era());
+        Arc::make_mut(&mut self.current).hand_over(&handover.changes).ok_or(unusable)?;
+        Arc::make_mut(&mut self.handovers).push(handover);
+        Ok(())
+    }
+
+    /// `None` for an era that is not known yet.
+    pub fn committee(&mut self, era: u64) -> Option<&Arc<Committee>> {
+        if era >= self.current.era() {
+            return Some(&self.current).filter(|current| current.era() == era);
+        }
+        if self.recalled.era() > era {
+            self.recalled = self.first.clone();
+        }
+        for handover in &self.handovers[self.recalled.era() as usize..era as usize] {
+            Arc::make_mut(&mut self.recalled).hand_over(&handover.changes)?;
+        }
+        Some(&self.recalled)
+    }
+
+    pub fn verify_finality(&mut self, finality: &Finality) -> Result<(), ProofError> {
+        let (found, known) = (era_of(finality.header.view), self.current.era());
+        let end = self.handovers.get(found as usize);
+        if end.is_some_and(|end| finality.header.height > end.header.height) {
+            return Err(ProofError::EraOver(found));
+        }
+        finality.verify(self.committee(found).ok_or(ProofError::Era { found, known })?)
+    }
+
+    /// Checks the proof, and keeps the handovers in it. So a later proof may leave those out.
+    pub fn verify(&mut self, proof: &Proof, verdict: &Verdict) -> Result<(), ProofError> {
+        proof.check_version()?;
+        self.extend(&proof.handovers)?;
+        self.verify_finality(&proof.finality)?;
+        proof.check_path(verdict)
+    }
+
+    /// The rules of a block that was logged at this log time.
+    pub fn rules_at(&self, logged_us: u64) -> &Rules {
+        let before = self.handovers.iter().take_while(|each| each.header.time_us < logged_us);
+        let changed = before.flat_map(|each| &each.changes).filter_map(Change::new_rules);
+        changed.last().unwrap_or(self.first.rules())
+    }
+
+    /// Oldest first. Empty if there is no such validator.
+    pub fn tenures(&self, validator: ValidatorId) -> Vec<Tenure<'_>> {
+        let member = self.first.genesis().validators.get(usize::from(validator));
+        let first = member.map(|member| &member.identity);
+        let first = first.map(|identity| Tenure {
+            identity,
+            after: None,
+            until: None,
+            is_new_operator: true,
+        });
+        let mut tenures = Vec::from_iter(first);
+        for Handover { header, changes, .. } in self.handovers() {
+            let own = || changes.iter().filter(|change| change.validator() == Some(validator));
+            if let Some((_, identity)) = own().filter_map(Change::new_identity).next_back() {
+                tenures.last_mut().into_iter().for_each(|last| last.until = Some(header));
+                let is_new_operator = own().any(Change::gives_a_seat);
+                tenures.push(Tenure {
+                    identity,
+                    after: Some(header),
+                    until: None,
+                    is_new_operator,
+                });
+            }
+        }
+        tenures
+    }
+
+    /// Who signed a report in this verdict, of those that held the seat while the block was open.
+    /// `None` if none of them did.
+    pub fn signer_of(&self, verdict: &Verdict, report: &Evidence) -> Option<Tenure<'_>> {
+        let signed = report.report(verdict.block());
+        self.tenures(report.validator).into_iter().find(|tenure| {
+            tenure.after.is_none_or(|after| after.time_us < verdict.closed_us)
+                && tenure.until.is_none_or(|until| until.time_us >= verdict.logged_us)
+                && is_signed_by(&tenure.identity.signing_key, self.first.id(), &signed)
+        })
+    }
+
+    /// The seat that this key holds, or once held.
+    pub fn seat_of(&self, signing_key: &HexBytes<32>) -> Option<ValidatorId> {
+        self.current.seat_with_key(&signing_key.0)
+    }
+}
