@@ -4,6 +4,7 @@ use crate::{files, genesis};
 use anyhow::Context;
 use clap::ValueEnum;
 use lattice_process::{Level, LogFormat};
+use lattice_protocol::LaneCount;
 use serde::{Deserialize, Deserializer, de::Error};
 use std::{
     net::SocketAddr,
@@ -12,10 +13,19 @@ use std::{
 
 pub const DEFAULT_API: &str = "127.0.0.1:7700";
 
+#[derive(clap::Args)]
+pub struct Sources {
+    /// A TOML file with any of the settings below, such as key = "alice.key"; flags win
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    flags: Choices,
+}
+
 /// The flags, which are also the file's keys.
 #[derive(Default, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
-pub struct Choices {
+struct Choices {
     /// This validator's secret key file
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -36,6 +46,9 @@ pub struct Choices {
     /// The HTTP socket for clients [default: 127.0.0.1:7700]
     #[arg(long, value_name = "IP:PORT")]
     api: Option<SocketAddr>,
+    /// How many blocks to execute at once, from 1 to 64: at most one for each core [default: 1]
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    lanes: Option<LaneCount>,
     /// How logs are written to standard error [default: text]
     #[arg(long, value_name = "FORMAT", ignore_case = true)]
     #[serde(alias = "log-format", deserialize_with = "log_format")]
@@ -62,13 +75,15 @@ pub struct Config {
     pub signing_record: Option<PathBuf>,
     pub listen: Option<SocketAddr>,
     pub api: SocketAddr,
+    pub lanes: LaneCount,
     pub log_format: LogFormat,
     pub log_level: Level,
 }
 
 impl Config {
     /// Paths in the file, and the default ones, start from the file's folder.
-    pub fn resolve(flags: Choices, file: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn resolve(Sources { config, flags }: Sources) -> anyhow::Result<Self> {
+        let file = config.as_deref();
         let home = file.and_then(Path::parent).unwrap_or(Path::new(""));
         let file = file.map(|path| files::read_toml::<Choices>(path, "a node's configuration"));
         let file = file.transpose()?.unwrap_or_default();
@@ -82,6 +97,7 @@ impl Config {
             signing_record: flags.signing_record.or(file.signing_record.map(|at| home.join(at))),
             listen: flags.listen.or(file.listen),
             api: flags.api.or(file.api).unwrap_or(DEFAULT_API.parse()?),
+            lanes: flags.lanes.or(file.lanes).unwrap_or_default(),
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
             log_level: flags.log_level.or(file.log_level).unwrap_or(Level::INFO),
         })
@@ -102,6 +118,7 @@ impl Config {
         ];
         let record = self.signing_record.as_ref().map(absolute).transpose()?;
         let settings = settings.into_iter().chain(record.map(|path| ("signing_record", path)));
-        Ok(settings.map(|(key, value)| (key.into(), value.into())).collect())
+        let settings = settings.map(|(key, value)| (key.into(), value.into()));
+        Ok(settings.chain([("lanes".into(), toml::Value::try_from(self.lanes)?)]).collect())
     }
 }

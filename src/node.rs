@@ -1,5 +1,5 @@
 use crate::{
-    config::{Choices, Config},
+    config::{Config, Sources},
     exit::{UNAVAILABLE, Unavailable},
     genesis, key_files, signing_record,
 };
@@ -11,36 +11,32 @@ use lattice_store::FolderDisk;
 use std::{
     io::{self, Write},
     net::{SocketAddr, ToSocketAddrs},
-    path::PathBuf,
     process::ExitCode,
     sync::Arc,
 };
 
-/// Reports that the lane may have ready before the node has signed any.
+/// Reports that the lanes may have ready before the node has signed any.
 const LANE_OUTPUTS: usize = 256;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   lattice node --key alice.key --listen 0.0.0.0:7600
-  lattice node --config /etc/lattice/node.toml --log-format json
+  lattice node --config /etc/lattice/node.toml --lanes 4 --log-format json
   lattice node --key alice.key --print-config > node.toml
 
 Exits 0 after SIGTERM or SIGINT, 2 if a key, the genesis or a setting is wrong, and 3 if it cannot
 use its sockets or data folder, or fails later. It ignores SIGHUP.")]
 pub struct Args {
-    /// A TOML file with any of the settings below, such as key = "alice.key"; flags win
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
     #[command(flatten)]
-    choices: Choices,
+    settings: Sources,
     /// Check the settings, the key and the genesis, print the settings as TOML, and stop
     #[arg(long)]
     print_config: bool,
 }
 
 pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
-    let config = Config::resolve(args.choices, args.config.as_deref())?;
+    let config = Config::resolve(args.settings)?;
     let (key, genesis) = (config.key.display(), config.genesis.display());
     let secret = key_files::read_secret(&config.key)?;
     ensure!(!secret.is_for_tests(), "{key} is a test network's key, which anyone can derive");
@@ -57,15 +53,25 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
     }
 
     lattice_process::init_logs(config.log_format, config.log_level);
+    let (lanes, cores) = (config.lanes.get(), std::thread::available_parallelism()?.get());
+    if lanes > cores {
+        tracing::warn!(lanes, cores, "more lanes than cores only delay reports: lower --lanes");
+    }
     let build = || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
         let signing = Arc::new(signing_record::open(&config, committee.id())?.1);
         let socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
         let rules = committee.rules().clone();
-        let (worker, lane) =
-            lattice_execution::spawn(me, rules, executor(), CpuShare::FULL, lane_outputs)?;
-        let (committee, worker, seed) = (committee.clone(), Box::new(worker), rand::random());
+        let (worker, lane) = lattice_execution::spawn(
+            me,
+            rules,
+            config.lanes,
+            executor,
+            CpuShare::FULL,
+            lane_outputs,
+        )?;
+        let (committee, seed) = (committee.clone(), rand::random());
         Ok((
             Setup { committee, secret, disk, signing, socket, tap: None, worker, outputs, seed },
             lane,

@@ -1,5 +1,5 @@
 use crate::{
-    config::{Choices, Config},
+    config::{Config, Sources},
     genesis, signing_record,
 };
 use anyhow::{Context, ensure};
@@ -7,7 +7,6 @@ use lattice_store::{DataFile, FolderDisk};
 use std::{
     fs,
     io::{self, Write},
-    path::PathBuf,
     process::ExitCode,
 };
 
@@ -24,18 +23,15 @@ Examples:
   lattice reset --key alice.key --forget-history
   lattice reset --config node.toml --forget-history")]
 pub struct Args {
-    /// The node's TOML file of settings; flags win
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
     #[command(flatten)]
-    choices: Choices,
+    settings: Sources,
     /// Confirm that this validator is to forget every verdict and vote
     #[arg(long)]
     forget_history: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let config = Config::resolve(args.choices, args.config.as_deref())?;
+    let config = Config::resolve(args.settings)?;
     crate::key_files::read_secret(&config.key)?;
     let network = *genesis::load(&config.genesis)?.id();
     ensure!(

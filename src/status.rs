@@ -120,12 +120,14 @@ impl fmt::Display for Overview {
             writeln!(f, "stake      {stake}")?;
             writeln!(f, "ratio      {}", ratio.as_deref().unwrap_or("not measured yet"))?;
         }
+        let lanes =
+            if lane.lanes > 1 { format!(", on {} lanes", lane.lanes) } else { String::new() };
         let (executed, queued) = (lane.executions, lane.queue_depth);
         let doubts = format!(
             "{} checked, {} repeated, {} misexecuted, {} withheld",
             lane.checked, lane.repeated, lane.misexecuted, lane.withheld
         );
-        writeln!(f, "lane       {executed} executed ({doubts}), {queued} queued")?;
+        writeln!(f, "lane       {executed} executed ({doubts}), {queued} queued{lanes}")?;
         match self.status.margin {
             None => write!(f, "margin     no recent estimates")?,
             Some(Margin { samples, side, headroom, .. }) => write!(

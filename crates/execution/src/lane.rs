@@ -6,15 +6,14 @@ use crate::{
     doubt::{Context, Record},
     gauge::Gauge,
     job::Job,
+    team::{Order, Place},
 };
-use lattice_planner::{Agenda, Anchors, Duty, DutyKind, Priority};
-use lattice_protocol::{BlockRef, Finding, Reading, Rules};
-use std::{collections::VecDeque, sync::Arc};
+use lattice_planner::{Agenda, Anchors, Duty, DutyKind};
+use lattice_protocol::{BlockRef, Finding, LaneCount, Reading, Rules};
+use std::sync::Arc;
 
 /// Attempts that could not be timed, after which the lane stays silent on a block.
 const ATTEMPTS: u8 = 4;
-/// More readings than can wait to be logged.
-const REMEMBERED: usize = 128;
 
 /// The node signs, stores and sends each of these. A report may come again, unchanged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +21,7 @@ pub enum Output {
     Report(BlockRef, Reading),
     Pass(BlockRef),
     Hello { probe_ns: u32 },
+    Lanes(LaneCount),
 }
 
 /// Work that the lane has just done. The driver lets `hold_us` pass, counted from before the call,
@@ -54,29 +54,29 @@ pub struct Lane<M: Meter> {
     gauge: Gauge,
     rules: Rules,
     jobs: Vec<Job<M::Run>>,
-    /// A duty can come back, and must then get the same reading.
-    readings: VecDeque<(BlockRef, Reading)>,
+    place: Place,
     anchors: Arc<Anchors>,
     now_us: u64,
-    first_duty_us: Option<u64>,
-    record: Record,
     hello_due: bool,
     hello_said: bool,
     figures: LaneFigures,
 }
 
 impl<M: Meter> Lane<M> {
-    pub fn new(mut meter: M, rules: Rules) -> Self {
+    /// A validator's only lane.
+    pub fn new(meter: M, rules: Rules) -> Self {
+        Self::at(Place::alone(), meter, rules)
+    }
+
+    pub fn at(place: Place, mut meter: M, rules: Rules) -> Self {
         Self {
             gauge: Gauge::new(&mut meter),
             meter,
             rules,
             jobs: Vec::new(),
-            readings: VecDeque::new(),
+            place,
             anchors: Arc::default(),
             now_us: 0,
-            first_duty_us: None,
-            record: Record::Untested,
             hello_due: false,
             hello_said: false,
             figures: LaneFigures::default(),
@@ -87,8 +87,11 @@ impl<M: Meter> Lane<M> {
         self.gauge.probe_ns()
     }
 
-    /// The least goes first: `None` is a reading that only has to be sent.
-    fn order(&self, job: &Job<M::Run>) -> Option<(Priority, u64)> {
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+
+    fn order(&self, job: &Job<M::Run>) -> Order {
         let has_run = |estimate_us| {
             job.attempt.as_ref().is_some_and(|it| it.has_run(&job.duty, &self.gauge, estimate_us))
         };
@@ -102,7 +105,7 @@ impl<M: Meter> Lane<M> {
             return Turn { hold_us: 0, output: self.answer(index, reading) };
         }
         if job.is_untouched() {
-            if let Some(&(_, reading)) = self.readings.iter().find(|(read, _)| *read == block) {
+            if let Some(reading) = self.place.team().reading_of(&block) {
                 job.is_done = true;
                 return Output::Report(block, reading).into();
             }
@@ -130,8 +133,8 @@ impl<M: Meter> Lane<M> {
         let Job { duty, attempt, failures, .. } = &mut jobs[index];
         gauge.probe_if_stale(meter);
         let attempt = attempt.get_or_insert_with(|| Attempt::new(gauge));
-        let (now_us, record) = (self.now_us, self.record);
-        let first_duty_us = *self.first_duty_us.get_or_insert(now_us);
+        let (now_us, record) = (self.now_us, self.place.team().record);
+        let first_duty_us = *self.place.team().first_duty_us.get_or_insert(now_us);
         let may_start_again = gauge.is_noisy() && *failures + 1 < ATTEMPTS;
         let context =
             Context { rules, duty, anchors, now_us, first_duty_us, record, may_start_again };
@@ -145,21 +148,21 @@ impl<M: Meter> Lane<M> {
     }
 
     fn note_results(&mut self, index: usize, reading: Reading) {
-        let job = &self.jobs[index];
+        let (job, mut team) = (&self.jobs[index], self.place.team());
         if job.attempt.as_ref().is_some_and(Attempt::saw_two_results) {
             let BlockRef { shard, slot, .. } = job.duty.reference;
             tracing::warn!(shard, slot, "a block gave two results: the hardware may be faulty");
             self.figures.misexecuted += 1;
-            self.record = Record::Unsound;
+            team.record = Record::Unsound;
         }
         // A backer's pass is not checked, so it clears nothing.
         let passes = job.duty.kind == DutyKind::Back && !reading.is_vouch(&self.rules);
         if reading.finding == Finding::Valid && !passes {
-            let is_clean = matches!(self.record, Record::Untested | Record::Sound);
-            self.record = if is_clean { Record::Sound } else { Record::Mended };
+            let is_clean = matches!(team.record, Record::Untested | Record::Sound);
+            team.record = if is_clean { Record::Sound } else { Record::Mended };
         }
-        if !passes && self.record != Record::Unsound {
-            self.figures.fault = None;
+        if !passes && team.record != Record::Unsound {
+            team.fault = None;
         }
     }
 
@@ -170,12 +173,11 @@ impl<M: Meter> Lane<M> {
             return None;
         }
         (job.is_done, job.attempt) = (true, None);
-        self.figures.ratio_ppm = reading.ratio_ppm.into();
+        self.place.team().ratio_ppm = reading.ratio_ppm;
         if job.duty.kind == DutyKind::Back && !reading.is_vouch(&self.rules) {
             return Some(Output::Pass(job.duty.reference));
         }
-        self.readings.truncate(REMEMBERED - 1);
-        self.readings.push_front((job.duty.reference, reading));
+        self.place.team().remember(job.duty.reference, reading);
         Some(Output::Report(job.duty.reference, reading))
     }
 
@@ -212,14 +214,11 @@ impl<M: Meter> Lane<M> {
         let BlockRef { shard, slot, .. } = duty.reference;
         tracing::warn!(shard, slot, cause = %failure, "not reporting on a block");
         self.figures.withheld += 1;
+        let team = &mut *self.place.team();
         match *failure {
-            Failure::Fault(fault @ (Fault::Executor | Fault::Unsteady)) => {
-                self.figures.fault = Some(fault)
-            }
-            Failure::Fault(fault) => {
-                (self.figures.fault, self.record) = (Some(fault), Record::Unsound)
-            }
-            Failure::Ratio => self.figures.fault = Some(Fault::Ratio),
+            Failure::Fault(fault @ (Fault::Executor | Fault::Unsteady)) => team.fault = Some(fault),
+            Failure::Fault(fault) => (team.fault, team.record) = (Some(fault), Record::Unsound),
+            Failure::Ratio => team.fault = Some(Fault::Ratio),
             Failure::SpeedChanged | Failure::Noise | Failure::Local(_) => {}
         }
     }
@@ -239,20 +238,22 @@ impl<M: Meter> Runner for Lane<M> {
                 None => Job::new(duty),
             };
         self.jobs = agenda.duties.into_iter().map(carry_over).collect();
+        self.place.watch(|block| self.jobs.iter().any(|job| job.duty.reference == *block));
         for job in old.iter().filter(|job| job.errors > 1 && !job.is_done) {
             self.withhold(&job.duty, &Failure::Fault(Fault::Executor));
         }
     }
 
     fn turn(&mut self) -> Option<Turn> {
-        if self.hello_due && !self.hello_said {
+        if self.hello_due && !self.hello_said && self.place.is_first() {
             self.hello_said = true;
             self.gauge.probe(&mut self.meter);
             return Some(Output::Hello { probe_ns: self.probe_ns() }.into());
         }
         let is_due = |job: &Job<M::Run>| job.needs_lane() && job.rests_until_us <= self.now_us;
         let waiting = self.jobs.iter().enumerate().filter(|(_, job)| is_due(job));
-        let Some((index, _)) = waiting.min_by_key(|(_, job)| self.order(job)) else {
+        let waiting = waiting.map(|(index, job)| (self.order(job), index, &job.duty.reference));
+        let Some(index) = self.place.choose(waiting) else {
             self.gauge.note_idle();
             return None;
         };
@@ -260,7 +261,10 @@ impl<M: Meter> Runner for Lane<M> {
     }
 
     fn figures(&self) -> LaneFigures {
-        let queue_depth = self.jobs.iter().filter(|job| job.needs_lane()).count() as u64;
-        LaneFigures { queue_depth, probe_ns: self.probe_ns().into(), ..self.figures }
+        let waiting = self.jobs.iter().filter(|job| job.needs_lane());
+        let queue_depth = self.place.count_own(waiting.map(|job| &job.duty.reference)) as u64;
+        let (team, probe_ns) = (self.place.team(), self.probe_ns().into());
+        let (fault, ratio_ppm) = (team.fault, team.ratio_ppm.into());
+        LaneFigures { lanes: 1, queue_depth, probe_ns, fault, ratio_ppm, ..self.figures }
     }
 }

@@ -1,8 +1,8 @@
 //! Executing and timing blocks (`docs/execution.md`).
 //!
 //! An [`Executor`] runs blocks, a [`Stopwatch`] times it, and the [`Lane`] decides what runs next
-//! and what may be reported. [`spawn`] puts the three on a thread. The simulator drives the same
-//! [`Lane`] with another [`Meter`].
+//! and what may be reported. [`spawn`] puts the three on a thread for each of a validator's
+//! lanes, which meet in their [`Place`]s. The simulator drives the same [`Lane`] with another [`Meter`].
 
 mod attempt;
 mod check;
@@ -19,6 +19,7 @@ mod ratio;
 mod share;
 mod stats;
 mod stopwatch;
+mod team;
 mod thread;
 mod workload;
 
@@ -30,5 +31,6 @@ pub use meter::{Meter, Slice};
 pub use share::{CpuShare, ShareError};
 pub use stats::{Fault, LaneFigures, LaneStats};
 pub use stopwatch::{CHUNKS, Stopwatch, thread_cpu_time};
-pub use thread::{Worker, spawn, spawn_runner};
+pub use team::Place;
+pub use thread::{Worker, spawn, spawn_runners};
 pub use workload::{Chain, Speed, Workload, result_of};

@@ -1,4 +1,4 @@
-//! What a lane has done, readable from other threads.
+//! What a validator's lanes have done, readable from other threads.
 
 use serde::{Deserialize, Serialize};
 use std::sync::Mutex;
@@ -6,6 +6,8 @@ use std::sync::Mutex;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct LaneFigures {
+    /// How many lanes these figures add up.
+    pub lanes: u64,
     /// Blocks on which the lane began work.
     pub executions: u64,
     /// Executions begun again because the measurement was in doubt.
@@ -68,16 +70,40 @@ impl Fault {
     ];
 }
 
-/// The figures as of the lane's latest turn.
+impl LaneFigures {
+    /// Adds another lane's counts, and takes its news of the machine that they share.
+    fn with(self, later: Self) -> Self {
+        Self {
+            lanes: self.lanes + later.lanes,
+            executions: self.executions + later.executions,
+            repeated: self.repeated + later.repeated,
+            withheld: self.withheld + later.withheld,
+            checked: self.checked + later.checked,
+            misexecuted: self.misexecuted + later.misexecuted,
+            busy_us: self.busy_us + later.busy_us,
+            check_us: self.check_us + later.check_us,
+            cpu_ns: self.cpu_ns + later.cpu_ns,
+            queue_depth: self.queue_depth + later.queue_depth,
+            fault: later.fault,
+            ratio_ppm: later.ratio_ppm,
+            probe_ns: later.probe_ns,
+        }
+    }
+}
+
+/// The figures as of each lane's latest turn, by its index. The latest of all comes last.
 #[derive(Debug, Default)]
-pub struct LaneStats(Mutex<LaneFigures>);
+pub struct LaneStats(Mutex<Vec<(usize, LaneFigures)>>);
 
 impl LaneStats {
     pub fn snapshot(&self) -> LaneFigures {
-        *self.0.lock().expect("copying cannot panic")
+        let lanes = self.0.lock().expect("copying cannot panic");
+        lanes.iter().map(|&(_, figures)| figures).fold(LaneFigures::default(), LaneFigures::with)
     }
 
-    pub(crate) fn publish(&self, figures: LaneFigures) {
-        *self.0.lock().expect("copying cannot panic") = figures;
+    pub(crate) fn publish(&self, lane: usize, figures: LaneFigures) {
+        let mut lanes = self.0.lock().expect("copying cannot panic");
+        lanes.retain(|&(index, _)| index != lane);
+        lanes.push((lane, figures));
     }
 }

@@ -1,9 +1,9 @@
-//! The lane's thread.
+//! The lanes' threads.
 
-use crate::{CpuShare, Executor, Lane, LaneFigures, LaneStats, Output, Runner, Stopwatch};
+use crate::{CpuShare, Executor, Lane, LaneFigures, LaneStats, Output, Place, Runner, Stopwatch};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
-use lattice_protocol::{Rules, ValidatorId};
+use lattice_protocol::{LaneCount, Rules, ValidatorId};
 use std::{
     io,
     sync::{Arc, Condvar, Mutex, MutexGuard},
@@ -19,49 +19,71 @@ const NICENESS: i32 = 5;
 pub trait Worker: Send {
     /// Called on the core thread with each new notarized ledger, and the plan for it.
     fn observe(&mut self, ledger: &Ledger, planner: &Planner);
+
+    /// What the node tells the network.
+    fn lanes(&self) -> LaneCount {
+        LaneCount::ONE
+    }
 }
 
-/// Starts a validator's lane. It ends when the worker or the receiver of `outputs` is dropped, and
-/// if the executor panics, `outputs` closes.
-pub fn spawn(
+/// Starts a validator's lanes, each with an executor of its own. They end when the worker or the
+/// receiver of `outputs` is dropped, and if an executor panics, `outputs` closes.
+pub fn spawn<E: Executor>(
     me: ValidatorId,
     rules: Rules,
-    executor: impl Executor,
+    lanes: LaneCount,
+    executor: impl Fn() -> E,
     share: CpuShare,
     outputs: Sender<Output>,
-) -> io::Result<(impl Worker, Arc<LaneStats>)> {
-    spawn_runner(me, move || Lane::new(Stopwatch::new(executor, share), rules), outputs)
+) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+    let prepare = |place| {
+        let (meter, rules) = (Stopwatch::new(executor(), share), rules.clone());
+        move || Lane::at(place, meter, rules)
+    };
+    spawn_runners(me, lanes, prepare, outputs)
 }
 
-/// Like [`spawn`], for something that wraps a [`Lane`]. It is built on the lane's thread.
-pub fn spawn_runner<S: Runner>(
+/// Like [`spawn`], for something that wraps a [`Lane`]. What `prepare` returns builds it on the
+/// lane's thread.
+pub fn spawn_runners<S: Runner, B: FnOnce() -> S + Send + 'static>(
     me: ValidatorId,
-    build: impl FnOnce() -> S + Send + 'static,
+    lanes: LaneCount,
+    prepare: impl Fn(Place) -> B,
     outputs: Sender<Output>,
-) -> io::Result<(impl Worker, Arc<LaneStats>)> {
-    let (mailbox, stats) = (Arc::<Mailbox>::default(), Arc::<LaneStats>::default());
-    let handle = Handle { me, latest: None, mailbox: mailbox.clone() };
-    let published = stats.clone();
-    thread::Builder::new().name("lane".into()).spawn(move || {
-        // Only Linux keeps a niceness for each thread.
-        if cfg!(target_os = "linux") {
-            rustix::process::nice(NICENESS).expect("anyone may lower their own priority");
-        }
-        drive(build(), &mailbox, &outputs, &published);
-    })?;
-    Ok((handle, stats))
+) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+    let (mailbox, stats) = (Arc::new(Mailbox::new(lanes)), Arc::<LaneStats>::default());
+    let handle = Handle { me, lanes, latest: None, mailbox: Lease(mailbox.clone()) };
+    for place in Place::all(lanes) {
+        let (index, mailbox) = (place.index(), Lease(mailbox.clone()));
+        let (build, outputs, stats) = (prepare(place), outputs.clone(), stats.clone());
+        stats.publish(index, LaneFigures { lanes: 1, ..LaneFigures::default() });
+        thread::Builder::new().name("lane".into()).spawn(move || {
+            // Only Linux keeps a niceness for each thread.
+            if cfg!(target_os = "linux") {
+                rustix::process::nice(NICENESS).expect("anyone may lower their own priority");
+            }
+            drive(build(), index, mailbox, &outputs, &stats);
+        })?;
+    }
+    Ok((Box::new(handle), stats))
 }
 
-fn drive(mut lane: impl Runner, mailbox: &Mailbox, outputs: &Sender<Output>, stats: &LaneStats) {
+fn drive(
+    mut lane: impl Runner,
+    index: usize,
+    mailbox: Lease,
+    outputs: &Sender<Output>,
+    stats: &LaneStats,
+) {
     let mut idle = true;
-    while let Some(news) = mailbox.take(idle) {
+    while let Some(news) = mailbox.0.take(index, idle) {
         if let Some(agenda) = news {
             lane.observe(agenda);
         }
         let start = Instant::now();
         let turn = lane.turn();
         let cpu_ns = crate::thread_cpu_time().as_nanos() as u64;
-        stats.publish(LaneFigures { cpu_ns, ..lane.figures() });
+        stats.publish(index, LaneFigures { cpu_ns, ..lane.figures() });
         idle = turn.is_none();
         let Some(turn) = turn else { continue };
         thread::sleep(Duration::from_micros(turn.hold_us).saturating_sub(start.elapsed()));
@@ -72,52 +94,67 @@ fn drive(mut lane: impl Runner, mailbox: &Mailbox, outputs: &Sender<Output>, sta
 }
 
 /// Holds only the newest agenda. A busy lane collects it between turns without being woken.
-#[derive(Default)]
 struct Mailbox {
     post: Mutex<Post>,
     changed: Condvar,
 }
 
-#[derive(Default)]
 struct Post {
-    agenda: Option<Agenda>,
+    /// A copy for each lane.
+    agendas: Vec<Option<Agenda>>,
     closed: bool,
 }
 
 impl Mailbox {
+    fn new(lanes: LaneCount) -> Self {
+        let post = Post { agendas: vec![None; lanes.get()], closed: false };
+        Self { post: Mutex::new(post), changed: Condvar::new() }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Post)) {
+        change(&mut self.lock());
+        self.changed.notify_all();
+    }
+
     fn lock(&self) -> MutexGuard<'_, Post> {
         self.post.lock().expect("nothing panics under this lock")
     }
 
     /// `None` once closed.
-    fn take(&self, wait: bool) -> Option<Option<Agenda>> {
-        let empty = |post: &mut Post| wait && post.agenda.is_none() && !post.closed;
+    fn take(&self, lane: usize, wait: bool) -> Option<Option<Agenda>> {
+        let empty = |post: &mut Post| wait && post.agendas[lane].is_none() && !post.closed;
         let post = self.changed.wait_while(self.lock(), empty);
         let mut post = post.expect("nothing panics under this lock");
-        (!post.closed).then(|| post.agenda.take())
+        (!post.closed).then(|| post.agendas[lane].take())
+    }
+}
+
+/// Closes the mailbox when dropped, so that all lanes end with the worker, or with one that panics.
+struct Lease(Arc<Mailbox>);
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.0.change(|post| post.closed = true);
     }
 }
 
 struct Handle {
     me: ValidatorId,
+    lanes: LaneCount,
     latest: Option<Agenda>,
-    mailbox: Arc<Mailbox>,
+    mailbox: Lease,
 }
 
 impl Worker for Handle {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         let agenda = Some(planner.agenda(ledger, self.me));
         if agenda != self.latest {
-            self.mailbox.lock().agenda = agenda.clone();
-            self.mailbox.changed.notify_one();
+            self.mailbox.0.change(|post| post.agendas.fill(agenda.clone()));
             self.latest = agenda;
         }
     }
-}
 
-impl Drop for Handle {
-    fn drop(&mut self) {
-        self.mailbox.lock().closed = true;
-        self.mailbox.changed.notify_one();
+    fn lanes(&self) -> LaneCount {
+        self.lanes
     }
 }

@@ -39,6 +39,8 @@ impl Ledger {
             Entry::Hello(Signed { message, .. }) => {
                 self.takes_hello(message).then_some(Action::Greet(message))
             }
+            // Protocol 1 has no other kind.
+            _ => None,
         }
     }
 

@@ -130,7 +130,7 @@ impl Ledger {
 fn turn_of(entry: &Entry) -> u8 {
     match entry {
         Entry::Block(_) => 0,
-        Entry::Pass(_) | Entry::Hello(_) => 1,
         Entry::Report(_) => 2,
+        _ => 1,
     }
 }

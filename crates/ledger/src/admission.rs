@@ -5,7 +5,7 @@ use crate::{
     roster::Roster, shard::SlotState,
 };
 use lattice_protocol::{
-    Block, BlockRef, Entry, Evidence, Finding, Hello, Pass, Report, Role, Rules, Signed,
+    Block, BlockRef, Entry, Evidence, Finding, Hello, Lanes, Pass, Report, Role, Rules, Signed,
 };
 use lattice_rules::{Claim, RATIO_RANGE_PPM, refutes};
 
@@ -54,7 +54,7 @@ pub enum Refusal {
     NotDisputed,
     #[error("the unfinished report stopped too soon to refute the backers")]
     TooShallow,
-    #[error("the hello names a log time that has not come")]
+    #[error("the entry names a log time that has not come")]
     FromTheFuture,
     #[error("the hello's probe time is zero")]
     ZeroProbe,
@@ -80,6 +80,7 @@ pub(crate) enum Action<'a> {
     Count(&'a Signed<Report>, Role),
     Pass(&'a Pass),
     Greet(&'a Hello),
+    CountLanes(&'a Lanes),
     Keep(Box<Offence>),
     Ignore(Standing),
 }
@@ -112,6 +113,10 @@ impl Admission<'_> {
             Entry::Report(report) => self.admit_report(report),
             Entry::Pass(pass) => self.admit_pass(&pass.message),
             Entry::Hello(hello) => self.admit_hello(&hello.message),
+            Entry::Lanes(Signed { message: lanes, .. }) => {
+                let claim = self.roster.get(lanes.validator).lanes;
+                claim.admit(lanes, self.now_us).map(|()| Action::CountLanes(lanes))
+            }
         };
         admitted.unwrap_or_else(Action::Ignore)
     }

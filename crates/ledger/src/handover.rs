@@ -64,6 +64,7 @@ fn validator(old: &v1::Validator, now_us: u64) -> Validator {
         heights_out: 0,
         misses: old.misses,
         back_off_us: old.back_off_us,
+        lanes: Default::default(),
     }
 }
 

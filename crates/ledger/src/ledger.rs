@@ -124,6 +124,7 @@ impl Ledger {
                 self.roster.greet(hello.validator, self.now_us);
                 self.ratios.note_probe(hello.validator, hello.probe_ns, self.now_us);
             }
+            Action::CountLanes(lanes) => self.roster.count_lanes(lanes, self.now_us),
             Action::Keep(offence) => Arc::make_mut(&mut self.offences).keep(*offence),
             Action::Ignore(_) => {}
         }
@@ -321,7 +322,7 @@ impl Ledger {
 fn turn_of(entry: &Entry) -> u8 {
     match entry {
         Entry::Block(_) => 0,
-        Entry::Pass(_) | Entry::Hello(_) => 1,
+        Entry::Pass(_) | Entry::Hello(_) | Entry::Lanes(_) => 1,
         Entry::Report(_) => 2,
     }
 }

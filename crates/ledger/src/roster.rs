@@ -1,7 +1,7 @@
 //! Stakes, and who is left out of draws (V1 to V3).
 
-use crate::SECOND_US;
-use lattice_protocol::{Rules, ValidatorId};
+use crate::{LaneClaim, SECOND_US};
+use lattice_protocol::{Lanes, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -37,6 +37,7 @@ pub struct Validator {
     pub(crate) misses: u8,
     /// How long its next absence will last at least.
     pub(crate) back_off_us: u64,
+    pub lanes: LaneClaim,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -107,6 +108,7 @@ impl Roster {
             heights_out: 0,
             misses: 0,
             back_off_us: 0,
+            lanes: LaneClaim::default(),
         };
         Self::of(rules, vec![validator; rules.validators.into()])
     }
@@ -225,6 +227,10 @@ impl Roster {
         let wait_us = if repeats { validator.back_off_us.min(longest_us) } else { 0 };
         validator.absent = Some(Absence { since_us: now_us, return_from_us: now_us + wait_us });
         validator.back_off_us = (2 * wait_us).clamp(FIRST_BACK_OFF_US, LONGEST_BACK_OFF_US);
+    }
+
+    pub(crate) fn count_lanes(&mut self, lanes: &Lanes, now_us: u64) {
+        self.get_mut(lanes.validator).lanes = LaneClaim::new(lanes.count, now_us);
     }
 
     pub(crate) fn greet(&mut self, id: ValidatorId, now_us: u64) {

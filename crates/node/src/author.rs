@@ -4,7 +4,9 @@
 use crate::outbox::Outbox;
 use lattice_execution::Output;
 use lattice_ledger::Ledger;
-use lattice_protocol::{BlockRef, Digest, Entry, Hello, Pass, Report, Secret, ValidatorId};
+use lattice_protocol::{
+    BlockRef, Digest, Entry, Hello, LaneCount, Lanes, Pass, Report, Secret, ValidatorId,
+};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -67,6 +69,9 @@ impl Author {
                 self.last_probe_ns = Some(probe_ns);
                 Entry::Hello(secret.sign(network, Hello { validator, seen_us, probe_ns }))
             }
+            Output::Lanes(count) => {
+                Entry::Lanes(secret.sign(network, Lanes { validator, seen_us, count }))
+            }
         };
         self.outbox.add_own(entry, seen_us);
         Some(entry)
@@ -94,6 +99,13 @@ impl Author {
         self.hello_missed = is_missing.then(|| self.hello_missed.unwrap_or(now));
         let is_overdue = self.hello_missed.is_some_and(|since| now - since >= HELLO_PATIENCE);
         self.last_probe_ns.filter(|_| is_overdue).map(|probe_ns| Output::Hello { probe_ns })
+    }
+
+    /// The count of lanes, if the ledger has another and none is on its way.
+    pub fn due_lanes(&self, tip: &Ledger, count: LaneCount) -> Option<Output> {
+        let is_needed = tip.validator(self.me).lanes.needs(count, tip.now_us());
+        let is_sent = || self.outbox.own().any(|own| matches!(own, Entry::Lanes(_)));
+        (is_needed && !is_sent()).then_some(Output::Lanes(count))
     }
 
     /// Returns what to send `leader` now. It looks up every pending entry in the ledgers, which in

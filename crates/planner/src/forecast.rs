@@ -8,12 +8,12 @@ use lattice_rules::RATIO_RANGE_PPM;
 const ONE_PPM: u64 = 1_000_000;
 const SECOND_US: u64 = 1_000_000;
 
-/// What the planner remembers of a lane from one height to the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What the planner remembers of a validator's lanes from one height to the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LaneState {
-    /// The number of the dispute that it should be running, and since when.
-    running: Option<(u64, u64)>,
-    /// It missed a forecast badly and has not reported in a dispute since.
+    /// The numbers of the disputes that they should be running, and since when.
+    running: Vec<(u64, u64)>,
+    /// One missed a forecast badly, and none has reported in a dispute since.
     pub has_stalled: bool,
 }
 
@@ -32,18 +32,27 @@ pub(crate) struct Forecast {
     lanes: Vec<Outlook>,
 }
 
+/// One validator's.
 struct Outlook {
     state: LaneState,
+    /// What was running in the last height.
+    was_running: Vec<(u64, u64)>,
     is_present: bool,
-    /// The time that passes while it does a median machine's second of a task.
+    lanes: usize,
+    /// The time that passes while one lane does a median machine's second of a task.
     second_us: u64,
-    /// `None` while nothing is booked.
-    free_us: Option<u64>,
+    /// One for each lane that has a booking.
+    free_us: Vec<u64>,
 }
 
 impl Outlook {
     fn is_reliable(&self) -> bool {
         self.is_present && !self.state.has_stalled
+    }
+
+    /// When a lane can take another task. `None` while one has nothing booked.
+    fn next_free_us(&self) -> Option<u64> {
+        self.free_us.iter().copied().min().filter(|_| self.free_us.len() == self.lanes)
     }
 
     fn cost_us(&self, task: Task) -> u64 {
@@ -53,44 +62,47 @@ impl Outlook {
 
 impl Forecast {
     pub fn new(settings: &Settings, ledger: &Ledger, states: Vec<LaneState>) -> Self {
-        let outlook = |(id, state): (ValidatorId, LaneState)| {
+        let most_lanes = ledger.most_credible_lanes();
+        let outlook = |(id, mut state): (ValidatorId, LaneState)| {
             let (ratio, validator) = (ledger.ratio_ppm(id), ledger.validator(id));
             let ratio_ppm = ratio.map_or(ONE_PPM, |ppm| ppm.min(*RATIO_RANGE_PPM.end()).into());
-            // Routine duties take more of a slower lane.
-            let routine_ppm =
-                if validator.can_be_drawn() { settings.routine_load.of(ratio_ppm) } else { 0 };
+            let lanes = validator.lanes.count.min(most_lanes).get();
+            // Routine duties take more of a slower lane, and less of each of several.
+            let routine_ppm = if validator.can_be_drawn() {
+                settings.routine_load.of(ratio_ppm) / lanes as u64
+            } else {
+                0
+            };
             let second_us = ratio_ppm * SECOND_US / (ONE_PPM - routine_ppm.min(ONE_PPM / 2));
             let is_present = ratio.is_some() && validator.absent.is_none();
-            Outlook { state, is_present, second_us, free_us: None }
+            let was_running = std::mem::take(&mut state.running);
+            Outlook { state, was_running, is_present, lanes, second_us, free_us: Vec::new() }
         };
         let lanes = (0..).zip(states).map(outlook).collect();
         Self { now_us: ledger.now_us(), stall_grace_us: settings.stall_grace_us, lanes }
     }
 
     pub fn into_states(self) -> Vec<LaneState> {
-        let state = |lane: Outlook| LaneState {
-            running: lane.state.running.filter(|_| lane.free_us.is_some()),
-            ..lane.state
-        };
-        self.lanes.into_iter().map(state).collect()
+        self.lanes.into_iter().map(|lane| lane.state).collect()
     }
 
     pub fn has_bookings(&self) -> bool {
-        self.lanes.iter().any(|lane| lane.free_us.is_some())
+        self.lanes.iter().any(|lane| !lane.free_us.is_empty())
     }
 
-    /// Adds the task to this lane's work, and says whether its report can be counted on.
+    /// Gives the task to the validator's first free lane, and says whether its report can be counted on.
     pub fn book(&mut self, validator: ValidatorId, task: Task) -> bool {
         let lane = &mut self.lanes[usize::from(validator)];
         let cost_us = lane.cost_us(task);
-        if let Some(free_us) = &mut lane.free_us {
+        let are_all_booked = lane.free_us.len() == lane.lanes;
+        if let Some(free_us) = lane.free_us.iter_mut().min().filter(|_| are_all_booked) {
             *free_us += cost_us;
         } else {
-            let running = lane.state.running.filter(|&(dispute, _)| dispute == task.dispute);
-            let since_us = running.map_or(self.now_us, |(_, since_us)| since_us);
-            lane.state.running = Some((task.dispute, since_us));
+            let running = lane.was_running.iter().find(|&&(dispute, _)| dispute == task.dispute);
+            let since_us = running.map_or(self.now_us, |&(_, since_us)| since_us);
+            lane.state.running.push((task.dispute, since_us));
             lane.state.has_stalled |= self.now_us > since_us + 2 * cost_us + self.stall_grace_us;
-            lane.free_us = Some(self.now_us.max(since_us + cost_us));
+            lane.free_us.push(self.now_us.max(since_us + cost_us));
         }
         lane.is_reliable()
     }
@@ -102,7 +114,7 @@ impl Forecast {
         let lanes = || (0..).zip(&self.lanes).filter(|&(id, _)| eligible[usize::from(id)]);
         let mut finishes: Vec<(u64, ValidatorId)> = lanes()
             .filter(|(_, lane)| lane.is_reliable())
-            .map(|(id, lane)| (lane.free_us.unwrap_or(self.now_us) + lane.cost_us(task), id))
+            .map(|(id, lane)| (lane.next_free_us().unwrap_or(self.now_us) + lane.cost_us(task), id))
             .collect();
         let are_too_few = finishes.len() < count;
         if finishes.len() > count {
@@ -111,7 +123,7 @@ impl Forecast {
         }
         let last_us = finishes.iter().map(|&(finish_us, _)| finish_us).max().unwrap_or(self.now_us);
         let on_trial =
-            lanes().filter(|(_, l)| !l.is_reliable() && (are_too_few || l.free_us.is_none()));
+            lanes().filter(|(_, l)| !l.is_reliable() && (are_too_few || l.free_us.is_empty()));
         let recruits = finishes.into_iter().map(|(_, id)| id).chain(on_trial.map(|(id, _)| id));
         (recruits.collect(), last_us)
     }

@@ -266,6 +266,7 @@ impl Committee {
             Entry::Report(signed) => self.validator_claim(signed.message.validator, signed),
             Entry::Pass(signed) => self.validator_claim(signed.message.validator, signed),
             Entry::Hello(signed) => self.validator_claim(signed.message.validator, signed),
+            Entry::Lanes(signed) => self.validator_claim(signed.message.validator, signed),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The signed statements that make up the log.
 
-use crate::{Digest, HexBytes, Rules, Signature, ValidatorId};
+use crate::{Digest, HexBytes, Lanes, Rules, Signature, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -174,6 +174,7 @@ pub enum Entry {
     Report(Signed<Report>),
     Pass(Signed<Pass>),
     Hello(Signed<Hello>),
+    Lanes(Signed<Lanes>),
 }
 
 impl Entry {
@@ -183,6 +184,7 @@ impl Entry {
             Self::Report(signed) => &signed.signature,
             Self::Pass(signed) => &signed.signature,
             Self::Hello(signed) => &signed.signature,
+            Self::Lanes(signed) => &signed.signature,
         }
     }
 
@@ -193,6 +195,7 @@ impl Entry {
             Self::Report(signed) => Some(signed.message.validator),
             Self::Pass(signed) => Some(signed.message.validator),
             Self::Hello(signed) => Some(signed.message.validator),
+            Self::Lanes(signed) => Some(signed.message.validator),
         }
     }
 }

@@ -14,15 +14,15 @@ use crate::{
 };
 use lattice_execution::{
     CpuShare, Lane, LaneFigures, LaneStats, Maze, Meter, Output, Runner, Stopwatch, Turn, Worker,
-    Workload, spawn_runner,
+    Workload, spawn_runners,
 };
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Duty, DutyKind, Planner};
-use lattice_protocol::{BlockRef, Finding, Reading, Rules, ValidatorId};
+use lattice_protocol::{BlockRef, Finding, LaneCount, Reading, Rules, ValidatorId};
 use std::{io, sync::Arc};
 use tokio::sync::mpsc::Sender;
 
-/// Starts a test validator's lane, on its planned hardware and with its planned lies.
+/// Starts a test validator's lanes, on its planned hardware and with its planned lies.
 pub fn spawn(
     plan: Arc<Plan>,
     me: ValidatorId,
@@ -44,24 +44,33 @@ fn spawn_on<L: Load>(
     outputs: Sender<Output>,
 ) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
     let objections = Objections::new(plan.clone(), Some(me));
-    let machine = Machine::<L, _>::new(Hardware::new(&plan, me, clock.clone()));
-    let meter = Stopwatch::new(machine, share);
-    let shared = objections.clone();
-    let conduct = move || Conduct::new(plan, me, meter, clock, shared);
-    let (lane, stats) = spawn_runner(me, conduct, outputs)?;
-    Ok((Box::new(Plotter { objections, lane }), stats))
+    let prepare = |place| {
+        let (plan, clock, objections) = (plan.clone(), clock.clone(), objections.clone());
+        let machine = Machine::<L, _>::new(Hardware::of_lane(&plan, me, &place, clock.clone()));
+        move || {
+            let lane = Lane::at(place, Stopwatch::new(machine, share), plan.rules().clone());
+            Conduct::new(plan, me, lane, clock, objections)
+        }
+    };
+    let (lane, stats) = spawn_runners(me, plan.lanes(me), prepare, outputs)?;
+    Ok((Box::new(Plotter { objections, lane, claimed_lanes: plan.claimed_lanes(me) }), stats))
 }
 
 /// Shows each ledger to the false objectors before the lane sees its agenda.
-struct Plotter<W> {
+struct Plotter {
     objections: Objections,
-    lane: W,
+    lane: Box<dyn Worker>,
+    claimed_lanes: LaneCount,
 }
 
-impl<W: Worker> Worker for Plotter<W> {
+impl Worker for Plotter {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         self.objections.observe(ledger);
         self.lane.observe(ledger, planner);
+    }
+
+    fn lanes(&self) -> LaneCount {
+        self.claimed_lanes
     }
 }
 
@@ -86,11 +95,10 @@ impl<M: Meter, C: Clock> Conduct<M, C> {
     pub fn new(
         plan: Arc<Plan>,
         me: ValidatorId,
-        meter: M,
+        lane: Lane<M>,
         clock: C,
         objections: Objections,
     ) -> Self {
-        let lane = Lane::new(meter, plan.rules().clone());
         Self { lane, plan, me, clock, objections, forgeries: Vec::new() }
     }
 
@@ -144,7 +152,7 @@ impl<M: Meter, C: Clock> Conduct<M, C> {
                 let probe = Reading { finding: Finding::Valid, time_us: 0, ratio_ppm: 0, probe_ns };
                 Output::Hello { probe_ns: events.fold(probe, scale).probe_ns }
             }
-            Output::Pass(_) => output,
+            Output::Pass(_) | Output::Lanes(_) => output,
         }
     }
 }
@@ -181,6 +189,7 @@ impl<M: Meter, C: Clock> Runner for Conduct<M, C> {
                 None => match self.course(duty) {
                     Course::Execute => return true,
                     Course::Ignore => None,
+                    Course::Claim(..) if !self.lane.place().is_first() => None,
                     // A made-up report needs no head start, and would not count yet.
                     Course::Claim(..) if duty.kind == DutyKind::HeadStart => None,
                     Course::Claim(finding, estimate_us) => self

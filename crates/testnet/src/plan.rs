@@ -11,7 +11,7 @@ pub use machines::{HardwareChange, PlannedMachine};
 
 use crate::scenario::{EVERYONE, Event, Kind, Pick, Scenario};
 use blocks::Order;
-use lattice_protocol::{Digest, Rules, ValidatorId};
+use lattice_protocol::{Digest, LaneCount, Rules, ValidatorId};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
@@ -45,6 +45,18 @@ impl Plan {
 
     pub fn rules(&self) -> &Rules {
         &self.scenario.rules
+    }
+
+    pub fn lanes(&self, validator: ValidatorId) -> LaneCount {
+        self.machines[usize::from(validator)].lanes
+    }
+
+    pub fn claimed_lanes(&self, validator: ValidatorId) -> LaneCount {
+        self.machines[usize::from(validator)].claimed_lanes
+    }
+
+    pub fn most_lanes(&self) -> usize {
+        self.machines.iter().map(|machine| machine.lanes.get()).max().unwrap_or(1)
     }
 
     pub fn block(&self, shard: u16, slot: u32) -> Option<&PlannedBlock> {

@@ -90,7 +90,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let share = match args.cpu_share {
         Some(share) => share,
-        None => capacity::Machine::this()?.share_for(layout.most_on_one_host())?,
+        None => {
+            capacity::Machine::this()?.share_for(layout.most_on_one_host(), plan.most_lanes())?
+        }
     };
     capacity::allow_many_connections()?;
     let out = match &args.out {

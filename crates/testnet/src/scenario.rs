@@ -14,7 +14,7 @@ pub use rules::check_rules;
 pub use source::ScenarioArgs;
 pub use values::parse_period;
 
-use lattice_protocol::Rules;
+use lattice_protocol::{LaneCount, Rules};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -59,11 +59,23 @@ pub struct Hardware {
     /// Log-sd of each execution.
     #[serde(deserialize_with = "values::log_sd")]
     pub jitter: f64,
+    pub lanes: LaneCount,
+    /// Lanes share cores in pairs. This many times slower is each while the other works too.
+    #[serde(deserialize_with = "values::slowdown")]
+    pub sibling_slowdown: f64,
 }
 
 impl Default for Hardware {
     fn default() -> Self {
-        Self { spread: 5.0, shape: Shape::LogUniform, drift: 0.1, affinity: 0.08, jitter: 0.04 }
+        Self {
+            spread: 5.0,
+            shape: Shape::LogUniform,
+            drift: 0.1,
+            affinity: 0.08,
+            jitter: 0.04,
+            lanes: LaneCount::ONE,
+            sibling_slowdown: 1.0,
+        }
     }
 }
 
@@ -103,12 +115,18 @@ impl Default for Traffic {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub count: u16,
     #[serde(default)]
     pub pick: Pick,
+    /// Its members' lanes, in place of the hardware's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lanes: Option<LaneCount>,
+    /// What they tell the network, in place of the truth.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claimed_lanes: Option<LaneCount>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! A lane on a machine that does what a test tells it.
 
-use lattice_execution::{Lane, LocalError, Meter, Output, Runner, Slice};
+use lattice_execution::{Lane, LocalError, Meter, Output, Place, Runner, Slice};
 use lattice_planner::{Agenda, Anchor, Anchors, Duty, DutyKind, Peers, Priority};
 use lattice_protocol::{Block, HexBytes, Reading, Rules};
 use lattice_rules::{Calibration, Log2, calibration::Profile};
@@ -141,8 +141,12 @@ impl Bench {
     }
 
     pub fn anchored(accepted: &[Anchor], duties: &[Duty]) -> Self {
+        Self::at(Place::alone(), accepted, duties)
+    }
+
+    pub fn at(place: Place, accepted: &[Anchor], duties: &[Duty]) -> Self {
         let script = Rc::new(RefCell::new(Script { slowness: 1.0, hidden: 1.0, ..<_>::default() }));
-        let lane = Lane::new(Scripted(script.clone()), Rules::default());
+        let lane = Lane::at(place, Scripted(script.clone()), Rules::default());
         let mut anchors = Anchors::default();
         accepted.iter().for_each(|&anchor| anchors.add(anchor));
         let mut bench = Self { lane, held_us: 0, now_us: 60 * SECOND, anchors, script };

@@ -38,7 +38,7 @@ fn a_network_accepts_a_block_whose_data_comes_late_to_everyone() {
                 entries.extend(bench.drain().into_iter().filter_map(|output| match output {
                     Output::Report(block, reading) => Some(report(me, block, reading)),
                     Output::Pass(block) => Some(pass(me, block)),
-                    Output::Hello { .. } => None,
+                    Output::Hello { .. } | Output::Lanes(_) => None,
                 }));
             }
             net.after(SECOND / 2, &entries).verdicts.pop()

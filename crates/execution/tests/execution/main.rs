@@ -6,4 +6,5 @@ mod errors;
 mod harness;
 mod lane;
 mod stopwatch;
+mod team;
 mod thread;

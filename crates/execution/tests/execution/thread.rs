@@ -1,23 +1,25 @@
 //! The lane's thread, with the real workload and a real ledger.
 
-use lattice_execution::{CpuShare, Executor, LocalError, Output, Worker, Workload, spawn};
+use lattice_execution::{CpuShare, Executor, LocalError, Output, Workload, spawn};
 use lattice_ledger::Ledger;
 use lattice_planner::Planner;
-use lattice_protocol::{Block, HexBytes, Rules};
+use lattice_protocol::{Block, HexBytes, LaneCount, Rules};
 use tokio::sync::mpsc::channel;
 
 #[test]
-fn a_new_lane_says_hello_and_ends_with_its_worker() {
+fn new_lanes_say_one_hello_and_end_with_their_worker() {
     let (sender, mut outputs) = channel(8);
-    let (mut worker, stats) = spawn(0, Rules::default(), Workload, CpuShare::FULL, sender).unwrap();
+    let (mut worker, stats) =
+        spawn(0, Rules::default(), LaneCount::MAX, || Workload, CpuShare::FULL, sender).unwrap();
     worker.observe(&Ledger::new(&Rules::default()), &Planner::default());
     assert!(matches!(outputs.blocking_recv(), Some(Output::Hello { probe_ns: 1.. })));
-    assert!(stats.snapshot().cpu_ns > 0);
+    assert!(stats.snapshot().cpu_ns > 0 && stats.snapshot().lanes == 64);
     drop(worker);
     assert_eq!(outputs.blocking_recv(), None);
 }
 
-struct Broken;
+/// It panics if it holds true.
+struct Broken(bool);
 
 impl Executor for Broken {
     type Run = ();
@@ -35,14 +37,17 @@ impl Executor for Broken {
     }
 
     fn probe(&mut self) {
-        panic!("a bug in the executor");
+        assert!(!self.0, "a bug in the executor");
     }
 }
 
 #[test]
-fn a_panic_in_the_executor_closes_the_outputs() {
-    let (sender, mut outputs) = channel(8);
-    let (mut worker, _) = spawn(0, Rules::default(), Broken, CpuShare::FULL, sender).unwrap();
-    worker.observe(&Ledger::new(&Rules::default()), &Planner::default());
-    assert_eq!(outputs.blocking_recv(), None);
+fn a_panic_in_any_lane_closes_the_outputs() {
+    for lanes in [1, 4] {
+        let ((sender, mut outputs), made) = (channel(8), std::cell::Cell::new(0));
+        let executor = || Broken(made.replace(made.get() + 1) == lanes - 1);
+        let lanes = lanes.try_into().unwrap();
+        let _running = spawn(0, Rules::default(), lanes, executor, CpuShare::FULL, sender).unwrap();
+        assert_eq!(outputs.blocking_recv(), None);
+    }
 }

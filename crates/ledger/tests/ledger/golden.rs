@@ -97,6 +97,11 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
         let (seen_us, probe_ns) = (ledger.now_us(), probe_ns(validator, height));
         entries.push(Entry::Hello(signed(Hello { validator, seen_us, probe_ns })));
     }
+    if height.is_multiple_of(15) {
+        let (validator, seen_us) = ((height % 2) as ValidatorId, ledger.now_us());
+        let count = u64::from(1 + height % 64).try_into().unwrap();
+        entries.push(Entry::Lanes(signed(Lanes { validator, seen_us, count })));
+    }
     for open in ledger.open_blocks() {
         let seats = if open.phase == Phase::Backing { &open.backers } else { &open.checkers };
         let asked: Vec<ValidatorId> = match open.dispute() {

@@ -66,6 +66,16 @@ impl Net {
         Entry::Hello(signed(Hello { validator, seen_us: self.ledger.now_us(), probe_ns }))
     }
 
+    pub fn lanes(&self, validator: ValidatorId, count: u64) -> Entry {
+        let (seen_us, count) = (self.ledger.now_us(), count.try_into().unwrap());
+        Entry::Lanes(signed(Lanes { validator, seen_us, count }))
+    }
+
+    pub fn claim_lanes(&mut self, validators: impl IntoIterator<Item = ValidatorId>, count: u64) {
+        let claims: Vec<_> = validators.into_iter().map(|v| self.lanes(v, count)).collect();
+        self.log(&claims);
+    }
+
     pub fn greet(&mut self, validators: impl IntoIterator<Item = ValidatorId>) -> Effects {
         let hellos: Vec<_> = validators.into_iter().map(|v| self.hello(v, PROBE_NS)).collect();
         self.log(&hellos)

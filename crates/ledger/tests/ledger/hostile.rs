@@ -30,6 +30,9 @@ fn entry() -> impl Strategy<Value = Entry> {
         2 => (validator(), prop_oneof![Just(0), 0..60 * SECOND], extreme()).prop_map(
             |(validator, seen_us, probe_ns)| Entry::Hello(signed(Hello { validator, seen_us, probe_ns }))
         ),
+        1 => (validator(), prop_oneof![Just(0), 0..60 * SECOND], 1..=64u64).prop_map(
+            |(validator, seen_us, n)| Entry::Lanes(signed(Lanes { validator, seen_us, count: n.try_into().unwrap() }))
+        ),
         20 => (validator(), block(), reading).prop_map(|(v, b, r)| report(v, b.reference(), r)),
     ]
 }

@@ -8,5 +8,6 @@ mod golden;
 mod handover;
 mod harness;
 mod hostile;
+mod lanes;
 mod roster;
 mod routine;

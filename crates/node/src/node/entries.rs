@@ -56,6 +56,9 @@ impl Node {
         if let Some(hello) = self.author.overdue_hello(&self.chain.tip().ledger, now) {
             self.on_output(hello)?;
         }
+        if let Some(lanes) = self.author.due_lanes(&self.chain.tip().ledger, self.worker.lanes()) {
+            self.on_output(lanes)?;
+        }
         let leader = self.overlay.leader(self.overlay.next_proposal());
         let entries = self.author.tend(ledgers(&self.chain, &self.overlay), leader, now);
         if !entries.is_empty() {

@@ -6,6 +6,7 @@ use crate::{
     plan::Plan,
     scenario::{Event, Kind},
 };
+use lattice_execution::Place;
 use lattice_protocol::{Digest, HexBytes, ValidatorId};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -33,6 +34,8 @@ pub struct Hardware<C> {
     /// Its events that spoil results, and the lots for them.
     defects: Vec<Event>,
     defect_rng: ChaCha8Rng,
+    /// The lane, if its sibling slows it, and by how much.
+    crowding: Option<(Place, f64)>,
 }
 
 /// What a fault does to one run's result.
@@ -65,9 +68,17 @@ impl Noise {
 
 impl<C: Clock> Hardware<C> {
     pub fn new(plan: &Plan, validator: ValidatorId, clock: C) -> Self {
+        Self::of_lane(plan, validator, &Place::alone(), clock)
+    }
+
+    /// A validator's lanes have the same machine, and each its own luck.
+    pub fn of_lane(plan: &Plan, validator: ValidatorId, place: &Place, clock: C) -> Self {
         let (scenario, machine) = (&plan.scenario, &plan.machines[usize::from(validator)]);
         let noise =
             |purpose, log_sd| Noise { log_sd, rng: scenario.rng(purpose, validator.into()) };
+        let luck =
+            |purpose| scenario.rng(purpose, u64::from(validator) | (place.index() as u64) << 32);
+        let slowdown = scenario.hardware.sibling_slowdown;
         let mut probe_bias = noise("probe-bias", PROBE_BIAS_LOG_SD);
         let mut affinity = noise("affinity", scenario.hardware.affinity);
         let drift_log_sd = scenario.hardware.drift * DRIFT_STEP.div_duration_f64(HOUR).sqrt();
@@ -81,12 +92,13 @@ impl<C: Clock> Hardware<C> {
             affinity: (0..scenario.rules.shards).map(|_| affinity.draw()).collect(),
             drift: noise("drift", drift_log_sd),
             drifted_until: DRIFT_STEP,
-            jitter: noise("jitter", scenario.hardware.jitter),
+            jitter: Noise { log_sd: scenario.hardware.jitter, rng: luck("jitter") },
             defects: (plan.events_of(validator))
                 .filter(|event| matches!(event.kind, Kind::BitFlips { .. } | Kind::WrongExecutor))
                 .cloned()
                 .collect(),
-            defect_rng: scenario.rng("defects", validator.into()),
+            defect_rng: luck("defects"),
+            crowding: (slowdown > 1.0).then(|| (place.clone(), slowdown)),
         }
     }
 
@@ -101,7 +113,8 @@ impl<C: Clock> Hardware<C> {
             self.slowness *= change.factor;
             self.probe_bias = change.probe_bias;
         }
-        self.slowness
+        let crowded = self.crowding.as_ref().filter(|(place, _)| place.is_busy(place.index() ^ 1));
+        self.slowness * crowded.map_or(1.0, |&(_, slowdown)| slowdown)
     }
 
     /// What multiplies the slowness throughout one execution on this shard.

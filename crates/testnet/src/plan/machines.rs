@@ -1,7 +1,7 @@
 //! The hardware that each validator starts on, and its planned changes.
 
 use crate::scenario::{Kind, Scenario, Shape};
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{LaneCount, ValidatorId};
 use rand::{RngExt, seq::SliceRandom};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 pub struct PlannedMachine {
     /// Its time ÷ the median machine's at the start.
     pub slowness: f64,
+    pub lanes: LaneCount,
+    pub claimed_lanes: LaneCount,
     /// In time order.
     pub changes: Vec<HardwareChange>,
 }
@@ -43,8 +45,17 @@ pub(super) fn plan(
     slowness: &[f64],
     groups: &BTreeMap<String, Vec<ValidatorId>>,
 ) -> Vec<PlannedMachine> {
-    let unchanged = |&slowness| PlannedMachine { slowness, changes: Vec::new() };
+    let lanes = scenario.hardware.lanes;
+    let unchanged =
+        |&slowness| PlannedMachine { slowness, lanes, claimed_lanes: lanes, changes: Vec::new() };
     let mut machines: Vec<_> = slowness.iter().map(unchanged).collect();
+    for (name, group) in &scenario.groups {
+        for &member in &groups[name] {
+            let machine = &mut machines[usize::from(member)];
+            machine.lanes = group.lanes.unwrap_or(lanes);
+            machine.claimed_lanes = group.claimed_lanes.unwrap_or(machine.lanes);
+        }
+    }
     for (index, event) in scenario.events.iter().enumerate() {
         let (Kind::HardwareChange { factor }, Some(group)) = (event.kind, &event.group) else {
             continue;

@@ -25,7 +25,7 @@ impl Machine {
 
     /// In a dispute every lane runs at once. They get half of what the protocol leaves, since its
     /// load peaks then too.
-    pub fn share_for(&self, validators: usize) -> Result<CpuShare> {
+    pub fn share_for(&self, validators: usize, lanes: usize) -> Result<CpuShare> {
         let Self { cores, memory_mib } = *self;
         let advice = "Shrink it with --validators, spread it with --hosts, use `lattice sim`, \
                       or insist with --cpu-share";
@@ -35,10 +35,11 @@ impl Machine {
                 "{validators} validators need {needed_mib} MiB, and this machine has {memory_mib}. {advice}"
             );
         }
-        if validators <= cores {
+        if validators * lanes <= cores {
             return Ok(CpuShare::FULL);
         }
-        let needed_cores = |share: f64| validators as f64 * (PROTOCOL_CORES + 2.0 * share);
+        let needed_cores =
+            |share: f64| validators as f64 * (PROTOCOL_CORES + 2.0 * share * lanes as f64);
         match SHARES.into_iter().find(|&share| needed_cores(share) <= cores as f64) {
             Some(share) => Ok(CpuShare::new(share)?),
             None => {
@@ -62,7 +63,7 @@ mod tests {
     use super::*;
 
     fn share(validators: usize, cores: usize, memory_mib: u64) -> Result<f64, String> {
-        let share = Machine { cores, memory_mib }.share_for(validators);
+        let share = Machine { cores, memory_mib }.share_for(validators, 1);
         share.map(CpuShare::get).map_err(|error| error.to_string())
     }
 
@@ -71,6 +72,12 @@ mod tests {
         assert_eq!(share(900, 32, 64_000), Ok(0.01));
         assert_eq!(share(40, 2, 4000), Ok(0.01));
         assert_eq!(share(1, 1, 4000), Ok(1.0));
+    }
+
+    #[test]
+    fn more_lanes_get_a_smaller_share() {
+        let share = |lanes| Machine { cores: 8, memory_mib: 4000 }.share_for(4, lanes).unwrap();
+        assert_eq!([2, 4].map(|lanes| share(lanes).get()), [1.0, 0.2]);
     }
 
     #[test]

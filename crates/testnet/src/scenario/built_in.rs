@@ -28,6 +28,7 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "mixed",
     "peak-failure",
     "storm-40",
+    "storm-four-lanes",
     "runaway-flood",
     "cartel-flood",
     "overlong-third-down",

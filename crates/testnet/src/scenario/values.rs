@@ -64,6 +64,10 @@ pub fn spread<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     within(input, 1.0..=100.0)
 }
 
+pub fn slowdown<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 1.0..=4.0)
+}
+
 pub fn log_sd<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     within(input, 0.0..=2.0)
 }

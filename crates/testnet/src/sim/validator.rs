@@ -1,4 +1,4 @@
-//! One simulated validator: the real lane and conduct, on a virtual machine.
+//! One simulated validator: the real lanes and conduct, on a virtual machine.
 
 use super::{faults::Condition, log::OFFERED_US, machine::VirtualMachine};
 use crate::{
@@ -8,10 +8,12 @@ use crate::{
     records::Usage,
     scenario::{Disk, Kind},
 };
-use lattice_execution::{Output, Runner};
+use lattice_execution::{Lane, Output, Place, Runner};
 use lattice_ledger::Ledger;
 use lattice_planner::Planner;
-use lattice_protocol::{BlockRef, Entry, Hello, HexBytes, Pass, Report, Signed, ValidatorId};
+use lattice_protocol::{
+    BlockRef, Entry, Hello, HexBytes, Lanes, Pass, Report, Signed, ValidatorId,
+};
 use std::{collections::VecDeque, sync::Arc};
 
 pub(super) struct Validator<C: Clock> {
@@ -19,18 +21,27 @@ pub(super) struct Validator<C: Clock> {
     plan: Arc<Plan>,
     clock: C,
     objections: Objections,
-    /// `None` while crashed.
-    lane: Option<Conduct<VirtualMachine<C>, C>>,
+    /// Empty while crashed.
+    threads: Vec<Thread<C>>,
     /// What tells its latest agenda from the next. A copy would be dear in a storm.
     agenda_mark: (usize, bool, u64),
-    idle: bool,
-    /// When the lane's current turn ends, and what it will then say.
-    busy_until_us: u64,
-    held: Option<Output>,
+    /// The log time at which it last sent its count of lanes.
+    lanes_sent_us: Option<u64>,
+    /// When it last saw a ledger, and the count of lanes that it must send in answer.
+    seen_at_us: u64,
+    due_lanes: Option<Output>,
     /// The blocks that it has lately reported on, with the log time. A node signs no second report.
     reported: VecDeque<(u64, BlockRef)>,
     /// What its stopped lanes did.
     usage: Usage,
+}
+
+struct Thread<C: Clock> {
+    lane: Conduct<VirtualMachine<C>, C>,
+    idle: bool,
+    /// When the lane's current turn ends, and what it will then say.
+    busy_until_us: u64,
+    held: Option<Output>,
 }
 
 /// The ideal log checks no signatures.
@@ -45,11 +56,11 @@ impl<C: Clock> Validator<C> {
             plan,
             clock,
             objections,
-            lane: None,
+            threads: Vec::new(),
             agenda_mark: Default::default(),
-            idle: true,
-            busy_until_us: 0,
-            held: None,
+            lanes_sent_us: None,
+            seen_at_us: 0,
+            due_lanes: None,
             reported: VecDeque::new(),
             usage: Usage::default(),
         }
@@ -60,14 +71,23 @@ impl<C: Clock> Validator<C> {
         self.usage
     }
 
+    fn start(&self, place: Place) -> Thread<C> {
+        let (plan, clock) = (self.plan.clone(), self.clock.clone());
+        let machine = VirtualMachine(Hardware::of_lane(&plan, self.id, &place, clock.clone()));
+        let lane = Lane::at(place, machine, plan.rules().clone());
+        let lane = Conduct::new(plan, self.id, lane, clock, self.objections.clone());
+        Thread { lane, idle: true, busy_until_us: 0, held: None }
+    }
+
     fn stop(&mut self) {
-        let Some(figures) = self.lane.take().map(|lane| lane.figures()) else { return };
-        self.usage.executions += figures.executions;
-        self.usage.repeated += figures.repeated;
-        self.usage.withheld += figures.withheld;
-        self.usage.busy_us += figures.busy_us;
-        self.usage.check_us += figures.check_us;
-        (self.agenda_mark, self.held) = Default::default();
+        for figures in self.threads.drain(..).map(|thread| thread.lane.figures()) {
+            self.usage.executions += figures.executions;
+            self.usage.repeated += figures.repeated;
+            self.usage.withheld += figures.withheld;
+            self.usage.busy_us += figures.busy_us;
+            self.usage.check_us += figures.check_us;
+        }
+        (self.agenda_mark, self.lanes_sent_us, self.due_lanes) = Default::default();
     }
 
     /// Sees `ledger` at `from_us`, as far as its condition allows.
@@ -84,20 +104,35 @@ impl<C: Clock> Validator<C> {
         if !condition.runs() {
             return;
         }
-        let lane = self.lane.get_or_insert_with(|| {
-            let (plan, clock) = (self.plan.clone(), self.clock.clone());
-            let machine = VirtualMachine(Hardware::new(&plan, self.id, clock.clone()));
-            Conduct::new(plan, self.id, machine, clock, self.objections.clone())
-        });
+        if self.threads.is_empty() {
+            self.threads = Place::all(self.plan.lanes(self.id)).map(|at| self.start(at)).collect();
+        }
         if !condition.cut_off {
             let agenda = planner.agenda(ledger, self.id);
             let mark = (agenda.duties.len(), agenda.hello_due, agenda.now_us);
             if mark != self.agenda_mark {
-                lane.observe(agenda);
-                (self.agenda_mark, self.idle) = (mark, false);
+                self.agenda_mark = mark;
+                let agendas = std::iter::repeat_n(agenda, self.threads.len());
+                for (thread, agenda) in self.threads.iter_mut().zip(agendas) {
+                    thread.lane.observe(agenda);
+                    thread.idle = false;
+                }
             }
+            self.note_lanes_due(ledger);
         }
-        self.busy_until_us = self.busy_until_us.max(from_us);
+        self.seen_at_us = from_us;
+        for thread in &mut self.threads {
+            thread.busy_until_us = thread.busy_until_us.max(from_us);
+        }
+    }
+
+    fn note_lanes_due(&mut self, ledger: &Ledger) {
+        let (count, now_us) = (self.plan.claimed_lanes(self.id), ledger.now_us());
+        if ledger.validator(self.id).lanes.needs(count, now_us)
+            && self.lanes_sent_us.is_none_or(|sent_us| sent_us + OFFERED_US <= now_us)
+        {
+            (self.lanes_sent_us, self.due_lanes) = (Some(now_us), Some(Output::Lanes(count)));
+        }
     }
 
     /// Works until `until_us`. It calls `set_time` before each turn, and `send` with each entry and
@@ -109,22 +144,26 @@ impl<C: Clock> Validator<C> {
         set_time: impl Fn(u64),
         mut send: impl FnMut(u64, Entry),
     ) {
-        let Some(lane) = &mut self.lane else { return };
-        while !self.idle && self.busy_until_us < until_us {
+        let mut say = |at_us, output: Option<Output>| {
             let is_first =
                 |output: &Output| note_report(&mut self.reported, output, ledger.now_us());
-            if let Some(output) = self.held.take().filter(is_first) {
-                for entry in entries(&self.plan, self.id, ledger, output) {
-                    send(self.busy_until_us, entry);
-                }
+            if let Some(output) = output.filter(is_first) {
+                entries(&self.plan, self.id, ledger, output).for_each(|entry| send(at_us, entry));
             }
-            set_time(self.busy_until_us);
-            match lane.turn() {
+        };
+        say(self.seen_at_us, self.due_lanes.take());
+        let has_turn = |thread: &&mut Thread<C>| !thread.idle && thread.busy_until_us < until_us;
+        while let Some(thread) =
+            self.threads.iter_mut().filter(has_turn).min_by_key(|thread| thread.busy_until_us)
+        {
+            say(thread.busy_until_us, thread.held.take());
+            set_time(thread.busy_until_us);
+            match thread.lane.turn() {
                 Some(turn) => {
-                    self.busy_until_us += turn.hold_us;
-                    self.held = turn.output;
+                    thread.busy_until_us += turn.hold_us;
+                    thread.held = turn.output;
                 }
-                None => self.idle = true,
+                None => thread.idle = true,
             }
         }
     }
@@ -149,6 +188,9 @@ fn entries(
     let (entry, twin) = match output {
         Output::Hello { probe_ns } => {
             (Entry::Hello(unsigned(Hello { validator, seen_us: ledger.now_us(), probe_ns })), None)
+        }
+        Output::Lanes(count) => {
+            (Entry::Lanes(unsigned(Lanes { validator, seen_us: ledger.now_us(), count })), None)
         }
         Output::Pass(block) => (Entry::Pass(unsigned(Pass { validator, block })), None),
         Output::Report(block, reading) => {

@@ -30,7 +30,7 @@ fn add_event(
     let name = format!("group {}", plan.groups.len());
     plan.scenario
         .groups
-        .insert(name.clone(), Group { count: members.len() as u16, pick: <_>::default() });
+        .insert(name.clone(), Group { count: members.len() as u16, ..<_>::default() });
     plan.groups.insert(name.clone(), members);
     let at = Duration::from_secs(at_s);
     plan.scenario.events.push(Event { at, until: None, group: Some(name), from: None, kind });

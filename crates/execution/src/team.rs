@@ -1,0 +1,149 @@
+//! What the lanes of one validator share: who has which block, and what they know of their machine.
+//!
+//! Every lane sees the whole agenda. A block belongs to the first that begins it, since a run
+//! cannot move to another executor.
+
+use crate::{Fault, doubt::Record};
+use lattice_planner::Priority;
+use lattice_protocol::{BlockRef, LaneCount, Reading};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+/// More readings than can wait to be logged, for each lane.
+const REMEMBERED: usize = 128;
+
+/// The least goes first. `None` is a reading that only has to be sent.
+pub(crate) type Order = Option<(Priority, u64)>;
+
+/// One lane's place among its validator's lanes.
+#[derive(Clone)]
+pub struct Place {
+    index: usize,
+    team: Arc<Mutex<Team>>,
+}
+
+pub(crate) struct Team {
+    claims: Vec<Claim>,
+    /// The order of each lane's current job. `None` while it is idle.
+    at_work: Vec<Option<Order>>,
+    /// A duty can come back, and must then get the same reading.
+    readings: VecDeque<(BlockRef, Reading)>,
+    pub record: Record,
+    pub fault: Option<Fault>,
+    /// Of the latest reading.
+    pub ratio_ppm: u32,
+    /// The log time of the first duty.
+    pub first_duty_us: Option<u64>,
+}
+
+struct Claim {
+    block: BlockRef,
+    owner: usize,
+    /// A bit for each lane that may still have the block on its agenda. Lanes see a new agenda at
+    /// different times, so the owner's alone cannot end the claim.
+    watchers: u64,
+}
+
+impl Place {
+    pub fn all(lanes: LaneCount) -> impl Iterator<Item = Self> {
+        let team = Arc::new(Mutex::new(Team {
+            claims: Vec::new(),
+            at_work: vec![None; lanes.get()],
+            readings: VecDeque::new(),
+            record: Record::Untested,
+            fault: None,
+            ratio_ppm: 0,
+            first_duty_us: None,
+        }));
+        (0..lanes.get()).map(move |index| Self { index, team: team.clone() })
+    }
+
+    pub fn alone() -> Self {
+        Self::all(LaneCount::ONE).next().expect("there is one lane")
+    }
+
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// The first lane says what the validator must say only once.
+    pub fn is_first(&self) -> bool {
+        self.index == 0
+    }
+
+    /// Whether the validator has such a lane, and it is at work.
+    pub fn is_busy(&self, lane: usize) -> bool {
+        self.team().at_work.get(lane).is_some_and(Option::is_some)
+    }
+
+    pub(crate) fn team(&self) -> MutexGuard<'_, Team> {
+        self.team.lock().expect("nothing panics under this lock")
+    }
+
+    /// Notes which blocks this lane's agenda has now.
+    pub(crate) fn watch(&self, has: impl Fn(&BlockRef) -> bool) {
+        let me = 1 << self.index;
+        self.team().claims.retain_mut(|claim| {
+            claim.watchers = claim.watchers & !me | if has(&claim.block) { me } else { 0 };
+            claim.watchers != 0
+        });
+    }
+
+    /// Picks this lane's next job among the `due`, and makes it its own. It leaves its own work for
+    /// a new block only if the lanes with less urgent work are too few to take all such blocks.
+    pub(crate) fn choose<'a>(
+        &self,
+        due: impl Iterator<Item = (Order, usize, &'a BlockRef)>,
+    ) -> Option<usize> {
+        let team = &mut *self.team();
+        if team.at_work.len() == 1 {
+            return due.min_by_key(|&(order, ..)| order).map(|(_, job, _)| job);
+        }
+        let owner = |block| team.claims.iter().find(|it| it.block == block).map(|it| it.owner);
+        let (mut own, mut free) = (Vec::new(), Vec::new());
+        for job @ (.., block) in due {
+            match owner(*block) {
+                None => free.push(job),
+                Some(owner) if owner == self.index => own.push(job),
+                Some(_) => {}
+            }
+        }
+        let own = own.into_iter().min();
+        let takes_new = own.is_none_or(|(own, ..)| {
+            let others = team.at_work.iter().enumerate().filter(|&(lane, _)| lane != self.index);
+            let less_busy = others.filter(|(_, order)| order.is_none_or(|order| order > own));
+            free.iter().filter(|&&(order, ..)| order < own).count() > less_busy.count()
+        });
+        let new = free.into_iter().min().filter(|_| takes_new);
+        if let Some((.., &block)) = new {
+            team.claims.push(Claim { block, owner: self.index, watchers: team.everyone() });
+        }
+        team.at_work[self.index] = new.or(own).map(|(order, ..)| order);
+        new.or(own).map(|(_, job, _)| job)
+    }
+
+    /// How many of these blocks this lane answers for: its own, and the first lane all that are free.
+    pub(crate) fn count_own<'a>(&self, blocks: impl Iterator<Item = &'a BlockRef>) -> usize {
+        let team = self.team();
+        let owner =
+            |block| team.claims.iter().find(|it| it.block == block).map_or(0, |it| it.owner);
+        blocks.filter(|&&block| owner(block) == self.index).count()
+    }
+}
+
+impl Team {
+    fn everyone(&self) -> u64 {
+        u64::MAX >> (LaneCount::MAX.get() - self.at_work.len())
+    }
+
+    pub fn reading_of(&self, block: &BlockRef) -> Option<Reading> {
+        self.readings.iter().find(|(read, _)| read == block).map(|&(_, reading)| reading)
+    }
+
+    pub fn remember(&mut self, block: BlockRef, reading: Reading) {
+        self.readings.truncate(REMEMBERED * self.at_work.len() - 1);
+        self.readings.push_front((block, reading));
+    }
+}

@@ -1,0 +1,95 @@
+//! Several lanes of one validator.
+
+use crate::bench::*;
+use lattice_execution::{Fault, Output, Place, Runner};
+use lattice_planner::{Duty, DutyKind};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+fn lanes(count: u64, duties: &[Duty]) -> Vec<Bench> {
+    let anchors = [anchor(0, 100_000), anchor(1, 100_000)];
+    Place::all(count.try_into().unwrap()).map(|place| Bench::at(place, &anchors, duties)).collect()
+}
+
+fn take_turns(lanes: &mut [Bench]) {
+    lanes.iter_mut().for_each(|bench| _ = bench.lane.turn());
+}
+
+fn begun(lanes: &[Bench]) -> Vec<Vec<u32>> {
+    lanes.iter().map(|bench| bench.script().begun.clone()).collect()
+}
+
+#[test]
+fn lanes_take_the_most_urgent_blocks_one_each() {
+    let duties = [3, 1, 2, 0].map(|slot| duty(DutyKind::Dispute, slot, 5 * SECOND));
+    let mut lanes = lanes(3, &duties);
+    (0..5).for_each(|_| take_turns(&mut lanes));
+    assert_eq!(begun(&lanes), [[0], [1], [2]]);
+    assert_eq!(lanes.iter().map(|bench| bench.lane.figures().queue_depth).sum::<u64>(), 4);
+}
+
+#[test]
+fn a_seat_goes_to_an_idle_lane_or_else_interrupts_the_least_urgent_work() {
+    let disputes = [0, 1].map(|slot| duty(DutyKind::Dispute, slot, 5 * SECOND));
+    let seat = duty(DutyKind::Check, 9, 500_000);
+    for (count, expected) in [(3, vec![vec![0], vec![1], vec![9]]), (2, vec![vec![0], vec![1, 9]])]
+    {
+        let mut lanes = lanes(count, &disputes);
+        take_turns(&mut lanes);
+        lanes.iter_mut().for_each(|bench| bench.assign(&[disputes[0], disputes[1], seat]));
+        take_turns(&mut lanes);
+        assert_eq!(begun(&lanes), expected);
+    }
+}
+
+#[test]
+fn a_duty_that_comes_back_gets_the_same_reading_from_another_lane() {
+    let check = [duty(DutyKind::Check, 0, 300_000)];
+    let mut lanes = lanes(2, &check);
+    let first = lanes[0].only_reading();
+    lanes.iter_mut().for_each(|bench| bench.assign(&[]));
+    lanes[1].script().slowness = 1.1;
+    lanes[1].assign(&[duty(DutyKind::Dispute, 0, 300_000)]);
+    assert_eq!(lanes[1].only_reading(), first);
+    assert_eq!(lanes[1].script().begun, [0; 0]);
+}
+
+#[test]
+fn a_fault_that_one_lane_finds_makes_the_others_check_their_approvals() {
+    let mut lanes = lanes(2, &[duty(DutyKind::Check, 0, 300_000)]);
+    lanes[0].script().is_wrong = true;
+    assert_eq!(lanes[0].drain(), []);
+    assert_eq!(lanes[1].lane.figures().fault, Some(Fault::Unreproduced));
+    lanes[1].assign(&[duty(DutyKind::Check, 1, 300_000)]);
+    lanes[1].only_reading();
+    assert_eq!(lanes[1].lane.figures().checked, 1);
+}
+
+#[test]
+fn however_late_lanes_see_the_agenda_each_block_is_run_and_answered_once() {
+    for seed in 0..200 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let kinds = [DutyKind::Back, DutyKind::Check, DutyKind::Dispute];
+        let new = |slot| duty(kinds[slot as usize % 3], slot, rng.random_range(100_000..1_500_000));
+        let mut coming: Vec<Duty> = (0..20).map(new).collect();
+        let (mut lanes, mut agenda) = (lanes(rng.random_range(2..6), &[]), Vec::new());
+        let mut answered = Vec::new();
+        for _ in 0..2000 {
+            let lane = rng.random_range(0..lanes.len());
+            match rng.random_range(0..8) {
+                0 => agenda.extend(coming.pop()),
+                1 => agenda.retain(|duty: &Duty| !answered.contains(&duty.block.slot)),
+                2 => lanes[lane].assign(&agenda),
+                _ => match lanes[lane].lane.turn().and_then(|turn| turn.output) {
+                    Some(Output::Report(block, _) | Output::Pass(block)) => {
+                        answered.push(block.slot)
+                    }
+                    other => assert_eq!(other, None),
+                },
+            }
+        }
+        for mut slots in [begun(&lanes).concat(), answered] {
+            slots.sort_unstable();
+            assert_eq!(slots, Vec::from_iter(0..20), "seed {seed}");
+        }
+    }
+}

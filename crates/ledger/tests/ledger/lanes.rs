@@ -1,0 +1,29 @@
+use crate::harness::*;
+use lattice_ledger::{Refusal, Standing};
+use lattice_protocol::*;
+
+#[test]
+fn lanes_are_credible_once_more_claim_them_than_can_be_lying() {
+    let mut net = Net::new(90, 1, 2);
+    net.claim_lanes(0..30, 64);
+    assert_eq!(net.ledger.most_credible_lanes().get(), 1);
+    net.claim_lanes([30], 4);
+    assert_eq!(net.ledger.most_credible_lanes().get(), 4);
+}
+
+#[test]
+fn a_count_of_lanes_changes_at_most_every_ten_seconds_and_cannot_be_replayed() {
+    let mut net = Net::new(9, 1, 2);
+    let four = net.lanes(0, 4);
+    assert_eq!(net.log_one(net.lanes(0, 1)), Standing::Repeat);
+    assert_eq!(net.log_one(four), Standing::Admissible);
+    assert_eq!(net.log_one(four), Standing::Repeat);
+    assert_eq!(net.log_one(net.lanes(0, 1)), Standing::Late);
+    net.wait(10);
+    assert_eq!(net.log_one(net.lanes(0, 1)), Standing::Admissible);
+    net.wait(10);
+    assert_eq!(net.log_one(four), Standing::Late);
+    let early = Lanes { validator: 0, seen_us: u64::MAX, count: LaneCount::MAX };
+    assert_eq!(net.log_one(Entry::Lanes(signed(early))), Refusal::FromTheFuture.into());
+    assert_eq!(net.ledger.validator(0).lanes.count, LaneCount::ONE);
+}
