@@ -34,6 +34,8 @@ impl From<&v1::Ledger> for Ledger {
             ratios: ratios(&old.ratios),
             offences: recode(&old.offences),
             alarms: Arc::new(Alarms { recent: recode(&old.alarms), ..Alarms::default() }),
+            governance: Arc::default(),
+            legacy: Default::default(),
         }
     }
 }

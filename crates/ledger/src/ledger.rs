@@ -7,6 +7,8 @@ use crate::{
     backing,
     blocks::Blocks,
     closing::{Closing, Progress},
+    governance::Governance,
+    legacy::Legacy,
     lifecycle::{Step, next_step},
     offences::Offences,
     queue,
@@ -41,6 +43,8 @@ pub struct Ledger {
     pub(crate) ratios: Ratios,
     pub(crate) offences: Arc<Offences>,
     pub(crate) alarms: Arc<Alarms>,
+    pub(crate) governance: Arc<Governance>,
+    pub(crate) legacy: Legacy,
 }
 
 /// What one height did.
@@ -72,6 +76,8 @@ impl Ledger {
             ratios: Ratios::new(rules),
             offences: Arc::default(),
             alarms: Arc::default(),
+            governance: Arc::default(),
+            legacy: Legacy::default(),
         }
     }
 
@@ -90,7 +96,7 @@ impl Ledger {
         let mut effects = Effects { standings, ..Effects::default() };
         for turn in 0..3 {
             for (index, entry) in entries.iter().enumerate().filter(|(_, e)| turn_of(e) == turn) {
-                let action = self.admission().admit(entry);
+                let action = self.admission(entry).admit(entry);
                 effects.standings[index] = action.standing();
                 self.perform(action, &mut effects);
             }
@@ -109,9 +115,10 @@ impl Ledger {
                 let (block, evidence) = (report.message.block, Evidence::new(report, role));
                 self.roster.note_answer(evidence.validator, self.now_us);
                 self.ratios.note_reading(&self.blocks[&block], &evidence, self.now_us);
+                let objects = Claim::from(&evidence).is_objection(self.rules_for(&block));
                 let open = self.blocks.get_mut(&block);
                 open.count(evidence);
-                if open.dispute().is_none() && Claim::from(&evidence).is_objection(&self.rules) {
+                if open.dispute().is_none() && objects {
                     self.open_dispute(&block, Some(evidence.validator), effects);
                 }
                 effects.counted.push((block, evidence));
@@ -134,7 +141,7 @@ impl Ledger {
         let disputes: Vec<_> = self.disputes().map(|(open, d)| (open.reference, d)).collect();
         let mut still_open = disputes.len();
         for (block, dispute) in disputes {
-            let Self { rules, roster, now_us, .. } = &*self;
+            let (Self { roster, now_us, .. }, rules) = (&*self, self.rules_for(&block));
             let closing = Closing { rules, roster, now_us: *now_us, is_alone: still_open == 1 };
             match closing.progress(&self.blocks[&block], &dispute) {
                 Progress::Over => {
@@ -176,7 +183,8 @@ impl Ledger {
     }
 
     fn advance(&mut self, block: &BlockRef, drawable: &mut Drawable, effects: &mut Effects) {
-        match next_step(&self.seating(), drawable, &self.blocks[block]) {
+        let seating = Seating { rules: self.rules_for(block), ..self.seating() };
+        match next_step(&seating, drawable, &self.blocks[block]) {
             Step::Wait => {}
             Step::Draw(role, count) => {
                 drawable.draw(self.blocks.get_mut(block), role, count, &self.beacon, self.now_us)
@@ -206,8 +214,9 @@ impl Ledger {
     ) {
         let (number, opened_us) = (self.dispute_count, self.now_us);
         self.dispute_count += 1;
+        let window_us = self.rules_for(block).window_us;
         let open = self.blocks.get_mut(block);
-        let deadline_us = (opened_us + self.rules.window_us).min(open.expires_us);
+        let deadline_us = (opened_us + window_us).min(open.expires_us);
         open.phase =
             Phase::Disputed(Dispute { number, opener, opened_us, deadline_us, decided_us: None });
         self.blocks.lapse_seats(opener.as_slice());
@@ -220,7 +229,7 @@ impl Ledger {
         opener: Option<ValidatorId>,
         effects: &mut Effects,
     ) {
-        let rules = &self.rules;
+        let rules = &self.rules_for(block).clone();
         let claims: Vec<Claim> = self.blocks[block].evidence.iter().map(Claim::from).collect();
         let Judgement { decision, alarm, bounds, .. } = judge(rules, claims.iter().copied());
         let (mut penalties, mut benched) = (Vec::new(), Vec::new());
@@ -230,14 +239,14 @@ impl Ledger {
                     Side::TooLow => rules.low_penalty_percent,
                     Side::TooHigh => rules.high_penalty_percent,
                 };
-                penalties.push(Penalty {
-                    validator,
-                    side,
-                    lost: self.roster.slash(validator, percent),
-                });
+                let lost = self.legacy.slash_leaver(validator, block, percent);
+                let lost = lost.unwrap_or_else(|| self.roster.slash(validator, percent));
+                penalties.push(Penalty { validator, side, lost });
             }
-            self.roster.bench(validator, cause, self.now_us);
-            benched.push(validator);
+            if !self.legacy.has_left(validator, block) {
+                self.roster.bench(validator, cause, self.now_us);
+                benched.push(validator);
+            }
         }
         self.record(block, decision, penalties, alarm, effects);
         if self.roster.trim_bench() {
@@ -312,8 +321,12 @@ impl Ledger {
         Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us }
     }
 
-    pub(crate) fn admission(&self) -> Admission<'_> {
-        let Self { rules, blocks, roster, offences, now_us, .. } = self;
+    pub(crate) fn admission(&self, entry: &Entry) -> Admission<'_> {
+        let Self { blocks, roster, offences, now_us, .. } = self;
+        let rules = match entry {
+            Entry::Report(report) => self.rules_for(&report.message.block),
+            _ => &self.rules,
+        };
         Admission { rules, blocks, roster, offences, now_us: *now_us }
     }
 }

@@ -3,8 +3,8 @@
 //! log. The numbers in comments (B1, D2, ...) are those of `docs/protocol.md`, and C1 to
 //! C6 those of `docs/calibration.md`.
 //!
-//! Call [`Ledger::apply`] once for each height, with or without entries. Everything else only reads.
-//! Inside, `blocks`, `roster`, `ratios`, `offences` and `alarms` each own a part of the state;
+//! Call [`Ledger::apply`] and then [`Ledger::govern`] once for each height. Everything else only reads.
+//! Inside, `blocks`, `roster`, `ratios`, `offences`, `alarms`, `governance` and `legacy` each own a part of the state;
 //! `admission`, `queue`, `seating`, `backing`, `lifecycle`, `closing` and `sanctions` only decide; and `ledger`
 //! carries their decisions out.
 
@@ -13,10 +13,13 @@ mod alarms;
 mod backing;
 mod block;
 mod blocks;
+mod changing;
 mod closing;
+mod governance;
 mod handover;
 mod lanes;
 mod ledger;
+mod legacy;
 mod lifecycle;
 mod offences;
 mod queue;
@@ -31,6 +34,7 @@ mod suspicion;
 pub use admission::{Refusal, Standing};
 pub use alarms::{AlarmKind, AlarmRecord};
 pub use block::{Answer, Dispute, OpenBlock, Phase, Seat};
+pub use governance::{Denial, OpenMotion, Scheduled};
 pub use lanes::LaneClaim;
 pub use ledger::{Effects, Ledger, MAX_ENTRIES};
 pub use offences::{Offence, OffenceKind};

@@ -50,6 +50,10 @@ impl Offences {
         self.0.insert((offence.report.message.validator, offence.kind), offence);
     }
 
+    pub(crate) fn forget(&mut self, validator: ValidatorId) {
+        self.0.retain(|&(offender, _), _| offender != validator);
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Offence> {
         self.0.values()
     }

@@ -94,6 +94,13 @@ impl Ratios {
         self.suspicions[usize::from(validator)].is_raised(now_us)
     }
 
+    /// The seat has a new operator, and so another machine.
+    pub(crate) fn forget(&mut self, validator: ValidatorId) {
+        let index = usize::from(validator);
+        (self.profiles[index], self.suspicions[index]) = <_>::default();
+        self.first_probes.retain(|first| first.validator != validator);
+    }
+
     pub(crate) fn note_probe(&mut self, validator: ValidatorId, probe_ns: u32, now_us: u64) {
         let (index, probe) = (usize::from(validator), Log2::of(probe_ns.into()));
         if self.profiles[index].is_none() {

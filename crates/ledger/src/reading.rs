@@ -9,12 +9,12 @@ use lattice_rules::Calibration;
 impl Ledger {
     /// What [`Ledger::apply`] would make of this entry now.
     pub fn standing(&self, entry: &Entry) -> Standing {
-        self.admission().admit(entry).standing()
+        self.admission(entry).admit(entry).standing()
     }
 
     /// Whether logging this entry would change anything: it counts, or is new evidence.
     pub fn wants(&self, entry: &Entry) -> bool {
-        !matches!(self.admission().admit(entry), Action::Ignore(_))
+        !matches!(self.admission(entry).admit(entry), Action::Ignore(_))
     }
 
     pub fn rules(&self) -> &Rules {

@@ -66,7 +66,30 @@ pub struct Absence {
     pub return_from_us: u64,
 }
 
+/// V1: returns what it takes.
+pub(crate) fn take_share(stake: &mut u64, percent: u8) -> u64 {
+    let lost = *stake * u64::from(percent) / 100;
+    *stake -= lost;
+    lost
+}
+
 impl Validator {
+    fn newcomer() -> Self {
+        Self {
+            stake: INITIAL_STAKE,
+            slashes: 0,
+            benched: None,
+            benchings: 0,
+            absent: None,
+            greeted_us: None,
+            answered_us: 0,
+            heights_out: 0,
+            misses: 0,
+            back_off_us: 0,
+            lanes: LaneClaim::default(),
+        }
+    }
+
     /// The log time from which the ledger awaits a hello from this validator, if it does.
     pub fn hello_from_us(&self) -> Option<u64> {
         match self.greeted_us {
@@ -97,20 +120,7 @@ pub(crate) struct Roster {
 
 impl Roster {
     pub(crate) fn new(rules: &Rules) -> Self {
-        let validator = Validator {
-            stake: INITIAL_STAKE,
-            slashes: 0,
-            benched: None,
-            benchings: 0,
-            absent: None,
-            greeted_us: None,
-            answered_us: 0,
-            heights_out: 0,
-            misses: 0,
-            back_off_us: 0,
-            lanes: LaneClaim::default(),
-        };
-        Self::of(rules, vec![validator; rules.validators.into()])
+        Self::of(rules, vec![Validator::newcomer(); rules.validators.into()])
     }
 
     pub(crate) fn of(rules: &Rules, validators: Vec<Validator>) -> Self {
@@ -144,10 +154,20 @@ impl Roster {
     /// V1
     pub(crate) fn slash(&mut self, id: ValidatorId, percent: u8) -> u64 {
         let validator = self.get_mut(id);
-        let lost = validator.stake * u64::from(percent) / 100;
-        validator.stake -= lost;
         validator.slashes = validator.slashes.saturating_add(1);
-        lost
+        take_share(&mut validator.stake, percent)
+    }
+
+    /// G5. The new operator is absent until its hello, as far as there is room.
+    pub(crate) fn reseat(&mut self, id: ValidatorId, now_us: u64) {
+        let leaver = std::mem::replace(self.get_mut(id), Validator::newcomer());
+        self.absent_count -= usize::from(leaver.absent.is_some());
+        self.mark_absent(id, now_us);
+    }
+
+    /// Takes new rules. Any who are left out beyond the new limit return as they would have.
+    pub(crate) fn follow(&mut self, rules: &Rules) {
+        *self = Self::of(rules, std::mem::take(&mut self.validators));
     }
 
     /// V2. One mistake can lose several disputes, so only a return to the bench lengthens the term.
@@ -215,7 +235,7 @@ impl Roster {
     }
 
     fn mark_absent(&mut self, id: ValidatorId, now_us: u64) {
-        if self.absent_count == self.left_out_max || self.get_mut(id).absent.is_some() {
+        if self.absent_count >= self.left_out_max || self.get_mut(id).absent.is_some() {
             return;
         }
         self.absent_count += 1;

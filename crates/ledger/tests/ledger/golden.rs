@@ -3,7 +3,10 @@
 //!
 //! `UPDATE_GOLDEN=1 cargo test -p lattice-ledger golden` writes the digests anew.
 
-use crate::harness::*;
+use crate::{
+    changes::{approvals, seat},
+    harness::*,
+};
 use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
 use lattice_protocol::*;
 use std::{collections::BTreeSet, fmt::Write};
@@ -122,6 +125,20 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
     entries
 }
 
+/// One motion stays open, and the others take effect at the last height.
+fn petitions(height: u32) -> Vec<Petition> {
+    if height != LEAP + 1 {
+        return Vec::new();
+    }
+    let motion =
+        |validator, changes| Petition::Motion(signed(Motion { validator, serial: 0, changes }));
+    let seats = (0..15).map(|nth| seat(nth * 60, nth));
+    let passing = motion(1, seats.chain([Change::Rules(rules(VALIDATORS, 4, 20))]).collect());
+    let own = motion(2, vec![Change::Address { validator: 2, address: "moved:1".into() }]);
+    let open = motion(3, vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
+    [vec![passing.clone(), own, open], approvals(&passing, 0..600)].concat()
+}
+
 #[test]
 fn a_log_of_900_validators_gives_the_golden_digests() {
     let (mut ledger, mut verdicts) = (Ledger::new(&Rules::default()), merkle::Frontier::default());
@@ -130,6 +147,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         let step_us = if height == LEAP { 3600 * SECOND } else { 650_000 };
         let (beacon, entries) = (Digest::of(&[&height.to_be_bytes()]), entries(&ledger, height));
         let effects = ledger.apply(ledger.now_us() + step_us, &beacon, &entries);
+        ledger.govern(height.into(), &petitions(height));
         effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
         seen.extend(effects.alarms.iter().map(|alarm| format!("{:?}", alarm.kind)));
         seen.extend(effects.standings.iter().map(|standing| format!("{standing:?}")));

@@ -2,6 +2,7 @@ mod admission;
 mod attacks;
 mod backing;
 mod calibration;
+mod changes;
 mod disputes;
 mod draws;
 mod golden;

@@ -1,0 +1,88 @@
+//! The part of a height that follows [`Ledger::apply`]: petitions, and the changes that are due.
+
+use crate::{Denial, Ledger, OpenBlock, OpenMotion, Scheduled};
+use lattice_protocol::{BlockRef, Change, Petition, Rules, ValidatorId};
+use std::sync::Arc;
+
+impl Ledger {
+    /// Ends the height that has just been applied. The petitions have passed
+    /// [`lattice_protocol::Committee::verify_petition`], but anything else about them may be hostile.
+    pub fn govern(&mut self, height: u64, petitions: &[Petition]) {
+        for petition in petitions {
+            if self.wants_petition(petition) == Ok(true) {
+                Arc::make_mut(&mut self.governance).take(
+                    petition,
+                    &self.rules,
+                    (height, self.now_us),
+                );
+            }
+        }
+        if self.governance.is_due(height, self.now_us) {
+            Arc::make_mut(&mut self.governance).end_height(height, self.now_us);
+            self.governance.clone().enacted.iter().for_each(|change| self.enact(change));
+        }
+        self.legacy.prune(&self.blocks);
+    }
+
+    /// Keys and addresses are the committee's business.
+    fn enact(&mut self, change: &Change) {
+        match *change {
+            Change::Seat { validator, .. } => {
+                self.legacy.keep_leaver(validator, self.roster.get(validator).stake, &self.blocks);
+                self.roster.reseat(validator, self.now_us);
+                self.ratios.forget(validator);
+                Arc::make_mut(&mut self.offences).forget(validator);
+                self.blocks.lapse_seats(&[validator]);
+            }
+            Change::Rules(ref rules) => {
+                self.legacy
+                    .keep_rules(std::mem::replace(&mut self.rules, rules.clone()), self.now_us);
+                self.roster.follow(rules);
+            }
+            Change::Keys { .. } | Change::Address { .. } | Change::Producer { .. } => {}
+        }
+    }
+
+    /// Whether logging it would change anything. False if it is in the log, or approves a motion
+    /// that has passed.
+    pub fn wants_petition(&self, petition: &Petition) -> Result<bool, Denial> {
+        self.governance.wants(petition, &self.rules, self.now_us)
+    }
+
+    /// The changes with which the last height ended its era, if it did.
+    pub fn handover(&self) -> Option<&[Change]> {
+        Some(&self.governance.enacted[..]).filter(|changes| !changes.is_empty())
+    }
+
+    /// Those that wait for approvals, by author.
+    pub fn open_motions(&self) -> impl Iterator<Item = &OpenMotion> {
+        self.governance.open.values()
+    }
+
+    /// Those that have passed and are not in force yet, soonest first.
+    pub fn scheduled(&self) -> &[Scheduled] {
+        &self.governance.scheduled
+    }
+
+    /// What the seat's next motion must have.
+    pub fn next_serial(&self, validator: ValidatorId) -> u32 {
+        self.governance.next_serial(validator)
+    }
+
+    /// As they will be once all that has passed is in force.
+    pub fn coming_rules(&self) -> &Rules {
+        let changes = self.scheduled().iter().flat_map(|passed| &passed.motion.changes);
+        changes.filter_map(Change::new_rules).next_back().unwrap_or(&self.rules)
+    }
+
+    /// Those that were in force when it was logged.
+    pub fn rules_of(&self, open: &OpenBlock) -> &Rules {
+        self.legacy.rules_of(open).unwrap_or(&self.rules)
+    }
+
+    /// The present ones, unless the block is open and older than they are.
+    pub(crate) fn rules_for(&self, block: &BlockRef) -> &Rules {
+        let open = self.blocks.get(block.shard, block.slot);
+        open.map_or(&self.rules, |open| self.rules_of(open))
+    }
+}

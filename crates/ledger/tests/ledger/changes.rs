@@ -1,0 +1,240 @@
+use crate::harness::*;
+use lattice_ledger::{Denial, INITIAL_STAKE, Standing};
+use lattice_protocol::*;
+
+const DAY: u64 = 24 * 3600;
+
+fn identity(nth: u16) -> Identity {
+    Secret::test_newcomer(0, nth).identity()
+}
+
+fn keys(validator: ValidatorId, nth: u16) -> Change {
+    Change::Keys { validator, identity: identity(nth) }
+}
+
+fn moved(validator: ValidatorId) -> Change {
+    Change::Address { validator, address: "moved:1".into() }
+}
+
+pub fn seat(validator: ValidatorId, nth: u16) -> Change {
+    Change::Seat { validator, identity: identity(nth), address: "new:1".into() }
+}
+
+pub fn approvals(motion: &Petition, by: impl Iterator<Item = ValidatorId>) -> Vec<Petition> {
+    let Petition::Motion(Signed { message, .. }) = motion else { panic!("not a motion") };
+    let motion = message.id();
+    by.map(|validator| Petition::Approval(signed(Approval { validator, motion }))).collect()
+}
+
+fn motion(net: &Net, validator: ValidatorId, changes: &[Change]) -> Petition {
+    let (serial, changes) = (net.ledger.next_serial(validator), changes.to_vec());
+    Petition::Motion(signed(Motion { validator, serial, changes }))
+}
+
+/// Logs it, and says what it was worth.
+fn propose(net: &mut Net, by: ValidatorId, changes: &[Change]) -> Result<Petition, Denial> {
+    let motion = motion(net, by, changes);
+    let standing = net.ledger.wants_petition(&motion);
+    net.ledger.govern(1, std::slice::from_ref(&motion));
+    standing.map(|_| motion)
+}
+
+fn pass_motion(net: &mut Net, changes: &[Change]) {
+    let motion = propose(net, 0, changes).unwrap();
+    net.ledger.govern(1, &approvals(&motion, 1..net.ledger.rules().quorum() as u16));
+}
+
+fn heights(net: &Net) -> Vec<u64> {
+    net.ledger.scheduled().iter().map(|passed| passed.height).collect()
+}
+
+#[test]
+fn a_motion_passes_with_a_quorum_of_seats_and_takes_effect_at_its_height() {
+    let mut net = Net::new(30, 3, 5);
+    let rules = Rules { checkers: 7, ..net.ledger.rules().clone() };
+    let changes = [Change::Rules(rules.clone())];
+    let motion = propose(&mut net, 0, &changes).unwrap();
+    net.ledger.govern(2, &approvals(&motion, (0..19).chain(0..19)));
+    assert_eq!(net.ledger.open_motions().next().unwrap().approvals.count(), 19);
+    assert_eq!(heights(&net), [0; 0]);
+
+    net.ledger.govern(49, &approvals(&motion, 19..21));
+    assert_eq!((heights(&net), net.ledger.coming_rules()), (vec![128], &rules));
+    assert_eq!(net.ledger.wants_petition(&approvals(&motion, 25..26)[0]), Ok(false));
+    net.ledger.govern(127, &[]);
+    assert_eq!((net.ledger.handover(), net.ledger.rules().checkers), (None, 5));
+    net.ledger.govern(128, &[]);
+    assert_eq!((net.ledger.handover(), net.ledger.rules()), (Some(&changes[..]), &rules));
+    net.ledger.govern(129, &[]);
+    assert_eq!((net.ledger.handover(), heights(&net)), (None, vec![]));
+}
+
+#[test]
+fn nothing_that_was_logged_counts_again() {
+    let mut net = Net::new(4, 1, 1);
+    let first = propose(&mut net, 0, &[seat(3, 0)]).unwrap();
+    let approved = approvals(&first, 1..3);
+    net.ledger.govern(1, &approved);
+    net.ledger.govern(64, &[]);
+    assert_eq!(net.ledger.wants_petition(&first), Ok(false));
+    propose(&mut net, 0, &[moved(1)]).unwrap();
+    assert_eq!(net.ledger.wants_petition(&first), Err(Denial::Serial(2)));
+    assert_eq!(net.ledger.wants_petition(&approved[0]), Err(Denial::UnknownMotion));
+    net.ledger.govern(65, &[&[first][..], &approved].concat());
+    assert_eq!(heights(&net), [0; 0]);
+}
+
+#[test]
+fn a_seat_alone_changes_only_its_own_keys_and_address() {
+    let mut net = Net::new(4, 1, 1);
+    for others in [vec![keys(1, 0)], vec![seat(0, 1)], vec![moved(0), moved(1)]] {
+        propose(&mut net, 0, &others).unwrap();
+        assert_eq!((heights(&net), net.ledger.open_motions().count()), (vec![], 1));
+    }
+    propose(&mut net, 0, &[keys(0, 2), moved(0)]).unwrap();
+    assert_eq!(heights(&net), [64]);
+    let stranger = Petition::Approval(signed(Approval { validator: 4, motion: <_>::default() }));
+    assert_eq!(net.ledger.wants_petition(&stranger), Err(ChangeError::UnknownValidator(4).into()));
+}
+
+#[test]
+fn the_first_rotation_wins_and_a_quorum_overrides_it() {
+    let mut net = Net::new(4, 1, 1);
+    propose(&mut net, 3, &[keys(3, 0)]).unwrap();
+    assert_eq!(propose(&mut net, 3, &[keys(3, 1)]), Err(Denial::KeysAreChanging(64)));
+    pass_motion(&mut net, &[keys(3, 1)]);
+    assert_eq!(propose(&mut net, 3, &[moved(3)]), Err(Denial::KeysAreChanging(64)));
+    net.ledger.govern(64, &[]);
+    assert_eq!(net.ledger.handover().unwrap(), [keys(3, 0), keys(3, 1)]);
+}
+
+#[test]
+fn a_rotation_does_not_shake_off_a_motion_to_replace_the_seat_but_ends_its_own_say() {
+    let mut net = Net::new(7, 1, 1);
+    let ousting = propose(&mut net, 0, &[seat(6, 0)]).unwrap();
+    net.ledger.govern(1, &approvals(&ousting, [1, 2, 6].into_iter()));
+    propose(&mut net, 6, &[moved(0)]).unwrap();
+    propose(&mut net, 6, &[keys(6, 1)]).unwrap();
+    net.ledger.govern(64, &[]);
+    let open = net.ledger.open_motions().map(|open| open.approvals.iter().collect::<Vec<_>>());
+    assert_eq!(open.collect::<Vec<_>>(), [[0, 1, 2]]);
+}
+
+#[test]
+fn no_key_is_promised_to_two_seats() {
+    let mut net = Net::new(4, 1, 1);
+    propose(&mut net, 0, &[seat(3, 0)]).unwrap();
+    propose(&mut net, 1, &[keys(1, 1)]).unwrap();
+    for taken in [0, 1] {
+        let identity = Identity { link_key: identity(taken).link_key, ..identity(2) };
+        let copy = Change::Keys { validator: 2, identity };
+        assert_eq!(propose(&mut net, 2, &[copy]), Err(Denial::KeyInMotion(2)));
+    }
+    assert_eq!(propose(&mut net, 0, &[keys(0, 0)]), Err(Denial::KeyInMotion(0)));
+    propose(&mut net, 0, &[seat(2, 0)]).expect("it replaces the motion that had this key");
+}
+
+#[test]
+fn a_seat_changes_itself_four_times_and_then_once_a_week() {
+    let mut net = Net::new(4, 1, 1);
+    (0..4).for_each(|_| _ = propose(&mut net, 1, &[moved(1)]).unwrap());
+    assert_eq!(propose(&mut net, 1, &[moved(1)]), Err(Denial::TooOften { hours: 168 }));
+    net.wait(7 * DAY);
+    propose(&mut net, 1, &[moved(1)]).unwrap();
+    assert!(propose(&mut net, 1, &[moved(1)]).is_err());
+}
+
+#[test]
+fn a_motion_ends_when_it_is_withdrawn_or_old_or_other_rules_pass() {
+    let mut net = Net::new(4, 1, 1);
+    let rules = |checkers| Change::Rules(Rules { checkers, ..rules(4, 1, 1) });
+    propose(&mut net, 1, &[rules(2)]).unwrap();
+    propose(&mut net, 2, &[moved(0)]).unwrap();
+    propose(&mut net, 3, &[moved(0)]).unwrap();
+    propose(&mut net, 3, &[]).unwrap();
+    pass_motion(&mut net, &[rules(3)]);
+    assert_eq!(
+        net.ledger.open_motions().map(|open| open.motion.validator).collect::<Vec<_>>(),
+        [2]
+    );
+    net.wait(30 * DAY);
+    net.ledger.govern(2, &[]);
+    assert_eq!(net.ledger.open_motions().count(), 0);
+}
+
+#[test]
+fn a_quorum_keeps_its_seats_through_every_handover() {
+    let mut net = Net::new(7, 1, 1);
+    (0..5).for_each(|nth| pass_motion(&mut net, &[seat(nth + 2, nth)]));
+    assert_eq!(heights(&net), [64, 64, 128, 128, 192]);
+    let three = [seat(1, 5), seat(2, 6), seat(3, 7)];
+    assert_eq!(propose(&mut net, 0, &three), Err(ChangeError::TooManySeats(2).into()));
+}
+
+#[test]
+fn a_new_operator_starts_afresh_and_a_rotation_launders_nothing() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, liars, _) = net.disputed();
+    net.report_all(&net.unreported(block), block, timeout());
+    let before = *net.ledger.validator(liars[1]);
+    pass_motion(&mut net, &[seat(liars[0], 0), keys(liars[1], 1)]);
+    net.ledger.govern(64, &[]);
+    assert_eq!((*net.ledger.validator(liars[1]), before.stake), (before, 0));
+
+    assert!(net.ledger.awaits_hello(liars[0]) && !net.ledger.validator(liars[0]).can_be_drawn());
+    assert_eq!(net.ledger.ratio_ppm(liars[0]), None);
+    net.greet([liars[0]]);
+    let newcomer = net.ledger.validator(liars[0]);
+    assert_eq!((newcomer.stake, newcomer.slashes), (INITIAL_STAKE, 0));
+    assert!(newcomer.can_be_drawn());
+}
+
+#[test]
+fn a_leaver_pays_for_its_reports_and_the_newcomer_only_for_its_own() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, liars, _) = net.disputed();
+    let (silent, rest) =
+        net.unreported(block).split_first().map(|(a, b)| (*a, b.to_vec())).unwrap();
+    pass_motion(&mut net, &[seat(liars[0], 0), seat(silent, 1)]);
+    net.ledger.govern(64, &[]);
+    assert_eq!(net.log_one(report(liars[0], block, timeout())), Standing::Conflicting);
+    net.log(&[report(silent, block, valid(400))]);
+
+    let verdict = net.report_all(&rest, block, timeout()).verdicts.remove(0);
+    let penalties = verdict.penalties.unwrap();
+    assert_eq!(penalties.iter().map(|each| each.lost).collect::<Vec<_>>(), [INITIAL_STAKE; 4]);
+    assert_eq!(
+        (net.ledger.validator(liars[0]).stake, net.benched(liars[0])),
+        (INITIAL_STAKE, None)
+    );
+    assert_eq!(net.ledger.validator(silent).stake, 0);
+}
+
+#[test]
+fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
+    let mut net = Net::new(30, 3, 5);
+    let new = Rules {
+        backers: 5,
+        back_limit_us: 300_000,
+        window_us: 5 * SECOND,
+        high_penalty_percent: 50,
+        ..net.ledger.rules().clone()
+    };
+    pass_motion(&mut net, &[Change::Rules(new)]);
+    let old = net.submit();
+    net.ledger.govern(64, &[]);
+    let young = net.submit();
+    let vouch =
+        |net: &Net, block| net.ledger.standing(&report(net.backers(block)[0], block, valid(400)));
+    assert_eq!(vouch(&net, old), Standing::Admissible);
+    assert_ne!(vouch(&net, young), Standing::Admissible);
+
+    net.report_all(&net.backers(old)[..3], old, valid(400));
+    net.log(&[report(net.checkers(old)[0], old, timeout())]);
+    net.wait(10);
+    net.ledger.govern(65, &[]);
+    let verdicts = net.report_all(&net.unreported(old), old, valid(400)).verdicts;
+    let verdict = verdicts.iter().find(|verdict| verdict.block() == old).unwrap();
+    assert_eq!(verdict.decision, Decision::Accept);
+    assert_eq!(verdict.penalties.as_ref().unwrap()[0].lost, INITIAL_STAKE / 10);
+}
