@@ -16,6 +16,8 @@ from checker.scenario import Fault
 Period = tuple[float, float]
 
 DEADLINE_S = 60.0
+# A backlog may take this many times its outage to drain. Lanes with a tenth to spare need that.
+DRAIN_FACTOR = 10
 # Killing hundreds of processes is not instant.
 FAULT_ONSET_S = 1.0
 
@@ -30,20 +32,45 @@ def outages(validators: int, q: int, faults: list[Fault]) -> list[Period]:
     return periods
 
 
+def time_with_quorum(excused: list[Period], start: float, end: float) -> float:
+    return end - start - sum(max(0, min(end, b) - max(start, a)) for a, b in excused)
+
+
+def draining_backlog(excused: list[Period], lives: dict[Place, Period]) -> Iterator[Place]:
+    """The blocks that were submitted in an outage, and final while that backlog kept draining."""
+    held_up = [b for b, life in lives.items() if any(a <= life[0] < z for a, z in excused)]
+    previous = -inf
+    for block in sorted(held_up, key=lambda block: lives[block][1]):
+        start, end = lives[block]
+        limit = DEADLINE_S + DRAIN_FACTOR * (end - time_with_quorum(excused, 0, end))
+        pause = time_with_quorum(excused, max(start, previous), end)
+        if pause <= DEADLINE_S and time_with_quorum(excused, start, end) <= limit:
+            yield block
+        previous = end
+
+
 def check(history: History, outside_outages: list[Period], findings: Findings) -> None:
     validators = history.rules["validators"]
     everyone = frozenset(range(validators))
     declared = [Fault("crash", start, end, everyone) for start, end in outside_outages]
 
     excused = outages(validators, history.quorum, [*history.faults, *declared, *silences(history)])
-    for block, start in _submissions(history).items():
+    submissions = _submissions(history)
+    lives = {
+        block: (submissions[block], first.source.received)
+        for block, first in history.first_seen.items()
+        if block in submissions
+    }
+    delayed = set(draining_backlog(excused, lives))
+    for block, start in submissions.items():
         seen = history.first_seen.get(block)
         end = seen.source.received if seen else history.last_answered
-        wait = end - start - sum(max(0, min(end, b) - max(start, a)) for a, b in excused)
+        wait = time_with_quorum(excused, start, end)
         if seen or wait > DEADLINE_S:
             state = "was final" if seen else "was still not final"
+            in_time = wait <= DEADLINE_S or block in delayed
             findings.expect(
-                "deadline", wait <= DEADLINE_S, f"{block} {state} after {wait:.1f} s with a quorum"
+                "deadline", in_time, f"{block} {state} after {wait:.1f} s with a quorum"
             )
 
     # Across a one-way cut some votes still travel, so it is no proof that a quorum is impossible.

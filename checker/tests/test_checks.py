@@ -3,7 +3,7 @@ from itertools import product
 
 from checker.checks.findings import CHECKS
 from checker.checks.suite import check_record
-from checker.checks.timing import outages
+from checker.checks.timing import draining_backlog, outages
 from checker.formats import Json
 from checker.record import BadInput
 from checker.scenario import Fault
@@ -142,6 +142,15 @@ class Outages(unittest.TestCase):
         sample.setup.scenario["events"] = []
         self.assertEqual(check_record(sample.record(), [(20, 100)]).broken(), [])
         self.assertEqual(check_record(sample.record(), [(20, 110)]).broken(), ["needs-quorum"])
+
+    def test_only_an_outages_backlog_may_be_late_and_only_while_it_drains(self) -> None:
+        def excused(submitted: float, *finals: float) -> list[int]:
+            lives = {(0, slot): (submitted, final) for slot, final in enumerate(finals)}
+            return [slot for _, slot in draining_backlog([(100, 110)], lives)]
+
+        self.assertEqual(excused(105, 160, 210, 260, 271), [0, 1, 2])
+        self.assertEqual(excused(105, 160, 221), [0])
+        self.assertEqual(excused(99, 160, 210) + excused(111, 160, 210), [])
 
     def test_silent_nodes_count_as_down_only_on_many_machines(self) -> None:
         sample = Sample()

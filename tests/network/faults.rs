@@ -66,6 +66,24 @@ fn two_thirds_make_verdicts_and_one_fewer_make_none() {
     assert_eq!(run.json("summary.json")["outage_s"], 8.0);
 }
 
+/// The blocks of the outage are over a minute's work for the lanes, so they outlive their deadline.
+#[test]
+fn nodes_tell_of_an_outage_and_none_of_its_backlog_is_rejected() {
+    let folder = tempfile::tempdir().unwrap();
+    let text = r#"duration = "12s"
+        network = { validators = 4, shards = 2, slot = "100ms", backers = 1, checkers = 2 }
+        traffic.work = "400ms"
+        groups.half = { count = 2 }
+        event = [{ at = "0s", until = "12s", kind = "partition", group = "half" }]"#;
+    let path = folder.path().join("scenario.toml");
+    fs::write(&path, text).unwrap();
+    let mut run = Run::start(path, &folder.path().join("out"), &[]);
+    run.expect_exit(Some(0));
+    let summary = run.json("summary.json");
+    assert_eq!((&summary["verdicts"], &summary["good_rejected"]), (&240.into(), &0.into()));
+    assert!(summary["longest_wait_after_heal_s"].as_f64().unwrap() > 55.0, "{summary}");
+}
+
 #[test]
 fn traitors_bad_links_and_wrong_clocks_break_no_promise() {
     let folder = tempfile::tempdir().unwrap();

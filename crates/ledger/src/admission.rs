@@ -1,16 +1,19 @@
-//! Which entries count, and in what role (A1 to A6).
+//! Which entries count, and in what role (A1 to A8).
 
 use crate::{
     Answer, Offence, OffenceKind, OpenBlock, Phase, blocks::Blocks, offences::Offences,
-    roster::Roster, shard::SlotState,
+    outages::Outages, roster::Roster, shard::SlotState,
 };
 use lattice_protocol::{
     Block, BlockRef, Entry, Evidence, Finding, Hello, Lanes, Pass, Report, Role, Rules, Signed,
+    ValidatorId,
 };
 use lattice_rules::{Claim, RATIO_RANGE_PPM, refutes};
 
 /// Open blocks that a shard may have. The lanes could not clear a longer queue in a block's life.
 const OPEN_BLOCKS_MAX: usize = 64;
+/// An outage's backlog leaves this many of them to new blocks.
+const KEPT_FOR_NEWEST: usize = 16;
 
 /// What the ledger makes of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +84,7 @@ pub(crate) enum Action<'a> {
     Pass(&'a Pass),
     Greet(&'a Hello),
     CountLanes(&'a Lanes),
+    NoteOutage(ValidatorId),
     Keep(Box<Offence>),
     Ignore(Standing),
 }
@@ -100,6 +104,7 @@ pub(crate) struct Admission<'a> {
     pub blocks: &'a Blocks,
     pub roster: &'a Roster,
     pub offences: &'a Offences,
+    pub outages: &'a Outages,
     pub now_us: u64,
 }
 
@@ -117,6 +122,10 @@ impl Admission<'_> {
                 let claim = self.roster.get(lanes.validator).lanes;
                 claim.admit(lanes, self.now_us).map(|()| Action::CountLanes(lanes))
             }
+            Entry::Outage(outage) => match self.outages.standing(&outage.message, self.now_us) {
+                Standing::Admissible => Ok(Action::NoteOutage(outage.message.validator)),
+                standing => Err(standing),
+            },
         };
         admitted.unwrap_or_else(Action::Ignore)
     }
@@ -139,11 +148,25 @@ impl Admission<'_> {
             SlotState::Taken(digest) if digest == block.reference().digest => Err(Standing::Repeat),
             SlotState::Taken(_) => Err(Refusal::OtherBlock.into()),
             SlotState::Forgotten => Err(Refusal::SlotTooOld.into()),
-            SlotState::Free if self.blocks.of_shard(block.shard).count() >= OPEN_BLOCKS_MAX => {
-                Err(Refusal::ShardBusy.into())
-            }
+            SlotState::Free if !self.has_room_for(block) => Err(Refusal::ShardBusy.into()),
             SlotState::Free => Ok(Action::Open(block)),
         }
+    }
+
+    fn has_room_for(&self, block: &Block) -> bool {
+        let open = self.blocks.of_shard(block.shard).count();
+        open < OPEN_BLOCKS_MAX - KEPT_FOR_NEWEST
+            || (open < OPEN_BLOCKS_MAX && !self.is_backlog(block))
+    }
+
+    /// Whether newer slots have overtaken it while its shard catches up.
+    pub(crate) fn is_backlog(&self, block: &Block) -> bool {
+        !self.blocks.is_among_newest(block) && self.catches_up(block.shard)
+    }
+
+    /// Whether the shard's producer may still be sending an outage's backlog.
+    pub(crate) fn catches_up(&self, shard: u16) -> bool {
+        self.outages.has_just_ended(self.rules) || self.blocks.has_held_up(shard)
     }
 
     fn admit_report<'a>(&self, signed: &'a Signed<Report>) -> Result<Action<'a>, Standing> {

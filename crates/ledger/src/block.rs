@@ -11,6 +11,8 @@ pub struct OpenBlock {
     pub logged_us: u64,
     /// The log time by which it gets its verdict.
     pub expires_us: u64,
+    /// It is part of an outage's backlog: it waits as long as it takes, and its life begins when it starts.
+    pub is_held_up: bool,
     pub phase: Phase,
     /// Everyone drawn to back it, in the order drawn.
     pub backers: Vec<Seat>,
@@ -78,6 +80,7 @@ impl OpenBlock {
             reference: block.reference(),
             logged_us,
             expires_us: logged_us + BLOCK_LIFE_US,
+            is_held_up: false,
             phase: Phase::Queued,
             backers: Vec::new(),
             checkers: Vec::new(),

@@ -55,9 +55,19 @@ impl Blocks {
         Ok(self.shards.get(usize::from(shard)).ok_or(Refusal::UnknownShard)?.state(slot))
     }
 
-    pub fn insert(&mut self, block: Block, now_us: u64) {
+    /// Whether some of an outage's backlog is open on this shard.
+    pub fn has_held_up(&self, shard: u16) -> bool {
+        self.of_shard(shard).any(|open| open.is_held_up)
+    }
+
+    pub fn is_among_newest(&self, block: &Block) -> bool {
+        self.shards[usize::from(block.shard)].is_among_newest(block.slot)
+    }
+
+    pub fn insert(&mut self, block: Block, catches_up: bool, now_us: u64) {
         let open = OpenBlock::new(block, now_us);
-        Arc::make_mut(&mut self.shards[usize::from(block.shard)]).record(&open.reference);
+        Arc::make_mut(&mut self.shards[usize::from(block.shard)])
+            .record(&open.reference, catches_up);
         self.open.insert((block.shard, block.slot), Arc::new(open));
     }
 

@@ -18,7 +18,9 @@ impl From<&v1::Ledger> for Ledger {
             .open
             .iter()
             .map(|(&key, open)| (key, Arc::new(block(&old.rules, open, old.now_us))));
-        let mut blocks = Blocks { shards: recode(&old.shards), open: open.collect() };
+        let no_gaps: &[()] = &[];
+        let shards = old.shards.iter().map(|shard| recode(&(shard, no_gaps)));
+        let mut blocks = Blocks { shards: shards.collect(), open: open.collect() };
         let benched = (0..old.rules.validators).filter(|&id| roster.get(id).benched.is_some());
         let openers = blocks.openers();
         blocks.lapse_seats(&benched.chain(openers).collect::<Vec<ValidatorId>>());
@@ -29,6 +31,7 @@ impl From<&v1::Ledger> for Ledger {
             verdict_count: old.verdict_count,
             dispute_count: old.dispute_count,
             wary_until_us: 0,
+            outages: Default::default(),
             blocks,
             roster,
             ratios: ratios(&old.ratios),

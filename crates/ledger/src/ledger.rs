@@ -11,6 +11,7 @@ use crate::{
     legacy::Legacy,
     lifecycle::{Step, next_step},
     offences::Offences,
+    outages::Outages,
     queue,
     ratios::Ratios,
     roster::Roster,
@@ -18,7 +19,8 @@ use crate::{
     seating::{Drawable, Seating},
 };
 use lattice_protocol::{
-    Alarm, BlockRef, Decision, Digest, Entry, Evidence, Penalty, Rules, Side, ValidatorId, Verdict,
+    Alarm, BLOCK_LIFE_US, BlockRef, Decision, Digest, Entry, Evidence, Penalty, Rules, Side,
+    ValidatorId, Verdict,
 };
 use lattice_rules::{Claim, Judgement, judge};
 use serde::{Deserialize, Serialize};
@@ -38,6 +40,7 @@ pub struct Ledger {
     pub(crate) dispute_count: u64,
     /// Until this log time, every block that starts needs a margin of vouches.
     pub(crate) wary_until_us: u64,
+    pub(crate) outages: Outages,
     pub(crate) blocks: Blocks,
     pub(crate) roster: Roster,
     pub(crate) ratios: Ratios,
@@ -71,6 +74,7 @@ impl Ledger {
             verdict_count: 0,
             dispute_count: 0,
             wary_until_us: 0,
+            outages: Outages::default(),
             blocks: Blocks::new(rules),
             roster: Roster::new(rules),
             ratios: Ratios::new(rules),
@@ -92,6 +96,8 @@ impl Ledger {
     pub fn apply(&mut self, now_us: u64, beacon: &Digest, entries: &[Entry]) -> Effects {
         self.now_us = self.now_us.max(now_us);
         self.beacon = Digest::of(&[&self.beacon.0, &beacon.0]);
+        self.outages.forget_old(self.now_us);
+        let knew_of_outage = self.outages.has_just_ended(&self.rules);
         let standings = vec![Standing::Admissible; entries.len()];
         let mut effects = Effects { standings, ..Effects::default() };
         for turn in 0..3 {
@@ -100,6 +106,10 @@ impl Ledger {
                 effects.standings[index] = action.standing();
                 self.perform(action, &mut effects);
             }
+        }
+        let is_outage_news = !knew_of_outage && self.outages.has_just_ended(&self.rules);
+        for block in queue::newly_held_up(&self.admission_under(&self.rules), is_outage_news) {
+            self.blocks.get_mut(&block).is_held_up = true;
         }
         self.advance_reference(&mut effects);
         self.roster.end_bench_terms(self.now_us);
@@ -110,7 +120,10 @@ impl Ledger {
 
     fn perform(&mut self, action: Action, effects: &mut Effects) {
         match action {
-            Action::Open(block) => self.blocks.insert(*block, self.now_us),
+            Action::Open(block) => {
+                let catches_up = self.admission_under(&self.rules).catches_up(block.shard);
+                self.blocks.insert(*block, catches_up, self.now_us);
+            }
             Action::Count(report, role) => {
                 let (block, evidence) = (report.message.block, Evidence::new(report, role));
                 self.roster.note_answer(evidence.validator, self.now_us);
@@ -132,6 +145,7 @@ impl Ledger {
                 self.ratios.note_probe(hello.validator, hello.probe_ns, self.now_us);
             }
             Action::CountLanes(lanes) => self.roster.count_lanes(lanes, self.now_us),
+            Action::NoteOutage(validator) => self.outages.note(validator, self.now_us),
             Action::Keep(offence) => Arc::make_mut(&mut self.offences).keep(*offence),
             Action::Ignore(_) => {}
         }
@@ -177,6 +191,9 @@ impl Ledger {
         for block in &turns.started {
             let open = self.blocks.get_mut(block);
             (open.phase, open.reference_probe) = (Phase::Backing, reference_probe);
+            if open.is_held_up {
+                open.expires_us = self.now_us + BLOCK_LIFE_US;
+            }
             open.needs_margin = self.now_us < self.wary_until_us;
             self.advance(block, &mut drawable, effects);
         }
@@ -322,12 +339,15 @@ impl Ledger {
     }
 
     pub(crate) fn admission(&self, entry: &Entry) -> Admission<'_> {
-        let Self { blocks, roster, offences, now_us, .. } = self;
-        let rules = match entry {
+        self.admission_under(match entry {
             Entry::Report(report) => self.rules_for(&report.message.block),
             _ => &self.rules,
-        };
-        Admission { rules, blocks, roster, offences, now_us: *now_us }
+        })
+    }
+
+    fn admission_under<'a>(&'a self, rules: &'a Rules) -> Admission<'a> {
+        let Self { blocks, roster, offences, outages, now_us, .. } = self;
+        Admission { rules, blocks, roster, offences, outages, now_us: *now_us }
     }
 }
 
@@ -335,7 +355,7 @@ impl Ledger {
 fn turn_of(entry: &Entry) -> u8 {
     match entry {
         Entry::Block(_) => 0,
-        Entry::Pass(_) | Entry::Hello(_) | Entry::Lanes(_) => 1,
+        Entry::Pass(_) | Entry::Hello(_) | Entry::Lanes(_) | Entry::Outage(_) => 1,
         Entry::Report(_) => 2,
     }
 }

@@ -4,7 +4,7 @@
 //! C6 those of `docs/calibration.md`.
 //!
 //! Call [`Ledger::apply`] and then [`Ledger::govern`] once for each height. Everything else only reads.
-//! Inside, `blocks`, `roster`, `ratios`, `offences`, `alarms`, `governance` and `legacy` each own a part of the state;
+//! Inside, `blocks`, `roster`, `ratios`, `offences`, `outages`, `alarms`, `governance` and `legacy` each own a part of the state;
 //! `admission`, `queue`, `seating`, `backing`, `lifecycle`, `closing` and `sanctions` only decide; and `ledger`
 //! carries their decisions out.
 
@@ -22,6 +22,7 @@ mod ledger;
 mod legacy;
 mod lifecycle;
 mod offences;
+mod outages;
 mod queue;
 mod ratios;
 mod reading;
@@ -38,8 +39,10 @@ pub use governance::{Denial, OpenMotion, Scheduled};
 pub use lanes::LaneClaim;
 pub use ledger::{Effects, Ledger, MAX_ENTRIES};
 pub use offences::{Offence, OffenceKind};
+pub use outages::SHORTEST_OUTAGE_US;
 pub use queue::ROUTINE_BLOCKS_MAX;
 pub use roster::{Absence, Bench, BenchCause, INITIAL_STAKE, Validator};
 pub use sanctions::{Sanction, sanctions};
+pub use shard::NEWEST_SLOTS;
 
 const SECOND_US: u64 = 1_000_000;

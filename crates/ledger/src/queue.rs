@@ -4,6 +4,7 @@
 
 use crate::{
     Answer, OpenBlock, Phase, SECOND_US, Validator,
+    admission::Admission,
     blocks::Blocks,
     seating::{Drawable, Seating, patience_us},
 };
@@ -21,6 +22,15 @@ const WAIT_FOR_DISPUTES_US: u64 = 20 * SECOND_US;
 const DISPUTE_WORK_DIVISOR: u64 = 6;
 /// A validator that has answered nothing for this long is not working on its seats.
 const IDLE_AFTER_US: u64 = 15 * SECOND_US;
+/// A block that newer ones follow within this time was part of a burst. One that they follow later
+/// has merely waited.
+const BURST_US: u64 = 6 * SECOND_US;
+/// Censors can delay word of an outage, so when it comes, bursts count that began this long before.
+const LATE_WORD_US: u64 = 20 * SECOND_US;
+/// An outage's backlog goes before new blocks if all of it can start within this time.
+const SHORT_BACKLOG_US: u64 = 30 * SECOND_US;
+/// Slow lanes get as many seats as fast ones, so a backlog takes this many times its work per lane.
+const SLOW_LANES_FACTOR: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Turns {
@@ -52,6 +62,43 @@ pub(crate) fn has_backlog(rules: &Rules, blocks: &Blocks, now_us: u64) -> bool {
     waiting.any(|open| under_way[usize::from(open.block.shard)] < ROUTINE_BLOCKS_MAX)
 }
 
+/// The queued blocks that now turn out to be an outage's backlog. The ledger cannot see when a block
+/// was submitted, but one that came in a burst with newer slots of its shard had been waiting.
+pub(crate) fn newly_held_up(admission: &Admission, is_outage_news: bool) -> Vec<BlockRef> {
+    let (blocks, burst_us) =
+        (admission.blocks, if is_outage_news { LATE_WORD_US } else { BURST_US });
+    let is_held_up = |open: &&OpenBlock| {
+        (open.phase, open.is_held_up) == (Phase::Queued, false)
+            && admission.now_us < open.logged_us + burst_us
+            && admission.is_backlog(&open.block)
+    };
+    blocks.iter().filter(is_held_up).map(|open| open.reference).collect()
+}
+
+/// Whether the new blocks can afford to wait for all that an outage has held up.
+fn is_backlog_short(seating: &Seating, queue: &[&OpenBlock], lanes: u64, usual_us: u64) -> bool {
+    let held_up = || queue.iter().filter(|open| open.is_held_up);
+    let runs = held_up().count() as u64 * u64::from(seating.rules.backers + seating.rules.checkers);
+    let started_by_us = seating.now_us + SLOW_LANES_FACTOR * runs * usual_us / lanes.max(1);
+    held_up().all(|open| started_by_us < open.logged_us + SHORT_BACKLOG_US)
+}
+
+/// Oldest first, with shards taking turns, so that those which flood the queue delay only themselves.
+fn sort_into_turns(seating: &Seating, blocks: &Blocks, queue: &mut [&OpenBlock], is_short: bool) {
+    let rules = seating.rules;
+    let can_wait = |open: &OpenBlock| open.is_held_up && !is_short;
+    queue.sort_by_key(|open| (can_wait(open), open.logged_us, open.reference.slot));
+    let mut ahead = count_by_shard(rules, blocks.under_way().filter(|open| is_new(seating, open)));
+    // When few blocks start, most shards have none ahead, and the flood's are always the oldest.
+    let queued = count_by_shard(rules, queue.iter().copied().filter(|open| !open.is_held_up));
+    queue.sort_by_cached_key(|open| {
+        let turns_lost = queued[usize::from(open.block.shard)] / ROUTINE_BLOCKS_MAX;
+        let ahead = &mut ahead[usize::from(open.block.shard)];
+        *ahead += 1;
+        (*ahead + turns_lost + usize::from(can_wait(open)), turns_lost)
+    });
+}
+
 /// `drawable` is `None` before the network has started.
 pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks: &Blocks) -> Turns {
     let (rules, mut turns) = (seating.rules, Turns::default());
@@ -59,33 +106,29 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
     if queue.is_empty() {
         return turns;
     }
-    let mut under_way = count_by_shard(rules, blocks.under_way());
-    queue.sort_by_key(|open| (open.logged_us, open.reference.slot));
-    // Shards take turns, so that those which flood the queue delay only themselves.
-    let mut ahead = count_by_shard(rules, blocks.under_way().filter(|open| is_new(seating, open)));
-    // When few blocks start, most shards have none ahead, and the flood's are always the oldest.
-    let queued = count_by_shard(rules, queue.iter().copied());
-    queue.sort_by_cached_key(|open| {
-        let turns_lost = queued[usize::from(open.block.shard)] / ROUTINE_BLOCKS_MAX;
-        let ahead = &mut ahead[usize::from(open.block.shard)];
-        *ahead += 1;
-        (*ahead + turns_lost, turns_lost)
-    });
+    let lanes = drawable.map_or(0, |lanes| lanes.count() as u64);
+    let (room_us, usual_us) = (lanes * room_per_lane_us(rules), usual_length_us(rules, blocks));
+    let is_short = is_backlog_short(seating, &queue, lanes, usual_us);
+    sort_into_turns(seating, blocks, &mut queue, is_short);
 
-    let room_us = drawable.map_or(0, |lanes| lanes.count() as u64 * room_per_lane_us(rules));
-    let usual_us = usual_length_us(rules, blocks);
+    let mut under_way = count_by_shard(rules, blocks.under_way());
     let mut due_us = seats_work_us(seating, blocks, usual_us);
     let disputes = blocks.disputes().map(|(open, _)| work_to_save_us(rules, open));
     let disputes_us = disputes.sum::<u64>() / DISPUTE_WORK_DIVISOR;
+    // However busy the lanes are with new blocks, a backlog never stands still.
+    let mut is_backlog_still = lanes > 0 && !blocks.under_way().any(|open| open.is_held_up);
     for open in queue {
         let age_us = seating.now_us - open.logged_us;
-        let ahead_us = due_us + if age_us < WAIT_FOR_DISPUTES_US { disputes_us } else { 0 };
+        let yields = open.is_held_up || age_us < WAIT_FOR_DISPUTES_US;
+        let ahead_us = due_us + if yields { disputes_us } else { 0 };
         let of_its_shard = &mut under_way[usize::from(open.block.shard)];
-        if ahead_us < room_us && *of_its_shard < ROUTINE_BLOCKS_MAX {
+        let has_room = ahead_us < room_us || (open.is_held_up && is_backlog_still);
+        if has_room && *of_its_shard < ROUTINE_BLOCKS_MAX {
+            is_backlog_still &= !open.is_held_up;
             due_us += u64::from(rules.backers) * usual_us + coming_checks_us(rules, usual_us);
             *of_its_shard += 1;
             turns.started.push(open.reference);
-        } else if age_us >= LONGEST_WAIT_US {
+        } else if age_us >= LONGEST_WAIT_US && !open.is_held_up {
             turns.expired.push(open.reference);
         }
     }

@@ -1,11 +1,11 @@
 //! This validator as the author of entries: it signs what its lane finds, never twice, and keeps
 //! each entry in the outbox until it is final.
 
-use crate::outbox::Outbox;
+use crate::{outbox::Outbox, vigil::Vigil};
 use lattice_execution::Output;
 use lattice_ledger::Ledger;
 use lattice_protocol::{
-    BlockRef, Digest, Entry, Hello, LaneCount, Lanes, Pass, Report, Secret, ValidatorId,
+    BlockRef, Digest, Entry, Hello, LaneCount, Lanes, Outage, Pass, Report, Secret, ValidatorId,
 };
 use std::time::Duration;
 use tokio::time::Instant;
@@ -34,6 +34,7 @@ pub struct Author {
     last_probe_ns: Option<u32>,
     /// Since when the ledger has awaited a hello that is not in the outbox.
     hello_missed: Option<Instant>,
+    vigil: Vigil,
     /// What the outbox was last tended for, and when.
     tended: Option<(Situation, Instant)>,
 }
@@ -49,8 +50,8 @@ struct Situation {
 
 impl Author {
     pub fn new(me: ValidatorId, secret: Secret, network: Digest) -> Self {
-        let (outbox, last_probe_ns, hello_missed, tended) = <_>::default();
-        Self { me, secret, network, outbox, last_probe_ns, hello_missed, tended }
+        let (outbox, last_probe_ns, hello_missed, vigil, tended) = <_>::default();
+        Self { me, secret, network, outbox, last_probe_ns, hello_missed, vigil, tended }
     }
 
     /// The entry must be on disk before the next [`Self::tend`]. `None` for a block that this
@@ -106,6 +107,22 @@ impl Author {
         let is_needed = tip.validator(self.me).lanes.needs(count, tip.now_us());
         let is_sent = || self.outbox.own().any(|own| matches!(own, Entry::Lanes(_)));
         (is_needed && !is_sent()).then_some(Output::Lanes(count))
+    }
+
+    /// Signs that this validator has been without the log, if it has and the ledger has yet to hear
+    /// of it. Two such entries do not conflict, so it need not be on disk. Call it once caught up.
+    pub fn tell_of_outage(&mut self, settled: &Ledger, now: Instant) {
+        let is_waiting = self.outbox.own().any(|own| matches!(own, Entry::Outage(_)));
+        let outage = Outage { validator: self.me, seen_us: settled.now_us() };
+        if !self.vigil.has_news(settled, now) || is_waiting {
+            return;
+        }
+        let entry = Entry::Outage(self.secret.sign(&self.network, outage));
+        if settled.wants(&entry) {
+            self.outbox.add_own(entry, outage.seen_us);
+        } else {
+            self.vigil.rest();
+        }
     }
 
     /// Returns what to send `leader` now. It looks up every pending entry in the ledgers, which in

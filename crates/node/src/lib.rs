@@ -23,6 +23,7 @@ mod released_votes;
 mod scrubber;
 #[cfg(test)]
 mod tests;
+mod vigil;
 mod wait;
 
 pub use chain::LONGEST_TERM_US;

@@ -1,7 +1,7 @@
 //! Entries that peers have sent a leader, and which of them go into its next batch.
 
 use crate::{Settings, demand::reports_lacking};
-use lattice_ledger::{Ledger, MAX_ENTRIES, ROUTINE_BLOCKS_MAX, Standing};
+use lattice_ledger::{Ledger, MAX_ENTRIES, NEWEST_SLOTS, ROUTINE_BLOCKS_MAX, Standing};
 use lattice_protocol::{Entry, Finding, ValidatorId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,6 +54,7 @@ fn subject(entry: &Entry) -> (u8, ValidatorId, u16, u32) {
         Entry::Block(block) => (0, 0, block.message.shard, block.message.slot),
         Entry::Hello(hello) => (1, hello.message.validator, 0, 0),
         Entry::Lanes(lanes) => (4, lanes.message.validator, 0, 0),
+        Entry::Outage(outage) => (5, outage.message.validator, 0, 0),
         Entry::Pass(pass) => {
             (2, pass.message.validator, pass.message.block.shard, pass.message.block.slot)
         }
@@ -64,12 +65,20 @@ fn subject(entry: &Entry) -> (u8, ValidatorId, u16, u32) {
 }
 
 /// While a shard has room for one block, the ledger wants each of any number. A batch takes only a
-/// few, or one producer's flood would go ahead of every dispute's reports.
-fn fits_its_shard(entry: &Entry, blocks: &mut BTreeMap<u16, usize>) -> bool {
-    let Entry::Block(block) = entry else { return true };
-    let count = blocks.entry(block.message.shard).or_default();
-    *count += 1;
-    *count <= ROUTINE_BLOCKS_MAX
+/// few, or one producer's flood would go ahead of every dispute's reports. They are the lowest
+/// slots and the very highest, so that new blocks do not wait for an outage's backlog to be logged.
+fn drop_surplus_blocks(candidates: &mut Vec<Candidate>) {
+    let place = |candidate: &Candidate| match candidate.entry {
+        Entry::Block(block) => Some((block.message.shard, block.message.slot)),
+        _ => None,
+    };
+    let mut places: Vec<_> = candidates.iter().filter_map(place).collect();
+    places.sort_unstable();
+    let crowded = places.chunk_by(|a, b| a.0 == b.0).filter(|all| all.len() > ROUTINE_BLOCKS_MAX);
+    let surplus: BTreeSet<_> = crowded
+        .flat_map(|all| &all[ROUTINE_BLOCKS_MAX - NEWEST_SLOTS..all.len() - NEWEST_SLOTS])
+        .collect();
+    candidates.retain(|candidate| place(candidate).is_none_or(|place| !surplus.contains(&place)));
 }
 
 /// How many more reports each dispute needs, by its number, if it needs any.
@@ -189,11 +198,10 @@ impl Pool {
             }
         }
         ranked.sort_by_key(|&(rank, _)| rank);
-        let (mut subjects, mut blocks) = (BTreeSet::new(), BTreeMap::new());
-        let candidates = ranked.into_iter().map(|(_, candidate)| candidate);
+        let mut subjects = BTreeSet::new();
+        let mut candidates: Vec<_> = ranked.into_iter().map(|(_, candidate)| candidate).collect();
+        candidates.retain(|candidate| subjects.insert(subject(candidate.entry)));
+        drop_surplus_blocks(&mut candidates);
         candidates
-            .filter(|candidate| subjects.insert(subject(candidate.entry)))
-            .filter(|candidate| fits_its_shard(candidate.entry, &mut blocks))
-            .collect()
     }
 }

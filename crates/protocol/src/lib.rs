@@ -26,7 +26,9 @@ pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use change::{Approval, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Petition};
 pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
 pub use committee::{Committee, PetitionError, SignatureError};
-pub use entry::{Block, BlockRef, Entry, Finding, Hello, Pass, Reading, Report, Signed, Statement};
+pub use entry::{
+    Block, BlockRef, Entry, Finding, Hello, Outage, Pass, Reading, Report, Signed, Statement,
+};
 pub use genesis::{Genesis, GenesisError, Member};
 pub use header::Header;
 pub use hex_bytes::{Digest, HexBytes, Signature};

@@ -166,8 +166,12 @@ impl Observer {
             scenario.events.iter().filter_map(|event| event.until.filter(|&end| end < limit));
         let last_end = ends.fold(scenario.duration, Duration::max);
         let is_final = |block: &BlockRecord| block.final_s.is_some();
-        self.clock.now().is_some_and(|now| {
-            now > limit || (now > last_end && locked(&self.sightings).blocks.iter().all(is_final))
-        })
+        let blocks = &locked(&self.sightings).blocks;
+        // An outage's backlog may still be draining.
+        let latest_s = blocks.iter().filter_map(|block| block.final_s).fold(0.0, f64::max);
+        let limit = limit.max(Duration::from_secs_f64(latest_s) + VERDICT_LIMIT);
+        self.clock
+            .now()
+            .is_some_and(|now| now > limit || (now > last_end && blocks.iter().all(is_final)))
     }
 }

@@ -93,7 +93,7 @@ pub fn simulate_against(
     let mut unsent = plan.blocks_by_due_time().into_iter().peekable();
 
     let round_us = micros(timing.vote_round);
-    let end_us = START_US + micros(plan.scenario.duration + VERDICT_LIMIT);
+    let mut end_us = START_US + micros(plan.scenario.duration + VERDICT_LIMIT);
     let mut now_us = 0;
     while now_us < end_us
         && (client.awaits_verdicts() || since_start(now_us) < plan.scenario.duration)
@@ -102,6 +102,10 @@ pub fn simulate_against(
         log.forget(|id| conditions[usize::from(id)].crashed.is_some_and(|disk| disk != Disk::Kept));
         if let Some(effects) = log.extend(now_us, &conditions) {
             objections.observe(&log.ledger);
+            // An outage's backlog may still be draining.
+            if !effects.verdicts.is_empty() {
+                end_us = end_us.max(now_us + micros(VERDICT_LIMIT));
+            }
             for entry in script(&log.ledger, &effects) {
                 log.send(now_us + round_us, entry, Condition::default());
             }

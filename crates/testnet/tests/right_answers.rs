@@ -84,3 +84,18 @@ fn the_backlog_of_an_outage_clears_within_45_s() {
     assert_eq!(summary.whole.good_rejected, 0, "{summary}");
     assert!(summary.longest_wait_after_heal_s.unwrap() <= 45.0, "{summary}");
 }
+
+/// The audit holds every block that is submitted after the heal to its 60 s.
+#[test]
+fn a_long_outage_rejects_no_good_block() {
+    for (validators, work_ms, heal_s) in [(900, 800, 200), (90, 450, 980)] {
+        let summary = run("long-outage", |scenario| {
+            scenario.traffic.work = Duration::from_millis(work_ms);
+            scenario.events[2].until = Some(Duration::from_secs(heal_s));
+            scenario.duration = Duration::from_secs(heal_s + 90);
+            scenario.resize(validators).unwrap();
+        });
+        assert_eq!(summary.whole.good_rejected, 0, "{summary}");
+        assert!(summary.longest_wait_after_heal_s > Some(100.0), "{summary}");
+    }
+}

@@ -105,6 +105,12 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
         let count = u64::from(1 + height % 64).try_into().unwrap();
         entries.push(Entry::Lanes(signed(Lanes { validator, seen_us, count })));
     }
+
+    if height == 200 {
+        let seen_us = ledger.now_us();
+        let told = (0..500).map(|validator| Outage { validator, seen_us });
+        entries.extend(told.map(|outage| Entry::Outage(signed(outage))));
+    }
     for open in ledger.open_blocks() {
         let seats = if open.phase == Phase::Backing { &open.backers } else { &open.checkers };
         let asked: Vec<ValidatorId> = match open.dispute() {
@@ -158,6 +164,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         seen.extend(
             ledger.open_blocks().any(|o| o.phase == Phase::Queued).then(|| "Queued".into()),
         );
+        seen.extend(ledger.open_blocks().any(|open| open.is_held_up).then(|| "HeldUp".into()));
         if height.is_multiple_of(HEIGHTS_PER_LINE) {
             let snapshot = postcard::to_stdvec(&(&ledger, &verdicts)).unwrap();
             let (size, digest) = (snapshot.len(), Digest::of(&[&snapshot]));
@@ -166,7 +173,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         }
     }
     let covered = "NoQuorum Inconclusive ReferenceAdrift BenchFull Overloaded BadBlockFlood \
-        DoubleReport RefusedRatio Backer Witness Unconfirmed Objector Queued Refused(Lapsed)";
+        DoubleReport RefusedRatio Backer Witness Unconfirmed Objector Queued HeldUp Refused(Lapsed)";
     let missed: Vec<_> = covered.split(' ').filter(|&case| !seen.contains(case)).collect();
     assert_eq!(missed, [""; 0], "the log no longer meets these cases");
     if std::env::var_os("UPDATE_GOLDEN").is_some() {

@@ -10,5 +10,6 @@ mod handover;
 mod harness;
 mod hostile;
 mod lanes;
+mod outages;
 mod roster;
 mod routine;

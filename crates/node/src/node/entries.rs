@@ -59,6 +59,7 @@ impl Node {
         if let Some(lanes) = self.author.due_lanes(&self.chain.tip().ledger, self.worker.lanes()) {
             self.on_output(lanes)?;
         }
+        self.author.tell_of_outage(&self.chain.settled().ledger, now);
         let leader = self.overlay.leader(self.overlay.next_proposal());
         let entries = self.author.tend(ledgers(&self.chain, &self.overlay), leader, now);
         if !entries.is_empty() {

@@ -46,6 +46,14 @@ fn a_flood_of_blocks_neither_fills_a_batch_nor_delays_another_peers_entry() {
 }
 
 #[test]
+fn a_shards_newest_blocks_are_logged_beside_the_oldest_of_its_backlog() {
+    let mut pool = Pool::default();
+    pool.add(0, (0..100).map(|slot| entry(0, slot, 1)).collect());
+    let chosen = select(&mut pool, &Net::new(4, 1, 1).ledger, MAX_ENTRIES).entries;
+    assert_eq!(chosen, Vec::from_iter((0..7).chain(97..100).map(|slot| entry(0, slot, 1))));
+}
+
+#[test]
 fn a_peers_queue_is_bounded() {
     let (mut pool, ledger) = (Pool::default(), Net::new(4, 1, 1).ledger);
     pool.add(1, (0..1500).map(|slot| entry(0, slot, 1)).collect());

@@ -293,6 +293,23 @@ fn p5_a_verdict_is_late_unless_there_was_no_quorum() {
 }
 
 #[test]
+fn p5_lets_only_an_outages_backlog_be_late_and_only_while_it_drains() {
+    let is_late = |submitted_s: f64, finals_s: &[f64]| {
+        let mut records = SMALL.clone();
+        stop_everyone(&mut records, 100, 110);
+        for (block, &final_s) in records.blocks.iter_mut().zip(finals_s) {
+            (block.submitted_s, block.final_s) = (submitted_s, Some(final_s));
+        }
+        records.measurements.end_s = 400.0;
+        Audit::of(&records).broken().contains(&P5)
+    };
+    assert!(!is_late(105.0, &[160.0, 210.0, 260.0]));
+    assert!(is_late(105.0, &[160.0, 221.0]), "it stalled for over a minute");
+    assert!(is_late(105.0, &[160.0, 210.0, 260.0, 271.0]), "it took over ten times the outage");
+    assert!(is_late(111.0, &[160.0, 210.0]) && is_late(99.0, &[160.0, 210.0]));
+}
+
+#[test]
 fn p5_a_verdict_is_reached_without_a_quorum() {
     assert_eq!(broken_by_network(|records| stop_everyone(records, 10, 25)), [P5]);
 }

@@ -22,6 +22,8 @@ use tokio::{
 const MADE_AHEAD: usize = 256;
 /// After an outage, a shard's backlog goes in oldest first and this many at a time.
 const UNLOGGED_PER_SHARD: usize = 4;
+/// A block does not wait for that backlog until it has been offered for this long.
+const NEW_FOR: Duration = Duration::from_secs(15);
 /// How long a node has to get a block logged before another is asked too. It doubles each time.
 const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
@@ -39,8 +41,10 @@ impl Observer {
             let (observer, queue) =
                 (self.clone(), queues[usize::from(block.message.shard)].clone());
             submissions.spawn(async move {
-                let _turn = queue.acquire().await;
-                observer.submit(&block).await;
+                if timeout(NEW_FOR, observer.submit(&block)).await.is_err() {
+                    let _turn = queue.acquire().await;
+                    observer.submit(&block).await;
+                }
             });
             while submissions.try_join_next().is_some() {}
         }

@@ -40,6 +40,7 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "silent-censors",
     "stalling-censors",
     "outage-backlog",
+    "long-outage",
     "cut-cable",
     "modest-upgrade",
     "noisy-upgrade",

@@ -1,13 +1,13 @@
 //! The ideal log: it never forks, and makes a height at the planner's pace while a quorum takes
 //! part. Leaders have terms, and choose their batches as nodes do.
 
-use super::{faults::Condition, micros};
+use super::{faults::Condition, micros, validator::unsigned};
 use crate::plan::Plan;
-use lattice_ledger::{Effects, Ledger, MAX_ENTRIES, Standing};
+use lattice_ledger::{Effects, Ledger, MAX_ENTRIES, SHORTEST_OUTAGE_US, Standing};
 use lattice_node::LONGEST_TERM_US;
 use lattice_ordering::TERM_VIEWS;
 use lattice_planner::{Planner, Pool};
-use lattice_protocol::{Entry, HexBytes, ValidatorId};
+use lattice_protocol::{Entry, HexBytes, Outage, ValidatorId};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::ops::Range;
@@ -102,6 +102,9 @@ impl Log {
         if !self.leader.is_some_and(|leader| all[usize::from(leader)].takes_part()) {
             self.draw_leader(all);
         }
+        if now_us - self.extended_us >= SHORTEST_OUTAGE_US {
+            self.tell_of_outage(now_us, all);
+        }
         let step_us = (now_us - self.extended_us).clamp(1, LONGEST_STEP_US);
         let (time_us, mut pool) = (self.ledger.now_us() + step_us, self.pool(now_us, all));
         let settings = self.planner.settings;
@@ -120,6 +123,13 @@ impl Log {
             self.draw_leader(all);
         }
         Some(effects)
+    }
+
+    fn tell_of_outage(&mut self, now_us: u64, all: &[Condition]) {
+        for (validator, &condition) in (0..).zip(all).filter(|(_, each)| each.takes_part()) {
+            let outage = Outage { validator, seen_us: self.ledger.now_us() };
+            self.send(now_us, Entry::Outage(unsigned(outage)), condition);
+        }
     }
 
     fn term_us(&self) -> u64 {
