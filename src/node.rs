@@ -73,7 +73,18 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         )?;
         let (committee, seed) = (committee.clone(), rand::random());
         Ok((
-            Setup { committee, secret, disk, signing, socket, tap: None, worker, outputs, seed },
+            Setup {
+                committee,
+                secret,
+                keyring: None,
+                disk,
+                signing,
+                socket,
+                tap: None,
+                worker,
+                outputs,
+                seed,
+            },
             lane,
         ))
     };

@@ -4,12 +4,13 @@
 use crate::wire::{ErrorBody, ErrorCode};
 use lattice_ledger::Ledger;
 use lattice_node::{Fork, Handle, Settled};
-use lattice_protocol::{Header, Proof, Verdict};
+use lattice_protocol::{Header, Proof, Succession, Verdict};
 use lattice_store::Archive;
 use std::sync::Arc;
 
 pub struct History {
     settled: Arc<Settled>,
+    succession: Succession,
     archive: Archive,
     outrun_by: Option<Fork>,
 }
@@ -17,7 +18,12 @@ pub struct History {
 impl History {
     pub fn of(node: &Handle) -> Self {
         let outrun_by = node.fork().filter(|fork| fork.is_outrun);
-        Self { settled: node.settled(), archive: node.archive().clone(), outrun_by }
+        Self {
+            settled: node.settled(),
+            succession: node.succession(),
+            archive: node.archive().clone(),
+            outrun_by,
+        }
     }
 
     /// Fails if a rival history has left this one behind, so that nothing will be added to it.
@@ -55,7 +61,8 @@ impl History {
     pub fn proof(&self, verdict: &Verdict) -> Result<Proof, ErrorBody> {
         let path = self.archive.path(verdict.sequence, self.verdict_count())?;
         let finality = self.settled.finality.clone().expect("a verdict is final, so a height is");
-        Ok(Proof { finality, path, handovers: Vec::new() })
+        let handovers = self.succession.handovers_before(&finality.header).to_vec();
+        Ok(Proof { finality, path, handovers })
     }
 
     fn covers(&self, verdict: &Verdict) -> bool {

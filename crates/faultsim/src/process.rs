@@ -109,6 +109,7 @@ impl Process {
         let (outputs_sender, outputs) = mpsc::channel(64);
         let notebook = Notebook::default();
         let (handle, node) = lattice_node::start(Setup {
+            keyring: None,
             committee: keys.committee.clone(),
             secret: keys.secret(me).clone(),
             disk: Arc::new(drive.clone()),

@@ -5,7 +5,8 @@ use crate::{outbox::Outbox, vigil::Vigil};
 use lattice_execution::Output;
 use lattice_ledger::Ledger;
 use lattice_protocol::{
-    BlockRef, Digest, Entry, Hello, LaneCount, Lanes, Outage, Pass, Report, Secret, ValidatorId,
+    BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Outage, Pass, Report, Secret,
+    ValidatorId,
 };
 use std::time::Duration;
 use tokio::time::Instant;
@@ -52,6 +53,21 @@ impl Author {
     pub fn new(me: ValidatorId, secret: Secret, network: Digest) -> Self {
         let (outbox, last_probe_ns, hello_missed, vigil, tended) = <_>::default();
         Self { me, secret, network, outbox, last_probe_ns, hello_missed, vigil, tended }
+    }
+
+    /// What it has said and not seen logged, it says again in the same words under the era's key.
+    pub fn enter(&mut self, secret: Secret, committee: &Committee) {
+        let network = &self.network;
+        let sign_again = |entry| match entry {
+            Entry::Block(_) => entry,
+            Entry::Report(old) => Entry::Report(secret.sign(network, old.message)),
+            Entry::Pass(old) => Entry::Pass(secret.sign(network, old.message)),
+            Entry::Hello(old) => Entry::Hello(secret.sign(network, old.message)),
+            Entry::Outage(old) => Entry::Outage(secret.sign(network, old.message)),
+            Entry::Lanes(old) => Entry::Lanes(secret.sign(network, old.message)),
+        };
+        self.outbox.renew(sign_again, |entry| committee.verify_entry(entry).is_ok());
+        self.secret = secret;
     }
 
     /// The entry must be on disk before the next [`Self::tend`]. `None` for a block that this

@@ -1,10 +1,11 @@
 //! The entries of one height, as they travel and are stored.
 
+use crate::petitions::fit_a_batch;
 use bytes::Bytes;
 use lattice_ledger::MAX_ENTRIES;
 use lattice_protocol::{
-    Beacon, BlockRef, Committee, Digest, Entry, Reading, Report, Secret, Signature, Signed,
-    ValidatorId,
+    Beacon, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Secret, Signature,
+    Signed, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ pub const MAX_BODY_BYTES: usize = 256 << 10;
 pub struct Body {
     beacon: Beacon,
     pub entries: Vec<Entry>,
+    pub petitions: Vec<Petition>,
 }
 
 /// Reports on one block name it once, which saves a third.
@@ -25,7 +27,13 @@ struct Packed {
 }
 
 impl Body {
-    pub fn encode(network: &Digest, view: u64, leader: &Secret, entries: &[Entry]) -> Bytes {
+    pub fn encode(
+        network: &Digest,
+        view: u64,
+        leader: &Secret,
+        entries: &[Entry],
+        petitions: &[Petition],
+    ) -> Bytes {
         let beacon = leader.beacon(network, view);
         let mut packed = Packed { beacon, others: Vec::new(), reports: BTreeMap::new() };
         for entry in entries {
@@ -39,23 +47,33 @@ impl Body {
                 other => packed.others.push(other),
             }
         }
-        postcard::to_stdvec(&packed).expect("entries are plain data").into()
+        let encoded = match petitions {
+            [] => postcard::to_stdvec(&packed),
+            _ => postcard::to_stdvec(&(packed, petitions)),
+        };
+        encoded.expect("entries are plain data").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let bytes = Some(bytes).filter(|bytes| bytes.len() <= MAX_BODY_BYTES)?;
-        let Packed { beacon, others: mut entries, reports } = postcard::from_bytes(bytes).ok()?;
+        let (Packed { beacon, others: mut entries, reports }, rest) =
+            postcard::take_from_bytes(bytes).ok()?;
+        // Protocol 1 ignored whatever followed the entries.
+        let petitions = postcard::from_bytes(rest).unwrap_or_default();
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
                 Entry::Report(Signed { message: Report { validator, block, reading }, signature })
             }));
         }
-        (entries.len() <= MAX_ENTRIES).then_some(Self { beacon, entries })
+        (entries.len() <= MAX_ENTRIES).then_some(Self { beacon, entries, petitions })
     }
 
     pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {
         let draw_key = &committee.genesis().validators[usize::from(leader)].identity.draw_key;
-        self.beacon.is_of(draw_key, committee.id(), view) && committee.verify_entries(&self.entries)
+        self.beacon.is_of(draw_key, committee.id(), view)
+            && committee.verify_entries(&self.entries)
+            && fit_a_batch(&self.petitions)
+            && self.petitions.iter().all(|petition| committee.verify_petition(petition).is_ok())
     }
 
     /// What seeds this height's draws.

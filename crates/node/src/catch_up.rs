@@ -20,7 +20,7 @@ use downloads::Downloads;
 use history::History;
 use item::REPLAYED_HEIGHTS;
 use lattice_ordering::{Batch, Quorum};
-use lattice_protocol::{Digest, Header, Signers, ValidatorId};
+use lattice_protocol::{Checkpoint, Digest, Header, Signers, ValidatorId};
 use lattice_store::Lack;
 use tokio::time::Instant;
 
@@ -196,9 +196,8 @@ impl CatchUp {
             (Item::Verdicts { .. }, _) => {
                 self.history.add(item, &bytes).then_some(Arrival::History)
             }
-            (Item::Snapshot { digest }, _) => {
-                (Digest::of(&[&bytes]) == digest).then_some(Arrival::Snapshot(bytes))
-            }
+            (Item::Snapshot { digest }, _) => (Checkpoint::digest_of_snapshot(&bytes) == digest)
+                .then_some(Arrival::Snapshot(bytes)),
         };
         self.downloads.judge(&item, from, arrival.is_some());
         if arrival.is_some() {

@@ -1,9 +1,11 @@
 //! What other threads can see of a node, and ask of it.
 
-use crate::{Fork, Outdated, Wait};
-use lattice_ledger::{Effects, Ledger, Standing};
+use crate::{Fork, Outdated, Wait, chain::Stakes, petitions};
+use lattice_ledger::{Denial, Effects, Ledger, Standing};
 use lattice_ordering::{Attendance, Link};
-use lattice_protocol::{Committee, Entry, Finality, Header, ValidatorId};
+use lattice_protocol::{
+    Committee, Entry, Finality, Header, Petition, StakeProof, Succession, ValidatorId,
+};
 use lattice_store::Archive;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -26,6 +28,7 @@ pub struct Settled {
     /// `None` until a height is final.
     pub finality: Option<Finality>,
     pub ledger: Arc<Ledger>,
+    pub(crate) stakes: Option<Arc<Stakes>>,
 }
 
 /// What a final height did. Heights that a node skips by a snapshot have none.
@@ -90,8 +93,21 @@ pub(crate) struct Submission {
     pub reply: oneshot::Sender<Standing>,
 }
 
+pub(crate) struct Plea {
+    pub petition: Petition,
+    /// That of the committee which it was checked against.
+    pub era: u64,
+    pub reply: petitions::Reply,
+}
+
+pub(crate) enum Request {
+    Entry(Submission),
+    Petition(Plea),
+}
+
 pub(crate) struct Published {
     pub settled: Arc<Settled>,
+    pub succession: Succession,
     pub is_ready: bool,
     pub stats: Stats,
     pub refusal: Option<String>,
@@ -110,19 +126,21 @@ pub struct Handle {
     published: Arc<Mutex<Published>>,
     last_turn: Arc<Mutex<Instant>>,
     applied: broadcast::Sender<Arc<Applied>>,
-    submissions: mpsc::Sender<Submission>,
+    submissions: mpsc::Sender<Request>,
 }
 
 impl Handle {
     pub(crate) fn new(
-        committee: Arc<Committee>,
+        succession: Succession,
         validator: ValidatorId,
         archive: Archive,
         ledger: Arc<Ledger>,
-    ) -> (Self, mpsc::Receiver<Submission>) {
-        let settled = Arc::new(Settled { finality: None, ledger });
+    ) -> (Self, mpsc::Receiver<Request>) {
+        let committee = succession.first().clone();
+        let settled = Arc::new(Settled { finality: None, ledger, stakes: None });
         let published = Published {
             settled,
+            succession,
             is_ready: false,
             stats: <_>::default(),
             refusal: None,
@@ -139,8 +157,29 @@ impl Handle {
         (Self { committee, validator, archive, published, last_turn, applied, submissions }, inbox)
     }
 
+    /// The genesis file's. [`Self::succession`] has the one in force.
     pub fn committee(&self) -> &Arc<Committee> {
         &self.committee
+    }
+
+    /// While the node is ready, it reaches the era of any [`Self::settled`] that was read before.
+    pub fn succession(&self) -> Succession {
+        self.published().succession.clone()
+    }
+
+    /// `None` until a snapshot of this protocol is final.
+    pub fn stake_proof(&self) -> Option<StakeProof> {
+        let settled = self.settled();
+        let (finality, Stakes { checkpoint, stakes }) =
+            (settled.finality.clone()?, settled.stakes.as_deref()?);
+        Some(StakeProof {
+            height: checkpoint.height,
+            stakes: stakes.clone(),
+            changes: checkpoint.changes,
+            state: checkpoint.state,
+            handovers: self.succession().handovers_before(&finality.header).to_vec(),
+            finality,
+        })
     }
 
     pub fn validator(&self) -> ValidatorId {
@@ -206,8 +245,20 @@ impl Handle {
     /// final, where `Admissible` means counted. That can take as long as an outage.
     pub async fn submit(&self, entry: Entry) -> Result<Standing, Busy> {
         let (reply, standing) = oneshot::channel();
-        self.submissions.try_send(Submission { entry, reply }).map_err(|_| Busy)?;
+        self.submissions.try_send(Request::Entry(Submission { entry, reply })).map_err(|_| Busy)?;
         standing.await.map_err(|_| Busy)
+    }
+
+    /// Checks a motion or an approval, and resolves once it is final in the log, or cannot be.
+    pub async fn petition(&self, petition: Petition) -> Result<Result<(), Denial>, Busy> {
+        let (committee, (reply, outcome)) =
+            (self.succession().current().clone(), oneshot::channel());
+        if let Err(denial) = petitions::check(&committee, &petition) {
+            return Ok(Err(denial));
+        }
+        let plea = Plea { petition, era: committee.era(), reply };
+        self.submissions.send(Request::Petition(plea)).await.map_err(|_| Busy)?;
+        outcome.await.map_err(|_| Busy)
     }
 
     pub(crate) fn published(&self) -> MutexGuard<'_, Published> {

@@ -2,13 +2,14 @@
 //!
 //! [`start`] gives a [`Node`], which runs on one thread, and a [`Handle`] for other threads. The
 //! disk, the socket and the lane are passed in, and the only clock is Tokio's, so whole nodes run
-//! unchanged in a simulation. Only the `node` and `memory` modules do IO.
+//! unchanged in a simulation. Only the `node`, `memory` and `seat` modules do IO.
 
 mod author;
 mod body;
 mod budget;
 mod catch_up;
 mod chain;
+mod courier;
 mod error;
 mod fork;
 mod handle;
@@ -18,9 +19,11 @@ mod message;
 mod node;
 mod outbox;
 mod outdated;
+mod petitions;
 mod record;
 mod released_votes;
 mod scrubber;
+mod seat;
 #[cfg(test)]
 mod tests;
 mod vigil;
@@ -34,4 +37,5 @@ pub use lattice_ordering::Attendance;
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
 pub use outdated::Outdated;
+pub use seat::{Keyring, find_seat, stored_succession};
 pub use wait::Wait;

@@ -1,7 +1,7 @@
 //! Everything that validators send one another.
 
 use bytes::Bytes;
-use lattice_protocol::{Digest, Entry, ValidatorId};
+use lattice_protocol::{Digest, Entry, Petition, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -11,6 +11,8 @@ pub enum Message {
     Entries(Vec<Entry>),
     Fetch(Fetch),
     Fetched(Fetched),
+    /// For the next leader to log. They replace those that the sender offered before.
+    Petitions(Vec<Petition>),
 }
 
 impl Message {

@@ -62,6 +62,19 @@ impl Outbox {
         }
     }
 
+    /// Signs our own anew, and drops those of clients that are no longer rightly signed. Such a
+    /// client hears that the node is busy, and is told why when it tries again.
+    pub fn renew(
+        &mut self,
+        sign_again: impl Fn(Entry) -> Entry,
+        is_signed: impl Fn(&Entry) -> bool,
+    ) {
+        self.pending.retain(|pending| pending.is_own || is_signed(&pending.entry));
+        for pending in self.pending.iter_mut().filter(|pending| pending.is_own) {
+            pending.entry = sign_again(pending.entry);
+        }
+    }
+
     /// Tells a client whose entry this final height counted. Others with a copy hear "repeat", as
     /// does one whose copy never left here: the log had it from elsewhere.
     pub fn note_final(&mut self, entries: &[Entry], standings: &[Standing]) {

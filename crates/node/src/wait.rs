@@ -19,6 +19,10 @@ pub enum Wait {
         /// The signing record shows that this validator once held more than its folder does.
         is_folder_old: bool,
     },
+    /// The seat has had other keys since this era, and the node has not found them.
+    Key { era: u64 },
+    /// The validator has been in a later era than the handovers in its folder lead to.
+    Handovers { known: u64, reached: u64 },
 }
 
 impl fmt::Display for Wait {
@@ -27,6 +31,16 @@ impl fmt::Display for Wait {
             Self::Quorum { answered, needed } => {
                 write!(f, "only {answered} of the {needed} validators that a quorum needs are up")
             }
+            Self::Key { era } => write!(
+                f,
+                "in era {era} this seat has a key that the node does not hold: it was rotated, or \
+                 the seat went to another operator"
+            ),
+            Self::Handovers { known, reached } => write!(
+                f,
+                "this validator has reached era {reached}, but its data folder knows only era \
+                 {known}, and no peer has given the handovers between"
+            ),
             Self::History { view, is_folder_old } => {
                 if is_folder_old {
                     write!(

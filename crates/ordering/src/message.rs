@@ -4,7 +4,7 @@ use crate::{Ticket, next_term_start, term::last_view_of_term, term_of};
 use bytes::Bytes;
 use lattice_protocol::{
     Certificate, Committee, Digest, Header, Secret, Signed, Statement, ValidatorId, VoteKind,
-    VoteSignature,
+    VoteSignature, era_of,
 };
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,8 @@ pub struct Quorum {
 
 impl Quorum {
     pub fn is_valid(&self, committee: &Committee) -> bool {
-        committee.verify_certificate(&self.ballot.message(committee.id()), &self.certificate)
+        era_of(self.ballot.view) == committee.era()
+            && committee.verify_certificate(&self.ballot.message(committee.id()), &self.certificate)
     }
 }
 
@@ -99,7 +100,8 @@ pub struct Proposal {
     /// Its holder is the proposer.
     pub ticket: Ticket,
     pub ballot: Signed<Ballot>,
-    /// Certifies the batch before, unless that is the genesis.
+    /// Certifies the batch before, unless this one begins its era. The last batch of an era may be
+    /// proposed again in a later view, and is then its own parent.
     pub parent: Option<Quorum>,
     pub batch: Batch,
 }
@@ -117,14 +119,17 @@ impl Proposal {
     /// are most often known already, so they are checked apart.
     pub(crate) fn is_authentic(&self, committee: &Committee) -> bool {
         let (ballot, header) = (self.ballot(), &self.batch.header);
+        let before = if ballot.view == header.view { header.parent } else { ballot.header };
+        let begins_era =
+            ballot.parent_view == committee.first_view() - 1 && ballot.view == header.view;
         let is_parent = |Quorum { ballot: parent, .. }: &Quorum| {
             parent.kind != VoteKind::Nullify
-                && (parent.view, parent.header) == (ballot.parent_view, header.parent)
+                && (parent.view, parent.header) == (ballot.parent_view, before)
         };
-        *ballot == Ballot::notarize(header, ballot.parent_view)
+        *ballot == Ballot { view: ballot.view, ..Ballot::notarize(header, ballot.parent_view) }
             && ballot.parent_view < ballot.view
             && self.ticket.term == term_of(ballot.view)
-            && self.parent.as_ref().map_or(ballot.parent_view == 0, is_parent)
+            && self.parent.as_ref().map_or(begins_era, is_parent)
             && self.batch.is(&ballot.header)
             && committee.verify_statement(self.leader(), &self.ballot).is_ok()
     }

@@ -10,11 +10,19 @@ pub enum DataFile {
     Tree,
     Index,
     Note,
+    Handovers,
 }
 
 impl DataFile {
-    pub const ALL: [Self; 6] =
-        [Self::JournalEven, Self::JournalOdd, Self::Verdicts, Self::Tree, Self::Index, Self::Note];
+    pub const ALL: [Self; 7] = [
+        Self::JournalEven,
+        Self::JournalOdd,
+        Self::Verdicts,
+        Self::Tree,
+        Self::Index,
+        Self::Note,
+        Self::Handovers,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -23,6 +31,7 @@ impl DataFile {
             Self::Verdicts => "verdicts",
             Self::Tree => "tree",
             Self::Note => "last-final",
+            Self::Handovers => "handovers",
             Self::Index => "index.redb",
         }
     }

@@ -83,6 +83,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let committee = Arc::new(Committee::new(genesis)?);
         let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());
         let setup = Setup {
+            keyring: None,
             committee,
             secret: Secret::test_validator(plan.scenario.seed, me),
             disk: Arc::new(FolderDisk::open(&args.data)?),

@@ -71,7 +71,7 @@ pub async fn submit_report(
 }
 
 fn authenticate(api: &Api, entry: &Entry) -> Result<History, ErrorBody> {
-    let checked = api.node.committee().verify_entry(entry);
+    let checked = api.node.succession().current().verify_entry(entry);
     checked.map_err(|cause| ErrorCode::BadSignature.because(cause))?;
     let history = api.history()?;
     history.ensure_growing().map(|()| history)

@@ -86,6 +86,7 @@ impl Network {
             let (sender, outputs) = mpsc::channel(16);
             let disk = Arc::new(MemoryDisk::new());
             let (handle, node) = lattice_node::start(Setup {
+                keyring: None,
                 committee: committee.clone(),
                 secret: Secret::test_validator(SEED, me),
                 disk: disk.clone(),

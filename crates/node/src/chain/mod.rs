@@ -3,12 +3,14 @@
 mod protocol_1;
 mod state;
 
+pub use lattice_protocol::SNAPSHOT_HEIGHTS;
 pub use state::{LONGEST_TERM_US, State};
 
 use crate::{NodeError, body::Body};
 use bytes::Bytes;
+use lattice_ledger::Ledger;
 use lattice_ordering::Batch;
-use lattice_protocol::{Digest, Header};
+use lattice_protocol::{Checkpoint, Digest, Header};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,8 +18,6 @@ use std::{
 };
 use tokio::time::Instant;
 
-/// Every so many heights the header commits to the whole ledger, and older batches can go.
-pub const SNAPSHOT_HEIGHTS: u64 = 64;
 /// Bounds the batches kept for peers that are a little behind. Those since the latest snapshot
 /// are always kept.
 const RECENT_BYTES: usize = 2 << 20;
@@ -29,6 +29,25 @@ pub const UNSETTLED_STATES: usize = 32;
 pub struct Snapshot {
     pub batch: Batch,
     pub bytes: Bytes,
+}
+
+/// The stakes that a snapshot's digest commits to.
+#[derive(Debug)]
+pub struct Stakes {
+    pub checkpoint: Checkpoint,
+    pub stakes: Vec<u64>,
+}
+
+impl Stakes {
+    /// `None` for a snapshot of protocol 1.
+    fn of(snapshot: &[u8], ledger: &Ledger) -> Option<Arc<Self>> {
+        let (checkpoint, _) = Checkpoint::read(snapshot)?;
+        Some(Arc::new(Self { checkpoint, stakes: stakes_in(ledger).collect() }))
+    }
+}
+
+fn stakes_in(ledger: &Ledger) -> impl Iterator<Item = u64> {
+    ledger.validators().iter().map(|validator| validator.stake)
 }
 
 /// The way back from a batch toward the settled one.
@@ -54,6 +73,7 @@ pub struct Chain {
     recent: VecDeque<(Digest, Batch)>,
     /// The latest first. The one before is kept for peers that are still fetching it.
     snapshots: VecDeque<Snapshot>,
+    stakes: Option<Arc<Stakes>>,
 }
 
 impl Chain {
@@ -66,6 +86,7 @@ impl Chain {
             states: VecDeque::new(),
             recent: VecDeque::new(),
             snapshots: VecDeque::new(),
+            stakes: None,
         }
     }
 
@@ -80,6 +101,11 @@ impl Chain {
     /// The latest first.
     pub fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
         self.snapshots.iter()
+    }
+
+    /// As of the latest snapshot.
+    pub fn stakes(&self) -> Option<&Arc<Stakes>> {
+        self.stakes.as_ref()
     }
 
     pub fn batch(&self, digest: &Digest) -> Option<&Batch> {
@@ -191,6 +217,7 @@ impl Chain {
     pub fn settle(&mut self, state: Arc<State>) {
         let (batch, _) = self.held.remove(&state.digest).expect("an executed batch is held");
         if let Some(bytes) = state.encoded.clone() {
+            self.stakes = Stakes::of(&bytes, &state.ledger);
             self.snapshots.push_front(Snapshot { batch: batch.clone(), bytes });
             self.snapshots.truncate(2);
         }
@@ -200,10 +227,11 @@ impl Chain {
     /// Jumps to a snapshot whose header is final.
     pub fn install(&mut self, snapshot: Snapshot, now: Instant) -> Result<(), NodeError> {
         let Snapshot { batch, bytes } = snapshot.clone();
-        if Digest::of(&[&bytes]) != batch.header.snapshot {
+        if Checkpoint::digest_of_snapshot(&bytes) != batch.header.snapshot {
             return Err(NodeError::Snapshot);
         }
         let state = State::decode(batch.header, &bytes, now)?;
+        self.stakes = Stakes::of(&bytes, &state.ledger);
         (self.snapshots, self.recent) = ([snapshot].into(), VecDeque::new());
         self.move_to(Arc::new(state), batch);
         Ok(())

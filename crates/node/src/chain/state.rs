@@ -3,13 +3,16 @@
 use super::{
     SNAPSHOT_HEIGHTS,
     protocol_1::{self, LedgerV1},
+    stakes_in,
 };
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
 use lattice_ledger::{Effects, Ledger, MAX_ENTRIES};
 use lattice_ordering::term_of;
 use lattice_planner::Planner;
-use lattice_protocol::{Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier};
+use lattice_protocol::{
+    Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier,
+};
 use serde::Serialize;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -49,6 +52,23 @@ enum Hashed {
     Current(Ledger),
 }
 
+impl Hashed {
+    fn snapshot(&self, height: u64, verdicts: &Frontier) -> Bytes {
+        let head = match self {
+            Self::V1(_) => Vec::new(),
+            Self::Current(ledger) => {
+                let stakes = Checkpoint::digest_of_stakes(stakes_in(ledger));
+                Checkpoint::head(
+                    height,
+                    &stakes,
+                    &Change::digest_of(ledger.handover().unwrap_or_default()),
+                )
+            }
+        };
+        postcard::to_extend(&(self, verdicts), head).expect("a ledger is plain data").into()
+    }
+}
+
 impl State {
     pub fn genesis(committee: &Committee, now: Instant) -> Self {
         let verdicts = Frontier::default();
@@ -70,6 +90,7 @@ impl State {
 
     /// From the bytes that `header.snapshot` names.
     pub(super) fn decode(header: Header, bytes: &[u8], now: Instant) -> postcard::Result<Self> {
+        let bytes = Checkpoint::read(bytes).map_or(bytes, |(_, state)| state);
         let (ledger, rest) = match header.version {
             1 => postcard::take_from_bytes(bytes).map(|(ledger, rest)| (Hashed::V1(ledger), rest)),
             _ => postcard::take_from_bytes(bytes)
@@ -124,6 +145,7 @@ impl State {
     ) -> Self {
         let mut ledger = Ledger::clone(&self.ledger);
         let effects = ledger.apply(time_us, &body.seed(), &body.entries);
+        ledger.govern(self.header.height + 1, &body.petitions);
         let header =
             Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };
         self.followed_by(header, Hashed::Current(ledger), effects, body, drift)
@@ -158,9 +180,8 @@ impl State {
             (proposed, self.verdicts.clone());
         effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
         let height = self.header.height + 1;
-        let encoded = height.is_multiple_of(SNAPSHOT_HEIGHTS).then(|| {
-            Bytes::from(postcard::to_stdvec(&(&ledger, &verdicts)).expect("a ledger is plain data"))
-        });
+        let encoded =
+            height.is_multiple_of(SNAPSHOT_HEIGHTS).then(|| ledger.snapshot(height, &verdicts));
         let header = Header {
             version,
             height,
@@ -168,7 +189,9 @@ impl State {
             time_us,
             parent: self.digest,
             body: proposed.body,
-            snapshot: encoded.as_ref().map_or(self.header.snapshot, |bytes| Digest::of(&[bytes])),
+            snapshot: encoded
+                .as_ref()
+                .map_or(self.header.snapshot, |bytes| Checkpoint::digest_of_snapshot(bytes)),
             verdict_count: verdicts.size(),
             verdict_root: verdicts.root(),
         };

@@ -9,7 +9,7 @@ use lattice_ordering::{Overlay, TERM_VIEWS};
 use lattice_protocol::{Entry, ValidatorId};
 use tokio::time::Instant;
 
-fn ledgers<'a>(chain: &'a Chain, overlay: &Overlay) -> Ledgers<'a> {
+pub(super) fn ledgers<'a>(chain: &'a Chain, overlay: &Overlay) -> Ledgers<'a> {
     let (settled, tip) = (chain.settled(), chain.tip());
     // After an abandoned term the tip may be lost, and with it the entries that it holds.
     let notarized = overlay.notarization().and_then(|quorum| chain.state(&quorum.ballot.header));
@@ -42,6 +42,10 @@ impl Node {
     }
 
     pub(super) fn on_submission(&mut self, Submission { entry, reply }: Submission) {
+        // Its caller may have checked it in the era before, and leaders shun those who pass on forgeries.
+        if self.committee.era() > 0 && self.committee.verify_entry(&entry).is_err() {
+            return;
+        }
         self.author.outbox.add_from_client(entry, reply, self.chain.tip().header.time_us);
         self.may_advance = true;
     }
@@ -74,7 +78,7 @@ impl Node {
         }
     }
 
-    fn leads_soon(&self) -> bool {
+    pub(super) fn leads_soon(&self) -> bool {
         let view = self.overlay.progress().view;
         [view, view + TERM_VIEWS].iter().any(|&view| self.overlay.leader(view) == Some(self.me))
     }

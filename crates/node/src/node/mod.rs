@@ -1,23 +1,28 @@
 //! The node's one loop. Each turn takes an input, then does all that follows from it.
 
 mod entries;
+mod eras;
 mod fetching;
 mod forks;
 mod journal;
 mod network;
+mod petitioning;
 mod settling;
 mod voting;
 
 use crate::{
-    Handle, Message, NodeError, Outdated, Stats, Tap,
+    Applied, Handle, Keyring, Message, NodeError, Outdated, Stats, Tap,
     author::Author,
     catch_up::{CatchUp, Uploads},
     chain::{Chain, State},
+    courier::{Caller, Courier},
     fork::ForkWatch,
-    handle::Submission,
+    handle::Request,
     memory::{Memory, Recovered},
+    petitions::{Offers, Waiting},
     record::Record,
     scrubber::Scrubber,
+    seat::Stored,
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
@@ -34,8 +39,11 @@ use tokio::{sync::mpsc, time::Instant};
 const TICK: Duration = Duration::from_millis(100);
 
 pub struct Setup {
+    /// The genesis file's.
     pub committee: Arc<Committee>,
+    /// Any that the seat has had. If only a handover names it, call [`crate::find_seat`] first.
     pub secret: Secret,
+    pub keyring: Option<Box<dyn Keyring>>,
     pub disk: Arc<dyn Disk>,
     /// Apart from `disk`, so that losing or restoring that leaves it as it is.
     pub signing: Arc<dyn SigningDisk>,
@@ -50,8 +58,15 @@ pub struct Setup {
 /// Dropping it stops the node, as abruptly as a crash, which it is always ready for.
 pub struct Node {
     me: ValidatorId,
+    /// Of the latest era that the node knows.
     committee: Arc<Committee>,
+    /// The finalization that ended the era before.
+    ending: Option<Quorum>,
+    handovers: Stored,
     secret: Secret,
+    keyring: Option<Box<dyn Keyring>>,
+    /// `secret` is not the seat's in this era.
+    lacks_key: bool,
     handle: Handle,
     stats: Stats,
 
@@ -64,6 +79,8 @@ pub struct Node {
     uploads: Uploads,
     /// Of the height that clients are shown.
     finalization: Option<Quorum>,
+    /// Final heights that wait for a certificate which clients can be shown.
+    unannounced: Vec<Applied>,
     forks: ForkWatch,
     scrubber: Scrubber,
     was_journal_damaged: bool,
@@ -73,7 +90,9 @@ pub struct Node {
 
     pool: Pool,
     author: Author,
-    submissions: mpsc::Receiver<Submission>,
+    petitions: Waiting,
+    offers: Offers,
+    submissions: mpsc::Receiver<Request>,
     worker: Box<dyn Worker>,
     outputs: mpsc::Receiver<Output>,
     /// The last state that the lane was shown.
@@ -84,8 +103,10 @@ pub struct Node {
 
 /// Opens the disk and recovers from it. Call it inside a current-thread Tokio runtime.
 pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
-    let Setup { committee, secret, disk, signing, socket, tap, worker, outputs, seed } = setup;
-    let me = committee.validator_of(&secret).ok_or(NodeError::NotAValidator)?;
+    let Setup { committee, secret, keyring, disk, signing, socket, tap, worker, outputs, seed } =
+        setup;
+    let (handovers, succession) = Stored::open(&committee, disk.clone())?;
+    let me = succession.seat_of(&secret.signing_key()).ok_or(NodeError::NotAValidator)?;
     let Store { journal, records, journal_damage, archive, note } =
         lattice_store::open(disk, committee.id(), me)?;
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
@@ -104,27 +125,35 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         tracing::warn!(view, "the data folder is empty or older than this validator's last vote");
     }
     let standstill = Standstill::new(forgotten, now);
+    let committee = succession.current().clone();
     let overlay =
         Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
     let author = Author::new(me, secret.clone(), *committee.id());
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random());
     let ledger = chain.settled().ledger.clone();
-    let (handle, submissions) = Handle::new(committee.clone(), me, archive.clone(), ledger);
+    let (handle, submissions) = Handle::new(succession.clone(), me, archive.clone(), ledger);
+
+    let courier = Courier::new(Caller::Seat(me), succession, rng.random(), now);
 
     let mut node = Node {
         me,
         committee,
+        ending: None,
+        handovers,
         secret,
+        keyring,
+        lacks_key: false,
         handle: handle.clone(),
         stats: Stats::default(),
         was_journal_damaged: journal_damage.is_some(),
-        network: Network::new(me, link, socket, tap),
+        network: Network::new(me, link, courier, socket, tap),
         overlay,
         propose_at: None,
         chain,
         catch_up,
         uploads: Uploads::new(now),
         finalization: None,
+        unannounced: Vec::new(),
         forks: ForkWatch::new(fork, now),
         scrubber,
         memory,
@@ -132,6 +161,8 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         archive,
         pool: Pool::default(),
         author,
+        petitions: Waiting::default(),
+        offers: Offers::default(),
         submissions,
         worker,
         outputs,
@@ -141,6 +172,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     node.settle_recovered(&quorums)?;
     let header = node.chain.settled().header;
     signed.into_iter().for_each(|entry| node.author.outbox.add_own(entry, header.time_us));
+    node.follow_succession(now)?;
     tracing::info!(
         validator = me,
         height = header.height,
@@ -161,6 +193,7 @@ impl Node {
         let mut next_tick = Instant::now();
         let mut alarm = pin!(tokio::time::sleep_until(next_tick));
         loop {
+            self.lie_dormant().await?;
             tokio::select! {
                 biased;
                 () = &mut alarm => self.may_advance = true,
@@ -168,7 +201,10 @@ impl Node {
                     self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?)?;
                 }
                 read = poll_fn(|context| self.network.poll_read(context)) => read?,
-                Some(submission) = self.submissions.recv() => self.on_submission(submission),
+                Some(request) = self.submissions.recv() => match request {
+                    Request::Entry(submission) => self.on_submission(submission),
+                    Request::Petition(plea) => self.on_plea(plea),
+                },
             }
             // Not left to the alarm, which rings only once the runtime has been idle.
             let now = Instant::now();
@@ -208,7 +244,8 @@ impl Node {
     fn follow_through(&mut self) -> Result<(), NodeError> {
         loop {
             self.perform_actions()?;
-            if self.outdated().is_some() {
+            self.follow_succession(Instant::now())?;
+            if self.outdated().is_some() || self.dormancy().is_some() {
                 return Ok(());
             } else if let Some((from, message)) = self.network.next_message() {
                 self.on_message(from, message, Instant::now())?;
@@ -230,6 +267,7 @@ impl Node {
         self.publish(now);
         self.show_lane();
         self.tend_entries(now)?;
+        self.tend_petitions(now);
         self.restart_journal_if_due()
     }
 
@@ -254,6 +292,7 @@ impl Node {
                 self.overlay.receive(from, message, now);
             }
             Message::Entries(entries) => self.on_entries(from, entries),
+            Message::Petitions(petitions) => self.on_petitions(from, petitions),
             Message::Fetch(fetch) => self.on_fetch(from, fetch, now),
             Message::Fetched(fetched) => self.on_fetched(from, fetched, now)?,
         }

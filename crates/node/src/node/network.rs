@@ -1,13 +1,14 @@
 //! Typed messages over the link, the node's own to itself included.
 
-use crate::{Message, Tap};
+use crate::{Message, Tap, courier::Courier, seat};
 use lattice_ordering::{Link, Socket};
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Committee, Secret, Succession, ValidatorId};
 use std::{
     collections::VecDeque,
     future::poll_fn,
     io,
     pin::pin,
+    sync::Arc,
     task::{Context, Poll, ready},
 };
 use tokio::{task::unconstrained, time::Instant};
@@ -18,6 +19,7 @@ const MOST_READS: usize = 1024;
 pub struct Network {
     me: ValidatorId,
     pub link: Link,
+    pub courier: Courier,
     socket: Box<dyn Socket>,
     tap: Option<Box<dyn Tap>>,
     /// Emptied after each read of the socket.
@@ -29,10 +31,11 @@ impl Network {
     pub fn new(
         me: ValidatorId,
         link: Link,
+        courier: Courier,
         socket: Box<dyn Socket>,
         tap: Option<Box<dyn Tap>>,
     ) -> Self {
-        Self { me, link, socket, tap, inbox: VecDeque::new(), peers_shunned: 0 }
+        Self { me, link, courier, socket, tap, inbox: VecDeque::new(), peers_shunned: 0 }
     }
 
     pub fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
@@ -66,6 +69,30 @@ impl Network {
 
     pub fn tick(&mut self, now: Instant) {
         self.link.tick(now, self.socket.as_mut());
+        self.call_strangers(false, now);
+    }
+
+    /// Compares eras with peers whose datagrams do not open. Such a peer may also have moved, so
+    /// another is called with it.
+    pub fn call_strangers(&mut self, is_behind: bool, now: Instant) {
+        let strangers = self.link.take_unreadable();
+        if is_behind || !strangers.is_empty() {
+            self.courier.call_anyone(now, self.socket.as_mut());
+        }
+        strangers.into_iter().for_each(|peer| self.courier.call(peer, now, self.socket.as_mut()));
+    }
+
+    pub fn point(&mut self, succession: &Succession) {
+        seat::point(self.socket.as_mut(), succession);
+    }
+
+    pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {
+        self.link.enter(committee, secret);
+        self.drop_messages();
+    }
+
+    pub fn drop_messages(&mut self) {
+        self.inbox.clear();
     }
 
     /// Reads all that has come, which [`Self::next_message`] then gives. A node that took one
@@ -89,7 +116,11 @@ impl Network {
         )?;
         let now = Instant::now();
         for datagram in datagrams {
-            if let Some((from, bytes)) = self.link.receive(&datagram, now, self.socket.as_mut()) {
+            if Courier::is_letter(&datagram) {
+                self.courier.receive(&datagram, now, self.socket.as_mut());
+            } else if let Some((from, bytes)) =
+                self.link.receive(&datagram, now, self.socket.as_mut())
+            {
                 match Message::decode(&bytes) {
                     Ok(message) => self.inbox.push_back((from, message)),
                     Err(_) => self.shun(from, "sent a malformed message", now),

@@ -42,7 +42,8 @@ impl Node {
 
     /// Settles all that the latest finalization covers, or says what is missing.
     pub(super) fn settle(&mut self) -> Result<Option<Gap>, NodeError> {
-        let (goal, newest) = (self.catch_up.goal().cloned(), self.overlay.finalization().cloned());
+        let newest = self.overlay.finalization().or(self.ending.as_ref()).cloned();
+        let goal = self.catch_up.goal().cloned();
         let mut unreached = None;
         for quorum in goal.filter(|goal| Some(goal) != newest.as_ref()).into_iter().chain(newest) {
             if !self.is_to_be_shown(&quorum) {
@@ -85,12 +86,17 @@ impl Node {
         if states.iter().any(|(.., effects)| !effects.verdicts.is_empty()) {
             self.memory.prepare_to_show(self.committee.id(), &quorum)?;
         }
-        self.publish_finality(quorum.clone());
-        self.finalization = Some(quorum);
+        self.note_ending(&quorum);
         self.forks.note_progress();
         for (header, entries, effects) in states {
             self.author.outbox.note_final(&entries, &effects.standings);
-            self.handle.announce(Applied { header, effects });
+            self.unannounced.push(Applied { header, effects });
+        }
+        // A proof has no place for the view in which a batch was repeated. The next era's first will do.
+        if quorum.ballot.view == self.chain.settled().header.view {
+            self.publish_finality(quorum.clone());
+            self.finalization = Some(quorum);
+            self.unannounced.drain(..).for_each(|applied| self.handle.announce(applied));
         }
         Ok(())
     }
@@ -100,7 +106,11 @@ impl Node {
         let state = self.chain.settled();
         let finality =
             Finality { header: state.header, parent_view: ballot.parent_view, certificate };
-        let settled = Settled { finality: Some(finality), ledger: state.ledger.clone() };
+        let settled = Settled {
+            finality: Some(finality),
+            ledger: state.ledger.clone(),
+            stakes: self.chain.stakes().cloned(),
+        };
         self.handle.published().settled = Arc::new(settled);
     }
 
@@ -109,6 +119,7 @@ impl Node {
         self.catch_up.anchor().is_none()
             && !self.forks.is_outrun()
             && self.outdated().is_none()
+            && self.dormancy().is_none()
             && self.overlay.joined().is_some_and(|joined| self.shown_view() >= joined)
     }
 
@@ -126,9 +137,11 @@ impl Node {
         published.refusal = self.network.link.refusal(REFUSAL_SHOWN_FOR, now);
         let needed = self.committee.rules().quorum() as u64;
         let joining = |answered| Wait::Quorum { answered: answered as u64, needed };
-        let wait = self.overlay.answers().map(joining).or(self.standstill.wait(now));
+        let wait =
+            self.dormancy().or(self.overlay.answers().map(joining)).or(self.standstill.wait(now));
         let wait = wait.filter(|_| !self.forks.is_outrun());
-        if let Some(wait @ Wait::History { .. }) = wait.filter(|_| published.wait != wait) {
+        let is_news = |new: &Wait| !matches!(new, Wait::Quorum { .. }) && published.wait != wait;
+        if let Some(wait) = wait.filter(is_news) {
             tracing::warn!("{wait}");
         }
         published.wait = wait;

@@ -34,7 +34,7 @@ impl Node {
             return Ok(None);
         }
         let notarized = self.overlay.notarization().map(|quorum| quorum.ballot.header);
-        let reach = self.reach(notarized.unwrap_or(self.chain.settled().digest))?;
+        let reach = self.reach(notarized.unwrap_or(self.root()))?;
         self.overlay.set_fit_to_lead(matches!(reach, Reach::Held(_)));
         let tip = match reach {
             Reach::Held(tip) => tip,
@@ -70,6 +70,10 @@ impl Node {
     }
 
     fn build(&mut self, view: u64, parent: &State, now: Instant) -> Batch {
+        if self.ends_era(parent) {
+            return self.chain.batch(&parent.digest).expect("an executed batch is held").clone();
+        }
+        let petitions = self.select_petitions(view, parent, now);
         let Selection { entries, forgers } = self.pool.select(
             &parent.ledger,
             &parent.planner.settings,
@@ -77,7 +81,7 @@ impl Node {
             |entries| self.committee.verify_entries(entries),
         );
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
-        let bytes = Body::encode(self.committee.id(), view, &self.secret, &entries);
+        let bytes = Body::encode(self.committee.id(), view, &self.secret, &entries, &petitions);
         let body = Body::decode(&bytes).expect("the most entries fit the largest body");
         let step_us = parent.drift.step_us(self.overlay.allowance(), now);
         let (time_us, drift) = (parent.header.time_us + step_us, parent.drift.after(step_us, now));
@@ -92,11 +96,9 @@ impl Node {
         let (ballot, leader) = (*proposal.ballot(), proposal.leader());
         // Our own is not held until it has left.
         let Some(batch) = self.chain.batch(&ballot.header).cloned() else { return Ok(None) };
-        // Only a certified parent is worth executing or fetching, and the genesis needs neither.
-        let settled = self.chain.settled();
-        let reach = match ballot.parent_view {
-            0 if (batch.header.parent, 0) != (settled.digest, settled.header.view) => Reach::Lost,
-            _ => self.reach(batch.header.parent)?,
+        let reach = match self.foundation(&ballot, &batch.header) {
+            Some(certified) => self.reach(certified)?,
+            None => Reach::Lost,
         };
         let now = Instant::now();
         let is_valid = match reach {
@@ -121,6 +123,10 @@ impl Node {
         now: Instant,
     ) -> Option<bool> {
         let (view, digest) = (header.view, header.digest());
+        // The last batch of an era may be repeated and not built on, and no other may be repeated.
+        if self.ends_era(parent) != (digest == parent.digest) {
+            return Some(false);
+        }
         if self.chain.state(&digest).is_some() {
             return Some(true);
         }

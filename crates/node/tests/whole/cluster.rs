@@ -49,12 +49,15 @@ impl Worker for IdleLane {
 #[derive(Default)]
 pub struct Machine {
     pub disk: Arc<MemoryDisk>,
+    /// If its operator is not the genesis file's.
+    newcomer: Option<Secret>,
+    pub spare_keys: Vec<Secret>,
     signing: Arc<MemorySigningDisk>,
     process: Option<(Handle, JoinHandle<NodeError>)>,
 }
 
 pub struct Cluster {
-    committee: Arc<Committee>,
+    pub committee: Arc<Committee>,
     pub machines: [Machine; 4],
     wires: Wires,
     starts: u8,
@@ -75,17 +78,37 @@ impl Cluster {
         cluster
     }
 
-    pub fn start(&mut self, node: usize, tap: Option<Box<dyn Tap>>) {
-        let ((wire, incoming), (_outputs, outputs)) = (mpsc::unbounded_channel(), mpsc::channel(1));
+    fn plug_in(&self, node: usize) -> Wired {
+        let (wire, incoming) = mpsc::unbounded_channel();
         self.wires.lock().unwrap()[node] = Some(wire);
+        Wired(self.wires.clone(), incoming)
+    }
+
+    /// Lets a machine that has only `secret` learn its seat. It does not start the node.
+    pub fn seek(&mut self, node: usize, secret: Secret) -> JoinHandle<Option<ValidatorId>> {
+        self.machines[node] = Machine { newcomer: Some(secret.clone()), ..Machine::default() };
+        let (mut socket, disk) = (self.plug_in(node), self.machines[node].disk.clone());
+        let genesis = self.committee.clone();
+        tokio::spawn(async move {
+            let found = lattice_node::find_seat(&genesis, &secret, disk, &mut socket).await;
+            found.unwrap().seat_of(&secret.signing_key())
+        })
+    }
+
+    pub fn start(&mut self, node: usize, tap: Option<Box<dyn Tap>>) {
+        let (socket, (_outputs, outputs)) = (Box::new(self.plug_in(node)), mpsc::channel(1));
         self.starts += 1;
         let machine = &mut self.machines[node];
         let (handle, running) = lattice_node::start(Setup {
             committee: self.committee.clone(),
-            secret: Secret::test_validator(0, node as ValidatorId),
+            secret: machine
+                .newcomer
+                .clone()
+                .unwrap_or(Secret::test_validator(0, node as ValidatorId)),
+            keyring: Some(Box::new(machine.spare_keys.clone())),
             disk: machine.disk.clone(),
             signing: machine.signing.clone(),
-            socket: Box::new(Wired(self.wires.clone(), incoming)),
+            socket,
             tap,
             worker: Box::new(IdleLane { _outputs }),
             outputs,
@@ -132,13 +155,14 @@ impl Cluster {
     pub fn served(&self, node: usize) -> Vec<Verdict> {
         let (node, settled) = (self.node(node), self.node(node).settled());
         let finality = settled.finality.clone().unwrap();
+        let handovers = node.succession().handovers_before(&finality.header).to_vec();
         let count = finality.header.verdict_count;
         let verdicts = node.archive().page(0, count as usize, usize::MAX).unwrap();
         for verdict in &verdicts {
             let found = node.archive().find(verdict.shard, verdict.slot).unwrap();
             assert_eq!(found.as_ref(), Some(verdict));
             let path = node.archive().path(verdict.sequence, count).unwrap();
-            Proof { finality: finality.clone(), path, handovers: Vec::new() }
+            Proof { finality: finality.clone(), path, handovers: handovers.clone() }
                 .verify(&self.committee, verdict)
                 .unwrap();
         }

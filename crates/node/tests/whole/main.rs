@@ -2,5 +2,6 @@
 
 mod cluster;
 mod damage;
+mod eras;
 mod rivals;
 mod snapshots;

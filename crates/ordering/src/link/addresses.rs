@@ -1,7 +1,14 @@
 //! Where each validator is. Names are looked up in the background, so that one operator's lapsed
 //! or slow name cannot keep the others from starting.
 
-use std::{collections::HashMap, io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    net::SocketAddr,
+    pin::{Pin, pin},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     sync::{Notify, Semaphore, watch},
     task::JoinSet,
@@ -15,56 +22,72 @@ const REFRESH: Duration = Duration::from_secs(300);
 const AT_ONCE: usize = 4;
 const SLOW: Duration = Duration::from_millis(100);
 
+type LookUp = Arc<dyn Fn(String) -> Pin<Box<dyn Future<Output = Found> + Send>> + Send + Sync>;
+type Found = io::Result<Vec<SocketAddr>>;
+
 /// Validators with the same host name share one.
-#[derive(Clone)]
 struct Host {
     address: watch::Receiver<Option<SocketAddr>>,
     doubt: Arc<Notify>,
+    /// Dropping it ends the look-ups.
+    _follower: JoinSet<()>,
 }
 
 pub(super) struct Addresses {
+    own: SocketAddr,
+    look_up: LookUp,
+    places: Arc<Semaphore>,
+    hosts: HashMap<String, Arc<Host>>,
     /// Each validator's host, and its port there.
-    known: Vec<(Host, u16)>,
-    /// Dropping it ends the look-ups.
-    _followers: JoinSet<()>,
+    known: Vec<(Arc<Host>, u16)>,
 }
 
 impl Addresses {
     /// Each of `peers` is `HOST:PORT`. Only addresses of the IP version of `own` are of use.
-    pub fn new<F: Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static>(
+    pub fn new<F: Future<Output = Found> + Send + 'static>(
         own: SocketAddr,
         peers: impl Iterator<Item = String>,
-        look_up: impl Fn(String) -> F + Clone + Send + 'static,
+        look_up: impl Fn(String) -> F + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (mut known, mut hosts, mut followers) = (Vec::new(), HashMap::new(), JoinSet::new());
-        let places = Arc::new(Semaphore::new(AT_ONCE));
-        for peer in peers {
-            let literal = peer.parse().ok().map(|address| usable(own, vec![address])).transpose();
-            let literal = literal.map_err(|cause| {
-                io::Error::other(format!("cannot use the address {peer}: {cause}"))
-            })?;
-            // Without a port, the look-up fails and says so.
-            let parts = peer.rsplit_once(':').and_then(|(name, p)| Some((name, p.parse().ok()?)));
-            let (name, port) = parts.unwrap_or((&peer, 0));
-            let host = hosts.entry(name.to_owned()).or_insert_with(|| {
-                let (address, receiver) = watch::channel(literal);
-                let host = Host { address: receiver, doubt: Arc::default() };
-                if literal.is_none() {
-                    let (doubt, places) = (host.doubt.clone(), places.clone());
-                    followers.spawn(follow(
-                        own,
-                        peer.clone(),
-                        address,
-                        doubt,
-                        places,
-                        look_up.clone(),
-                    ));
-                }
-                host
-            });
-            known.push((host.clone(), port));
-        }
-        Ok(Self { known, _followers: followers })
+        let look_up: LookUp = Arc::new(move |peer| Box::pin(look_up(peer)));
+        let (places, hosts, known) =
+            (Arc::new(Semaphore::new(AT_ONCE)), HashMap::new(), Vec::new());
+        let mut addresses = Self { own, look_up, places, hosts, known };
+        addresses.known = peers.map(|peer| addresses.locate(peer)).collect::<io::Result<_>>()?;
+        Ok(addresses)
+    }
+
+    /// If `address` can never work, the old one stays.
+    pub fn set(&mut self, peer: usize, address: String) -> io::Result<()> {
+        self.known[peer] = self.locate(address)?;
+        self.hosts.retain(|_, host| Arc::strong_count(host) > 1);
+        Ok(())
+    }
+
+    fn locate(&mut self, peer: String) -> io::Result<(Arc<Host>, u16)> {
+        let literal = peer.parse().ok().map(|address| usable(self.own, vec![address])).transpose();
+        let literal = literal
+            .map_err(|cause| io::Error::other(format!("cannot use the address {peer}: {cause}")))?;
+        // Without a port, the look-up fails and says so.
+        let parts = peer.rsplit_once(':').and_then(|(name, p)| Some((name, p.parse().ok()?)));
+        let (name, port) = parts.unwrap_or((&peer, 0));
+        let host = self.hosts.entry(name.to_owned()).or_insert_with(|| {
+            let ((sender, address), doubt) = (watch::channel(literal), Arc::<Notify>::default());
+            let mut follower = JoinSet::new();
+            if literal.is_none() {
+                let (places, look_up) = (self.places.clone(), self.look_up.clone());
+                follower.spawn(follow(
+                    self.own,
+                    peer.clone(),
+                    sender,
+                    doubt.clone(),
+                    places,
+                    look_up,
+                ));
+            }
+            Arc::new(Host { address, doubt, _follower: follower })
+        });
+        Ok((host.clone(), port))
     }
 
     /// Looks the peer's name up now, if it has one.
@@ -98,13 +121,13 @@ fn usable(own: SocketAddr, found: Vec<SocketAddr>) -> io::Result<SocketAddr> {
 }
 
 /// A failed look-up leaves the last address in use.
-async fn follow<F: Future<Output = io::Result<Vec<SocketAddr>>>>(
+async fn follow(
     own: SocketAddr,
     peer: String,
     address: watch::Sender<Option<SocketAddr>>,
     doubt: Arc<Notify>,
     places: Arc<Semaphore>,
-    look_up: impl Fn(String) -> F,
+    look_up: LookUp,
 ) {
     let mut is_failing = false;
     loop {
@@ -186,6 +209,19 @@ mod tests {
         sleep(Duration::from_secs(2)).await;
         assert_eq!(begun.load(Relaxed), 60, "ten hung names hold up no other");
         assert_eq!(addresses.of(899), Some(([127, 0, 0, 7], 1899).into()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_moves_is_found_and_its_old_name_is_let_go() {
+        let peers = ["old:1", "127.0.0.4:1"].into_iter().map(String::from);
+        let look_up = |name: String| async move { Ok(vec![at(name.len() as u8)]) };
+        let mut addresses = Addresses::new(at(9), peers, look_up).unwrap();
+        addresses.set(0, "127.0.0.2:1".into()).unwrap();
+        addresses.set(1, "newer:1".into()).unwrap();
+        assert!(addresses.set(0, "[::1]:1".into()).is_err());
+        sleep(SLOW).await;
+        assert_eq!([0, 1].map(|peer| addresses.of(peer)), [Some(at(2)), Some(at(7))]);
+        assert_eq!(addresses.hosts.len(), 2);
     }
 
     #[tokio::test]

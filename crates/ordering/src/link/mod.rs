@@ -1,8 +1,8 @@
 //! Authenticated messages between validators, of any size up to a limit, over datagrams
 //! (`docs/network.md`).
 //!
-//! Each pair of validators shares a key through the link keys in the genesis file, so nothing waits
-//! for a handshake. Nothing is encrypted: the log is public.
+//! Each pair of validators shares a key through the link keys of the era, so nothing waits for a
+//! handshake, and nothing passes from one era to another. Nothing is encrypted: the log is public.
 
 mod addresses;
 mod admission;
@@ -35,6 +35,7 @@ const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS)) as u16;
 /// How many of a peer's runs are answered in one tick before they are known to be current.
 const DOUBTED_RUNS_ECHOED: usize = 64;
+const MOST_UNREADABLE: usize = 16;
 const SHUNNED_FOR: Duration = Duration::from_secs(600);
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -83,6 +84,8 @@ pub struct Link {
     echoed: BTreeSet<(ValidatorId, u32)>,
     /// The last stranger, and when it was told.
     stranger: Option<(Origin, Instant)>,
+    /// The claimed senders of datagrams that did not open.
+    unreadable: BTreeSet<ValidatorId>,
     traffic: Traffic,
 }
 
@@ -105,8 +108,26 @@ impl Link {
             kept: Kept::default(),
             echoed: BTreeSet::new(),
             stranger: None,
+            unreadable: BTreeSet::new(),
             traffic: Traffic::default(),
         }
+    }
+
+    /// Goes on with the keys of another era. What was being sent or received is dropped.
+    pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {
+        let members =
+            self.committee.genesis().validators.iter().zip(&committee.genesis().validators);
+        for (peer, (old, new)) in self.peers.iter_mut().zip(members) {
+            peer.keys = None;
+            peer.shunned_until.take_if(|_| old.identity != new.identity);
+        }
+        (self.committee, self.secret) = (committee, secret);
+        (self.reassembly, self.kept) = <_>::default();
+    }
+
+    /// Some of the peers that may be in another era, since the last call. Anyone can claim to be one.
+    pub fn take_unreadable(&mut self) -> BTreeSet<ValidatorId> {
+        std::mem::take(&mut self.unreadable)
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -219,7 +240,10 @@ impl Link {
             self.refuse(origin, Origin::is_all_of(datagram), now, socket);
             return None;
         }
-        let (serial, content) = frame::open(&self.keys(sender)[0], datagram)?;
+        let Some((serial, content)) = frame::open(&self.keys(sender)[0], datagram) else {
+            self.unreadable.extend((self.unreadable.len() < MOST_UNREADABLE).then_some(sender));
+            return None;
+        };
         if !self.is_well_formed(origin, &content) {
             return None;
         }
@@ -430,7 +454,8 @@ impl Link {
             let theirs = &self.committee.genesis().validators[usize::from(peer)].identity.link_key;
             let shared = self.secret.shared_with(theirs);
             [peer, self.origin.sender].map(|sender| {
-                let material = [&shared[..], &self.committee.id().0, &sender.to_be_bytes()];
+                let era = self.committee.era().to_be_bytes();
+                let material = [&shared[..], &self.committee.id().0, &era, &sender.to_be_bytes()];
                 blake3::derive_key("lattice link key 2", &material.concat())
             })
         })

@@ -34,6 +34,9 @@ pub trait Socket: Send {
     /// `peer` does not answer, so it may have moved.
     fn look_up(&mut self, _peer: ValidatorId) {}
 
+    /// A handover has given `peer` this `HOST:PORT`.
+    fn set_address(&mut self, _peer: ValidatorId, _address: &str) {}
+
     /// How many sends have failed on this machine.
     fn send_errors(&self) -> u64 {
         0
@@ -141,6 +144,13 @@ impl Socket for UdpSocket {
 
     fn look_up(&mut self, peer: ValidatorId) {
         self.peers.doubt(peer.into());
+    }
+
+    fn set_address(&mut self, peer: ValidatorId, address: &str) {
+        // One operator's mistake must not stop the others.
+        if let Err(cause) = self.peers.set(peer.into(), address.into()) {
+            tracing::warn!(peer, %cause, "a validator has moved out of reach");
+        }
     }
 
     fn send_errors(&self) -> u64 {

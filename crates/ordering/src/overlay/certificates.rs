@@ -8,6 +8,8 @@ const DISOWNED_BATCHES: usize = 8;
 
 #[derive(Default)]
 pub struct Certificates {
+    /// The view before the first of the era.
+    floor: u64,
     /// Opens the current view.
     opening: Option<Quorum>,
     /// Of the highest view that has a notarization or a finalization.
@@ -16,14 +18,15 @@ pub struct Certificates {
     disowned: Vec<Digest>,
 }
 
-fn view_of(quorum: &Option<Quorum>) -> u64 {
-    quorum.as_ref().map_or(0, |quorum| quorum.ballot.view)
-}
-
 impl Certificates {
+    pub fn before(first_view: u64) -> Self {
+        Self { floor: first_view - 1, ..Self::default() }
+    }
+
     pub fn progress(&self) -> Progress {
+        let view_of = |held: &Option<Quorum>| held.as_ref().map_or(self.floor, |q| q.ballot.view);
         Progress {
-            view: self.opening.as_ref().map_or(1, |quorum| quorum.ballot.opens()),
+            view: self.opening.as_ref().map_or(self.floor + 1, |quorum| quorum.ballot.opens()),
             notarized: view_of(&self.notarization),
             finalized: view_of(&self.finalization),
         }

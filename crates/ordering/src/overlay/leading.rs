@@ -59,12 +59,13 @@ impl Overlay {
         }
     }
 
-    /// `batch` is for [`Self::view_to_propose`] and builds on [`Self::notarization`]. It leaves
+    /// `batch` is for [`Self::view_to_propose`] and builds on [`Self::notarization`], or repeats its batch.
+    /// It leaves
     /// before any sync: a proposal is no vote, and the leader votes on it as the others do.
     pub fn propose(&mut self, batch: Batch, now: Instant) {
-        let view = batch.header.view;
+        let view = self.progress().view;
         let Some((ticket, _)) = self.lottery.won(term_of(view)) else { return };
-        let ballot = Ballot::notarize(&batch.header, self.progress().notarized);
+        let ballot = Ballot { view, ..Ballot::notarize(&batch.header, self.progress().notarized) };
         let ballot = self.secret.sign(self.committee.id(), ballot);
         self.hold(Proposal { ticket, ballot, parent: self.notarization().cloned(), batch }, now);
         self.collect((view, VoteKind::Notarize), now);

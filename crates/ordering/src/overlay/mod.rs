@@ -9,6 +9,7 @@
 
 mod certificates;
 mod collecting;
+mod eras;
 mod giving_up;
 mod leading;
 mod lottery;
@@ -27,7 +28,7 @@ use crate::{
 use certificates::Certificates;
 use collecting::Collection;
 use giving_up::GivenUp;
-use lattice_protocol::{Committee, Secret, ValidatorId, VoteKind};
+use lattice_protocol::{Committee, Secret, ValidatorId, VoteKind, era_of};
 use lottery::Lottery;
 use proposals::Held;
 use rand::{SeedableRng, rngs::StdRng};
@@ -99,8 +100,14 @@ impl Overlay {
         seed: [u8; 32],
         now: Instant,
     ) -> Self {
-        let (mut rng, mut certificates) = (StdRng::from_seed(seed), Certificates::default());
-        quorums.iter().chain(&record.lock).for_each(|quorum| certificates.add(quorum));
+        let (mut rng, mut certificates) =
+            (StdRng::from_seed(seed), Certificates::before(committee.first_view()));
+        let is_of_era = |quorum: &&Quorum| era_of(quorum.ballot.view) == committee.era();
+        quorums
+            .iter()
+            .chain(&record.lock)
+            .filter(is_of_era)
+            .for_each(|quorum| certificates.add(quorum));
         Self {
             me,
             secret,
@@ -131,7 +138,7 @@ impl Overlay {
         self.certificates.progress()
     }
 
-    /// Certifies the batch that the next one builds on, unless that is the genesis.
+    /// Certifies the batch that the next one builds on, unless the next begins the era.
     pub fn notarization(&self) -> Option<&Quorum> {
         self.certificates.notarization()
     }

@@ -1,0 +1,46 @@
+//! Motions and approvals: from clients, to a leader, and into its batch.
+
+use super::{Node, entries::ledgers};
+use crate::{Message, chain::State, handle::Plea, petitions};
+use lattice_protocol::{Petition, ValidatorId};
+use tokio::time::Instant;
+
+impl Node {
+    pub(super) fn on_plea(&mut self, Plea { petition, era, reply }: Plea) {
+        let is_checked = era == self.committee.era();
+        match if is_checked { Ok(()) } else { petitions::check(&self.committee, &petition) } {
+            Ok(()) => self.petitions.add(petition, reply),
+            Err(denial) => _ = reply.send(Err(denial)),
+        }
+    }
+
+    pub(super) fn on_petitions(&mut self, from: ValidatorId, petitions: Vec<Petition>) {
+        if self.leads_soon() {
+            self.offers.add(from, petitions);
+        }
+    }
+
+    pub(super) fn tend_petitions(&mut self, now: Instant) {
+        if !self.leads_soon() {
+            self.offers.clear();
+        }
+        let ledgers = ledgers(&self.chain, &self.overlay);
+        self.petitions.review(ledgers.settled, ledgers.tip);
+        let Some(leader) = self.overlay.leader(self.overlay.next_proposal()) else { return };
+        let due = self.petitions.due(leader, ledgers.parent, now);
+        if !due.is_empty() {
+            self.network.send(vec![leader], Message::Petitions(due));
+        }
+    }
+
+    pub(super) fn select_petitions(
+        &mut self,
+        view: u64,
+        parent: &State,
+        now: Instant,
+    ) -> Vec<Petition> {
+        let (chosen, forgers) = self.offers.select(&parent.ledger, &self.committee, view);
+        forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged a petition", now));
+        chosen
+    }
+}

@@ -1,0 +1,158 @@
+//! Motions and approvals on their way to the log: at the node that was given them, and at a leader.
+
+use lattice_ledger::{Denial, Ledger};
+use lattice_protocol::{
+    Committee, Digest, MAX_MOTION_CHANGES, Petition, PetitionError, ValidatorId,
+};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::{sync::oneshot, time::Instant};
+
+const MAX_IN_BATCH: usize = 128;
+/// One operator may bring every validator's approval.
+const MAX_WAITING: usize = 2048;
+const RETRY: Duration = Duration::from_millis(700);
+/// A false motion can take as long to check as a true one.
+const FORGERS_PER_BATCH: usize = 2;
+
+pub type Reply = oneshot::Sender<Result<(), Denial>>;
+
+/// What is left of a batch's room for petitions.
+struct Room {
+    petitions: usize,
+    changes: usize,
+}
+
+impl Room {
+    fn new() -> Self {
+        Self { petitions: MAX_IN_BATCH, changes: MAX_MOTION_CHANGES }
+    }
+
+    fn take(&mut self, petition: &Petition) -> bool {
+        let has_room = self.petitions > 0 && petition.changes().len() <= self.changes;
+        if has_room {
+            self.petitions -= 1;
+            self.changes -= petition.changes().len();
+        }
+        has_room
+    }
+}
+
+pub fn fit_a_batch(petitions: &[Petition]) -> bool {
+    let mut room = Room::new();
+    petitions.iter().all(|petition| room.take(petition))
+}
+
+pub fn check(committee: &Committee, petition: &Petition) -> Result<(), Denial> {
+    committee.verify_petition(petition).map_err(|error| match error {
+        PetitionError::Signature(_) => Denial::ReplacedKey,
+        PetitionError::Change(error) => error.into(),
+    })
+}
+
+/// Those that clients wait for. They are offered to leader after leader.
+#[derive(Default)]
+pub struct Waiting {
+    petitions: Vec<(Petition, Reply)>,
+    /// To whom they last went, and when.
+    sent: Option<(ValidatorId, Instant)>,
+}
+
+impl Waiting {
+    /// When full, it drops `reply`, which tells the client that the node is busy.
+    pub fn add(&mut self, petition: Petition, reply: Reply) {
+        if self.petitions.len() < MAX_WAITING {
+            self.petitions.push((petition, reply));
+        }
+    }
+
+    /// Answers and drops those for which `outcome` has an answer.
+    fn answer(&mut self, outcome: impl Fn(&Petition) -> Option<Result<(), Denial>>) {
+        for (petition, reply) in std::mem::take(&mut self.petitions) {
+            match outcome(&petition) {
+                Some(outcome) => _ = reply.send(outcome),
+                None if reply.is_closed() => {}
+                None => self.petitions.push((petition, reply)),
+            }
+        }
+    }
+
+    /// `tip` is ahead of `settled` but not final.
+    pub fn review(&mut self, settled: &Ledger, tip: &Ledger) {
+        self.answer(|petition| match settled.wants_petition(petition) {
+            Ok(is_wanted) => (!is_wanted).then_some(Ok(())),
+            Err(denial) => tip.wants_petition(petition).is_err().then_some(Err(denial)),
+        });
+    }
+
+    /// A leader would shun this node for passing on what the new committee refuses.
+    pub fn enter(&mut self, committee: &Committee) {
+        self.answer(|petition| check(committee, petition).err().map(Err));
+    }
+
+    /// What to send `leader` now, given the ledger that it will build on.
+    pub fn due(&mut self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> Vec<Petition> {
+        if self.sent.is_some_and(|(to, at)| to == leader && now - at < RETRY) {
+            return Vec::new();
+        }
+        let (mut room, all) = (Room::new(), self.petitions.iter().map(|(petition, _)| petition));
+        let wanted = all.filter(|petition| ledger.wants_petition(petition) == Ok(true));
+        let due: Vec<_> = wanted.filter(|petition| room.take(petition)).cloned().collect();
+        self.sent = (!due.is_empty()).then_some((leader, now));
+        due
+    }
+}
+
+/// What each peer has last offered this node as a leader.
+#[derive(Default)]
+pub struct Offers(BTreeMap<ValidatorId, Vec<Petition>>);
+
+impl Offers {
+    pub fn add(&mut self, from: ValidatorId, petitions: Vec<Petition>) {
+        if fit_a_batch(&petitions) {
+            self.0.insert(from, petitions);
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// Those for the batch of `view`, and the peers that offered a false one. Each peer's first
+    /// comes before anyone's second, and motions go by how few their seats have made before, so a
+    /// flood by a third holds up no one for long.
+    pub fn select(
+        &mut self,
+        ledger: &Ledger,
+        committee: &Committee,
+        view: u64,
+    ) -> (Vec<Petition>, Vec<ValidatorId>) {
+        let mut ranked = Vec::new();
+        for (&peer, offered) in &mut self.0 {
+            offered.retain(|petition| ledger.wants_petition(petition) == Ok(true));
+            let lot = Digest::of(&[&view.to_be_bytes(), &peer.to_be_bytes()]);
+            for (turn, petition) in offered.iter().enumerate() {
+                let serial = match petition {
+                    Petition::Motion(motion) => motion.message.serial,
+                    Petition::Approval(_) => 0,
+                };
+                ranked.push(((serial, turn, lot), peer, petition.clone()));
+            }
+        }
+        ranked.sort_by_key(|(rank, ..)| *rank);
+        let (mut room, mut chosen, mut forgers) = (Room::new(), Vec::new(), Vec::new());
+        for (_, peer, petition) in ranked {
+            if forgers.len() == FORGERS_PER_BATCH {
+                break;
+            }
+            if forgers.contains(&peer) || chosen.contains(&petition) || !room.take(&petition) {
+                continue;
+            }
+            match committee.verify_petition(&petition) {
+                Ok(()) => chosen.push(petition),
+                Err(_) => forgers.push(peer),
+            }
+        }
+        self.0.retain(|peer, offered| !offered.is_empty() && !forgers.contains(peer));
+        (chosen, forgers)
+    }
+}

@@ -1,0 +1,207 @@
+use crate::cluster::{Cluster, pass};
+use lattice_ledger::{Denial, INITIAL_STAKE};
+use lattice_node::{Busy, Message, Tap, Wait};
+use lattice_ordering as ordering;
+use lattice_protocol::*;
+use lattice_store::{DataFile, Disk};
+
+fn newcomer(nth: u16) -> Secret {
+    Secret::test_newcomer(0, nth)
+}
+
+impl Cluster {
+    /// Each node can find `newcomer(node)` and `newcomer(4 + node)`.
+    fn with_spare_keys(tap: impl Fn() -> Option<Box<dyn Tap>>) -> Self {
+        let mut cluster = Self::started(2);
+        for node in 0..4 {
+            cluster.kill(node);
+            cluster.machines[node].spare_keys.extend([0, 4].map(|nth| newcomer(nth + node as u16)));
+            cluster.start(node, tap());
+        }
+        cluster
+    }
+
+    fn era(&self, node: usize) -> u64 {
+        self.node(node).succession().current().era()
+    }
+
+    fn key(&self, seat: ValidatorId) -> Secret {
+        let committee = self.node(0).succession().current().clone();
+        let mut secrets =
+            [Secret::test_validator(0, seat), newcomer(seat), newcomer(4 + seat)].into_iter();
+        secrets.find(|secret| committee.validator_of(secret) == Some(seat)).unwrap()
+    }
+
+    async fn propose(&self, validator: ValidatorId, changes: Vec<Change>) -> Digest {
+        let serial = self.node(0).settled().ledger.next_serial(validator);
+        let motion =
+            self.key(validator).sign(self.committee.id(), Motion { validator, serial, changes });
+        let id = motion.message.id();
+        assert_eq!(self.node(0).petition(Petition::Motion(motion)).await, Ok(Ok(())));
+        id
+    }
+
+    async fn pass_motion(&self, changes: Vec<Change>) {
+        let motion = self.propose(0, changes).await;
+        for validator in 1..3 {
+            let approval =
+                self.key(validator).sign(self.committee.id(), Approval { validator, motion });
+            assert_eq!(self.node(1).petition(Petition::Approval(approval)).await, Ok(Ok(())));
+        }
+    }
+
+    async fn rotate_all(&self, first_key: u16) {
+        for validator in 0..4 {
+            let identity = newcomer(first_key + validator).identity();
+            self.propose(validator, vec![Change::Keys { validator, identity }]).await;
+        }
+        self.await_changes().await;
+    }
+
+    async fn await_changes(&self) {
+        for _ in 0..120 {
+            pass(1).await;
+            if self.node(0).settled().ledger.scheduled().is_empty() {
+                return pass(5).await;
+            }
+        }
+        panic!("the log stands at height {}", self.height(0));
+    }
+
+    /// With these nodes alone, which must all be ready.
+    async fn assert_grows(&mut self, nodes: &[usize]) {
+        let before = self.served(0);
+        self.produce(7).await;
+        for &node in nodes {
+            let served = self.served(node);
+            assert!(self.node(node).is_ready() && served.starts_with(&before), "node {node}");
+            assert!(served.len() > before.len(), "node {node}");
+            assert_eq!((self.node(node).stats().peers_shunned, self.node(node).fork()), (0, None));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_node_follows_the_genesis_through_eras_in_which_every_key_has_changed() {
+    let mut cluster = Cluster::with_spare_keys(|| None);
+    cluster.produce(6).await;
+    cluster.rotate_all(0).await;
+    cluster.assert_grows(&[0, 1, 2, 3]).await;
+    cluster.kill(3);
+    cluster.rotate_all(4).await;
+    cluster.kill(2);
+    pass(20).await;
+    cluster.machines[3].disk = <_>::default();
+    cluster.start(3, None);
+    pass(10).await;
+    cluster.assert_grows(&[0, 1, 3]).await;
+    assert!(cluster.era(3) >= 2);
+
+    let replaced = Approval { validator: 1, motion: Digest::default() };
+    let replaced = Petition::Approval(newcomer(1).sign(cluster.committee.id(), replaced));
+    assert_eq!(cluster.node(3).petition(replaced).await, Ok(Err(Denial::ReplacedKey)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_operator_finds_its_seat_and_the_old_one_stands_down() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    let (identity, address) = (newcomer(0).identity(), "new:1".into());
+    cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+    cluster.await_changes().await;
+    assert_eq!(cluster.node(3).wait(), Some(Wait::Key { era: 1 }));
+    assert!(!cluster.node(3).is_ready());
+
+    cluster.kill(3);
+    cluster.kill(2);
+    assert_eq!(cluster.seek(3, newcomer(0)).await.unwrap(), Some(3));
+    cluster.start(3, None);
+    pass(10).await;
+    cluster.assert_grows(&[0, 1, 3]).await;
+
+    let stakes = cluster.node(3).stake_proof().unwrap();
+    assert_eq!(Succession::new(cluster.committee.clone()).verify_stakes(&stakes), Ok(()));
+    assert_eq!(stakes.stakes, [INITIAL_STAKE; 4]);
+}
+
+/// Loses every finalize vote that is cast in the view in which a snapshot height was first proposed.
+#[derive(Default)]
+struct NoFirstFinalization(Vec<u64>);
+
+impl Tap for NoFirstFinalization {
+    fn outbound(
+        &mut self,
+        to: Vec<ValidatorId>,
+        message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        self.note(&message);
+        let is_lost = matches!(&message, Message::Ordering(ordering::Message::Vote(vote))
+            if vote.ballot.kind == VoteKind::Finalize && self.0.contains(&vote.ballot.view));
+        if is_lost { Vec::new() } else { vec![(to, message)] }
+    }
+
+    fn inbound(&mut self, _: ValidatorId, message: Message) -> Option<Message> {
+        self.note(&message);
+        Some(message)
+    }
+}
+
+impl NoFirstFinalization {
+    fn note(&mut self, message: &Message) {
+        if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = message
+            && proposal.batch.header.height.is_multiple_of(SNAPSHOT_HEIGHTS)
+        {
+            self.0.push(proposal.batch.header.view);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_batch_that_misses_its_finalization_is_proposed_again_and_nothing_is_built_on_it() {
+    let mut cluster = Cluster::with_spare_keys(|| Some(Box::new(NoFirstFinalization::default())));
+    cluster.produce(6).await;
+    let mut applied = cluster.node(0).subscribe();
+    cluster.rotate_all(0).await;
+    let handover = cluster.node(0).succession().handovers()[0].clone();
+    assert!(handover.view > handover.header.view);
+
+    let headers: Vec<_> = std::iter::from_fn(|| Some(applied.try_recv().ok()?.header)).collect();
+    assert!(headers.windows(2).all(|pair| pair[1].parent == pair[0].digest()));
+    let next = headers.iter().find(|header| header.parent == handover.header.digest()).unwrap();
+    assert_eq!(era_of(next.view), 1);
+    cluster.assert_grows(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_lost_only_its_handovers_waits_for_them() {
+    let mut cluster = Cluster::with_spare_keys(|| None);
+    cluster.produce(6).await;
+    cluster.rotate_all(0).await;
+    // Until its journal starts anew, a node makes the handover again from that.
+    cluster.produce(6).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.machines[0].disk.write_at(DataFile::Handovers, 40, b"rot").unwrap();
+    cluster.start(0, None);
+    pass(5).await;
+    let waits = cluster.node(0).wait();
+    assert!(matches!(waits, Some(Wait::Handovers { known: 0, reached: 1.. })), "{waits:?}");
+    (1..3).for_each(|node| cluster.start(node, None));
+    pass(10).await;
+    cluster.assert_grows(&[0, 1, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_producer_logs_nothing_more_and_new_rules_reach_every_ledger() {
+    let cluster = Cluster::started(2);
+    let rules = Rules { window_us: 9_000_000, ..cluster.committee.rules().clone() };
+    let producer = Change::Producer { shard: 1, key: newcomer(0).signing_key() };
+    cluster.pass_motion(vec![producer, Change::Rules(rules.clone())]).await;
+    cluster.await_changes().await;
+    assert!((0..4).all(|node| *cluster.node(node).settled().ledger.rules() == rules));
+
+    let block = Block { shard: 1, slot: 1, units: 1, salt: <_>::default(), result: <_>::default() };
+    let submit =
+        |key: Secret| cluster.node(2).submit(Entry::Block(key.sign(cluster.committee.id(), block)));
+    assert_eq!(submit(Secret::test_producer(0, 1)).await, Err(Busy));
+    assert_eq!(submit(newcomer(0)).await, Ok(lattice_ledger::Standing::Admissible));
+}

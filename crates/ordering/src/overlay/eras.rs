@@ -1,0 +1,39 @@
+//! From one committee to the next. An era's views are above all earlier ones, and its first batch
+//! builds on a final one, so no vote or lock from before can stand in its way.
+
+use super::Overlay;
+use crate::{Quorum, SigningRecord};
+use lattice_protocol::{Committee, Secret, era_of};
+use rand::RngExt;
+use std::sync::Arc;
+use tokio::time::Instant;
+
+impl Overlay {
+    /// Goes on under `committee`. `ending` finalizes the last batch of the era before.
+    pub fn enter(
+        &mut self,
+        committee: Arc<Committee>,
+        secret: Secret,
+        ending: &Quorum,
+        now: Instant,
+    ) {
+        // Once this node has voted in the new era it cannot help to end the old one again. So its
+        // record keeps the proof of that end, in case all others that have it are lost.
+        let is_new = |lock: &Quorum| era_of(lock.ballot.view) >= committee.era();
+        let lock = self.record.lock.take().filter(is_new).or_else(|| Some(ending.clone()));
+        let record = SigningRecord { voted: self.record.voted.max(self.saved_voted), lock };
+        let proofs: Vec<Quorum> = self.proofs().cloned().collect();
+        let next = Self::new(committee, (self.me, secret), record, &proofs, self.rng.random(), now);
+        let old = std::mem::replace(self, next);
+        self.timeouts.delays = old.timeouts.delays;
+        if old.joined().is_some() {
+            self.rejoin = old.rejoin;
+        }
+    }
+
+    /// That of this validator's lock. While it is later than the committee's, the node has
+    /// forgotten a handover, and would understate how far the network is.
+    pub fn locked_era(&self) -> u64 {
+        era_of(self.record.locked_view())
+    }
+}
