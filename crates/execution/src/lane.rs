@@ -8,6 +8,7 @@ use crate::{
     job::Job,
     team::{Order, Place},
 };
+use lattice_ledger::Rulebook;
 use lattice_planner::{Agenda, Anchors, Duty, DutyKind};
 use lattice_protocol::{BlockRef, Finding, LaneCount, Reading, Rules};
 use std::sync::Arc;
@@ -52,7 +53,7 @@ pub trait Runner {
 pub struct Lane<M: Meter> {
     meter: M,
     gauge: Gauge,
-    rules: Rules,
+    rules: Rulebook,
     jobs: Vec<Job<M::Run>>,
     place: Place,
     anchors: Arc<Anchors>,
@@ -72,7 +73,7 @@ impl<M: Meter> Lane<M> {
         Self {
             gauge: Gauge::new(&mut meter),
             meter,
-            rules,
+            rules: rules.into(),
             jobs: Vec::new(),
             place,
             anchors: Arc::default(),
@@ -95,7 +96,7 @@ impl<M: Meter> Lane<M> {
         let has_run = |estimate_us| {
             job.attempt.as_ref().is_some_and(|it| it.has_run(&job.duty, &self.gauge, estimate_us))
         };
-        job.held.is_none().then(|| job.duty.order(&self.rules, has_run))
+        job.held.is_none().then(|| job.duty.order(self.rules.at(job.duty.logged_us), has_run))
     }
 
     fn work_on(&mut self, index: usize) -> Turn {
@@ -136,6 +137,7 @@ impl<M: Meter> Lane<M> {
         let (now_us, record) = (self.now_us, self.place.team().record);
         let first_duty_us = *self.place.team().first_duty_us.get_or_insert(now_us);
         let may_start_again = gauge.is_noisy() && *failures + 1 < ATTEMPTS;
+        let rules = rules.at(duty.logged_us);
         let context =
             Context { rules, duty, anchors, now_us, first_duty_us, record, may_start_again };
         let mut tools = Instruments { meter, gauge, used_us: 0 };
@@ -156,7 +158,8 @@ impl<M: Meter> Lane<M> {
             team.record = Record::Unsound;
         }
         // A backer's pass is not checked, so it clears nothing.
-        let passes = job.duty.kind == DutyKind::Back && !reading.is_vouch(&self.rules);
+        let passes =
+            job.duty.kind == DutyKind::Back && !reading.is_vouch(self.rules.at(job.duty.logged_us));
         if reading.finding == Finding::Valid && !passes {
             let is_clean = matches!(team.record, Record::Untested | Record::Sound);
             team.record = if is_clean { Record::Sound } else { Record::Mended };
@@ -174,7 +177,7 @@ impl<M: Meter> Lane<M> {
         }
         (job.is_done, job.attempt) = (true, None);
         self.place.team().ratio_ppm = reading.ratio_ppm;
-        if job.duty.kind == DutyKind::Back && !reading.is_vouch(&self.rules) {
+        if job.duty.kind == DutyKind::Back && !reading.is_vouch(self.rules.at(job.duty.logged_us)) {
             return Some(Output::Pass(job.duty.reference));
         }
         self.place.team().remember(job.duty.reference, reading);
@@ -229,6 +232,9 @@ impl<M: Meter> Runner for Lane<M> {
         (self.hello_due, self.now_us) = (agenda.hello_due, agenda.now_us);
         if let Some(anchors) = agenda.anchors {
             self.anchors = anchors;
+        }
+        if let Some(rules) = agenda.rules {
+            self.rules = rules;
         }
         self.hello_said &= agenda.hello_due;
         let mut old = std::mem::take(&mut self.jobs);

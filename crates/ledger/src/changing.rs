@@ -1,6 +1,6 @@
 //! The part of a height that follows [`Ledger::apply`]: petitions, and the changes that are due.
 
-use crate::{Denial, Ledger, OpenBlock, OpenMotion, Scheduled};
+use crate::{Denial, Ledger, OpenBlock, OpenMotion, Rulebook, Scheduled, rulebook::former_at};
 use lattice_protocol::{BlockRef, Change, Petition, Rules, ValidatorId};
 use std::sync::Arc;
 
@@ -77,7 +77,12 @@ impl Ledger {
 
     /// Those that were in force when it was logged.
     pub fn rules_of(&self, open: &OpenBlock) -> &Rules {
-        self.legacy.rules_of(open).unwrap_or(&self.rules)
+        former_at(&self.legacy.rules, open.logged_us).unwrap_or(&self.rules)
+    }
+
+    /// For a lane, which has no ledger to ask.
+    pub fn rulebook(&self) -> Rulebook {
+        Rulebook { former: self.legacy.rules.clone(), present: self.rules.clone() }
     }
 
     /// The present ones, unless the block is open and older than they are.

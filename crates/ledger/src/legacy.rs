@@ -1,13 +1,12 @@
 //! What blocks that were open at a handover began with, kept until they have their verdicts (G6).
 
-use crate::{OpenBlock, blocks::Blocks, roster::take_share};
+use crate::{blocks::Blocks, roster::take_share, rulebook::FormerRules};
 use lattice_protocol::{BlockRef, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Legacy {
-    /// Each with the last log time at which it was in force, oldest first.
-    rules: Vec<(u64, Rules)>,
+    pub rules: FormerRules,
     leavers: Vec<Leaver>,
 }
 
@@ -26,12 +25,6 @@ impl Leaver {
 }
 
 impl Legacy {
-    /// `None` if they are still in force.
-    pub fn rules_of(&self, open: &OpenBlock) -> Option<&Rules> {
-        let former = self.rules.iter().find(|(until_us, _)| open.logged_us <= *until_us);
-        former.map(|(_, rules)| rules)
-    }
-
     pub fn keep_rules(&mut self, rules: Rules, now_us: u64) {
         self.rules.push((now_us, rules));
     }

@@ -27,6 +27,7 @@ mod queue;
 mod ratios;
 mod reading;
 mod roster;
+mod rulebook;
 mod sanctions;
 mod seating;
 mod shard;
@@ -42,6 +43,7 @@ pub use offences::{Offence, OffenceKind};
 pub use outages::SHORTEST_OUTAGE_US;
 pub use queue::ROUTINE_BLOCKS_MAX;
 pub use roster::{Absence, Bench, BenchCause, INITIAL_STAKE, Validator};
+pub use rulebook::Rulebook;
 pub use sanctions::{Sanction, sanctions};
 pub use shard::NEWEST_SLOTS;
 

@@ -1,7 +1,7 @@
 //! What a validator should execute, how deep, and in what order.
 
 use crate::{Anchors, Peers, Planner, demand::Depth, head_start, seats};
-use lattice_ledger::{Ledger, OpenBlock, Phase, Seat};
+use lattice_ledger::{Ledger, OpenBlock, Phase, Rulebook, Seat};
 use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
 use lattice_rules::Calibration;
 use std::sync::Arc;
@@ -12,9 +12,10 @@ pub struct Agenda {
     pub duties: Vec<Duty>,
     /// The ledger awaits a hello from this validator.
     pub hello_due: bool,
-    /// The log time. It and the anchors come only with duties, so that an idle lane is not woken.
+    /// The log time. It, the anchors and the rules come only with duties, so that an idle lane is not woken.
     pub now_us: u64,
     pub anchors: Option<Arc<Anchors>>,
+    pub rules: Option<Rulebook>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,11 +89,12 @@ impl Planner {
         duties.sort_by_cached_key(|duty| (duty.priority, duty.rank));
         let anchors = (!duties.is_empty()).then(|| self.anchors.clone());
         let now_us = if duties.is_empty() { 0 } else { ledger.now_us() };
-        Agenda { duties, hello_due: ledger.awaits_hello(me), now_us, anchors }
+        let rules = (!duties.is_empty()).then(|| ledger.rulebook());
+        Agenda { duties, hello_due: ledger.awaits_hello(me), now_us, anchors, rules }
     }
 
     fn duty(&self, ledger: &Ledger, open: &OpenBlock, me: ValidatorId) -> Option<Duty> {
-        let rules = ledger.rules();
+        let rules = ledger.rules_of(open);
         // A backlog is logged all at once, so that time would not order it.
         let started_us = open.started_us()?;
         // In the order of the blocks, a busy lane would reach its backer's seats last. In a flood

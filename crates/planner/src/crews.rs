@@ -113,7 +113,7 @@ impl Round<'_> {
     /// Brings all but a crew's members up to date.
     fn review(&self, open: &OpenBlock, dispute: &Dispute, old: Option<Crew>) -> Crew {
         let Self { settings, ledger, .. } = *self;
-        let (rules, now_us) = (ledger.rules(), ledger.now_us());
+        let (rules, now_us) = (ledger.rules_of(open), ledger.now_us());
         let (was_hurried, quorum_us, turn, members) = match old {
             Some(old) => (old.is_hurried, old.quorum_us, old.turn, old.members),
             None => (false, None, None, Vec::new()),
@@ -149,7 +149,7 @@ impl Round<'_> {
     /// W4 and W6: books lanes until enough reports can be expected.
     fn staff(&mut self, open: &OpenBlock, dispute: &Dispute, crew: &mut Crew) {
         let Self { settings, ledger, forecast, admissions, .. } = self;
-        let rules = ledger.rules();
+        let rules = ledger.rules_of(open);
         let task = Task { dispute: dispute.number, work_us: work_us(open, crew.depth) };
         let mut is_free = vec![true; rules.validators.into()];
         open.evidence.iter().for_each(|report| is_free[usize::from(report.validator)] = false);

@@ -20,7 +20,7 @@ impl Depth {
     /// enough for the checkers who have approved it. The benched are left out of that, since they
     /// may have no stake left to make the work worthwhile.
     pub fn of(settings: &Settings, ledger: &Ledger, open: &OpenBlock, is_hurried: bool) -> Self {
-        let rules = ledger.rules();
+        let rules = ledger.rules_of(open);
         let approvals = open.reports_as(Role::Checker).filter(|r| r.finding == Finding::Valid);
         let refuting = approvals
             .filter(|report| !is_hurried && ledger.validator(report.validator).benched.is_none())

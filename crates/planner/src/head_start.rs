@@ -29,7 +29,8 @@ fn has_silent_checkers(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -
     let seats = seats.filter(|seat| seat.answer != Answer::Lapsed);
     let answered = seats.clone().filter(|seat| seat.answer == Answer::Reported).count() as u64;
     let (share, seats) = (settings.head_start_below, seats.count() as u64);
-    let due_us = first.drawn_us + ledger.rules().back_limit_us + settings.head_start_grace_us;
+    let due_us =
+        first.drawn_us + ledger.rules_of(open).back_limit_us + settings.head_start_grace_us;
     open.phase == Phase::Checking
         && ledger.now_us() >= due_us
         && answered * share.1 < seats * share.0

@@ -83,7 +83,8 @@ fn drop_surplus_blocks(candidates: &mut Vec<Candidate>) {
 
 /// How many more reports each dispute needs, by its number, if it needs any.
 fn lacking_by_dispute(ledger: &Ledger, settings: &Settings) -> BTreeMap<u64, usize> {
-    let lacking = |open| Some(reports_lacking(settings, ledger.rules(), open)).filter(|&n| n > 0);
+    let lacking =
+        |open| Some(reports_lacking(settings, ledger.rules_of(open), open)).filter(|&n| n > 0);
     ledger.disputes().filter_map(|(open, dispute)| Some((dispute.number, lacking(open)?))).collect()
 }
 

@@ -23,7 +23,7 @@ pub(crate) fn is_surplus(
     open: &OpenBlock,
     me: ValidatorId,
 ) -> bool {
-    let rules = ledger.rules();
+    let rules = ledger.rules_of(open);
     let silence = |seat: &Seat| {
         let is_hoped_for = seat.answer == Answer::Awaited && !is_due(settings, ledger, seat);
         (seat.answer != Answer::Reported && !is_hoped_for).then_some(seat.silence_weight)

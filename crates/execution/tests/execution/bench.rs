@@ -170,7 +170,13 @@ impl Bench {
 
     pub fn assign(&mut self, duties: &[Duty]) {
         let (duties, anchors) = (duties.to_vec(), Some(Arc::new(self.anchors.clone())));
-        self.lane.observe(Agenda { duties, hello_due: false, now_us: self.now_us, anchors });
+        self.lane.observe(Agenda {
+            duties,
+            hello_due: false,
+            now_us: self.now_us,
+            anchors,
+            rules: None,
+        });
     }
 
     pub fn run_for(&mut self, time_us: u64) -> Vec<Output> {

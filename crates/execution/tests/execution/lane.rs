@@ -3,7 +3,7 @@
 use crate::bench::{Bench, SECOND, duty};
 use lattice_execution::{Output, Runner};
 use lattice_planner::{Agenda, Duty, DutyKind::*, Priority};
-use lattice_protocol::{Finding, HexBytes};
+use lattice_protocol::{Finding, HexBytes, Rules};
 
 fn shallow(units: u64) -> Duty {
     Duty { depth_us: 2_500_000, reach_us: 3_750_000, ..duty(Dispute, 0, units) }
@@ -26,6 +26,14 @@ fn an_endless_block_times_out_at_the_limit() {
     let reading = bench.only_reading();
     assert_eq!((reading.finding, reading.estimate_us()), (Finding::Timeout, 12 * SECOND));
     assert_eq!(bench.held_us, 12 * SECOND);
+}
+
+#[test]
+fn a_lane_goes_by_the_rules_that_come_with_its_duties() {
+    let (mut bench, duties) = (Bench::with(&[]), vec![duty(Back, 0, 800_000)]);
+    let rules = Some(Rules { back_limit_us: 400_000, ..Rules::default() }.into());
+    bench.lane.observe(Agenda { duties: duties.clone(), rules, ..Agenda::default() });
+    assert_eq!(bench.drain(), [Output::Pass(duties[0].reference)]);
 }
 
 #[test]

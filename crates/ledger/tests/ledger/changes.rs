@@ -224,6 +224,11 @@ fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
     let old = net.submit();
     net.ledger.govern(64, &[]);
     let young = net.submit();
+    let agenda = net.agenda(net.backers(old)[0]);
+    let limit_us =
+        |block| agenda.rules.as_ref().unwrap().at(net.open(block).logged_us).back_limit_us;
+    assert_eq!([old, young].map(limit_us), [SECOND, 300_000]);
+    assert_eq!(agenda.duties.iter().find(|duty| duty.reference == old).unwrap().depth_us, SECOND);
     let vouch =
         |net: &Net, block| net.ledger.standing(&report(net.backers(block)[0], block, valid(400)));
     assert_eq!(vouch(&net, old), Standing::Admissible);
