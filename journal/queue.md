@@ -57,8 +57,6 @@ The last column is not solved. Sixty runs of 0.8 s, 400 times a minute, saturate
 then calls for more. Counting a late answer as a miss would force liars to answer some seats in time. But censoring leaders
 make honest answers late too, and an honest third marked absent is worse than this attack. We did not build it.
 
-## What is left
+## Longer outages
 
-A backlog of more than about 40 s of lane work ends in rejections, where protocol 1 was late and right: about 120 of 800 blocks
-after a 2-minute outage with the fastest third down, and 220 of 2,000 after 5 minutes with all up. P5 and P7 cannot both
-hold there, and P5 comes first.
+A backlog of more than about 40 s of lane work ended in rejections. [outages.md](outages.md) has the mend.

@@ -79,10 +79,20 @@ impl Context<'_> {
         Claim { finding, time_us, estimate_us }
     }
 
-    /// Whether it is a backer's pass, or a report that R3 can no longer exclude.
+    /// Whether a backer would pass on a valid block that its units do not show to be overlong. A
+    /// third that passes or stalls needs only a few such passes to get a good block rejected.
+    fn is_narrow_pass(&self, claim: &Claim) -> bool {
+        let limit_us = self.rules.back_limit_us;
+        (self.duty.kind, claim.finding) == (DutyKind::Back, Finding::Valid)
+            && claim.estimate_us > limit_us
+            && self.predicted_us(self.duty.block.units).is_none_or(|us| us <= limit_us)
+    }
+
+    /// Whether it is a backer's clear pass, or a report that R3 can no longer exclude.
     pub fn risks_nothing(&self, claim: &Claim) -> bool {
         let (rules, is_valid) = (self.rules, claim.finding == Finding::Valid);
         match self.duty.kind {
+            DutyKind::Back if self.is_narrow_pass(claim) => false,
             DutyKind::Back => !is_valid || claim.estimate_us > rules.back_limit_us,
             _ => {
                 let faulty_max = usize::from(rules.validators) - rules.quorum();
@@ -110,6 +120,7 @@ impl Context<'_> {
         let looks_good = peers.approvals > usize::from(self.rules.backers) + peers.open_ended;
         let since_us = if looks_good { logged_us.max(self.first_duty_us) } else { logged_us };
         let is_at_risk = match claim.finding {
+            Finding::Valid if self.is_narrow_pass(claim) => false,
             Finding::Valid => self.is_outside_approvals(claim.estimate_us),
             _ => matches!(self.record, Record::Untested | Record::Unsound),
         };
@@ -127,7 +138,7 @@ impl Context<'_> {
     pub fn doubts(&self, claim: &Claim, latest: Sample) -> bool {
         let is_far = |expected_us| self.is_far(claim.estimate_us, expected_us);
         match claim.finding {
-            Finding::Valid => self.doubts_approval(claim.estimate_us),
+            Finding::Valid => self.is_narrow_pass(claim) || self.doubts_approval(claim.estimate_us),
             Finding::Invalid => true,
             Finding::Unfinished | Finding::Timeout => {
                 self.predicted_us(latest.units_done).is_none_or(is_far)
@@ -169,6 +180,10 @@ impl Context<'_> {
         let (latest, earlier) = runs.split_last().expect("a check follows a run");
         match claim.finding {
             Finding::Invalid => earlier.iter().all(|run| run.result != latest.result),
+            Finding::Valid if self.is_narrow_pass(claim) => {
+                let limit_us = claim.time_us * self.rules.back_limit_us / claim.estimate_us;
+                earlier.is_empty() || runs.iter().any(|run| run.time_us <= limit_us)
+            }
             Finding::Valid => {
                 (claim.estimate_us <= self.rules.refuting_us() || self.expects_a_short_block())
                     && !has_near_pair(runs.iter().map(|run| Log2::of(run.time_us)).collect())

@@ -157,7 +157,7 @@ impl<M: Meter> Lane<M> {
             self.figures.misexecuted += 1;
             team.record = Record::Unsound;
         }
-        // A backer's pass is not checked, so it clears nothing.
+        // A backer's pass is seldom checked, so it clears nothing.
         let passes =
             job.duty.kind == DutyKind::Back && !reading.is_vouch(self.rules.at(job.duty.logged_us));
         if reading.finding == Finding::Valid && !passes {

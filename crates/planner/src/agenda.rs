@@ -99,22 +99,27 @@ impl Planner {
         let started_us = open.started_us()?;
         // In the order of the blocks, a busy lane would reach its backer's seats last. In a flood
         // their silence draws several more each. At other times that order clears a backlog sooner.
-        let seated = |kind, seats: &[Seat], limit_us, can_wait| {
+        let seated = |kind, seats: &[Seat], depth, can_wait| {
             let drawn_us = seats.iter().find(|seat| seat.validator == me)?.drawn_us;
             let priority = if can_wait { Priority::Deferred } else { Priority::Seated };
             let rank = if open.needs_margin { drawn_us } else { started_us };
-            Some((kind, priority, Depth::exactly(limit_us), rank))
+            Some((kind, priority, depth, rank))
         };
         let (kind, priority, depth, rank) = match open.phase {
             Phase::Backing if open.awaits_backer(me) => seated(
                 DutyKind::Back,
                 &open.backers,
-                rules.back_limit_us,
+                Depth::for_backing(&self.settings, rules),
                 seats::is_backing_doubted(&self.settings, ledger, open),
             )?,
             Phase::Checking if open.awaits_checker(me) => {
                 let is_surplus = seats::is_surplus(&self.settings, ledger, open, me);
-                seated(DutyKind::Check, &open.checkers, rules.check_depth_us(), is_surplus)?
+                seated(
+                    DutyKind::Check,
+                    &open.checkers,
+                    Depth::exactly(rules.check_depth_us()),
+                    is_surplus,
+                )?
             }
             Phase::Checking
                 if self.head_starts.contains(&open.reference) && !open.has_reported(me) =>

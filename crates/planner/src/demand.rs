@@ -16,6 +16,11 @@ impl Depth {
         Self { depth_us, reach_us: depth_us }
     }
 
+    pub fn for_backing(settings: &Settings, rules: &Rules) -> Self {
+        let depth_us = rules.back_limit_us;
+        Self { depth_us, reach_us: settings.backing_reach.of(depth_us) }
+    }
+
     /// W1 and W2: enough to refute those who have vouched for the block. With time to spare, also
     /// enough for the checkers who have approved it. The benched are left out of that, since they
     /// may have no stake left to make the work worthwhile.

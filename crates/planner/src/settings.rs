@@ -26,6 +26,9 @@ pub struct Settings {
     /// W1, of the depth: a run that is on course to end by here goes on. It is more than honest
     /// estimates differ by, so where some lanes stop, those that finish refute the backers too.
     pub reach: Fraction,
+    /// K2, of `back_limit`: a backer goes on with a run that is on course to end by here, so that
+    /// it can tell noise from an overlong block.
+    pub backing_reach: Fraction,
     /// W1, of the least estimate that refutes any backer: the rules' `depth` is a ceiling up to
     /// here, and a demand beyond.
     pub usual_depth: Fraction,
@@ -89,6 +92,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             reach: Fraction(3, 2),
+            backing_reach: Fraction(7, 5),
             usual_depth: Fraction(5, 4),
             least_depth: Fraction(8, 5),
             hurry_before_deadline: Fraction(1, 3),

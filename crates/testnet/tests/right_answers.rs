@@ -99,3 +99,16 @@ fn a_long_outage_rejects_no_good_block() {
         assert!(summary.longest_wait_after_heal_s > Some(100.0), "{summary}");
     }
 }
+
+/// The shaders' vouches are over the limit, so their seats stay silent.
+#[test]
+fn noise_does_not_help_a_third_to_keep_heavy_blocks_from_being_backed() {
+    let text = "duration = '12s'\nhardware.jitter = 0.12\ntraffic.work = '1s'\n\
+        groups.liars = { count = 299 }\n\
+        event = [{ at = '0s', kind = 'misreport', group = 'liars', factor = 1.6 }]";
+    for seed in 81_000..81_012 {
+        let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
+        let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));
+        assert!(summary.promises_held && summary.whole.good_rejected == 0, "{summary}");
+    }
+}

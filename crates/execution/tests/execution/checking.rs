@@ -167,6 +167,33 @@ fn an_anchor_that_cannot_be_loaded_is_passed_over() {
     assert_eq!(bench.script().begun, [0, 1001, 1002, 0]);
 }
 
+fn backing(units: u64) -> Duty {
+    Duty { reach_us: 1_400_000, ..duty(Back, 0, units) }
+}
+
+#[test]
+fn neither_a_noisy_run_nor_a_stale_ratio_makes_a_backer_pass_on_a_good_block() {
+    for anchors in [&accepted()[..], &uneven(), &[]] {
+        let mut bench = Bench::anchored(anchors, &[backing(800_000)]);
+        bench.script().run_factors = vec![1.6];
+        assert_within(bench.only_reading(), 1.01, 800_000);
+    }
+    let mut bench = Bench::anchored(&accepted(), &[backing(800_000)]);
+    bench.script().hidden = 1.35;
+    assert_within(bench.only_reading(), 1.2, 800_000);
+}
+
+#[test]
+fn a_pass_on_an_overlong_block_takes_a_second_run_only_if_narrow_and_not_foretold() {
+    for (anchors, units, runs) in
+        [(accepted(), 1_100_000, 1), (uneven(), 1_100_000, 2), (uneven(), 1_500_000, 1)]
+    {
+        let mut bench = Bench::anchored(&anchors, &[backing(units)]);
+        assert_eq!(bench.drain(), [Output::Pass(backing(units).reference)]);
+        assert_eq!(bench.script().begun.iter().filter(|&&slot| slot == 0).count(), runs);
+    }
+}
+
 #[test]
 fn a_flipped_bit_is_no_objection() {
     for anchors in [&accepted()[..], &[]] {
