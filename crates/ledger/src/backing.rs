@@ -7,7 +7,8 @@ use crate::{
     Answer, OpenBlock, Phase, SECOND_US, Seat,
     closing::WAIT_FOR_SILENT_US,
     lifecycle::Step,
-    seating::{Drawable, Seating, patience_us},
+    seating::{Drawable, Seating, patience_us, seat_patience_us},
+    walks::{self, has_margin},
 };
 use lattice_protocol::{Decision, Role, Rules};
 use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Margin};
@@ -51,9 +52,15 @@ fn is_contested(rules: &Rules, open: &OpenBlock) -> bool {
     open.phase == Phase::Backing && count(open, Answer::Passed) > spare_backers(rules)
 }
 
+/// Suspects' passes are left out, or a stalling third could hold every block to the margin.
 pub(crate) fn is_flooded<'a>(rules: &Rules, blocks: impl Iterator<Item = &'a OpenBlock>) -> bool {
-    margin(rules).is_some()
-        && blocks.filter(|open| is_contested(rules, open)).count() >= CONTESTED_BLOCKS
+    let is_telling =
+        |seat: &&Seat| seat.answer == Answer::Passed && seat.unsuspected_weight.is_some();
+    let is_refused = |open: &&OpenBlock| {
+        open.phase == Phase::Backing
+            && open.backers.iter().filter(is_telling).count() > spare_backers(rules)
+    };
+    margin(rules).is_some() && blocks.filter(is_refused).count() >= CONTESTED_BLOCKS
 }
 
 pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock) -> Step {
@@ -119,10 +126,10 @@ fn by_count(seating: &Seating, open: &OpenBlock) -> Step {
 
 fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     let seats = || open.backers.iter().filter(|seat| seat.answer != Answer::Lapsed);
-    let against = |seat: &Seat| (seat.answer != Answer::Reported).then_some(APPROVAL_WEIGHT);
-    let Margin::ShortBy(short) = sampling::margin(margin, seats().map(against)) else {
+    let has_vouched = |seat: &Seat| seat.answer == Answer::Reported;
+    if has_margin(margin, &seats().copied().collect::<Vec<_>>(), has_vouched) {
         return Step::Backed;
-    };
+    }
     // Liars answer first, so a seat that is still awaited counts for the block here.
     let not_passed = |seat: &Seat| (seat.answer != Answer::Passed).then_some(APPROVAL_WEIGHT);
     let Margin::ShortBy(short_of_rejection) =
@@ -131,27 +138,34 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
         return Step::Close(Decision::Reject);
     };
     let (vouches, passes) = (count(open, Answer::Reported), count(open, Answer::Passed));
-    if 2 * vouches > BACKERS_MAX {
+    // With no one left to wait for, the silent must not keep a good block open until it expires.
+    let is_exhausted = seats().count() >= BACKERS_MAX && seating.hopeful(&open.backers) == 0;
+    if 2 * vouches > BACKERS_MAX
+        || (is_exhausted && vouches > passes && 5 * vouches > 2 * BACKERS_MAX)
+    {
         return Step::Backed;
     }
     if 2 * passes >= BACKERS_MAX {
         return Step::Close(Decision::Reject);
     }
     let patience_us = patience_us(seating.rules);
-    let is_fresh = |seat: &&Seat| seating.now_us < seat.drawn_us + patience_us;
-    let fresh = seats().filter(|seat| seat.answer == Answer::Awaited).filter(is_fresh).count();
+    let is_fresh = |seat: &Seat| {
+        seat.answer == Answer::Awaited
+            && seating.now_us < seat.drawn_us + seat_patience_us(seating.rules, seat, false)
+    };
+    let (fresh, known): (Vec<Seat>, Vec<Seat>) = seats().copied().partition(is_fresh);
     let age_us = open.started_us().map_or(0, |at_us| seating.now_us - at_us);
     let doublings = (age_us / (2 * patience_us)).min(3);
-    // Against a third that passes or stalls, each draw gains only a third of a vouch.
-    let lacking = (short as usize / usize::from(APPROVAL_WEIGHT)).saturating_sub(fresh);
-    let is_opposed = vouches + fresh < seats().count();
-    let to_back = if is_opposed { (3 * lacking) << doublings } else { lacking };
-    let to_back = (to_back + spare_backers(seating.rules)).saturating_sub(fresh);
+    let is_opposed =
+        known.iter().any(|seat| seat.unsuspected_weight.is_some() && !has_vouched(seat));
+    let lacking =
+        walks::seats_lacking(margin, &known, has_vouched) << if is_opposed { doublings } else { 0 };
+    let to_back = (lacking + spare_backers(seating.rules)).saturating_sub(fresh.len());
     // A block that looks bad gets no more draws than it would take to reject it.
     let hopeful = seating.hopeful(&open.backers);
     let to_reject = short_of_rejection as usize / usize::from(APPROVAL_WEIGHT) + SPARE_PASSES;
     let to_reject = to_reject.saturating_sub(hopeful);
     let to_reject = if passes > vouches + hopeful { to_reject } else { to_reject << doublings };
-    let left = BACKERS_MAX - seats().count();
+    let left = BACKERS_MAX.saturating_sub(seats().count());
     Step::Draw(Role::Backer, to_back.min(to_reject.saturating_sub(hopeful)).min(left))
 }

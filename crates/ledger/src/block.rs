@@ -61,6 +61,12 @@ pub struct Seat {
     pub drawn_us: u64,
     /// What a checker's silence weighs against [`lattice_rules::sampling::APPROVAL_WEIGHT`].
     pub silence_weight: u8,
+    /// The same in the walk that skips suspects. `None` if its holder is one.
+    pub unsuspected_weight: Option<u8>,
+    /// Its holder was absent at the draw.
+    pub was_absent: bool,
+    /// Its silence has been held against its holder.
+    pub is_late: bool,
     pub answer: Answer,
 }
 
@@ -108,8 +114,10 @@ impl OpenBlock {
     /// Whether five in six of its checkers have reported, or everyone was asked. Otherwise liars,
     /// who answer first, could be most of those who have.
     pub fn is_well_answered(&self) -> bool {
-        let unanswered = self.checkers.iter().filter(|seat| seat.answer != Answer::Reported);
-        self.dispute().is_some() || 6 * unanswered.count() <= self.checkers.len()
+        let is_long_gone = |seat: &Seat| seat.was_absent && seat.unsuspected_weight.is_none();
+        let seats = self.checkers.iter().filter(|seat| !is_long_gone(seat));
+        let unanswered = seats.clone().filter(|seat| seat.answer != Answer::Reported);
+        self.dispute().is_some() || 6 * unanswered.count() <= seats.count()
     }
 
     pub fn has_reported(&self, validator: ValidatorId) -> bool {
@@ -166,6 +174,11 @@ impl OpenBlock {
 }
 
 impl Seat {
+    /// Whether draws are sized in the hope of its answer. No margin depends on this.
+    pub fn is_expected(&self) -> bool {
+        self.answer == Answer::Awaited && !self.was_absent && self.unsuspected_weight.is_some()
+    }
+
     fn awaits(&self, validator: ValidatorId) -> bool {
         self.validator == validator && self.answer == Answer::Awaited
     }

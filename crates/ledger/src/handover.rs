@@ -67,6 +67,7 @@ fn validator(old: &v1::Validator, now_us: u64) -> Validator {
         greeted_us: old.greeted_us,
         answered_us: old.answered_us,
         heights_out: 0,
+        punctuality: Default::default(),
         misses: old.misses,
         back_off_us: old.back_off_us,
         lanes: Default::default(),
@@ -78,7 +79,7 @@ fn block(rules: &Rules, old: &v1::OpenBlock, now_us: u64) -> OpenBlock {
     // The upgrade has cost the lanes their work on it, and a third of them may still be down.
     open.expires_us = now_us + BLOCK_LIFE_US;
     old.evidence.iter().for_each(|report| open.count(*report));
-    (open.backers, open.checkers) = (recode(&old.backers), recode(&old.checkers));
+    (open.backers, open.checkers) = (seats(&old.backers), seats(&old.checkers));
     (open.draw, open.reference_probe) = (recode(&old.draw), old.reference_probe);
     // Protocol 1 counted an approval above `overrun`. It stays counted, and approves nothing.
     for report in old.evidence.iter().filter(|report| !Claim::from(*report).is_in_time(rules)) {
@@ -99,6 +100,20 @@ fn block(rules: &Rules, old: &v1::OpenBlock, now_us: u64) -> OpenBlock {
         }
     };
     open
+}
+
+/// Protocol 1 has no suspects, so its seats weigh the same in both walks.
+fn seats(old: &[v1::Seat]) -> Vec<Seat> {
+    let seat = |old: &v1::Seat| Seat {
+        validator: old.validator,
+        drawn_us: old.drawn_us,
+        silence_weight: old.silence_weight,
+        unsuspected_weight: Some(old.silence_weight),
+        was_absent: false,
+        is_late: false,
+        answer: recode(&old.answer),
+    };
+    old.iter().map(seat).collect()
 }
 
 /// For the parts whose encoding has not changed.

@@ -129,6 +129,9 @@ impl Ledger {
                 self.roster.note_answer(evidence.validator, self.now_us);
                 self.ratios.note_reading(&self.blocks[&block], &evidence, self.now_us);
                 let objects = Claim::from(&evidence).is_objection(self.rules_for(&block));
+                if self.seating().is_prompt(&self.blocks[&block], evidence.validator) {
+                    self.roster.punctuality_mut(evidence.validator).note_prompt();
+                }
                 let open = self.blocks.get_mut(&block);
                 open.count(evidence);
                 if open.dispute().is_none() && objects {
@@ -175,6 +178,7 @@ impl Ledger {
     fn advance_undisputed(&mut self, effects: &mut Effects) {
         let has_backlog = queue::has_backlog(&self.rules, &self.blocks, self.now_us);
         let openers = self.blocks.openers();
+        self.note_late_seats();
         self.roster.count_heights_out(&openers);
         let mut drawable = Drawable::new(&self.rules, &self.roster, &openers, has_backlog);
         let blocks: Vec<BlockRef> = self.open_blocks().map(|open| open.reference).collect();
@@ -196,6 +200,19 @@ impl Ledger {
             }
             open.needs_margin = self.now_us < self.wary_until_us;
             self.advance(block, &mut drawable, effects);
+        }
+    }
+
+    /// S5
+    fn note_late_seats(&mut self) {
+        let checking = self.blocks.iter().filter(|open| open.phase == Phase::Checking);
+        let late = |open: &OpenBlock| (open.reference, self.seating().newly_late(open));
+        for (block, places) in checking.map(late).collect::<Vec<_>>() {
+            for place in places {
+                let seat = &mut self.blocks.get_mut(&block).checkers[place];
+                seat.is_late = true;
+                self.roster.punctuality_mut(seat.validator).note_late();
+            }
         }
     }
 

@@ -23,6 +23,7 @@ mod legacy;
 mod lifecycle;
 mod offences;
 mod outages;
+mod punctuality;
 mod queue;
 mod ratios;
 mod reading;
@@ -32,6 +33,7 @@ mod sanctions;
 mod seating;
 mod shard;
 mod suspicion;
+mod walks;
 
 pub use admission::{Refusal, Standing};
 pub use alarms::{AlarmKind, AlarmRecord};
@@ -46,5 +48,6 @@ pub use roster::{Absence, Bench, BenchCause, INITIAL_STAKE, Validator};
 pub use rulebook::Rulebook;
 pub use sanctions::{Sanction, sanctions};
 pub use shard::NEWEST_SLOTS;
+pub use walks::has_margin;
 
 const SECOND_US: u64 = 1_000_000;

@@ -1,11 +1,10 @@
 //! What an undisputed block needs next, on its way from backing through checking (B1 to B5).
 
 use crate::{
-    Answer, OpenBlock, Phase, Seat, backing,
+    Answer, OpenBlock, Phase, backing, has_margin,
     seating::{Drawable, Seating},
 };
 use lattice_protocol::{Decision, Role};
-use lattice_rules::sampling::{self, Margin};
 
 pub(crate) enum Step {
     Wait,
@@ -30,13 +29,10 @@ pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock
 
 /// B3 to B5. An objection has opened its dispute already, so every checker's report approves.
 fn checking_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock) -> Step {
-    let silence = |seat: &Seat| (seat.answer != Answer::Reported).then_some(seat.silence_weight);
-    let Margin::ShortBy(short) =
-        sampling::margin(seating.rules.checkers, open.checkers.iter().map(silence))
-    else {
+    if has_margin(seating.rules.checkers, &open.checkers, |seat| seat.answer == Answer::Reported) {
         return Step::Close(Decision::Accept);
-    };
-    match seating.checkers_to_draw(open, short, drawable.has_backlog) {
+    }
+    match seating.checkers_to_draw(open, drawable.has_backlog) {
         0 => Step::Wait,
         _ if !drawable.candidates(open, Role::Checker).contains(&true) => Step::Dispute,
         count => Step::Draw(Role::Checker, count),

@@ -3,7 +3,7 @@
 //! Starting a whole backlog at once would make every seat late, and late seats draw more.
 
 use crate::{
-    Answer, OpenBlock, Phase, SECOND_US, Validator,
+    OpenBlock, Phase, SECOND_US, Validator,
     admission::Admission,
     blocks::Blocks,
     seating::{Drawable, Seating, patience_us},
@@ -170,7 +170,7 @@ fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64) -> u64 {
         } else {
             (&open.checkers, length_us(rules, open))
         };
-        for seat in seats.iter().filter(|seat| seat.answer == Answer::Awaited) {
+        for seat in seats.iter().filter(|seat| seat.is_expected()) {
             held_us[usize::from(seat.validator)] += each_us;
         }
     }

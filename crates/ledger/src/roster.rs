@@ -1,8 +1,9 @@
 //! Stakes, and who is left out of draws (V1 to V3).
 
-use crate::{LaneClaim, SECOND_US};
+use crate::{LaneClaim, SECOND_US, punctuality::Punctuality};
 use lattice_protocol::{Lanes, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use utoipa::ToSchema;
 
 pub const INITIAL_STAKE: u64 = 1_000_000_000;
@@ -31,8 +32,9 @@ pub struct Validator {
     pub greeted_us: Option<u64>,
     /// The log time of its last report or pass.
     pub(crate) answered_us: u64,
-    /// For how many heights it has been absent, benched or an opener, up to 255.
+    /// For how many heights it has been benched or an opener, up to 255.
     pub(crate) heights_out: u8,
+    pub(crate) punctuality: Punctuality,
     /// Seats missed since its last answer.
     pub(crate) misses: u8,
     /// How long its next absence will last at least.
@@ -84,6 +86,7 @@ impl Validator {
             greeted_us: None,
             answered_us: 0,
             heights_out: 0,
+            punctuality: Punctuality::default(),
             misses: 0,
             back_off_us: 0,
             lanes: LaneClaim::default(),
@@ -201,10 +204,33 @@ impl Roster {
     /// Call it once in each height.
     pub(crate) fn count_heights_out(&mut self, openers: &[ValidatorId]) {
         for (id, validator) in (0..).zip(&mut self.validators) {
-            let is_out = !validator.can_be_drawn() || openers.contains(&id);
+            let is_out = validator.benched.is_some() || openers.contains(&id);
             validator.heights_out =
                 if is_out { validator.heights_out.saturating_add(1) } else { 0 };
         }
+        self.name_suspects();
+    }
+
+    /// S5: the absent, and then the latest. Those who are out hold no seats that could be skipped.
+    fn name_suspects(&mut self) {
+        let mut ranked = Vec::new();
+        for (id, validator) in self.validators.iter().enumerate() {
+            let (is_absent, lateness) =
+                (validator.absent.is_some(), validator.punctuality.habitual_lateness());
+            if validator.heights_out == 0 && (is_absent || lateness.is_some()) {
+                ranked.push((Reverse((is_absent, lateness)), id));
+            }
+        }
+        ranked.sort_unstable();
+        let mut is_suspect = vec![false; self.validators.len()];
+        ranked.iter().take(self.left_out_max).for_each(|&(_, id)| is_suspect[id] = true);
+        for (validator, is_suspect) in self.validators.iter_mut().zip(is_suspect) {
+            validator.punctuality.note_height(is_suspect);
+        }
+    }
+
+    pub(crate) fn punctuality_mut(&mut self, id: ValidatorId) -> &mut Punctuality {
+        &mut self.get_mut(id).punctuality
     }
 
     pub(crate) fn note_answer(&mut self, id: ValidatorId, now_us: u64) {

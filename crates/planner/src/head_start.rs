@@ -26,7 +26,7 @@ pub(crate) fn rank(rules: &Rules, open: &OpenBlock, me: ValidatorId) -> u64 {
 fn has_silent_checkers(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> bool {
     let Some(first) = open.checkers.first() else { return false };
     let seats = open.checkers.iter().take_while(|seat| seat.drawn_us == first.drawn_us);
-    let seats = seats.filter(|seat| seat.answer != Answer::Lapsed);
+    let seats = seats.filter(|seat| seat.answer != Answer::Lapsed && !seat.was_absent);
     let answered = seats.clone().filter(|seat| seat.answer == Answer::Reported).count() as u64;
     let (share, seats) = (settings.head_start_below, seats.count() as u64);
     let due_us =

@@ -1,9 +1,8 @@
 //! Which seats on an undisputed block can wait behind others (W9).
 
 use crate::Settings;
-use lattice_ledger::{Answer, Ledger, OpenBlock, Seat};
+use lattice_ledger::{Answer, Ledger, OpenBlock, Seat, has_margin};
 use lattice_protocol::ValidatorId;
-use lattice_rules::sampling::{self, Margin};
 
 /// Most backers who have had time to answer have passed. Among the others, liars would be first.
 pub(crate) fn is_backing_doubted(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> bool {
@@ -24,11 +23,10 @@ pub(crate) fn is_surplus(
     me: ValidatorId,
 ) -> bool {
     let rules = ledger.rules_of(open);
-    let silence = |seat: &Seat| {
-        let is_hoped_for = seat.answer == Answer::Awaited && !is_due(settings, ledger, seat);
-        (seat.answer != Answer::Reported && !is_hoped_for).then_some(seat.silence_weight)
+    let will_approve = |seat: &Seat| {
+        seat.answer == Answer::Reported || (seat.is_expected() && !is_due(settings, ledger, seat))
     };
-    let earlier = open.checkers.iter().take_while(|seat| seat.validator != me);
+    let earlier = open.checkers.iter().take_while(|seat| seat.validator != me).count();
     let needed = rules.checkers + settings.surplus_margin.of(rules.checkers.into()) as u16;
-    sampling::margin(needed, earlier.map(silence)) == Margin::Reached
+    has_margin(needed, &open.checkers[..earlier], will_approve)
 }

@@ -14,6 +14,7 @@ mod report;
 pub mod run;
 pub mod scenario;
 pub mod sim;
+pub mod stalling;
 pub mod summary;
 pub mod sweep;
 mod tell;

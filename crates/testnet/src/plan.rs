@@ -25,6 +25,8 @@ pub struct Plan {
     pub machines: Vec<PlannedMachine>,
     /// By slot, then shard.
     pub blocks: Vec<PlannedBlock>,
+    /// Whose entries simulated censors log beside their own. No scenario file sets it.
+    pub spared_by_censors: Vec<ValidatorId>,
 }
 
 impl Scenario {
@@ -40,7 +42,8 @@ impl Plan {
         let slowness = machines::draw_slowness(&scenario);
         let groups = fill_groups(&scenario, &slowness);
         let machines = machines::plan(&scenario, &slowness, &groups);
-        Self { blocks: blocks::plan(&scenario), scenario, groups, machines }
+        let (blocks, spared_by_censors) = (blocks::plan(&scenario), Vec::new());
+        Self { scenario, groups, machines, blocks, spared_by_censors }
     }
 
     pub fn rules(&self) -> &Rules {

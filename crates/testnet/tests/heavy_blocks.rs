@@ -1,69 +1,16 @@
 //! P7 against attacks that cost nothing and aim at the lanes' capacity, at full size.
 
-use lattice_ledger::{Answer, Effects, Ledger, OpenBlock, Phase, Seat};
-use lattice_protocol::{
-    Decision, Entry, Finding, Hello, Pass, Reading, Report, Signed, ValidatorId,
-};
-use lattice_rules::sampling::{Margin, margin};
+use lattice_protocol::Decision;
 use lattice_testnet::{
     plan::Plan,
     records::Records,
     scenario::Scenario,
-    sim::{Timing, simulate, simulate_against},
+    sim::{Timing, simulate},
+    stalling::{Release, Tactic, Targets},
 };
 use std::time::Duration;
 
 const ATTACK_FROM: Duration = Duration::from_secs(20);
-/// Just short of when a busy holder's seat is overdue.
-const HOLD_US: u64 = 5_000_000;
-
-fn unsigned<T>(message: T) -> Signed<T> {
-    Signed { message, signature: Default::default() }
-}
-
-fn probe_ns(ledger: &Ledger, validator: ValidatorId) -> u32 {
-    ledger.calibration(validator).unwrap().profile.probe.scale(1) as u32
-}
-
-/// Repeats the backers' estimate, which takes no work and risks no stake.
-fn approval(ledger: &Ledger, open: &OpenBlock, validator: ValidatorId) -> Entry {
-    let ratio_ppm = ledger.ratio_ppm(validator).unwrap();
-    let time_us = open.backed_estimate_us() * u64::from(ratio_ppm) / 1_000_000;
-    let probe_ns = probe_ns(ledger, validator);
-    let reading = Reading { finding: Finding::Valid, time_us, ratio_ppm, probe_ns };
-    Entry::Report(unsigned(Report { validator, block: open.reference, reading }))
-}
-
-/// The stallers pass as backers, at once if that makes the block contested. As checkers they
-/// approve only when the honest who are drawn would settle the block anyway.
-fn stall(ledger: &Ledger, open: &OpenBlock, stallers: &[ValidatorId]) -> Vec<Entry> {
-    let is_theirs = |seat: &Seat| stallers.binary_search(&seat.validator).is_ok();
-    let is_held = |seat: &&Seat| is_theirs(seat) && seat.answer == Answer::Awaited;
-    let (backers, checkers) =
-        (open.backers.iter().filter(is_held), open.checkers.iter().filter(is_held));
-    match open.phase {
-        Phase::Backing => {
-            let theirs = open.backers.iter().filter(|seat| is_theirs(seat)).count();
-            let can_contest = open.backers.len() <= 5 && theirs >= 3;
-            let block = open.reference;
-            backers
-                .filter(|seat| can_contest || ledger.now_us() > seat.drawn_us + HOLD_US)
-                .map(|seat| Entry::Pass(unsigned(Pass { validator: seat.validator, block })))
-                .collect()
-        }
-        Phase::Checking => {
-            let silence = |seat: &Seat| {
-                (is_held(&seat) || seat.answer == Answer::Lapsed).then_some(seat.silence_weight)
-            };
-            let is_settled = margin(ledger.rules().checkers, open.checkers.iter().map(silence))
-                == Margin::Reached;
-            let late_backers = backers.filter(|seat| !open.awaits_checker(seat.validator));
-            let answering = late_backers.chain(checkers.filter(|_| is_settled));
-            answering.map(|seat| approval(ledger, open, seat.validator)).collect()
-        }
-        Phase::Queued | Phase::Disputed(_) => Vec::new(),
-    }
-}
 
 /// How many blocks were accepted and rejected, from this shard on.
 fn decisions(records: &Records, first_shard: u16) -> [usize; 2] {
@@ -71,27 +18,36 @@ fn decisions(records: &Records, first_shard: u16) -> [usize; 2] {
     [Decision::Accept, Decision::Reject].map(|it| verdicts().filter(|v| v.decision == it).count())
 }
 
+/// Three minutes of the heaviest blocks that P7 covers, against 300 stallers.
+fn assert_all_accepted(pick: &str, events: &str, targets: Targets, percent: u64, release: Release) {
+    let groups = format!("groups.stallers = {{ count = 300, pick = '{pick}' }}");
+    let scenario = format!("seed = 1\nduration = '180s'\n{groups}\nevent = [{events}]");
+    let mut plan = Plan::new(Scenario::parse(&scenario).unwrap());
+    plan.blocks.iter_mut().for_each(|block| block.work = Duration::from_millis(800));
+    let stallers = plan.groups["stallers"].clone();
+    let records = Tactic { targets, percent, release }.simulate(plan, &stallers, |_, _| {});
+    assert_eq!(decisions(&records, 0), [1200, 0]);
+}
+
 #[test]
 fn a_third_that_stalls_until_the_honest_suffice_rejects_no_heavy_block() {
-    let scenario = "seed = 1\nduration = '180s'\ngroups.stallers = { count = 300 }";
-    let mut plan = Plan::new(Scenario::parse(scenario).unwrap());
-    plan.blocks.iter_mut().for_each(|block| block.work = Duration::from_millis(700));
-    let stallers = plan.groups["stallers"].clone();
-    let has_begun = |ledger: &Ledger| Duration::from_micros(ledger.now_us()) >= ATTACK_FROM;
-    // A hello that is not awaited changes nothing, so it stands in for silence.
-    let silence = |ledger: &Ledger, entry: &mut Entry| {
-        let staller = entry.validator().filter(|id| has_begun(ledger) && stallers.contains(id));
-        if let Some(validator) = staller {
-            let (seen_us, probe_ns) = (ledger.now_us(), probe_ns(ledger, validator));
-            *entry = Entry::Hello(unsigned(Hello { validator, seen_us, probe_ns }));
-        }
-    };
-    let script = |ledger: &Ledger, _: &Effects| {
-        let blocks = ledger.open_blocks().filter(|_| has_begun(ledger));
-        blocks.flat_map(|open| stall(ledger, open, &stallers)).collect()
-    };
-    let records = simulate_against(plan, Timing::default(), silence, script);
-    assert_eq!(decisions(&records, 0), [1200, 0]);
+    assert_all_accepted("random", "", Targets::Seats, 100, Release::Drawn);
+}
+
+#[test]
+fn nor_does_the_fastest_third_by_answering_last() {
+    assert_all_accepted("fastest", "", Targets::Seats, 100, Release::Late);
+}
+
+#[test]
+fn nor_does_a_third_that_stalls_only_while_it_is_not_suspected() {
+    assert_all_accepted("random", "", Targets::Unsuspected, 100, Release::Late);
+}
+
+#[test]
+fn nor_does_a_third_that_also_censors() {
+    let censor = "{ at = '20s', kind = 'censor', group = 'stallers' }";
+    assert_all_accepted("random", censor, Targets::Seats, 100, Release::Late);
 }
 
 #[test]

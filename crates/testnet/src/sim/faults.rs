@@ -16,6 +16,7 @@ pub(super) struct Condition {
     pub delay: Duration,
     pub loss: f64,
     pub censors: bool,
+    pub is_spared: bool,
 }
 
 impl Condition {
@@ -32,6 +33,7 @@ impl Condition {
 /// can.
 pub(super) fn conditions(plan: &Plan, now: Duration) -> Vec<Condition> {
     let mut conditions = vec![Condition::default(); plan.rules().validators.into()];
+    plan.spared_by_censors.iter().for_each(|&id| conditions[usize::from(id)].is_spared = true);
     let active = || plan.scenario.events.iter().filter(|event| event.covers(now));
     for event in active() {
         for &member in plan.members(event) {

@@ -147,7 +147,9 @@ impl Log {
         let mut pool = Pool::default();
         let Some(leader) = self.leader else { return pool };
         let censored = all[usize::from(leader)].censors;
-        let is_heard = |sender: Condition| sender.takes_part() && (!censored || sender.censors);
+        let is_heard = |sender: Condition| {
+            sender.takes_part() && (!censored || sender.censors || sender.is_spared)
+        };
         self.offers.sort_by_key(|offer| offer.arrives_us);
         for Offer { entry, .. } in self.offers.iter().take_while(|o| o.arrives_us <= now_us) {
             let peer = match (entry, entry.validator()) {
