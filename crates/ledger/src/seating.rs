@@ -13,6 +13,8 @@ use std::collections::HashMap;
 
 /// No round of checkers is more than this many times `checkers`.
 const LARGEST_ROUND: usize = 4;
+/// A block with this long to live has no time for long patience, and gives up on late seats.
+const AGEING_US: u64 = 25 * SECOND_US;
 /// A block with this long to live stops waiting for its last few checkers. Doing so any sooner, or
 /// for more of them, makes a backlog grow.
 const LAST_CHANCE_US: u64 = 10 * SECOND_US;
@@ -251,7 +253,10 @@ impl Seating<'_> {
         if self.now_us < last_round[0].drawn_us + patience_us(self.rules) {
             return 0;
         }
-        let is_hopeful = |seat: &Seat| seat.is_expected() && !self.is_overdue(seat, self.now_us);
+        let is_ageing = self.now_us + AGEING_US >= open.expires_us;
+        let is_hopeful = |seat: &Seat| {
+            seat.is_expected() && !self.is_overdue(seat, self.now_us) && !(is_ageing && seat.is_late)
+        };
         let is_last_chance = open.checkers.iter().filter(|seat| is_hopeful(seat)).count()
             <= LAST_SEATS
             && self.now_us + LAST_CHANCE_US >= open.expires_us;

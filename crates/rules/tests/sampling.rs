@@ -31,15 +31,22 @@ fn chance_of_passing(rules: &Rules, absent: usize) -> f64 {
 fn a_third_passes_a_bad_block_too_rarely_to_matter() {
     for validators in [100, 900, 2000] {
         let rules = Rules { validators, ..Rules::default() };
-        assert!(chance_of_passing(&rules, 0) <= 0.5f64.powi(30));
-        for absent in (0..=usize::from(validators / 3)).step_by(3) {
-            assert!(chance_of_passing(&rules, absent) < 6.5e-9, "{absent} of {validators} absent");
+        let counting_everyone = chance_of_passing(&rules, 0);
+        assert!(counting_everyone <= 0.5f64.powi(30));
+        for out in (0..=usize::from(validators / 3)).step_by(3) {
+            let second = chance_of_passing(&rules, out);
+            assert!(counting_everyone + second < 6.5e-9, "{out} of {validators} suspects");
+            // With openers left out of both walks, the sum is at most twice the worse.
+            let limit = if validators <= 900 { 6.5e-9 } else { 7e-9 };
+            assert!(2.0 * second < limit, "{out} of {validators} left out");
         }
     }
     let rules = Rules::default();
-    for absent in [0, 45, 150, 225, 300] {
-        let weight = f64::from(silence_weight(&rules, absent)) / f64::from(APPROVAL_WEIGHT);
-        println!("{absent} absent: weight {weight}, {:.1e}", chance_of_passing(&rules, absent));
+    for suspects in [0, 45, 150, 225, 300] {
+        let weight = f64::from(silence_weight(&rules, suspects)) / f64::from(APPROVAL_WEIGHT);
+        let chance = chance_of_passing(&rules, suspects);
+        let either = chance + if suspects > 0 { chance_of_passing(&rules, 0) } else { 0.0 };
+        println!("{suspects} suspects: weight {weight}, their walk {chance:.1e}, either {either:.1e}");
     }
 }
 

@@ -69,21 +69,7 @@ fn main() -> anyhow::Result<()> {
     for seed in args.seeds() {
         let plan = args.plan(seed)?;
         let stallers = plan.groups["stallers"].clone();
-        let (mut last, mut prev) = (0, None::<lattice_ledger::Ledger>); // TRACE
-        let records = args.tactic.simulate(plan, &stallers, |l, e| { // TRACE
-            use lattice_ledger::{Phase::*, Answer::*}; // TRACE
-            if std::env::var_os("TRACE").is_none() { return; } // TRACE
-            let c = |s: &[lattice_ledger::Seat]| [true, false].map(|liar| [Reported, Passed, Awaited, Lapsed].map(|x| s.iter().filter(|s| s.answer == x && stallers.contains(&s.validator) == liar).count())); // TRACE
-            for v in e.verdicts.iter().filter(|v| v.decision == Decision::Reject) { if let Some(o) = prev.as_ref().and_then(|p| p.open_block(v.shard, v.slot)) { let age = |t: u64| (t - o.logged_us) / 1_000_000; // TRACE
-                println!("REJ t={} age={} start={:?} backed={:?} backers={:?} checkers={:?} rounds={:?}", l.now_us()/1000000, age(l.now_us()), o.backers.first().map(|s| age(s.drawn_us)), o.checkers.first().map(|s| age(s.drawn_us)), c(&o.backers), c(&o.checkers), o.checkers.chunk_by(|a,b| a.drawn_us==b.drawn_us).map(|r| (age(r[0].drawn_us), r.len())).collect::<Vec<_>>()); } } // TRACE
-            prev = Some(l.clone()); // TRACE
-            thread_local! { static ACC: std::cell::RefCell<Vec<std::sync::Arc<lattice_ledger::OpenBlock>>> = Default::default(); } // TRACE
-            ACC.with_borrow_mut(|acc| { acc.extend(e.accepted.iter().cloned()); // TRACE
-            if l.now_us() > last + 10_000_000 { last = l.now_us(); let p = |p| l.open_blocks().filter(|o| o.phase == p).count(); // TRACE
-                let sum = |f: &dyn Fn(&lattice_ledger::OpenBlock) -> usize| acc.iter().map(|o| f(o)).sum::<usize>() / acc.len().max(1); // TRACE
-                let skip = |liar| { let s: Vec<_> = acc.iter().flat_map(|o| &o.checkers).filter(|s| stallers.contains(&s.validator) == liar).collect(); 100 * s.iter().filter(|s| s.unsuspected_weight.is_none()).count() / s.len().max(1) }; // TRACE
-                println!("t={} q={} b={} c={} absent={} done={} backers={} hv={} checkers={} ha={} skipped liar={}% honest={}% back_ms={}", last/1000000, p(Queued), p(Backing), p(Checking), l.validators().iter().filter(|v| v.absent.is_some()).count(), acc.len(), sum(&|o| o.backers.len()), sum(&|o| c(&o.backers)[1][0]), sum(&|o| o.checkers.len()), sum(&|o| c(&o.checkers)[1][0]), skip(true), skip(false), sum(&|o| (o.checkers[0].drawn_us - o.backers[0].drawn_us) as usize / 1000)); acc.clear(); } }); // TRACE
-        }); // TRACE
+        let records = args.tactic.simulate(plan, &stallers, |_, _| {});
         let verdicts = &records.verdicts;
         let rejected = verdicts.iter().filter(|v| v.decision == Decision::Reject).count();
         let disputed = verdicts.iter().filter(|v| v.disputed).count();

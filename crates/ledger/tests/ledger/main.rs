@@ -13,3 +13,4 @@ mod lanes;
 mod outages;
 mod roster;
 mod routine;
+mod walks;

@@ -1,0 +1,105 @@
+//! Suspects, and the two walks (S5).
+
+use crate::harness::*;
+use lattice_ledger::Seat;
+use lattice_protocol::*;
+use lattice_rules::sampling::{APPROVAL_WEIGHT, silence_weight};
+
+fn is_skipped(seat: &&Seat) -> bool {
+    seat.unsuspected_weight.is_none()
+}
+
+/// Has everyone below `late` answer only after their seats have been held against them.
+fn with_latecomers(late: ValidatorId) -> Net {
+    let mut net = Net::new(90, 1, 10);
+    for _ in 0..60 {
+        let (block, _) = net.backed();
+        let (slow, quick): (Vec<_>, Vec<_>) = net.checkers(block).iter().partition(|&&v| v < late);
+        net.report_all(&quick, block, valid(400));
+        net.wait(3);
+        net.report_all(&slow, block, valid(400));
+    }
+    pass_heights(&mut net, 48);
+    net
+}
+
+fn pass_heights(net: &mut Net, count: usize) {
+    (0..count).for_each(|_| _ = net.after(1, &[]));
+}
+
+#[test]
+fn a_block_is_accepted_in_one_round_without_those_who_are_often_late() {
+    let mut net = with_latecomers(30);
+    assert!(net.ledger.validators().iter().all(|validator| validator.absent.is_none()));
+    for _ in 0..10 {
+        let (block, _) = net.backed();
+        let seats = net.open(block).checkers.clone();
+        assert!(seats.iter().all(|seat| is_skipped(&seat) == (seat.validator < 30)));
+        let others: Vec<_> = net.checkers(block).into_iter().filter(|&v| v >= 30).collect();
+        assert_eq!(others.len(), 10);
+        let verdicts = net.report_all(&others, block, valid(400)).verdicts;
+        assert_eq!(verdicts[0].decision, Decision::Accept);
+    }
+}
+
+#[test]
+fn at_most_a_third_are_skipped_and_they_weigh_only_in_their_own_walk() {
+    let mut net = with_latecomers(60);
+    let weight = silence_weight(net.ledger.rules(), 30);
+    let mut skipped = std::collections::BTreeSet::new();
+    for _ in 0..30 {
+        let (block, _) = net.backed();
+        let seats = &net.open(block).checkers;
+        assert!(seats.iter().all(|seat| seat.silence_weight == APPROVAL_WEIGHT));
+        assert!(seats.iter().filter_map(|seat| seat.unsuspected_weight).all(|w| w == weight));
+        skipped.extend(seats.iter().filter(is_skipped).map(|seat| seat.validator));
+        if skipped.len() == 30 {
+            return assert!(skipped.iter().all(|&validator| validator < 60));
+        }
+        net.report_all(&net.checkers(block), block, valid(400));
+    }
+    panic!("{} were skipped", skipped.len());
+}
+
+#[test]
+fn suspecting_the_honest_does_not_let_a_silent_third_reject_a_block() {
+    let mut net = with_latecomers(30);
+    for _ in 0..5 {
+        let verdict = net.run_block(|v| (v < 60).then_some(valid(400)));
+        assert_eq!(verdict.decision, Decision::Accept);
+    }
+}
+
+#[test]
+fn a_draw_goes_by_the_suspects_of_48_heights_before() {
+    let mut net = Net::new(12, 1, 11);
+    let (block, _) = net.backed();
+    let late = net.checkers(block)[0];
+    net.report_all(&net.checkers(block)[1..], block, valid(400));
+    net.wait(3);
+    net.log_one(report(late, block, valid(400)));
+    let skipped_after = |heights: usize| {
+        let mut later = Net::cold(net.ledger.rules().clone());
+        later.ledger = net.ledger.clone();
+        let entry = Entry::Block(signed(crate::harness::block(7, 7)));
+        pass_heights(&mut later, heights - 3);
+        later.log_one(entry);
+        let block = crate::harness::block(7, 7).reference();
+        later.report_all(&later.backers(block), block, valid(400));
+        let open = later.open(block);
+        let skipped = open.backers.iter().chain(&open.checkers).filter(is_skipped);
+        skipped.map(|seat| seat.validator).collect::<Vec<_>>()
+    };
+    assert_eq!((skipped_after(47), skipped_after(48)), (vec![], vec![late]));
+}
+
+#[test]
+fn prompt_answers_clear_a_suspect() {
+    let mut net = with_latecomers(30);
+    for _ in 0..600 {
+        let (block, _) = net.backed();
+        net.report_all(&net.checkers(block), block, valid(400));
+    }
+    let (block, _) = net.backed();
+    assert_eq!(net.open(block).checkers.iter().filter(is_skipped).count(), 0);
+}
