@@ -255,7 +255,9 @@ impl Seating<'_> {
         }
         let is_ageing = self.now_us + AGEING_US >= open.expires_us;
         let is_hopeful = |seat: &Seat| {
-            seat.is_expected() && !self.is_overdue(seat, self.now_us) && !(is_ageing && seat.is_late)
+            seat.is_expected()
+                && !self.is_overdue(seat, self.now_us)
+                && !(is_ageing && seat.is_late)
         };
         let is_last_chance = open.checkers.iter().filter(|seat| is_hopeful(seat)).count()
             <= LAST_SEATS

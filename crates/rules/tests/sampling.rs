@@ -46,7 +46,9 @@ fn a_third_passes_a_bad_block_too_rarely_to_matter() {
         let weight = f64::from(silence_weight(&rules, suspects)) / f64::from(APPROVAL_WEIGHT);
         let chance = chance_of_passing(&rules, suspects);
         let either = chance + if suspects > 0 { chance_of_passing(&rules, 0) } else { 0.0 };
-        println!("{suspects} suspects: weight {weight}, their walk {chance:.1e}, either {either:.1e}");
+        println!(
+            "{suspects} suspects: weight {weight}, their walk {chance:.1e}, either {either:.1e}"
+        );
     }
 }
 
