@@ -78,19 +78,15 @@ fn a_draw_goes_by_the_suspects_of_48_heights_before() {
     net.report_all(&net.checkers(block)[1..], block, valid(400));
     net.wait(3);
     net.log_one(report(late, block, valid(400)));
-    let skipped_after = |heights: usize| {
-        let mut later = Net::cold(net.ledger.rules().clone());
-        later.ledger = net.ledger.clone();
-        let entry = Entry::Block(signed(crate::harness::block(7, 7)));
-        pass_heights(&mut later, heights - 3);
-        later.log_one(entry);
-        let block = crate::harness::block(7, 7).reference();
-        later.report_all(&later.backers(block), block, valid(400));
-        let open = later.open(block);
-        let skipped = open.backers.iter().chain(&open.checkers).filter(is_skipped);
-        skipped.map(|seat| seat.validator).collect::<Vec<_>>()
+    // With one backer and 11 checkers, every block seats everyone. It takes two heights.
+    let skipped = |net: &mut Net| -> Vec<ValidatorId> {
+        let (block, _) = net.backed();
+        let seats = net.open(block).backers.iter().chain(&net.open(block).checkers);
+        seats.filter(is_skipped).map(|seat| seat.validator).collect()
     };
-    assert_eq!((skipped_after(47), skipped_after(48)), (vec![], vec![late]));
+    pass_heights(&mut net, 44);
+    assert!(skipped(&mut net).is_empty());
+    assert_eq!(skipped(&mut net), [late]);
 }
 
 #[test]
