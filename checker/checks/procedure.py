@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from itertools import pairwise
 from math import inf
 
 from checker import formats
@@ -12,6 +13,9 @@ from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
 LONGEST_LIFE_US = 50_000_000
+LONGEST_STEP_US = 10_000_000
+# On a slow log, D1 keeps this many heights free within the budget.
+BUDGET_US, HEIGHTS_KEPT_FREE = 57_000_000, 5
 
 
 def check(history: History, findings: Findings) -> None:
@@ -52,9 +56,23 @@ def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: 
         )
 
 
+def _slowest_step_us(history: History, verdict: Json) -> int:
+    """Among the heights that the record shows around this block's life."""
+    times = {s.answer["height"]: s.answer["time_us"] for s in history.statuses if s.answer["ready"]}
+    steps = (
+        (end_us - start_us) // (end - start)
+        for (start, start_us), (end, end_us) in pairwise(sorted(times.items()))
+        if verdict["logged_us"] - LONGEST_STEP_US <= end_us and start_us < verdict["closed_us"]
+    )
+    return min(max(steps, default=0), LONGEST_STEP_US)
+
+
 def _check_window(history: History, verdict: Json, findings: Findings) -> None:
+    life_us = LONGEST_LIFE_US
+    if len(verdict["reports"]) < history.quorum:
+        life_us = min(life_us, BUDGET_US - HEIGHTS_KEPT_FREE * _slowest_step_us(history, verdict))
     deadline_us = min(
-        verdict["disputed_us"] + history.rules["window_us"], verdict["logged_us"] + LONGEST_LIFE_US
+        verdict["disputed_us"] + history.rules["window_us"], verdict["logged_us"] + life_us
     )
     count, early_us = len(verdict["reports"]), deadline_us - verdict["closed_us"]
     findings.expect(

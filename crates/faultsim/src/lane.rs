@@ -1,5 +1,6 @@
 //! The real [`Lane`] on a machine where a block takes as many microseconds as it has units.
 
+use crate::clients::Kind;
 use lattice_execution::{Lane, LocalError, Meter, Output, Runner, Slice, Worker};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, DutyKind, Planner};
@@ -22,23 +23,23 @@ pub fn spawn(
     noise_us: u64,
     outputs: mpsc::Sender<Output>,
 ) -> impl Worker {
-    let (agendas, news) = watch::channel(Agenda::default());
+    let (agendas, news) = watch::channel((Agenda::default(), Instant::now()));
     tokio::spawn(drive(Lane::new(VirtualMeter { noise_us }, rules), news, outputs));
     CarelessBacker { me, agendas }
 }
 
 async fn drive(
     mut lane: impl Runner,
-    mut agendas: watch::Receiver<Agenda>,
+    mut agendas: watch::Receiver<(Agenda, Instant)>,
     outputs: mpsc::Sender<Output>,
 ) -> Option<()> {
     // A real lane has a thread of its own, so it loses no time while the node syncs.
     let mut busy_until = Instant::now();
     loop {
-        lane.observe(agendas.borrow_and_update().clone());
+        lane.observe(agendas.borrow_and_update().0.clone());
         let Some(turn) = lane.turn() else {
             agendas.changed().await.ok()?;
-            busy_until = Instant::now();
+            busy_until = busy_until.max(agendas.borrow().1);
             continue;
         };
         busy_until += Duration::from_micros(turn.hold_us);
@@ -49,20 +50,27 @@ async fn drive(
     }
 }
 
-/// Vouches for every block, so that each bad one becomes a dispute.
+/// Vouches for every block, so that each bad one becomes a dispute, unless its [`Kind`] says otherwise.
 struct CarelessBacker {
     me: ValidatorId,
-    agendas: watch::Sender<Agenda>,
+    /// Each with the time at which it was shown.
+    agendas: watch::Sender<(Agenda, Instant)>,
 }
 
 impl Worker for CarelessBacker {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         let mut agenda = planner.agenda(ledger, self.me);
-        for duty in agenda.duties.iter_mut().filter(|duty| duty.kind == DutyKind::Back) {
-            duty.block.units = duty.block.units.min(VOUCHED_US);
-            duty.block.result = RIGHT_RESULT;
+        for duty in &mut agenda.duties {
+            let block = &mut duty.block;
+            let open = ledger.open_block(block.shard, block.slot);
+            let first_checker = open.and_then(|open| Some(open.checkers.first()?.validator));
+            if duty.kind == DutyKind::Back && block.salt != Kind::Bad.salt() {
+                (block.units, block.result) = (block.units.min(VOUCHED_US), RIGHT_RESULT);
+            } else if block.salt == Kind::Slandered.salt() && first_checker == Some(self.me) {
+                block.result = HexBytes::default();
+            }
         }
-        self.agendas.send_replace(agenda);
+        self.agendas.send_replace((agenda, Instant::now()));
     }
 }
 

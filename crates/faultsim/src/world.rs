@@ -2,8 +2,8 @@
 
 use crate::{
     Millis, Rng,
-    checks::{Conduct, History, Losses, PROMISED, Reader, check_durable, patience},
-    clients::Clients,
+    checks::{Conduct, History, Losses, PROMISED, Reader, check_durable},
+    clients::{Clients, Kind, Made},
     keys::Keys,
     machine::Machine,
     network::Network,
@@ -13,7 +13,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use lattice_node::Handle;
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Alarm, Finality, Role, ValidatorId, Verdict, VoteKind};
+use lattice_protocol::{Alarm, Decision, Finality, Role, ValidatorId, Verdict, VoteKind};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
@@ -57,6 +57,8 @@ pub struct Summary {
     pub longest_standstill_ms: u64,
     /// From when P5 applied until all healed machines served a verdict on every block.
     pub recovery_ms: u64,
+    /// The longest that one of the last blocks waited for that while P5 applied, by [`Kind`].
+    pub longest_waits_ms: [u64; 4],
 }
 
 struct World<'a> {
@@ -115,7 +117,7 @@ impl<'a> World<'a> {
         }
         self.check_windows()?;
         self.heal()?;
-        self.clients.finish(&self.keys);
+        self.clients.finish(&self.plan.last_blocks, self.now);
         if !self.await_recovery(false)? {
             self.recall();
             // The last copy of a verdict can rot too.
@@ -218,7 +220,7 @@ impl<'a> World<'a> {
     /// Returns false if the network owes no verdicts, and has given none for a while. It owes them
     /// from the start if `is_owed`, and otherwise once a quorum counts as up.
     fn await_recovery(&mut self, is_owed: bool) -> Result<bool> {
-        let (start, patience) = (self.now, patience(self.plan));
+        let start = self.now;
         let mut owed_since = is_owed.then_some(start);
         while !self.has_recovered() {
             if self.losses.is_quorum_up(self.plan, &self.healed) {
@@ -226,7 +228,8 @@ impl<'a> World<'a> {
             }
             match owed_since {
                 Some(since) => {
-                    ensure!(self.now < since + patience, "no progress: {}", self.describe());
+                    let waited = self.longest_wait(since);
+                    ensure!(waited < PROMISED, "no progress: {}", self.describe());
                     let still_for = self.now - since.max(self.history.grew_at);
                     ensure!(still_for < PROMISED, "standstill: {}", self.describe());
                     let longest = &mut self.summary.longest_standstill_ms;
@@ -238,7 +241,37 @@ impl<'a> World<'a> {
             self.step()?;
         }
         self.summary.recovery_ms = self.now - owed_since.unwrap_or(start);
+        for made in self.clients.made.iter().filter(|made| made.kind == Some(Kind::Good)) {
+            let verdict = &self.history.verdicts[self.history.decided[&made.block] as usize];
+            ensure!(
+                verdict.decision == Decision::Accept,
+                "wrong answer: a good block got {verdict:?}"
+            );
+        }
         Ok(true)
+    }
+
+    /// How long the oldest block that not all healed machines serve has waited, since P5 applied.
+    /// Machines have as long to take part again as the newest block has.
+    fn longest_wait(&mut self, since: Millis) -> Millis {
+        let served = self.healed.iter().map(|&index| self.readers[index].verdicts).min();
+        let waited = |made: &Made| self.now - made.at.max(since);
+        let is_awaited = |made: &&Made| {
+            self.history
+                .decided
+                .get(&made.block)
+                .copied()
+                .is_none_or(|sequence| Some(sequence) >= served)
+        };
+        let mut longest = self.clients.made.last().map_or(0, waited);
+        for made in self.clients.made.iter().filter(is_awaited) {
+            longest = longest.max(waited(made));
+            if let Some(kind) = made.kind {
+                let of_kind = &mut self.summary.longest_waits_ms[kind as usize];
+                *of_kind = waited(made).max(*of_kind);
+            }
+        }
+        longest
     }
 
     fn step(&mut self) -> Result<()> {
@@ -364,19 +397,24 @@ impl<'a> World<'a> {
     }
 
     fn has_recovered(&self) -> bool {
-        let blocks = self.clients.blocks.len() as u64;
-        self.healed.iter().all(|&index| {
-            let takes_part = |node: &Handle| {
-                node.is_ready() && !node.settled().ledger.awaits_hello(node.validator())
-            };
-            self.readers[index].verdicts == blocks
-                && self.machines[index].serving().is_some_and(|p| takes_part(&p.handle))
-        })
+        let blocks = self.clients.made.len() as u64;
+        self.clients.is_finished()
+            && self.healed.iter().all(|&index| {
+                let takes_part = |node: &Handle| {
+                    node.is_ready() && !node.settled().ledger.awaits_hello(node.validator())
+                };
+                self.readers[index].verdicts == blocks
+                    && self.machines[index].serving().is_some_and(|p| takes_part(&p.handle))
+            })
     }
 
     fn describe(&self) -> String {
-        let undecided =
-            self.clients.blocks.iter().filter(|b| !self.history.decided.contains_key(b));
+        let undecided = self
+            .clients
+            .made
+            .iter()
+            .map(|made| made.block)
+            .filter(|b| !self.history.decided.contains_key(b));
         let undecided: Vec<_> = undecided.map(|block| (block.shard, block.slot)).collect();
         let nodes = self.healed.iter().filter_map(|&index| {
             let handle = &self.machines[index].process.as_ref()?.handle;

@@ -5,7 +5,6 @@
 
 use crate::{
     Answer, OpenBlock, Phase, SECOND_US, Seat,
-    closing::WAIT_FOR_SILENT_US,
     lifecycle::Step,
     seating::{Drawable, Seating, patience_us, seat_patience_us},
     walks::{self, has_margin},
@@ -13,8 +12,10 @@ use crate::{
 use lattice_protocol::{Decision, Role, Rules};
 use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Margin};
 
-/// Draws allowed beyond the first `backers`, for a block that needs no margin.
+/// A block that needs no margin must get its vouches among `backers` and this many more answers.
 const FURTHER_BACKERS: usize = 17;
+/// The silent may be censored, so until a block has this long to live they may still back it.
+const BACKED_UNTIL_LEFT_US: u64 = 16 * SECOND_US;
 /// When this many backers are all silent, the fault is more likely the log's than theirs.
 const UNLIKELY_SILENCE: usize = 5;
 /// The margin is this much above `backers`. A third reaches a margin `m` with probability 2^−m.
@@ -80,14 +81,39 @@ pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock
     }
 }
 
+/// A lapsed seat says nothing about the block, and uses up no draw.
+fn first_seats<'a>(rules: &Rules, open: &'a OpenBlock) -> impl Iterator<Item = &'a Seat> {
+    let seats = open.backers.iter().filter(|seat| seat.answer != Answer::Lapsed);
+    seats.take(usize::from(rules.backers) + FURTHER_BACKERS)
+}
+
+fn first_passes(rules: &Rules, open: &OpenBlock) -> usize {
+    first_seats(rules, open).filter(|seat| seat.answer == Answer::Passed).count()
+}
+
+/// How many more have passed than could all be liars.
+fn honest_passes(rules: &Rules, open: &OpenBlock) -> usize {
+    count(open, Answer::Passed).saturating_sub(usize::from(rules.validators) - rules.quorum())
+}
+
 /// With everyone drawn there is no sample left to doubt, and the absent may still return.
 fn last_resort(seating: &Seating, open: &OpenBlock) -> Step {
     let (vouches, passes) = (count(open, Answer::Reported), count(open, Answer::Passed));
     if vouches >= seating.rules.backers.into() && vouches > passes {
         return Step::Backed;
     }
-    let is_outvoted = passes >= seating.rules.majority();
-    if is_outvoted { Step::Close(Decision::Reject) } else { Step::Wait }
+    let given_up_us = seating.pace.for_the_gone(open, open.expires_us - BACKED_UNTIL_LEFT_US);
+    let first_count = first_seats(seating.rules, open).count();
+    let is_refused = honest_passes(seating.rules, open) > 0
+        || (seating.now_us >= given_up_us && 2 * first_passes(seating.rules, open) >= first_count);
+    let is_outvoted =
+        passes >= seating.rules.majority() || (is_refused && seating.hopeful(&open.backers) == 0);
+    let asked_us = open.backers.last().map_or(open.logged_us, |seat| seat.drawn_us);
+    match is_outvoted {
+        true => Step::Close(Decision::Reject),
+        false if seating.now_us >= seating.pace.for_answers(open, asked_us) => Step::Expire,
+        false => Step::Wait,
+    }
 }
 
 fn is_log_silent(seating: &Seating, open: &OpenBlock) -> bool {
@@ -97,31 +123,32 @@ fn is_log_silent(seating: &Seating, open: &OpenBlock) -> bool {
         && open.backers.iter().any(|seat| seating.now_us < seat.drawn_us + long_wait_us)
 }
 
-/// Silence is replaced by two draws, since it costs a wait each time.
+/// Silence is replaced by two draws, since it costs a wait each time. It counts for nothing, since
+/// the silent may be dead or censored, so a block that they hold up is rejected only by honest passes.
 fn by_count(seating: &Seating, open: &OpenBlock) -> Step {
-    let rules = seating.rules;
-    let missing = usize::from(rules.backers).saturating_sub(count(open, Answer::Reported));
+    let (rules, backers) = (seating.rules, usize::from(seating.rules.backers));
+    let (vouches, passes) = (count(open, Answer::Reported), count(open, Answer::Passed));
+    let missing = backers.saturating_sub(vouches);
     if missing == 0 {
         return Step::Backed;
     }
-    // A lapsed seat says nothing about the block, and uses up no draw.
-    let used = open.backers.len() - count(open, Answer::Lapsed);
-    let undrawn = usize::from(rules.validators) - open.backers.len();
-    let draws_left = (usize::from(rules.backers) + FURTHER_BACKERS - used).min(undrawn);
-    let awaited = count(open, Answer::Awaited);
-    let (hopeful, passes) = (seating.hopeful(&open.backers), count(open, Answer::Passed));
-    // Seats of the dead could keep a block that most have passed on open until it expires. Unless
-    // too many have passed for all to be liars, the silent may be censored, and get long.
-    let is_outvoted = draws_left == 0 && hopeful == 0 && 2 * passes > used;
-    let is_certain = passes > usize::from(rules.validators) - rules.quorum()
-        || seating.now_us >= open.logged_us + WAIT_FOR_SILENT_US;
-    if awaited + draws_left < missing || (is_outvoted && is_certain) {
+    let (awaited, hopeful) = (count(open, Answer::Awaited), seating.hopeful(&open.backers));
+    let is_held_up = hopeful < awaited;
+    // Liars answer first, so one honest pass is not enough while vouches may be on their way.
+    let is_refused = honest_passes(rules, open) >= if hopeful == 0 { 1 } else { backers };
+    if first_passes(rules, open) > FURTHER_BACKERS || (is_held_up && is_refused) {
         return Step::Close(Decision::Reject);
     }
-    let spares = if open.backers.is_empty() { spare_backers(rules) } else { 0 };
-    let wanted =
-        if hopeful < awaited { 2 * missing + spare_backers(rules) } else { missing + spares };
-    Step::Draw(Role::Backer, wanted.saturating_sub(hopeful).min(draws_left))
+    let wanted = match is_held_up {
+        true => 2 * missing + spare_backers(rules),
+        false if open.backers.is_empty() => missing + spare_backers(rules),
+        false => missing,
+    };
+    // One that most pass on would otherwise take a height for every few of them.
+    let wanted = if passes > vouches + hopeful + 1 { wanted.max(2 * passes) } else { wanted };
+    let most = backers + if is_held_up { BACKERS_MAX } else { FURTHER_BACKERS };
+    let left = most.saturating_sub(vouches + passes + awaited);
+    Step::Draw(Role::Backer, wanted.saturating_sub(hopeful).min(left))
 }
 
 fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {

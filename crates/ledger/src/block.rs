@@ -9,6 +9,8 @@ pub struct OpenBlock {
     pub block: Block,
     pub reference: BlockRef,
     pub logged_us: u64,
+    /// The step of the height that logged it, all of which it may have spent waiting for a leader.
+    pub(crate) unlogged_us: u64,
     /// The log time by which it gets its verdict.
     pub expires_us: u64,
     /// It is part of an outage's backlog: it waits as long as it takes, and its life begins when it starts.
@@ -85,6 +87,7 @@ impl OpenBlock {
             block,
             reference: block.reference(),
             logged_us,
+            unlogged_us: 0,
             expires_us: logged_us + BLOCK_LIFE_US,
             is_held_up: false,
             phase: Phase::Queued,

@@ -1,7 +1,8 @@
 //! When a dispute closes (D2).
 
 use crate::{
-    BenchCause, Dispute, OpenBlock, SECOND_US, Validator, roster::Roster, sanctions::sanctions,
+    BenchCause, Dispute, OpenBlock, SECOND_US, Validator, pace::Pace, roster::Roster,
+    sanctions::sanctions,
 };
 use lattice_protocol::{Decision, Rules};
 use lattice_rules::{Bounds, Claim};
@@ -11,15 +12,17 @@ use lattice_rules::{Bounds, Claim};
 const STRAGGLER_WAIT_US: u64 = SECOND_US;
 /// Until its block is this old, a dispute waits even for validators that have gone silent: their
 /// return would let it slash.
-pub(crate) const WAIT_FOR_SILENT_US: u64 = 34 * SECOND_US;
-/// Until this age it waits for them to save the block. A dispute that opened late would otherwise
-/// leave P5 too little time on a slow log.
-const WAIT_TO_SAVE_US: u64 = 40 * SECOND_US;
+const WAIT_FOR_SILENT_US: u64 = 34 * SECOND_US;
+/// Until the block has this long to live, it waits for them to save the block.
+const SAVED_UNTIL_LEFT_US: u64 = 10 * SECOND_US;
+/// However old its block, a dispute gives all validators this many heights to report.
+const HEIGHTS_TO_REPORT: u64 = 2;
 
 pub(crate) struct Closing<'a> {
     pub rules: &'a Rules,
     pub roster: &'a Roster,
     pub now_us: u64,
+    pub pace: Pace,
     /// No other dispute is open.
     pub is_alone: bool,
 }
@@ -32,10 +35,13 @@ pub(crate) enum Progress {
 impl Closing<'_> {
     pub fn progress(&self, open: &OpenBlock, dispute: &Dispute) -> Progress {
         let all_reported = open.evidence.len() == usize::from(self.rules.validators);
-        let decided_us = self.is_decided(open).then(|| dispute.decided_us.unwrap_or(self.now_us));
-        let wait_us = if self.is_alone { STRAGGLER_WAIT_US } else { 0 };
+        let decided_us =
+            self.is_decided(open, dispute).then(|| dispute.decided_us.unwrap_or(self.now_us));
+        let has_time = self.pace.for_the_gone(open, self.now_us + STRAGGLER_WAIT_US) > self.now_us;
+        let wait_us = if self.is_alone && has_time { STRAGGLER_WAIT_US } else { 0 };
         let waited = decided_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
-        if all_reported || waited || self.now_us >= dispute.deadline_us {
+        let deadline_us = dispute.deadline_us.min(self.pace.for_answers(open, dispute.opened_us));
+        if all_reported || waited || self.now_us >= deadline_us {
             return Progress::Over;
         }
         Progress::Open { decided_us }
@@ -46,7 +52,7 @@ impl Closing<'_> {
     ///
     /// More reports only draw the bounds in. They are tightest if every further report is extreme,
     /// which lowers each quantile's rank among the present reports by their number.
-    fn is_decided(&self, open: &OpenBlock) -> bool {
+    fn is_decided(&self, open: &OpenBlock, dispute: &Dispute) -> bool {
         let (rules, quorum) = (self.rules, self.rules.quorum());
         if open.evidence.len() < quorum {
             return false;
@@ -55,8 +61,8 @@ impl Closing<'_> {
         let bounds_after = |further| {
             Bounds::at_rank(rules, &claims, quorum - further).expect("at most n − q are missing")
         };
-        let (present, awaited) = (bounds_after(0), self.awaited_reports(open));
-        let is_old = self.now_us >= open.logged_us + WAIT_TO_SAVE_US;
+        let (present, awaited) = (bounds_after(0), self.awaited_reports(open, dispute));
+        let is_old = self.has_waited(open, dispute, open.expires_us - SAVED_UNTIL_LEFT_US);
         let missing = if is_old { awaited } else { usize::from(rules.validators) - claims.len() };
         let kindest = Bounds { low_us: present.low_us, ..bounds_after(missing) };
         if present.decide(rules, &claims, 0) == Decision::Reject
@@ -64,7 +70,7 @@ impl Closing<'_> {
         {
             return false;
         }
-        let opener = open.dispute().and_then(|dispute| dispute.opener);
+        let opener = dispute.opener;
         let sanctions = sanctions(rules, &claims, Some(present), opener);
         let is_free = sanctions.iter().all(|sanction| sanction.cause == BenchCause::Witness);
         if opener.is_some() && is_free && awaited > 0 {
@@ -75,11 +81,16 @@ impl Closing<'_> {
         parties.all(|span| present.excludes(span).is_some() == tightest.excludes(span).is_some())
     }
 
+    fn has_waited(&self, open: &OpenBlock, dispute: &Dispute, usual_us: u64) -> bool {
+        let heard_us = dispute.opened_us + HEIGHTS_TO_REPORT * self.pace.height_us;
+        self.now_us >= self.pace.for_the_gone(open, usual_us).max(heard_us.min(usual_us))
+    }
+
     /// In the end, those who have answered nothing for half a window are no longer waited for. With
     /// a third down, every dispute would otherwise last its whole window.
-    fn awaited_reports(&self, open: &OpenBlock) -> usize {
+    fn awaited_reports(&self, open: &OpenBlock, dispute: &Dispute) -> usize {
         let window_us = self.rules.window_us;
-        if self.now_us < open.logged_us + WAIT_FOR_SILENT_US {
+        if !self.has_waited(open, dispute, open.logged_us + WAIT_FOR_SILENT_US) {
             return usize::from(self.rules.validators) - open.evidence.len();
         }
         let is_live = |validator: &&Validator| validator.answered_us + window_us / 2 > self.now_us;

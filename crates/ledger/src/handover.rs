@@ -27,6 +27,7 @@ impl From<&v1::Ledger> for Ledger {
         Self {
             rules: old.rules.clone(),
             now_us: old.now_us,
+            pace: Default::default(),
             beacon: Default::default(),
             verdict_count: old.verdict_count,
             dispute_count: old.dispute_count,

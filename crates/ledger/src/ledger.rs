@@ -12,6 +12,7 @@ use crate::{
     lifecycle::{Step, next_step},
     offences::Offences,
     outages::Outages,
+    pace::Pace,
     queue,
     ratios::Ratios,
     roster::Roster,
@@ -34,6 +35,7 @@ pub const MAX_ENTRIES: usize = 1500;
 pub struct Ledger {
     pub(crate) rules: Rules,
     pub(crate) now_us: u64,
+    pub(crate) pace: Pace,
     /// Every beacon so far, hashed together. A leader knows its own long in advance, but not this.
     pub(crate) beacon: Digest,
     pub(crate) verdict_count: u64,
@@ -70,6 +72,7 @@ impl Ledger {
         Self {
             rules: rules.clone(),
             now_us: 0,
+            pace: Pace::default(),
             beacon: Digest::default(),
             verdict_count: 0,
             dispute_count: 0,
@@ -94,6 +97,7 @@ impl Ledger {
     /// Applies one height at log time `now_us`. The entries' signatures have been checked, but
     /// anything else about them may be hostile. `beacon` was unknown before this height.
     pub fn apply(&mut self, now_us: u64, beacon: &Digest, entries: &[Entry]) -> Effects {
+        self.pace.note_step(now_us.saturating_sub(self.now_us));
         self.now_us = self.now_us.max(now_us);
         self.beacon = Digest::of(&[&self.beacon.0, &beacon.0]);
         self.outages.forget_old(self.now_us);
@@ -123,6 +127,7 @@ impl Ledger {
             Action::Open(block) => {
                 let catches_up = self.admission_under(&self.rules).catches_up(block.shard);
                 self.blocks.insert(*block, catches_up, self.now_us);
+                self.blocks.get_mut(&block.reference()).unlogged_us = self.pace.last_step_us;
             }
             Action::Count(report, role) => {
                 let (block, evidence) = (report.message.block, Evidence::new(report, role));
@@ -158,8 +163,9 @@ impl Ledger {
         let disputes: Vec<_> = self.disputes().map(|(open, d)| (open.reference, d)).collect();
         let mut still_open = disputes.len();
         for (block, dispute) in disputes {
-            let (Self { roster, now_us, .. }, rules) = (&*self, self.rules_for(&block));
-            let closing = Closing { rules, roster, now_us: *now_us, is_alone: still_open == 1 };
+            let (Self { roster, now_us, pace, .. }, rules) = (&*self, self.rules_for(&block));
+            let (now_us, pace) = (*now_us, *pace);
+            let closing = Closing { rules, roster, now_us, pace, is_alone: still_open == 1 };
             match closing.progress(&self.blocks[&block], &dispute) {
                 Progress::Over => {
                     self.close_dispute(&block, dispute.opener, effects);
@@ -352,7 +358,7 @@ impl Ledger {
     }
 
     fn seating(&self) -> Seating<'_> {
-        Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us }
+        Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us, pace: self.pace }
     }
 
     pub(crate) fn admission(&self, entry: &Entry) -> Admission<'_> {

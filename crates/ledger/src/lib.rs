@@ -23,6 +23,7 @@ mod legacy;
 mod lifecycle;
 mod offences;
 mod outages;
+mod pace;
 mod punctuality;
 mod queue;
 mod ratios;

@@ -4,8 +4,8 @@
 //! more draws, or a passing overload would feed itself for ever.
 
 use crate::{
-    Answer, BenchCause, OpenBlock, SECOND_US, Seat, Validator, punctuality::HEIGHTS_OF_NOTICE,
-    roster::Roster, walks,
+    Answer, BenchCause, OpenBlock, SECOND_US, Seat, Validator, pace::Pace,
+    punctuality::HEIGHTS_OF_NOTICE, roster::Roster, walks,
 };
 use lattice_protocol::{Digest, Role, Rules, ValidatorId};
 use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Draw};
@@ -192,6 +192,7 @@ pub(crate) struct Seating<'a> {
     pub rules: &'a Rules,
     pub roster: &'a Roster,
     pub now_us: u64,
+    pub pace: Pace,
 }
 
 impl Seating<'_> {

@@ -24,12 +24,12 @@ mod record;
 mod released_votes;
 mod scrubber;
 mod seat;
+mod slack;
 #[cfg(test)]
 mod tests;
 mod vigil;
 mod wait;
 
-pub use chain::LONGEST_TERM_US;
 pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Busy, Handle, Settled, Stats};

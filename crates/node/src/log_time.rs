@@ -13,12 +13,45 @@ const MAX_AHEAD: Duration = Duration::from_secs(1);
 /// More than one step, because a voter that was paused sees a whole one that the leader did not.
 const MAX_BEHIND: Duration = Duration::from_millis(3500);
 
+/// The most that one height makes up of what earlier ones left out. A voter that has not seen them
+/// waits that long.
+const CATCH_UP: Duration = Duration::from_millis(900);
+
+/// Tells an outage from a run of failed terms, whose certificates show that a quorum was up.
+pub struct Uptime {
+    /// The first certificate after the last outage.
+    resumed: Instant,
+    last_quorum: Instant,
+}
+
+impl Uptime {
+    pub fn new(now: Instant) -> Self {
+        Self { resumed: now, last_quorum: now }
+    }
+
+    fn resumed(&self, allowance: Duration, now: Instant) -> Instant {
+        if now - self.last_quorum > USUAL_STEP + allowance * 2 { now } else { self.resumed }
+    }
+
+    pub fn note_quorum(&mut self, allowance: Duration, now: Instant) {
+        *self = Self { resumed: self.resumed(allowance, now), last_quorum: now };
+    }
+
+    /// How much of the time since `then` counts, for a node whose timeouts have this `allowance`.
+    pub fn since(&self, then: Instant, allowance: Duration, now: Instant) -> Duration {
+        (now - then).min((now - self.resumed(allowance, now)).max(USUAL_STEP + allowance))
+    }
+}
+
 /// How log time compares with this node's clock at one height.
 #[derive(Clone, Copy, Debug)]
 pub struct Drift {
     pub seen: Instant,
     ahead: Duration,
     behind: Duration,
+    /// Time that counted and that no step has held: what did not fit in one, or what a new leader
+    /// missed because its parent reached it late.
+    owed: Duration,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -31,18 +64,17 @@ pub enum Step {
 
 impl Drift {
     pub fn none(seen: Instant) -> Self {
-        Self { seen, ahead: Duration::ZERO, behind: Duration::ZERO }
+        Self { seen, ahead: Duration::ZERO, behind: Duration::ZERO, owed: Duration::ZERO }
     }
 
-    /// The step of a child proposed now, by a leader whose timeouts have this `allowance`.
-    pub fn step_us(&self, allowance: Duration, now: Instant) -> u64 {
-        let longest = (USUAL_STEP + allowance).min(MAX_STEP);
-        ((now - self.seen).min(longest).as_micros() as u64).max(1)
+    /// The step of a child, after a quorum has been `up` for this long.
+    pub fn step_us(&self, up: Duration) -> u64 {
+        ((up + self.owed.min(CATCH_UP)).min(MAX_STEP).as_micros() as u64).max(1)
     }
 
     /// Where a view takes long, nodes see a height that much apart, so the `allowance` is forgiven.
     pub fn judge(&self, step_us: u64, allowance: Duration, now: Instant) -> Step {
-        let child = self.after(step_us, now);
+        let child = self.after(step_us, Duration::ZERO, now);
         if step_us == 0
             || Duration::from_micros(step_us) > MAX_STEP
             || child.behind > MAX_BEHIND + allowance
@@ -56,20 +88,23 @@ impl Drift {
     }
 
     /// The drift at a child seen now. Old error fades, since honest clocks differ too.
-    pub fn after(&self, step_us: u64, seen: Instant) -> Self {
+    pub fn after(&self, step_us: u64, up: Duration, seen: Instant) -> Self {
         let (step, elapsed) = (Duration::from_micros(step_us), seen - self.seen);
         Self {
             seen,
-            ahead: (self.ahead + step).saturating_sub(elapsed + elapsed / 20),
+            ahead: (self.ahead + step).saturating_sub(elapsed + elapsed / 20 + self.owed),
             behind: (self.behind * 19 / 20 + elapsed.min(USUAL_STEP)).saturating_sub(step),
+            owed: (self.owed * 19 / 20 + up).saturating_sub(step).min(MAX_STEP),
         }
     }
 
     /// The drift at a child that a quorum approved without us. It may have reached us late, so
     /// only part of the error is held against later leaders.
     pub fn after_certified(&self, step_us: u64, seen: Instant) -> Self {
-        let Self { ahead, behind, .. } = self.after(step_us, seen);
-        Self { seen, ahead: ahead.min(MAX_AHEAD / 2), behind: behind.min(MAX_BEHIND - USUAL_STEP) }
+        let up = (seen - self.seen).min(Duration::from_micros(step_us));
+        let drift = self.after(step_us, up, seen);
+        let (ahead, behind) = (MAX_AHEAD / 2, MAX_BEHIND - USUAL_STEP);
+        Self { ahead: drift.ahead.min(ahead), behind: drift.behind.min(behind), ..drift }
     }
 }
 
@@ -83,7 +118,7 @@ mod tests {
         let accept = |_: &usize| {
             let now = drift.seen + Duration::from_millis(gap_ms);
             let step = drift.judge(step_ms * 1000, Duration::ZERO, now);
-            drift = drift.after(step_ms * 1000, now);
+            drift = drift.after(step_ms * 1000, (now - drift.seen).min(USUAL_STEP), now);
             step == Step::Fair
         };
         (0..1000).take_while(accept).count()
@@ -96,6 +131,34 @@ mod tests {
         assert_eq!(accepted(3000, 3_600_000), 1000);
         assert_eq!(accepted(7000, 7000), 1000);
         assert_eq!(accepted(10_001, 3_600_000), 0);
+    }
+
+    /// The steps of an honest leader: one after these gaps between certificates, and 30 brisk ones.
+    fn steps_ms(gaps_ms: &[u64]) -> Vec<u64> {
+        let mut now = Instant::now();
+        let (mut uptime, mut drift) = (Uptime::new(now), Drift::none(now));
+        let height = |gaps_ms: &[u64]| {
+            for &gap_ms in gaps_ms {
+                now += Duration::from_millis(gap_ms);
+                uptime.note_quorum(Duration::ZERO, now);
+            }
+            let up = uptime.since(drift.seen, Duration::ZERO, now);
+            let step_us = drift.step_us(up);
+            assert_eq!(drift.judge(step_us, Duration::ZERO, now), Step::Fair);
+            drift = drift.after(step_us, up, now);
+            step_us / 1000
+        };
+        [gaps_ms].into_iter().chain([&[500][..]; 30]).map(height).collect()
+    }
+
+    #[test]
+    fn failed_terms_count_but_an_outage_does_not() {
+        let counted_ms = |gaps_ms: &[u64]| steps_ms(gaps_ms).iter().sum::<u64>() - 30 * 500;
+        assert_eq!(counted_ms(&[2000; 4]), 8000);
+        assert!((14_000..=15_000).contains(&counted_ms(&[750; 20])));
+        assert_eq!(counted_ms(&[8000]), 3000);
+        assert_eq!(counted_ms(&[3_600_000, 2000]), 3000);
+        assert_eq!(steps_ms(&[750; 20])[..2], [10_000, 1400]);
     }
 
     #[test]

@@ -14,7 +14,10 @@ pub struct Memory {
     note: Note,
     /// The height of the snapshot that the journal starts with.
     pub journal_height: u64,
-    holds_unsynced_batch: bool,
+    /// The lowest view of a batch that the journal has not synced.
+    unsynced_view: Option<u64>,
+    /// When the last sync ended.
+    pub synced_at: Instant,
     syncs: u64,
     time_in_syncs: Duration,
     /// Rises at once with a slow sync, and falls by a quarter with each quick one.
@@ -72,7 +75,8 @@ impl Memory {
             signing,
             note,
             journal_height: chain.snapshot_height(),
-            holds_unsynced_batch: false,
+            unsynced_view: None,
+            synced_at: now,
             syncs: 0,
             time_in_syncs: Duration::ZERO,
             recent_sync: Duration::ZERO,
@@ -84,19 +88,25 @@ impl Memory {
 
     /// It is durable after the next [`Self::sync`].
     pub fn append(&mut self, record: &Record) {
-        self.holds_unsynced_batch |= matches!(record, Record::Batch(_));
+        if let Record::Batch(batch) = record {
+            self.unsynced_view = self.unsynced_view.into_iter().chain([batch.header.view]).min();
+        }
         self.journal.append(&record.encode());
     }
 
     /// Blocks the node's loop, which has nothing to do that matters more than what waits for this.
     pub fn sync(&mut self) -> Result<(), NodeError> {
-        self.holds_unsynced_batch = false;
+        self.unsynced_view = None;
         self.timed(|memory| memory.journal.sync())
     }
 
     /// A batch's verdicts follow from the journal alone: that is what makes them durable (P2).
-    pub fn prepare_to_vote(&mut self, record: Option<&SigningRecord>) -> Result<(), NodeError> {
-        if self.holds_unsynced_batch {
+    pub fn prepare_to_vote(
+        &mut self,
+        view: u64,
+        record: Option<&SigningRecord>,
+    ) -> Result<(), NodeError> {
+        if self.unsynced_view.is_some_and(|unsynced| unsynced <= view) {
             self.sync()?;
         }
         record.map_or(Ok(()), |record| self.save(record))
@@ -108,14 +118,14 @@ impl Memory {
         network: &Digest,
         finalization: &Quorum,
     ) -> Result<(), NodeError> {
-        self.prepare_to_vote(None)?;
+        self.prepare_to_vote(finalization.ballot.view, None)?;
         let bytes = postcard::to_stdvec(&(network, finalization)).expect("a quorum is plain data");
         Ok(self.note.write(&bytes)?)
     }
 
     /// Replaces all that the journal holds.
     pub fn restart_journal(&mut self, height: u64, records: &[Vec<u8>]) -> Result<(), NodeError> {
-        (self.journal_height, self.holds_unsynced_batch) = (height, false);
+        (self.journal_height, self.unsynced_view) = (height, None);
         Ok(self.journal.restart(records)?)
     }
 
@@ -140,7 +150,8 @@ impl Memory {
     ) -> Result<(), NodeError> {
         let started = Instant::now();
         sync(self)?;
-        let took = started.elapsed();
+        self.synced_at = Instant::now();
+        let took = self.synced_at - started;
         self.syncs += 1;
         self.time_in_syncs += took;
         self.recent_sync = took.max(self.recent_sync * 3 / 4);

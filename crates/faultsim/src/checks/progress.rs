@@ -3,19 +3,11 @@
 use crate::{
     Millis,
     keys::{fault_budget, quorum_of},
-    plan::{Aftermath, Fault, Plan},
+    plan::{Aftermath, Plan},
 };
 use std::collections::BTreeSet;
 
 pub const PROMISED: Millis = 60_000;
-/// A dispute that uses its whole window takes about this many heights, from its submission to a
-/// node that has just started.
-const SLOWEST_DISPUTE_HEIGHTS: u64 = 20;
-
-/// What a leader that is killed as its term begins may cost, in a long run of them.
-const HUNTED_LEADER: Millis = 2500;
-/// P5's minute has room for this many.
-const LEADERS_IN_A_MINUTE: usize = 5;
 
 /// The honest machines that have lost data.
 #[derive(Default)]
@@ -48,21 +40,4 @@ impl Losses {
         let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
         up.count() >= quorum_of(plan.validators)
     }
-}
-
-/// P5's minute. A block's life in the ledger may take 50 s of it, so what holds up the heights
-/// comes on top: a long hunt for leaders, or distance and disks that stay slow.
-pub fn patience(plan: &Plan) -> Millis {
-    let slow_heights = |each| if each > 2000 { SLOWEST_DISPUTE_HEIGHTS * each } else { 0 };
-    let lasting = plan.faults.iter().filter(|&&(at, _)| at >= plan.heal_at);
-    let extras = lasting.map(|(_, fault)| match *fault {
-        // A height is four one-way trips and three syncs in a row.
-        Fault::Weather(weather) => slow_heights(4 * weather.delay),
-        Fault::SlowSyncs { each, .. } => slow_heights(3 * each),
-        Fault::Hunt { leaders, .. } if leaders > LEADERS_IN_A_MINUTE => {
-            HUNTED_LEADER * leaders as Millis
-        }
-        _ => 0,
-    });
-    PROMISED + extras.max().unwrap_or(0)
 }

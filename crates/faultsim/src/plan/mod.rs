@@ -6,6 +6,7 @@ mod shrinking;
 
 use crate::{
     Millis, Rng,
+    clients::Kind,
     keys::{fault_budget, quorum_of},
     liar::{Lies, Trick},
     network::{Cut, Line, Weather},
@@ -39,6 +40,8 @@ pub struct Plan {
     pub(crate) healed: Vec<usize>,
     /// Whether liars stay up after the healing. All other machines outside it go down.
     pub(crate) liars_stay: bool,
+    /// Each is submitted so long after the last fault has struck.
+    pub(crate) last_blocks: Vec<(Millis, Kind)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -185,7 +188,8 @@ impl Plan {
         draw.before_healing(style, heal_at);
         draw.ending(style, heal_at, &healed);
         let faults = draw.in_order();
-        Self { seed, style, validators, hosts, faults, heal_at, healed, liars_stay }
+        let last_blocks = Kind::ALL.map(|kind| (0, kind)).into();
+        Self { seed, style, validators, hosts, faults, heal_at, healed, liars_stay, last_blocks }
     }
 
     pub fn style(&self) -> Style {

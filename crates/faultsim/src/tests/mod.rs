@@ -1,10 +1,12 @@
 //! A few seeds, and plans written out for faults that seeds seldom draw.
 
+mod deadlines;
 mod hardships;
 mod lost_folders;
 
 use crate::{
     Millis, Plan,
+    clients::Kind,
     keys::{Keys, quorum_of},
     liar::{Lies, Trick},
     plan::{Aftermath, Crash, Fault, Host, Moment, Style},
@@ -18,8 +20,18 @@ fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan 
     let host = |validator| Host { validator, lies: None, may_forget: false, clock_permille: 1000 };
     let hosts = (0..validators).map(host).collect();
     let healed = (0..quorum_of(validators)).collect();
-    let style = Style::Calm;
-    Plan { seed: 0, style, validators, hosts, faults, heal_at, healed, liars_stay: true }
+    let (style, last_blocks) = (Style::Calm, Kind::ALL.map(|kind| (0, kind)).into());
+    Plan {
+        seed: 0,
+        style,
+        validators,
+        hosts,
+        faults,
+        heal_at,
+        healed,
+        liars_stay: true,
+        last_blocks,
+    }
 }
 
 fn crash(machine: usize, aftermath: Aftermath, down_for: Millis) -> Fault {

@@ -72,3 +72,50 @@ fn the_margin_is_asked_of_every_block_only_until_a_minute_after_a_flood() {
     net.wait(60);
     assert_eq!(first_draw(&mut net), 5);
 }
+
+/// Has the drawn backers give their answers, one height a second. Returns the phase after backing,
+/// or `None` for a rejection, and the seconds that it took.
+fn back(
+    net: &mut Net,
+    answer: impl Fn(ValidatorId, BlockRef, u64) -> Option<Entry>,
+) -> (Option<Phase>, u64) {
+    let block = net.submit();
+    let mut seconds = 0;
+    loop {
+        let phase = net.ledger.open_block(block.shard, block.slot).map(|open| open.phase);
+        if phase != Some(Phase::Backing) {
+            return (phase, seconds);
+        }
+        let answers = net.backers(block).into_iter().filter_map(|v| answer(v, block, seconds));
+        net.after(SECOND, &answers.collect::<Vec<_>>());
+        seconds += 1;
+    }
+}
+
+#[test]
+fn a_bad_block_is_rejected_without_waiting_for_a_dead_third() {
+    for validators in [7, 12, 30, 45, 51, 60, 80] {
+        let mut net = Net::new(validators, 3, validators / 4);
+        for _ in 0..30 {
+            let is_dead = |v| v < validators / 3;
+            let (phase, seconds) =
+                back(&mut net, |v, block, _| (!is_dead(v)).then(|| pass(v, block)));
+            assert!(phase.is_none() && seconds <= 17, "{validators}: {phase:?} after {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_third_that_passes_and_censors_the_rest_for_half_a_minute_rejects_no_good_block() {
+    for validators in [7, 12, 30, 45, 51, 60, 80] {
+        for round in 0..10 {
+            let mut net = Net::new(validators, 3, validators / 4);
+            net.wait(round);
+            let (phase, _) = back(&mut net, |v, block, seconds| match v < validators / 3 {
+                true => Some(pass(v, block)),
+                false => (seconds >= 30).then(|| report(v, block, valid(400))),
+            });
+            assert_eq!(phase, Some(Phase::Checking), "{validators}");
+        }
+    }
+}

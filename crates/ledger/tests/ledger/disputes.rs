@@ -177,3 +177,25 @@ fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_40_s_old() {
     // The stragglers' second comes on top.
     assert_eq!((verdict.closed_us - logged_us) / SECOND, 41);
 }
+
+#[test]
+fn slow_heights_leave_room_for_the_way_to_the_log_and_to_the_client() {
+    for (height_s, reports) in (1..=6).flat_map(|height_s| [(height_s, 15), (height_s, 16)]) {
+        let mut net = Net::new(30, 3, 5);
+        (0..10).for_each(|_| _ = net.wait(height_s));
+        let block = block(0, 0);
+        net.after(height_s * SECOND, &[Entry::Block(signed(block))]);
+        let block = block.reference();
+        let mut step = |by: &dyn Fn(&Net) -> Vec<ValidatorId>, reading| {
+            let entries: Vec<_> = by(&net).into_iter().map(|v| report(v, block, reading)).collect();
+            net.after(height_s * SECOND, &entries);
+        };
+        step(&|net| net.backers(block)[..3].to_vec(), valid(400));
+        step(&|net| net.checkers(block)[..1].to_vec(), timeout());
+        step(&|net| net.unreported(block)[..reports].to_vec(), valid(400));
+        let verdict = (0..50).find_map(|_| net.wait(height_s).verdicts.pop()).unwrap();
+        let age_us = verdict.closed_us - verdict.logged_us;
+        assert!(age_us + 4 * height_s * SECOND <= 60 * SECOND, "{height_s} s: {age_us}");
+        assert!(age_us >= 24 * SECOND, "{height_s} s: {age_us}");
+    }
+}

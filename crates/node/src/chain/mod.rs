@@ -4,7 +4,7 @@ mod protocol_1;
 mod state;
 
 pub use lattice_protocol::SNAPSHOT_HEIGHTS;
-pub use state::{LONGEST_TERM_US, State};
+pub use state::State;
 
 use crate::{NodeError, body::Body};
 use bytes::Bytes;

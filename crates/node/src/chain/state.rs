@@ -8,7 +8,7 @@ use super::{
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
 use lattice_ledger::{Effects, Ledger, MAX_ENTRIES};
-use lattice_ordering::term_of;
+use lattice_ordering::{LONGEST_TERM_US, term_of};
 use lattice_planner::Planner;
 use lattice_protocol::{
     Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier,
@@ -16,10 +16,6 @@ use lattice_protocol::{
 use serde::Serialize;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
-
-/// A leader resigns after this much log time, rather than have a view cut short by the timeout of
-/// its term. Honest heights of 1.4 s fit.
-pub const LONGEST_TERM_US: u64 = 2_900_000;
 
 /// The ledger after one batch.
 #[derive(Debug)]

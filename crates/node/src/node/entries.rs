@@ -29,16 +29,20 @@ impl Node {
         }
     }
 
-    pub(super) fn on_output(&mut self, first: Output) -> Result<(), NodeError> {
-        let (mut next, ledgers) = (Some(first), ledgers(&self.chain, &self.overlay));
-        while let Some(output) = next {
-            if let Some(entry) = self.author.sign(output, ledgers) {
-                self.memory.append(&Record::Signed(entry));
-            }
-            next = self.outputs.try_recv().ok();
-        }
+    pub(super) fn on_output(&mut self, output: Output) {
+        self.unsigned.push((output, Instant::now()));
         self.may_advance = true;
-        self.memory.sync()
+    }
+
+    /// Signs all that the lane has found, under one sync.
+    pub(super) fn sign_outputs(&mut self) -> Result<(), NodeError> {
+        let waiting = self.unsigned.drain(..).map(|(output, _)| output);
+        let outputs = waiting.chain(std::iter::from_fn(|| self.outputs.try_recv().ok()));
+        let ledgers = ledgers(&self.chain, &self.overlay);
+        let entries: Vec<_> =
+            outputs.filter_map(|output| self.author.sign(output, ledgers)).collect();
+        entries.iter().for_each(|&entry| self.memory.append(&Record::Signed(entry)));
+        if entries.is_empty() { Ok(()) } else { self.memory.sync() }
     }
 
     pub(super) fn on_submission(&mut self, Submission { entry, reply }: Submission) {
@@ -54,14 +58,19 @@ impl Node {
         if !self.leads_soon() {
             self.pool.clear();
         }
+        if self.unsigned.first().is_some_and(|&(_, since)| now >= since + self.slack.for_vote) {
+            self.sign_outputs()?;
+        }
         if !self.is_ready() {
             return Ok(());
         }
         if let Some(hello) = self.author.overdue_hello(&self.chain.tip().ledger, now) {
-            self.on_output(hello)?;
+            self.on_output(hello);
+            self.sign_outputs()?;
         }
         if let Some(lanes) = self.author.due_lanes(&self.chain.tip().ledger, self.worker.lanes()) {
-            self.on_output(lanes)?;
+            self.on_output(lanes);
+            self.sign_outputs()?;
         }
         self.author.tell_of_outage(&self.chain.settled().ledger, now);
         let leader = self.overlay.leader(self.overlay.next_proposal());

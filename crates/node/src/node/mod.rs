@@ -18,11 +18,13 @@ use crate::{
     courier::{Caller, Courier},
     fork::ForkWatch,
     handle::Request,
+    log_time::Uptime,
     memory::{Memory, Recovered},
     petitions::{Offers, Waiting},
     record::Record,
     scrubber::Scrubber,
     seat::Stored,
+    slack::Slack,
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
@@ -73,6 +75,8 @@ pub struct Node {
     network: Network,
     overlay: Overlay,
     propose_at: Option<Instant>,
+    slack: Slack,
+    uptime: Uptime,
 
     chain: Chain,
     catch_up: CatchUp,
@@ -95,6 +99,8 @@ pub struct Node {
     submissions: mpsc::Receiver<Request>,
     worker: Box<dyn Worker>,
     outputs: mpsc::Receiver<Output>,
+    /// Outputs that wait for a sync to share, and when each came.
+    unsigned: Vec<(Output, Instant)>,
     /// The last state that the lane was shown.
     shown: Digest,
     /// Something happened that may let the chain, a vote or an entry move on.
@@ -149,6 +155,8 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         network: Network::new(me, link, courier, socket, tap),
         overlay,
         propose_at: None,
+        slack: Slack::default(),
+        uptime: Uptime::new(now),
         chain,
         catch_up,
         uploads: Uploads::new(now),
@@ -166,6 +174,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         submissions,
         worker,
         outputs,
+        unsigned: Vec::new(),
         shown: Digest::default(),
         may_advance: true,
     };
@@ -198,7 +207,7 @@ impl Node {
                 biased;
                 () = &mut alarm => self.may_advance = true,
                 output = self.outputs.recv() => {
-                    self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?)?;
+                    self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?);
                 }
                 read = poll_fn(|context| self.network.poll_read(context)) => read?,
                 Some(request) = self.submissions.recv() => match request {
@@ -275,6 +284,7 @@ impl Node {
         self.handle.call_roll_if_asked(&mut self.network.link, now);
         self.network.tick(now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
+        self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });
         self.overlay.tick(now);
     }
@@ -309,10 +319,16 @@ impl Node {
                     let ballot = quorum.ballot;
                     tracing::debug!(kind = ?ballot.kind, view = ballot.view, "certificate");
                     self.stats.terms_abandoned += u64::from(ballot.kind == VoteKind::Nullify);
+                    // Terms also fail, without a leader, while the network waits for its history.
+                    if self.overlay.leader(ballot.view).is_some() {
+                        self.uptime.note_quorum(self.overlay.allowance(), now);
+                    }
                     self.memory.append(&Record::Quorum(quorum));
                     self.may_advance = true;
                 }
-                Action::MakeDurable(record) => self.memory.prepare_to_vote(record.as_ref())?,
+                Action::MakeDurable(view, record) => {
+                    self.memory.prepare_to_vote(view, record.as_ref())?
+                }
                 Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
             }
         }

@@ -6,7 +6,8 @@ use crate::{
     body::Body,
     catch_up::Gap,
     chain::{Lineage, State},
-    log_time::Step,
+    log_time::{Drift, Step},
+    slack::Slack,
 };
 use lattice_ordering::Batch;
 use lattice_planner::Selection;
@@ -25,6 +26,17 @@ enum Reach {
     Lost,
 }
 
+/// What this node makes of the proposal that waits for its vote.
+enum Check {
+    Valid {
+        seen: Instant,
+    },
+    Invalid,
+    Lacking(Gap),
+    /// There is none, or it is too early to say.
+    Pending,
+}
+
 impl Node {
     /// Casts the votes that it can. Returns a batch that another one waits for.
     pub(super) fn vote(&mut self) -> Result<Option<Gap>, NodeError> {
@@ -41,9 +53,33 @@ impl Node {
             Reach::Lacking(gap) => return Ok(Some(gap)),
             Reach::Lost => return Ok(None),
         };
-        self.overlay.finalize();
+        // The proposal leaves, and the lane starts on it, before any sync.
         self.propose_if_due(&tip, Instant::now());
-        self.check_proposal()
+        self.perform_actions()?;
+        let check = self.check_proposal()?;
+        self.show_lane();
+        let is_awaited = matches!(check, Check::Pending) && !self.overlay.has_given_up();
+        if !is_awaited || Instant::now() >= self.overlay.view_began() + self.slack.for_proposal {
+            self.overlay.finalize();
+            self.perform_actions()?;
+        }
+        match check {
+            Check::Valid { seen } => self.notarize_if_due(seen)?,
+            Check::Invalid => self.overlay.refuse(Instant::now()),
+            Check::Lacking(gap) => return Ok(Some(gap)),
+            Check::Pending => {}
+        }
+        Ok(None)
+    }
+
+    fn notarize_if_due(&mut self, seen: Instant) -> Result<(), NodeError> {
+        let Slack { for_lane, for_stragglers, .. } = self.slack;
+        let quiet_since = self.memory.synced_at.min(seen + self.slack.for_vote);
+        if Instant::now() >= (seen + for_lane).max(quiet_since + for_stragglers) {
+            self.sign_outputs()?;
+            self.overlay.notarize();
+        }
+        Ok(())
     }
 
     fn reach(&mut self, digest: Digest) -> Result<Reach, NodeError> {
@@ -59,6 +95,7 @@ impl Node {
             parent.ends_term_before(self.overlay.progress().view - 1, self.overlay.slow_term());
         let Some(view) = self.overlay.view_to_propose(is_term_spent, now) else { return };
         let due = parent.drift.seen + parent.planner.settings.pace_with(&self.pool, &parent.ledger);
+        let due = due.max(self.overlay.view_began() + self.slack.for_stragglers);
         if parent.ends_term_before(view, self.overlay.slow_term()) {
             self.overlay.resign(now);
         } else if now < due {
@@ -83,64 +120,66 @@ impl Node {
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
         let bytes = Body::encode(self.committee.id(), view, &self.secret, &entries, &petitions);
         let body = Body::decode(&bytes).expect("the most entries fit the largest body");
-        let step_us = parent.drift.step_us(self.overlay.allowance(), now);
-        let (time_us, drift) = (parent.header.time_us + step_us, parent.drift.after(step_us, now));
+        let up = self.time_up_since(&parent.drift, now);
+        let step_us = parent.drift.step_us(up);
+        let (time_us, drift) =
+            (parent.header.time_us + step_us, parent.drift.after(step_us, up, now));
         let state =
             self.chain.insert(parent.child(view, time_us, Digest::of(&[&bytes]), body, drift));
         tracing::debug!(view, height = state.header.height, entries = entries.len(), "proposing");
         Batch { header: state.header, body: bytes }
     }
 
-    fn check_proposal(&mut self) -> Result<Option<Gap>, NodeError> {
-        let Some(proposal) = self.overlay.undecided_proposal() else { return Ok(None) };
+    fn time_up_since(&self, parent: &Drift, now: Instant) -> Duration {
+        self.uptime.since(parent.seen, self.overlay.allowance(), now)
+    }
+
+    fn check_proposal(&mut self) -> Result<Check, NodeError> {
+        let Some(proposal) = self.overlay.undecided_proposal() else { return Ok(Check::Pending) };
         let (ballot, leader) = (*proposal.ballot(), proposal.leader());
         // Our own is not held until it has left.
-        let Some(batch) = self.chain.batch(&ballot.header).cloned() else { return Ok(None) };
+        let Some(batch) = self.chain.batch(&ballot.header).cloned() else {
+            return Ok(Check::Pending);
+        };
         let reach = match self.foundation(&ballot, &batch.header) {
             Some(certified) => self.reach(certified)?,
             None => Reach::Lost,
         };
-        let now = Instant::now();
-        let is_valid = match reach {
-            Reach::Held(parent) => self.verify(&batch, leader, &parent, now),
-            Reach::Lacking(gap) => return Ok(Some(gap)),
-            Reach::Lost => Some(false),
-        };
-        match is_valid {
-            Some(true) => self.overlay.notarize(),
-            Some(false) => self.overlay.refuse(now),
-            None => {}
-        }
-        Ok(None)
+        Ok(match reach {
+            Reach::Held(parent) => self.verify(&batch, leader, &parent, Instant::now()),
+            Reach::Lacking(gap) => Check::Lacking(gap),
+            Reach::Lost => Check::Invalid,
+        })
     }
 
-    /// `None` if it is too early to say.
     fn verify(
         &mut self,
         Batch { header, body }: &Batch,
         leader: ValidatorId,
         parent: &State,
         now: Instant,
-    ) -> Option<bool> {
+    ) -> Check {
         let (view, digest) = (header.view, header.digest());
         // The last batch of an era may be repeated and not built on, and no other may be repeated.
         if self.ends_era(parent) != (digest == parent.digest) {
-            return Some(false);
+            return Check::Invalid;
         }
-        if self.chain.state(&digest).is_some() {
-            return Some(true);
+        if let Some(state) = self.chain.state(&digest) {
+            return Check::Valid { seen: state.drift.seen };
         }
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
         match parent.drift.judge(step_us, self.overlay.allowance(), now) {
             Step::Fair => {}
-            Step::Early => return None,
-            Step::Unfair => return Some(false),
+            Step::Early => return Check::Pending,
+            Step::Unfair => return Check::Invalid,
         }
-        let drift = parent.drift.after(step_us, now);
+        let drift = parent.drift.after(step_us, self.time_up_since(&parent.drift, now), now);
         let state = Body::decode(body)
             .filter(|body| body.is_rightly_signed(&self.committee, view, leader))
             .map(|body| parent.child(view, header.time_us, header.body, body, drift))
             .filter(|state| state.digest == digest);
-        Some(state.map(|state| self.chain.insert(state)).is_some())
+        state.map_or(Check::Invalid, |state| Check::Valid {
+            seen: self.chain.insert(state).drift.seen,
+        })
     }
 }

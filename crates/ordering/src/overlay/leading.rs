@@ -2,9 +2,10 @@
 
 use super::{Overlay, collecting::MOST_COPIES, lottery::Standing, proposals::Held};
 use crate::{
-    Ballot, Batch, Message, Progress, Proposal, Quorum, Ticket, term::starts_term, term_of,
+    Ballot, Batch, Message, Progress, Proposal, Quorum, TERM_VIEWS, Ticket, term::starts_term,
+    term_of,
 };
-use lattice_protocol::{ValidatorId, VoteKind};
+use lattice_protocol::{Signers, ValidatorId, VoteKind};
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -16,7 +17,20 @@ const POLL: Duration = Duration::from_millis(90);
 /// Such a proposal is a datagram or two. It is cheap to send again directly, and often lost whole,
 /// which the link cannot repair.
 const SMALL_BODY_BYTES: usize = 1024;
-const LIFE_SHOWN_EVERY: Duration = Duration::from_millis(450);
+/// A dead relay or a lost datagram costs two round trips. Where those are this long, a proposal up
+/// to this size takes two ways from the start.
+const LONG_ROUND_TRIP: Duration = Duration::from_secs(1);
+const COPIED_BODY_BYTES: usize = 64 << 10;
+/// A poll lasts until one in so many of a quorum have answered. When links have just become slow,
+/// the measured round trip does not show it yet.
+const POLL_SAMPLE: usize = 4;
+
+pub struct Poll {
+    view: u64,
+    began: Instant,
+    asked: Instant,
+    answered: Signers,
+}
 
 impl Overlay {
     /// Only a node that holds the state to build on shows its tickets.
@@ -31,11 +45,14 @@ impl Overlay {
         let (_, shown) = self.lottery.won(term_of(view))?;
         let has_proposed = self.proposals.get(&view).is_some_and(|held| self.is_own(held));
         let is_undisputed = now >= shown + CONTEST + self.timeouts.lag() / 2;
-        let is_answered =
-            |(polled, at)| polled == view && now >= at + POLL + self.timeouts.lag() / 2;
+        let is_answered = |poll: &Poll| {
+            poll.view == view
+                && now >= poll.began + POLL + self.timeouts.lag() / 2
+                && self.has_sample(poll)
+        };
         let knows_locks = is_term_spent
             || self.end_of_failed_term().is_none()
-            || self.polled.is_some_and(is_answered);
+            || self.poll.as_ref().is_some_and(is_answered);
         (is_undisputed && knows_locks && !has_proposed && self.may_vote(view)).then_some(view)
     }
 
@@ -50,13 +67,27 @@ impl Overlay {
     /// locks in it, and then asks what they hold.
     pub(super) fn poll_for_locks(&mut self, now: Instant) {
         let view = self.progress().view;
+        self.poll.take_if(|poll| poll.view != view);
         let is_due = self.lottery.won(term_of(view)).is_some()
-            && self.polled.is_none_or(|(polled, _)| polled != view);
+            && self.poll.as_ref().is_none_or(|poll| {
+                !self.has_sample(poll) && now >= poll.asked + self.repair_pause()
+            });
         if let Some(end) = self.end_of_failed_term().filter(|_| is_due) {
             self.send(self.others().collect(), Message::Quorum(end.clone()));
             self.ask(self.others().collect());
-            self.polled = Some((view, now));
+            let answered = Signers::default();
+            self.poll.get_or_insert(Poll { view, began: now, asked: now, answered }).asked = now;
         }
+    }
+
+    pub(super) fn note_poll_answer(&mut self, from: ValidatorId, theirs: Progress) {
+        if let Some(poll) = self.poll.as_mut().filter(|poll| theirs.view >= poll.view) {
+            poll.answered.insert(from);
+        }
+    }
+
+    fn has_sample(&self, poll: &Poll) -> bool {
+        poll.answered.count() >= (self.committee.rules().quorum() - 1).div_ceil(POLL_SAMPLE)
     }
 
     /// `batch` is for [`Self::view_to_propose`] and builds on [`Self::notarization`], or repeats its batch.
@@ -65,13 +96,19 @@ impl Overlay {
     pub fn propose(&mut self, batch: Batch, now: Instant) {
         let view = self.progress().view;
         let Some((ticket, _)) = self.lottery.won(term_of(view)) else { return };
+        let is_worth_a_copy = self.timeouts.delays.round_trip >= LONG_ROUND_TRIP
+            && batch.body.len() <= COPIED_BODY_BYTES;
         let ballot = Ballot { view, ..Ballot::notarize(&batch.header, self.progress().notarized) };
         let ballot = self.secret.sign(self.committee.id(), ballot);
         self.hold(Proposal { ticket, ballot, parent: self.notarization().cloned(), batch }, now);
+        self.life_shown = now;
         self.collect((view, VoteKind::Notarize), now);
         // A better ticket's holder can complete the notarization too.
         self.collections.entry((view, VoteKind::Finalize)).or_default();
         self.spread(view, self.others().collect());
+        if is_worth_a_copy {
+            self.spread(view, self.others().collect());
+        }
     }
 
     fn is_own(&self, held: &Held) -> bool {
@@ -96,13 +133,16 @@ impl Overlay {
 
     /// Those who have voted get no prods, and would take a leader that waits for others for dead.
     pub(super) fn show_life(&mut self, now: Instant) {
-        let held = self.proposals.get_mut(&self.certificates.progress().view);
-        let is_due = |held: &&mut Held| now >= held.life_shown + LIFE_SHOWN_EVERY;
-        if let Some(held) = held.filter(|held| held.proposal.leader() == self.me).filter(is_due)
-            && now < self.timeouts.deadline()
+        let view = self.progress().view;
+        let is_waiting = self.proposals.get(&view).is_some_and(|held| self.is_own(held))
+            || self.poll.as_ref().is_some_and(|poll| poll.view == view);
+        let due =
+            self.life_shown.max(self.timeouts.view_began()) + self.timeouts.life_shown_every();
+        if let Some((ticket, _)) = self.lottery.won(term_of(view))
+            && is_waiting
+            && (due..self.timeouts.deadline()).contains(&now)
         {
-            held.life_shown = now;
-            let ticket = held.proposal.ticket;
+            self.life_shown = now;
             self.send((0..self.committee.rules().validators).collect(), Message::Ticket(ticket));
         }
     }
@@ -112,6 +152,8 @@ impl Overlay {
         let current = term_of(view);
         if ticket.term == current {
             self.heard_from(from, view, now);
+        } else if ticket.term + 1 == current {
+            self.heard_from(from, ticket.term * TERM_VIEWS, now);
         }
         if !(current..=current + 2).contains(&ticket.term) {
             return;
@@ -120,6 +162,7 @@ impl Overlay {
             Standing::Beaten(best) if best.holder == self.me && from == ticket.holder => {
                 self.send(vec![from], Message::Ticket(best));
             }
+            Standing::Best(best) if from == best.holder => self.lottery.note_shown(best, now),
             Standing::Best(_) | Standing::Beaten(_) => {}
             Standing::Forged => self.blame(from, "forged a ticket"),
         }

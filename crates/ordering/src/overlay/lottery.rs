@@ -15,6 +15,8 @@ const SHOWN_EVERY: Duration = Duration::from_millis(900);
 #[derive(Default)]
 struct Draw {
     best: Option<Ticket>,
+    /// Whose ticket was the best when its holder last showed it to us, and when that was.
+    shown: Option<(ValidatorId, Instant)>,
     own: Option<Candidacy>,
     is_drawn: bool,
 }
@@ -48,6 +50,18 @@ impl Lottery {
         let Draw { best, own, .. } = self.terms.get(&term)?;
         let own = own.as_ref().filter(|own| Some(own.ticket) == *best)?;
         Some((own.ticket, own.first_shown?))
+    }
+
+    /// The holder of the best ticket has shown it.
+    pub fn note_shown(&mut self, ticket: Ticket, now: Instant) {
+        self.terms.entry(ticket.term).or_default().shown = Some((ticket.holder, now));
+    }
+
+    /// When the winner should have shown its ticket again.
+    pub fn next_showing(&self, term: u64) -> Option<Instant> {
+        let Draw { best, shown, .. } = self.terms.get(&term)?;
+        let (holder, at) = (*shown)?;
+        (holder == best.as_ref()?.holder).then_some(at + SHOWN_EVERY)
     }
 
     pub fn forget_before(&mut self, term: u64) {

@@ -29,6 +29,7 @@ use certificates::Certificates;
 use collecting::Collection;
 use giving_up::GivenUp;
 use lattice_protocol::{Committee, Secret, ValidatorId, VoteKind, era_of};
+use leading::Poll;
 use lottery::Lottery;
 use proposals::Held;
 use rand::{SeedableRng, rngs::StdRng};
@@ -36,7 +37,7 @@ use rejoin::Rejoin;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use sync::Asking;
 use timeouts::Timeouts;
-pub use timeouts::{Delays, TERM_TIMEOUT, VIEW_TIMEOUT};
+pub use timeouts::{Delays, LONGEST_TERM_US, TERM_TIMEOUT, VIEW_TIMEOUT};
 use tokio::time::Instant;
 
 /// What the node must do, in order.
@@ -51,8 +52,9 @@ pub enum Action {
     Hold(Batch),
     /// A certificate took us further.
     Advanced(Quorum),
-    /// A vote follows. Every held batch must be on disk first, and so must this record, if any.
-    MakeDurable(Option<SigningRecord>),
+    /// A vote in this view follows. Every held batch up to it must be on disk first, and so must
+    /// this record, if any.
+    MakeDurable(u64, Option<SigningRecord>),
     Misbehaved {
         peer: ValidatorId,
         how: &'static str,
@@ -83,8 +85,10 @@ pub struct Overlay {
     collections: BTreeMap<Topic, Collection>,
     /// Set once we have voted to end the current term.
     given_up: Option<GivenUp>,
-    /// The last view for which we asked all for their locks, and when.
-    polled: Option<(u64, Instant)>,
+    /// The last time that we asked all for their locks.
+    poll: Option<Poll>,
+    /// When we last told all that we lead and are at work.
+    life_shown: Instant,
     /// Whether the node holds the state that a proposal would build on.
     is_fit_to_lead: bool,
     actions: Vec<Action>,
@@ -124,7 +128,8 @@ impl Overlay {
             own_votes: BTreeMap::new(),
             collections: BTreeMap::new(),
             given_up: None,
-            polled: None,
+            poll: None,
+            life_shown: now,
             is_fit_to_lead: false,
             actions: Vec::new(),
         }
@@ -184,6 +189,10 @@ impl Overlay {
     /// How long a whole term takes on this node's round trips and syncs alone.
     pub fn slow_term(&self) -> Duration {
         self.timeouts.slow_term()
+    }
+
+    pub fn view_began(&self) -> Instant {
+        self.timeouts.view_began()
     }
 
     pub fn set_delays(&mut self, delays: Delays) {
@@ -279,6 +288,10 @@ impl Overlay {
         if term_of(progress.view) > term_of(before.view) {
             self.given_up = None;
             self.timeouts.begin_term(now);
+            // A leader that died while it waited for its term has been silent for a while already.
+            if let Some(due) = self.lottery.next_showing(term_of(progress.view)) {
+                self.timeouts.heard_leader(due.min(now));
+            }
             self.poll_for_locks(now);
         }
         self.forget_the_past(progress);

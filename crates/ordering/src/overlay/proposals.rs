@@ -16,8 +16,6 @@ pub struct Held {
     /// If it is our own: who lacks it, and when it last left.
     pub wanted_by: Signers,
     pub sent: Instant,
-    /// If it is our own: when we last told all that we still work on it.
-    pub life_shown: Instant,
 }
 
 impl Overlay {
@@ -37,10 +35,8 @@ impl Overlay {
         let relayed = self.proposals.get(&view).map_or(0, |replaced| replaced.relayed);
         let wanted_by = Signers::default();
         self.heard_from(proposal.leader(), view, now);
-        self.proposals.insert(
-            view,
-            Held { proposal, is_refused: false, relayed, wanted_by, sent: now, life_shown: now },
-        );
+        self.proposals
+            .insert(view, Held { proposal, is_refused: false, relayed, wanted_by, sent: now });
     }
 
     pub(super) fn on_proposal(

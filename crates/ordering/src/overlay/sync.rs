@@ -77,6 +77,7 @@ impl Overlay {
         if nonce != self.asking.nonce {
             return;
         }
+        self.note_poll_answer(from, theirs);
         let (progress, quorum) = (self.progress(), self.committee.rules().quorum());
         if self.joined().is_some() && self.is_still(now) {
             let lacking: Vec<_> = self.certificates.beyond(theirs).into_iter().cloned().collect();

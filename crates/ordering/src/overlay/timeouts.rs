@@ -10,12 +10,23 @@ use tokio::time::Instant;
 
 /// From entering a view, or from the last word of its leader.
 const SILENCE: Duration = Duration::from_millis(1500);
+const LIFE_SHOWN_EVERY: Duration = Duration::from_millis(450);
+/// After this many leaders in a row have fallen silent for good, someone may be hunting them. Each
+/// next one must then show life so much sooner, until a view is notarized or one proves to be late.
+const HUNT_FROM_LEADERS: u32 = 2;
+const HASTE_IN_A_HUNT: u32 = 5;
+/// Haste ends here, in case it is itself what makes leaders seem dead.
+const HUNT_UNTIL_LEADERS: u32 = 64;
 /// From entering a view to its notarization. It is less than a height may add to log time, so a
 /// leader that stalls does not stop the clock on which blocks' deadlines run.
 pub const VIEW_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The longest that a term may last, however busy its leader keeps it. An honest one takes
 /// 1.8 s, or 2.6 s in a storm, and what is allowed beyond that adds to censors' share of the time.
 pub const TERM_TIMEOUT: Duration = Duration::from_millis(3300);
+
+/// A leader resigns after this much log time, rather than have a view cut short by the timeout of
+/// its term. Honest heights of 1.4 s fit.
+pub const LONGEST_TERM_US: u64 = 2_900_000;
 
 const STRETCH_IF_SILENT: Duration = Duration::from_millis(50);
 const STRETCH_IF_LATE: Duration = Duration::from_millis(200);
@@ -34,6 +45,13 @@ pub struct Delays {
     pub round_trip: Duration,
 }
 
+impl Delays {
+    /// What they add to a view.
+    pub fn view(&self) -> Duration {
+        self.round_trip * ROUND_TRIPS_IN_A_VIEW + self.sync * SYNCS_IN_A_VIEW
+    }
+}
+
 pub struct Timeouts {
     pub delays: Delays,
     /// For slowness that the delays do not explain, such as loss or other nodes' disks.
@@ -44,12 +62,15 @@ pub struct Timeouts {
     heard: Instant,
     /// A term that we gave up on, and whose leader has not been heard from since.
     silent_term: Option<u64>,
+    /// How many leaders in a row have fallen silent for good, in terms that have ended.
+    dead_leaders: u32,
 }
 
 impl Timeouts {
     pub fn new(now: Instant) -> Self {
-        let (delays, stretch, silent_term) = <_>::default();
-        Self { delays, stretch, term_began: now, view_began: now, heard: now, silent_term }
+        let (delays, stretch, silent_term, dead_leaders) = <_>::default();
+        let (term_began, view_began, heard) = (now, now, now);
+        Self { delays, stretch, term_began, view_began, heard, silent_term, dead_leaders }
     }
 
     /// How much longer than on a brisk network the messages of a view are taken to need.
@@ -59,28 +80,41 @@ impl Timeouts {
 
     /// How much longer than on a brisk network a whole view is taken to need.
     pub fn allowance(&self) -> Duration {
-        self.lag() + self.delays.sync * SYNCS_IN_A_VIEW
+        self.stretch + self.delays.view()
     }
 
     /// What all the views of a term need on measured delays alone, with a view to spare. On a slow
     /// network a term that is cut short costs more than a censor could.
     pub fn slow_term(&self) -> Duration {
-        (self.allowance() - self.stretch) * (TERM_VIEWS as u32 + 1)
+        self.delays.view() * (TERM_VIEWS as u32 + 1)
     }
 
     pub fn view_began(&self) -> Instant {
         self.view_began
     }
 
+    fn is_hunt(&self) -> bool {
+        (HUNT_FROM_LEADERS..HUNT_UNTIL_LEADERS).contains(&self.dead_leaders)
+    }
+
+    fn hastened(&self, wait: Duration) -> Duration {
+        if self.is_hunt() { wait / HASTE_IN_A_HUNT } else { wait }
+    }
+
+    pub fn life_shown_every(&self) -> Duration {
+        self.hastened(LIFE_SHOWN_EVERY)
+    }
+
     pub fn deadline(&self) -> Instant {
         let extra = self.allowance();
         let term = (TERM_TIMEOUT + extra * 2).max(self.slow_term());
-        (self.heard + SILENCE + extra)
+        (self.heard + self.hastened(SILENCE) + extra)
             .min(self.view_began + VIEW_TIMEOUT + extra * 3 / 2)
             .min(self.term_began + term)
     }
 
     pub fn begin_term(&mut self, now: Instant) {
+        self.dead_leaders += u32::from(self.silent_term.is_some());
         (self.term_began, self.view_began, self.heard) = (now, now, now);
     }
 
@@ -88,6 +122,7 @@ impl Timeouts {
         let needed = (now - self.view_began).saturating_sub(BRISK_VIEW);
         self.stretch = needed.clamp(self.stretch * 3 / 4, self.stretch);
         (self.view_began, self.heard) = (now, now);
+        (self.silent_term, self.dead_leaders) = (None, 0);
     }
 
     pub fn heard_leader(&mut self, now: Instant) {
@@ -97,12 +132,15 @@ impl Timeouts {
     /// Call it once a term at most.
     pub fn expired(&mut self, view: u64) {
         self.silent_term = Some(term_of(view));
-        self.stretch_by(STRETCH_IF_SILENT);
+        if !self.is_hunt() {
+            self.stretch_by(STRETCH_IF_SILENT);
+        }
     }
 
     /// Something came for this view. If its term had expired, the leader was late and not dead.
     pub fn note_life(&mut self, view: u64) {
         if self.silent_term.take_if(|term| *term == term_of(view)).is_some() {
+            self.dead_leaders = 0;
             self.stretch_by(STRETCH_IF_LATE);
         }
     }

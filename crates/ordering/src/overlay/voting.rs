@@ -54,7 +54,7 @@ impl Overlay {
 
     fn cast(&mut self, ballot: Ballot, record: Option<SigningRecord>, to: Option<ValidatorId>) {
         let vote = ballot.sign(self.committee.id(), &self.secret);
-        self.actions.push(Action::MakeDurable(record));
+        self.actions.push(Action::MakeDurable(ballot.view, record));
         self.own_votes.insert((ballot.view, ballot.kind), vote);
         self.send(to.into_iter().collect(), Message::Vote(vote));
     }

@@ -4,8 +4,7 @@
 use super::{faults::Condition, micros, validator::unsigned};
 use crate::plan::Plan;
 use lattice_ledger::{Effects, Ledger, MAX_ENTRIES, SHORTEST_OUTAGE_US, Standing};
-use lattice_node::LONGEST_TERM_US;
-use lattice_ordering::TERM_VIEWS;
+use lattice_ordering::{LONGEST_TERM_US, TERM_VIEWS};
 use lattice_planner::{Planner, Pool};
 use lattice_protocol::{Entry, HexBytes, Outage, ValidatorId};
 use rand::{RngExt, seq::IndexedRandom};

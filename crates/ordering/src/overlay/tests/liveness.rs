@@ -104,7 +104,11 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
     network.receive(1, Message::Quorum(opening));
     network.overlay.set_fit_to_lead(true);
     while network.overlay.view_to_propose(false, network.now).is_none() {
-        network.step();
+        for (peer, message) in network.step() {
+            if let Message::Ask { nonce, progress } = message {
+                network.receive(peer, Message::Answer { nonce, progress, quorums: Vec::new() });
+            }
+        }
     }
     let body = vec![0; 10_000];
     let header = Header { view, body: Digest::of(&[&body]), ..<_>::default() };

@@ -107,7 +107,7 @@ impl Network {
         let (mut votes, mut is_synced) = (Vec::new(), false);
         for action in self.overlay.take_actions() {
             match action {
-                Action::MakeDurable(record) => {
+                Action::MakeDurable(_, record) => {
                     self.saved = record.unwrap_or(self.saved.clone());
                     is_synced = true;
                 }

@@ -25,8 +25,20 @@ fn fail(timeouts: &mut Timeouts, terms: u64, is_leader_alive: bool) -> Duration 
 }
 
 #[test]
+fn a_leader_that_proves_alive_ends_the_haste_after_dead_ones() {
+    let mut timeouts = Timeouts::new(Instant::now());
+    fail(&mut timeouts, 2, false);
+    assert!(fail(&mut timeouts, 1, false) < SECOND / 2);
+    timeouts.note_life(TERM_VIEWS);
+    assert!(fail(&mut timeouts, 1, false) > SECOND * 3 / 2);
+    fail(&mut timeouts, 3, false);
+    timeouts.view_was_notarized(timeouts.view_began());
+    assert!(fail(&mut timeouts, 1, false) > SECOND * 3 / 2);
+}
+
+#[test]
 fn twenty_dead_leaders_in_a_row_or_twelve_that_stall_take_under_a_minute() {
-    assert!(fail(&mut Timeouts::new(Instant::now()), 20, false) < 40 * SECOND);
+    assert!(fail(&mut Timeouts::new(Instant::now()), 20, false) < 11 * SECOND);
     assert!(fail(&mut Timeouts::new(Instant::now()), 12, true) < 56 * SECOND);
 }
 

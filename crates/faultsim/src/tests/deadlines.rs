@@ -1,0 +1,86 @@
+//! P5's minute, for every kind of block, while a hardship sets in and lasts.
+
+use super::plan;
+use crate::{
+    Millis, Outcome, Plan, Summary,
+    clients::Kind,
+    keys::quorum_of,
+    network::{Line, Weather},
+    plan::{FOR_GOOD, Fault},
+    run,
+};
+use rayon::prelude::*;
+
+const ONSET: Millis = 10_000;
+
+/// Just as the faults strike, all but a quorum die. Blocks come then, and 9 and 18 s later.
+fn struck(validators: u16, seed: u64, faults: Vec<Fault>) -> Plan {
+    let mild = weather(0.01, 20, 20);
+    let faults = [mild].into_iter().chain(faults).map(|fault| (ONSET, fault)).collect();
+    let block = |nth: u64| (nth / 4 * 9000 + nth % 4 * 700, Kind::ALL[(nth + seed) as usize % 4]);
+    Plan { seed, last_blocks: (0..12).map(block).collect(), ..plan(validators, ONSET, faults) }
+}
+
+fn weather(loss: f64, delay: Millis, jitter: Millis) -> Fault {
+    Fault::Weather(Weather { loss, delay, jitter, ..Weather::default() })
+}
+
+fn slow_syncs(validators: u16, each: Millis) -> Vec<Fault> {
+    let slow = |machine| Fault::SlowSyncs { machine, each, lasts: FOR_GOOD };
+    (0..validators.into()).map(slow).collect()
+}
+
+fn bridged(validators: u16) -> Fault {
+    let bridge = quorum_of(validators) / 2;
+    let rights = bridge + 1..validators.into();
+    let pairs = (0..bridge).flat_map(|left| rights.clone().map(move |right| (left, right)));
+    let cut = pairs.flat_map(|(left, right)| [(left, right), (right, left)]).collect();
+    Fault::Partition { cut, lasts: FOR_GOOD }
+}
+
+fn recover(plan: &Plan) -> Summary {
+    let summary = run(plan).unwrap_or_else(|error| panic!("{plan}\n{error:#}"));
+    assert_eq!(summary.outcome, Outcome::Recovered);
+    summary
+}
+
+fn assert_in_time(faults: impl Fn(u16) -> Vec<Fault> + Sync) {
+    let sizes = [4, 7, 16, 31].into_par_iter();
+    sizes.for_each(|size| _ = recover(&struck(size, size.into(), faults(size))));
+}
+
+#[test]
+fn with_slow_syncs_on_every_node() {
+    assert_in_time(|validators| slow_syncs(validators, 1600));
+    assert_in_time(|validators| slow_syncs(validators, 2000));
+}
+
+#[test]
+fn with_long_delays() {
+    assert_in_time(|_| vec![weather(0.01, 1200, 100)]);
+}
+
+#[test]
+fn with_heavy_loss() {
+    assert_in_time(|_| vec![weather(0.3, 20, 20)]);
+}
+
+#[test]
+fn with_bridged_sides_on_narrow_lines() {
+    let narrow =
+        |machine| Fault::Line { machine, line: Line::Narrow { mtu: 1280 }, lasts: FOR_GOOD };
+    assert_in_time(|size| (0..size.into()).map(narrow).chain([bridged(size)]).collect());
+}
+
+#[test]
+fn with_a_third_hunted_down_as_leaders() {
+    [46, 61].into_par_iter().for_each(|validators: u16| {
+        let leaders = usize::from(validators) / 3;
+        let hunt = Fault::Hunt { leaders, freezes: false, lasts: FOR_GOOD };
+        let healed = (0..validators.into()).collect();
+        let summary = recover(&Plan { healed, ..struck(validators, 0, vec![hunt]) });
+        assert!(summary.longest_standstill_ms < 1000 * leaders as Millis, "{summary:?}");
+        // The dead among its backers are not waited for.
+        assert!(summary.longest_waits_ms[Kind::Bad as usize] < 30_000, "{summary:?}");
+    });
+}

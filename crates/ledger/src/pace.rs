@@ -1,0 +1,47 @@
+//! How long heights take, and so how long a block can wait for the silent within P5's minute.
+
+use crate::{OpenBlock, SECOND_US};
+use lattice_protocol::BLOCK_LIFE_US;
+use serde::{Deserialize, Serialize};
+
+/// No step of log time is longer.
+const LONGEST_STEP_US: u64 = 10 * SECOND_US;
+/// P5's minute, less a failed term on the way in and one on the way out.
+const BUDGET_TO_SLASH_US: u64 = 52 * SECOND_US;
+/// A wait that could still save a block gives up that margin.
+const BUDGET_TO_SAVE_US: u64 = 57 * SECOND_US;
+/// What the lanes are asked reaches them in one height and the log in the next, or the one after.
+const HEIGHTS_TO_ANSWER: u64 = 3;
+/// One to reach the leader, one until a height sees that a wait is over, and two to be final.
+const HEIGHTS_OUTSIDE_THE_LEDGER: u64 = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pace {
+    pub last_step_us: u64,
+    /// A moving average of the steps.
+    pub height_us: u64,
+}
+
+impl Pace {
+    pub fn note_step(&mut self, step_us: u64) {
+        self.last_step_us = step_us.min(LONGEST_STEP_US);
+        self.height_us = (2 * self.height_us + self.last_step_us) / 3;
+    }
+
+    /// When a wait for those who seem to be gone must end, if it would last until `usual_us`.
+    pub fn for_the_gone(&self, open: &OpenBlock, usual_us: u64) -> u64 {
+        usual_us.min(self.due_us(open, BUDGET_TO_SLASH_US))
+    }
+
+    /// When a block must have its verdict, if the lanes were last asked about it at `asked_us`.
+    /// However late it is, those that are up get the heights that they need to answer.
+    pub fn for_answers(&self, open: &OpenBlock, asked_us: u64) -> u64 {
+        let answered_us = asked_us + HEIGHTS_TO_ANSWER * self.height_us;
+        self.due_us(open, BUDGET_TO_SAVE_US).max(answered_us)
+    }
+
+    fn due_us(&self, open: &OpenBlock, budget_us: u64) -> u64 {
+        let outside_us = open.unlogged_us + HEIGHTS_OUTSIDE_THE_LEDGER * self.height_us;
+        (open.expires_us + budget_us - BLOCK_LIFE_US).saturating_sub(outside_us)
+    }
+}
