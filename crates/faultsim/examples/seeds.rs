@@ -44,7 +44,8 @@ fn main() -> ExitCode {
     let sum = |field: fn(&Summary) -> u64| passes.iter().map(field).sum::<u64>();
     println!(
         "{} of {count} seeds passed: {} heights, {} verdicts, {} disputes, {} starts, \
-         {} folders lost, {} snapshots installed, {} disks tested, {} liars shunned; \
+         {} folders lost, {} handovers ({} repeated), \
+         {} snapshots installed, {} disks tested, {} liars shunned; \
          {} waited for a machine that held the history, and {} had none; slowest recovery {} ms",
         passes.len(),
         sum(|run| run.heights),
@@ -52,6 +53,8 @@ fn main() -> ExitCode {
         sum(|run| run.disputes),
         sum(|run| run.starts),
         sum(|run| run.folders_lost),
+        sum(|run| run.handovers),
+        sum(|run| run.repeated_handovers),
         sum(|run| run.snapshots_installed),
         sum(|run| run.disks_tested),
         sum(|run| run.liars_shunned),

@@ -1,11 +1,12 @@
 //! The committee of a run, with every secret.
 
-use lattice_protocol::{Committee, Digest, Genesis, Rules, Secret, ValidatorId};
+use lattice_protocol::{Committee, Digest, Entry, Genesis, Rules, Secret, Signed, ValidatorId};
 use std::sync::Arc;
 
 pub const SHARDS: u16 = 3;
 
 pub struct Keys {
+    seed: u64,
     pub committee: Arc<Committee>,
     validators: Vec<Secret>,
     pub producers: Vec<Secret>,
@@ -28,6 +29,7 @@ impl Keys {
         let genesis = Genesis::for_test(seed, rules, |_| String::new());
         let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));
         Self {
+            seed,
             committee,
             validators: (0..validators).map(|id| Secret::test_validator(seed, id)).collect(),
             producers: (0..SHARDS).map(|shard| Secret::test_producer(seed, shard)).collect(),
@@ -48,5 +50,38 @@ impl Keys {
 
     pub fn secret(&self, validator: ValidatorId) -> &Secret {
         &self.validators[usize::from(validator)]
+    }
+
+    /// The first or the second that the seat's first operator may rotate to.
+    pub fn spare(&self, validator: ValidatorId, nth: u16) -> Secret {
+        Secret::test_newcomer(self.seed, SHARDS + 3 * validator + nth)
+    }
+
+    /// That of the seat's second operator.
+    pub fn newcomer(&self, validator: ValidatorId) -> Secret {
+        self.spare(validator, 2)
+    }
+
+    pub fn next_producer(&self, shard: u16) -> Secret {
+        Secret::test_newcomer(self.seed, shard)
+    }
+
+    pub fn holder(&self, committee: &Committee, seat: ValidatorId) -> Secret {
+        let key = committee.genesis().validators[usize::from(seat)].identity.signing_key;
+        let mut all =
+            [self.secret(seat).clone()].into_iter().chain((0..3).map(|nth| self.spare(seat, nth)));
+        all.find(|secret| secret.signing_key() == key).expect("reforms bring in no other key")
+    }
+
+    /// A producer signs with its new key for a node that asks for it.
+    pub fn signed_for(&self, committee: &Committee, entry: Entry) -> Entry {
+        match entry {
+            Entry::Block(Signed { message, .. })
+                if committee.era() > 0 && committee.verify_entry(&entry).is_err() =>
+            {
+                Entry::Block(self.next_producer(message.shard).sign(self.network(), message))
+            }
+            _ => entry,
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! `lattice_node` on a paused Tokio runtime of its own, so it can be frozen, skewed or killed with
 //! all of its tasks. The same seed always gives the same trace.
 
+mod ambush;
 mod checks;
 mod clients;
 mod drive;
@@ -12,8 +13,10 @@ mod lane;
 mod liar;
 mod machine;
 mod network;
+mod operators;
 mod plan;
 mod process;
+mod seeker;
 #[cfg(test)]
 mod tests;
 mod witness;

@@ -6,11 +6,13 @@ use crate::{
     keys::Keys,
     liar::Liar,
     plan::{Aftermath, Crash, Host, Moment},
-    process::{Process, Sent},
+    process::{Cable, Process, Sent},
+    seeker::Seeker,
     witness::Deed,
 };
 use anyhow::{Result, bail};
 use lattice_node::{NodeError, Tap};
+use lattice_protocol::Secret;
 use lattice_store::{DataFile, MemoryDisk};
 use rand::{RngExt, SeedableRng};
 use std::{sync::Arc, time::Duration};
@@ -25,6 +27,9 @@ pub struct Machine {
     pub drive: Drive,
     backup: Drive,
     pub process: Option<Process>,
+    /// Whether a new operator has taken the seat over.
+    pub is_newcomer: bool,
+    seeker: Option<Seeker>,
     /// When it is next started, if it is down.
     pub start_at: Millis,
     /// Until when it is frozen, and whether its clock runs on meanwhile.
@@ -33,7 +38,7 @@ pub struct Machine {
     pub slow_syncs: (Millis, Millis),
     /// Whether a bit has ever flipped on its drive.
     pub has_rotted: bool,
-    /// The one file that a node cannot rebuild from its others.
+    /// Or its handovers: a node cannot rebuild either from its other files.
     pub verdicts_have_rotted: bool,
     missed: Duration,
     /// A crash that is on its way, and the time by which it comes.
@@ -59,6 +64,8 @@ impl Machine {
             drive,
             backup,
             process: None,
+            is_newcomer: false,
+            seeker: None,
             start_at: 0,
             pause: None,
             slow_syncs,
@@ -79,9 +86,25 @@ impl Machine {
         self.process.as_ref().filter(|_| self.pause.is_none())
     }
 
-    /// Whether it serves, with no crash on its way.
+    /// Whether it serves, or seeks its seat, with no crash on its way.
     pub fn is_steady(&self) -> bool {
-        self.serving().is_some() && self.doom.is_none()
+        (self.serving().is_some() || self.seeker.is_some()) && self.doom.is_none()
+    }
+
+    pub fn cable(&self) -> Option<&Cable> {
+        let seeking = self.seeker.as_ref().map(|seeker| &seeker.cable);
+        self.process.as_ref().map(|process| &process.cable).or(seeking)
+    }
+
+    pub fn secret(&self, keys: &Keys) -> Secret {
+        let seat = self.host.validator;
+        if self.is_newcomer { keys.newcomer(seat) } else { keys.secret(seat).clone() }
+    }
+
+    /// The seat's new operator starts with nothing but its key and the genesis file.
+    pub fn swap(&mut self, now: Millis) {
+        (self.is_newcomer, self.process, self.start_at) = (true, None, now);
+        (self.drive, self.backup) = <_>::default();
     }
 
     pub fn back_up(&mut self) {
@@ -91,7 +114,8 @@ impl Machine {
     pub fn rot(&mut self, file: DataFile) {
         let has_rotted = self.drive.rot(file, &mut self.rng);
         self.has_rotted |= has_rotted;
-        self.verdicts_have_rotted |= has_rotted && file == DataFile::Verdicts;
+        self.verdicts_have_rotted |=
+            has_rotted && matches!(file, DataFile::Verdicts | DataFile::Handovers);
     }
 
     /// A crash on a write can also hit the next start of a machine that is down.
@@ -113,7 +137,7 @@ impl Machine {
 
     /// From now on it stays up, or stays down.
     pub fn settle(&mut self, stays_up: bool, now: Millis) {
-        self.pause = None;
+        (self.pause, self.seeker) = (None, None);
         let down_for = if stays_up { 0 } else { Millis::MAX };
         if let Some((by, crash)) = &mut self.doom {
             (*by, crash.down_for) = (now, down_for);
@@ -132,9 +156,13 @@ impl Machine {
         let (until, each_sync) = self.slow_syncs;
         *self.drive.slowness() = Slowness { each_sync, left: until.saturating_sub(now) };
         if self.process.is_none() && now >= self.start_at {
-            match self.start(keys) {
-                Ok(process) => (self.process, step.started) = (Some(process), true),
-                Err(error) => step.crashed = Some(self.stop_on(error, now)?),
+            match self
+                .seek(keys, length, &mut step)
+                .map(|found| found.and_then(|()| self.start(keys)))
+            {
+                Some(Ok(process)) => (self.process, step.started) = (Some(process), true),
+                Some(Err(error)) => step.crashed = Some(self.stop_on(error, now)?),
+                None => {}
             }
         }
         let Some(process) = &mut self.process else { return Ok(step) };
@@ -164,13 +192,31 @@ impl Machine {
         Ok(step)
     }
 
+    /// `None` while the machine does not know its seat.
+    fn seek(
+        &mut self,
+        keys: &Keys,
+        length: Millis,
+        step: &mut Step,
+    ) -> Option<Result<(), NodeError>> {
+        if !self.is_newcomer {
+            return Some(Ok(()));
+        }
+        let start = || Seeker::start(keys, self.secret(keys), self.drive.clone());
+        let mut seeker = self.seeker.is_none().then(start).or(self.seeker.take())?;
+        let ended;
+        (step.datagrams, ended) = seeker.run_for(Duration::from_millis(length));
+        self.seeker = ended.is_none().then_some(seeker);
+        ended
+    }
+
     fn start(&mut self, keys: &Arc<Keys>) -> Result<Process, NodeError> {
         let me = self.host.validator;
         let liar = self.host.lies.clone().map(|lies| {
             Box::new(Liar::new(keys.clone(), me, lies, Rng::from_rng(&mut self.rng)))
                 as Box<dyn Tap>
         });
-        Process::start(keys, me, self.drive.clone(), liar, self.rng.random())
+        Process::start(keys, (me, self.secret(keys)), self.drive.clone(), liar, self.rng.random())
     }
 
     /// Only a write that was made to fail may stop a node.
@@ -200,7 +246,7 @@ impl Machine {
             Aftermath::EmptyMachine => Drive::default(),
         };
         (self.process, self.pause, self.missed) = (None, None, Duration::ZERO);
-        self.start_at = now.saturating_add(down_for);
+        (self.seeker, self.start_at) = (None, now.saturating_add(down_for));
         aftermath
     }
 }

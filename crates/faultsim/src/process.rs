@@ -10,7 +10,7 @@ use crate::{
 use lattice_ledger::Standing;
 use lattice_node::{Applied, Handle, NodeError, Setup, Tap};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{Entry, Petition, Secret, ValidatorId};
 use std::{
     io,
     sync::{Arc, mpsc as queue},
@@ -91,27 +91,30 @@ pub struct Process {
     runtime: Runtime,
 }
 
+pub fn paused_runtime() -> Runtime {
+    let built =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    built.expect("a runtime without IO needs nothing of the system")
+}
+
 impl Process {
     pub fn start(
         keys: &Keys,
-        me: ValidatorId,
+        (me, secret): (ValidatorId, Secret),
         drive: Drive,
         liar: Option<Box<dyn Tap>>,
         seed: [u8; 32],
     ) -> Result<Self, NodeError> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_time()
-            .start_paused(true)
-            .build()?;
+        let runtime = paused_runtime();
         let entered = runtime.enter();
         let clock = Instant::now();
         let (socket, cable) = MemorySocket::new();
         let (outputs_sender, outputs) = mpsc::channel(64);
         let notebook = Notebook::default();
         let (handle, node) = lattice_node::start(Setup {
-            keyring: None,
             committee: keys.committee.clone(),
-            secret: keys.secret(me).clone(),
+            secret,
+            keyring: Some(Box::new(vec![keys.spare(me, 0), keys.spare(me, 1)])),
             disk: Arc::new(drive.clone()),
             signing: Arc::new(drive.clone()),
             socket: Box::new(socket),
@@ -172,10 +175,16 @@ impl Process {
         self.handle.stats().leader.try_into().ok()
     }
 
-    pub fn submit(&self, entry: Entry) {
+    pub fn petition(&self, petition: Petition) {
+        let handle = self.handle.clone();
+        self.runtime.spawn(async move { handle.petition(petition).await });
+    }
+
+    pub fn submit(&self, keys: &Keys, entry: Entry) {
+        let signed = keys.signed_for(self.handle.succession().current(), entry);
         let (handle, receipts) = (self.handle.clone(), self.receipt_sender.clone());
         self.runtime.spawn(async move {
-            if let Ok(standing) = handle.submit(entry).await {
+            if let Ok(standing) = handle.submit(signed).await {
                 _ = receipts.send((entry, standing));
             }
         });

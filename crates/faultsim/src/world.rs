@@ -2,18 +2,20 @@
 
 use crate::{
     Millis, Rng,
+    ambush::Ambush,
     checks::{Conduct, History, Losses, PROMISED, Reader, check_durable},
     clients::{Clients, Kind, Made},
     keys::Keys,
     machine::Machine,
     network::Network,
+    operators::Operators,
     plan::{Aftermath, Crash, FOR_GOOD, Fault, Moment, Plan, Style},
     process::{Process, Sent},
 };
 use anyhow::{Context, Result, ensure};
-use lattice_node::Handle;
+use lattice_node::{Handle, Wait};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Alarm, Decision, Finality, Role, ValidatorId, Verdict, VoteKind};
+use lattice_protocol::{Alarm, Decision, Finality, Role, ValidatorId, Verdict, VoteKind, era_of};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
@@ -47,6 +49,9 @@ pub struct Summary {
     pub disputes: u64,
     pub starts: u64,
     pub folders_lost: u64,
+    pub handovers: u64,
+    /// Those whose last batch had to be proposed again.
+    pub repeated_handovers: u64,
     pub snapshots_installed: u64,
     pub disks_tested: u64,
     pub liars_shunned: u64,
@@ -70,6 +75,8 @@ struct World<'a> {
     readers: Vec<Reader>,
     network: Network,
     clients: Clients,
+    operators: Operators,
+    ambush: Ambush,
     history: History,
     conduct: Conduct,
     losses: Losses,
@@ -92,16 +99,19 @@ impl<'a> World<'a> {
     fn new(plan: &'a Plan) -> Self {
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let mut fork = || Rng::from_rng(&mut rng);
+        let keys = Arc::new(Keys::new(plan.seed, plan.validators));
         Self {
             plan,
-            keys: Arc::new(Keys::new(plan.seed, plan.validators)),
+            keys: keys.clone(),
             now: 0,
             machines: plan.hosts.iter().map(|host| Machine::new(host.clone(), fork())).collect(),
             readers: plan.hosts.iter().map(|_| Reader::default()).collect(),
             network: Network::new(plan.hosts.len(), fork()),
             clients: Clients::new(fork()),
             rng,
-            history: History::default(),
+            operators: Operators::new(&keys, &plan.reforms),
+            ambush: Ambush::default(),
+            history: History::new(&keys),
             conduct: Conduct::default(),
             losses: Losses::default(),
             faults: &plan.faults,
@@ -130,8 +140,12 @@ impl<'a> World<'a> {
             self.summary.outcome =
                 if has_recovered { Outcome::Waited } else { Outcome::WaitsForEver };
         }
-        let verdicts = &self.history.verdicts;
+        let (verdicts, handovers) =
+            (&self.history.verdicts, self.history.eras.succession.handovers());
         Ok(Summary {
+            handovers: handovers.len() as u64,
+            repeated_handovers: handovers.iter().filter(|end| end.view > end.header.view).count()
+                as u64,
             trace: self.network.trace(),
             heights: self.history.height(),
             verdicts: verdicts.len() as u64,
@@ -284,22 +298,63 @@ impl<'a> World<'a> {
         self.hunt();
         self.network.replay(self.now, STEP);
         while let Some((to, datagram)) = self.network.next_arrival(self.now) {
-            if let Some(process) = &self.machines[to].process {
-                _ = process.cable.incoming.try_send(datagram);
+            if let Some(cable) = self.machines[to].cable() {
+                _ = cable.incoming.try_send(datagram);
             }
         }
         for entry in self.clients.due(&self.keys, self.now) {
             let honest = self.machines.iter().filter(|machine| machine.is_honest());
             if let Some(process) = honest.filter_map(Machine::serving).choose(&mut self.rng) {
-                process.submit(entry);
+                process.submit(&self.keys, entry);
             }
         }
+        self.reform();
         for index in 0..self.machines.len() {
             let _span = tracing::error_span!("at", ms = self.now, machine = index).entered();
             self.step_machine(index).with_context(|| format!("machine {index}"))?;
         }
         self.now += STEP;
         Ok(())
+    }
+
+    fn reform(&mut self) {
+        if self.plan.style == Style::Chaos
+            && !self.plan.reforms.is_empty()
+            && self.now < self.plan.heal_at
+        {
+            let faults = self.ambush.faults(&self.machines, &mut self.rng, self.now);
+            faults.iter().for_each(|fault| self.inflict(fault));
+        }
+        let honest = || self.machines.iter().filter(|machine| machine.is_honest());
+        if self.operators.is_due(self.now)
+            && let Some(process) = honest().filter_map(Machine::serving).choose(&mut self.rng)
+        {
+            let petitions = self.operators.petitions(&self.keys, &process.handle, self.now);
+            petitions.into_iter().for_each(|petition| process.petition(petition));
+        }
+        // An operator that has lost its seat stays until the news is sure to outlast it.
+        let is_relieved = |machine: &Machine| {
+            let Some(Wait::Key { era }) = machine.serving().and_then(|old| old.handle.wait())
+            else {
+                return false;
+            };
+            let knows = |process: &&Process| process.handle.succession().current().era() >= era;
+            let others = honest().filter_map(Machine::serving).filter(knows).count() - 1;
+            machine.is_steady() && others > usize::from(self.plan.validators) - self.keys.quorum()
+        };
+        let leaver =
+            self.machines.iter().position(|machine| machine.is_honest() && is_relieved(machine));
+        if let Some(index) = leaver {
+            tracing::info!(ms = self.now, machine = index, "a new operator takes over");
+            self.machines[index].swap(self.now);
+            self.note_crash(index, Aftermath::EmptyFolder);
+        }
+    }
+
+    fn note_crash(&mut self, index: usize, aftermath: Aftermath) {
+        self.conduct.crashed(self.plan.hosts[index].validator, aftermath);
+        self.losses.crashed(index, aftermath);
+        self.summary.folders_lost += u64::from(aftermath.loses_folder());
     }
 
     fn step_machine(&mut self, index: usize) -> Result<()> {
@@ -324,9 +379,7 @@ impl<'a> World<'a> {
             self.conduct.note(plan, validator, deed, now)?;
         }
         if let Some(aftermath) = step.crashed {
-            self.conduct.crashed(validator, aftermath);
-            self.losses.crashed(index, aftermath);
-            self.summary.folders_lost += u64::from(aftermath.loses_folder());
+            self.note_crash(index, aftermath);
         }
         if step.started {
             self.summary.starts += 1;
@@ -373,7 +426,10 @@ impl<'a> World<'a> {
             }
             let drive = machine.drive.after_power_cut(self.rng.random());
             let _span = tracing::error_span!("copy", signer).entered();
-            check_durable(&self.keys, signer, drive, &finalization, verdicts)?;
+            let committee = self.history.eras.succession.committee(era_of(ballot.view));
+            let (committee, secret) =
+                (committee.expect("its proof was checked").clone(), machine.secret(&self.keys));
+            check_durable(&self.keys, (signer, secret), committee, drive, &finalization, verdicts)?;
             self.summary.disks_tested += 1;
         }
         Ok(())

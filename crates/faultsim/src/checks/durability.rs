@@ -4,23 +4,25 @@ use crate::{drive::Drive, keys::Keys, process::MemorySocket, process::Process};
 use anyhow::{Context, Result, ensure};
 use lattice_node::Message;
 use lattice_ordering::{self as ordering, Link, Quorum};
-use lattice_protocol::{ValidatorId, Verdict};
-use std::time::Duration;
+use lattice_protocol::{Committee, Secret, ValidatorId, Verdict};
+use std::{sync::Arc, time::Duration};
 
 /// Starts `signer` alone on a disk that has lost power, and gives it nothing but the certificate.
 /// It must then serve all of `verdicts`.
 pub fn check_durable(
     keys: &Keys,
-    signer: ValidatorId,
+    (signer, secret): (ValidatorId, Secret),
+    committee: Arc<Committee>,
     drive: Drive,
     finalization: &Quorum,
     verdicts: &[Verdict],
 ) -> Result<()> {
-    let mut process = Process::start(keys, signer, drive, None, [0; 32]).context("durability")?;
+    let mut process =
+        Process::start(keys, (signer, secret), drive, None, [0; 32]).context("durability")?;
     let peer = (signer + 1) % keys.validators();
     let (mut socket, cable) = MemorySocket::new();
     let message = Message::Ordering(ordering::Message::Quorum(finalization.clone()));
-    let mut link = Link::new(keys.committee.clone(), keys.secret(peer).clone(), peer, 0);
+    let mut link = Link::new(committee.clone(), keys.holder(&committee, peer), peer, 0);
     link.send(&[signer], message.encode(), &mut socket);
     for (_, _, datagram) in cable.outgoing.try_iter() {
         process.cable.incoming.try_send(datagram)?;
@@ -29,6 +31,10 @@ pub fn check_durable(
 
     let (view, settled) = (finalization.ballot.view, process.handle.settled());
     let reached = settled.finality.as_ref().map_or(0, |finality| finality.header.view);
+    // In a later era it takes no certificate of this one, and may have none to show yet.
+    if reached < view && process.handle.succession().current().era() > committee.era() {
+        return Ok(());
+    }
     ensure!(reached >= view, "durability: signer {signer}'s disk does not hold view {view}");
     let held = process.handle.archive().page(0, verdicts.len(), usize::MAX)?;
     ensure!(held == verdicts, "durability: signer {signer}'s disk lacks verdicts of view {view}");

@@ -1,10 +1,13 @@
 //! One history, whichever node shows it and whenever.
 
+use super::eras::Eras;
 use crate::{Millis, keys::Keys, process::Process};
 use anyhow::{Context, Result, bail, ensure};
 use lattice_node::{Applied, Handle};
 use lattice_ordering::TERM_VIEWS;
-use lattice_protocol::{BlockRef, Finality, Header, Proof, ValidatorId, Verdict, merkle};
+use lattice_protocol::{
+    BlockRef, Finality, Header, SNAPSHOT_HEIGHTS, Succession, ValidatorId, Verdict, merkle,
+};
 use lattice_store::StoreError;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,8 +16,8 @@ const MAX_STEP_US: u64 = 10_000_000;
 /// the allowance for brisk links and a failed term or two.
 const OUTAGE_STEP_US: u64 = 3_500_000;
 
-#[derive(Default)]
 pub struct History {
+    pub eras: Eras,
     headers: BTreeMap<u64, Header>,
     /// When the highest of them was first shown.
     pub grew_at: Millis,
@@ -40,6 +43,12 @@ pub struct Reader {
 }
 
 impl History {
+    pub fn new(keys: &Keys) -> Self {
+        let eras = Eras { succession: Succession::new(keys.committee.clone()) };
+        let (headers, grew_at, verdicts, decided, counted, checked) = <_>::default();
+        Self { eras, headers, grew_at, verdicts, decided, counted, checked }
+    }
+
     pub fn height(&self) -> u64 {
         self.headers.last_key_value().map_or(0, |(&height, _)| height)
     }
@@ -78,6 +87,9 @@ impl History {
         reader: &mut Reader,
         now: Millis,
     ) -> Result<Option<Finality>> {
+        for last in self.eras.read(&process.handle)? {
+            self.note_header(last, now)?;
+        }
         while let Ok(applied) = process.applied.try_recv() {
             self.note_height(&applied, now)?;
         }
@@ -105,7 +117,10 @@ impl History {
         }
         let signers = finality.certificate.signers.count();
         ensure!(signers >= keys.quorum(), "quorum: height {height} has {signers} signers");
-        finality.verify(&keys.committee).context("proof")?;
+        self.eras.succession.verify_finality(finality).context("proof")?;
+        if height % SNAPSHOT_HEIGHTS < 2 {
+            self.eras.check_stakes(&process.handle)?;
+        }
         Ok(Some(finality.clone()))
     }
 
@@ -119,6 +134,7 @@ impl History {
         let near: Vec<_> = self.headers.range(height - 1..=height + 1).map(|(_, h)| h).collect();
         for (parent, child) in near.iter().zip(&near[1..]) {
             ensure!(child.parent == parent.digest(), "fork: {child:?} is not on {parent:?}");
+            self.eras.check_step(parent, child)?;
             let step_us = child.time_us.saturating_sub(parent.time_us);
             let is_fair = (1..=MAX_STEP_US).contains(&step_us);
             ensure!(is_fair, "log time: it moved {step_us} µs at height {}", child.height);
@@ -154,8 +170,7 @@ impl History {
             ensure!(*first == verdict, "fork: {first:?} was final, and now {verdict:?}");
             return Ok(());
         }
-        let proof = Proof { finality: finality.clone(), path, handovers: Vec::new() };
-        proof.verify(node.committee(), &verdict).context("proof")?;
+        self.eras.check_verdict(node, finality, path, &verdict)?;
         let reporters: BTreeSet<_> = verdict.reports.iter().map(|r| r.validator).collect();
         ensure!(reporters.len() == verdict.reports.len(), "counted twice: in {verdict:?}");
         let earlier = self.decided.insert(verdict.block(), sequence);

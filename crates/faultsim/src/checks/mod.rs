@@ -2,6 +2,7 @@
 
 mod conduct;
 mod durability;
+mod eras;
 mod history;
 mod progress;
 

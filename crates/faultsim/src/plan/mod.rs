@@ -2,7 +2,10 @@
 
 mod ending;
 mod faults;
+mod reforms;
 mod shrinking;
+
+pub use reforms::Reform;
 
 use crate::{
     Millis, Rng,
@@ -42,6 +45,8 @@ pub struct Plan {
     pub(crate) liars_stay: bool,
     /// Each is submitted so long after the last fault has struck.
     pub(crate) last_blocks: Vec<(Millis, Kind)>,
+    /// Each with the time from which operators ask for it.
+    pub(crate) reforms: Vec<(Millis, Reform)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,7 +194,19 @@ impl Plan {
         draw.ending(style, heal_at, &healed);
         let faults = draw.in_order();
         let last_blocks = Kind::ALL.map(|kind| (0, kind)).into();
-        Self { seed, style, validators, hosts, faults, heal_at, healed, liars_stay, last_blocks }
+        let plan = Self {
+            seed,
+            style,
+            validators,
+            hosts,
+            faults,
+            heal_at,
+            healed,
+            liars_stay,
+            last_blocks,
+            reforms: Vec::new(),
+        };
+        if seed % 128 < 64 { plan } else { plan.with_reforms() }
     }
 
     pub fn style(&self) -> Style {
@@ -215,6 +232,7 @@ impl fmt::Display for Plan {
             }
         }
         self.faults.iter().try_for_each(|(at, fault)| writeln!(f, "{at:>7} {fault:?}"))?;
+        self.reforms.iter().try_for_each(|(at, reform)| writeln!(f, "{at:>7} {reform:?}"))?;
         write!(f, "healed at {heal_at}: {healed:?}, liars stay: {liars_stay}")
     }
 }

@@ -3,6 +3,7 @@
 mod deadlines;
 mod hardships;
 mod lost_folders;
+mod reforms;
 
 use crate::{
     Millis, Plan,
@@ -31,6 +32,7 @@ fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan 
         healed,
         liars_stay: true,
         last_blocks,
+        reforms: Vec::new(),
     }
 }
 
@@ -110,7 +112,8 @@ fn one_double_signer_past_the_fault_budget_forks_the_log_and_the_checks_see_it()
 #[test]
 fn nodes_with_different_geneses_tell_their_operators_why() {
     let mut nodes = [0, 1].map(|me| {
-        Process::start(&Keys::new(me.into(), 4), me, <_>::default(), None, [0; 32]).unwrap()
+        let keys = Keys::new(me.into(), 4);
+        Process::start(&keys, (me, keys.secret(me).clone()), <_>::default(), None, [0; 32]).unwrap()
     });
     for turn in 0..100 {
         let (from, to) = (turn % 2, 1 - turn % 2);

@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const HUGE_VARINT: [u8; 10] = [255, 255, 255, 255, 255, 255, 255, 255, 255, 1];
 
-fn mutants(valid: &[u8], count: usize) -> impl Iterator<Item = Vec<u8>> {
+pub fn mutants(valid: &[u8], count: usize) -> impl Iterator<Item = Vec<u8>> {
     let mut rng = StdRng::seed_from_u64(valid.len() as u64);
     let mutant = move || {
         let mut bytes = valid.to_vec();
@@ -37,7 +37,7 @@ fn mutants(valid: &[u8], count: usize) -> impl Iterator<Item = Vec<u8>> {
 }
 
 /// One of each kind, as long as each can be.
-fn longest_entries(slot: u32) -> [Entry; 4] {
+pub fn longest_entries(slot: u32) -> [Entry; 4] {
     let (validator, signature) = (u16::MAX, HexBytes([1; 64]));
     let reference = BlockRef { shard: u16::MAX, slot, digest: HexBytes([1; 32]) };
     let (time_us, ratio_ppm, probe_ns) = (u64::MAX, u32::MAX, u32::MAX);

@@ -2,9 +2,11 @@
 
 mod catch_up;
 mod chain;
+mod courier;
 mod decoding;
 mod links;
 mod outbox;
+mod petitions;
 
 use crate::{
     body::Body,

@@ -4,6 +4,7 @@ use lattice_node::{Busy, Message, Tap, Wait};
 use lattice_ordering as ordering;
 use lattice_protocol::*;
 use lattice_store::{DataFile, Disk};
+use std::sync::{Arc, Mutex};
 
 fn newcomer(nth: u16) -> Secret {
     Secret::test_newcomer(0, nth)
@@ -204,4 +205,115 @@ async fn a_replaced_producer_logs_nothing_more_and_new_rules_reach_every_ledger(
         |key: Secret| cluster.node(2).submit(Entry::Block(key.sign(cluster.committee.id(), block)));
     assert_eq!(submit(Secret::test_producer(0, 1)).await, Err(Busy));
     assert_eq!(submit(newcomer(0)).await, Ok(lattice_ledger::Standing::Admissible));
+}
+
+/// A leader that swaps what it should propose: a repeat for an empty child, or a child for a repeat.
+struct Usurper {
+    me: ValidatorId,
+    network: Digest,
+    /// The height of the parent on which it does so.
+    above: u64,
+    repeats: bool,
+    batches: Vec<ordering::Batch>,
+    swapped: Arc<Mutex<Vec<ordering::Ballot>>>,
+    voted: Arc<Mutex<Vec<ordering::Ballot>>>,
+}
+
+impl Usurper {
+    fn swap(&self, proposal: &mut ordering::Proposal) -> Option<()> {
+        let (secret, certified) =
+            (Secret::test_validator(0, self.me), proposal.parent.as_ref()?.ballot);
+        let parent = self.batches.iter().find(|batch| batch.is(&certified.header))?;
+        (proposal.leader() == self.me && parent.header.height == self.above).then_some(())?;
+        let view = proposal.ballot().view;
+        let no_entries = (secret.beacon(&self.network, view), 0u8, 0u8);
+        let body: bytes::Bytes = postcard::to_stdvec(&no_entries).unwrap().into();
+        let header = Header {
+            height: self.above + 1,
+            view,
+            time_us: parent.header.time_us + 400_000,
+            parent: certified.header,
+            body: Digest::of(&[&body]),
+            ..parent.header
+        };
+        proposal.batch =
+            if self.repeats { parent.clone() } else { ordering::Batch { header, body } };
+        let ballot =
+            ordering::Ballot { header: proposal.batch.header.digest(), ..*proposal.ballot() };
+        proposal.ballot = secret.sign(&self.network, ballot);
+        self.swapped.lock().unwrap().push(ballot);
+        Some(())
+    }
+}
+
+impl Tap for Usurper {
+    fn inbound(&mut self, _: ValidatorId, message: Message) -> Option<Message> {
+        if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &message {
+            self.batches.push(proposal.batch.clone());
+        }
+        Some(message)
+    }
+
+    /// The parent is kept from finality until a leader has tried.
+    fn outbound(
+        &mut self,
+        to: Vec<ValidatorId>,
+        mut message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        match &mut message {
+            Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
+                self.batches.push(proposal.batch.clone());
+                let first = self.swapped.lock().unwrap().first().map(|ballot| ballot.view);
+                if first.is_none_or(|view| view == proposal.ballot().view) {
+                    self.swap(proposal);
+                }
+            }
+            Message::Ordering(ordering::Message::Vote(vote)) => {
+                self.voted.lock().unwrap().push(vote.ballot);
+                let is_parent = |batch: &ordering::Batch| {
+                    batch.header.height == self.above && batch.is(&vote.ballot.header)
+                };
+                if vote.ballot.kind == VoteKind::Finalize
+                    && self.batches.iter().any(is_parent)
+                    && self.swapped.lock().unwrap().is_empty()
+                {
+                    return Vec::new();
+                }
+            }
+            _ => {}
+        }
+        vec![(to, message)]
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_take_no_child_of_an_eras_last_batch_and_no_repeat_of_any_other() {
+    for (above, repeats, is_taken) in
+        [(62, false, true), (62, true, false), (64, false, false), (64, true, true)]
+    {
+        let (mut cluster, (swapped, voted)) =
+            (Cluster::started(1), <(Arc<Mutex<Vec<_>>>, Arc<Mutex<Vec<_>>>)>::default());
+        for me in 0..4 {
+            let (network, swapped, voted) =
+                (*cluster.committee.id(), swapped.clone(), voted.clone());
+            cluster.kill(me.into());
+            cluster.start(
+                me.into(),
+                Some(Box::new(Usurper {
+                    me,
+                    network,
+                    above,
+                    repeats,
+                    batches: Vec::new(),
+                    swapped,
+                    voted,
+                })),
+            );
+        }
+        cluster.propose(1, vec![Change::Address { validator: 1, address: "moved:1".into() }]).await;
+        cluster.await_changes().await;
+        let swapped = swapped.lock().unwrap()[0];
+        assert_eq!(voted.lock().unwrap().contains(&swapped), is_taken, "{above} {repeats}");
+        assert_eq!(cluster.era(0), 1);
+    }
 }

@@ -4,7 +4,7 @@ use lattice_protocol::{
     Petition, PetitionError, ProofError, SignatureError, StakeProof, Succession,
 };
 
-pub fn newcomer(nth: u16) -> Secret {
+fn newcomer(nth: u16) -> Secret {
     Secret::test_newcomer(SEED, nth)
 }
 
@@ -37,7 +37,7 @@ fn new_rules() -> Rules {
 }
 
 /// At log times of 3 s and 6 s.
-pub fn handovers() -> Vec<Handover> {
+fn handovers() -> Vec<Handover> {
     let rotation = Change::Keys { validator: 0, identity: newcomer(0).identity() };
     let moving = Change::Address { validator: 3, address: "moved.example:1".into() };
     let (identity, address) = (newcomer(1).identity(), "new.example:1".into());
@@ -56,7 +56,7 @@ fn succession(handovers: &[Handover]) -> Succession {
 }
 
 /// With the keys that the seats had in the era `signed_as_in`.
-fn proof_in(era: u64, height: u64, signed_as_in: u64) -> (Verdict, Proof) {
+pub fn proof_in(era: u64, height: u64, signed_as_in: u64) -> (Verdict, Proof) {
     let network = *committee(4).id();
     let verdict = dispute(&network);
     let mut proof = prove(&network, &verdict, VoteKind::Finalize, &[0]);
@@ -137,8 +137,7 @@ fn a_report_belongs_to_whoever_held_the_seat_while_its_block_was_open() {
     assert_eq!(succession.rules_at(6_000_001), &new_rules());
 }
 
-#[test]
-fn stakes_are_proved_by_any_header_until_the_next_snapshot() {
+pub fn stake_proof() -> StakeProof {
     let (stakes, changes) = (vec![1, 0, 3, 4], Digest::default());
     let head = Checkpoint::head(192, &Checkpoint::digest_of_stakes(stakes.clone()), &changes);
     let snapshot = Checkpoint::digest_of_snapshot(&[&head[..], b"state"].concat());
@@ -146,8 +145,12 @@ fn stakes_are_proved_by_any_header_until_the_next_snapshot() {
     let certificate = certify(&header, header.view, &quorum_in(2));
     let (finality, state) =
         (Finality { header, parent_view: 11, certificate }, Digest::of(&[b"state"]));
-    let proof =
-        StakeProof { height: 192, stakes, changes, state, finality, handovers: handovers() };
+    StakeProof { height: 192, stakes, changes, state, finality, handovers: handovers() }
+}
+
+#[test]
+fn stakes_are_proved_by_any_header_until_the_next_snapshot() {
+    let proof = stake_proof();
     assert_eq!(succession(&[]).verify_stakes(&proof), Ok(()));
     for (part, changed) in single_changes(&proof) {
         assert!(succession(&[]).verify_stakes(&changed).is_err(), "{part}");

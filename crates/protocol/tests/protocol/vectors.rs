@@ -1,7 +1,12 @@
 //! Holds the code to `docs/vectors.json`. A difference is a new protocol version.
 
-use crate::{SEED, block, committee, dispute, prove, report, secret};
-use lattice_protocol::{Digest, Finding, Hello, Pass, Secret, Signed, Statement, VoteKind};
+use crate::{
+    SEED, block, committee, dispute, prove, report, secret,
+    succession::{proof_in, stake_proof},
+};
+use lattice_protocol::{
+    Approval, Change, Digest, Finding, Hello, Motion, Pass, Secret, Signed, Statement, VoteKind,
+};
 use serde_json::{Value, json};
 use std::{fs, path::Path};
 
@@ -27,7 +32,18 @@ fn vectors() -> Value {
     served["proof"] = json!(proof);
     let pass = Pass { validator: 2, block: verdict.block() };
     let hello = Hello { validator: 2, seen_us: 500_000, probe_ns: 20_000 };
+    let (later_verdict, later_proof) = proof_in(2, 200, 2);
+    let mut later = json!(later_verdict);
+    later["proof"] = json!(later_proof);
+    let motion =
+        Motion { validator: 2, serial: 1, changes: later_proof.handovers[1].changes.clone() };
+    let approval = Approval { validator: 3, motion: motion.id() };
     json!({
+        "changes_digest": Change::digest_of(&motion.changes),
+        "motion": statement(network, secret(2).sign(network, motion)),
+        "approval": statement(network, secret(3).sign(network, approval)),
+        "verdict_of_era_2": later,
+        "stakes_of_era_2": stake_proof(),
         "seed": SEED,
         "validator_0_secret": secret(0).seed(),
         "producer_0_secret": Secret::test_producer(SEED, 0).seed(),

@@ -1,0 +1,57 @@
+//! One line of committees, which a client can follow from the genesis file alone.
+
+use anyhow::{Context, Result, ensure};
+use lattice_node::Handle;
+use lattice_protocol::{Digest, Finality, Header, Proof, Succession, Verdict, era_of};
+
+pub struct Eras {
+    pub succession: Succession,
+}
+
+impl Eras {
+    /// Returns the last headers of the eras that no node had shown to be over.
+    pub fn read(&mut self, node: &Handle) -> Result<Vec<Header>> {
+        let known = self.succession.handovers().len();
+        self.succession.extend(node.succession().handovers()).context("fork: a handover")?;
+        Ok(self.succession.handovers()[known..].iter().map(|handover| handover.header).collect())
+    }
+
+    /// An era begins on the last header of the one before, and nowhere else.
+    pub fn check_step(&self, parent: &Header, child: &Header) -> Result<()> {
+        let ends_era = self.succession.handovers().iter().any(|end| end.header == *parent);
+        let is_due = era_of(child.view) == era_of(parent.view) + u64::from(ends_era);
+        ensure!(is_due, "era: {child:?} follows {parent:?}");
+        Ok(())
+    }
+
+    /// As a client would that asks this node for all that it needs.
+    pub fn check_verdict(
+        &mut self,
+        node: &Handle,
+        finality: &Finality,
+        path: Vec<Digest>,
+        verdict: &Verdict,
+    ) -> Result<()> {
+        let handovers = node.succession().handovers_before(&finality.header).to_vec();
+        let is_whole = handovers.len() as u64 == era_of(finality.header.view);
+        ensure!(is_whole || !node.is_ready(), "proof: it lacks handovers");
+        let proof = Proof { finality: finality.clone(), path, handovers };
+        self.succession.verify(&proof, verdict).context("proof")?;
+        let stray = verdict
+            .reports
+            .iter()
+            .find(|report| self.succession.signer_of(verdict, report).is_none());
+        ensure!(stray.is_none(), "replaced key: {stray:?} counted in {verdict:?}");
+        Ok(())
+    }
+
+    pub fn check_stakes(&mut self, node: &Handle) -> Result<()> {
+        let Some(proof) = node.stake_proof() else { return Ok(()) };
+        self.succession.verify_stakes(&proof).context("proof: stakes")?;
+        let settled = node.settled();
+        let held = settled.ledger.validators().iter().map(|validator| validator.stake);
+        let is_now = proof.height == proof.finality.header.height;
+        ensure!(!is_now || held.eq(proof.stakes.iter().copied()), "proof: stakes are {proof:?}");
+        Ok(())
+    }
+}

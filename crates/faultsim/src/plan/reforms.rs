@@ -1,0 +1,57 @@
+//! Draws the changes of keys, seats and rules that operators ask for during a run.
+
+use super::{Fault, Plan};
+use crate::{Millis, Rng, keys::SHARDS};
+use lattice_protocol::ValidatorId;
+use lattice_store::DataFile;
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+
+/// The first era can end about 30 s in.
+const CALM_BEFORE: std::ops::Range<Millis> = 10_000..28_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reform {
+    /// To the first or the second of its spare keys.
+    Rotate(ValidatorId, u16),
+    Move(ValidatorId),
+    /// An honest machine is then swapped for an empty one. A liar's goes on with the old keys.
+    Reseat(ValidatorId),
+    Producer(u16),
+    Rules,
+}
+
+impl Plan {
+    /// Its own generator leaves the rest of the plan as the seed would have it without.
+    pub(super) fn with_reforms(mut self) -> Self {
+        let mut rng = Rng::seed_from_u64(self.seed.rotate_left(32) ^ 1);
+        if self.heal_at < CALM_BEFORE.end {
+            self.put_off(rng.random_range(CALM_BEFORE));
+        }
+        let mut seats: Vec<ValidatorId> = (0..self.validators).collect();
+        seats.shuffle(&mut rng);
+        let (reseated, kept) = seats.split_at(rng.random_range(0..=2));
+        let mut reforms: Vec<Reform> = reseated.iter().copied().map(Reform::Reseat).collect();
+        let share = rng.random_range(0.2..1.2_f64).min(1.0);
+        for &seat in kept.iter().filter(|&&seat| !self.is_liar(seat)) {
+            let own = [Reform::Rotate(seat, 0), Reform::Rotate(seat, 1), Reform::Move(seat)];
+            reforms.extend(own.into_iter().filter(|_| rng.random_bool(share)));
+        }
+        let others = [Reform::Producer(rng.random_range(0..SHARDS)), Reform::Rules];
+        reforms.extend(others.into_iter().filter(|_| rng.random()));
+        let latest = self.heal_at - 20_000.min(self.heal_at / 2);
+        self.reforms =
+            reforms.into_iter().map(|reform| (rng.random_range(0..latest), reform)).collect();
+
+        for (_, fault) in &mut self.faults {
+            if let Fault::Rot(_, file @ DataFile::Tree) = fault {
+                *file = DataFile::Handovers;
+            }
+        }
+        self
+    }
+
+    fn put_off(&mut self, time: Millis) {
+        self.heal_at += time;
+        self.faults.iter_mut().filter(|(at, _)| *at > 0).for_each(|(at, _)| *at += time);
+    }
+}

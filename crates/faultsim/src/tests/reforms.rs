@@ -1,0 +1,52 @@
+use super::*;
+use crate::plan::{FOR_GOOD, Reform};
+
+#[test]
+fn seeds_with_reforms_keep_every_promise() {
+    for seed in [64, 70, 76] {
+        let summary = run(&Plan::new(seed)).unwrap_or_else(|e| panic!("seed {seed} {e:#}"));
+        assert!(summary.handovers > 0, "seed {seed}: {summary:?}");
+    }
+}
+
+#[test]
+fn a_wiped_machine_that_is_needed_follows_eras_in_which_every_key_has_changed() {
+    let faults = vec![(5000, crash(0, Aftermath::EmptyMachine, Millis::MAX))];
+    let mut plan = plan(4, 130_000, faults);
+    let rotations = |nth| {
+        (0..4).map(move |seat| (10_000 + 50_000 * Millis::from(nth), Reform::Rotate(seat, nth)))
+    };
+    plan.reforms = rotations(0).chain(rotations(1)).collect();
+    let summary = run(&plan).unwrap();
+    assert!(summary.handovers >= 2 && summary.snapshots_installed > 0, "{summary:?}");
+}
+
+#[test]
+fn exactly_a_quorum_goes_on_when_one_of_its_seats_changes_hands() {
+    let mut plan = plan(
+        7,
+        100_000,
+        [5, 6].map(|dead| (1000, crash(dead, Aftermath::Kill, Millis::MAX))).into(),
+    );
+    plan.reforms =
+        vec![(2000, Reform::Reseat(1)), (2000, Reform::Rules), (2000, Reform::Producer(0))];
+    let summary = run(&plan).unwrap();
+    assert!(summary.handovers > 0 && summary.folders_lost == 1, "{summary:?}");
+}
+
+#[test]
+fn a_handover_reaches_machines_that_hear_of_it_only_through_others() {
+    let is_cut = |&(a, b): &(usize, usize)| a.abs_diff(b) > 1;
+    let cut = (0..7).flat_map(|a| (0..7).map(move |b| (a, b))).filter(is_cut).collect();
+    let mut plan = plan(7, 20_000, vec![(20_000, Fault::Partition { cut, lasts: FOR_GOOD })]);
+    plan.reforms = (0..7).map(|seat| (2000, Reform::Rotate(seat, 0))).collect();
+    plan.faults.push((90_000, Fault::Backup(0)));
+    assert!(run(&plan).unwrap().handovers > 0);
+}
+
+#[test]
+fn double_signers_that_have_lost_their_seats_no_longer_count() {
+    let mut plan = with_two_liars(plan(10, 120_000, Vec::new()), Trick::DoubleSign);
+    plan.reforms = vec![(2000, Reform::Reseat(1)), (2000, Reform::Reseat(2))];
+    assert!(run(&plan).unwrap().handovers > 0);
+}

@@ -1,0 +1,144 @@
+use super::{COMMITTEE, decoding::mutants};
+use crate::courier::{Caller, Courier};
+use lattice_ordering::{DATAGRAM_BYTES, Socket};
+use lattice_protocol::*;
+use std::{
+    io,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+use tokio::time::Instant;
+
+#[derive(Default)]
+struct Sent(Vec<(ValidatorId, Vec<u8>)>);
+
+impl Socket for Sent {
+    fn send(&mut self, to: ValidatorId, datagram: &[u8]) {
+        assert!(datagram.len() <= DATAGRAM_BYTES);
+        self.0.push((to, datagram.to_vec()));
+    }
+
+    fn poll_receive(
+        &mut self,
+        _: &mut Context<'_>,
+        _: &mut dyn FnMut(&[u8]),
+    ) -> Poll<io::Result<()>> {
+        Poll::Pending
+    }
+}
+
+/// Each gives seat 3 away `changes` times, to the longest address. Seats 0 and 1 and `third` sign.
+fn succession(eras: u64, changes: u16, third: u16) -> Succession {
+    let mut succession = Succession::new(Arc::new(Committee::clone(&COMMITTEE)));
+    for era in 0..eras {
+        let (identity, address) =
+            (Secret::test_newcomer(0, era as u16).identity(), "a".repeat(253) + ":1");
+        let changes = vec![Change::Seat { validator: 3, identity, address }; changes.into()];
+        let (height, stakes, state) = (64 * (era + 1), Digest::default(), Digest::default());
+        let snapshot =
+            Checkpoint { height, stakes, changes: Change::digest_of(&changes), state }.digest();
+        let header = Header { height, view: era * ERA_VIEWS + 9, snapshot, ..Header::default() };
+        let vote = VoteKind::Finalize.message(2, COMMITTEE.id(), header.view, 8, &header.digest());
+        let votes = [(0, 0), (1, 1), (2, third)]
+            .map(|(seat, key)| (seat, Secret::test_validator(0, key).vote(&vote)));
+        let certificate = Certificate::aggregate(&votes).unwrap();
+        let handover = Handover {
+            header,
+            view: header.view,
+            parent_view: 8,
+            certificate,
+            stakes,
+            state,
+            changes,
+        };
+        succession.push_checked(handover).unwrap();
+    }
+    succession
+}
+
+fn courier(me: Caller, succession: Succession, now: Instant) -> Courier {
+    let seed = Digest::of(&[format!("{me:?}").as_bytes()]).0;
+    Courier::new(me, succession, seed, now)
+}
+
+fn answers(courier: &mut Courier, datagram: &[u8], now: Instant) -> Vec<(ValidatorId, Vec<u8>)> {
+    let mut sent = Sent::default();
+    courier.receive(datagram, now, &mut sent);
+    sent.0
+}
+
+/// `behind` calls seat 0, and they talk until they fall silent. Every `lost_every`th datagram is
+/// lost. Returns all that were sent.
+fn talk(
+    behind: &mut Courier,
+    ahead: &mut Courier,
+    lost_every: usize,
+    now: Instant,
+) -> Vec<Vec<u8>> {
+    let (mut sent, mut next) = (Sent::default(), 0);
+    behind.call(0, now, &mut sent);
+    while let Some((to, datagram)) = sent.0.get(next).cloned() {
+        next += 1;
+        if next % lost_every != 0 {
+            sent.0.extend(answers(if to == 0 { ahead } else { behind }, &datagram, now));
+        }
+    }
+    sent.0.into_iter().map(|(_, datagram)| datagram).collect()
+}
+
+#[test]
+fn one_call_brings_a_long_line_of_handovers_and_loss_only_delays_them() {
+    let (whole, now) = (succession(40, 5, 2), Instant::now());
+    for lost_every in [usize::MAX, 7] {
+        let mut ahead = courier(Caller::Seat(0), whole.clone(), now);
+        let mut behind = courier(Caller::Seat(1), succession(0, 0, 2), now);
+        let calls = (0..100).position(|call| {
+            let now = now + Duration::from_millis(300) * call;
+            talk(&mut behind, &mut ahead, lost_every, now);
+            behind.settled(now).is_some_and(|known| known.handovers() == whole.handovers())
+        });
+        assert!(calls.is_some_and(|calls| (calls == 0) == (lost_every == usize::MAX)), "{calls:?}");
+    }
+}
+
+#[test]
+fn a_handover_larger_than_a_burst_arrives_and_only_the_holder_of_a_seat_is_answered() {
+    let (whole, now) = (succession(1, 200, 2), Instant::now());
+    let mut ahead = courier(Caller::Seat(0), whole.clone(), now);
+    for (key, handovers) in [(1, 0), (0, 1)] {
+        let key = Caller::Key(Secret::test_newcomer(0, key).signing_key());
+        let mut seeker = courier(key, succession(0, 0, 2), now);
+        talk(&mut seeker, &mut ahead, usize::MAX, now);
+        assert_eq!(seeker.settled(now).unwrap().handovers(), &whole.handovers()[..handovers]);
+    }
+}
+
+#[test]
+fn a_forged_handover_is_not_taken_and_does_not_keep_the_true_one_out() {
+    let now = Instant::now();
+    let mut behind = courier(Caller::Seat(1), succession(0, 0, 2), now);
+    talk(&mut behind, &mut courier(Caller::Seat(0), succession(2, 1, 3), now), usize::MAX, now);
+    assert_eq!(behind.settled(now).unwrap().current().era(), 0);
+    let later = now + Duration::from_secs(60);
+    talk(&mut behind, &mut courier(Caller::Seat(0), succession(2, 1, 2), now), usize::MAX, later);
+    assert_eq!(behind.settled(later).unwrap().current().era(), 2);
+}
+
+#[test]
+fn without_the_token_no_datagram_gets_more_than_a_call_back() {
+    let (whole, now) = (succession(3, 2, 2), Instant::now());
+    let fresh = || courier(Caller::Seat(1), succession(0, 0, 2), now);
+    let heard =
+        talk(&mut fresh(), &mut courier(Caller::Seat(0), whole.clone(), now), usize::MAX, now);
+    let mut restarted = Courier::new(Caller::Seat(0), whole, [9; 32], now);
+    let mut behind = fresh();
+    for valid in &heard {
+        for bytes in mutants(valid, 500).filter(|bytes| bytes != valid) {
+            assert_eq!(answers(&mut behind, &bytes, now), []);
+        }
+        let answers = answers(&mut restarted, valid, now);
+        assert!(answers.iter().map(|(_, answer)| answer.len()).sum::<usize>() <= valid.len());
+    }
+    assert_eq!(behind.settled(now).unwrap().current().era(), 0);
+}

@@ -1,0 +1,70 @@
+use super::{COMMITTEE, decoding::longest_entries};
+use crate::body::Body;
+use crate::petitions::{Offers, fit_a_batch};
+use lattice_ledger::{Ledger, MAX_ENTRIES};
+use lattice_protocol::*;
+
+fn motion(validator: ValidatorId, serial: u32, changes: usize) -> Petition {
+    let moved = Change::Address { validator: (validator + 1) % 4, address: "a".repeat(253) + ":1" };
+    let motion = Motion { validator, serial, changes: vec![moved; changes] };
+    Petition::Motion(Secret::test_validator(0, validator).sign(COMMITTEE.id(), motion))
+}
+
+#[test]
+fn a_seat_that_floods_the_log_with_motions_goes_behind_the_others() {
+    let (mut ledger, mut offers) = (Ledger::new(COMMITTEE.rules()), Offers::default());
+    ledger.govern(1, &[motion(0, 0, 16)]);
+    for view in 0..20 {
+        offers.add(0, vec![motion(0, 1, 16)]);
+        offers.add(1, vec![motion(1, 0, 1), motion(2, 0, 1)]);
+        offers.add(2, vec![motion(2, 0, 1)]);
+        let (chosen, forgers) = offers.select(&ledger, &COMMITTEE, view);
+        assert!(
+            chosen.len() == 2
+                && chosen.iter().all(|each| each.validator() != 0)
+                && forgers.is_empty()
+        );
+    }
+}
+
+#[test]
+fn a_forgery_is_blamed_on_its_sender_and_keeps_no_true_petition_out() {
+    let (ledger, mut offers) = (Ledger::new(COMMITTEE.rules()), Offers::default());
+    let Petition::Motion(signed) = motion(1, 0, 16) else { unreachable!() };
+    offers.add(0, vec![Petition::Motion(Signed { signature: <_>::default(), ..signed })]);
+    let first = offers.select(&ledger, &COMMITTEE, 0);
+    offers.add(1, vec![motion(1, 0, 16)]);
+    assert_eq!(
+        [first, offers.select(&ledger, &COMMITTEE, 1)],
+        [(vec![], vec![0]), (vec![motion(1, 0, 16)], vec![])]
+    );
+}
+
+#[test]
+fn the_most_petitions_fit_beside_the_most_entries() {
+    let seat = Change::Seat {
+        validator: u16::MAX,
+        identity: Secret::test_validator(0, 0).identity(),
+        address: "a".repeat(255),
+    };
+    let longest = |changes| {
+        let message = Motion { validator: u16::MAX, serial: u32::MAX, changes };
+        Petition::Motion(Signed { message, signature: <_>::default() })
+    };
+    let message = Approval { validator: u16::MAX, motion: <_>::default() };
+    let mut petitions =
+        vec![Petition::Approval(Signed { message, signature: <_>::default() }); 112];
+    petitions.extend(vec![longest(vec![seat]); MAX_MOTION_CHANGES]);
+    assert!(fit_a_batch(&petitions) && !fit_a_batch(&[&petitions[..], &petitions[..1]].concat()));
+    for kind in 0..longest_entries(0).len() {
+        let entries = (0..MAX_ENTRIES).map(|nth| longest_entries(nth as _)[kind]);
+        let bytes = Body::encode(
+            COMMITTEE.id(),
+            1,
+            &Secret::test_validator(0, 0),
+            &entries.collect::<Vec<_>>(),
+            &petitions,
+        );
+        assert_eq!(Body::decode(&bytes).unwrap().petitions, petitions);
+    }
+}
