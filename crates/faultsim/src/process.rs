@@ -8,7 +8,7 @@ use crate::{
     witness::{Notebook, Witness},
 };
 use lattice_ledger::Standing;
-use lattice_node::{Applied, Handle, NodeError, Setup, Tap};
+use lattice_node::{Applied, Attention, Handle, NodeError, Setup, Tap};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Entry, Petition, Secret, ValidatorId};
 use std::{
@@ -80,6 +80,7 @@ pub struct Sent {
 pub struct Process {
     pub handle: Handle,
     pub applied: broadcast::Receiver<Arc<Applied>>,
+    _attention: Option<Attention>,
     pub cable: Cable,
     pub notebook: Notebook,
     /// What clients were told.
@@ -130,10 +131,13 @@ impl Process {
         })?;
         let (applied, node) = (handle.subscribe(), tokio::spawn(node.run()));
         drop(entered);
+        // Some nodes have no client, and check finalizations late.
+        let attention = (!seed[1].is_multiple_of(4)).then(|| runtime.block_on(handle.attend()));
         let (receipt_sender, receipts) = queue::channel();
         Ok(Self {
             handle,
             applied,
+            _attention: attention,
             cable,
             notebook,
             receipts,

@@ -13,14 +13,21 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::{broadcast, mpsc, oneshot},
-    time::Instant,
+    sync::{Notify, broadcast, mpsc, oneshot, watch},
+    time::{Instant, timeout},
 };
 
 const WAITING_SUBMISSIONS: usize = 512;
 const UNREAD_HEIGHTS: usize = 128;
 /// Long enough for the link to ask every peer once.
 const ROLL_CALL_LASTS: Duration = Duration::from_secs(6);
+/// A reader waits no longer for a loop that is held up, say by its disk.
+const LONGEST_REFRESH: Duration = Duration::from_millis(50);
+
+/// While one exists, the node shows each height as soon as it is final. Otherwise it may take 2 s.
+pub struct Attention {
+    is_deferring: watch::Receiver<bool>,
+}
 
 /// The latest final state. The archive holds every verdict that `finality` covers.
 #[derive(Debug)]
@@ -127,6 +134,9 @@ pub struct Handle {
     last_turn: Arc<Mutex<Instant>>,
     applied: broadcast::Sender<Arc<Applied>>,
     submissions: mpsc::Sender<Request>,
+    /// Each of its receivers is an [`Attention`].
+    is_deferring: watch::Sender<bool>,
+    awaited: Arc<Notify>,
 }
 
 impl Handle {
@@ -154,7 +164,18 @@ impl Handle {
         let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
         let applied = broadcast::Sender::new(UNREAD_HEIGHTS);
         let last_turn = Arc::new(Mutex::new(Instant::now()));
-        (Self { committee, validator, archive, published, last_turn, applied, submissions }, inbox)
+        let handle = Self {
+            committee,
+            validator,
+            archive,
+            published,
+            last_turn,
+            applied,
+            submissions,
+            is_deferring: watch::Sender::new(false),
+            awaited: Arc::default(),
+        };
+        (handle, inbox)
     }
 
     /// The genesis file's. [`Self::succession`] has the one in force.
@@ -232,6 +253,25 @@ impl Handle {
         published.attendance = is_asked.then(|| link.call_roll(now));
     }
 
+    /// Resolves once [`Self::settled`] covers every finalization that has reached the node.
+    pub async fn attend(&self) -> Attention {
+        let mut attention = Attention { is_deferring: self.is_deferring.subscribe() };
+        if *attention.is_deferring.borrow() {
+            self.awaited.notify_one();
+            _ = timeout(LONGEST_REFRESH, attention.is_deferring.wait_for(|is| !is)).await;
+        }
+        attention
+    }
+
+    pub(crate) fn is_attended(&self) -> bool {
+        self.is_deferring.receiver_count() > 0
+    }
+
+    /// Resolves when a client waits in [`Self::attend`].
+    pub(crate) async fn awaited(&self) {
+        self.awaited.notified().await;
+    }
+
     pub fn settled(&self) -> Arc<Settled> {
         self.published().settled.clone()
     }
@@ -244,6 +284,7 @@ impl Handle {
     /// Offers an entry whose signature the caller has checked. Resolves once its standing is
     /// final, where `Admissible` means counted. That can take as long as an outage.
     pub async fn submit(&self, entry: Entry) -> Result<Standing, Busy> {
+        let _attention = self.attend().await;
         let (reply, standing) = oneshot::channel();
         self.submissions.try_send(Request::Entry(Submission { entry, reply })).map_err(|_| Busy)?;
         standing.await.map_err(|_| Busy)
@@ -270,7 +311,8 @@ impl Handle {
         self.last_turn.lock().expect("no holder panics").elapsed()
     }
 
-    pub(crate) fn note_turn(&self, now: Instant) {
+    pub(crate) fn note_turn(&self, is_deferring: bool, now: Instant) {
+        self.is_deferring.send_replace(is_deferring);
         *self.last_turn.lock().expect("no holder panics") = now;
     }
 

@@ -32,7 +32,7 @@ mod wait;
 
 pub use error::NodeError;
 pub use fork::{Fork, Rival};
-pub use handle::{Applied, Busy, Handle, Settled, Stats};
+pub use handle::{Applied, Attention, Busy, Handle, Settled, Stats};
 pub use lattice_ordering::Attendance;
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};

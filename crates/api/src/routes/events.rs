@@ -59,8 +59,9 @@ pub async fn stream_events(
 
     // Heights only wake the stream. It reads events from the history, so a lag loses nothing.
     let mut heights = api.node.subscribe();
+    let attention = api.node.attend().await;
     let events = async_stream::try_stream! {
-        let _lease = lease;
+        let _held = (lease, attention);
         // Lets a client that is cut off before its first event resume.
         yield sse::Event::default().id(cursor.to_string());
         loop {

@@ -15,10 +15,10 @@ use crate::{
 };
 use axum::{
     Router,
-    extract::DefaultBodyLimit,
+    extract::{DefaultBodyLimit, Request, State},
     http::{Method, Uri, header::CONTENT_TYPE},
-    middleware::{from_fn, from_fn_with_state},
-    response::IntoResponse,
+    middleware::{Next, from_fn, from_fn_with_state},
+    response::{IntoResponse, Response},
 };
 use lattice_execution::LaneStats;
 use lattice_node::Handle;
@@ -88,6 +88,12 @@ pub fn no_such_path(uri: &Uri) -> ErrorBody {
     ErrorCode::NotFound.because(format!("there is no {}; see /v1/openapi.json", uri.path()))
 }
 
+/// No client is shown less than the node could know.
+async fn attend(State(api): State<Api>, request: Request, next: Next) -> Response {
+    let _attention = api.node.attend().await;
+    next.run(request).await
+}
+
 /// The API and `pages`, under the same limits, for [`crate::serve`]. Call it inside the node's runtime.
 /// `pages` has the fallback, which gives programs [`no_such_path`].
 pub fn router(
@@ -104,6 +110,7 @@ pub fn router(
         })
         .layer(DefaultBodyLimit::max(limits::BODY_BYTES))
         .layer(from_fn_with_state(api.admission.clone(), admit))
+        .layer(from_fn_with_state(api.clone(), attend))
         .layer(from_fn(events::keep_browsers_trying))
         .with_state(api)
 }

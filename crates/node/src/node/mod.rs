@@ -214,9 +214,11 @@ impl Node {
                     Request::Entry(submission) => self.on_submission(submission),
                     Request::Petition(plea) => self.on_plea(plea),
                 },
+                () = self.handle.awaited() => {}
             }
             // Not left to the alarm, which rings only once the runtime has been idle.
             let now = Instant::now();
+            self.overlay.allow_deferring(!self.awaits_finality(), now);
             if now >= next_tick {
                 next_tick = now + TICK;
                 self.tick(now);
@@ -224,7 +226,7 @@ impl Node {
                 self.may_advance = true;
             }
             self.follow_through()?;
-            self.handle.note_turn(Instant::now());
+            self.handle.note_turn(self.overlay.is_deferring(), Instant::now());
             if let Some(outdated) = self.outdated() {
                 return self.stand_down(outdated).await;
             }
@@ -245,7 +247,7 @@ impl Node {
         self.memory.sync()?;
         self.publish(Instant::now());
         loop {
-            self.handle.note_turn(Instant::now());
+            self.handle.note_turn(false, Instant::now());
             tokio::time::sleep(TICK).await;
         }
     }

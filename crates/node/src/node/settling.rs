@@ -123,6 +123,11 @@ impl Node {
             && self.overlay.joined().is_some_and(|joined| self.shown_view() >= joined)
     }
 
+    /// Whether a finalization must be checked as soon as it comes.
+    pub(super) fn awaits_finality(&self) -> bool {
+        self.handle.is_attended() || !self.is_ready() || self.ends_era(self.chain.tip())
+    }
+
     fn shown_view(&self) -> u64 {
         self.handle.settled().finality.as_ref().map_or(0, |finality| finality.header.view)
     }

@@ -9,6 +9,7 @@
 
 mod certificates;
 mod collecting;
+mod deferred;
 mod eras;
 mod giving_up;
 mod leading;
@@ -27,6 +28,7 @@ use crate::{
 };
 use certificates::Certificates;
 use collecting::Collection;
+use deferred::Deferred;
 use giving_up::GivenUp;
 use lattice_protocol::{Committee, Secret, ValidatorId, VoteKind, era_of};
 use leading::Poll;
@@ -78,6 +80,7 @@ pub struct Overlay {
     rejoin: Rejoin,
     asking: Asking,
     certificates: Certificates,
+    deferred: Deferred,
     lottery: Lottery,
     timeouts: Timeouts,
     proposals: BTreeMap<u64, Held>,
@@ -122,6 +125,7 @@ impl Overlay {
             asking: Asking::new(&mut rng, now),
             rng,
             certificates,
+            deferred: Deferred::default(),
             lottery: Lottery::default(),
             timeouts: Timeouts::new(now),
             proposals: BTreeMap::new(),
@@ -213,7 +217,7 @@ impl Overlay {
                 self.on_proposal(from, *proposal, relay_to, now);
             }
             Message::Vote(vote) => self.on_vote(from, vote, now),
-            Message::Quorum(quorum) => _ = self.on_quorum(from, quorum, now),
+            Message::Quorum(quorum) => self.on_lone_quorum(from, quorum, now),
             Message::Prod { kind, view } => self.on_prod(from, kind, view, now),
             Message::WantProposal { view } => self.on_want_proposal(from, view),
             Message::Ask { nonce, progress } => self.on_ask(from, nonce, progress),
@@ -226,6 +230,7 @@ impl Overlay {
 
     /// Call it about ten times a second.
     pub fn tick(&mut self, now: Instant) {
+        self.check_deferred_if_due(now);
         self.ask_if_due(now);
         if self.joined().is_some() {
             self.show_tickets(now);

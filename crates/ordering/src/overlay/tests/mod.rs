@@ -1,3 +1,4 @@
+mod deferred;
 mod guards;
 mod liveness;
 mod network;

@@ -1,0 +1,56 @@
+//! Finalizations that wait to be checked.
+//!
+//! Voting needs only notarizations, and one finalization covers all before it. So while no client
+//! looks, a node spares itself most of these pairing checks.
+
+use super::Overlay;
+use crate::Quorum;
+use lattice_protocol::{ValidatorId, VoteKind};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Until then the node keeps each height's ledger, and its logs and metrics lag.
+pub const DEFERRED_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Deferred {
+    is_allowed: bool,
+    /// With their senders and times of arrival, in rising views.
+    unchecked: Vec<(ValidatorId, Quorum, Instant)>,
+}
+
+impl Overlay {
+    pub fn allow_deferring(&mut self, is_allowed: bool, now: Instant) {
+        self.deferred.is_allowed = is_allowed;
+        self.check_deferred_if_due(now);
+    }
+
+    pub fn is_deferring(&self) -> bool {
+        !self.deferred.unchecked.is_empty()
+    }
+
+    /// Only a finalization of what this node has voted to finalize can tell it nothing else. A second
+    /// one for a view is checked at once, so a forgery cannot take the place of the true one.
+    pub(super) fn on_lone_quorum(&mut self, from: ValidatorId, quorum: Quorum, now: Instant) {
+        let (ballot, Deferred { is_allowed, unchecked }) = (quorum.ballot, &mut self.deferred);
+        let own = self.own_votes.get(&(ballot.view, VoteKind::Finalize));
+        if *is_allowed
+            && own.is_some_and(|vote| vote.ballot == ballot)
+            && unchecked.last().is_none_or(|(_, last, _)| last.ballot.view < ballot.view)
+        {
+            unchecked.push((from, quorum, now));
+        } else {
+            self.on_quorum(from, quorum, now);
+        }
+    }
+
+    /// The newest goes first, since the others are no news once it has passed.
+    pub(super) fn check_deferred_if_due(&mut self, now: Instant) {
+        let Deferred { is_allowed, unchecked } = &mut self.deferred;
+        if unchecked.first().is_some_and(|&(.., at)| !*is_allowed || now >= at + DEFERRED_FOR) {
+            for (from, quorum, _) in std::mem::take(unchecked).into_iter().rev() {
+                self.on_quorum(from, quorum, now);
+            }
+        }
+    }
+}

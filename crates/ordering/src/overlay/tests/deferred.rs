@@ -1,0 +1,60 @@
+//! Checking finalizations late.
+
+use super::network::{Network, finalize};
+use crate::{Action, Ballot, Message, Quorum, fixtures::certify, overlay::deferred::DEFERRED_FOR};
+
+/// A node that may defer, and has voted to finalize each of these ballots.
+fn voter<const VIEWS: usize>() -> (Network, [Ballot; VIEWS]) {
+    let (mut network, mut parent) = (Network::joined(<_>::default()), None::<Quorum>);
+    network.overlay.allow_deferring(true, network.now);
+    let ballots = std::array::from_fn(|index| {
+        let ballot = network.propose(index as u64 + 1, parent.as_ref(), 1);
+        network.votes();
+        parent = Some(network.certify(ballot));
+        assert_eq!(network.votes(), [finalize(ballot)]);
+        finalize(ballot)
+    });
+    (network, ballots)
+}
+
+fn finalized(network: &Network) -> u64 {
+    network.overlay.progress().finalized
+}
+
+#[test]
+fn only_the_newest_is_checked_once_a_client_looks() {
+    let (mut network, [first, second]) = voter();
+    network.receive(2, Message::Quorum(certify(&network.committee, 2, first)));
+    let newest = network.certify(second);
+    assert_eq!((finalized(&network), network.overlay.is_deferring()), (0, true));
+    network.overlay.allow_deferring(false, network.now);
+    let actions = network.overlay.take_actions();
+    assert!(matches!(&actions[..], [Action::Advanced(quorum)] if *quorum == newest), "{actions:?}");
+    assert!(!network.overlay.is_deferring());
+}
+
+#[test]
+fn a_forged_newer_one_is_blamed_and_the_true_one_counts_in_time() {
+    let (mut network, [first, second]) = voter();
+    network.certify(first);
+    network.receive(2, Message::Quorum(certify(&network.committee, 2, second)));
+    network.overlay.tick(network.now + DEFERRED_FOR);
+    assert_eq!(finalized(&network), 1);
+    let is_blame = |action: &Action| matches!(action, Action::Misbehaved { peer: 2, .. });
+    assert!(network.overlay.take_actions().iter().any(is_blame));
+}
+
+#[test]
+fn a_forgery_does_not_hide_the_true_one_of_its_view() {
+    let (mut network, [ballot]) = voter();
+    network.receive(2, Message::Quorum(certify(&network.committee, 2, ballot)));
+    network.certify(ballot);
+    assert_eq!(finalized(&network), 1);
+}
+
+#[test]
+fn what_the_node_has_not_voted_for_is_checked_at_once() {
+    let (mut network, [ballot]) = voter();
+    network.certify(Ballot { view: 2, parent_view: 1, ..ballot });
+    assert_eq!(finalized(&network), 2);
+}
