@@ -110,7 +110,7 @@ impl Node {
                 next_tick = now + TICK;
                 self.network.call_strangers(matches!(wait, Wait::Handovers { .. }), now);
                 self.publish(now);
-                self.handle.note_turn(now);
+                self.handle.note_turn(false, now);
             }
             if self.lacks_key && now - key_sought >= KEY_SOUGHT_EVERY {
                 key_sought = now;

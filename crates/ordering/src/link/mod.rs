@@ -159,10 +159,27 @@ impl Link {
     }
 
     pub fn send(&mut self, to: &[ValidatorId], message: Bytes, socket: &mut dyn Socket) {
+        let routes: Vec<_> =
+            to.iter().map(|&peer| (peer, self.routes.choose(peer, self.now))).collect();
+        let direct = routes.iter().filter(|(_, route)| route.relays.is_empty());
+        let hedges: Vec<_> = direct
+            .filter_map(|&(peer, _)| Some((peer, self.routes.hedge(peer, self.now)?)))
+            .collect();
+        self.send_by(routes, message.clone(), socket);
+        if !hedges.is_empty() {
+            self.send_by(hedges, message, socket);
+        }
+    }
+
+    fn send_by(
+        &mut self,
+        routes: Vec<(ValidatorId, Route)>,
+        message: Bytes,
+        socket: &mut dyn Socket,
+    ) {
         self.next_id = self.next_id.wrapping_add(1);
         let (id, mut sendings) = (self.next_id, Vec::new());
-        for &peer in to {
-            let route = self.routes.choose(peer, self.now);
+        for (peer, route) in routes {
             let size = payload_bytes(route.relays.len());
             self.transmit(peer, &route, fragments(id, &message, size, 0..MAX_FRAGMENTS), socket);
             if message.len() > size {

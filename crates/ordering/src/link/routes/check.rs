@@ -45,6 +45,10 @@ impl Check {
         self.is_wanted || (self.tries == 0 && !is_within(self.tried, CHECK_EVERY, now))
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.is_wanted || self.tries > 0
+    }
+
     pub fn note_try(&mut self, now: Instant) {
         (self.is_wanted, self.tries, self.tried) = (false, self.tries + 1, Some(now));
     }

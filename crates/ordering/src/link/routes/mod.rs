@@ -2,9 +2,13 @@
 //!
 //! Now and then a datagram is stamped, and its receiver echoes it. A peer that leaves a few stamps
 //! unanswered is *silent*. Detours to it are found by asking neighbours (`search.rs`), and are kept
-//! while echoes come back. Nothing is spent on a peer that nobody sends to.
+//! while echoes come back. Nothing is spent on a peer that nobody sends to, and little on all the
+//! others together (`budget.rs`).
 
+mod budget;
 mod check;
+mod hedge;
+mod pinging;
 mod roll_call;
 mod search;
 mod ways;
@@ -15,9 +19,10 @@ use super::{
     SECOND,
     frame::{Control, MAX_RELAYS, Path},
 };
-use check::{CHECK_EVERY, Check, Step, is_within};
+use budget::{Budget, DETOUR_CHECK, Need};
+use check::{CHECK_EVERY, Check, GRACE, is_within};
 use lattice_protocol::ValidatorId;
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use search::Search;
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::Instant;
@@ -26,14 +31,8 @@ use ways::Ways;
 /// Messages are spread over this many, so a relay that passes only echoes cannot keep a peer cut off.
 const DETOURS_IN_USE: usize = 3;
 const DETOURS_ON_TRIAL: usize = 2;
-/// For direct paths, and as many again for detours, so that neither kind holds up the other.
-const PINGS_A_TICK: usize = 40;
-/// Checked for each peer that falls silent. A wide cut is thus soon known in full, and one death
-/// costs a few pings.
-const CHECKED_FOR_EACH_SILENT: usize = 4;
 /// For how long an echo says that a path works.
 const FRESH_FOR: Duration = Duration::from_secs(10);
-const LOOK_UP_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Route {
@@ -59,6 +58,10 @@ struct Peer {
     /// In the order in which they are replaced. Only a silent peer has any.
     detours: Vec<Detour>,
     looked_up: Option<Instant>,
+    sent_to: Option<Instant>,
+    heard_directly: Option<Instant>,
+    /// The reverse of the way by which it was last heard, if no direct datagram came just before.
+    way_back: Option<(Path, Instant)>,
 }
 
 impl Peer {
@@ -81,6 +84,8 @@ pub struct Routes {
     last_served: [ValidatorId; 2],
     silent: BTreeSet<ValidatorId>,
     detoured: BTreeSet<ValidatorId>,
+    /// When `detoured` last got its first member.
+    cut_since: Instant,
     /// Silent peers that have spoken, or whose run is in doubt.
     stirring: BTreeSet<ValidatorId>,
     /// The silent peers that were last pinged and last looked up, in their turns.
@@ -92,6 +97,9 @@ pub struct Routes {
     averaged: Option<Instant>,
     /// How many tries an answered check takes: 1 without loss, and 2 at 30%.
     usual_tries: f32,
+    /// Peers that have fallen silent since any answered directly.
+    silent_in_a_row: usize,
+    budget: Budget,
     ways: Ways,
     search: Search,
     errands: Vec<Errand>,
@@ -107,6 +115,7 @@ impl Routes {
             last_served: [me; 2],
             silent: BTreeSet::new(),
             detoured: BTreeSet::new(),
+            cut_since: now,
             stirring: BTreeSet::new(),
             turns: [me; 2],
             last_called: me,
@@ -114,6 +123,8 @@ impl Routes {
             usual_round_trip: Duration::ZERO,
             averaged: None,
             usual_tries: 1.0,
+            silent_in_a_row: 0,
+            budget: Budget::new(validators, now),
             ways: Ways::default(),
             search: Search::new(now),
             errands: Vec::new(),
@@ -150,6 +161,7 @@ impl Routes {
         let is_silent = self.silent.contains(&peer);
         let detour = if is_silent { self.choose_detour(peer) } else { None };
         let state = &mut self.peers[usize::from(peer)];
+        state.sent_to = Some(now);
         let (relays, check) = match detour.map(|index| &mut state.detours[index]) {
             Some(detour) => (detour.relays.clone(), &mut detour.check),
             None => (Path::new(), &mut state.direct),
@@ -186,10 +198,14 @@ impl Routes {
 
     pub fn heard(&mut self, peer: ValidatorId, relays: &[ValidatorId], now: Instant) {
         let is_silent = self.silent.contains(&peer);
-        if !relays.is_empty() {
+        let state = &mut self.peers[usize::from(peer)];
+        if relays.is_empty() {
+            state.heard_directly = Some(now);
+        } else if is_silent || !is_within(state.heard_directly, GRACE, now) {
             let back: Path = relays.iter().rev().copied().collect();
             self.ways.add(&back, &[peer], now);
-            self.check_if_stale(peer, CHECK_EVERY, now);
+            state.way_back = Some((back, now));
+            self.check_if_stale(peer, CHECK_EVERY, Need::Others, now);
         }
         if is_silent && (relays.is_empty() || !self.detoured.contains(&peer)) {
             self.stirring.insert(peer);
@@ -198,7 +214,7 @@ impl Routes {
 
     /// The peer gets no echo from us, and the fault may lie on our way to it.
     pub fn on_call(&mut self, peer: ValidatorId, now: Instant) {
-        self.check_if_stale(peer, CHECK_EVERY, now);
+        self.check_if_stale(peer, CHECK_EVERY, Need::Others, now);
     }
 
     pub fn on_echo(&mut self, peer: ValidatorId, relays: Path, round_trip: Duration, now: Instant) {
@@ -209,7 +225,7 @@ impl Routes {
                 self.usual_tries += (state.direct.tries as f32 - self.usual_tries) / 8.0;
             }
             state.direct.note_echo(round_trip, now);
-            state.detours = Vec::new();
+            (state.detours, self.silent_in_a_row) = (Vec::new(), 0);
             if !is_within(self.averaged, SECOND, now) {
                 self.averaged = Some(now);
                 self.usual_round_trip = self.median_round_trip(now);
@@ -233,6 +249,9 @@ impl Routes {
             // An echo that we were not waiting for speaks only for its sender, who may have made it up.
             if tries > 0 {
                 self.ways.prove(&relays, peer, now);
+            }
+            if self.detoured.is_empty() {
+                self.cut_since = now;
             }
             if self.detoured.insert(peer) {
                 self.search.hurry(now);
@@ -296,157 +315,24 @@ impl Routes {
     /// A peer that is sent to through relays is also tried directly, and through others.
     fn widen(&mut self, peer: ValidatorId, now: Instant) {
         self.ping_directly(peer, CHECK_EVERY, now);
-        self.try_any_way(peer, now);
+        self.try_any_way(peer, Need::Others, now);
     }
 
-    fn try_any_way(&mut self, peer: ValidatorId, now: Instant) {
+    fn try_any_way(&mut self, peer: ValidatorId, need: Need, now: Instant) {
         if let Some(relays) = self.ways.to(peer).choose(&mut self.rng).map(|w| w.relays.clone()) {
-            self.try_detour(peer, &relays, now);
+            self.try_detour(peer, &relays, need, now);
         }
     }
 
-    fn try_detour(&mut self, peer: ValidatorId, relays: &[ValidatorId], now: Instant) {
-        let index = self.detour_index(peer, relays);
-        let check = &mut self.peers[usize::from(peer)].detours[index].check;
-        if check.is_due(now) {
-            check.is_wanted = true;
+    fn try_detour(&mut self, peer: ValidatorId, relays: &[ValidatorId], need: Need, now: Instant) {
+        let known = self.peer(peer).detours.iter().find(|detour| detour.relays == relays);
+        if known.is_none_or(|detour| detour.check.is_due(now))
+            && self.budget.spend(DETOUR_CHECK, need, now)
+        {
+            let index = self.detour_index(peer, relays);
+            self.peers[usize::from(peer)].detours[index].check.is_wanted = true;
             self.checking.insert(peer);
             self.ping_directly(peer, SECOND, now);
-        }
-    }
-
-    /// False if it has answered within `span`, or is known not to.
-    fn check_if_stale(&mut self, peer: ValidatorId, span: Duration, now: Instant) -> bool {
-        let check = &mut self.peers[usize::from(peer)].direct;
-        let is_stale = peer != self.me
-            && !is_within(check.answered, span, now)
-            && !self.silent.contains(&peer);
-        if is_stale {
-            check.is_wanted |= check.tries == 0;
-            self.checking.insert(peer);
-        }
-        is_stale
-    }
-
-    /// It is up, or was. If it is silent, it may have come back, or moved.
-    fn greet(&mut self, peer: ValidatorId, now: Instant) {
-        if self.silent.contains(&peer) {
-            self.look_up(peer, CHECK_EVERY, now);
-            self.ping_directly(peer, SECOND / 4, now);
-            if let Some(relays) = self.ways.guess(peer, &mut self.rng) {
-                self.try_detour(peer, &relays, now);
-            }
-        } else {
-            self.check_if_stale(peer, SECOND / 4, now);
-        }
-    }
-
-    /// Each kind goes on where its pings ran out, so that every peer gets its turn.
-    fn check_all(&mut self, now: Instant) {
-        let checking = std::mem::take(&mut self.checking).into_iter();
-        let (silent, others): (Vec<_>, _) = checking.partition(|peer| self.silent.contains(peer));
-        for (kind, mut peers) in [others, silent].into_iter().enumerate() {
-            let done = peers.partition_point(|&peer| peer <= self.last_served[kind]);
-            peers.rotate_left(done);
-            let mut pings = PINGS_A_TICK;
-            for peer in peers {
-                if pings > 0 {
-                    self.last_served[kind] = peer;
-                }
-                if self.go_on_checking(peer, &mut pings, now) {
-                    self.checking.insert(peer);
-                }
-            }
-        }
-    }
-
-    /// False once nothing is left to check.
-    fn go_on_checking(&mut self, peer: ValidatorId, pings: &mut usize, now: Instant) -> bool {
-        let most_tries = (5.0 * self.usual_tries - 2.0).round().clamp(3.0, 10.0) as u32;
-        let usual_round_trip = self.usual_round_trip;
-        let mut advance = |relays: &Path, check: &mut Check| {
-            let hops = relays.len() as u32 + 1;
-            let step = check.step(most_tries * hops.min(3), usual_round_trip * hops, now);
-            if step == Step::Ping && *pings > 0 {
-                *pings -= 1;
-                check.note_try(now);
-                let route = Route { relays: relays.clone(), is_checked: true };
-                self.errands.push(Errand::Say(peer, route, Control::Ping));
-            }
-            step
-        };
-        let state = &mut self.peers[usize::from(peer)];
-        if !self.silent.contains(&peer) {
-            let step = advance(&Path::new(), &mut state.direct);
-            if step == Step::Fail {
-                self.fall_silent(peer, now);
-            }
-            return step != Step::Rest;
-        }
-        let mut is_busy = false;
-        state.detours.retain_mut(|detour| {
-            let step = advance(&detour.relays, &mut detour.check);
-            if step == Step::Fail {
-                self.ways.refute(&detour.relays, peer);
-            }
-            is_busy |= step != Step::Rest;
-            step != Step::Fail
-        });
-        if state.shortest_detour().is_none() && self.detoured.remove(&peer) {
-            self.search.hurry(now);
-        }
-        is_busy
-    }
-
-    fn fall_silent(&mut self, peer: ValidatorId, now: Instant) {
-        let direct = &mut self.peers[usize::from(peer)].direct;
-        (direct.tries, direct.is_wanted) = (0, false);
-        self.silent.insert(peer);
-        self.search.hurry(now);
-        self.try_any_way(peer, now);
-        let (validators, mut checked) = (self.peers.len(), 0);
-        let first = self.rng.random_range(0..validators);
-        for other in (first..validators).chain(0..first).map(|other| other as ValidatorId) {
-            let check = &self.peer(other).direct;
-            if check.tries == 0 && !check.is_wanted {
-                checked += usize::from(self.check_if_stale(other, CHECK_EVERY, now));
-            }
-            if checked == CHECKED_FOR_EACH_SILENT {
-                break;
-            }
-        }
-    }
-
-    /// However many are silent, they cost one ping a tick and one look-up a second, in turns.
-    fn call_the_silent(&mut self, now: Instant) {
-        let after = |last: ValidatorId| {
-            self.silent.range(last + 1..).next().or(self.silent.first()).copied()
-        };
-        let [Some(to_ping), Some(to_look_up)] = self.turns.map(after) else { return };
-        self.turns[0] = to_ping;
-        self.ping_directly(to_ping, SECOND, now);
-        if !is_within(self.looked_up, SECOND, now) {
-            (self.turns[1], self.looked_up) = (to_look_up, Some(now));
-            self.look_up(to_look_up, LOOK_UP_EVERY, now);
-        }
-    }
-
-    /// Pings a silent peer, unless that was done within `span`.
-    fn ping_directly(&mut self, peer: ValidatorId, span: Duration, now: Instant) {
-        let tried = &mut self.peers[usize::from(peer)].direct.tried;
-        if !is_within(*tried, span, now) {
-            *tried = Some(now);
-            let (route, trail) =
-                (Route { relays: Path::new(), is_checked: true }, self.any_trail());
-            self.errands.push(Errand::Say(peer, route, Control::Call { trail }));
-        }
-    }
-
-    fn look_up(&mut self, peer: ValidatorId, span: Duration, now: Instant) {
-        let looked_up = &mut self.peers[usize::from(peer)].looked_up;
-        if !is_within(*looked_up, span, now) {
-            *looked_up = Some(now);
-            self.errands.push(Errand::LookUp(peer));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Who is up. A certificate holds only the first quorum of votes, and a node sends to few but the
 //! leader, so it knows of the rest only by asking.
 
-use super::{CHECK_EVERY, FRESH_FOR, Routes, is_within};
+use super::{CHECK_EVERY, FRESH_FOR, Routes};
 use lattice_protocol::ValidatorId;
 use std::collections::BTreeSet;
 use tokio::time::Instant;
@@ -25,13 +25,11 @@ impl Routes {
         let validators = self.peers.len();
         for _ in 0..validators.div_ceil(TICKS_A_ROUND).max(LEAST_A_TICK) {
             self.last_called = (self.last_called + 1) % validators as ValidatorId;
-            self.check_if_stale(self.last_called, CHECK_EVERY, now);
+            if self.is_stale(self.last_called, CHECK_EVERY, now) {
+                self.check_directly(self.last_called);
+            }
         }
-        let is_unchecked = |peer: &ValidatorId| {
-            *peer != self.me
-                && !is_within(self.peer(*peer).direct.answered, FRESH_FOR, now)
-                && !self.silent.contains(peer)
-        };
+        let is_unchecked = |&peer: &ValidatorId| self.is_stale(peer, FRESH_FOR, now);
         Attendance {
             unreached: &self.silent - &self.detoured,
             unchecked: (0..validators as ValidatorId).filter(is_unchecked).collect(),

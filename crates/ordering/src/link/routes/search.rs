@@ -7,7 +7,7 @@
 //! then passes a *trail* on: who reaches whom, up to itself. Whoever reaches a trail's start has a
 //! way to the rest of it.
 
-use super::{CHECK_EVERY, Errand, FRESH_FOR, Path, Routes, SECOND, check::GRACE, is_within};
+use super::{CHECK_EVERY, Errand, FRESH_FOR, Need, Path, Routes, SECOND, check::GRACE, is_within};
 use crate::link::frame::{Control, MAX_RELAYS, payload_bytes};
 use lattice_protocol::{Signers, ValidatorId};
 use rand::{
@@ -23,9 +23,10 @@ const WAYS_IN_AN_OFFER: usize = 8;
 /// Detours tried for one way that is not known to work, or for the sake of one asker.
 const TRIALS: usize = 2;
 const PINGS_FOR_ASKERS: u32 = 100;
+/// Of the peers that one ask names. A way to a few of them is tried for the rest.
+const CHECKED_FOR_AN_ASK: usize = 12;
 const MAX_TRAILS: usize = 16;
-/// How often a node that needs relays checks all its peers, so that it is ready to lead.
-const SURVEY_EVERY: Duration = Duration::from_secs(60);
+const LOGGED_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Search {
     next_ask: Instant,
@@ -36,13 +37,13 @@ pub struct Search {
     awaited: BTreeMap<ValidatorId, Instant>,
     /// By the peer that they came from, which is their last.
     trails: BTreeMap<ValidatorId, (Path, Instant)>,
-    surveyed: Option<Instant>,
+    logged: Option<Instant>,
 }
 
 impl Search {
     pub fn new(now: Instant) -> Self {
         let (asked, awaited, trails) = Default::default();
-        Self { next_ask: now, pause: LEAST_PAUSE, asked, awaited, trails, surveyed: None }
+        Self { next_ask: now, pause: LEAST_PAUSE, asked, awaited, trails, logged: None }
     }
 
     /// Something has changed.
@@ -62,8 +63,9 @@ impl Routes {
         // The more are asked about, the older an echo may be, so no asker draws many pings a second.
         let span = (SECOND * missed.len() as u32 / PINGS_FOR_ASKERS).clamp(CHECK_EVERY, FRESH_FOR);
         let mut must_wait = false;
-        for &peer in &missed {
-            must_wait |= self.check_if_stale(peer, span, now);
+        let stale = missed.iter().copied().filter(|&peer| self.is_stale(peer, span, now));
+        for &peer in stale.collect::<Vec<_>>().sample(&mut self.rng, CHECKED_FOR_AN_ASK) {
+            must_wait |= self.check_if_stale(peer, span, Need::Others, now);
         }
         let likely_path = |&peer: &ValidatorId| {
             let is_unsure = self.silent.contains(&peer) && self.fresh_path(peer, now).is_none();
@@ -73,7 +75,7 @@ impl Routes {
         };
         let unsure: Vec<_> = missed.iter().filter_map(likely_path).collect();
         for (peer, relays) in unsure.sample(&mut self.rng, TRIALS) {
-            self.try_detour(*peer, relays, now);
+            self.try_detour(*peer, relays, Need::Others, now);
             must_wait = true;
         }
         let wait = (self.usual_round_trip + GRACE) * u32::from(must_wait);
@@ -114,7 +116,7 @@ impl Routes {
             if self.is_lost(end) {
                 self.learn(&[start, &walk[..index]].concat(), [end].into_iter(), now);
             } else {
-                self.check_if_stale(end, CHECK_EVERY, now);
+                self.check_if_stale(end, CHECK_EVERY, Need::Others, now);
             }
         }
     }
@@ -144,15 +146,12 @@ impl Routes {
         if let Some((relays, ends)) = self.ways.any(&mut self.rng)
             && let Some(end) = ends.iter().filter(|v| self.silent.contains(v)).choose(&mut self.rng)
         {
-            self.try_detour(end, &relays, now);
+            self.try_detour(end, &relays, self.need_of(end), now);
         }
-        if !self.detoured.is_empty() && !is_within(self.search.surveyed, SURVEY_EVERY, now) {
-            self.search.surveyed = Some(now);
+        if !self.detoured.is_empty() && !is_within(self.search.logged, LOGGED_EVERY, now) {
+            self.search.logged = Some(now);
             let (peers, example) = (self.detoured.len(), self.detoured.first());
             tracing::info!(peers, example, "some validators answer only through others");
-            for peer in 0..self.peers.len() as ValidatorId {
-                self.check_if_stale(peer, FRESH_FOR, now);
-            }
         }
     }
 
@@ -162,6 +161,11 @@ impl Routes {
 
     fn is_lost(&self, peer: ValidatorId) -> bool {
         self.silent.contains(&peer) && !self.detoured.contains(&peer)
+    }
+
+    /// A further way to a peer that has one can wait.
+    fn need_of(&self, peer: ValidatorId) -> Need {
+        if self.is_lost(peer) { Need::Own } else { Need::Others }
     }
 
     fn ask(&mut self, now: Instant) {
@@ -236,7 +240,7 @@ impl Routes {
         if let Some(relays) = (0..walk.len()).filter_map(joined_at).min_by_key(Vec::len) {
             let ends = ends.filter(|end| self.silent.contains(end) && !relays.contains(end));
             self.consider(&relays, ends.collect(), now);
-            self.check_if_stale(relays[0], CHECK_EVERY, now);
+            self.check_if_stale(relays[0], CHECK_EVERY, Need::Own, now);
         }
     }
 
@@ -245,7 +249,9 @@ impl Routes {
         if !ends.is_empty() && !self.ways.add(relays, &ends, now).is_proven {
             ends.shuffle(&mut self.rng);
             ends.sort_by_key(|end| self.detoured.contains(end));
-            ends.into_iter().take(TRIALS).for_each(|end| self.try_detour(end, relays, now));
+            ends.into_iter()
+                .take(TRIALS)
+                .for_each(|end| self.try_detour(end, relays, self.need_of(end), now));
         }
     }
 }

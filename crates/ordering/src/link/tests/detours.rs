@@ -163,6 +163,28 @@ fn a_calm_network_pays_next_to_nothing_and_the_dead_cost_little() {
     assert!(upkeep(90, 0, 0.3) < 14.0);
 }
 
+/// Two large sites that only a sixth connects, under one new leader after another. Returns the
+/// datagrams that each node sends in a second, and the slowest round after the first three.
+fn wide_cut(size: u16) -> (f64, Duration) {
+    let mut mesh = cut(size, 8, |_, a, b| a % 2 == b % 2 || a % 12 < 2 || b % 12 < 2);
+    let (began, before) = (mesh.now, mesh.datagrams_sent);
+    let mut rounds = Vec::new();
+    for leader in (0..15).map(|term| 2 + 13 * term) {
+        rounds.push(mesh.round(leader, 100, LIMIT));
+        mesh.idle(SECOND * 3 / 2);
+    }
+    let seconds = (mesh.now - began).as_secs_f64();
+    let rate = (mesh.datagrams_sent - before) as f64 / seconds / f64::from(size);
+    println!("a wide cut among {size}: {rate:.1} a second, {rounds:.1?}");
+    (rate, rounds[3..].iter().copied().max().unwrap())
+}
+
+#[test]
+fn a_wide_cut_takes_no_checks_between_all_pairs() {
+    let (rate, slowest) = wide_cut(900);
+    assert!(rate < 60.0 && slowest < SECOND);
+}
+
 #[test]
 fn only_silent_peers_are_looked_up_and_one_that_speaks_at_once() {
     let mut mesh = cut(40, 6, |_, _, _| true);

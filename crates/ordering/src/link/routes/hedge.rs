@@ -1,0 +1,45 @@
+//! Sending a message two ways, where it is not known which of them works.
+//!
+//! In a wide cut, finding out beforehand would take checks between all pairs. A way that works for
+//! one peer beyond the cut mostly works for the others, and the message itself is the test.
+
+use super::{CHECK_EVERY, Path, Route, Routes, is_within};
+use lattice_protocol::ValidatorId;
+use rand::{RngExt, seq::IteratorRandom};
+use tokio::time::Instant;
+
+impl Routes {
+    /// A route for a second copy of a message that goes to `peer` directly.
+    pub fn hedge(&mut self, peer: ValidatorId, now: Instant) -> Option<Route> {
+        let (state, is_silent) = (&self.peers[usize::from(peer)], self.silent.contains(&peer));
+        let way_back = (state.way_back.as_ref())
+            .filter(|&&(_, at)| now - at < CHECK_EVERY && Some(at) > state.direct.answered);
+        let is_untried = is_silent || state.direct.answered < Some(self.cut_since);
+        let is_heard = is_within(state.heard_directly, CHECK_EVERY, now);
+        let relays = match (way_back, is_untried && !self.detoured.is_empty()) {
+            // The link works one way only, so no offer or reverse path may help.
+            _ if is_silent && is_heard && self.rng.random() => {
+                vec![self.rng.random_range(0..self.peers.len() as ValidatorId)]
+            }
+            (Some((relays, _)), _) => relays.clone(),
+            (None, true) if is_silent && self.rng.random() => self.way_further(peer)?,
+            (None, true) => self.way_across()?.0,
+            (None, false) => return None,
+        };
+        self.is_path_to(peer, &relays).then_some(Route { relays, is_checked: is_silent })
+    }
+
+    /// A working detour, and the peer that it leads to.
+    fn way_across(&mut self) -> Option<(Path, ValidatorId)> {
+        let beyond = *self.detoured.iter().choose(&mut self.rng)?;
+        Some((self.peer(beyond).shortest_detour()?.relays.clone(), beyond))
+    }
+
+    /// One that is said to lead to `peer`, or else one through a validator beyond the cut, for
+    /// there may be a second cut behind it.
+    fn way_further(&mut self, peer: ValidatorId) -> Option<Path> {
+        let offered = self.ways.to(peer).choose(&mut self.rng).map(|way| way.relays.clone());
+        offered
+            .or_else(|| self.way_across().map(|(relays, beyond)| [relays, vec![beyond]].concat()))
+    }
+}
