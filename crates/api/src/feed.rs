@@ -37,7 +37,8 @@ fn notices(ledger: &Ledger) -> impl Iterator<Item = (Mark, Event)> {
         .open_blocks()
         .filter_map(|open| Some(dispute_notice(open.reference, open.dispute()?.opened_us)));
     let alarms = ledger.alarms().iter().filter(|alarm| alarm.block.is_none()).map(|alarm| {
-        let raised = AlarmRaised { kind: alarm.kind, at_us: alarm.at_us, block: None };
+        let raised =
+            AlarmRaised { kind: alarm.kind, at_us: alarm.at_us, block: None, shard: alarm.shard };
         ((alarm.at_us, FIRST_ALARM_KEY + alarm.sequence), Event::Alarm(raised))
     });
     disputes.chain(alarms)
@@ -81,7 +82,7 @@ impl Cursor {
         let dispute = dispute.filter(|(mark, _)| *mark > self.mark).map(|(_, event)| event);
         let alarm = verdict.alarm.map(|alarm| {
             let (at_us, block) = (verdict.closed_us, Some(verdict.block()));
-            Event::Alarm(AlarmRaised { kind: alarm.into(), at_us, block })
+            Event::Alarm(AlarmRaised { kind: alarm.into(), at_us, block, shard: None })
         });
         let places = [dispute, Some(Event::Verdict(verdict.into())), alarm];
         let remaining = places.into_iter().skip((self.place % PLACES) as usize);

@@ -82,6 +82,7 @@ impl Default for Totals {
             AlarmKind::BenchFull,
             AlarmKind::Overloaded,
             AlarmKind::BadBlockFlood,
+            AlarmKind::BadProducer,
         ] {
             totals.alarms.with_label_values(&[word(&kind)]);
         }

@@ -190,6 +190,7 @@ impl Shared {
         }
         for alarm in &effects.alarms {
             let (shard, slot) = alarm.block.map(|block| (block.shard, block.slot)).unzip();
+            let shard = shard.or(alarm.shard);
             tracing::warn!(height, kind = word(&alarm.kind), shard, slot, "alarm");
         }
     }

@@ -43,6 +43,8 @@ pub enum Refusal {
     SlotTooOld,
     #[error("the shard has too many open blocks; try again when one has its verdict")]
     ShardBusy,
+    #[error("backers have refused too many of the shard's blocks lately; try again later")]
+    ShardInDebt,
     #[error("the ratio is outside 0.1 to 10")]
     RatioOutOfRange,
     #[error("the validator was not drawn for this block, which is not disputed")]
@@ -67,7 +69,10 @@ impl Refusal {
     /// Whether the same entry may count later.
     pub fn is_temporary(self) -> bool {
         use Refusal::*;
-        matches!(self, ShardBusy | NoSeat | Lapsed | NotAVouch | NotDisputed | FromTheFuture)
+        matches!(
+            self,
+            ShardBusy | ShardInDebt | NoSeat | Lapsed | NotAVouch | NotDisputed | FromTheFuture
+        )
     }
 }
 
@@ -149,6 +154,7 @@ impl Admission<'_> {
             SlotState::Taken(_) => Err(Refusal::OtherBlock.into()),
             SlotState::Forgotten => Err(Refusal::SlotTooOld.into()),
             SlotState::Free if !self.has_room_for(block) => Err(Refusal::ShardBusy.into()),
+            SlotState::Free if !self.has_credit(block.shard) => Err(Refusal::ShardInDebt.into()),
             SlotState::Free => Ok(Action::Open(block)),
         }
     }
@@ -157,6 +163,15 @@ impl Admission<'_> {
         let open = self.blocks.of_shard(block.shard).count();
         open < OPEN_BLOCKS_MAX - KEPT_FOR_NEWEST
             || (open < OPEN_BLOCKS_MAX && !self.is_backlog(block))
+    }
+
+    /// B6. An outage's backlog says nothing about how fast its producer sends.
+    fn has_credit(&self, shard: u16) -> bool {
+        let is_unbacked = |open: &&OpenBlock| matches!(open.phase, Phase::Queued | Phase::Backing);
+        let unbacked = self.blocks.of_shard(shard).filter(is_unbacked);
+        self.blocks
+            .producer(shard)
+            .has_credit(unbacked.filter(|open| !open.is_held_up).count(), self.now_us)
     }
 
     /// Whether newer slots have overtaken it while its shard catches up.

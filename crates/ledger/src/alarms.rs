@@ -27,6 +27,8 @@ pub enum AlarmKind {
     Overloaded,
     /// Backers are passing on several blocks at once, so every block needs more vouches.
     BadBlockFlood,
+    /// Backers refused a shard's block as invalid or too long.
+    BadProducer,
 }
 
 impl From<Alarm> for AlarmKind {
@@ -47,6 +49,9 @@ pub struct AlarmRecord {
     pub kind: AlarmKind,
     /// The block that it is about, if it is about one.
     pub block: Option<BlockRef>,
+    /// The shard that it is about, if it is about a whole one.
+    #[serde(default)]
+    pub shard: Option<u16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,10 +76,24 @@ impl Alarms {
             }
             self.raised_us.insert(kind, at_us);
         }
+        Some(self.keep(kind, block, None, at_us))
+    }
+
+    pub fn name_producer(&mut self, shard: u16, at_us: u64) -> AlarmRecord {
+        self.keep(AlarmKind::BadProducer, None, Some(shard), at_us)
+    }
+
+    fn keep(
+        &mut self,
+        kind: AlarmKind,
+        block: Option<BlockRef>,
+        shard: Option<u16>,
+        at_us: u64,
+    ) -> AlarmRecord {
         let sequence = self.recent.last().map_or(0, |last| last.sequence + 1);
         if self.recent.len() == ALARMS_KEPT {
             self.recent.remove(0);
         }
-        Some(*self.recent.push_mut(AlarmRecord { sequence, at_us, kind, block }))
+        *self.recent.push_mut(AlarmRecord { sequence, at_us, kind, block, shard })
     }
 }

@@ -11,6 +11,7 @@ use crate::{
 };
 use lattice_protocol::{Decision, Role, Rules};
 use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Margin};
+use std::collections::BTreeSet;
 
 /// A block that needs no margin must get its vouches among `backers` and this many more answers.
 const FURTHER_BACKERS: usize = 17;
@@ -28,8 +29,8 @@ const REJECTING_MARGIN: u16 = 22;
 const BACKERS_MAX: usize = 160;
 /// Drawn beyond the passes that would reject it, so that the slowest are not waited for.
 const SPARE_PASSES: usize = 4;
-/// With this many contested blocks open at once, every new block needs the margin for a while.
-const CONTESTED_BLOCKS: usize = 4;
+/// With contested blocks open on this many shards, every new block needs the margin for a while.
+const CONTESTED_SHARDS: usize = 4;
 pub(crate) const WARY_FOR_US: u64 = 60 * SECOND_US;
 
 /// Drawn at once, so that the slowest machines are not waited for. Whoever vouches cannot check,
@@ -61,7 +62,8 @@ pub(crate) fn is_flooded<'a>(rules: &Rules, blocks: impl Iterator<Item = &'a Ope
         open.phase == Phase::Backing
             && open.backers.iter().filter(is_telling).count() > spare_backers(rules)
     };
-    margin(rules).is_some() && blocks.filter(is_refused).count() >= CONTESTED_BLOCKS
+    let shards: BTreeSet<u16> = blocks.filter(is_refused).map(|open| open.block.shard).collect();
+    margin(rules).is_some() && shards.len() >= CONTESTED_SHARDS
 }
 
 pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock) -> Step {

@@ -2,6 +2,7 @@
 
 use crate::{
     Dispute, OpenBlock, Phase, Refusal,
+    producers::Producer,
     shard::{Shard, SlotState},
 };
 use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
@@ -11,13 +12,19 @@ use std::{collections::BTreeMap, sync::Arc};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Blocks {
     pub shards: Vec<Arc<Shard>>,
+    /// By shard.
+    pub producers: Vec<Producer>,
     /// By shard and slot.
     pub open: BTreeMap<(u16, u32), Arc<OpenBlock>>,
 }
 
 impl Blocks {
     pub fn new(rules: &Rules) -> Self {
-        Self { shards: (0..rules.shards).map(|_| Arc::default()).collect(), open: BTreeMap::new() }
+        Self {
+            shards: (0..rules.shards).map(|_| Arc::default()).collect(),
+            producers: vec![Producer::default(); rules.shards.into()],
+            open: BTreeMap::new(),
+        }
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &OpenBlock> + Clone {
@@ -58,6 +65,10 @@ impl Blocks {
     /// Whether some of an outage's backlog is open on this shard.
     pub fn has_held_up(&self, shard: u16) -> bool {
         self.of_shard(shard).any(|open| open.is_held_up)
+    }
+
+    pub fn producer(&self, shard: u16) -> &Producer {
+        &self.producers[usize::from(shard)]
     }
 
     pub fn is_among_newest(&self, block: &Block) -> bool {

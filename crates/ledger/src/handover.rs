@@ -1,8 +1,8 @@
 //! The state that protocol 2 takes over from protocol 1.
 
 use crate::{
-    Answer, Bench, BenchCause, Dispute, Ledger, OpenBlock, Phase, Seat, Validator, alarms::Alarms,
-    blocks::Blocks, ratios::Ratios, roster::Roster,
+    AlarmRecord, Answer, Bench, BenchCause, Dispute, Ledger, OpenBlock, Phase, Seat, Validator,
+    alarms::Alarms, blocks::Blocks, ratios::Ratios, roster::Roster,
 };
 use lattice_ledger_v1 as v1;
 use lattice_protocol::{BLOCK_LIFE_US, Role, Rules, ValidatorId};
@@ -20,7 +20,8 @@ impl From<&v1::Ledger> for Ledger {
             .map(|(&key, open)| (key, Arc::new(block(&old.rules, open, old.now_us))));
         let no_gaps: &[()] = &[];
         let shards = old.shards.iter().map(|shard| recode(&(shard, no_gaps)));
-        let mut blocks = Blocks { shards: shards.collect(), open: open.collect() };
+        let mut blocks =
+            Blocks { shards: shards.collect(), open: open.collect(), ..Blocks::new(&old.rules) };
         let benched = (0..old.rules.validators).filter(|&id| roster.get(id).benched.is_some());
         let openers = blocks.openers();
         blocks.lapse_seats(&benched.chain(openers).collect::<Vec<ValidatorId>>());
@@ -37,10 +38,19 @@ impl From<&v1::Ledger> for Ledger {
             roster,
             ratios: ratios(&old.ratios),
             offences: recode(&old.offences),
-            alarms: Arc::new(Alarms { recent: recode(&old.alarms), ..Alarms::default() }),
+            alarms: Arc::new(Alarms {
+                recent: old.alarms.iter().map(AlarmRecord::from).collect(),
+                ..Alarms::default()
+            }),
             governance: Arc::default(),
             legacy: Default::default(),
         }
+    }
+}
+
+impl From<&v1::AlarmRecord> for AlarmRecord {
+    fn from(old: &v1::AlarmRecord) -> Self {
+        recode(&(old, None::<u16>))
     }
 }
 

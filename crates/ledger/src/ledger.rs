@@ -190,7 +190,9 @@ impl Ledger {
         let blocks: Vec<BlockRef> = self.open_blocks().map(|open| open.reference).collect();
         blocks.iter().for_each(|block| self.advance(block, &mut drawable, effects));
 
-        if backing::is_flooded(&self.rules, self.blocks.iter()) {
+        // A doubted shard needs the margin already, so its blocks need not slow the others.
+        let undoubted = self.blocks.iter().filter(|open| !self.is_doubted(open.block.shard));
+        if backing::is_flooded(&self.rules, undoubted) {
             self.wary_until_us = self.now_us + backing::WARY_FOR_US;
             self.raise(AlarmKind::BadBlockFlood, None, effects);
         }
@@ -199,12 +201,13 @@ impl Ledger {
             queue::take_turns(&self.seating(), reference_probe.and(Some(&drawable)), &self.blocks);
         turns.expired.iter().for_each(|block| self.expire(block, effects));
         for block in &turns.started {
+            let needs_margin = self.now_us < self.wary_until_us || self.is_doubted(block.shard);
             let open = self.blocks.get_mut(block);
             (open.phase, open.reference_probe) = (Phase::Backing, reference_probe);
             if open.is_held_up {
                 open.expires_us = self.now_us + BLOCK_LIFE_US;
             }
-            open.needs_margin = self.now_us < self.wary_until_us;
+            open.needs_margin = needs_margin;
             self.advance(block, &mut drawable, effects);
         }
     }
@@ -235,8 +238,24 @@ impl Ledger {
                 self.advance(block, drawable, effects);
             }
             Step::Dispute => self.open_dispute(block, None, effects),
-            Step::Close(decision) => self.record(block, decision, Vec::new(), None, effects),
+            Step::Close(decision) => {
+                self.record(block, decision, Vec::new(), None, effects);
+                if decision == Decision::Reject {
+                    self.note_refused_block(block.shard, effects);
+                }
+            }
             Step::Expire => self.expire(block, effects),
+        }
+    }
+
+    fn is_doubted(&self, shard: u16) -> bool {
+        self.blocks.producer(shard).is_doubted(self.now_us)
+    }
+
+    /// B6
+    fn note_refused_block(&mut self, shard: u16, effects: &mut Effects) {
+        if self.blocks.producers[usize::from(shard)].note_refused_block(self.now_us) {
+            effects.alarms.push(Arc::make_mut(&mut self.alarms).name_producer(shard, self.now_us));
         }
     }
 

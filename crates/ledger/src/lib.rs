@@ -24,6 +24,7 @@ mod lifecycle;
 mod offences;
 mod outages;
 mod pace;
+mod producers;
 mod punctuality;
 mod queue;
 mod ratios;

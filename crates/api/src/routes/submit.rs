@@ -127,7 +127,7 @@ fn receipt(block: BlockRef, standing: Option<Standing>) -> Result<Receipt, Error
         Some(Standing::Refused(refusal)) => {
             let code = match refusal {
                 Refusal::OtherBlock => ErrorCode::SlotTaken,
-                Refusal::ShardBusy => ErrorCode::Busy,
+                Refusal::ShardBusy | Refusal::ShardInDebt => ErrorCode::Busy,
                 _ => ErrorCode::Refused,
             };
             return Err(fail(code, &refusal));

@@ -24,6 +24,9 @@ pub struct AlarmRaised {
     pub at_us: u64,
     /// The block that it is about, if it is about one.
     pub block: Option<BlockRef>,
+    /// The shard that it is about, if it is about a whole one.
+    #[serde(default)]
+    pub shard: Option<u16>,
 }
 
 /// The `data` of a server-sent event. `type` repeats the event's name.

@@ -33,7 +33,11 @@ fn flood(net: &mut Net) -> Vec<AlarmKind> {
 #[test]
 fn a_third_backs_a_lone_bad_block_only_by_the_luck_of_the_first_draw() {
     let mut net = Net::new(900, 3, 30);
-    let backed = (0..300).filter(|_| is_backed(&mut net, |v| v % 3 == 0)).count();
+    let is_backed_alone = |_: &u32| {
+        net.wait(60);
+        is_backed(&mut net, |v| v % 3 == 0)
+    };
+    let backed = (0..300).filter(is_backed_alone).count();
     // Three of five come from a third in 21% of draws.
     assert!((45..85).contains(&backed), "{backed}");
 }

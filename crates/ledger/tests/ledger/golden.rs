@@ -173,7 +173,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         }
     }
     let covered = "NoQuorum Inconclusive ReferenceAdrift BenchFull Overloaded BadBlockFlood \
-        DoubleReport RefusedRatio Backer Witness Unconfirmed Objector Queued HeldUp Refused(Lapsed)";
+        BadProducer DoubleReport RefusedRatio Backer Witness Unconfirmed Objector Queued HeldUp Refused(Lapsed)";
     let missed: Vec<_> = covered.split(' ').filter(|&case| !seen.contains(case)).collect();
     assert_eq!(missed, [""; 0], "the log no longer meets these cases");
     if std::env::var_os("UPDATE_GOLDEN").is_some() {

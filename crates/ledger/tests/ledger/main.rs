@@ -11,6 +11,7 @@ mod harness;
 mod hostile;
 mod lanes;
 mod outages;
+mod producers;
 mod roster;
 mod routine;
 mod walks;

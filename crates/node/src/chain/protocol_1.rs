@@ -10,16 +10,11 @@ pub fn apply(parent: &LedgerV1, time_us: u64, body: &Body) -> (LedgerV1, Effects
     let mut ledger = parent.clone();
     let lattice_ledger_v1::Effects { counted, opened, verdicts, alarms } =
         ledger.apply(time_us, &body.seed(), &body.entries);
-    let alarms: Vec<AlarmRecord> = recode(&alarms);
+    let alarms = alarms.iter().map(AlarmRecord::from).collect();
     // Standings are for waiting clients, and those of an earlier build are gone.
     (ledger, Effects { counted, opened, verdicts, alarms, ..Effects::default() })
 }
 
 pub fn take_over(ledger: &LedgerV1) -> Ledger {
     ledger.into()
-}
-
-fn recode<T: serde::de::DeserializeOwned>(old: &impl serde::Serialize) -> T {
-    let bytes = postcard::to_stdvec(old).expect("a ledger is plain data");
-    postcard::from_bytes(&bytes).expect("both protocols have one layout")
 }

@@ -119,7 +119,10 @@ fn alarms(ledger: &Ledger) -> Markup {
                 tbody { @for alarm in ledger.alarms().iter().rev().take(ROWS) {
                     tr data-key=(alarm.sequence) {
                         td { span.badge.warn { (word(&alarm.kind)) } }
-                        td { @if let Some(at) = alarm.block { (block_link(at.shard, at.slot)) } }
+                        td {
+                            @if let Some(at) = alarm.block { (block_link(at.shard, at.slot)) }
+                            @if let Some(shard) = alarm.shard { "Shard " (shard) }
+                        }
                         td { (ago(ledger, alarm.at_us)) }
                     }
                 } }

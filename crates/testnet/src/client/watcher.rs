@@ -32,8 +32,8 @@ pub struct Sightings {
     pub all: Vec<Sighting>,
     known: HashSet<String>,
     verdict_count: usize,
-    /// The kind and log time of each alarm that no verdict carries.
-    alarms: HashSet<(String, u64)>,
+    /// The kind, log time and shard of each alarm that no verdict carries.
+    alarms: HashSet<(String, u64, Option<u16>)>,
     /// Written as the run goes, for a client that is restarted.
     file: File,
 }
@@ -91,7 +91,7 @@ impl Sightings {
 
     pub fn other_alarms(&self) -> BTreeMap<String, usize> {
         let mut counts = BTreeMap::new();
-        self.alarms.iter().for_each(|(kind, _)| *counts.entry(kind.clone()).or_default() += 1);
+        self.alarms.iter().for_each(|(kind, ..)| *counts.entry(kind.clone()).or_default() += 1);
         counts
     }
 }
@@ -123,9 +123,11 @@ impl Observer {
             Event::Verdict(verdict) => Seen::Verdict(verdict),
             Event::Alarm(alarm) => {
                 if !matches!(alarm.kind, AlarmKind::NoQuorum | AlarmKind::Inconclusive) {
-                    locked(&self.sightings)
-                        .alarms
-                        .insert((lattice_api::wire::word(&alarm.kind), alarm.at_us));
+                    locked(&self.sightings).alarms.insert((
+                        lattice_api::wire::word(&alarm.kind),
+                        alarm.at_us,
+                        alarm.shard,
+                    ));
                 }
                 return Ok(());
             }
