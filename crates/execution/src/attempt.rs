@@ -43,7 +43,7 @@ pub(crate) struct Instruments<'a, M> {
 impl<M: Meter> Instruments<'_, M> {
     fn advance(&mut self, run: &mut Execution<M::Run>, left_us: u64) -> Result<(), LocalError> {
         if left_us > 0 {
-            self.used_us = run.advance(self.meter, left_us)?;
+            self.used_us = run.advance(self.meter, left_us, self.gauge.crowding())?;
             self.gauge.note_work(self.used_us);
         }
         Ok(())

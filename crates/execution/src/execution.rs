@@ -12,7 +12,7 @@ const SHORTEST_SLICE_US: u64 = 20_000;
 /// A run as far as it has gone.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sample {
-    /// Without noise, so it can fall when a slice shows that an earlier one was disturbed.
+    /// For a lane that works alone. Without noise, so it can fall when a slice shows that an earlier one was disturbed.
     pub time_us: u64,
     pub units_done: u64,
     pub result: Option<HexBytes<32>>,
@@ -49,10 +49,13 @@ impl<R> Execution<R> {
         &mut self,
         meter: &mut impl Meter<Run = R>,
         time_left_us: u64,
+        crowding: Ratio,
     ) -> Result<u64, LocalError> {
-        let slice = meter.run(&mut self.run, time_left_us.clamp(SHORTEST_SLICE_US, SLICE_US))?;
-        self.sliced_us += slice.time_us;
-        self.doubt_us += slice.doubt_us;
+        meter.expect_crowding(crowding.factor());
+        let budget_us = crowding.time_us(time_left_us).clamp(SHORTEST_SLICE_US, SLICE_US);
+        let slice = meter.run(&mut self.run, budget_us)?;
+        self.sliced_us += crowding.estimate_us(slice.time_us);
+        self.doubt_us += crowding.estimate_us(slice.doubt_us);
         let time_us = self.sliced_us.saturating_sub(slice.noise_us);
         self.sample = Sample { time_us, units_done: slice.units_done, result: slice.result };
         Ok(slice.time_us)

@@ -1,59 +1,64 @@
-//! Follows the machine's speed on the probe, and notices when the hardware changes.
+//! One lane's view of its machine's speed.
+//!
+//! A validator's lanes share one probe time: that of a lane that works alone. Lanes at work slow
+//! each other through caches and SMT siblings, so a lane in company follows its own probe too, and
+//! divides each slice's time by how much longer that takes.
 
-use crate::{CpuShare, Executor, Meter, Stopwatch};
-use lattice_rules::Log2;
+use crate::{
+    CpuShare, Executor, Meter, Place, Stopwatch,
+    ratio::Ratio,
+    trend::{Trend, median_probe},
+};
 
 /// Lane time after which a running block is probed again, so that a passing throttle shows.
 const PROBE_INTERVAL_US: u64 = 1_000_000;
-/// A probe this far from the last ones means other hardware: the first on a quiet machine, and up
-/// to the second on one whose probes scatter. It would never finish a block otherwise.
-const STEP: (Log2, Log2) = (Log2::of_fraction(5, 4), Log2::of(2));
-/// Between those, the step is this many times the usual gap between probes.
-const USUAL_GAPS: i32 = 3;
-/// The usual gaps from which a machine is noisy, and too noisy for any check to make it safe.
-const NOISY: Log2 = Log2::of_fraction(108, 100);
-const UNSTEADY: Log2 = Log2::of_fraction(130, 100);
 
 pub(crate) struct Gauge {
-    probe_ns: u32,
-    /// A running mean of each reading's distance from `probe_ns`.
-    usual_gap: Log2,
-    /// Counts hardware changes. A run that spans one cannot be compared with any probe.
-    epoch: u64,
+    place: Place,
+    /// A copy of the team's.
+    alone: Trend,
+    crowded: Trend,
+    /// A bit for each other lane that was at work at the last probe.
+    company: u64,
     /// Lane time since the last probe, or `None` if the lane has been idle since.
     unprobed_us: Option<u64>,
 }
 
-fn median_probe(meter: &mut impl Meter) -> u32 {
-    let mut probes: [u32; 5] = std::array::from_fn(|_| meter.probe());
-    *probes.select_nth_unstable(2).1
-}
-
 /// This machine's time for an executor's probe, as a lane measures it when it starts.
 pub fn probe_ns(executor: impl Executor) -> u32 {
-    median_probe(&mut Stopwatch::new(executor, CpuShare::FULL))
+    median_probe::<5>(&mut Stopwatch::new(executor, CpuShare::FULL))
 }
 
 impl Gauge {
-    pub fn new(meter: &mut impl Meter) -> Self {
-        Self { probe_ns: median_probe(meter), usual_gap: Log2(0), epoch: 0, unprobed_us: None }
+    pub fn new(place: Place, meter: &mut impl Meter) -> Self {
+        let own = Trend::new(meter);
+        let alone = *place.team().probe.get_or_insert(own);
+        Self { place, alone, crowded: own, company: 0, unprobed_us: None }
     }
 
-    /// The mean of the latest reading and the value before it.
     pub fn probe_ns(&self) -> u32 {
-        self.probe_ns
+        self.alone.probe_ns()
+    }
+
+    /// How much slower than alone the lane is now.
+    pub fn crowding(&self) -> Ratio {
+        Ratio::between(self.current().probe_ns(), self.alone.probe_ns())
     }
 
     pub fn epoch(&self) -> u64 {
-        self.epoch
+        self.alone.epoch() + self.crowded.epoch()
     }
 
     pub fn is_noisy(&self) -> bool {
-        self.usual_gap > NOISY
+        self.current().is_noisy()
     }
 
     pub fn is_unsteady(&self) -> bool {
-        self.usual_gap > UNSTEADY
+        self.current().is_unsteady()
+    }
+
+    fn current(&self) -> &Trend {
+        if self.company == 0 { &self.alone } else { &self.crowded }
     }
 
     pub fn note_work(&mut self, time_us: u64) {
@@ -65,35 +70,45 @@ impl Gauge {
     }
 
     pub fn probe_if_stale(&mut self, meter: &mut impl Meter) {
-        if self.unprobed_us.is_none_or(|unprobed_us| unprobed_us >= PROBE_INTERVAL_US) {
+        let is_old = self.unprobed_us.is_none_or(|unprobed_us| unprobed_us >= PROBE_INTERVAL_US);
+        if is_old || self.look() != self.company {
             self.probe(meter);
         }
     }
 
-    /// One odd reading is taken for noise unless the median of five more bears it out.
     pub fn probe(&mut self, meter: &mut impl Meter) {
-        self.unprobed_us = Some(0);
-        let first_ns = meter.probe();
-        let gap = self.gap(first_ns).within(self.step());
-        let reading_ns = Some(first_ns).filter(|&ns| self.agrees_with(ns));
-        let reading_ns = reading_ns.unwrap_or_else(|| median_probe(meter));
-        if self.agrees_with(reading_ns) {
-            self.probe_ns = self.probe_ns.midpoint(reading_ns);
-        } else {
-            (self.probe_ns, self.epoch) = (reading_ns, self.epoch + 1);
+        let company = self.look();
+        let is_new_company = company != self.company || self.unprobed_us.is_none();
+        (self.company, self.unprobed_us) = (company, Some(0));
+        let before = self.alone;
+        match company {
+            0 => self.alone.probe(meter),
+            _ if is_new_company => self.crowded.jump(meter),
+            _ => self.crowded.probe(meter),
         }
-        self.usual_gap = self.usual_gap + (gap - self.usual_gap) / 8;
+        if company != 0 {
+            self.alone.follow_if_faster(&self.crowded);
+        }
+        if self.alone != before {
+            self.share_probe(before, meter);
+        }
     }
 
-    fn gap(&self, reading_ns: u32) -> Log2 {
-        Log2::of(reading_ns.into()).distance(Log2::of(self.probe_ns.into()))
+    /// A lane that started meanwhile has spoiled the probe, so this one then takes it anew.
+    fn share_probe(&mut self, before: Trend, meter: &mut impl Meter) {
+        let mut team = self.place.team();
+        let was_joined = self.company == 0 && team.company_of(&self.place) != 0;
+        if was_joined || team.probe != Some(before) {
+            drop(team);
+            return self.probe(meter);
+        }
+        team.probe = Some(self.alone);
     }
 
-    fn step(&self) -> Log2 {
-        Log2(USUAL_GAPS * self.usual_gap.0).clamp(STEP.0, STEP.1)
-    }
-
-    fn agrees_with(&self, reading_ns: u32) -> bool {
-        self.gap(reading_ns) <= self.step()
+    /// Takes the team's probe, and returns the lane's company.
+    fn look(&mut self) -> u64 {
+        let team = self.place.team();
+        self.alone = team.probe.expect("each lane's gauge leaves one");
+        team.company_of(&self.place)
     }
 }

@@ -71,7 +71,7 @@ impl<M: Meter> Lane<M> {
 
     pub fn at(place: Place, mut meter: M, rules: Rules) -> Self {
         Self {
-            gauge: Gauge::new(&mut meter),
+            gauge: Gauge::new(place.clone(), &mut meter),
             meter,
             rules: rules.into(),
             jobs: Vec::new(),

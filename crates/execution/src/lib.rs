@@ -21,6 +21,7 @@ mod stats;
 mod stopwatch;
 mod team;
 mod thread;
+mod trend;
 mod workload;
 
 pub use executor::{Executor, LocalError};

@@ -12,6 +12,10 @@ pub trait Meter {
 
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError>;
 
+    /// Other lanes make the next slices this many times slower. A meter that looks for noise must
+    /// take that out first, and give [`Slice::noise_us`] as for a lane that works alone.
+    fn expect_crowding(&mut self, _factor: f64) {}
+
     /// Goes on for about `budget_us` of lane time, or until the block ends. It may stop sooner.
     fn run(&mut self, run: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError>;
 }

@@ -15,6 +15,15 @@ impl Ratio {
         ratio_ppm(log).map(|ppm| Self { ppm })
     }
 
+    pub fn between(slower_ns: u32, faster_ns: u32) -> Self {
+        let ppm = u64::from(slower_ns.max(1)) * ONE / u64::from(faster_ns.max(1));
+        Self { ppm: ppm.clamp(1, u32::MAX.into()) as u32 }
+    }
+
+    pub fn factor(self) -> f64 {
+        f64::from(self.ppm) / ONE as f64
+    }
+
     pub fn log(self) -> Log2 {
         Log2::of_fraction(self.ppm.into(), ONE)
     }

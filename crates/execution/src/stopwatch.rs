@@ -42,6 +42,7 @@ pub struct Stopwatch<E> {
     share: CpuShare,
     /// The latest batch of even units, which saves each run from finding its chunk size again.
     batch: Batch,
+    crowding: f64,
 }
 
 pub struct TimedRun<R> {
@@ -75,7 +76,7 @@ impl Batch {
 
 impl<E: Executor> Stopwatch<E> {
     pub fn new(executor: E, share: CpuShare) -> Self {
-        Self { executor, share, batch: Batch::UNKNOWN }
+        Self { executor, share, batch: Batch::UNKNOWN, crowding: 1.0 }
     }
 
     /// Loads for up to `budget`, and returns the time not yet reported.
@@ -135,12 +136,13 @@ impl<E: Executor> Stopwatch<E> {
         let unfiltered: Duration = chunks.iter().map(|chunk| chunk.time).sum();
         let steps = chunks.iter().map(|chunk| chunk.steps).sum();
         let (calm, doubt) = without_noise(&mut chunks);
-        let slow_slices = noise_among(&mut timed.slices, Stretch { steps, time: calm });
+        let alone = |time: Duration| time.div_f64(self.crowding);
+        let slow_slices = noise_among(&mut timed.slices, Stretch { steps, time: alone(calm) });
         let [time, doubt, noise] = if E::EVEN_UNITS {
             [calm, doubt, slow_slices]
         } else {
             // Slices without fuel are not kept, and count in full.
-            timed.unfiltered += if steps > 0 { unfiltered } else { Duration::ZERO };
+            timed.unfiltered += if steps > 0 { alone(unfiltered) } else { Duration::ZERO };
             let calm: Duration = timed.slices.iter().map(|slice| slice.time).sum();
             let noise = timed.unfiltered - calm + slow_slices;
             [unfiltered, Duration::ZERO, noise.min(BURST.max(timed.unfiltered / 4))]
@@ -176,6 +178,10 @@ impl<E: Executor> Meter for Stopwatch<E> {
             slices: Vec::new(),
             unfiltered: Duration::ZERO,
         })
+    }
+
+    fn expect_crowding(&mut self, factor: f64) {
+        self.crowding = factor;
     }
 
     fn run(&mut self, timed: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {

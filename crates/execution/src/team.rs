@@ -3,7 +3,7 @@
 //! Every lane sees the whole agenda. A block belongs to the first that begins it, since a run
 //! cannot move to another executor.
 
-use crate::{Fault, doubt::Record};
+use crate::{Fault, doubt::Record, trend::Trend};
 use lattice_planner::Priority;
 use lattice_protocol::{BlockRef, LaneCount, Reading};
 use std::{
@@ -30,6 +30,8 @@ pub(crate) struct Team {
     at_work: Vec<Option<Order>>,
     /// A duty can come back, and must then get the same reading.
     readings: VecDeque<(BlockRef, Reading)>,
+    /// Of a lane that works alone. `None` until one has started.
+    pub probe: Option<Trend>,
     pub record: Record,
     pub fault: Option<Fault>,
     /// Of the latest reading.
@@ -52,6 +54,7 @@ impl Place {
             claims: Vec::new(),
             at_work: vec![None; lanes.get()],
             readings: VecDeque::new(),
+            probe: None,
             record: Record::Untested,
             fault: None,
             ratio_ppm: 0,
@@ -136,6 +139,12 @@ impl Place {
 impl Team {
     fn everyone(&self) -> u64 {
         u64::MAX >> (LaneCount::MAX.get() - self.at_work.len())
+    }
+
+    /// A bit for each other lane that is at work.
+    pub fn company_of(&self, place: &Place) -> u64 {
+        let busy = self.at_work.iter().enumerate().filter(|(_, order)| order.is_some());
+        busy.fold(0, |company, (lane, _)| company | 1 << lane) & !(1 << place.index)
     }
 
     pub fn reading_of(&self, block: &BlockRef) -> Option<Reading> {
