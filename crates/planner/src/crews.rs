@@ -54,7 +54,7 @@ impl Crews {
         }
         lanes.resize(ledger.validators().len(), LaneState::default());
         for (_, report) in effects.counted.iter().filter(|(_, r)| r.role == Role::Escalation) {
-            lanes[usize::from(report.validator)].has_stalled = false;
+            lanes[usize::from(report.validator)].note_report();
         }
         let forecast = Forecast::new(settings, ledger, lanes);
         let has_queue = ledger.open_blocks().any(|open| open.phase == Phase::Queued);

@@ -2,10 +2,9 @@
 
 use crate::Settings;
 use lattice_ledger::Ledger;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{LaneCount, ValidatorId};
 use lattice_rules::RATIO_RANGE_PPM;
 
-static DEMOTE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("DEMOTE").is_some());
 const ONE_PPM: u64 = 1_000_000;
 const SECOND_US: u64 = 1_000_000;
 
@@ -15,9 +14,22 @@ pub(crate) struct LaneState {
     /// The numbers of the disputes that they should be running, and since when.
     running: Vec<(u64, u64)>,
     /// One missed a forecast badly, and none has reported in a dispute since.
-    pub has_stalled: bool,
+    has_stalled: bool,
     /// It has stalled since the last calm, perhaps for want of the lanes that it claims.
     is_doubted: bool,
+    /// Its reports in disputes since the last calm.
+    reports: usize,
+}
+
+impl LaneState {
+    pub fn note_report(&mut self) {
+        (self.has_stalled, self.reports) = (false, self.reports + 1);
+    }
+
+    /// Each report earns belief in one more lane, so a false claim shows before much depends on it.
+    fn believed(&self, claimed: LaneCount) -> usize {
+        if self.is_doubted { 1 } else { claimed.get().min(1 + self.reports) }
+    }
 }
 
 /// One report on one dispute.
@@ -65,11 +77,10 @@ impl Outlook {
 
 impl Forecast {
     pub fn new(settings: &Settings, ledger: &Ledger, states: Vec<LaneState>) -> Self {
-        let most_lanes = if std::env::var_os("UNCAP").is_some() { lattice_protocol::LaneCount::MAX } else { ledger.most_credible_lanes() };
         let outlook = |(id, mut state): (ValidatorId, LaneState)| {
             let (ratio, validator) = (ledger.ratio_ppm(id), ledger.validator(id));
             let ratio_ppm = ratio.map_or(ONE_PPM, |ppm| ppm.min(*RATIO_RANGE_PPM.end()).into());
-            let lanes = if state.is_doubted { 1 } else { validator.lanes.count.min(most_lanes).get() };
+            let lanes = state.believed(validator.lanes.count);
             // Routine duties take more of a slower lane, and less of each of several.
             let routine_ppm = if validator.can_be_drawn() {
                 settings.routine_load.of(ratio_ppm) / lanes as u64
@@ -105,7 +116,7 @@ impl Forecast {
             let since_us = running.map_or(self.now_us, |&(_, since_us)| since_us);
             lane.state.running.push((task.dispute, since_us));
             lane.state.has_stalled |= self.now_us > since_us + 2 * cost_us + self.stall_grace_us;
-            lane.state.is_doubted |= lane.state.has_stalled && *DEMOTE;
+            lane.state.is_doubted |= lane.state.has_stalled;
             lane.free_us.push(self.now_us.max(since_us + cost_us));
         }
         lane.is_reliable()
