@@ -180,3 +180,17 @@ fn a_genesis_takes_a_machines_probe_as_its_reference_or_says_how_to() {
     folder.run(CHECK, 0);
     folder.says(&format!("{GENESIS} --reference-probe-ns 600"), 2, "10000..=100000000");
 }
+
+#[test]
+fn lanes_come_from_a_flag_or_the_file_and_a_silly_number_is_refused() {
+    let folder = network();
+    folder.says(CHECK, 0, "lanes = 1");
+    folder.write("node.toml", "lanes = 4");
+    folder.says(&format!("{CHECK} --config node.toml"), 0, "lanes = 4");
+    folder.says(&format!("{CHECK} --config node.toml --lanes 2"), 0, "lanes = 2");
+    for count in ["0", "65", "1000000", "-1", "many"] {
+        folder.says(&format!("{CHECK} --lanes {count}"), 2, "1 to 64 lanes");
+    }
+    folder.write("node.toml", "lanes = 0");
+    folder.says(&format!("{CHECK} --config node.toml"), 2, "1 to 64 lanes");
+}

@@ -77,8 +77,8 @@ fn range(values: impl Iterator<Item = u64>) -> [f64; 3] {
     [0, values.len() / 2, values.len().saturating_sub(1)].map(at)
 }
 
-fn survey<E: Executor + Copy + Sync>(executor: E, lanes: LaneCount, time: Duration) {
-    let (block, probe) = (block(executor), Log2::of(probe_ns(executor).into()));
+fn survey<E: Executor>(executor: fn() -> E, lanes: LaneCount, time: Duration) {
+    let (block, probe) = (block(executor()), Log2::of(probe_ns(executor()).into()));
     let strangers = (0..lanes.get()).map(|_| Place::alone()).collect();
     let team = Place::all(lanes).collect();
     let mut alone_us = None;
@@ -90,7 +90,7 @@ fn survey<E: Executor + Copy + Sync>(executor: E, lanes: LaneCount, time: Durati
     {
         let until = Instant::now() + time;
         let run = move |place| {
-            let meter = Stopwatch::new(executor, CpuShare::FULL);
+            let meter = Stopwatch::new(executor(), CpuShare::FULL);
             work(Lane::at(place, meter, Rules::default()), || agenda(block, probe), until)
         };
         let threads: Vec<_> = places.into_iter().map(|at| thread::spawn(move || run(at))).collect();
@@ -114,8 +114,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let argument = |index| std::env::args().nth(index).ok_or(USAGE);
     let (lanes, time) = (argument(2)?.parse()?, Duration::from_secs(argument(3)?.parse()?));
     match argument(1)?.as_str() {
-        "chain" => survey(Workload, lanes, time),
-        "memory" => survey(Maze::default(), lanes, time),
+        "chain" => survey(|| Workload, lanes, time),
+        "memory" => survey(Maze::default, lanes, time),
         _ => return Err(USAGE.into()),
     }
     Ok(())

@@ -41,6 +41,6 @@ pub trait Executor: Send + 'static {
     fn result(&mut self, run: &Self::Run) -> HexBytes<32>;
 
     /// Does a fixed amount of work that resembles a block's and takes about 50 µs. It must be the
-    /// same amount on every validator.
+    /// same amount on every validator, and must not find its data cached by another lane's probe.
     fn probe(&mut self);
 }

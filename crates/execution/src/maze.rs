@@ -3,7 +3,13 @@
 
 use crate::{Executor, LocalError};
 use lattice_protocol::{Block, Digest, HexBytes};
-use std::{hint::black_box, sync::LazyLock};
+use std::{
+    hint::black_box,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 /// 64 MiB: more than the caches hold, so that nearly every read goes to memory.
 const CELLS: usize = 1 << 24;
@@ -25,7 +31,7 @@ pub struct Maze {
     probe: Walk,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Walk {
     seed: u64,
     state: u64,
@@ -52,6 +58,14 @@ impl Default for Maze {
     fn default() -> Self {
         LazyLock::force(&TABLE);
         Self { probe: Walk::default() }
+    }
+}
+
+/// Each takes a path of its own, or one lane's probe would find another's reads in a shared cache.
+impl Default for Walk {
+    fn default() -> Self {
+        static MADE: AtomicU64 = AtomicU64::new(0);
+        Self::new(&Digest::of(&[&MADE.fetch_add(1, Relaxed).to_be_bytes()]))
     }
 }
 
@@ -119,6 +133,11 @@ mod tests {
         assert_eq!(result(7, &[1, 0, 499, 500]), result(7, &[1000]));
         assert_ne!(result(7, &[1001]), result(7, &[1000]));
         assert_ne!(result(8, &[1000]), result(7, &[1000]));
+    }
+
+    #[test]
+    fn no_two_lanes_probe_along_the_same_path() {
+        assert_ne!(Maze::default().probe.state, Maze::default().probe.state);
     }
 
     #[test]

@@ -1,7 +1,7 @@
-//! The lanes that validators say they have (A7), and how far that is believed.
+//! The lanes that validators say they have (A7), and how many of them the queue counts on.
 
 use crate::{Refusal, SECOND_US, Standing, Validator};
-use lattice_protocol::{LaneCount, Lanes};
+use lattice_protocol::{LaneCount, Lanes, Rules};
 use serde::{Deserialize, Serialize};
 
 /// Everyone checks and stores each count, so a validator may change its own only this often.
@@ -34,12 +34,13 @@ impl LaneClaim {
     }
 }
 
-/// The most lanes that `count` of the validators all claim.
-pub(crate) fn claimed_by(count: usize, validators: &[Validator]) -> LaneCount {
-    let claims = validators.iter().map(|validator| validator.lanes.count);
-    let mut several: Vec<LaneCount> = claims.filter(|&lanes| lanes > LaneCount::ONE).collect();
-    match several.len().checked_sub(count) {
-        Some(fewer) => *several.select_nth_unstable(fewer).1,
-        None => LaneCount::ONE,
-    }
+/// The most lanes that a quorum all claim. Liars cannot raise it above the honest validators'
+/// median, nor lower it below their least.
+pub(crate) fn sure_lanes(rules: &Rules, validators: &[Validator]) -> u64 {
+    let claims = validators.iter().map(|validator| validator.lanes.count.into());
+    let mut several: Vec<u64> = claims.filter(|&lanes| lanes > 1).collect();
+    several
+        .len()
+        .checked_sub(rules.quorum())
+        .map_or(1, |fewer| *several.select_nth_unstable(fewer).1)
 }

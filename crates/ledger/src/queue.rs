@@ -6,6 +6,7 @@ use crate::{
     OpenBlock, Phase, SECOND_US, Validator,
     admission::Admission,
     blocks::Blocks,
+    lanes::sure_lanes,
     seating::{Drawable, Seating, patience_us},
 };
 use lattice_protocol::{BlockRef, Role, Rules};
@@ -106,13 +107,14 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
     if queue.is_empty() {
         return turns;
     }
-    let lanes = drawable.map_or(0, |lanes| lanes.count() as u64);
+    let lanes_each = sure_lanes(rules, seating.roster.validators());
+    let lanes = drawable.map_or(0, |validators| validators.count() as u64 * lanes_each);
     let (room_us, usual_us) = (lanes * room_per_lane_us(rules), usual_length_us(rules, blocks));
     let is_short = is_backlog_short(seating, &queue, lanes, usual_us);
     sort_into_turns(seating, blocks, &mut queue, is_short);
 
     let mut under_way = count_by_shard(rules, blocks.under_way());
-    let mut due_us = seats_work_us(seating, blocks, usual_us);
+    let mut due_us = seats_work_us(seating, blocks, usual_us, lanes_each);
     let disputes = blocks.disputes().map(|(open, _)| work_to_save_us(rules, open));
     let disputes_us = disputes.sum::<u64>() / DISPUTE_WORK_DIVISOR;
     // However busy the lanes are with new blocks, a backlog never stands still.
@@ -160,7 +162,7 @@ fn coming_checks_us(rules: &Rules, usual_us: u64) -> u64 {
 }
 
 /// What the undisputed blocks under way ask of the lanes.
-fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64) -> u64 {
+fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64, lanes_each: u64) -> u64 {
     let rules = seating.rules;
     let (mut held_us, mut coming_us) = (vec![0; rules.validators.into()], 0);
     for open in blocks.under_way() {
@@ -179,7 +181,8 @@ fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64) -> u64 {
         holder.absent.is_none() && seen_us + IDLE_AFTER_US > seating.now_us
     };
     let working = seating.roster.validators().iter().zip(held_us).filter(|(v, _)| is_working(v));
-    coming_us + working.map(|(_, us): (_, u64)| us.min(most_per_lane_us(rules))).sum::<u64>()
+    let most_us = lanes_each * most_per_lane_us(rules);
+    coming_us + working.map(|(_, us): (_, u64)| us.min(most_us)).sum::<u64>()
 }
 
 /// What a disputed block lacks of a quorum of approvals, if most so far have found it good.

@@ -3,7 +3,7 @@
 use crate::{
     AlarmRecord, Dispute, Ledger, Offence, OpenBlock, Standing, Validator, admission::Action,
 };
-use lattice_protocol::{Entry, LaneCount, Rules, ValidatorId};
+use lattice_protocol::{Entry, Rules, ValidatorId};
 use lattice_rules::Calibration;
 
 impl Ledger {
@@ -47,12 +47,6 @@ impl Ledger {
     /// Whether a hello from this validator would count now.
     pub fn awaits_hello(&self, id: ValidatorId) -> bool {
         self.validator(id).hello_from_us().is_some_and(|from_us| from_us <= self.now_us)
-    }
-
-    /// The most lanes that more validators claim than can be lying.
-    pub fn most_credible_lanes(&self) -> LaneCount {
-        let faulty_max = usize::from(self.rules.validators) - self.rules.quorum();
-        crate::lanes::claimed_by(faulty_max + 1, self.validators())
     }
 
     /// The open disputes, by shard and slot.

@@ -54,7 +54,7 @@ impl Crews {
         }
         lanes.resize(ledger.validators().len(), LaneState::default());
         for (_, report) in effects.counted.iter().filter(|(_, r)| r.role == Role::Escalation) {
-            lanes[usize::from(report.validator)].note_report();
+            lanes[usize::from(report.validator)].has_stalled = false;
         }
         let forecast = Forecast::new(settings, ledger, lanes);
         let has_queue = ledger.open_blocks().any(|open| open.phase == Phase::Queued);
@@ -153,6 +153,7 @@ impl Round<'_> {
         let task = Task { dispute: dispute.number, work_us: work_us(open, crew.depth) };
         let mut is_free = vec![true; rules.validators.into()];
         open.evidence.iter().for_each(|report| is_free[usize::from(report.validator)] = false);
+        crew.members.retain(|&member| forecast.can_keep_booking(member));
         crew.members.retain(|&member| std::mem::take(&mut is_free[usize::from(member)]));
         let expected = crew.members.iter().filter(|&&member| forecast.book(member, task)).count();
 

@@ -2,7 +2,7 @@
 
 use crate::Settings;
 use lattice_ledger::Ledger;
-use lattice_protocol::{LaneCount, ValidatorId};
+use lattice_protocol::ValidatorId;
 use lattice_rules::RATIO_RANGE_PPM;
 
 const ONE_PPM: u64 = 1_000_000;
@@ -14,22 +14,10 @@ pub(crate) struct LaneState {
     /// The numbers of the disputes that they should be running, and since when.
     running: Vec<(u64, u64)>,
     /// One missed a forecast badly, and none has reported in a dispute since.
-    has_stalled: bool,
-    /// It has stalled since the last calm, perhaps for want of the lanes that it claims.
+    pub has_stalled: bool,
+    /// It has stalled since the last calm. It may lack the lanes that it claims,
+    /// and counts as one from then on.
     is_doubted: bool,
-    /// Its reports in disputes since the last calm.
-    reports: usize,
-}
-
-impl LaneState {
-    pub fn note_report(&mut self) {
-        (self.has_stalled, self.reports) = (false, self.reports + 1);
-    }
-
-    /// Each report earns belief in one more lane, so a false claim shows before much depends on it.
-    fn believed(&self, claimed: LaneCount) -> usize {
-        if self.is_doubted { 1 } else { claimed.get().min(1 + self.reports) }
-    }
 }
 
 /// One report on one dispute.
@@ -53,6 +41,8 @@ struct Outlook {
     /// What was running in the last height.
     was_running: Vec<(u64, u64)>,
     is_present: bool,
+    /// Its bookings were made for more lanes than it now counts for.
+    is_overbooked: bool,
     lanes: usize,
     /// The time that passes while one lane does a median machine's second of a task.
     second_us: u64,
@@ -80,7 +70,8 @@ impl Forecast {
         let outlook = |(id, mut state): (ValidatorId, LaneState)| {
             let (ratio, validator) = (ledger.ratio_ppm(id), ledger.validator(id));
             let ratio_ppm = ratio.map_or(ONE_PPM, |ppm| ppm.min(*RATIO_RANGE_PPM.end()).into());
-            let lanes = state.believed(validator.lanes.count);
+            let lanes = if state.is_doubted { 1 } else { validator.lanes.count.get() };
+            let is_overbooked = lanes < state.running.len();
             // Routine duties take more of a slower lane, and less of each of several.
             let routine_ppm = if validator.can_be_drawn() {
                 settings.routine_load.of(ratio_ppm) / lanes as u64
@@ -90,7 +81,15 @@ impl Forecast {
             let second_us = ratio_ppm * SECOND_US / (ONE_PPM - routine_ppm.min(ONE_PPM / 2));
             let is_present = ratio.is_some() && validator.absent.is_none();
             let was_running = std::mem::take(&mut state.running);
-            Outlook { state, was_running, is_present, lanes, second_us, free_us: Vec::new() }
+            Outlook {
+                state,
+                was_running,
+                is_present,
+                is_overbooked,
+                lanes,
+                second_us,
+                free_us: Vec::new(),
+            }
         };
         let lanes = (0..).zip(states).map(outlook).collect();
         Self { now_us: ledger.now_us(), stall_grace_us: settings.stall_grace_us, lanes }
@@ -102,6 +101,12 @@ impl Forecast {
 
     pub fn has_bookings(&self) -> bool {
         self.lanes.iter().any(|lane| !lane.free_us.is_empty())
+    }
+
+    /// Whether the validator should keep an earlier booking, after those that it has kept so far.
+    pub fn can_keep_booking(&self, validator: ValidatorId) -> bool {
+        let outlook = &self.lanes[usize::from(validator)];
+        !outlook.is_overbooked || outlook.next_free_us().is_none()
     }
 
     /// Gives the task to the validator's first free lane, and says whether its report can be counted on.

@@ -56,7 +56,7 @@ impl fmt::Display for LaneCount {
     }
 }
 
-/// A validator says how many lanes it has. One that never does has one. No verdict depends on it.
+/// A validator says how many lanes it has. One that never does has one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lanes {
     pub validator: ValidatorId,

@@ -126,3 +126,17 @@ fn underpriced_units_hide_at_most_a_quarter_of_a_block() {
     let slices = slices(Burner { unit_us, fuel: Some(|_| 1), ..IDLE }, 400, 999);
     assert!(time_us(&slices) >= 29_000, "40 ms: {slices:?}");
 }
+
+#[test]
+fn slices_that_other_lanes_slow_are_not_taken_for_noise_too() {
+    let unit_us = |unit| if unit < 400 { 50 } else { 150 };
+    let burner = Burner::<true> { begin_us: 0, loads: 0, unit_us, fuel: None };
+    let mut stopwatch = Stopwatch::new(burner, CpuShare::FULL);
+    let (mut run, mut slice) = (stopwatch.begin(&block(800)).unwrap(), Slice::default());
+    while slice.result.is_none() {
+        stopwatch.expect_crowding(if slice.units_done < 400 { 1.0 } else { 3.0 });
+        slice = stopwatch.run(&mut run, 2000).unwrap();
+    }
+    // Taken for noise, they would be 40 ms.
+    assert!(slice.noise_us < 15_000, "{slice:?}");
+}

@@ -1,8 +1,9 @@
 //! Several lanes of one validator.
 
 use crate::bench::*;
-use lattice_execution::{Fault, Output, Place, Runner};
+use lattice_execution::{Fault, LaneFigures, Output, Place, Runner};
 use lattice_planner::{Duty, DutyKind};
+use lattice_protocol::Reading;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 fn lanes(count: u64, duties: &[Duty]) -> Vec<Bench> {
@@ -92,4 +93,50 @@ fn however_late_lanes_see_the_agenda_each_block_is_run_and_answered_once() {
             assert_eq!(slots, Vec::from_iter(0..20), "seed {seed}");
         }
     }
+}
+
+/// Runs lane 0's block to its report. Lane 1 works during the turns that `is_crowded` picks, and
+/// then lane 0 is this many times slower.
+fn crowded_reading(slowdown: f64, is_crowded: impl Fn(u32) -> bool) -> (Reading, LaneFigures) {
+    let (seat, other) =
+        (duty(DutyKind::Check, 0, 900_000), duty(DutyKind::Dispute, 1, 99 * SECOND));
+    let mut lanes = lanes(2, &[]);
+    lanes[0].assign(&[seat]);
+    for turn in 0..100 {
+        lanes[1].assign(&Vec::from_iter(is_crowded(turn).then_some(other)));
+        lanes[1].lane.turn();
+        lanes[0].script().slowness = if is_crowded(turn) { slowdown } else { 1.0 };
+        if let Some(Output::Report(_, reading)) = lanes[0].lane.turn().unwrap().output {
+            return (reading, lanes[0].lane.figures());
+        }
+    }
+    panic!("no report");
+}
+
+#[test]
+fn a_sibling_that_starts_and_stops_changes_neither_the_estimate_nor_the_probe() {
+    let patterns: [fn(u32) -> bool; 5] = [
+        |_| true,
+        |turn| turn % 2 == 0,
+        |turn| turn < 3,
+        |turn| turn > 1,
+        |turn| (1..7).contains(&turn),
+    ];
+    let (alone, _) = crowded_reading(1.0, |_| false);
+    for (slowdown, pattern) in [1.2, 2.0, 3.0].into_iter().flat_map(|s| patterns.map(|p| (s, p))) {
+        let (reading, figures) = crowded_reading(slowdown, pattern);
+        assert!(reading.estimate_us().abs_diff(900_000) < 1000, "{reading:?}");
+        assert_eq!((reading.probe_ns, figures.repeated, figures.checked), (alone.probe_ns, 0, 0));
+    }
+}
+
+#[test]
+fn an_upgrade_shows_even_if_no_lane_ever_works_alone() {
+    let duties = [duty(DutyKind::Check, 0, 900_000), duty(DutyKind::Dispute, 1, 99 * SECOND)];
+    let mut lanes = lanes(2, &duties);
+    (0..2).for_each(|_| take_turns(&mut lanes));
+    lanes[0].script().slowness = 0.25;
+    let reading = lanes[0].only_reading();
+    assert!(reading.ratio_ppm.abs_diff(250_000) < 100, "{reading:?}");
+    assert!(reading.estimate_us().abs_diff(900_000) < 1000, "{reading:?}");
 }

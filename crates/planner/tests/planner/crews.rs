@@ -170,22 +170,17 @@ fn past_the_ceiling_the_newest_disputes_get_no_crew() {
     assert!(!blocks[25..].iter().any(has_crew));
 }
 
-fn crews_for_40_disputes(claimants: u16, lanes: u64) -> usize {
+fn crews_for_40_disputes(lanes: u64) -> usize {
     let mut net = net();
-    net.claim_lanes(0..claimants, lanes);
+    net.claim_lanes(0..VALIDATORS, lanes);
     let blocks: Vec<_> = (0..40).map(|_| net.disputed().0).collect();
     blocks.iter().filter(|&&block| !called(&net, block, Priority::Booked).is_empty()).count()
 }
 
 #[test]
 fn more_lanes_raise_the_ceiling() {
-    assert!(crews_for_40_disputes(VALIDATORS, 1) < 25);
-    assert_eq!(crews_for_40_disputes(VALIDATORS, 4), 40);
-}
-
-#[test]
-fn a_third_cannot_raise_the_ceiling_by_claiming_lanes() {
-    assert_eq!(crews_for_40_disputes(VALIDATORS / 3, 64), crews_for_40_disputes(0, 1));
+    assert!(crews_for_40_disputes(1) < 25);
+    assert_eq!(crews_for_40_disputes(4), 40);
 }
 
 #[test]

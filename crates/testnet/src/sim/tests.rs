@@ -209,3 +209,39 @@ fn a_lone_runaway_block_is_punished_before_a_median_machine_would_reach_check_li
     // In virtual time, from its submission.
     assert!(whole.disputed_wait_s.unwrap().max < 10.0);
 }
+
+/// 90 validators in a storm, of which `third` says more.
+fn storm(hardware: &str, third: &str, per_minute: u32) -> Summary {
+    let text = format!(
+        "duration = '100s'
+        network = {{ validators = 90, shards = 12, checkers = 8 }}
+        hardware = {{ {hardware} }}
+        groups.third = {{ count = 29, {third} }}
+        event = [{{ at = '10s', kind = 'slow-blocks', per_minute = {per_minute}, work = '30s' }}]"
+    );
+    let summary = Summary::of(&records_of(Scenario::parse(&text).unwrap()));
+    assert!(summary.promises_held, "{text}\n{summary}");
+    summary
+}
+
+#[test]
+fn four_lanes_carry_a_storm_that_one_cannot() {
+    assert!(storm("lanes = 1", "", 100).whole.bad_punished < 75);
+    assert_eq!(storm("lanes = 4", "", 100).whole.bad_punished, 150);
+}
+
+#[test]
+fn a_third_that_lies_about_its_lanes_lets_no_backer_escape() {
+    for third in ["claimed_lanes = 1", "claimed_lanes = 64", "lanes = 1, claimed_lanes = 64"] {
+        let whole = storm("lanes = 4", third, 70).whole;
+        assert_eq!((whole.bad_punished, whole.good_rejected), (105, 0), "{third}");
+    }
+}
+
+#[test]
+fn a_third_that_claims_lanes_which_it_lacks_delays_only_the_first_disputes() {
+    let [truth, lie] = ["lanes = 1", "lanes = 1, claimed_lanes = 64"]
+        .map(|third| storm("lanes = 4", third, 70).whole.dispute_wait_s.unwrap());
+    // Until the liars have stalled: twice the forecast, and 3 s.
+    assert!(lie.max < truth.max + 7.0 && lie.p50 < 1.25 * truth.p50, "{lie:?} against {truth:?}");
+}
