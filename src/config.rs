@@ -40,7 +40,7 @@ struct Choices {
     #[arg(long, value_name = "FILE")]
     #[serde(alias = "signing-record")]
     signing_record: Option<PathBuf>,
-    /// The UDP socket for other validators [default: the genesis address, if it is on loopback]
+    /// The UDP socket for other validators [default: the validator's address, if it is on loopback]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// The HTTP socket for clients [default: 127.0.0.1:7700]
@@ -49,6 +49,9 @@ struct Choices {
     /// How many blocks to execute at once, from 1 to 64: at most one for each core [default: 1]
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
     lanes: Option<LaneCount>,
+    /// Start with a key that is not in the genesis, and wait until validators give it a seat
+    #[arg(long)]
+    join: bool,
     /// How logs are written to standard error [default: text]
     #[arg(long, value_name = "FORMAT", ignore_case = true)]
     #[serde(alias = "log-format", deserialize_with = "log_format")]
@@ -76,6 +79,7 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     pub api: SocketAddr,
     pub lanes: LaneCount,
+    pub join: bool,
     pub log_format: LogFormat,
     pub log_level: Level,
 }
@@ -98,6 +102,7 @@ impl Config {
             listen: flags.listen.or(file.listen),
             api: flags.api.or(file.api).unwrap_or(DEFAULT_API.parse()?),
             lanes: flags.lanes.or(file.lanes).unwrap_or_default(),
+            join: flags.join || file.join,
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
             log_level: flags.log_level.or(file.log_level).unwrap_or(Level::INFO),
         })
@@ -119,6 +124,7 @@ impl Config {
         let record = self.signing_record.as_ref().map(absolute).transpose()?;
         let settings = settings.into_iter().chain(record.map(|path| ("signing_record", path)));
         let settings = settings.map(|(key, value)| (key.into(), value.into()));
+        let settings = settings.chain(self.join.then(|| ("join".into(), true.into())));
         Ok(settings.chain([("lanes".into(), toml::Value::try_from(self.lanes)?)]).collect())
     }
 }

@@ -3,16 +3,16 @@
 use crate::{exit::Unavailable, files, genesis, remote::Remote};
 use anyhow::{Context, ensure};
 use lattice_api::wire::{ProvedVerdict, VerdictPage};
-use lattice_protocol::{Committee, Entry, Rules, Verdict};
+use lattice_protocol::{Rules, SignatureError, StakeProof, Succession, Verdict};
 use lattice_rules::Claim;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::path::{Path, PathBuf};
 
+pub const VERDICTS_HELP: &str = "SHARD/SLOT to fetch from a node, or a file of verdicts or API pages with proofs; \"-\" is standard input";
+
 #[derive(clap::Args)]
 pub struct Source {
-    /// SHARD/SLOT to fetch from a node, or a file of verdicts or API pages with proofs; "-" is standard input
-    verdict: String,
-    /// The network's genesis file: the only thing that is trusted
+    /// The network's first genesis file: the only thing that is trusted
     #[arg(long, value_name = "FILE", default_value = genesis::DEFAULT_FILE)]
     genesis: PathBuf,
     #[command(flatten)]
@@ -20,15 +20,24 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn committee(&self) -> anyhow::Result<Committee> {
-        genesis::load(&self.genesis)
+    pub fn genesis(&self) -> anyhow::Result<Succession> {
+        genesis::succession(&self.genesis)
+    }
+
+    pub fn stakes(&self, file: Option<&Path>) -> anyhow::Result<StakeProof> {
+        let Some(file) = file else {
+            let early =
+                Unavailable("stakes are proved every 64 heights, and have not been yet".into());
+            return self.remote.ask(async |client| Ok(client.stakes().await?.ok_or(early)?));
+        };
+        files::read_json(file, "a proof of stakes")
     }
 
     /// At least one.
-    pub fn verdicts(&self) -> anyhow::Result<Vec<ProvedVerdict>> {
-        let numbers = self.verdict.split_once('/');
+    pub fn verdicts(&self, named: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
+        let numbers = named.split_once('/');
         let block = numbers.and_then(|(shard, slot)| shard.parse().ok().zip(slot.parse().ok()));
-        let Some((shard, slot)) = block else { return read(Path::new(&self.verdict)) };
+        let Some((shard, slot)) = block else { return read(Path::new(named)) };
         self.remote.ask(async |client| {
             let missing = Unavailable(format!("shard {shard}, slot {slot} has no final verdict"));
             let proved = client.verdict(shard, slot).await?.ok_or(missing)?;
@@ -59,18 +68,18 @@ fn all<T: DeserializeOwned>(text: &str) -> anyhow::Result<Vec<T>> {
 }
 
 /// Checks the proof, and for a dispute that the verdict follows from rightly signed reports.
-pub fn check(committee: &Committee, proved: &ProvedVerdict) -> anyhow::Result<()> {
+pub fn check(succession: &mut Succession, proved: &ProvedVerdict) -> anyhow::Result<()> {
     let ProvedVerdict { verdict, proof } = proved;
-    proof.verify(committee, verdict)?;
+    succession.verify(proof, verdict)?;
     for report in &verdict.reports {
         let validator = report.validator;
-        committee.verify_entry(&Entry::Report(report.report(verdict.block())))?;
+        succession.signer_of(verdict, report).ok_or(SignatureError::NotValidator(validator))?;
         let is_derived = report.estimate_us == report.reading().estimate_us();
         ensure!(is_derived, "validator {validator}'s estimate is not its time ÷ ratio");
     }
     if verdict.disputed {
         ensure!(
-            follows_from_reports(committee.rules(), verdict),
+            follows_from_reports(succession.rules_at(verdict.logged_us), verdict),
             "the verdict does not follow from its reports"
         );
     } else {

@@ -1,11 +1,11 @@
 use crate::{
-    evidence::Source,
+    evidence::{self, Source},
     output::{Output, describe, seconds},
     verify::Checked,
 };
 use anyhow::ensure;
-use lattice_api::wire::{ProvedVerdict, VerdictSummary, word};
-use lattice_protocol::{Evidence, Rules, ValidatorId, Verdict};
+use lattice_api::wire::{Holder, ProvedVerdict, VerdictSummary, word};
+use lattice_protocol::{Evidence, Succession, Tenure, ValidatorId, Verdict};
 use lattice_rules::{Bounds, Claim, Side, Span};
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
@@ -19,8 +19,10 @@ Examples:
 Of many verdicts it explains those that slash the validator, or if none does, every dispute.
 It checks each proof and every report's signature first, and exits 1 if one is wrong.")]
 pub struct Args {
-    /// The validator's number: its position in the genesis file, from 0
+    /// The validator's number: its seat's position in the genesis file, from 0
     validator: ValidatorId,
+    #[arg(help = evidence::VERDICTS_HELP)]
+    verdict: String,
     #[command(flatten)]
     source: Source,
     #[command(flatten)]
@@ -30,6 +32,8 @@ pub struct Args {
 #[derive(Serialize)]
 struct Explanation {
     validator: ValidatorId,
+    /// The key that signed its report, or else held the seat when the verdict was reached.
+    holder: Option<Holder>,
     slashed: bool,
     reason: Reason,
     penalty_percent: u8,
@@ -54,16 +58,19 @@ enum Reason {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (committee, validator) = (args.source.committee()?, args.validator);
-    let last = committee.rules().validators - 1;
+    let (mut succession, validator) = (args.source.genesis()?, args.validator);
+    let last = succession.first().rules().validators - 1;
     ensure!(validator <= last, "there is no validator {validator}: they are 0 to {last}");
-    for proved in relevant(args.source.verdicts()?, validator) {
-        let checked = Checked::new(&committee, &proved);
+    let verdicts = args.source.verdicts(&args.verdict)?;
+    // A page may bring handovers with a verdict that is of no interest. Wrong ones show below.
+    verdicts.iter().for_each(|proved| _ = succession.extend(&proved.proof.handovers));
+    for proved in relevant(verdicts, validator) {
+        let checked = Checked::new(&mut succession, &proved);
         if !checked.valid {
             args.output.print(&checked)?;
             return Ok(ExitCode::FAILURE);
         }
-        args.output.print(&Explanation::new(committee.rules(), &proved.verdict, validator))?;
+        args.output.print(&Explanation::new(&succession, &proved.verdict, validator))?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -76,8 +83,13 @@ fn relevant(mut verdicts: Vec<ProvedVerdict>, validator: ValidatorId) -> Vec<Pro
 }
 
 impl Explanation {
-    fn new(rules: &Rules, verdict: &Verdict, validator: ValidatorId) -> Self {
+    fn new(succession: &Succession, verdict: &Verdict, validator: ValidatorId) -> Self {
+        let rules = succession.rules_at(verdict.logged_us);
         let report = verdict.reports.iter().find(|report| report.validator == validator);
+        let signer = report.and_then(|report| succession.signer_of(verdict, report));
+        let had_begun =
+            |tenure: &Tenure| tenure.after.is_none_or(|after| after.time_us < verdict.closed_us);
+        let holder = signer.or_else(|| succession.tenures(validator).into_iter().rfind(had_begun));
         let span = report.map(|report| Claim::from(report).span(rules));
         let bounds = lattice_rules::judge(rules, &verdict.reports).bounds;
         let (reason, penalty_percent) = match (span, bounds) {
@@ -93,6 +105,7 @@ impl Explanation {
         let mut penalties = verdict.penalties.iter().flatten();
         Self {
             validator,
+            holder: holder.map(Into::into),
             slashed: verdict.slashed.contains(&validator),
             reason,
             penalty_percent,
@@ -146,6 +159,9 @@ impl fmt::Display for Explanation {
         };
         writeln!(f, "Validator {} {fate}: {}.", self.validator, self.why())?;
         writeln!(f, "  verdict      {}", describe(&self.verdict))?;
+        if let Some(holder) = self.holder {
+            writeln!(f, "  key          {}, {}", holder.signing_key, holder.period())?;
+        }
         if let Some(lost) = self.lost {
             writeln!(f, "  stake lost   {lost}")?;
         }

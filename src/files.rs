@@ -6,7 +6,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs::File,
     io::{self, Read, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{OpenOptionsExt, fchown},
     path::Path,
 };
 
@@ -55,12 +55,36 @@ pub fn json_values<T: DeserializeOwned>(
     })
 }
 
-/// Never replaces a file: a key that is overwritten is lost for good.
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| *folder != "").unwrap_or(".".as_ref())
+}
+
+/// Makes the file's name durable.
+pub fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(folder_of(path))?.sync_all()
+}
+
 pub fn create_json(path: &Path, mode: u32, value: &impl Serialize) -> anyhow::Result<()> {
+    create_json_for(None, path, mode, value)
+}
+
+/// The file appears whole or not at all, and never replaces one: a key that is overwritten is lost
+/// for good. `owner` is a user's id.
+pub fn create_json_for(
+    owner: Option<u32>,
+    path: &Path,
+    mode: u32,
+    value: &impl Serialize,
+) -> anyhow::Result<()> {
     let create = || -> io::Result<()> {
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
-        file.sync_all()
+        let open =
+            |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
+        let mut draft = tempfile::Builder::new().make_in(folder_of(path), open)?;
+        fchown(&draft, owner, None)?;
+        writeln!(draft, "{}", serde_json::to_string_pretty(value)?)?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(path)?;
+        sync_folder(path)
     };
     create().with_context(|| format!("cannot create {}", path.display()))
 }

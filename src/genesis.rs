@@ -1,10 +1,9 @@
 use crate::{files, key_files::PublicFile, output::Output};
 use anyhow::{Context, anyhow, bail};
-use lattice_protocol::{Committee, Digest, Genesis, Member, PROTOCOL_VERSION, Rules};
+use lattice_protocol::{Committee, Digest, Genesis, Member, PROTOCOL_VERSION, Rules, Succession};
 use lattice_testnet::scenario::{RulesTable, check_rules};
 use serde::Serialize;
 use std::{
-    collections::BTreeMap,
     fmt,
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -72,6 +71,22 @@ pub fn load(path: &Path) -> anyhow::Result<Committee> {
     committee.with_context(|| format!("cannot use the genesis file {}", files::name(path)))
 }
 
+pub fn succession(path: &Path) -> anyhow::Result<Succession> {
+    Ok(Succession::new(load(path)?.into()))
+}
+
+/// Whether two validators can have these addresses. The error completes "they ...".
+pub fn check_apart(one: &str, other: &str) -> Result<(), String> {
+    let is_ipv4 = |address: &str| address.parse().map(|socket: SocketAddr| socket.is_ipv4()).ok();
+    if one.eq_ignore_ascii_case(other) {
+        Err(format!("have the same address, {one}"))
+    } else if is_ipv4(one).zip(is_ipv4(other)).is_some_and(|(one, other)| one != other) {
+        Err("mix IPv4 and IPv6, and a node speaks only one".into())
+    } else {
+        Ok(())
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let producer = |path: &PathBuf| Ok(PublicFile::read(path)?.identity.signing_key);
     let genesis = Genesis {
@@ -110,25 +125,20 @@ impl Args {
     }
 
     fn members(&self) -> anyhow::Result<Vec<Member>> {
-        let (mut owners, mut ip_versions) = (BTreeMap::new(), BTreeMap::new());
-        let member = |path: &PathBuf| {
+        let mut members: Vec<Member> = Vec::new();
+        for path in &self.validators {
             let (PublicFile { address, identity, .. }, name) =
                 (PublicFile::read(path)?, path.display());
             let Some(address) = address else {
                 bail!("{name} has no address; a validator's must be like \"192.0.2.1:7600\"");
             };
-            if let Some(first) = owners.insert(address.to_ascii_lowercase(), name.to_string()) {
-                bail!("{first} and {name} have the same address, {address}");
+            for (earlier, file) in members.iter().zip(&self.validators) {
+                check_apart(&address, &earlier.address)
+                    .map_err(|clash| anyhow!("{} and {name} {clash}", file.display()))?;
             }
-            if let Ok(socket) = address.parse::<SocketAddr>() {
-                if let Some(other) = ip_versions.get(&!socket.is_ipv4()) {
-                    bail!("{other} and {name} mix IPv4 and IPv6, and a node speaks only one");
-                }
-                ip_versions.insert(socket.is_ipv4(), name.to_string());
-            }
-            Ok(Member { address, identity })
-        };
-        self.validators.iter().map(member).collect()
+            members.push(Member { address, identity });
+        }
+        Ok(members)
     }
 }
 

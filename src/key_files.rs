@@ -4,7 +4,7 @@ use crate::files;
 use anyhow::{Context, anyhow, ensure};
 use lattice_protocol::{HexBytes, Identity, IdentityError, Secret};
 use serde::{Deserialize, Serialize};
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::Path};
 
 const VERSION: u16 = 1;
 
@@ -30,8 +30,13 @@ fn check_version(path: &Path, version: u16) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn write_secret(path: &Path, secret: &Secret) -> anyhow::Result<()> {
-    files::create_json(path, 0o600, &SecretFile { version: VERSION, secret: secret.seed() })
+pub fn write_secret(path: &Path, secret: &Secret, owner: Option<u32>) -> anyhow::Result<()> {
+    files::create_json_for(
+        owner,
+        path,
+        0o600,
+        &SecretFile { version: VERSION, secret: secret.seed() },
+    )
 }
 
 pub fn read_secret(path: &Path) -> anyhow::Result<Secret> {
@@ -69,7 +74,7 @@ impl PublicFile {
 }
 
 /// Checks the form only: a name may not resolve until its machine is set up.
-pub fn parse_address(address: &str) -> anyhow::Result<String> {
+fn parse_address(address: &str) -> anyhow::Result<String> {
     let is_host = |host: &str| url::Host::parse(host).is_ok();
     let is_port = |port: &str| port.parse::<std::num::NonZeroU16>().is_ok();
     ensure!(
@@ -77,4 +82,12 @@ pub fn parse_address(address: &str) -> anyhow::Result<String> {
         "{address:?} is not an address like \"192.0.2.1:7600\" or \"alice.example:7600\""
     );
     Ok(address.into())
+}
+
+pub fn parse_reachable(address: &str) -> anyhow::Result<String> {
+    ensure!(
+        !address.parse().is_ok_and(|socket: SocketAddr| socket.ip().is_unspecified()),
+        "that is for `node --listen`; give the address to which other validators send"
+    );
+    parse_address(address)
 }

@@ -6,7 +6,7 @@ use crate::{
 use anyhow::ensure;
 use lattice_protocol::{HexBytes, Secret};
 use serde::Serialize;
-use std::{fmt, net::SocketAddr, path::PathBuf, process::ExitCode};
+use std::{fmt, path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -17,7 +17,7 @@ pub struct Args {
     /// Writes the secret to NAME.key and the public keys to NAME.pub
     name: PathBuf,
     /// Where other validators reach this one over UDP; a producer needs none
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_reachable)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = key_files::parse_reachable)]
     address: Option<String>,
     #[command(flatten)]
     output: Output,
@@ -30,14 +30,6 @@ struct Written {
     signing_key: HexBytes<32>,
 }
 
-fn parse_reachable(address: &str) -> anyhow::Result<String> {
-    ensure!(
-        !address.parse().is_ok_and(|socket: SocketAddr| socket.ip().is_unspecified()),
-        "that is for `node --listen`; give the address to which other validators send"
-    );
-    key_files::parse_address(address)
-}
-
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(args.name.file_name().is_some(), "{} names no file", args.name.display());
     let [secret_file, public_file] = ["key", "pub"].map(|end| args.name.with_added_extension(end));
@@ -45,7 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         ensure!(!file.exists(), "{} exists already, and keys are never replaced", file.display());
     }
     let secret = Secret::generate();
-    key_files::write_secret(&secret_file, &secret)?;
+    key_files::write_secret(&secret_file, &secret, None)?;
     files::create_json(&public_file, 0o644, &PublicFile::new(&secret, args.address))?;
     args.output.print(&Written { secret_file, public_file, signing_key: secret.signing_key() })?;
     Ok(ExitCode::SUCCESS)
@@ -54,6 +46,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 impl fmt::Display for Written {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Wrote {}: keep it on this machine.", self.secret_file.display())?;
-        write!(f, "Wrote {}: send it to whoever builds the genesis.", self.public_file.display())
+        write!(
+            f,
+            "Wrote {}: send it to whoever builds the genesis, or proposes the key.",
+            self.public_file.display()
+        )
     }
 }

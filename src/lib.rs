@@ -1,5 +1,6 @@
 //! The `lattice` command, for any [`Executor`]. Each subcommand has its own file.
 
+mod changes;
 mod completions;
 mod config;
 mod evidence;
@@ -10,6 +11,7 @@ mod genesis;
 mod judge;
 mod key_files;
 mod keygen;
+mod keyring;
 mod node;
 mod output;
 mod probe;
@@ -77,10 +79,22 @@ enum Command {
     Submit(submit::Args),
     /// Show a node's state, and warn if its estimates near a slashing bound
     Status(status::Args),
-    /// Check a verdict against the genesis file alone
+    /// Check a verdict, or the stakes, against the genesis file alone
     Verify(verify::Args),
     /// Show from signed evidence why a validator was or was not slashed
     Explain(explain::Args),
+    /// Replace a running validator's keys with new ones
+    Rotate(changes::rotate::Args),
+    /// Move a validator to another address
+    Move(changes::relocate::Args),
+    /// Propose a seat for a new operator, a shard's producer key or a rule
+    Propose(changes::propose::Args),
+    /// List the motions that are not in force yet
+    Pending(changes::pending::Args),
+    /// Approve a motion, at once or as a file
+    Approve(changes::approve::Args),
+    /// Send approvals that were given as files
+    Send(changes::send::Args),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -104,6 +118,12 @@ pub fn main_with<E: Executor>(executor: impl Fn() -> E) -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Explain(args) => explain::run(args),
+        Command::Rotate(args) => changes::rotate::run(args),
+        Command::Move(args) => changes::relocate::run(args),
+        Command::Propose(args) => changes::propose::run(args),
+        Command::Pending(args) => changes::pending::run(args),
+        Command::Approve(args) => changes::approve::run(args),
+        Command::Send(args) => changes::send::run(args),
         Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(exit::report)

@@ -1,12 +1,15 @@
 use crate::{
     config::{Config, Sources},
     exit::{UNAVAILABLE, Unavailable},
-    genesis, key_files, signing_record,
+    genesis,
+    keyring::KeyFiles,
+    signing_record,
 };
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use lattice_execution::{CpuShare, Executor};
-use lattice_node::Setup;
+use lattice_node::{Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
+use lattice_protocol::{Committee, Secret, Succession};
 use lattice_store::FolderDisk;
 use std::{
     io::{self, Write},
@@ -23,6 +26,7 @@ const LANE_OUTPUTS: usize = 256;
 Examples:
   lattice node --key alice.key --listen 0.0.0.0:7600
   lattice node --config /etc/lattice/node.toml --lanes 4 --log-format json
+  lattice node --key erin.key --join --listen 0.0.0.0:7600
   lattice node --key alice.key --print-config > node.toml
 
 Exits 0 after SIGTERM or SIGINT, 2 if a key, the genesis or a setting is wrong, and 3 if it cannot
@@ -38,15 +42,13 @@ pub struct Args {
 pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
     let config = Config::resolve(args.settings)?;
     let (key, genesis) = (config.key.display(), config.genesis.display());
-    let secret = key_files::read_secret(&config.key)?;
-    ensure!(!secret.is_for_tests(), "{key} is a test network's key, which anyone can derive");
+    let keys = KeyFiles::beside(&config.key);
+    let secrets = keys.secrets()?;
+    ensure!(!secrets[0].is_for_tests(), "{key} is a test network's key, which anyone can derive");
     let committee = Arc::new(genesis::load(&config.genesis)?);
     let is_testnet = committee.genesis().testnet;
     ensure!(!is_testnet, "{genesis} is a test network's genesis, whose keys anyone can derive");
-    let me = committee.validator_of(&secret);
-    let me = me.with_context(|| format!("{key} is not the key of any validator in {genesis}"))?;
-    let advertised = &committee.genesis().validators[usize::from(me)].address;
-    let listen = config.listen.map_or_else(|| loopback(advertised), Ok)?;
+    let (secret, listen) = place(&config, &committee, &secrets)?;
     if args.print_config {
         write!(io::stdout(), "{}", config.to_toml(listen)?)?;
         return Ok(ExitCode::SUCCESS);
@@ -57,12 +59,18 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
     if lanes > cores {
         tracing::warn!(lanes, cores, "more lanes than cores only delay reports: lower --lanes");
     }
-    let build = || {
+    let build = async || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
         let signing = Arc::new(signing_record::open(&config, committee.id())?.1);
-        let socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
+        let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
+        let key = secret.signing_key();
+        if stored_succession(&committee, disk.clone())?.seat_of(&key).is_none() {
+            tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address");
+        }
+        let succession = find_seat(&committee, &secret, disk.clone(), &mut *socket).await?;
+        let me = succession.seat_of(&key).expect("it returns once the key has a seat");
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
-        let rules = committee.rules().clone();
+        let rules = succession.current().rules().clone();
         let (worker, lane) = lattice_execution::spawn(
             me,
             rules,
@@ -76,7 +84,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
             Setup {
                 committee,
                 secret,
-                keyring: None,
+                keyring: Some(Box::new(keys)),
                 disk,
                 signing,
                 socket,
@@ -93,6 +101,36 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         Unavailable(format!("{error:#}"))
     })?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The key to start with, and the socket to listen on. Any key that the seat has had will do, since
+/// the node finds the present one beside it.
+fn place(
+    config: &Config,
+    genesis: &Arc<Committee>,
+    secrets: &[Secret],
+) -> anyhow::Result<(Secret, SocketAddr)> {
+    let read =
+        || anyhow::Ok(stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?);
+    let stored = config.data.exists().then(read).transpose();
+    let known = stored.as_ref().ok().cloned().flatten().unwrap_or(Succession::new(genesis.clone()));
+    let seat_of = |secret| Some((secret, known.seat_of(&Secret::signing_key(secret))?));
+    if let Some((secret, me)) = secrets.iter().find_map(seat_of) {
+        let advertised = &known.current().genesis().validators[usize::from(me)].address;
+        return Ok((secret.clone(), config.listen.map_or_else(|| loopback(advertised), Ok)?));
+    }
+    let (key, genesis) = (config.key.display(), config.genesis.display());
+    if !config.join {
+        // The folder might have known the key.
+        stored.map_err(|cause| Unavailable(format!("{cause:#}")))?;
+        bail!(
+            "{key} is not the key of any validator in {genesis}; if it has been or will be given a seat, add --join"
+        );
+    }
+    let listen = config.listen.context(
+        "a node that joins needs --listen, with the port of its public key file's address",
+    )?;
+    Ok((secrets[0].clone(), listen))
 }
 
 /// A genesis file comes from others, so it alone never opens a port to the outside.

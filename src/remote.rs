@@ -2,9 +2,10 @@
 
 use anyhow::ensure;
 use lattice_api::client::{Client, ClientError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use url::Url;
 
+const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -34,6 +35,14 @@ pub async fn repeat<T>(
             _ => tokio::time::sleep(RETRY_GAP).await,
         }
     }
+}
+
+/// A node that has answered once is worth waiting for. One that never has may be restarting, or
+/// the address may be wrong.
+pub async fn await_node(client: &Client) -> Result<(), ClientError> {
+    let deadline = Instant::now() + FIRST_ANSWER_PATIENCE;
+    let may_be_restarting = |error: &ClientError| error.is_transient() && Instant::now() < deadline;
+    repeat(may_be_restarting, async || client.health().await.map(Some)).await.map(drop)
 }
 
 impl Remote {

@@ -101,6 +101,8 @@ impl fmt::Display for Overview {
         };
         writeln!(f, "validator  {validator} of {}, {state}", rules.validators)?;
         writeln!(f, "network    {name:?} {network}")?;
+        let Status { era, pending_motions, .. } = &self.status;
+        writeln!(f, "changes    era {era}, {pending_motions} pending")?;
         let age = self.status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
         writeln!(f, "final      height {height}{}", age.unwrap_or_default())?;
         let node = &self.status.node;

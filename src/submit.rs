@@ -4,25 +4,18 @@ use crate::{
     genesis, key_files,
     output::{Output, describe},
     producing,
-    remote::{Remote, repeat},
+    remote::{Remote, await_node, repeat},
 };
 use anyhow::{Context, bail, ensure};
 use lattice_api::{
     client::{Client, ClientError},
-    wire::{Outcome, ProvedVerdict},
+    wire::{ErrorCode, Outcome, ProvedVerdict},
 };
 use lattice_execution::Executor;
-use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Signed};
+use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Signed, Succession};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
-use std::{
-    fmt,
-    path::PathBuf,
-    process::ExitCode,
-    time::{Duration, Instant},
-};
-
-const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(10);
+use std::{fmt, path::PathBuf, process::ExitCode, time::Duration};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -77,17 +70,27 @@ enum Answer {
 }
 
 pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
-    let (committee, secret) = (genesis::load(&args.genesis)?, key_files::read_secret(&args.key)?);
-    let block = secret.sign(committee.id(), args.block(&committee, &secret, executor)?);
+    let (mut succession, secret) =
+        (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
+    let shard = args.find_shard(&mut succession, &secret)?;
+    let committee = succession.current();
+    let block = secret.sign(committee.id(), args.block(committee, shard, executor)?);
     let answer = args.remote.ask(async |client| {
         let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
         let late = format!("nothing was final in {time}; to try again, give --units {units}");
         let answer = tokio::time::timeout(args.timeout, follow(client, &block, args.no_wait));
-        Ok(answer.await.map_err(|_| Unavailable(late))??)
+        match answer.await.map_err(|_| Unavailable(late))? {
+            Err(error) if error.code() == Some(ErrorCode::BadSignature) => {
+                let key = args.key.display();
+                Err(error)
+                    .context(format!("{key} has been replaced, or the node is in another network"))
+            }
+            answer => Ok(answer?),
+        }
     })?;
     let mut is_rejected = false;
     if let Answer::Decided(proved) = &answer {
-        evidence::check(&committee, proved).context("the node served a false verdict")?;
+        evidence::check(&mut succession, proved).context("the node served a false verdict")?;
         let is_ours = proved.verdict.block() == block.message.reference();
         ensure!(is_ours, "the node served the verdict of another block");
         is_rejected = proved.verdict.decision == Decision::Reject;
@@ -97,22 +100,43 @@ pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
+    /// Asks the node only about a key that the genesis does not give the shard to.
+    fn find_shard(&self, succession: &mut Succession, secret: &Secret) -> anyhow::Result<u16> {
+        let (key, genesis) = (self.key.display(), self.genesis.display());
+        let mut shards = shards_of(succession.current(), secret);
+        let is_anothers =
+            |shard| shard < succession.first().rules().shards && !shards.contains(&shard);
+        if self.shard.map_or(shards.is_empty(), is_anothers) {
+            let followed = self.remote.ask(async |client| {
+                if self.shard.is_some() {
+                    await_node(client).await?;
+                }
+                Ok(client.follow(succession).await?)
+            });
+            match followed {
+                Err(cause) if self.shard.is_none() => bail!(
+                    "{key} is not a producer's key in {genesis}, and the node has not said whether it has \
+                     become one ({cause:#}); to wait for the node, give --shard"
+                ),
+                followed => followed?,
+            }
+            shards = shards_of(succession.current(), secret);
+        }
+        match (self.shard, &shards[..]) {
+            (_, []) => bail!("{key} is not a producer's key in {genesis}, and has not become one"),
+            (None, &[only]) => Ok(only),
+            (Some(shard), _) if shards.contains(&shard) => Ok(shard),
+            _ => bail!("{key} produces for shards {shards:?}; choose one with --shard"),
+        }
+    }
+
     fn block(
         &self,
         committee: &Committee,
-        secret: &Secret,
+        shard: u16,
         mut executor: impl Executor,
     ) -> anyhow::Result<Block> {
-        let producers = (0..).zip(&committee.genesis().producers);
-        let own = producers.filter(|(_, key)| **key == secret.signing_key());
-        let shards: Vec<u16> = own.map(|(shard, _)| shard).collect();
-        let (key, slot) = (self.key.display(), self.slot);
-        let shard = match (self.shard, &shards[..]) {
-            (_, []) => bail!("{key} is not a producer's key in {}", self.genesis.display()),
-            (None, &[only]) => only,
-            (Some(shard), _) if shards.contains(&shard) => shard,
-            _ => bail!("{key} produces for shards {shards:?}; choose one with --shard"),
-        };
+        let slot = self.slot;
         let place = Digest::of(&[&committee.id().0, &shard.to_be_bytes(), &slot.to_be_bytes()]);
         let (salt, result) = (self.salt.unwrap_or(place), self.result.unwrap_or_default());
         let mut block = Block { shard, slot, units: self.units, salt, result };
@@ -138,6 +162,11 @@ impl Args {
     }
 }
 
+fn shards_of(committee: &Committee, secret: &Secret) -> Vec<u16> {
+    let producers = (0..).zip(&committee.genesis().producers);
+    producers.filter(|(_, key)| **key == secret.signing_key()).map(|(shard, _)| shard).collect()
+}
+
 async fn follow(
     client: &Client,
     block: &Signed<Block>,
@@ -153,14 +182,6 @@ async fn follow(
     let Block { shard, slot, .. } = block.message;
     let verdict = repeat(ClientError::is_transient, async || client.verdict(shard, slot).await);
     Ok(Answer::Decided(verdict.await?.into()))
-}
-
-/// A node that has answered once is worth waiting for. One that never has may be restarting, or
-/// the address may be wrong.
-async fn await_node(client: &Client) -> Result<(), ClientError> {
-    let deadline = Instant::now() + FIRST_ANSWER_PATIENCE;
-    let may_be_restarting = |error: &ClientError| error.is_transient() && Instant::now() < deadline;
-    repeat(may_be_restarting, async || client.health().await.map(Some)).await.map(drop)
 }
 
 impl fmt::Display for Answer {

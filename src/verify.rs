@@ -4,7 +4,7 @@ use crate::{
     output::{Output, describe},
 };
 use lattice_api::wire::{ProvedVerdict, VerdictSummary};
-use lattice_protocol::Committee;
+use lattice_protocol::{StakeProof, Succession};
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
 
@@ -14,9 +14,16 @@ Examples:
   lattice verify 3/20                        Fetch from the local node, and check
   lattice verify verdict.json                Check offline
   lattice verify out/verdicts.jsonl --genesis out/genesis.json
+  lattice verify --stakes                    Fetch every validator's stake, and check
 
-Exits 0 if every verdict is proved, and 1 if one is not.")]
+The first genesis file is enough, whatever has changed since. Exits 0 if everything is proved, and
+1 if something is not.")]
 pub struct Args {
+    #[arg(help = evidence::VERDICTS_HELP, required_unless_present = "stakes")]
+    verdict: Option<String>,
+    /// Check the stakes instead: the node's, or those in a file saved from /v1/stakes
+    #[arg(long, value_name = "FILE", conflicts_with = "verdict")]
+    stakes: Option<Option<std::path::PathBuf>>,
     #[command(flatten)]
     source: Source,
     #[command(flatten)]
@@ -32,18 +39,41 @@ pub struct Checked {
     verdict: VerdictSummary,
 }
 
+#[derive(Serialize)]
+struct CheckedStakes {
+    valid: bool,
+    error: Option<String>,
+    signers: usize,
+    height: u64,
+    stakes: Vec<u64>,
+}
+
 impl Checked {
-    pub fn new(committee: &Committee, proved: &ProvedVerdict) -> Self {
-        let error = evidence::check(committee, proved).err().map(|error| error.to_string());
+    pub fn new(succession: &mut Succession, proved: &ProvedVerdict) -> Self {
+        let error = evidence::check(succession, proved).err().map(|error| error.to_string());
         let signers = proved.proof.finality.certificate.signers.count();
         Self { valid: error.is_none(), error, signers, verdict: (&proved.verdict).into() }
     }
 }
 
+impl CheckedStakes {
+    fn new(succession: &mut Succession, proof: StakeProof) -> Self {
+        let error = succession.verify_stakes(&proof).err().map(|error| error.to_string());
+        let signers = proof.finality.certificate.signers.count();
+        Self { valid: error.is_none(), error, signers, height: proof.height, stakes: proof.stakes }
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (committee, mut all_valid) = (args.source.committee()?, true);
-    for proved in args.source.verdicts()? {
-        let checked = Checked::new(&committee, &proved);
+    let (mut succession, mut all_valid) = (args.source.genesis()?, true);
+    let Some(verdicts) = &args.verdict else {
+        let proof = args.source.stakes(args.stakes.flatten().as_deref())?;
+        let checked = CheckedStakes::new(&mut succession, proof);
+        args.output.print(&checked)?;
+        return Ok(exit::answer(checked.valid));
+    };
+    for proved in args.source.verdicts(verdicts)? {
+        let checked = Checked::new(&mut succession, &proved);
         all_valid &= checked.valid;
         args.output.print(&checked)?;
     }
@@ -57,5 +87,17 @@ impl fmt::Display for Checked {
             None => write!(f, "{} (final: {} signed)", describe(&self.verdict), self.signers),
             Some(error) => write!(f, "shard {shard}, slot {slot}: NOT PROVED: {error}"),
         }
+    }
+}
+
+impl fmt::Display for CheckedStakes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "stakes after height {}", self.height)?;
+        if let Some(error) = &self.error {
+            return write!(f, ": NOT PROVED: {error}");
+        }
+        write!(f, " (final: {} signed)", self.signers)?;
+        let mut stakes = self.stakes.iter().enumerate();
+        stakes.try_for_each(|(validator, stake)| write!(f, "\nvalidator {validator}: {stake}"))
     }
 }

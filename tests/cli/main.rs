@@ -1,5 +1,6 @@
 //! The built command, used as its users would.
 
+mod changes;
 mod evidence;
 mod help;
 mod judge;

@@ -150,7 +150,11 @@ fn a_config_file_gives_the_same_settings_and_yields_to_flags() {
 #[test]
 fn only_a_producer_can_submit() {
     let folder = network();
-    folder.says("submit --key v0.key --slot 1", 2, "not a producer's key");
+    // Bound and not listening, so that it is asked in vain whether the key has become one.
+    let absent = tokio::net::TcpSocket::new_v4().unwrap();
+    absent.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let submit = format!("submit --key v0.key --slot 1 --node {}", absent.local_addr().unwrap());
+    folder.says(&submit, 2, "not a producer's key");
     folder.says("submit --key p.key --slot 1 --shard 1", 2, "produces for shards [0]");
 }
 

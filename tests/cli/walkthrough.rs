@@ -3,17 +3,20 @@
 use crate::{Folder, LATTICE, repository};
 use std::{env, fs, net::Ipv4Addr, os::unix::fs::PermissionsExt, path::Path, process::Command};
 
+pub fn shell_blocks(page: &str) -> Vec<String> {
+    let page = fs::read_to_string(repository(page)).unwrap();
+    page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().into()).collect()
+}
+
 /// Returns what the steps printed. `extra` runs before the last, while the nodes are up.
-fn follow_the_manual(folder: &Folder, extra: &str) -> String {
+pub fn follow_the_manual(folder: &Folder, extra: &str) -> String {
     follow_the_manual_with(Path::new(LATTICE).parent().unwrap(), folder, extra)
 }
 
 /// With the `lattice` that is in `bin`.
 fn follow_the_manual_with(bin: &Path, folder: &Folder, extra: &str) -> String {
-    let manual = fs::read_to_string(repository("docs/operating.md")).unwrap();
-    let blocks = manual.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let mut steps: Vec<_> = blocks.collect();
-    steps.insert(steps.len() - 1, extra);
+    let mut steps = shell_blocks("docs/operating.md");
+    steps.insert(steps.len() - 1, extra.into());
     // The only change: a loopback address of its own, so that the manual's ports are free.
     let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).to_string();
     let script = steps.join("\n").replace("127.0.0.1", &host);

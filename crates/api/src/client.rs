@@ -1,12 +1,15 @@
 //! The Rust client of a node's HTTP API.
 
 use crate::wire::{
-    AlarmList, ErrorBody, ErrorCode, Event, Health, OpenBlockList, ProvedVerdict, Receipt,
-    ReportPage, Status, ValidatorDetail, ValidatorList, VerdictPage, VerdictSummary,
+    AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
+    PetitionReceipt, ProvedVerdict, Receipt, ReportPage, Status, ValidatorDetail, ValidatorList,
+    VerdictPage, VerdictSummary,
 };
 use eventsource_stream::{EventStreamError, Eventsource};
 use futures::{StreamExt, stream::BoxStream};
-use lattice_protocol::{Block, Genesis, Report, Signed, ValidatorId};
+use lattice_protocol::{
+    Block, Genesis, Petition, ProofError, Report, Signed, StakeProof, Succession, ValidatorId,
+};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use std::time::Duration;
@@ -27,6 +30,8 @@ pub enum ClientError {
     Gateway(StatusCode),
     #[error("the answer is not a Lattice node's: {0}")]
     Unexpected(String),
+    #[error("the node's handovers do not follow from this genesis file: {0}")]
+    Handover(ProofError),
 }
 
 impl ClientError {
@@ -87,16 +92,55 @@ impl Client {
         json(self.post("/v1/reports").json(report)).await
     }
 
+    /// Returns once the answer is final, or as pending after a few seconds.
+    pub async fn petition(&self, petition: &Petition) -> Result<PetitionReceipt, ClientError> {
+        match petition {
+            Petition::Motion(signed) => json(self.post("/v1/motions").json(signed)).await,
+            Petition::Approval(signed) => json(self.post("/v1/approvals").json(signed)).await,
+        }
+    }
+
+    /// All pages as one.
+    pub async fn motions(&self) -> Result<MotionPage, ClientError> {
+        let fetch =
+            |from: usize| json::<MotionPage>(self.get("/v1/motions").query(&[("from", from)]));
+        let mut all = fetch(0).await?;
+        while all.motions.len() < all.total {
+            let page = fetch(all.motions.len()).await?;
+            if page.motions.is_empty() {
+                break;
+            }
+            all.motions.extend(page.motions);
+        }
+        Ok(MotionPage { next: all.motions.len(), ..all })
+    }
+
+    /// Checks the handovers that the node knows beyond these, and adds them.
+    pub async fn follow(&self, succession: &mut Succession) -> Result<(), ClientError> {
+        loop {
+            let from = succession.handovers().len();
+            let page: HandoverPage =
+                json(self.get("/v1/handovers").query(&[("from", from)])).await?;
+            succession.extend(&page.handovers).map_err(ClientError::Handover)?;
+            let known = succession.handovers().len();
+            if known == from || known >= page.total {
+                return Ok(());
+            }
+        }
+    }
+
+    /// `None` until the first snapshot is final.
+    pub async fn stakes(&self) -> Result<Option<StakeProof>, ClientError> {
+        if_final(json(self.get("/v1/stakes")).await)
+    }
+
     /// `None` until the verdict is final.
     pub async fn verdict(
         &self,
         shard: u16,
         slot: u32,
     ) -> Result<Option<ProvedVerdict>, ClientError> {
-        match json(self.get(&format!("/v1/verdicts/{shard}/{slot}"))).await {
-            Err(error) if error.code() == Some(ErrorCode::NotFinal) => Ok(None),
-            answer => answer.map(Some),
-        }
+        if_final(json(self.get(&format!("/v1/verdicts/{shard}/{slot}"))).await)
     }
 
     pub async fn verdicts(&self, from: u64, limit: usize) -> Result<VerdictPage, ClientError> {
@@ -173,6 +217,13 @@ impl Client {
 
     fn post(&self, path: &str) -> RequestBuilder {
         self.http.post(format!("{}{path}", self.url))
+    }
+}
+
+fn if_final<T>(answer: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+    match answer {
+        Err(error) if error.code() == Some(ErrorCode::NotFinal) => Ok(None),
+        answer => answer.map(Some),
     }
 }
 

@@ -35,6 +35,11 @@ impl History {
         &self.settled.ledger
     }
 
+    /// It reaches the era of [`Self::header`], and may run ahead of it.
+    pub fn succession(&self) -> &Succession {
+        &self.succession
+    }
+
     pub fn header(&self) -> Header {
         self.settled.finality.as_ref().map(|finality| finality.header).unwrap_or_default()
     }
@@ -57,12 +62,12 @@ impl History {
         Ok(found)
     }
 
-    /// `verdict` came from this history.
-    pub fn proof(&self, verdict: &Verdict) -> Result<Proof, ErrorBody> {
+    /// `verdict` came from this history. The first `known` handovers are left out.
+    pub fn proof(&self, verdict: &Verdict, known: usize) -> Result<Proof, ErrorBody> {
         let path = self.archive.path(verdict.sequence, self.verdict_count())?;
         let finality = self.settled.finality.clone().expect("a verdict is final, so a height is");
-        let handovers = self.succession.handovers_before(&finality.header).to_vec();
-        Ok(Proof { finality, path, handovers })
+        let handovers = self.succession.handovers_before(&finality.header);
+        Ok(Proof { finality, path, handovers: handovers.get(known..).unwrap_or_default().to_vec() })
     }
 
     fn covers(&self, verdict: &Verdict) -> bool {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 pub const HEAD_BYTES: usize = 16 << 10;
 pub const BODY_BYTES: usize = 4 << 10;
+/// Holds the largest motion, however it is laid out.
+pub const MOTION_BYTES: usize = 32 << 10;
 
 /// For a request's head, counted from the previous answer, so it closes idle connections too.
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(10);

@@ -8,7 +8,7 @@ use crate::{
     metrics::Totals,
     recent::Recent,
     server::{Admission, Leases},
-    wire::{ErrorBody, ErrorCode, HealthReport, ProcessStatus, Status, word},
+    wire::{ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Status, word},
 };
 use lattice_execution::LaneStats;
 use lattice_ledger::Effects;
@@ -65,8 +65,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Shared {
-    pub fn rules(&self) -> &Rules {
-        self.node.committee().rules()
+    /// Those in force. A block is judged by those that it was logged under.
+    pub fn rules(&self) -> Rules {
+        self.node.settled().ledger.rules().clone()
     }
 
     pub fn recent(&self) -> MutexGuard<'_, Recent> {
@@ -113,7 +114,7 @@ impl Shared {
 
     pub fn status(&self) -> Status {
         let reports = self.recent().reports();
-        let margin = margin(self.rules(), self.node.validator(), reports.iter());
+        let margin = margin(&self.rules(), self.node.validator(), reports.iter());
         Status { margin, ..self.status_without_margin() }
     }
 
@@ -126,7 +127,9 @@ impl Shared {
             name: committee.genesis().name.clone(),
             network: *committee.id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            rules: self.rules().clone(),
+            rules: history.ledger().rules().clone(),
+            era: history.succession().current().era(),
+            pending_motions: MotionEntry::count(history.ledger()),
             ready: self.node.is_ready(),
             warnings: Vec::new(),
             wait: self.node.wait(),

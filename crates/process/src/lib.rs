@@ -23,13 +23,19 @@ use tokio::runtime::{Builder, Runtime};
 /// own, so that no client or log reader can hold up a vote, and nothing can hold up a stop.
 pub fn run(
     api_address: SocketAddr,
-    build: impl FnOnce() -> anyhow::Result<(Setup, Arc<LaneStats>)>,
+    build: impl AsyncFnOnce() -> anyhow::Result<(Setup, Arc<LaneStats>)>,
 ) -> anyhow::Result<()> {
     ending::exit_on_panic();
     let mut stop = ending::watch_signals()?;
     let runtime = runtime()?;
     let outcome = runtime.block_on(async {
-        let (setup, lane) = build()?;
+        let (setup, lane) = tokio::select! {
+            built = build() => built?,
+            Ok(signal) = &mut stop => {
+                tracing::info!(signal, "stopped");
+                return Ok(());
+            }
+        };
         let listener = TcpListener::bind(api_address)
             .with_context(|| format!("cannot serve HTTP on {api_address}"))?;
         let api = listener.local_addr()?;

@@ -14,7 +14,7 @@ const CHILD: &str = "LATTICE_TEST_CHILD";
 /// Starts a process whose node's thread runs `work`, and waits until it does.
 fn spawn(test: &str, stderr: Stdio, work: fn()) -> Child {
     if env::var_os(CHILD).is_some() {
-        _ = lattice_process::run((Ipv4Addr::LOCALHOST, 0).into(), || {
+        _ = lattice_process::run((Ipv4Addr::LOCALHOST, 0).into(), async || {
             println!("begun");
             work();
             unreachable!("the work never ends")

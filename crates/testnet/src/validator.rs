@@ -74,7 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // The supervisor made these keys itself, so their proofs of possession need no check.
     let genesis: Genesis = files::read_json(&args.run.join(files::GENESIS))?;
     ensure!(genesis.testnet, "a test validator runs only in a test network");
-    lattice_process::run(args.listen, || {
+    lattice_process::run(args.listen, async || {
         let socket = UdpSocket::bind(args.listen, &genesis)?;
         let (sender, outputs) = tokio::sync::mpsc::channel(OUTPUT_QUEUE);
         let share = CpuShare::new(args.cpu_share)?;

@@ -6,7 +6,7 @@ use crate::{
 };
 use axum::{
     body::Bytes,
-    extract::{FromRequest, FromRequestParts, Request},
+    extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request},
     http::StatusCode,
 };
 use serde::de::DeserializeOwned;
@@ -20,19 +20,22 @@ pub struct Path<T>(pub T);
 pub struct Query<T>(pub T);
 
 /// A JSON body, whatever its `Content-Type`: the signature, not the browser, guards these routes.
-pub struct Submission<T>(pub T);
+pub struct Submission<T, const MOST_BYTES: usize = BODY_BYTES>(pub T);
 
-impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Submission<T> {
+impl<T: DeserializeOwned, S: Send + Sync, const MOST_BYTES: usize> FromRequest<S>
+    for Submission<T, MOST_BYTES>
+{
     type Rejection = ErrorBody;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
+    async fn from_request(mut request: Request, state: &S) -> Result<Self, ErrorBody> {
+        DefaultBodyLimit::max(MOST_BYTES).apply(&mut request);
         let body = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
         let body = body.map_err(|_| {
             ErrorCode::RequestTimeout.because(format!("the body took over {BODY_TIMEOUT:?}"))
         })?;
         let body = body.map_err(|rejection| match rejection.status() {
             StatusCode::PAYLOAD_TOO_LARGE => {
-                ErrorCode::TooLarge.because(format!("the body is over {BODY_BYTES} bytes"))
+                ErrorCode::TooLarge.because(format!("the body is over {MOST_BYTES} bytes"))
             }
             _ => ErrorCode::BadRequest.because(rejection.body_text()),
         })?;

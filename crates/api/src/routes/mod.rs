@@ -1,5 +1,6 @@
 //! The routes, and the OpenAPI description that is generated from them.
 
+mod changes;
 mod events;
 pub(crate) mod extract;
 mod node;
@@ -8,14 +9,13 @@ mod submit;
 mod verdicts;
 
 use crate::{
-    limits,
     server::admit,
     state::{Api, follow},
     wire::{ErrorBody, ErrorCode},
 };
 use axum::{
     Router,
-    extract::{DefaultBodyLimit, Request, State},
+    extract::{Request, State},
     http::{Method, Uri, header::CONTENT_TYPE},
     middleware::{Next, from_fn, from_fn_with_state},
     response::{IntoResponse, Response},
@@ -37,6 +37,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
         (name = "submit", description = "Signed blocks and reports"),
         (name = "verdicts", description = "Final verdicts and events"),
         (name = "ledger", description = "The state as of the last final height"),
+        (name = "changes", description = "Changes to seats, keys and rules"),
         (name = "node", description = "The node itself, even while it catches up"),
     )
 )]
@@ -52,6 +53,10 @@ fn documented() -> OpenApiRouter<Api> {
         .routes(routes!(state::list_validators))
         .routes(routes!(state::get_validator))
         .routes(routes!(state::list_alarms))
+        .routes(routes!(changes::submit_motion, changes::list_motions))
+        .routes(routes!(changes::submit_approval))
+        .routes(routes!(changes::list_handovers))
+        .routes(routes!(changes::get_stakes))
         .routes(routes!(node::get_status))
         .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_health))
@@ -108,7 +113,6 @@ pub fn router(
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             ErrorCode::MethodNotAllowed.because(format!("{} does not take {method}", uri.path()))
         })
-        .layer(DefaultBodyLimit::max(limits::BODY_BYTES))
         .layer(from_fn_with_state(api.admission.clone(), admit))
         .layer(from_fn_with_state(api.clone(), attend))
         .layer(from_fn(events::keep_browsers_trying))

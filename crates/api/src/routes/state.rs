@@ -48,7 +48,15 @@ pub async fn get_validator(
     // Damage in old verdicts must not hide the stake and the flags.
     let slashes = api.disputes(&history, query).map(|found| found.disputes).unwrap_or_default();
     let penalties = slashes.iter().map(|verdict| PenaltyEntry::new(verdict, validator)).collect();
-    Ok(Json(ValidatorDetail { entry, offences: offences.collect(), penalties }))
+    let succession = history.succession();
+    Ok(Json(ValidatorDetail {
+        entry,
+        offences: offences.collect(),
+        penalties,
+        address: succession.current().genesis().validators[usize::from(validator)].address.clone(),
+        holders: succession.tenures(validator).into_iter().map(Into::into).collect(),
+        next_serial: history.ledger().next_serial(validator),
+    }))
 }
 
 /// Recent alarms

@@ -15,9 +15,18 @@ use utoipa::{IntoParams, ToSchema};
 /// A page's own keys, with the longest numbers.
 const ENVELOPE_BYTES: usize = 80;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ProofQuery {
+    /// How many handovers the client has already. The proof leaves those out.
+    #[serde(default)]
+    #[param(default = 0)]
+    pub known_handovers: usize,
+}
+
 /// The final verdict on a block, with its proof
 #[utoipa::path(get, path = "/v1/verdicts/{shard}/{slot}", tag = "verdicts",
-    params(("shard" = u16, Path), ("slot" = u32, Path)),
+    params(("shard" = u16, Path), ("slot" = u32, Path), ProofQuery),
     responses(
         (status = 200, description = "It is final", body = ProvedVerdict),
         (status = 404, description = "`not-final`, or `not-found` if there is no such shard", body = ErrorBody),
@@ -26,6 +35,7 @@ const ENVELOPE_BYTES: usize = 80;
 pub async fn get_verdict(
     State(api): State<Api>,
     Path((shard, slot)): Path<(u16, u32)>,
+    Query(query): Query<ProofQuery>,
 ) -> Result<Json<ProvedVerdict>, ErrorBody> {
     let history = api.history()?;
     if shard >= api.rules().shards {
@@ -34,7 +44,7 @@ pub async fn get_verdict(
     let verdict = history.find(shard, slot)?.ok_or_else(|| {
         ErrorCode::NotFinal.because(format!("shard {shard}, slot {slot} has no final verdict"))
     })?;
-    Ok(Json(ProvedVerdict { proof: history.proof(&verdict)?, verdict }))
+    Ok(Json(ProvedVerdict { proof: history.proof(&verdict, query.known_handovers)?, verdict }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -53,11 +63,14 @@ pub struct PageQuery {
     /// Whether to include each verdict's proof, which needs its reports.
     #[param(default = false)]
     proofs: bool,
+    /// How many handovers the client has already. If it is given, the first proof brings the
+    /// others, and the rest of the page none.
+    known_handovers: Option<usize>,
 }
 
 impl Default for PageQuery {
     fn default() -> Self {
-        Self { from: 0, limit: 100, reports: true, proofs: false }
+        Self { from: 0, limit: 100, reports: true, proofs: false, known_handovers: None }
     }
 }
 
@@ -89,7 +102,11 @@ pub async fn list_verdicts(
     let history = api.history()?;
     let read = |sequence| {
         let verdict = history.verdict(sequence)?;
-        Ok((query.proofs.then(|| history.proof(&verdict)).transpose()?, verdict))
+        let known = match query.known_handovers {
+            Some(_) if sequence > query.from => usize::MAX,
+            known => known.unwrap_or(0),
+        };
+        Ok((query.proofs.then(|| history.proof(&verdict, known)).transpose()?, verdict))
     };
     page(&query, history.verdict_count(), read).map(Json)
 }

@@ -67,6 +67,7 @@ fn cost(method: &Method, path: &str) -> u32 {
         _ if method == Method::POST => 1,
         "/health" => 1,
         "/v1/verdicts" | "/v1/reports" | "/v1/validators" | "/v1/genesis" | "/v1/events" => 20,
+        "/v1/motions" | "/v1/handovers" | "/v1/stakes" => 20,
         _ => 4,
     }
 }

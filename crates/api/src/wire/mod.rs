@@ -1,5 +1,6 @@
 //! The JSON that nodes and clients exchange.
 
+mod changes;
 mod event;
 mod receipt;
 mod state;
@@ -7,6 +8,10 @@ mod status;
 mod verdict;
 mod warnings;
 
+pub use changes::{
+    HandoverPage, Holder, MotionEntry, MotionPage, PetitionReceipt, Stage, describe_change,
+    rule_values,
+};
 pub use event::{AlarmRaised, DisputeOpened, Event};
 pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt};
 pub use state::{

@@ -1,5 +1,6 @@
 //! Views of the final ledger.
 
+use super::Holder;
 use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind};
 use lattice_protocol::{Digest, Finding, Role, Side, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,15 @@ pub struct ValidatorDetail {
     /// Its latest slashes, newest first. While the node is still looking for old ones, some are missing.
     #[serde(default)]
     pub penalties: Vec<PenaltyEntry>,
+    /// `host:port` of its UDP socket.
+    #[serde(default)]
+    pub address: String,
+    /// The keys that have held the seat, oldest first.
+    #[serde(default)]
+    pub holders: Vec<Holder>,
+    /// What the seat's next motion must have.
+    #[serde(default)]
+    pub next_serial: u32,
 }
 
 /// What one verdict took from a validator.

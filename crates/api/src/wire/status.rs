@@ -44,7 +44,14 @@ pub struct Status {
     pub network: Digest,
     /// The version of this build.
     pub version: String,
+    /// Those in force.
     pub rules: Rules,
+    /// How many handovers have changed the seats, keys or rules since the genesis.
+    #[serde(default)]
+    pub era: u64,
+    /// Motions that wait for approvals, or for their height.
+    #[serde(default)]
+    pub pending_motions: usize,
     /// False while the node is catching up.
     pub ready: bool,
     /// What is wrong with the node and what to do about it, for people. The gravest is first.

@@ -1,5 +1,6 @@
 //! The API of a small real network, as clients see it.
 
+mod changes;
 mod events;
 mod limits;
 mod network;

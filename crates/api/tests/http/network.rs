@@ -16,7 +16,7 @@ use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinHandle};
 
-const SEED: u64 = 7;
+pub const SEED: u64 = 7;
 const ANY_PORT: &str = "127.0.0.1:0";
 pub const VALIDATORS: ValidatorId = 4;
 

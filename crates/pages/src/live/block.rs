@@ -46,7 +46,8 @@ pub async fn picture(
     let verdict = verdict.ok_or_else(|| {
         ErrorCode::NotFound.because(format!("shard {shard}, slot {slot} has no closed dispute"))
     })?;
-    let svg = plot::dispute(api.rules(), &verdict.reports).file();
+    let svg =
+        plot::dispute(api.node.succession().rules_at(verdict.logged_us), &verdict.reports).file();
     Ok(([(CONTENT_TYPE, "image/svg+xml")], svg).into_response())
 }
 

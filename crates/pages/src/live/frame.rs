@@ -76,7 +76,7 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
 fn condition(api: &Api) -> Markup {
     html! {
         div #condition {
-            (status_line(api.rules(), api.node.attendance().as_ref()))
+            (status_line(&api.rules(), api.node.attendance().as_ref()))
             @for warning in api.health().warnings { p.notice { (sentence(&warning)) } }
         }
     }

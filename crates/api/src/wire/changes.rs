@@ -1,0 +1,197 @@
+//! Motions, the handovers that they lead to, and both in words.
+
+use super::Outcome;
+use lattice_ledger::Ledger;
+use lattice_protocol::{Change, Digest, Handover, HexBytes, Motion, Rules, Tenure, ValidatorId};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use utoipa::ToSchema;
+
+/// A motion that is in the log, and not in force yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MotionEntry {
+    #[schema(value_type = String)]
+    pub id: Digest,
+    pub motion: Motion,
+    #[serde(flatten)]
+    pub stage: Stage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "stage", rename_all = "kebab-case")]
+pub enum Stage {
+    Open {
+        /// With its author's.
+        approvals: Vec<ValidatorId>,
+        expires_us: u64,
+    },
+    Passed {
+        /// The last height before it is in force.
+        height: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MotionPage {
+    /// The final height and the log time of this view.
+    pub height: u64,
+    pub time_us: u64,
+    /// Those that have passed, soonest first, and then the open ones by author.
+    pub motions: Vec<MotionEntry>,
+    /// The rules once all that has passed is in force. A new set of rules starts from these.
+    pub coming_rules: Rules,
+    /// The `from` of the next page.
+    pub next: usize,
+    pub total: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HandoverPage {
+    pub handovers: Vec<Handover>,
+    /// The `from` of the next page.
+    pub next: usize,
+    /// How many this node knows, which is the number of its era.
+    pub total: usize,
+}
+
+/// The answer to a motion or an approval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PetitionReceipt {
+    /// Never `late`.
+    pub status: Outcome,
+    /// The motion's id.
+    #[schema(value_type = String)]
+    pub motion: Digest,
+}
+
+/// One key's time in a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Holder {
+    #[schema(value_type = String)]
+    pub signing_key: HexBytes<32>,
+    /// 0 for a key in the genesis file.
+    pub first_height: u64,
+    /// Null if it is not known to have been replaced.
+    pub last_height: Option<u64>,
+    /// False if the operator before it only changed its keys, and kept its stake.
+    pub new_operator: bool,
+}
+
+impl From<Tenure<'_>> for Holder {
+    fn from(tenure: Tenure<'_>) -> Self {
+        Self {
+            signing_key: tenure.identity.signing_key,
+            first_height: tenure.after.map_or(0, |header| header.height + 1),
+            last_height: tenure.until.map(|header| header.height),
+            new_operator: tenure.is_new_operator,
+        }
+    }
+}
+
+impl Holder {
+    /// Such as "from height 129 to 640".
+    pub fn period(&self) -> String {
+        match (self.first_height, self.last_height) {
+            (0, None) => "from the genesis".into(),
+            (0, Some(last)) => format!("from the genesis to height {last}"),
+            (first, None) => format!("from height {first}"),
+            (first, Some(last)) => format!("from height {first} to {last}"),
+        }
+    }
+}
+
+impl MotionEntry {
+    /// In the order of [`MotionPage::motions`].
+    pub fn all(ledger: &Ledger) -> impl Iterator<Item = Self> {
+        let passed = ledger.scheduled().iter().map(|passed| Self {
+            id: passed.id,
+            motion: Motion::clone(&passed.motion),
+            stage: Stage::Passed { height: passed.height },
+        });
+        passed.chain(ledger.open_motions().map(|open| Self {
+            id: open.id,
+            motion: Motion::clone(&open.motion),
+            stage: Stage::Open {
+                approvals: open.approvals.iter().collect(),
+                expires_us: open.expires_us,
+            },
+        }))
+    }
+
+    pub fn count(ledger: &Ledger) -> usize {
+        ledger.scheduled().len() + ledger.open_motions().count()
+    }
+
+    pub fn has_passed(&self) -> bool {
+        matches!(self.stage, Stage::Passed { .. })
+    }
+}
+
+impl Stage {
+    /// As of log time `now_us`.
+    pub fn describe(&self, quorum: usize, now_us: u64) -> String {
+        match self {
+            Self::Passed { height } => format!("passed, and in force after height {height}"),
+            Self::Open { approvals, expires_us } => {
+                let hours = expires_us.saturating_sub(now_us).div_ceil(3_600_000_000);
+                let left = match hours {
+                    ..=48 => format!("{hours} h"),
+                    _ => format!("{} days", hours.div_ceil(24)),
+                };
+                format!("{} of {quorum} approvals, open for {left}", approvals.len())
+            }
+        }
+    }
+}
+
+/// Each rule by the name and in the form that people write it.
+pub fn rule_values(rules: &Rules) -> [(&'static str, String); 13] {
+    let time = |micros| format!("{:?}", Duration::from_micros(micros));
+    [
+        ("validators", rules.validators.to_string()),
+        ("shards", rules.shards.to_string()),
+        ("backers", rules.backers.to_string()),
+        ("checkers", rules.checkers.to_string()),
+        ("slash_factor", f64::from(rules.slash_factor).to_string()),
+        ("back_limit", time(rules.back_limit_us)),
+        ("check_limit", time(rules.check_limit_us)),
+        ("overrun", time(rules.overrun_us)),
+        ("depth", time(rules.depth_us)),
+        ("floor", time(rules.floor_us)),
+        ("window", time(rules.window_us)),
+        ("low_penalty_percent", rules.low_penalty_percent.to_string()),
+        ("high_penalty_percent", rules.high_penalty_percent.to_string()),
+    ]
+}
+
+/// `before` are the rules that it would change.
+pub fn describe_change(change: &Change, before: &Rules) -> String {
+    match change {
+        Change::Keys { validator, identity } => {
+            format!(
+                "validator {validator} gets the key {}, and keeps its stake",
+                identity.signing_key
+            )
+        }
+        Change::Address { validator, address } => {
+            format!("validator {validator} moves to {address}")
+        }
+        Change::Seat { validator, identity, address } => format!(
+            "seat {validator} goes to a new operator with a fresh stake: key {} at {address}",
+            identity.signing_key
+        ),
+        Change::Producer { shard, key } => format!("shard {shard}'s producer gets the key {key}"),
+        Change::Rules(after) => {
+            let pairs = rule_values(before).into_iter().zip(rule_values(after));
+            let differences: Vec<_> = pairs
+                .filter(|(old, new)| old != new)
+                .map(|((name, old), (_, new))| format!("{name} goes from {old} to {new}"))
+                .collect();
+            if differences.is_empty() {
+                "the rules stay as they are".into()
+            } else {
+                differences.join("; ")
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! The commands that change a running network's seats, keys and rules (`docs/changes.md`).
+
+pub mod approve;
+mod motion_file;
+mod network;
+pub mod pending;
+pub mod propose;
+pub mod relocate;
+pub mod rotate;
+pub mod send;
+mod shown;

@@ -1,0 +1,97 @@
+use super::{
+    motion_file,
+    network::{Access, Operator},
+    shown::Shown,
+};
+use crate::{files, keyring::KeyFiles, output::Output};
+use anyhow::ensure;
+use lattice_protocol::{Approval, Digest, Motion, Petition, Signed, Succession};
+use lattice_testnet::tell;
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice approve ID --key bob.key                                 Sign and send
+  lattice approve motion.json                                      Only read it, offline
+  lattice approve motion.json --key bob.key --out approval.json    Sign offline, for `lattice send`
+
+An approval cannot be taken back. It lapses if its validator's keys change before the motion passes.")]
+pub struct Args {
+    /// The motion's whole id, or a file from `lattice pending --out`
+    #[arg(value_name = "ID|FILE")]
+    motion: String,
+    /// The approving validator's secret key file; without it, the motion is only shown
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Write the approval to this new file, and do not send it
+    #[arg(long, value_name = "FILE", requires = "key")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.key.iter().try_for_each(|key| KeyFiles::beside(key).secrets().map(drop))?;
+    let shown = match args.motion.parse() {
+        Ok(id) => args.online(id)?,
+        Err(_) => args.by_file(args.motion.as_ref())?,
+    };
+    args.output.print(&shown)?;
+    match (&args.key, &args.out) {
+        (None, _) => tell!("Nothing is signed: give --key to approve it."),
+        (_, Some(out)) => tell!("Wrote {}: anyone can send it with `lattice send`.", out.display()),
+        _ => {}
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn by_file(&self, path: &Path) -> anyhow::Result<Shown> {
+        let exists = path == files::STANDARD_INPUT || path.exists();
+        ensure!(
+            exists,
+            "{} is neither a file nor a motion's id of 64 hexadecimal digits",
+            self.motion
+        );
+        let mut succession = self.access.genesis()?;
+        let motion = motion_file::read(path, &mut succession)?;
+        if self.key.is_some() && self.out.is_none() {
+            return self.online(motion.id());
+        }
+        self.sign(&motion, &succession)?;
+        Ok(Shown::new(&motion, succession.current().rules()))
+    }
+
+    fn online(&self, id: Digest) -> anyhow::Result<Shown> {
+        self.access.run(async |network| {
+            let motion = network.motion(&id)?.motion.clone();
+            if let Some(unsent) = self.sign(&motion, &network.succession)? {
+                network.send(&Petition::Approval(unsent)).await?;
+                network.refresh().await?;
+            }
+            Ok(network.show(&motion))
+        })
+    }
+
+    /// `None` if there is no key, or the approval has gone to a file.
+    fn sign(
+        &self,
+        motion: &Motion,
+        succession: &Succession,
+    ) -> anyhow::Result<Option<Signed<Approval>>> {
+        let Some(key) = &self.key else { return Ok(None) };
+        let Operator { validator, secret } = Operator::find(key, succession)?;
+        let signed =
+            secret.sign(succession.first().id(), Approval { validator, motion: motion.id() });
+        match &self.out {
+            Some(out) => files::create_json(out, 0o644, &signed).map(|()| None),
+            None => Ok(Some(signed)),
+        }
+    }
+}

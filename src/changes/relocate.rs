@@ -1,0 +1,45 @@
+use super::network::{Access, Operator};
+use crate::{key_files::parse_reachable, keyring::KeyFiles, output::Output};
+use anyhow::ensure;
+use lattice_protocol::Change;
+use std::{path::PathBuf, process::ExitCode};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice move 192.0.2.9:7600 --key alice.key
+
+It returns once the move has its height, which is under a minute away. From then the others send to
+the new address, so have the node listen there. Being out of reach meanwhile is never slashed.")]
+pub struct Args {
+    /// Where other validators are to reach this one over UDP
+    #[arg(value_name = "HOST:PORT", value_parser = parse_reachable)]
+    address: String,
+    /// The validator's secret key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    KeyFiles::beside(&args.key).secrets()?;
+    let shown = args.access.run(async |network| {
+        let operator = Operator::find(&args.key, &network.succession)?;
+        let (validator, address) = (operator.validator, args.address);
+        let present = &network.committee().genesis().validators[usize::from(validator)].address;
+        let is_moving = network
+            .coming_changes()
+            .filter_map(Change::new_address)
+            .any(|(seat, _)| seat == validator);
+        ensure!(is_moving || *present != address, "validator {validator} is at {address} already");
+        let changes = vec![Change::Address { validator, address }];
+        network.check_addresses(&changes)?;
+        let motion = network.propose(&operator, changes).await?;
+        Ok(network.show(&motion))
+    })?;
+    args.output.print(&shown)?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,81 @@
+use super::network::{Access, Network, Operator};
+use crate::{keyring::KeyFiles, output::Output};
+use anyhow::Context;
+use lattice_api::wire::Holder;
+use lattice_protocol::{Change, Secret, ValidatorId};
+use lattice_testnet::tell;
+use serde::Serialize;
+use std::{fmt, path::PathBuf, process::ExitCode};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice rotate --key alice.key
+
+Run it on the node's machine, on the node's own key file. It writes the new key to alice.key.next,
+where the running node finds it, and waits for the change, which takes under a minute. Then
+alice.key holds the new key, and alice.key.retired-… the old. If it is interrupted, run it again.")]
+pub struct Args {
+    /// The validator's secret key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Rotated {
+    validator: ValidatorId,
+    #[serde(flatten)]
+    holder: Holder,
+    secret_file: PathBuf,
+    retired_file: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let keys = KeyFiles::beside(&args.key);
+    keys.secrets()?;
+    let _held = keys.lock()?;
+    let (validator, holder) = args.access.run(async |network| {
+        let operator = Operator::find(&args.key, &network.succession)?;
+        let holder = put_in_force(network, &operator, &keys.stage()?).await?;
+        Ok((operator.validator, holder))
+    })?;
+    let retired_file = keys.promote()?;
+    args.output.print(&Rotated { validator, holder, secret_file: args.key, retired_file })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn put_in_force(
+    network: &mut Network,
+    by: &Operator,
+    new: &Secret,
+) -> anyhow::Result<Holder> {
+    let validator = by.validator;
+    if network.committee().validator_of(new).is_none() {
+        let change = Change::Keys { validator, identity: new.identity() };
+        let motion = network.propose(by, vec![change]).await?;
+        tell!("{}", network.show(&motion));
+        let is_replaced =
+            |network: &Network| network.committee().validator_of(&by.secret).is_none();
+        network.refresh_until(is_replaced).await?;
+    }
+    let holder = network.succession.tenures(validator).pop().map(Holder::from);
+    let own = holder.filter(|holder| holder.signing_key == new.signing_key());
+    own.with_context(|| format!("seat {validator} has gone to another key meanwhile"))
+}
+
+impl fmt::Display for Rotated {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Holder { signing_key, first_height, .. } = self.holder;
+        writeln!(
+            f,
+            "Validator {} has the key {signing_key} from height {first_height}.",
+            self.validator
+        )?;
+        let (new, old) = (self.secret_file.display(), self.retired_file.display());
+        write!(f, "It is in {new}: back that up again. The old key is in {old}.")
+    }
+}

@@ -1,0 +1,52 @@
+use super::network::Access;
+use crate::{files, output::Output};
+use anyhow::ensure;
+use futures::{StreamExt, stream};
+use lattice_protocol::{Approval, Petition, Signed};
+use lattice_testnet::tell;
+use std::{collections::BTreeSet, path::PathBuf, process::ExitCode};
+
+/// Each waits about a second for its height.
+const AT_ONCE: usize = 64;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice send approval.json
+  lattice send approvals/*.json
+
+It needs no key, and sending one again is safe. It sends all that it can, and exits 2 if the node
+refuses any.")]
+pub struct Args {
+    /// Files from `lattice approve --out`
+    #[arg(value_name = "FILE", required = true)]
+    approvals: Vec<PathBuf>,
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let read = |path: &PathBuf| files::read_json::<Signed<Approval>>(path, "an approval");
+    let approvals = args.approvals.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
+    let (outcomes, shown) = args.access.run(async |network| {
+        let send = async |signed| network.send(&Petition::Approval(signed)).await;
+        let outcomes: Vec<_> =
+            stream::iter(approvals.clone()).map(send).buffered(AT_ONCE).collect().await;
+        network.refresh().await?;
+        let ids: BTreeSet<_> = approvals.iter().map(|signed| signed.message.motion).collect();
+        let pending = ids.iter().flat_map(|id| network.motion(id));
+        Ok((outcomes, pending.map(|entry| network.show(&entry.motion)).collect::<Vec<_>>()))
+    })?;
+    shown.iter().try_for_each(|motion| args.output.print(motion))?;
+    let mut refused = 0;
+    for (path, outcome) in args.approvals.iter().zip(outcomes) {
+        if let Err(cause) = outcome {
+            tell!("{}: {cause}", files::name(path));
+            refused += 1;
+        }
+    }
+    ensure!(refused == 0, "{refused} of {} approvals did not count", approvals.len());
+    Ok(ExitCode::SUCCESS)
+}

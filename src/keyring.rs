@@ -1,0 +1,136 @@
+//! A validator's key file, and those that rotations put beside it.
+//!
+//! A new key is durable as `KEY.next` before anything is signed for it, and takes the name `KEY` only
+//! once it is in force and the old one is durable as `KEY.retired-…`. So wherever a rotation stops,
+//! every key that the seat could have is in one of these files.
+
+use crate::{files, key_files};
+use anyhow::{Context, bail};
+use lattice_protocol::{Committee, Identity, Secret, ValidatorId};
+use std::{
+    fs::{self, File, TryLockError},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+const RETIRED: &str = "retired-";
+
+#[derive(Clone)]
+pub struct KeyFiles(PathBuf);
+
+impl KeyFiles {
+    pub fn beside(key: &Path) -> Self {
+        Self(key.into())
+    }
+
+    pub fn next_file(&self) -> PathBuf {
+        self.0.with_added_extension("next")
+    }
+
+    fn retired_files(&self) -> Vec<PathBuf> {
+        let stem = self.0.with_added_extension(RETIRED);
+        let stem = stem.file_name().unwrap_or_default().as_encoded_bytes();
+        let entries = fs::read_dir(files::folder_of(&self.0)).into_iter().flatten().flatten();
+        let retired =
+            entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(stem));
+        retired.map(|entry| entry.path()).collect()
+    }
+
+    /// The named key first. Only that one must be readable.
+    pub fn secrets(&self) -> anyhow::Result<Vec<Secret>> {
+        // In the order in which a key moves through the names, so that none slips past.
+        let next = key_files::read_secret(&self.next_file()).ok();
+        let named = key_files::read_secret(&self.0)?;
+        let retired =
+            self.retired_files().into_iter().flat_map(|file| key_files::read_secret(&file));
+        Ok([named].into_iter().chain(next).chain(retired).collect())
+    }
+
+    /// The one that holds a seat in this committee.
+    pub fn seated(&self, committee: &Committee) -> anyhow::Result<Option<(ValidatorId, Secret)>> {
+        let mut secrets = self.secrets()?.into_iter();
+        Ok(secrets.find_map(|secret| Some((committee.validator_of(&secret)?, secret))))
+    }
+
+    /// Keeps other rotations out while the result lives.
+    pub fn lock(&self) -> anyhow::Result<File> {
+        let name = self.0.display();
+        let file = File::open(&self.0).with_context(|| format!("cannot read {name}"))?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another `lattice rotate` is at work on {name}"),
+            locked => locked.map(|()| file).with_context(|| format!("cannot lock {name}")),
+        }
+    }
+
+    /// The key that an unfinished rotation has made, since the log may yet take it. Else a new one.
+    pub fn stage(&self) -> anyhow::Result<Secret> {
+        if !self.next_file().exists() {
+            self.write(&self.next_file(), &Secret::generate())?;
+        }
+        key_files::read_secret(&self.next_file())
+    }
+
+    /// Gives the staged key the key file's name. Returns where the old one is kept.
+    pub fn promote(&self) -> anyhow::Result<PathBuf> {
+        let old = key_files::read_secret(&self.0)?;
+        let tag = &old.signing_key().to_string()[..16];
+        let retired = self.0.with_added_extension(format!("{RETIRED}{tag}"));
+        if !key_files::read_secret(&retired).is_ok_and(|kept| kept.seed() == old.seed()) {
+            self.write(&retired, &old)?;
+        }
+        let renamed =
+            fs::rename(self.next_file(), &self.0).and_then(|()| files::sync_folder(&self.0));
+        renamed.with_context(|| format!("cannot rename {}", self.next_file().display()))?;
+        Ok(retired)
+    }
+
+    /// For the key file's owner, so that a service can read what root has written.
+    fn write(&self, path: &Path, secret: &Secret) -> anyhow::Result<()> {
+        key_files::write_secret(path, secret, Some(fs::metadata(&self.0)?.uid()))
+    }
+}
+
+impl lattice_node::Keyring for KeyFiles {
+    fn find(&mut self, identity: &Identity) -> Option<Secret> {
+        self.secrets().ok()?.find(identity)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_node::Keyring;
+
+    #[test]
+    fn every_key_is_found_wherever_a_rotation_stops() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, first) = (folder.path().join("a.key"), Secret::generate());
+        key_files::write_secret(&path, &first, None).unwrap();
+        let (mut keys, mut all) = (KeyFiles::beside(&path), vec![first]);
+        for _ in 0..3 {
+            let staged = keys.stage().unwrap();
+            assert_eq!(keys.stage().unwrap().seed(), staged.seed(), "a second try keeps the key");
+            all.push(staged.clone());
+            assert!(all.iter().all(|secret| keys.find(&secret.identity()).is_some()));
+
+            // As if it had stopped once between retiring the old key and renaming the new.
+            let aside = folder.path().join("aside");
+            fs::rename(keys.next_file(), &aside).unwrap();
+            keys.promote().unwrap_err();
+            fs::rename(&aside, keys.next_file()).unwrap();
+
+            keys.promote().unwrap();
+            assert_eq!(key_files::read_secret(&path).unwrap().seed(), staged.seed());
+            assert!(all.iter().all(|secret| keys.find(&secret.identity()).is_some()));
+        }
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), all.len());
+    }
+
+    #[test]
+    fn two_rotations_of_one_key_cannot_overlap() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let keys = KeyFiles::beside(file.path());
+        let _held = keys.lock().unwrap();
+        assert!(keys.lock().unwrap_err().to_string().contains("another `lattice rotate`"));
+    }
+}

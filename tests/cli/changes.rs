@@ -1,0 +1,225 @@
+//! Runs the shell blocks of `docs/changes.md` on the network of `docs/operating.md`.
+
+use crate::{
+    Folder,
+    walkthrough::{follow_the_manual, shell_blocks},
+};
+use lattice_api::{
+    client::Client,
+    wire::{Outcome, ProvedVerdict},
+};
+use lattice_protocol::{Block, Digest, Finding, Genesis, Reading, Report, Secret};
+use serde_json::Value;
+use std::{fs, thread, time::Duration};
+
+const DAVE: u16 = 3;
+const PAUSE: Duration = Duration::from_millis(100);
+const CODE: &str = r#"code() { "$@" 2>&1 && echo "exit 0" || echo "exit $?"; }"#;
+
+fn json(folder: &Folder, name: &str) -> Value {
+    serde_json::from_str(&folder.read(name)).unwrap()
+}
+
+fn secret(folder: &Folder, name: &str) -> Secret {
+    Secret::from_seed(serde_json::from_value(json(folder, name)["secret"].take()).unwrap())
+}
+
+/// Vouches with Dave's key for invalid blocks, until he is drawn to back one and is slashed.
+async fn lie(folder: &Folder, client: Client) -> ProvedVerdict {
+    let network = serde_json::from_value::<Genesis>(json(folder, "genesis.json")).unwrap().id();
+    let (dave, producer) = (secret(folder, "dave/dave.key"), secret(folder, "producer/shard0.key"));
+    let ratio_ppm = client.validator(DAVE).await.unwrap().entry.ratio_ppm.unwrap();
+    let probe_ns = json(folder, "genesis.json")["reference_probe_ns"].as_u64().unwrap();
+    let probe_ns = (probe_ns * u64::from(ratio_ppm) / 1_000_000) as u32;
+    let reading = Reading { finding: Finding::Valid, time_us: 100_000, ratio_ppm, probe_ns };
+    for slot in 2..60 {
+        let (salt, result) = (Digest::of(&[b"salt"]), Digest::default());
+        let block = producer.sign(&network, Block { shard: 0, slot, units: 1000, salt, result });
+        let report = dave
+            .sign(&network, Report { validator: DAVE, block: block.message.reference(), reading });
+        while client.submit_block(&block).await.unwrap().status == Outcome::Pending {}
+        let proved = loop {
+            _ = client.submit_report(&report).await;
+            match client.verdict(0, slot).await.unwrap() {
+                Some(proved) => break proved,
+                None => tokio::time::sleep(PAUSE).await,
+            }
+        };
+        if proved.verdict.slashed == [DAVE] {
+            return proved;
+        }
+    }
+    panic!("Dave was never drawn");
+}
+
+/// The script names a node in the file `lie`, and goes on once there is a `slash.json`.
+fn lie_when_asked(folder: &Folder, is_over: impl Fn() -> bool) {
+    while !is_over() {
+        if let Some(node) =
+            fs::read_to_string(folder.path("lie")).ok().filter(|it| it.ends_with('\n'))
+        {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let client = Client::new(&format!("http://{}", node.trim()));
+            let proved = runtime.unwrap().block_on(lie(folder, client));
+            return folder.write("slash.json", serde_json::to_string(&proved).unwrap());
+        }
+        thread::sleep(PAUSE);
+    }
+}
+
+#[test]
+fn a_key_a_slashed_validator_and_a_rule_change_and_the_first_genesis_proves_all() {
+    let folder = Folder::new();
+    let slash_dave = r#"
+        kill -STOP %4
+        echo $LATTICE_NODE > lie
+        until [ -s slash.json ]; do sleep 0.1; done
+        kill -CONT %4"#;
+    let afterwards = format!(
+        r#"{CODE}
+        lattice explain 3 0/$(grep -o '"slot":[0-9]*' slash.json | head -1 | cut -d : -f 2) --json > explained.json
+        lattice status --node 127.0.0.1:7704 --json > erin.json || true
+        code lattice status --node 127.0.0.1:7703
+        code lattice propose --key dave/dave.key --rule floor=50ms
+        code lattice submit --key producer/shard0.key --slot 101
+        # Without Bob, a quorum needs both Alice's new key and Erin's.
+        kill %2
+        lattice submit --key producer/shard0-new.key --slot 102"#
+    );
+    let steps = [slash_dave, &shell_blocks("docs/changes.md").join("\n"), &afterwards].join("\n");
+    let printed = thread::scope(|scope| {
+        let manual = scope.spawn(|| follow_the_manual(&folder, &steps));
+        lie_when_asked(&folder, || manual.is_finished());
+        manual.join().unwrap()
+    });
+
+    let key = |name| secret(&folder, name).signing_key().to_string();
+    let (erin, dave) = (key("erin/erin.key"), key("dave/dave.key"));
+    for expected in [
+        &format!("Validator 0 has the key {} from height", key("alice/alice.key")),
+        "slash_factor goes from 2 to 2.5; depth goes from 2.5s to 3s",
+        "shard 0, slot 100: accept (final: ",
+        &format!("  key          {erin}, from height"),
+        "validator 3: 1000000000",
+        "this seat has a key that the node does not hold",
+        "dave/dave.key once held seat 3, and has been replaced",
+        "producer/shard0.key has been replaced",
+        "shard 0, slot 102: accept",
+    ] {
+        assert!(printed.contains(expected), "no {expected:?} in: {printed}");
+    }
+    assert_eq!(printed.matches("shard 0, slot 1: accept (final: ").count(), 4, "{printed}");
+    let (status, explained) = (json(&folder, "erin.json"), json(&folder, "explained.json"));
+    assert_eq!((&status["era"], &status["rules"]["depth_us"]), (&3.into(), &3_000_000.into()));
+    assert_eq!(explained["holder"]["signing_key"], dave);
+    assert_eq!(
+        (&explained["lost"], &explained["bounds"]["factor"]),
+        (&1_000_000_000.into(), &2.0.into())
+    );
+
+    // Offline, and with no way round a handover.
+    folder.says("verify slash.json", 0, "slashed [3]");
+    let proved = folder.read("new-verdict.json");
+    folder.write("forged.json", proved.replace(&erin, &dave));
+    folder.says("verify forged.json", 1, "the changes that end era 1 are not those");
+    folder.edit_json("new-verdict.json", |verdict| {
+        _ = verdict["proof"]["handovers"].as_array_mut().unwrap().pop()
+    });
+    folder.says("verify new-verdict.json", 1, "the handovers at hand lead to era 2");
+}
+
+#[test]
+fn an_interrupted_rotation_a_move_and_a_lost_disk_end_as_the_manual_says() {
+    let folder = Folder::new();
+    let steps = format!(
+        r#"{CODE}
+        lattice rotate --key dave/dave.key 2> rotating &
+        until grep -q passed rotating; do kill -0 $!; sleep 0.1; done
+        code lattice rotate --key dave/dave.key
+        kill -KILL $!
+        cp dave/dave.key.next staged.key
+        code lattice move 127.0.0.1:7601 --key carol/carol.key
+        code lattice move 127.0.0.1:7602 --key carol/carol.key
+        lattice move 127.0.0.1:7612 --key carol/carol.key
+        lattice pending --wait
+
+        kill %3 %4
+        wait %3 %4
+        rm -r dave/data
+        (cd carol && exec lattice node --key carol.key --listen 127.0.0.1:7612 --api 127.0.0.1:7702 2> log) &
+        lattice node --config dave/node.toml 2> dave/log &
+        dave=$!
+        lattice rotate --key dave/dave.key
+        cmp staged.key dave/dave.key
+        lattice status --node 127.0.0.1:7703 --wait 1m || true
+
+        kill $dave
+        wait $dave
+        rm -r dave/data dave/dave.key.retired-*
+        code lattice node --config dave/node.toml
+        lattice node --config dave/node.toml --join --listen 127.0.0.1:7603 2> dave/log &
+        lattice status --node 127.0.0.1:7703 --wait 1m || true
+        kill %2
+        lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7703"#
+    );
+    let printed = follow_the_manual(&folder, &steps);
+    for expected in [
+        "another `lattice rotate` is at work",
+        "validators 2 and 1 would have the same address",
+        "validator 2 is at 127.",
+        "add --join",
+        "slot 2: accept",
+    ] {
+        assert!(printed.contains(expected), "no {expected:?} in: {printed}");
+    }
+    assert_eq!(printed.matches("validator  3 of 4, ready").count(), 2, "{printed}");
+}
+
+#[test]
+fn mistaken_motions_are_refused_with_their_cause() {
+    let cases = [
+        ("propose $a --seat 4=erin.pub", "there is no validator 4"),
+        ("propose $a --seat 3=bob/bob.pub", "same address"),
+        ("propose $a --keys 3=bob/bob.pub", "is, or once was, a validator's key"),
+        ("propose $a --keys 0=erin.pub", "use `lattice rotate`"),
+        ("propose $a --seat 3=producer/shard0.pub", "has no address"),
+        ("propose $a --seat erin.pub", "must start with a number"),
+        ("propose $a --seat 2=erin.pub --seat 3=fay.pub", "at most 1 seats"),
+        ("propose $a --seat 3=erin.pub --keys 3=fay.pub", "validator 3's key is changed twice"),
+        ("propose $a --producer 1=erin.pub", "there is no shard 1"),
+        ("propose $a --rule depth=1s", "depth is 1s"),
+        ("propose $a --rule depth=2500ms", "so already"),
+        ("propose $a --rule dept=3s", "there is no such rule"),
+        ("propose $a --rule validators=5", "never changes"),
+        ("propose $a --withdraw", "has no open motion"),
+        ("propose --key erin.key --rule depth=3s", "not the key of any validator"),
+        ("pending --genesis other.json", "the node is in network"),
+        ("approve 1234 $a", "neither a file nor a motion's id"),
+        ("approve $(printf %064d 0) $a", "is not pending"),
+        ("send genesis.json", "is not an approval"),
+        ("propose --key bob/bob.key --rule checkers=3", "give --replace"),
+        ("approve motion.json --genesis other.json", "is for network"),
+        ("send late.approval", "no such open motion"),
+    ];
+    let mut steps = format!(
+        r#"{CODE}
+        a="--key alice/alice.key"
+        lattice keygen erin --address 127.0.0.1:7604
+        lattice keygen fay --address 127.0.0.1:7605
+        lattice genesis --name other --out other.json --producers erin.pub --validators {{alice,bob,carol,dave}}/*.pub
+        id=$(lattice propose --key bob/bob.key --rule floor=50ms --json | cut -d '"' -f 4)
+        lattice propose --key bob/bob.key --rule floor=50ms | grep $id
+        lattice pending $id --out motion.json
+        lattice approve motion.json $a --out late.approval
+        lattice propose --key bob/bob.key --rule checkers=2 --replace
+        "#
+    );
+    steps.extend(cases.map(|(command, _)| format!("echo @; code lattice {command}\n")));
+    steps += "echo @; lattice propose --key bob/bob.key --withdraw; code lattice pending";
+    let printed = follow_the_manual(&Folder::new(), &steps);
+    let answers: Vec<_> = printed.split("@\n").skip(1).collect();
+    for ((command, cause), answer) in cases.iter().zip(&answers) {
+        assert!(answer.contains(cause) && answer.ends_with("exit 2\n"), "{command}: {answer}");
+    }
+    assert!(answers[cases.len()].contains("Nothing is pending"), "{printed}");
+}
