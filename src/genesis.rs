@@ -132,7 +132,7 @@ impl Args {
             let Some(address) = address else {
                 bail!("{name} has no address; a validator's must be like \"192.0.2.1:7600\"");
             };
-            for (earlier, file) in members.iter().zip(&self.validators) {
+            for (earlier, file) in members.iter().zip(&self.validators).rev() {
                 check_apart(&address, &earlier.address)
                     .map_err(|clash| anyhow!("{} and {name} {clash}", file.display()))?;
             }

@@ -80,7 +80,9 @@ fn the_explanation_in_the_manual_is_what_is_printed() {
     let manual = fs::read_to_string(repository("docs/operating.md")).unwrap();
     let signature = vectors()["verdict"]["reports"][0]["signature"].take();
     let printed = folder().run("explain 0 verdict.json", 0);
-    assert!(manual.contains(&printed.replace(signature.as_str().unwrap(), "…")), "{printed}");
+    let key = vectors()["genesis"]["validators"][0]["identity"]["signing_key"].take();
+    let elide = |text: String, long: &Value| text.replace(long.as_str().unwrap(), "…");
+    assert!(manual.contains(&[signature, key].iter().fold(printed.clone(), elide)), "{printed}");
 }
 
 #[test]
