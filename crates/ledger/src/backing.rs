@@ -19,7 +19,6 @@ const FURTHER_BACKERS: usize = 17;
 const BACKED_UNTIL_LEFT_US: u64 = 16 * SECOND_US;
 /// When this many backers are all silent, the fault is more likely the log's than theirs.
 const UNLIKELY_SILENCE: usize = 5;
-const IS_MARGIN_ON: bool = false;
 /// The margin is this much above `backers`. A third reaches a margin `m` with probability 2^−m.
 const EXTRA_MARGIN: u16 = 3;
 /// Passes that outnumber the other seats by this, in some prefix, reject a block. A third that passes on a good block gets
@@ -43,9 +42,7 @@ fn spare_backers(rules: &Rules) -> usize {
 /// `None` in a network too small for it. Against a third, it takes twice the margin in vouches.
 fn margin(rules: &Rules) -> Option<u16> {
     let margin = rules.backers + EXTRA_MARGIN;
-    Some(margin).filter(|margin| {
-        IS_MARGIN_ON && 8 * margin <= rules.validators - rules.backers - rules.checkers
-    })
+    Some(margin).filter(|margin| 8 * margin <= rules.validators - rules.backers - rules.checkers)
 }
 
 fn count(open: &OpenBlock, answer: Answer) -> usize {

@@ -324,8 +324,6 @@ impl Ledger {
         effects: &mut Effects,
     ) {
         let open = self.blocks.remove(block);
-        self.blocks.producers[usize::from(block.shard)].was_last_rejected =
-            decision == Decision::Reject;
         if decision == Decision::Accept {
             self.learn_trims(&open);
             effects.accepted.push(open.clone());

@@ -22,7 +22,6 @@ pub(crate) struct Producer {
     doubted_until_us: u64,
     paid_off_us: u64,
     next_alarm_us: u64,
-    pub was_last_rejected: bool,
 }
 
 impl Producer {

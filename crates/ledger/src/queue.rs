@@ -19,8 +19,6 @@ const LONGEST_WAIT_US: u64 = 40 * SECOND_US;
 /// For this long a block also waits for the good blocks in dispute. It may be disputed in its turn,
 /// and needs the rest of its life for that.
 const WAIT_FOR_DISPUTES_US: u64 = 20 * SECOND_US;
-/// A shard that is in question has its blocks wait this long. They may be good, and need the rest of their life.
-const HELD_BACK_US: u64 = 20 * SECOND_US;
 /// The lanes have a window for a dispute, so only this part of its work counts as due.
 const DISPUTE_WORK_DIVISOR: u64 = 6;
 /// A validator that has answered nothing for this long is not working on its seats.
@@ -127,8 +125,7 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
         let ahead_us = due_us + if yields { disputes_us } else { 0 };
         let of_its_shard = &mut under_way[usize::from(open.block.shard)];
         let has_room = ahead_us < room_us || (open.is_held_up && is_backlog_still);
-        let is_held_back = age_us < HELD_BACK_US && is_in_question(blocks, open.block.shard);
-        if has_room && !is_held_back && *of_its_shard < ROUTINE_BLOCKS_MAX {
+        if has_room && *of_its_shard < ROUTINE_BLOCKS_MAX {
             is_backlog_still &= !open.is_held_up;
             due_us += u64::from(rules.backers) * usual_us + coming_checks_us(rules, usual_us);
             *of_its_shard += 1;
@@ -138,12 +135,6 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
         }
     }
     turns
-}
-
-/// Its last block is in dispute, or was bad.
-fn is_in_question(blocks: &Blocks, shard: u16) -> bool {
-    blocks.producer(shard).was_last_rejected
-        || blocks.of_shard(shard).any(|open| open.dispute().is_some())
 }
 
 /// It started no longer ago than backing and checking should take.
