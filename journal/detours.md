@@ -74,3 +74,43 @@ A calm network does not notice. `steady --validators 450 --duration 40s --seed 6
 
 [network.md](../docs/network.md#detours) has the simulated figures up to 900. About 2 s of each is the time between
 stamps. Halving it would double the echoes that a calm network pays for.
+
+## The checks ate the network
+
+All of the above was measured in simulated time, where a datagram costs nothing, or on a few real nodes. The first run of `cut-cable`
+with 900 real processes (`44857c2`, five 8-core machines) **broke P5 and never recovered**. 60 s after the heal, 492 of 734 blocks had
+verdicts. Each machine received 150,000 to 200,000 datagrams a second, against 5,000 when calm. The next run fell into the same state
+at start-up, with no fault at all, and stayed there for 160 s.
+
+The loop: a peer whose echo is 0.5 s late is silent; each silent peer started four more checks; every node that had a detour checked
+all 899 peers each minute; and a neighbour checked all 350 peers that an ask named. A node could send 800 pings a second, each with an
+echo and often a relay. On shared cores that makes echoes late. We had seen it once before, as 11% of a profile taken beside compilers.
+
+| Option | Result |
+|---|---|
+| Longer patience | Not built. It moves the threshold and keeps the loop, and every real cut is found later |
+| Only a budget for checks | Not built. At 8 a second, a node needs minutes to learn 350 peers, so every new leader would lose its term |
+| **A budget, and no knowledge of pairs: send both ways** | Chosen. One working detour serves for all peers that have not answered directly, and the message is the test |
+
+`cut-cable --duration 110s` on the same machines, with a first budget of 22 a second: all promises held, 5.1 s undisputed and 8.4 s
+disputed at p99, and 13,000 to 26,000 datagrams a second during the cut.
+
+Steps in the simulated mesh of 900, where upkeep with 300 dead had been 11.9 datagrams a second and its test allows 14:
+
+| Change | Upkeep | Chain of five groups: first round, later rounds |
+|---|---|---|
+| Budget of 22 | 23.0 | 12.0 s, 14.6 s |
+| Budget of 10 | 21.5 | 23.2 s, 19.7 s |
+| Second copies sometimes go on through a peer beyond the cut | 21.7 | 7.8 s, 4.3 s |
+| No hurry for peers that only an ask had named | 15.1 | 6.9 s, 6.0 s |
+| Budget of 8 | 13.8 | 7.2 s, 4.7 s |
+
+Wrong guesses:
+
+- That the budget was the whole upkeep. Half was asks and their echoes: each ask found more of the dead, which hurried the next ask.
+  I first blamed the rule for lonely nodes, and changed it twice to no effect.
+- That any proven way would do for the second copy. The first half of a longer way is proven too, and leads nowhere new.
+- With so few checks, two nodes of a one-way ring never found their way in 30 s. A random relay mends that. Used for every silent peer
+  that had been heard, it displaced good copies in a plain cut (rounds of up to 1 s for 0.12 s), so it is only for those heard directly.
+
+The price is in odd shapes at 900, where a new leader now needs seconds to reach the very last peer: up to 8 s in the ring.
