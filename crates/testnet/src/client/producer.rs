@@ -20,6 +20,8 @@ use tokio::{
 
 /// A result costs real CPU, so blocks are made this many ahead.
 const MADE_AHEAD: usize = 256;
+/// And this many at once: at a CPU share of 1, a runaway block's result takes about a second.
+const MADE_AT_ONCE: usize = 4;
 /// After an outage, a shard's backlog goes in oldest first and this many at a time.
 const UNLOGGED_PER_SHARD: usize = 4;
 /// A block does not wait for that backlog until it has been offered for this long.
@@ -56,10 +58,10 @@ impl Observer {
         let (scenario, network) = (&self.plan.scenario, self.genesis.id());
         let secret = |shard| Secret::test_producer(scenario.seed, shard);
         let secrets: Vec<_> = (0..scenario.rules.shards).map(secret).collect();
-        for planned in self.plan.blocks_by_due_time() {
+        let make = |planned: &PlannedBlock| {
             let PlannedBlock { shard, slot, due, truth, work, .. } = *planned;
             if locked(&self.sightings).has_seen(shard, slot) {
-                continue;
+                return None;
             }
             let (workload, salt) = (scenario.traffic.workload, planned.salt(scenario));
             let units = workload.units_for((work.as_secs_f64() * units_per_s as f64) as u64, &salt);
@@ -67,8 +69,15 @@ impl Observer {
             if truth != Truth::Invalid {
                 block.result = workload.result(&block);
             }
-            if made.blocking_send((due, secrets[usize::from(shard)].sign(&network, block))).is_err()
-            {
+            Some((due, secrets[usize::from(shard)].sign(&network, block)))
+        };
+        for batch in self.plan.blocks_by_due_time().chunks(MADE_AT_ONCE) {
+            let sent = std::thread::scope(|scope| {
+                let makers: Vec<_> = batch.iter().map(|next| scope.spawn(|| make(next))).collect();
+                let blocks = makers.into_iter().map(|it| it.join().expect("no workload panics"));
+                blocks.flatten().all(|block| made.blocking_send(block).is_ok())
+            });
+            if !sent {
                 return;
             }
         }
