@@ -89,7 +89,7 @@ impl Gauge {
         if company != 0 {
             self.alone.follow_if_faster(&self.crowded);
         }
-        if self.alone != before {
+        if self.alone != before && !self.place.is_only() {
             self.share_probe(before, meter);
         }
     }
@@ -107,6 +107,9 @@ impl Gauge {
 
     /// Takes the team's probe, and returns the lane's company.
     fn look(&mut self) -> u64 {
+        if self.place.is_only() {
+            return 0;
+        }
         let team = self.place.team();
         self.alone = team.probe.expect("each lane's gauge leaves one");
         team.company_of(&self.place)

@@ -134,8 +134,9 @@ impl<M: Meter> Lane<M> {
         let Job { duty, attempt, failures, .. } = &mut jobs[index];
         gauge.probe_if_stale(meter);
         let attempt = attempt.get_or_insert_with(|| Attempt::new(gauge));
-        let (now_us, record) = (self.now_us, self.place.team().record);
-        let first_duty_us = *self.place.team().first_duty_us.get_or_insert(now_us);
+        let (now_us, mut team) = (self.now_us, self.place.team());
+        let (record, first_duty_us) = (team.record, *team.first_duty_us.get_or_insert(now_us));
+        drop(team);
         let may_start_again = gauge.is_noisy() && *failures + 1 < ATTEMPTS;
         let rules = rules.at(duty.logged_us);
         let context =

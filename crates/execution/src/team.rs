@@ -21,6 +21,8 @@ pub(crate) type Order = Option<(Priority, u64)>;
 #[derive(Clone)]
 pub struct Place {
     index: usize,
+    /// An only lane has nothing to agree on, and is spared the lock.
+    is_only: bool,
     team: Arc<Mutex<Team>>,
 }
 
@@ -60,7 +62,8 @@ impl Place {
             ratio_ppm: 0,
             first_duty_us: None,
         }));
-        (0..lanes.get()).map(move |index| Self { index, team: team.clone() })
+        let is_only = lanes == LaneCount::ONE;
+        (0..lanes.get()).map(move |index| Self { index, is_only, team: team.clone() })
     }
 
     pub fn alone() -> Self {
@@ -81,12 +84,19 @@ impl Place {
         self.team().at_work.get(lane).is_some_and(Option::is_some)
     }
 
+    pub(crate) fn is_only(&self) -> bool {
+        self.is_only
+    }
+
     pub(crate) fn team(&self) -> MutexGuard<'_, Team> {
         self.team.lock().expect("nothing panics under this lock")
     }
 
     /// Notes which blocks this lane's agenda has now.
     pub(crate) fn watch(&self, has: impl Fn(&BlockRef) -> bool) {
+        if self.is_only {
+            return;
+        }
         let me = 1 << self.index;
         self.team().claims.retain_mut(|claim| {
             claim.watchers = claim.watchers & !me | if has(&claim.block) { me } else { 0 };
@@ -100,10 +110,10 @@ impl Place {
         &self,
         due: impl Iterator<Item = (Order, usize, &'a BlockRef)>,
     ) -> Option<usize> {
-        let team = &mut *self.team();
-        if team.at_work.len() == 1 {
+        if self.is_only {
             return due.min_by_key(|&(order, ..)| order).map(|(_, job, _)| job);
         }
+        let team = &mut *self.team();
         let owner = |block| team.claims.iter().find(|it| it.block == block).map(|it| it.owner);
         let (mut own, mut free) = (Vec::new(), Vec::new());
         for job @ (.., block) in due {
