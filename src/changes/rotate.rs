@@ -76,6 +76,6 @@ impl fmt::Display for Rotated {
             self.validator
         )?;
         let (new, old) = (self.secret_file.display(), self.retired_file.display());
-        write!(f, "It is in {new}: back that up again. The old key is in {old}.")
+        write!(f, "It is in {new}: back that up again. Then delete the old key, which is in {old}.")
     }
 }

@@ -155,6 +155,17 @@ impl Client {
         json(self.page(from, limit).query(&[("proofs", true)])).await
     }
 
+    /// For a client that has the first `known_handovers`. Only the first proof brings any others.
+    pub async fn proved_verdicts_beyond(
+        &self,
+        known_handovers: usize,
+        from: u64,
+        limit: usize,
+    ) -> Result<VerdictPage<ProvedVerdict>, ClientError> {
+        let page = self.page(from, limit).query(&[("proofs", true)]);
+        json(page.query(&[("known_handovers", known_handovers)])).await
+    }
+
     pub async fn verdict_summaries(
         &self,
         from: u64,

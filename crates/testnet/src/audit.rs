@@ -6,6 +6,7 @@ mod answers;
 mod faulty;
 mod lies;
 mod slashing;
+mod tenure;
 #[cfg(test)]
 mod tests;
 mod timeliness;
@@ -13,6 +14,7 @@ mod timeliness;
 pub use answers::Answers;
 pub use lies::is_lie;
 pub(crate) use slashing::{is_objection, objects};
+pub use tenure::most_liars_seated;
 pub use timeliness::{longest_wait_after_heal_s, longest_wait_s};
 
 use crate::records::Records;
@@ -56,7 +58,7 @@ impl Promise {
             Self::P3 => slashing::wrong_decisions(records),
             Self::P4 => slashing::miscounted_reports(records),
             Self::P5 => timeliness::late_or_guessed(records),
-            Self::P6 => slashing::honest_slashed(records),
+            Self::P6 => [slashing::honest_slashed(records), tenure::ousted(records)].concat(),
             Self::P7 => Answers::of(records).breaches,
         }
     }

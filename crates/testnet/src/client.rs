@@ -2,6 +2,7 @@
 
 mod examiner;
 mod meter;
+mod operators;
 mod producer;
 mod progress;
 mod readiness;
@@ -97,6 +98,11 @@ impl Observer {
         sleep(Duration::try_from_secs_f64(time_s - self.now_s()).unwrap_or_default()).await;
     }
 
+    /// Those that the history's proofs hold. Later proofs need not repeat them.
+    fn known_handovers(&self) -> usize {
+        locked(&self.history).iter().map(|proved| proved.proof.handovers.len()).sum()
+    }
+
     /// A random node, and a healthy one unless those are rare.
     fn some_node(&self) -> &Node {
         let draw = || &self.nodes[rand::random_range(0..self.nodes.len())];
@@ -111,6 +117,7 @@ impl Observer {
         let away = self.time_away();
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().produce(units_per_s));
+        tasks.spawn(self.clone().govern());
         tasks.spawn(self.clone().meter());
         tasks.spawn(self.clone().save_tallies());
         tasks.spawn(self.clone().collect_verdicts());
@@ -136,6 +143,7 @@ impl Observer {
         let silences = tallies().flat_map(|(id, tally)| tally.silences(id, end_s));
         let sightings = locked(&self.sightings);
         let history = std::mem::take(&mut *locked(&self.history));
+        let eras = history.iter().flat_map(|one| &one.proof.handovers).map(Into::into).collect();
         let (verdicts, proofs) = history.into_iter().map(|one| (one.verdict, one.proof)).unzip();
         let measurements = Measurements {
             end_s,
@@ -143,6 +151,7 @@ impl Observer {
             other_alarms: sightings.other_alarms(),
             usage: tallies().map(|(_, tally)| tally.usage()).collect(),
             silences: silences.chain(unreachable).chain(away).collect(),
+            eras,
             ..Measurements::default()
         };
         let (genesis, blocks) = (self.genesis.clone(), sightings.blocks.clone());

@@ -15,6 +15,7 @@ pub mod run;
 pub mod scenario;
 pub mod sim;
 pub mod stalling;
+mod steward;
 pub mod summary;
 pub mod sweep;
 mod tell;

@@ -1,8 +1,10 @@
 //! What a run or a simulation leaves in its folder. Times are seconds from the scenario's start.
 
+mod eras;
 mod estimates;
 pub mod files;
 
+pub use eras::EraEnd;
 pub use estimates::{EstimateWindow, Estimates};
 
 use crate::{
@@ -10,7 +12,9 @@ use crate::{
     plan::{Plan, PlannedBlock, Truth},
 };
 use lattice_api::wire::{CountedReport, VerdictSummary};
-use lattice_protocol::{Digest, Genesis, Proof, Rules, ValidatorId, Verdict};
+use lattice_protocol::{
+    Committee, Digest, Genesis, GenesisError, Proof, Rules, Succession, ValidatorId, Verdict,
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -100,6 +104,9 @@ pub struct Measurements {
     /// Those that were on the bench at any time. Only a simulation records them.
     #[serde(default)]
     pub benched: Option<BTreeSet<ValidatorId>>,
+    /// Oldest first. In a run, those that the proofs hold.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub eras: Vec<EraEnd>,
 }
 
 /// What one validator used up to `end_s`, over all its restarts. A simulation fills in executions.
@@ -133,7 +140,7 @@ pub struct Silence {
 #[derive(Clone, Debug)]
 pub struct Served {
     pub genesis: Genesis,
-    /// One for each verdict.
+    /// One for each verdict. Each handover is only in the first that needs it.
     pub proofs: Vec<Proof>,
     pub sightings: Vec<Sighting>,
     pub answers: Vec<Answer>,
@@ -172,6 +179,15 @@ pub struct Answer {
     pub leaves: Vec<(u64, Digest)>,
     /// The proof of the last of them. Its root binds every earlier verdict too.
     pub proof: Option<Proof>,
+}
+
+impl Served {
+    /// As far as the handovers in the proofs hold.
+    pub fn succession(&self) -> Result<Succession, GenesisError> {
+        let mut succession = Succession::new(Committee::new(self.genesis.clone())?.into());
+        self.proofs.iter().for_each(|proof| _ = succession.extend(&proof.handovers));
+        Ok(succession)
+    }
 }
 
 impl Records {

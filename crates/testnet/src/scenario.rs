@@ -1,5 +1,6 @@
 //! What a test network is made of and what happens to it (`docs/scenarios.md`).
 
+mod amendment;
 mod built_in;
 mod file;
 mod rules;
@@ -8,6 +9,7 @@ mod source;
 mod tests;
 mod values;
 
+pub use amendment::Amendment;
 pub use built_in::{BUILT_IN, BuiltIn};
 pub use file::{RulesTable, ScenarioError};
 pub use rules::check_rules;
@@ -144,7 +146,7 @@ pub struct Event {
     pub at: Duration,
     /// `None` lasts to the end of the run, the drain included.
     pub until: Option<Duration>,
-    /// Whom it concerns. `None` only for bad blocks that any backer vouches for.
+    /// Whom it concerns. `None` only for rules, and for bad blocks that any backer vouches for.
     pub group: Option<String>,
     /// The other side of a partition. `None` for everyone outside `group`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -215,6 +217,9 @@ pub enum Kind {
     ClockSkew {
         offset_s: f64,
     },
+    ReplaceSlashed,
+    RotateKeys,
+    ChangeRules(Amendment),
 }
 
 impl Kind {
@@ -224,6 +229,11 @@ impl Kind {
 
     pub fn makes_bad_blocks(&self) -> bool {
         matches!(self, Self::SlowBlocks { .. } | Self::InvalidBlocks { .. })
+    }
+
+    /// Whether it has operators make motions.
+    pub fn makes_changes(&self) -> bool {
+        matches!(self, Self::ReplaceSlashed | Self::RotateKeys | Self::ChangeRules(_))
     }
 
     /// Whether members make no report but their objections.
@@ -254,7 +264,10 @@ impl Kind {
             | Self::Pause
             | Self::Partition { .. }
             | Self::Lag { .. }
-            | Self::ClockSkew { .. } => false,
+            | Self::ClockSkew { .. }
+            | Self::ReplaceSlashed
+            | Self::RotateKeys
+            | Self::ChangeRules(_) => false,
         }
     }
 
@@ -280,6 +293,9 @@ impl Kind {
             Self::Partition { .. } => "partition",
             Self::Lag { .. } => "lag",
             Self::ClockSkew { .. } => "clock-skew",
+            Self::ReplaceSlashed => "replace-slashed",
+            Self::RotateKeys => "rotate-keys",
+            Self::ChangeRules(_) => "change-rules",
         }
     }
 }

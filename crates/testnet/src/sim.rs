@@ -3,6 +3,7 @@
 
 mod client;
 mod command;
+mod council;
 mod faults;
 mod log;
 mod machine;
@@ -142,7 +143,9 @@ pub fn simulate_against(
         work_until(&mut log, now_us + round_us);
     }
     let usage = validators.into_iter().map(Validator::into_usage).collect();
-    client.into_records(since_start(now_us + 2 * round_us), usage)
+    let mut records = client.into_records(since_start(now_us + 2 * round_us), usage);
+    records.measurements.eras = log.council.map(|council| council.eras).unwrap_or_default();
+    records
 }
 
 fn micros(duration: Duration) -> u64 {

@@ -61,6 +61,14 @@ pub struct Summary {
     #[serde(default)]
     pub slashes_without_stake: usize,
     pub honest_slashed: usize,
+    /// Changes of the committee, and the seats that they gave to new operators.
+    #[serde(default)]
+    pub handovers: usize,
+    #[serde(default)]
+    pub seats_replaced: usize,
+    /// The most seats that members of lying groups and slashed operators held at once.
+    #[serde(default)]
+    pub most_liars_seated: usize,
     /// Validators that were benched though no verdict holds a lie of theirs. Only a simulation knows.
     #[serde(default)]
     pub honest_benched: Option<usize>,
@@ -191,6 +199,9 @@ impl Summary {
             slashes: records.verdicts.iter().map(|verdict| verdict.slashed.len()).sum(),
             slashes_without_stake: penalties.filter(|penalty| penalty.lost == 0).count(),
             honest_slashed: promises.breach_count(Promise::P6),
+            handovers: measured.eras.len(),
+            seats_replaced: measured.eras.iter().map(|era| era.replaced.len()).sum(),
+            most_liars_seated: audit::most_liars_seated(records),
             honest_benched: count_honest_benched(records),
             honest_objections: objections.iter().filter(|(is_lie, _)| !is_lie).count(),
             false_objections: objections.iter().filter(|(is_lie, _)| *is_lie).count(),

@@ -1,5 +1,6 @@
 //! A test network's validator process: a real node, on planned hardware, with planned faults.
 
+mod keys;
 mod liar;
 mod logs;
 mod socket;
@@ -11,10 +12,11 @@ pub use socket::FaultySocket;
 
 use crate::{clock::ScenarioClock, conduct, plan::Plan, records::files};
 use anyhow::{Result, ensure};
+use keys::SeatKeys;
 use lattice_execution::CpuShare;
 use lattice_node::Setup;
 use lattice_ordering::UdpSocket;
-use lattice_protocol::{Committee, Genesis, Secret, ValidatorId};
+use lattice_protocol::{Committee, Genesis, ValidatorId};
 use lattice_store::{FolderDisk, SigningFile};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, process::ExitCode, sync::Arc};
@@ -82,10 +84,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (worker, lane) = conduct::spawn(plan.clone(), me, share, clock.clone(), sender)?;
         let committee = Arc::new(Committee::new(genesis)?);
         let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());
+        let keys = liar.as_ref().map_or(SeatKeys::new(plan.scenario.seed, me), ScriptedLiar::keys);
         let setup = Setup {
-            keyring: None,
+            secret: keys.in_use(),
+            keyring: Some(Box::new(keys)),
             committee,
-            secret: Secret::test_validator(plan.scenario.seed, me),
             disk: Arc::new(FolderDisk::open(&args.data)?),
             signing: Arc::new(SigningFile::open(args.data.with_extension("signed"))?),
             socket: Box::new(FaultySocket::new(socket, plan, me, clock)),

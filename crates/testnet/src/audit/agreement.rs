@@ -3,10 +3,10 @@
 use super::about;
 use crate::{
     availability::Availability,
-    records::{Answer, Records, Seen, Served},
+    records::{Answer, EraEnd, Records, Seen, Served},
 };
 use lattice_api::wire::VerdictSummary;
-use lattice_protocol::{Committee, Digest, Finality, Proof, ValidatorId, Verdict, merkle};
+use lattice_protocol::{Digest, Finality, Proof, Succession, ValidatorId, Verdict, merkle};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 pub fn disagreements(records: &Records) -> Vec<String> {
@@ -24,6 +24,10 @@ pub fn disagreements(records: &Records) -> Vec<String> {
     match History::new(records, served) {
         Err(cause) => breaches.push(format!("the genesis is unusable: {cause}")),
         Ok(mut history) => {
+            let proved = history.succession.handovers().iter().map(EraEnd::from);
+            if !proved.eq(records.measurements.eras.iter().cloned()) {
+                breaches.push("the recorded changes are not those that the proofs hold".into());
+            }
             for (index, verdict) in records.verdicts.iter().enumerate() {
                 let proof = served.proofs.get(index).ok_or("it has no proof".into());
                 let checked = proof.and_then(|proof| history.check_proof(index as u64, proof));
@@ -94,7 +98,7 @@ fn nodes_behind(records: &Records, served: &Served, connected: Vec<ValidatorId>)
 
 /// The recorded verdicts as a Merkle tree.
 struct History {
-    committee: Committee,
+    succession: Succession,
     leaves: Vec<Digest>,
     /// The root of the first `n` verdicts, at index `n`.
     roots: Vec<Digest>,
@@ -113,14 +117,14 @@ impl History {
             frontier.push(leaf, |_, _| ());
             roots.push(frontier.root());
         }
-        let committee = Committee::new(served.genesis.clone())?;
-        Ok(Self { committee, leaves, roots, verified: HashMap::new() })
+        Ok(Self { succession: served.succession()?, leaves, roots, verified: HashMap::new() })
     }
 
     fn check_proof(&mut self, sequence: u64, proof: &Proof) -> Result<(), String> {
         let (finality, header) = (&proof.finality, proof.finality.header);
+        self.succession.extend(&proof.handovers).map_err(|cause| cause.to_string())?;
         if self.verified.get(&header.digest()) != Some(finality) {
-            finality.verify(&self.committee).map_err(|cause| cause.to_string())?;
+            self.succession.verify_finality(finality).map_err(|cause| cause.to_string())?;
             self.verified.insert(header.digest(), finality.clone());
         }
         let leaf = *self.leaves.get(sequence as usize).ok_or("the verdict is not recorded")?;

@@ -64,10 +64,10 @@ impl Answers {
                         answers.past_budget += 1;
                         continue;
                     }
-                    let culprits = culprits(plan, block, verdict);
+                    let culprits = culprits(records, block, verdict);
                     let why = match culprits.first() {
                         None => "no liar forced that".into(),
-                        Some(liar) => format!("liar {liar} has forced a rejection already"),
+                        Some((liar, _)) => format!("liar {liar} has forced a rejection already"),
                     };
                     if blames.entry(verdict.closed_us / BENCH_TERM_US).or_default().place(culprits)
                     {
@@ -128,34 +128,34 @@ fn manner(verdict: &Verdict) -> String {
 
 /// The liars because of whom P3 forbids accepting: objectors who are not slashed, and backers who
 /// are.
-fn culprits(plan: &Plan, block: &PlannedBlock, verdict: &Verdict) -> Vec<ValidatorId> {
+fn culprits(records: &Records, block: &PlannedBlock, verdict: &Verdict) -> Vec<Operator> {
+    let plan = &records.plan;
     let forbids = |report: &&Evidence| match verdict.slashed.contains(&report.validator) {
         true => report.role == Role::Backer,
         false => is_objection(plan.rules(), verdict, report),
     };
     let lies = verdict.reports.iter().filter(forbids).filter(|r| is_lie(plan, block, r));
-    lies.map(|lie| lie.validator).collect()
+    lies.map(|lie| (lie.validator, records.operator_at(lie.validator, verdict.logged_us))).collect()
 }
+
+/// A seat, and how many operators have held it before.
+type Operator = (ValidatorId, usize);
 
 /// Gives each forced rejection a liar of its own: a bipartite matching, since several liars may
 /// have had a hand in one.
 #[derive(Default)]
 struct Blame {
     /// For each liar that is taken, the culprits of the rejection that it answers for.
-    taken: BTreeMap<ValidatorId, Vec<ValidatorId>>,
+    taken: BTreeMap<Operator, Vec<Operator>>,
 }
 
 impl Blame {
-    fn place(&mut self, culprits: Vec<ValidatorId>) -> bool {
+    fn place(&mut self, culprits: Vec<Operator>) -> bool {
         self.place_avoiding(culprits, &mut BTreeSet::new())
     }
 
-    fn place_avoiding(
-        &mut self,
-        culprits: Vec<ValidatorId>,
-        tried: &mut BTreeSet<ValidatorId>,
-    ) -> bool {
-        let can_be_freed = |liar: &ValidatorId| {
+    fn place_avoiding(&mut self, culprits: Vec<Operator>, tried: &mut BTreeSet<Operator>) -> bool {
+        let can_be_freed = |liar: &Operator| {
             tried.insert(*liar)
                 && self
                     .taken
@@ -175,7 +175,8 @@ mod tests {
     #[test]
     fn a_rejection_with_two_culprits_leaves_either_for_another() {
         let mut blame = Blame::default();
-        let placed = [vec![1, 2], vec![1], vec![2], vec![], vec![2, 3]].map(|c| blame.place(c));
+        let placed = [vec![1, 2], vec![1], vec![2], vec![], vec![2, 3]]
+            .map(|seats| blame.place(seats.into_iter().map(|seat| (seat, 0)).collect()));
         assert_eq!(placed, [true, true, false, false, true]);
     }
 }

@@ -2,9 +2,7 @@
 
 use super::{about, is_lie};
 use crate::records::{Records, Seen};
-use lattice_protocol::{
-    Alarm, Committee, Decision, Entry, Evidence, Finding, Role, Rules, ValidatorId, Verdict,
-};
+use lattice_protocol::{Alarm, Decision, Evidence, Finding, Role, Rules, ValidatorId, Verdict};
 use std::collections::{BTreeMap, BTreeSet};
 
 fn report_of(verdict: &Verdict, validator: ValidatorId) -> Option<&Evidence> {
@@ -35,16 +33,16 @@ fn estimate_range(rules: &Rules, report: &Evidence) -> (u128, u128) {
 
 /// P1. An estimate without an upper end gets the benefit of the doubt.
 pub fn slashed_though_close(records: &Records) -> Vec<String> {
-    let rules = records.plan.rules();
-    let factor = u128::from(rules.slash_factor.thousandths());
-    let are_close = |a: &Evidence, b: &Evidence| {
+    let are_close = |rules: &Rules, a: &Evidence, b: &Evidence| {
+        let factor = u128::from(rules.slash_factor.thousandths());
         let (a, b) = (estimate_range(rules, a), estimate_range(rules, b));
         a.0 * 1000 <= b.1 * factor && b.0 * 1000 <= a.1 * factor
     };
     let mut breaches = Vec::new();
     for verdict in &records.verdicts {
+        let rules = records.rules_at(verdict.logged_us);
         for own in verdict.slashed.iter().filter_map(|&slashed| report_of(verdict, slashed)) {
-            let close = verdict.reports.iter().filter(|other| are_close(own, other)).count();
+            let close = verdict.reports.iter().filter(|other| are_close(rules, own, other)).count();
             if close >= rules.quorum() {
                 let validator = own.validator;
                 let what = format!("{validator} is slashed within the factor of {close} estimates");
@@ -57,13 +55,14 @@ pub fn slashed_though_close(records: &Records) -> Vec<String> {
 
 /// P3.
 pub fn wrong_decisions(records: &Records) -> Vec<String> {
-    let (rules, quorum) = (records.plan.rules(), records.plan.rules().quorum());
+    let quorum = records.plan.rules().quorum();
     let objector = |seen: &Seen| match seen {
         Seen::Objection(report) => Some(((report.shard, report.slot), report.validator)),
         _ => None,
     };
     let first_objectors: BTreeMap<_, _> = records.seen().filter_map(objector).collect();
     let flaw = |verdict: &Verdict| {
+        let rules = records.rules_at(verdict.logged_us);
         let is_slashed = |report: &&Evidence| verdict.slashed.contains(&report.validator);
         let reports = || verdict.reports.iter();
         let is_accepted = verdict.decision == Decision::Accept;
@@ -91,8 +90,7 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
 
 /// P4.
 pub fn miscounted_reports(records: &Records) -> Vec<String> {
-    let served = records.served.as_ref();
-    let committee = served.and_then(|served| Committee::new(served.genesis.clone()).ok());
+    let succession = records.served.as_ref().and_then(|served| served.succession().ok());
     let recount = |seen: &Seen| match seen {
         Seen::Recount(r) => {
             Some(about(r.shard, r.slot, format!("{} is counted twice", r.validator)))
@@ -103,12 +101,14 @@ pub fn miscounted_reports(records: &Records) -> Vec<String> {
     for verdict in &records.verdicts {
         let mut counted = BTreeSet::new();
         for report in &verdict.reports {
-            let entry = Entry::Report(report.report(verdict.block()));
             let flaw = if !counted.insert(report.validator) {
                 "is counted twice"
             } else if report.estimate_us != report.reading().estimate_us() {
                 "is counted with another estimate than it signed"
-            } else if committee.as_ref().is_some_and(|keys| keys.verify_entry(&entry).is_err()) {
+            } else if succession
+                .as_ref()
+                .is_some_and(|keys| keys.signer_of(verdict, report).is_none())
+            {
                 "is counted with a report that it did not sign"
             } else {
                 continue;

@@ -94,7 +94,12 @@ impl Observer {
         }
         let mut proof = None;
         if let Some(last) = held.checked_sub(1) {
-            let served = node.api.proved_verdicts(last, 1).await?.verdicts.pop();
+            let served = node
+                .api
+                .proved_verdicts_beyond(self.known_handovers(), last, 1)
+                .await?
+                .verdicts
+                .pop();
             let served =
                 served.ok_or(ClientError::Unexpected("it lacks its last verdict".into()))?;
             leaves.push((last, served.verdict.leaf()));

@@ -145,7 +145,11 @@ impl Observer {
 
     async fn extend_history(&self) {
         let from = locked(&self.history).len() as u64;
-        let page = self.some_node().api.proved_verdicts(from, PAGE_VERDICTS);
+        let page = self.some_node().api.proved_verdicts_beyond(
+            self.known_handovers(),
+            from,
+            PAGE_VERDICTS,
+        );
         if let Ok(Ok(page)) = timeout(QUIET_LIMIT, page).await {
             locked(&self.history).extend(page.verdicts);
         }

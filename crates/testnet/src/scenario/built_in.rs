@@ -16,6 +16,7 @@ macro_rules! embed {
 pub const BUILT_IN: &[BuiltIn] = embed![
     "small",
     "steady",
+    "turnover",
     "storm",
     "cheap-storm",
     "overload",
@@ -49,6 +50,7 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "faulty-machines",
     "cold-start-cartel",
     "small-chaos",
+    "small-changes",
     "small-third-down",
     "small-silent-third",
     "small-bad-links",

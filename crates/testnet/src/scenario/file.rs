@@ -1,7 +1,7 @@
 //! Reads a scenario's TOML.
 
 use super::{
-    Disk, EVERYONE, Event, Group, Hardware, Kind, Scenario, Traffic, check_rules,
+    Amendment, Disk, EVERYONE, Event, Group, Hardware, Kind, Scenario, Traffic, check_rules,
     values::{Fraction, Multiplier, Offset, Period, Rate, Time},
 };
 use lattice_protocol::{Factor, Rules};
@@ -88,6 +88,7 @@ struct EventTable {
     loss: Option<Spanned<Fraction>>,
     share: Option<Spanned<Fraction>>,
     offset: Option<Spanned<Offset>>,
+    rules: Option<Spanned<RulesTable>>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -112,6 +113,9 @@ enum KindName {
     Partition,
     Lag,
     ClockSkew,
+    ReplaceSlashed,
+    RotateKeys,
+    ChangeRules,
 }
 
 impl Scenario {
@@ -169,8 +173,14 @@ impl File {
             events: Vec::new(),
         };
         scenario.check_length().map_err(|cause| (duration_span, cause))?;
+        let spans: Vec<_> = self.event.iter().map(|table| table.get_ref().kind.span()).collect();
         for table in self.event {
             scenario.events.push(table.into_inner().into_event(&scenario)?);
+        }
+        for (event, span) in scenario.events.iter().zip(spans) {
+            if let Kind::ChangeRules(_) = event.kind {
+                check_rules(&scenario.rules_at(event.at)).map_err(|cause| (span, cause))?;
+            }
         }
         Ok(scenario)
     }
@@ -211,19 +221,33 @@ impl NetworkTable {
 impl RulesTable {
     pub fn amend(self, usual: Rules) -> Rules {
         let micros = |time: Option<Period>, usual| time.map_or(usual, |t| t.0.as_micros() as u64);
-        Rules {
-            slash_factor: self.slash_factor.unwrap_or(usual.slash_factor),
+        self.amendment().apply(Rules {
             back_limit_us: micros(self.back_limit, usual.back_limit_us),
             check_limit_us: micros(self.check_limit, usual.check_limit_us),
             overrun_us: micros(self.overrun, usual.overrun_us),
-            depth_us: micros(self.depth, usual.depth_us),
-            floor_us: micros(self.floor, usual.floor_us),
-            window_us: micros(self.window, usual.window_us),
-            low_penalty_percent: self.low_penalty_percent.unwrap_or(usual.low_penalty_percent),
-            high_penalty_percent: self.high_penalty_percent.unwrap_or(usual.high_penalty_percent),
             ..usual
+        })
+    }
+
+    fn amendment(&self) -> Amendment {
+        Amendment {
+            slash_factor: self.slash_factor,
+            depth: self.depth.map(|time| time.0),
+            floor: self.floor.map(|time| time.0),
+            window: self.window.map(|time| time.0),
+            low_penalty_percent: self.low_penalty_percent,
+            high_penalty_percent: self.high_penalty_percent,
         }
     }
+}
+
+fn check_amendment(table: Spanned<RulesTable>) -> Result<Amendment, Flaw> {
+    let rules = table.get_ref();
+    if rules.back_limit.or(rules.check_limit).or(rules.overrun).is_some() {
+        let cause = "blocks and lies are planned by back_limit, check_limit and overrun, so a scenario cannot change those";
+        return Err((table.span(), cause.into()));
+    }
+    Ok(rules.amendment())
 }
 
 fn optional<T>(key: &mut Option<Spanned<T>>) -> Option<T> {
@@ -270,8 +294,14 @@ impl EventTable {
         if let Some(until) = self.until.as_ref().filter(|until| until.get_ref().0 <= at) {
             return Err((until.span(), "`until` must be after `at`".into()));
         }
-        let group = self.group.take().map(|name| known_group(name, scenario)).transpose()?;
-        if group.is_none() && !kind.makes_bad_blocks() {
+        let is_for_all = matches!(kind, Kind::ChangeRules(_));
+        if let Some(until) = self.until.as_ref().filter(|_| is_for_all || kind == Kind::RotateKeys)
+        {
+            return Err((until.span(), format!("a {} event happens once, at `at`", kind.name())));
+        }
+        let group = self.group.take_if(|_| !is_for_all);
+        let group = group.map(|name| known_group(name, scenario)).transpose()?;
+        if group.is_none() && !kind.makes_bad_blocks() && !is_for_all {
             return Err((self.kind.span(), "this kind of event needs `group`".into()));
         }
         let from = self.from.take_if(|_| matches!(kind, Kind::Partition { .. }));
@@ -315,6 +345,11 @@ impl EventTable {
             KindName::WrongExecutor => Kind::WrongExecutor,
             KindName::Crash => Kind::Crash { disk: optional(&mut self.disk).unwrap_or_default() },
             KindName::Pause => Kind::Pause,
+            KindName::ReplaceSlashed => Kind::ReplaceSlashed,
+            KindName::RotateKeys => Kind::RotateKeys,
+            KindName::ChangeRules => {
+                Kind::ChangeRules(check_amendment(self.rules.take().ok_or(needs("`rules`"))?)?)
+            }
             KindName::Partition => {
                 Kind::Partition { one_way: optional(&mut self.one_way).unwrap_or_default() }
             }
@@ -345,6 +380,8 @@ impl EventTable {
             self.loss.as_ref().map(Spanned::span),
             self.share.as_ref().map(Spanned::span),
             self.offset.as_ref().map(Spanned::span),
+            self.group.as_ref().map(Spanned::span),
+            self.rules.as_ref().map(Spanned::span),
         ];
         spans.into_iter().flatten().next()
     }

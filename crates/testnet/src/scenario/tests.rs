@@ -39,6 +39,9 @@ fn the_recorded_form_reads_back() {
 fn errors_name_the_line_and_the_cause() {
     let event = |keys: &str| format!("[[event]]\nat = \"1s\"\n{keys}");
     let cases = [
+        (event("kind = \"change-rules\"\nrules = { depth = \"1s\" }"), 3, "depth is 1s"),
+        (event("kind = \"change-rules\"\nrules = { overrun = \"4s\" }"), 4, "cannot change those"),
+        (event("kind = \"rotate-keys\"\nuntil = \"2s\""), 4, "happens once"),
         ("seed = 1\nsead = 2".into(), 2, "unknown field `sead`"),
         ("seed = 1\nSeed = 2".into(), 2, "duplicate key"),
         ("\nduration = 60".into(), 2, "not a time like"),

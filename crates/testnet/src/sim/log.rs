@@ -1,15 +1,15 @@
 //! The ideal log: it never forks, and makes a height at the planner's pace while a quorum takes
 //! part. Leaders have terms, and choose their batches as nodes do.
 
-use super::{faults::Condition, micros, validator::unsigned};
-use crate::plan::Plan;
+use super::{council::Council, faults::Condition, micros, since_start, validator::unsigned};
+use crate::{plan::Plan, steward::Steward};
 use lattice_ledger::{Effects, Ledger, MAX_ENTRIES, SHORTEST_OUTAGE_US, Standing};
 use lattice_ordering::{LONGEST_TERM_US, TERM_VIEWS};
 use lattice_planner::{Planner, Pool};
 use lattice_protocol::{Entry, HexBytes, Outage, ValidatorId};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// From signing an entry to its arrival at the leader: a sync and a hop or two.
 const DELIVERY_US: Range<u64> = 40_000..160_000;
@@ -34,6 +34,7 @@ struct Offer {
 pub(super) struct Log {
     pub ledger: Ledger,
     pub planner: Planner,
+    pub council: Option<Council>,
     offers: Vec<Offer>,
     /// The virtual time of the latest height.
     extended_us: u64,
@@ -46,11 +47,12 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub fn new(plan: &Plan) -> Self {
+    pub fn new(plan: &Arc<Plan>) -> Self {
         let pinned_ns = plan.scenario.pin_reference.then_some(super::MEDIAN_PROBE_NS as u32);
         Self {
             ledger: Ledger::new(plan.rules()).with_reference(pinned_ns),
             planner: Planner::default(),
+            council: Steward::new(plan, |_| String::new()).map(Council::new),
             offers: Vec::new(),
             extended_us: 0,
             entry_limit: MAX_ENTRIES,
@@ -109,6 +111,9 @@ impl Log {
         let settings = self.planner.settings;
         let batch = pool.select(&self.ledger, &settings, self.entry_limit, |_| true).entries;
         let effects = self.ledger.apply(time_us, &HexBytes(self.rng.random()), &batch);
+        if let Some(council) = &mut self.council {
+            council.govern(&mut self.ledger, since_start(now_us));
+        }
         self.planner.follow(&self.ledger, &effects);
         self.entry_limit = settings.next_entry_limit(self.entry_limit, step_us);
         self.offers.retain(|offer| may_yet_count(&self.ledger, offer));

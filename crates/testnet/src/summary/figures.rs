@@ -65,11 +65,12 @@ pub struct Headroom {
 pub fn closest_honest_report(records: &Records) -> Option<Headroom> {
     let (plan, mut headrooms) = (&records.plan, Vec::new());
     for (block, verdict) in records.planned_verdicts() {
-        let Some(bounds) = lattice_rules::judge(plan.rules(), &verdict.reports).bounds else {
+        let rules = records.rules_at(verdict.logged_us);
+        let Some(bounds) = lattice_rules::judge(rules, &verdict.reports).bounds else {
             continue;
         };
         for report in verdict.reports.iter().filter(|report| !is_lie(plan, block, report)) {
-            let span = lattice_rules::Claim::from(report).span(plan.rules());
+            let span = lattice_rules::Claim::from(report).span(rules);
             headrooms.extend(bounds.headroom(span).map(|(_, factor)| Headroom {
                 factor: round(factor),
                 validator: report.validator,

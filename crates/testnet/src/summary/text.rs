@@ -126,6 +126,13 @@ impl Summary {
                 "Slashes",
                 format!("{}, of which {} took nothing", self.slashes, self.slashes_without_stake),
             ),
+            (
+                "Seats",
+                format!(
+                    "at most {} held by liars, {} replaced in {} handovers",
+                    self.most_liars_seated, self.seats_replaced, self.handovers
+                ),
+            ),
             ("Alarms", alarms.join(", ")),
             ("Closest honest report", or_dash(closest)),
             ("Estimate shift", or_dash(shift)),

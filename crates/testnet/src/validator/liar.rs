@@ -1,5 +1,6 @@
 //! `censor`, `equivocate` and `double-sign`, done to an honest node's messages.
 
+use super::keys::SeatKeys;
 use crate::{conduct::false_version, machine::Clock, plan::Plan, scenario::Kind};
 use lattice_liar::{Sends, Signer};
 use lattice_node::{Message, Tap};
@@ -12,6 +13,7 @@ use std::sync::Arc;
 pub struct ScriptedLiar<C> {
     plan: Arc<Plan>,
     signer: Signer,
+    keys: SeatKeys,
     clock: C,
     rng: ChaCha8Rng,
     /// The best that it has seen for the latest term.
@@ -30,10 +32,16 @@ impl<C: Clock> ScriptedLiar<C> {
                 network: *committee.id(),
             },
             rng: plan.scenario.rng("liar", me.into()),
+            keys: SeatKeys::new(plan.scenario.seed, me),
             ticket: None,
             plan,
             clock,
         })
+    }
+
+    /// For the node, so that the lies are signed by whichever key it has moved on to.
+    pub(super) fn keys(&self) -> SeatKeys {
+        self.keys.clone()
     }
 
     fn does(&self, validator: ValidatorId, kind: Kind) -> bool {
@@ -123,6 +131,7 @@ impl<C: Clock> Tap for ScriptedLiar<C> {
     }
 
     fn outbound(&mut self, to: Vec<ValidatorId>, message: Message) -> Sends {
+        self.signer.secret = self.keys.in_use();
         match message {
             Message::Entries(entries) => self.equivocate(to, entries),
             _ if !self.does(self.signer.me, Kind::DoubleSign) => vec![(to, message)],

@@ -2,7 +2,9 @@ use super::*;
 use crate::scenario::Scenario;
 use lattice_node::{Message, Tap};
 use lattice_ordering::{self as ordering, Ballot, Batch, DATAGRAM_BYTES, Proposal, Socket, Ticket};
-use lattice_protocol::{BlockRef, Certificate, Digest, Entry, Finding, Header, Reading, Report};
+use lattice_protocol::{
+    BlockRef, Certificate, Digest, Entry, Finding, Header, Reading, Report, Secret,
+};
 use std::{
     collections::BTreeSet,
     future::poll_fn,

@@ -1,0 +1,71 @@
+//! Plays every operator: signs the steward's motions and approvals, and sends them to a node.
+
+use super::{CONCURRENCY, Observer, watcher::COLLECT_INTERVAL};
+use crate::steward::{Outlook, Steward};
+use anyhow::Result;
+use futures::{StreamExt, future::join_all, stream};
+use lattice_api::client::{Client, ClientError};
+use lattice_protocol::{Committee, Motion, Petition, Succession};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+/// Whatever is left undone then is offered to another node.
+const ROUND_LIMIT: Duration = Duration::from_secs(10);
+
+struct Operators {
+    steward: Steward,
+    succession: Succession,
+    /// How many of its handovers the steward has seen.
+    noted: usize,
+}
+
+impl Observer {
+    pub(super) async fn govern(self: Arc<Self>) -> Result<()> {
+        let address = |validator| self.genesis.validators[usize::from(validator)].address.clone();
+        let Some(steward) = Steward::new(&self.plan, address) else { return Ok(()) };
+        let succession = Succession::new(Committee::new(self.genesis.clone())?.into());
+        let mut operators = Operators { steward, succession, noted: 0 };
+        loop {
+            sleep(COLLECT_INTERVAL).await;
+            if let Some(now) = self.clock.now() {
+                _ = timeout(ROUND_LIMIT, operators.act(&self.some_node().api, now)).await;
+            }
+        }
+    }
+}
+
+impl Operators {
+    /// A refusal means that the ledger has moved on, which the next round sees.
+    async fn act(&mut self, node: &Client, now: Duration) -> Result<(), ClientError> {
+        let (pending, roster) = (node.motions().await?, node.validators().await?);
+        node.follow(&mut self.succession).await?;
+        let handovers = self.succession.handovers();
+        handovers[self.noted..].iter().for_each(|handover| self.steward.note(&handover.changes));
+        self.noted = handovers.len();
+        // Slashes from before a handover must not be held against those whom it seated.
+        if handovers.last().is_some_and(|last| last.header.height > pending.height) {
+            return Ok(());
+        }
+
+        let (steward, network) = (&self.steward, self.succession.first().id());
+        let slashed = roster.validators.iter().filter(|entry| entry.slashes > 0);
+        let slashed = slashed.map(|entry| entry.validator).collect();
+        let outlook =
+            Outlook { motions: &pending.motions, coming_rules: &pending.coming_rules, slashed };
+        let propose = |(validator, changes)| async move {
+            let serial = node.validator(validator).await?.next_serial;
+            let signed =
+                steward.secret(validator).sign(network, Motion { validator, serial, changes });
+            node.petition(&Petition::Motion(signed)).await
+        };
+        join_all(steward.motions(now, &outlook).into_iter().map(propose)).await;
+        let approvals = stream::iter(steward.approvals(&pending.motions));
+        approvals
+            .for_each_concurrent(4 * CONCURRENCY, |approval| async move {
+                let signed = steward.secret(approval.validator).sign(network, approval);
+                _ = node.petition(&Petition::Approval(signed)).await;
+            })
+            .await;
+        Ok(())
+    }
+}

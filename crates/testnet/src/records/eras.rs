@@ -1,0 +1,52 @@
+//! What each handover of a run changed.
+
+use super::Records;
+use lattice_protocol::{Change, Handover, Rules, ValidatorId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EraEnd {
+    /// The era's last, and its log time.
+    pub height: u64,
+    pub time_us: u64,
+    /// The seats that went to new operators, and those whose operators changed their keys.
+    pub replaced: Vec<ValidatorId>,
+    pub rotated: Vec<ValidatorId>,
+    pub rules: Option<Rules>,
+}
+
+impl EraEnd {
+    pub fn new(height: u64, time_us: u64, changes: &[Change]) -> Self {
+        let rekeyed = |is_given| {
+            let alike = changes.iter().filter(|change| change.gives_a_seat() == is_given);
+            alike.filter_map(Change::new_identity).map(|(validator, _)| validator).collect()
+        };
+        let rules = changes.iter().filter_map(Change::new_rules).next_back().cloned();
+        Self { height, time_us, replaced: rekeyed(true), rotated: rekeyed(false), rules }
+    }
+}
+
+impl From<&Handover> for EraEnd {
+    fn from(Handover { header, changes, .. }: &Handover) -> Self {
+        Self::new(header.height, header.time_us, changes)
+    }
+}
+
+impl Records {
+    /// Those that had ended before this log time.
+    pub fn eras_before(&self, time_us: u64) -> &[EraEnd] {
+        let eras = &self.measurements.eras;
+        &eras[..eras.partition_point(|era| era.time_us < time_us)]
+    }
+
+    /// The rules of a block that was logged at this log time.
+    pub fn rules_at(&self, logged_us: u64) -> &Rules {
+        let changed = self.eras_before(logged_us).iter().rev().find_map(|era| era.rules.as_ref());
+        changed.unwrap_or(self.plan.rules())
+    }
+
+    /// How many operators had left the seat by this log time.
+    pub fn operator_at(&self, validator: ValidatorId, time_us: u64) -> usize {
+        self.eras_before(time_us).iter().filter(|era| era.replaced.contains(&validator)).count()
+    }
+}
