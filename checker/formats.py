@@ -65,13 +65,17 @@ def public_keys(identity: Json) -> bytes:
     return bytes.fromhex("".join(identity[kind] for kind in kinds))
 
 
+def rules_bytes(rules: Json) -> bytes:
+    whole = rules | {"slash_factor": factor_thousandths(rules)}
+    return b"".join(struct.pack(">Q", whole[name]) for name in RULES)
+
+
 def network_id(genesis: Json) -> bytes:
-    rules = genesis["rules"] | {"slash_factor": factor_thousandths(genesis["rules"])}
     pinned = genesis.get("reference_probe_ns")
     return sha256(
         (b"lattice-pinned-genesis" if pinned else b"lattice-genesis")
         + struct.pack(">HB", genesis["version"], genesis["testnet"])
-        + b"".join(struct.pack(">Q", rules[name]) for name in RULES)
+        + rules_bytes(genesis["rules"])
         + (struct.pack(">I", pinned) if pinned else b"")
         + b"".join(public_keys(validator["identity"]) for validator in genesis["validators"])
         + bytes.fromhex("".join(genesis["producers"]))
@@ -175,15 +179,16 @@ def header_digest(header: Json) -> bytes:
 
 
 def finalize_vote(network: bytes, finality: Json) -> bytes:
+    """`finality` may be a handover, which has a view of its own."""
     header = finality["header"]
-    views = struct.pack(">BQQ", 2, header["view"], finality["parent_view"])
+    views = struct.pack(">BQQ", 2, finality.get("view", header["view"]), finality["parent_view"])
     version = header_version(header)
     namespace = b"lattice-vote" if version == 1 else b"lattice-ballot" + struct.pack(">H", version)
     return namespace + network + views + header_digest(header)
 
 
 def seeded_key(role: bytes, seed: int, index: int) -> Ed25519PrivateKey:
-    """A test network's signing key. `role` is b"v" for a validator and b"s" for a producer."""
+    """A test network's signing key. `role` is b"v", b"n" for a later key, or b"s" for a shard."""
     secret = b"lattice-test-network:" + role + struct.pack(">QH", seed, index)
     return Ed25519PrivateKey.from_private_bytes(sha256(b"lattice-signing-key" + secret))
 
@@ -200,9 +205,11 @@ def signed_bytes(network: bytes, message: Json) -> bytes:
     return bytes([len(namespace)]) + namespace + network + statement
 
 
-def sign(network: bytes, seed: int, message: Json) -> Json:
-    """The request body for a block or a report on a test network."""
-    if is_report(message):
+def sign(network: bytes, seed: int, message: Json, generation: int = 0) -> Json:
+    """The request body on a test network, after the seat's key has changed `generation` times."""
+    if generation:
+        key = seeded_key(b"n", (seed + generation) & U64_MAX, message["validator"])
+    elif is_report(message):
         key = seeded_key(b"v", seed, message["validator"])
     else:
         key = seeded_key(b"s", seed, message["shard"])

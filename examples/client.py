@@ -28,6 +28,8 @@ raw = bytes.fromhex
 
 VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 FINALIZE = 2
+ERA_VIEWS = 10_000_000_000
+CHANGES = ["keys", "address", "seat", "producer", "rules"]
 KEY_USES = ["signing", "voting", "link", "draw"]
 FINDINGS = ["valid", "unfinished", "timeout", "invalid"]
 ROLES = ["backer", "checker", "escalation"]
@@ -52,15 +54,23 @@ def pack(layout: str, *numbers: int) -> bytes:
     return struct.pack(">" + layout, *numbers)
 
 
+def rules_bytes(rules: Json) -> bytes:
+    whole = rules | {"slash_factor": round(rules["slash_factor"] * 1000)}
+    return pack("13Q", *(whole[name] for name in RULES.split()))
+
+
+def keys_bytes(identity: Json) -> bytes:
+    return b"".join(raw(identity[f"{use}_key"]) for use in KEY_USES)
+
+
 def network_id(genesis: Json) -> bytes:
-    rules = genesis["rules"] | {"slash_factor": round(genesis["rules"]["slash_factor"] * 1000)}
-    identities = [member["identity"] for member in genesis["validators"]]
     pinned = genesis.get("reference_probe_ns")
     return sha256(
         b"lattice-pinned-genesis" if pinned else b"lattice-genesis",
-        pack("H?13Q", genesis["version"], genesis["testnet"], *map(rules.get, RULES.split())),
+        pack("H?", genesis["version"], genesis["testnet"]),
+        rules_bytes(genesis["rules"]),
         pack("I", pinned) if pinned else b"",
-        *(raw(own[f"{use}_key"]) for own in identities for use in KEY_USES),
+        *(keys_bytes(member["identity"]) for member in genesis["validators"]),
         *map(raw, genesis["producers"]),
         genesis["name"].encode(),
     )
@@ -135,20 +145,56 @@ def finalize_vote(network: bytes, finality: Json) -> bytes:
         pack("Q", header["verdict_count"]),
         raw(header["verdict_root"]),
     )
-    views = pack("BQQ", FINALIZE, header["view"], finality["parent_view"])
+    views = pack("BQQ", FINALIZE, finality.get("view", header["view"]), finality["parent_view"])
     namespace = b"lattice-vote" if version == 1 else b"lattice-ballot" + pack("H", version)
     return namespace + network + views + digest
+
+
+def change_bytes(change: Json) -> bytes:
+    [(kind, body)] = change.items()
+    encoded = pack("BH", CHANGES.index(kind), body.get("validator", body.get("shard", 0)))
+    if kind in ("keys", "seat"):
+        encoded += keys_bytes(body["identity"]) + raw(body["identity"]["possession"])
+    if kind in ("address", "seat"):
+        encoded += pack("I", len(body["address"].encode())) + body["address"].encode()
+    if kind == "producer":
+        encoded += raw(body["key"])
+    return encoded + rules_bytes(body) if kind == "rules" else encoded
+
+
+def hand_over(keys: list[str], handover: Json) -> None:
+    """Makes the voting keys those of the next era."""
+    header, digest = handover["header"], bytes(32)
+    for change in reversed(handover["changes"]):
+        digest = sha256(b"lattice-change", change_bytes(change), digest)
+    parts = pack("Q", header["height"]), raw(handover["stakes"]), digest, raw(handover["state"])
+    if not handover["changes"] or sha256(b"lattice-snapshot", *parts) != raw(header["snapshot"]):
+        raise ProofError("a handover's changes are not those that its header commits to")
+    for change in handover["changes"]:
+        if new := change.get("keys", change.get("seat")):
+            keys[new["validator"]] = new["identity"]["voting_key"]
 
 
 def verify(genesis: Json, verdict: Json) -> None:
     """Raises ProofError unless a quorum of this network has made the verdict final."""
     finality, path = verdict["proof"]["finality"], list(map(raw, verdict["proof"]["path"]))
-    header, certificate = finality["header"], finality["certificate"]
+    header = finality["header"]
     reached = root(leaf(verdict), verdict["sequence"], header["verdict_count"], path)
     if reached != raw(header["verdict_root"]):
         raise ProofError("the verdict is not in the tree")
 
     keys = [member["identity"]["voting_key"] for member in genesis["validators"]]
+    network, handovers = network_id(genesis), verdict["proof"].get("handovers", [])
+    for era, handover in enumerate(handovers):
+        check_certificate(network, era, keys, handover)
+        hand_over(keys, handover)
+    check_certificate(network, len(handovers), keys, finality)
+
+
+def check_certificate(network: bytes, era: int, keys: list[str], finality: Json) -> None:
+    header, certificate = finality["header"], finality["certificate"]
+    if {header["view"] // ERA_VIEWS, finality.get("view", header["view"]) // ERA_VIEWS} != {era}:
+        raise ProofError("the handovers do not lead to the header's era")
     signers = int.from_bytes(raw(certificate["signers"]), "little")
     if signers >> len(keys) or 3 * signers.bit_count() < 2 * len(keys):
         raise ProofError("the signers are not a quorum")
@@ -156,7 +202,7 @@ def verify(genesis: Json, verdict: Json) -> None:
     # py_ecc names its decoders for Ethereum, where keys and signatures are in the other groups.
     points = (signature_to_G2(raw(key)) for at, key in enumerate(keys) if signers >> at & 1)
     signature = pubkey_to_G1(raw(certificate["signature"]))
-    message = hash_to_G1(finalize_vote(network_id(genesis), finality), VOTE_TAG, hashlib.sha256)
+    message = hash_to_G1(finalize_vote(network, finality), VOTE_TAG, hashlib.sha256)
     expected = pairing(functools.reduce(add, points), message)
     if not subgroup_check(signature) or pairing(G2, signature) != expected:
         raise ProofError("the certificate's signature is wrong")

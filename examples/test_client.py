@@ -34,3 +34,13 @@ class VectorTest(unittest.TestCase):
 
     def test_a_proof_of_protocol_1_still_verifies(self) -> None:
         client.verify(VECTORS_V1["genesis"], VECTORS_V1["verdict"])
+
+    def test_a_later_era_needs_every_handover_as_it_was(self) -> None:
+        verdict = VECTORS["verdict_of_era_2"]
+        client.verify(VECTORS["genesis"], verdict)
+        short, altered = (copy.deepcopy(verdict) for _ in range(2))
+        short["proof"]["handovers"].pop(0)
+        altered["proof"]["handovers"][1]["changes"].pop()
+        for forged in (short, altered):
+            with self.assertRaises(client.ProofError):
+                client.verify(VECTORS["genesis"], forged)

@@ -8,6 +8,7 @@ from checker.checks.history import History
 from checker.checks.lies import Lies
 from checker.checks.rule import is_objection
 from checker.checks.timing import silences
+from checker.eras import Operator
 from checker.formats import Json, Place
 from checker.scenario import Fault
 
@@ -16,6 +17,7 @@ MOST_REFERENCE_SHIFT = 1.7
 # From this many checkers on, the sampling bound is below one in a million.
 SURE_SAMPLE = 22
 BENCH_TERM_US = 3_600_000_000
+Taken = dict[Operator, list[Operator]]
 
 
 class Truths:
@@ -70,10 +72,10 @@ class Truths:
                 return True
         return False
 
-    def culprits(self, verdict: Json) -> list[int]:
+    def culprits(self, verdict: Json) -> list[Operator]:
         """The liars that leave P3 no choice: backers who are slashed, and objectors who are not."""
         return [
-            report["validator"]
+            self._history.operator(verdict, report["validator"])
             for report in verdict["reports"]
             if self.lies.is_lie(verdict, report)
             and (
@@ -84,7 +86,7 @@ class Truths:
         ]
 
 
-def take_liar(culprits: list[int], taken: dict[int, list[int]], tried: set[int]) -> bool:
+def take_liar(culprits: list[Operator], taken: Taken, tried: set[Operator]) -> bool:
     """Finds a rejection a liar of its own, moving earlier rejections to their other culprits."""
     for liar in culprits:
         if liar not in tried:
@@ -97,7 +99,7 @@ def take_liar(culprits: list[int], taken: dict[int, list[int]], tried: set[int])
 
 def check(history: History, findings: Findings) -> None:
     truths = Truths(history)
-    taken_by_hour: defaultdict[int, dict[int, list[int]]] = defaultdict(dict)
+    taken_by_hour: defaultdict[int, Taken] = defaultdict(dict)
     for place, verdict in sorted(history.verdicts.items(), key=lambda item: item[1]["sequence"]):
         if (block := truths.blocks.get(place)) is None:
             continue

@@ -3,8 +3,10 @@
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import count, takewhile
 
 from checker import formats, scenario
+from checker.eras import Eras, Operator, Tenure, era_of
 from checker.formats import Json, Place
 from checker.record import Event, Exchange, Record
 
@@ -26,10 +28,10 @@ def asked_place(exchange: Exchange) -> Place | None:
 
 def outline(verdict: Json) -> Json:
     """What every form of a verdict has in common."""
-    count = len(verdict["reports"]) if "reports" in verdict else verdict["report_count"]
+    reports = len(verdict["reports"]) if "reports" in verdict else verdict["report_count"]
     keys = ("sequence", "shard", "slot", "digest", "decision", "slashed", "alarm", "disputed")
     moments = ("logged_us", "disputed_us", "closed_us")
-    return {key: verdict[key] for key in keys + moments} | {"report_count": count}
+    return {key: verdict[key] for key in keys + moments} | {"report_count": reports}
 
 
 class History:
@@ -37,6 +39,7 @@ class History:
         self.record = record
         self.genesis = record.setup.genesis
         self.rules = self.genesis["rules"]
+        """The first. A block's own are `eras.rules_of` its verdict."""
         self.quorum = formats.quorum(self.rules)
         self.network = formats.network_id(self.genesis)
         self.faults = scenario.faults(record.setup)
@@ -44,6 +47,12 @@ class History:
         self.last_answered = max((e.sent for e in self.exchanges if e.status == 200), default=0.0)
         self.statuses = self.answered("/v1/status")
         self.sightings = sorted(self._sightings(), key=lambda seen: seen.source.received)
+        self.stake_proofs = self.answered("/v1/stakes")
+        self.handovers = sorted(self._handovers(), key=lambda shown: shown[1].received)
+        """Each with where it was shown."""
+        self._first_handovers = {era_of(h["view"]): (h, at) for h, at in reversed(self.handovers)}
+        known = takewhile(self._first_handovers.__contains__, count())
+        self.eras = Eras(self.genesis, [self._first_handovers[era][0] for era in known])
         self.first_seen: dict[Place, Sighting] = {}
         self.verdicts: dict[Place, Json] = {}
         """The first whole verdict seen on each block."""
@@ -59,13 +68,15 @@ class History:
         self.blocks: list[Exchange] = []
         self.reports: list[Exchange] = []
         self.forgeries: list[Exchange] = []
+        self.outdated: list[Exchange] = []
+        """Reports by a key that was known to have been replaced."""
         for post in self.exchanges:
             if post.body is None:
                 continue
             if not self.is_authentic(post.body):
                 self.forgeries.append(post)
             elif formats.is_report(post.body["message"]):
-                self.reports.append(post)
+                (self.outdated if self._is_outdated(post) else self.reports).append(post)
             else:
                 self.blocks.append(post)
 
@@ -85,7 +96,38 @@ class History:
         return [verdict for verdict in self.verdicts.values() if verdict["disputed"]]
 
     def is_authentic(self, signed: Json) -> bool:
-        return formats.is_authentic(self.genesis, self.network, signed)
+        """By the keys of any era."""
+        return any(self._is_signed_in(era, signed) for era in range(len(self.eras.committees)))
+
+    def signer(self, verdict: Json, report: Json) -> Tenure | None:
+        """Of the keys that held the seat while the block was open."""
+        message = {"validator": report["validator"], "block": verdict, "reading": report}
+        signed = {"message": message, "signature": report["signature"]}
+        tenures = self.eras.tenures_during(verdict, report["validator"])
+        return next((tenure for tenure in tenures if self._is_signed_in(tenure.era, signed)), None)
+
+    def operator(self, verdict: Json, validator: int) -> Operator:
+        """Who answers for the seat's report."""
+        reports = self.verdicts.get(formats.place(verdict), {}).get("reports", [])
+        signers = (self.signer(verdict, r) for r in reports if r["validator"] == validator)
+        tenures = [*filter(None, signers), *self.eras.tenures_during(verdict, validator)]
+        return validator, tenures[0].operator if tenures else 0
+
+    def _is_signed_in(self, era: int, signed: Json) -> bool:
+        return formats.is_authentic(self.eras.committees[era], self.network, signed)
+
+    def _is_outdated(self, post: Exchange) -> bool:
+        shown = (self._first_handovers[era][1] for era in range(len(self.eras.handovers)))
+        known = max((era for era, at in enumerate(shown, 1) if at.received < post.sent), default=0)
+        eras = range(known, len(self.eras.committees))
+        return not any(self._is_signed_in(era, post.body) for era in eras)
+
+    def _handovers(self) -> Iterator[tuple[Json, Exchange | Event]]:
+        pages = [*self.answered(r"/v1/handovers\?.*"), *self.stake_proofs]
+        holders: list[tuple[Json, Exchange | Event]] = [(page.answer, page) for page in pages]
+        holders += [(seen.verdict.get("proof", {}), seen.source) for seen in self.sightings]
+        for holder, source in holders:
+            yield from ((handover, source) for handover in holder.get("handovers", []))
 
     def _sightings(self) -> Iterator[Sighting]:
         for exchange in self.answered(ONE_VERDICT.pattern):

@@ -12,6 +12,7 @@ from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.lies import Lies
 from checker.checks.rule import span
+from checker.eras import Operator
 from checker.formats import Place
 
 FULL_STAKE = 1_000_000_000
@@ -36,7 +37,7 @@ def check(history: History, findings: Findings) -> None:
 def _check_losses(history: History, findings: Findings) -> None:
     """What verdicts say that each slash took, as far as the record has every verdict."""
     by_sequence = {seen.verdict["sequence"]: seen.verdict for seen in history.first_seen.values()}
-    stakes = [FULL_STAKE] * history.rules["validators"]
+    stakes = defaultdict[Operator, int](lambda: FULL_STAKE)
     percents = dict(_penalties(history))
     for sequence in takewhile(lambda s: s in by_sequence, range(len(by_sequence))):
         verdict = by_sequence[sequence]
@@ -48,12 +49,13 @@ def _check_losses(history: History, findings: Findings) -> None:
         for validator in verdict["slashed"]:
             if (block, validator) not in percents:
                 continue
-            due = Fraction(stakes[validator] * percents[block, validator], 100)
+            operator = history.operator(verdict, validator)
+            due = Fraction(stakes[operator] * percents[block, validator], 100)
             lost = stated.get(validator, int(due))
             if validator in stated:
-                flaw = f"{block} says that {validator} lost {lost} of {stakes[validator]}"
+                flaw = f"{block} says that {validator} lost {lost} of {stakes[operator]}"
                 findings.expect("stakes", abs(lost - due) <= 1, flaw)
-            stakes[validator] -= lost
+            stakes[operator] -= lost
 
 
 def _check_stakes(history: History, findings: Findings) -> None:
@@ -68,14 +70,15 @@ def _check_stakes(history: History, findings: Findings) -> None:
         count = counts.get(exchange.answer["height"])
         if count is None or not all(sequence in by_sequence for sequence in range(count)):
             continue
-        slashers: defaultdict[int, list[Place]] = defaultdict(list)
+        slashers: defaultdict[Operator, list[Place]] = defaultdict(list)
         for sequence in range(count):
             for validator in by_sequence[sequence]["slashed"]:
-                slashers[validator].append(formats.place(by_sequence[sequence]))
+                operator = history.operator(by_sequence[sequence], validator)
+                slashers[operator].append(formats.place(by_sequence[sequence]))
         for entry in exchange.answer["validators"]:
-            lost = [
-                penalties.get((block, entry["validator"])) for block in slashers[entry["validator"]]
-            ]
+            seat = entry["validator"]
+            operator = seat, history.eras.operator_after(exchange.answer["height"], seat)
+            lost = [penalties.get((block, seat)) for block in slashers[operator]]
             findings.expect(
                 "stakes",
                 entry["slashes"] == len(lost) and _is_what_is_left(entry["stake"], lost),
@@ -85,8 +88,8 @@ def _check_stakes(history: History, findings: Findings) -> None:
 
 def _penalties(history: History) -> Iterator[tuple[tuple[Place, int], int]]:
     """The percentage that each slash takes. The median report is never beyond a bound."""
-    rules = history.rules
     for verdict in history.disputes():
+        rules = history.eras.rules_of(verdict)
         lowers = {r["validator"]: span(rules, r).lower for r in verdict["reports"]}
         for validator in lowers.keys() & verdict["slashed"]:
             side = "low" if lowers[validator] < median(lowers.values()) else "high"

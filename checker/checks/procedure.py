@@ -25,13 +25,14 @@ def check(history: History, findings: Findings) -> None:
     unread = _unread_times(history)
     for block, verdict in history.verdicts.items():
         reports = verdict["reports"] if verdict["disputed"] else counted[block]
-        _check_admission(history.rules, verdict, reports, findings)
+        rules = history.eras.rules_of(verdict)
+        _check_admission(rules, verdict, reports, findings)
         if verdict["disputed"]:
             _check_window(history, verdict, findings)
         elif verdict["decision"] == "accept" and all(
             verdict["closed_us"] < start or end < verdict["logged_us"] for start, end in unread
         ):
-            _check_sample(history.rules, verdict, reports, findings)
+            _check_sample(rules, verdict, reports, findings)
 
 
 def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
@@ -72,7 +73,8 @@ def _check_window(history: History, verdict: Json, findings: Findings) -> None:
     if len(verdict["reports"]) < history.quorum:
         life_us = min(life_us, BUDGET_US - HEIGHTS_KEPT_FREE * _slowest_step_us(history, verdict))
     deadline_us = min(
-        verdict["disputed_us"] + history.rules["window_us"], verdict["logged_us"] + life_us
+        verdict["disputed_us"] + history.eras.rules_of(verdict)["window_us"],
+        verdict["logged_us"] + life_us,
     )
     count, early_us = len(verdict["reports"]), deadline_us - verdict["closed_us"]
     findings.expect(

@@ -1,14 +1,15 @@
-"""BLS certificates, Merkle paths and the signatures of counted reports."""
+"""BLS certificates, handovers, stakes, Merkle paths and the signatures of counted reports."""
 
 import json
+import struct
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
-from checker import formats
+from checker import eras, formats
 from checker.checks.findings import Findings
 from checker.checks.history import History, asked_place
 from checker.formats import Json
-from checker.record import Exchange
+from checker.record import Event, Exchange
 
 VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
@@ -48,9 +49,76 @@ def is_under_root(verdict: Json) -> bool:
     return index < size and formats.root_from_path(formats.leaf(verdict), index, size, path) == root
 
 
+def proves_possession(identity: Json) -> bool:
+    key = G2Point.from_compressed_bytes(bytes.fromhex(identity["voting_key"]))
+    return is_bls_signed(key, formats.public_keys(identity), POSSESSION_TAG, identity["possession"])
+
+
+class Lineage:
+    """Checks what each era's quorum signed."""
+
+    def __init__(self, known: eras.Eras) -> None:
+        self._eras = known
+        self._network = formats.network_id(known.committees[0])
+        self._quorum = formats.quorum(known.committees[0]["rules"])
+        self._keys = [voting_keys(committee) for committee in known.committees]
+
+    def finality_flaw(self, finality: Json, era: int) -> str | None:
+        header = finality["header"]
+        views = header["view"], finality.get("view", header["view"])
+        if era >= len(self._keys) or any(eras.era_of(view) != era for view in views):
+            return f"is not of era {era}, to which the handovers lead"
+        if any(
+            header["height"] > end["header"]["height"] for end in self._eras.handovers[era:][:1]
+        ):
+            return f"is later than the end of era {era}"
+        return certificate_flaw(finality, self._network, self._keys[era], self._quorum)
+
+    def handover_flaw(self, handover: Json) -> str | None:
+        era, header, changes = (
+            eras.era_of(handover["view"]),
+            handover["header"],
+            handover["changes"],
+        )
+        stakes, digest = bytes.fromhex(handover["stakes"]), eras.changes_digest(changes)
+        if not changes or header["snapshot"] != eras.snapshot(
+            header["height"], stakes, digest, handover["state"]
+        ):
+            return "has other changes than its header commits to"
+        if any(header != first["header"] for first in self._eras.handovers[era:][:1]):
+            return f"is a second end of era {era}"
+        members = (m for past in self._eras.committees[: era + 1] for m in past["validators"])
+        used = {member["identity"]["signing_key"] for member in members}
+        for _, validator, identity in eras.new_identities(handover):
+            if identity["signing_key"] in used or not proves_possession(identity):
+                return f"gives {validator} a key that is used, or has no proof of possession"
+        return self.finality_flaw(handover, era)
+
+    def stakes_flaw(self, proof: Json) -> str | None:
+        stakes = formats.sha256(b"".join(struct.pack(">Q", stake) for stake in proof["stakes"]))
+        changes = bytes.fromhex(proof["changes"])
+        committed = proof["finality"]["header"]["snapshot"]
+        if committed != eras.snapshot(proof["height"], stakes, changes, proof["state"]):
+            return "has other stakes than its header commits to"
+        return self.finality_flaw(proof["finality"], len(proof.get("handovers", [])))
+
+
+def _check_changes(history: History, lineage: Lineage, findings: Findings) -> None:
+    distinct: dict[str, tuple[Json, Exchange | Event]] = {}
+    for handover, source in history.handovers:
+        distinct.setdefault(json.dumps(handover), (handover, source))
+    for handover, source in distinct.values():
+        flaw = lineage.handover_flaw(handover)
+        findings.expect("handover", flaw is None, f"{source}: a handover {flaw}")
+    for read in history.stake_proofs:
+        flaw = lineage.stakes_flaw(read.answer)
+        findings.expect("stake-proof", flaw is None, f"{read}: the proof {flaw}")
+
+
 def check(history: History, findings: Findings) -> None:
-    keys = voting_keys(history.genesis)
-    _check_genesis(history, keys, findings)
+    lineage = Lineage(history.eras)
+    _check_genesis(history, findings)
+    _check_changes(history, lineage, findings)
     checked = set()
     for seen in history.sightings:
         verdict, source = seen.verdict, seen.source
@@ -64,35 +132,31 @@ def check(history: History, findings: Findings) -> None:
             "merkle-path", is_under_root(verdict), f"{source}: verdict {verdict['sequence']}"
         )
         finality = verdict["proof"]["finality"]
-        if (text := json.dumps(finality)) not in checked:
+        ends = [eras.era_of(end["view"]) for end in verdict["proof"].get("handovers", [])]
+        if (text := json.dumps([finality, ends])) not in checked:
             checked.add(text)
-            flaw = certificate_flaw(finality, history.network, keys, history.quorum)
+            has_gap = ends != list(range(len(ends)))
+            flaw = "lacks a handover" if has_gap else lineage.finality_flaw(finality, len(ends))
             findings.expect("certificate", flaw is None, f"{source}: the certificate {flaw}")
     for verdict in history.disputes():
         for report in verdict["reports"]:
-            message = {"validator": report["validator"], "block": verdict, "reading": report}
             findings.expect(
                 "report-signature",
-                history.is_authentic({"message": message, "signature": report["signature"]})
+                history.signer(verdict, report)
                 and report["estimate_us"] == formats.estimate_us(report),
                 f"validator {report['validator']} on {formats.place(verdict)}",
             )
 
 
-def _check_genesis(history: History, keys: list[G2Point], findings: Findings) -> None:
+def _check_genesis(history: History, findings: Findings) -> None:
     identities = [validator["identity"] for validator in history.genesis["validators"]]
     for kind in ("signing_key", "voting_key"):
         count = len({identity[kind] for identity in identities})
         findings.expect(
             "genesis", count == history.rules["validators"], f"{count} distinct {kind}s"
         )
-    for validator, (identity, key) in enumerate(zip(identities, keys, strict=True)):
-        findings.expect(
-            "genesis",
-            is_bls_signed(
-                key, formats.public_keys(identity), POSSESSION_TAG, identity["possession"]
-            ),
-            f"validator {validator} has no proof of possession",
-        )
+    for validator, identity in enumerate(identities):
+        flaw = f"validator {validator} has no proof of possession"
+        findings.expect("genesis", proves_possession(identity), flaw)
     for network in {status.answer["network"] for status in history.statuses}:
         findings.expect("genesis", network == history.network.hex(), f"a node is in {network}")

@@ -34,6 +34,13 @@ def check(history: History, findings: Findings) -> None:
         if (verdict := history.verdicts.get(block)) and verdict["disputed"]:
             kept = [r["signature"] for r in verdict["reports"] if r["validator"] == validator]
             _check_against_verdict(posts, kept, findings)
+    for post in history.outdated:
+        # A node that has not seen the handover yet may give any other answer.
+        verdict = history.verdicts.get(formats.place(post.body["message"]["block"]), {})
+        is_kept = any(r["signature"] == post.body["signature"] for r in verdict.get("reports", []))
+        findings.expect(
+            "replaced-key", receipt(post) != "counted" and not is_kept, f"{post} counts"
+        )
     _check_blocks(history, findings)
     _check_forgeries(history, findings)
     _check_answers(history, findings)
@@ -117,7 +124,14 @@ def _check_answers(history: History, findings: Findings) -> None:
         expected = formats.reference(block | {"digest": formats.block_digest(block)})
         _check_receipt(post, (409, 422), expected, findings)
     for post in history.reports:
-        _check_receipt(post, (404, 422), post.body["message"]["block"], findings)
+        # The node may be in another era than the key.
+        has_changed = len(history.eras.tenures[post.body["message"]["validator"]]) > 1
+        _check_receipt(
+            post,
+            (403, 404, 422) if has_changed else (404, 422),
+            post.body["message"]["block"],
+            findings,
+        )
     for exchange in history.exchanges:
         if exchange.body is None and exchange.status not in TRY_AGAIN:
             findings.expect("answers", _is_fitting(exchange), f"{exchange} got {exchange.status}")
@@ -132,7 +146,7 @@ def _check_receipt(post: Exchange, refusals: tuple[int, ...], block: Json, found
 def _is_fitting(read: Exchange) -> bool:
     block = asked_place(read)
     if read.status != 200:
-        return read.status == 404 and block is not None
+        return read.status == 404 and (block is not None or read.path == "/v1/stakes")
     if block:
         return formats.place(read.answer) == block
     if read.path.startswith("/v1/verdicts?"):

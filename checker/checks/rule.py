@@ -76,7 +76,9 @@ def check(history: History, findings: Findings) -> None:
     for block, verdict in history.verdicts.items():
         served = {key: verdict[key] for key in ("decision", "slashed", "alarm")}
         if verdict["disputed"]:
-            expected = judge(history.rules, verdict["reports"], formats.protocol(verdict))
+            expected = judge(
+                history.eras.rules_of(verdict), verdict["reports"], formats.protocol(verdict)
+            )
             findings.expect("rule", served == expected, f"{block} has {served}, not {expected}")
             _check_slashes(history, verdict, findings)
         else:
@@ -93,7 +95,8 @@ def _check_sides(history: History, verdict: Json, findings: Findings) -> None:
     if formats.protocol(verdict) == 1:
         return
     reports = first_reports(verdict["reports"])
-    sides = Tally(history.rules, reports).sides if len(reports) >= history.quorum else {}
+    rules = history.eras.rules_of(verdict)
+    sides = Tally(rules, reports).sides if len(reports) >= history.quorum else {}
     stated = [(penalty["validator"], penalty["side"]) for penalty in verdict["penalties"]]
     flaw = f"{formats.place(verdict)} has the penalties {stated}, not {sides}"
     findings.expect("rule", stated == list(sides.items()), flaw)
@@ -128,8 +131,9 @@ def _check_alarm_lists(history: History, findings: Findings) -> None:
 
 def _check_slashes(history: History, verdict: Json, findings: Findings) -> None:
     """P1 by its own words, with no quantiles."""
-    factor = formats.factor_thousandths(history.rules)
-    spans = {report["validator"]: span(history.rules, report) for report in verdict["reports"]}
+    rules = history.eras.rules_of(verdict)
+    factor = formats.factor_thousandths(rules)
+    spans = {report["validator"]: span(rules, report) for report in verdict["reports"]}
     for validator in verdict["slashed"]:
         own = spans.get(validator)
         if own is None:
@@ -159,7 +163,7 @@ def _check_acceptance(history: History, findings: Findings) -> None:
             objectors = {
                 r["validator"]
                 for r in reports[block]
-                if is_objection(history.rules, r, formats.protocol(verdict))
+                if is_objection(history.eras.rules_of(verdict), r, formats.protocol(verdict))
             }
             findings.expect(
                 "acceptance",

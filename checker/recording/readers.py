@@ -2,11 +2,12 @@
 
 import random
 import threading
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
 from queue import Full, Queue
 
+from checker.eras import new_identities
 from checker.formats import Json, Place, place
 from checker.recording.client import Client
 
@@ -24,6 +25,8 @@ class Readers:
         self.disputes: Queue[Json] = Queue(maxsize=4)
         self.lanes: dict[int, Json] = {}
         """The lane figures of each node that was ready at its last visit."""
+        self.generations: Counter[int] = Counter()
+        """How often each seat's key has changed."""
         self._final: list[Place] = []
         self._served: dict[int, Place] = {}
         self._last_dispute_us = -1
@@ -39,6 +42,14 @@ class Readers:
             path = f"/v1/verdicts?from={len(self._final)}&limit=200&proofs=true"
             if page := self._client.get(self._client.pick(), path):
                 self._final += map(place, page["verdicts"])
+
+    def follow_handovers(self) -> None:
+        known = 0
+        for _ in self._client.every(0.5):
+            if page := self._client.get(self._client.pick(), f"/v1/handovers?from={known}"):
+                known += len(page["handovers"])
+                for handover in page["handovers"]:
+                    self.generations.update(seat for _, seat, _ in new_identities(handover))
 
     def follow_reports(self) -> None:
         after = 0
@@ -85,10 +96,16 @@ class Readers:
             lambda: self._read(node, self._final[-1]),
             lambda: self._read(node, self._final[start]),
             lambda: client.get(node, f"/v1/verdicts?from={start}&limit=10&reports=false"),
-            lambda: client.get(node, "/v1/validators"),
+            lambda: self._read_stakes(node),
+            lambda: client.get(node, "/v1/stakes"),
             lambda: client.get(node, "/v1/alarms"),
         ]
-        random.choices(reads, weights=[50, 38, 9, 1, 2])[0]()
+        random.choices(reads, weights=[49, 37, 9, 1, 2, 2])[0]()
+
+    def _read_stakes(self, node: int) -> None:
+        """With the handovers that they may owe to."""
+        if self._client.get(node, "/v1/validators"):
+            self._client.get(node, "/v1/handovers?from=0")
 
     def _read(self, node: int, block: Place) -> None:
         if self._client.get(node, verdict_path(block)):

@@ -49,6 +49,7 @@ class Senders:
                 validator = random.randrange(self._rules["validators"])
                 report = self._report(validator, verdict, {"finding": "valid", "estimate_us": 1000})
                 client.race(REPORTS, [self._sign(report)])
+                self._use_replaced_keys(verdict, {"finding": "valid", "estimate_us": 1000})
                 return
 
     def join_disputes(self) -> None:
@@ -65,6 +66,7 @@ class Senders:
             counted = self._readers.reports_on(dispute)
             if model := self._honest_model(counted):
                 self._report_twice(dispute, counted, model)
+                self._use_replaced_keys(dispute, model)
                 return
             if self._client.now() > deadline:
                 return
@@ -125,7 +127,17 @@ class Senders:
         self._client.race(path, forgeries)
 
     def _sign(self, message: Json) -> Json:
-        return formats.sign(self._network, self._seed, message)
+        generation = self._readers.generations[message.get("validator")]
+        return formats.sign(self._network, self._seed, message, generation)
+
+    def _use_replaced_keys(self, block: Json, model: Json) -> None:
+        changed = list(self._readers.generations.copy().items())
+        bodies = [
+            formats.sign(self._network, self._seed, self._report(seat, block, model, 300), now - 1)
+            for seat, now in random.sample(changed, min(len(changed), 2))
+        ]
+        if bodies:
+            self._client.race(REPORTS, bodies)
 
 
 def _block(shard: int, slot: int) -> Json:

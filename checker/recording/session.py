@@ -94,6 +94,7 @@ def _drive(client: Client, folder: Path) -> None:
         try:
             start(readers.follow_verdicts)
             start(readers.follow_reports)
+            start(readers.follow_handovers)
             for stream in range(STREAMS):
                 start(partial(readers.follow_events, stream))
             start(senders.join_disputes)

@@ -11,8 +11,11 @@ from checker.tests.sample import (
     VOUCH_US,
     Sample,
     block,
+    change_of_era,
     evidence,
+    finalized,
     get,
+    identity,
     post,
     proved,
     report,
@@ -67,6 +70,33 @@ def fork(**changes: Json) -> Doctor:
     return becomes("read", answer=proved([first, second | changes], 1))
 
 
+def later_proof(sample: Sample) -> Json:
+    return sample.exchanges["later read"].answer["proof"]
+
+
+def handover(**changes: Json) -> Doctor:
+    return lambda sample: later_proof(sample)["handovers"][0].update(changes)
+
+
+def quorum_seats(new: Json) -> Doctor:
+    change = {"seat": {"validator": 0, "identity": new, "address": "new:1"}}
+    return lambda sample: sample.exchanges.update(change_of_era(sample.final, [change]))
+
+
+def rival_handover(sample: Sample) -> None:
+    rival = change_of_era(sample.final, [{"address": {"validator": 1, "address": "new:1"}}])
+    sample.exchanges["rival"] = rival["later read"]
+
+
+def replaced_keys_sign(**header: Json) -> Doctor:
+    def doctor(sample: Sample) -> None:
+        proof = later_proof(sample)
+        proof["finality"] = finalized(proof["finality"]["header"] | header)
+        proof["handovers"] = [] if header else proof["handovers"]
+
+    return doctor
+
+
 def rogue_key(sample: Sample) -> None:
     validators = sample.setup.genesis["validators"]
     validators[2]["identity"]["possession"] = validators[1]["identity"]["possession"]
@@ -91,7 +121,19 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "a borrowed proof of possession": rogue_key,
         "another network": answers("status", network="00" * 32),
     },
+    "handover": {
+        "other changes": handover(changes=[{"producer": {"shard": 0, "key": "00" * 32}}]),
+        "another view": handover(view=5),
+        "a key used before": quorum_seats(identity(1)),
+        "an unproved key": quorum_seats(identity(0, 1) | {"link_key": "03" * 32}),
+        "two ends of an era": rival_handover,
+    },
+    "stake-proof": {"a stake misstated": answers("stake proof", stakes=[5] * 4)},
+    "replaced-key": {"counted": adds(post(109, report(0, "valid", slot=3), "counted"))},
     "certificate": {
+        "a handover left out": lambda sample: later_proof(sample).pop("handovers"),
+        "by a replaced key": replaced_keys_sign(),
+        "by an era that is over": replaced_keys_sign(view=70),
         "one signer short": becomes("read", answer=proved(FINAL[:3], 1, signers=(0, 1))),
         "a phantom signer": certificate(signers="13"),
         "a signer who did not sign": certificate(signers="0f"),
@@ -198,6 +240,9 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     },
     "stakes": {
         "a loss misstated": quorum_signs(1, penalties=[PENALTY | {"lost": 5}]),
+        "a newcomer without stake": lambda s: (
+            s.exchanges["later stakes"].answer["validators"][0].update(stake=0)
+        ),
         "lost without a verdict": stake(2, 5),
         "kept through a slash": stake(0, 1_000_000_000),
         "the other side's penalty": stake(0, 900_000_000),

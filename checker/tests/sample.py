@@ -4,7 +4,7 @@ from copy import deepcopy
 
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
-from checker import formats
+from checker import eras, formats
 from checker.checks.honesty import FULL_STAKE
 from checker.checks.proofs import POSSESSION_TAG, VOTE_TAG
 from checker.formats import Json
@@ -18,7 +18,9 @@ RULES = dict(
         strict=True,
     )
 )
-VOTING_SECRETS = (11, 13, 17, 19)
+VOTING_SECRETS = ((11, 13, 17, 19), (23, 13, 17, 19))
+"""By era. The slashed validator 0 is replaced."""
+HANDOVER_US = 40_000_000
 CLAIMS_US = [600_900, 700_000, 800_000, 900_000]
 VOUCH_US = 600_777
 PENALTY = {"validator": 0, "side": "too-low", "lost": FULL_STAKE}
@@ -28,14 +30,14 @@ def bls_signature(secret: int, message: bytes, tag: bytes) -> str:
     return (G1Point.hash_to_curve(message, tag) * Scalar(secret)).to_compressed_bytes().hex()
 
 
-def signing_key(role: bytes, index: int) -> str:
-    return formats.seeded_key(role, SEED, index).public_key().public_bytes_raw().hex()
+def signing_key(role: bytes, index: int, seed: int = SEED) -> str:
+    return formats.seeded_key(role, seed, index).public_key().public_bytes_raw().hex()
 
 
-def identity(validator: int) -> Json:
-    secret = VOTING_SECRETS[validator]
+def identity(validator: int, era: int = 0) -> Json:
+    secret = VOTING_SECRETS[era][validator]
     keys = {
-        "signing_key": signing_key(b"v", validator),
+        "signing_key": signing_key(b"n" if era else b"v", validator, SEED + era),
         "voting_key": (G2Point() * Scalar(secret)).to_compressed_bytes().hex(),
         "link_key": "01" * 32,
         "draw_key": "02" * 32,
@@ -112,6 +114,16 @@ def tree(leaves: list[bytes], index: int) -> tuple[bytes, list[str]]:
     return formats.sha256(b"\x01" + left + right), path
 
 
+def finalized(header: Json, signers: tuple[int, ...] = (0, 1, 3), era: int = 0) -> Json:
+    finality: Json = {"header": header, "parent_view": 0}
+    secret = sum(VOTING_SECRETS[era][signer] for signer in signers)
+    finality["certificate"] = {
+        "signers": f"{sum(1 << signer for signer in signers):02x}",
+        "signature": bls_signature(secret, formats.finalize_vote(NETWORK, finality), VOTE_TAG),
+    }
+    return finality
+
+
 def proved(all_verdicts: list[Json], index: int, signers: tuple[int, ...] = (0, 1, 3)) -> Json:
     """A verdict with its proof. The header's height is the number of verdicts."""
     root, path = tree([formats.leaf(verdict) for verdict in all_verdicts], index)
@@ -120,13 +132,34 @@ def proved(all_verdicts: list[Json], index: int, signers: tuple[int, ...] = (0, 
     header |= dict.fromkeys(("parent", "body", "snapshot", "verdict_root"), root.hex())
     if formats.protocol(all_verdicts[-1]) == 2:
         header["version"] = 2
-    finality: Json = {"header": header, "parent_view": 0}
-    secret = sum(VOTING_SECRETS[signer] for signer in signers)
-    finality["certificate"] = {
-        "signers": f"{sum(1 << signer for signer in signers):02x}",
-        "signature": bls_signature(secret, formats.finalize_vote(NETWORK, finality), VOTE_TAG),
-    }
+    finality = finalized(header, signers)
     return deepcopy(all_verdicts[index]) | {"proof": {"path": path, "finality": finality}}
+
+
+def change_of_era(final: list[Json], changes: list[Json] | None = None) -> dict[str, Exchange]:
+    """Seat 0 changes hands at height 64, and the rules with it."""
+    seat = {"validator": 0, "identity": identity(0, era=1), "address": "new:1"}
+    changes = changes or [{"seat": seat}, {"rules": RULES | {"slash_factor": 1000.0}}]
+    stakes = formats.sha256(FULL_STAKE.to_bytes(8) * 4)
+    digest, verdict = eras.changes_digest(changes), proved(final, 1)
+    last = verdict["proof"]["finality"]["header"] | {"height": 64, "time_us": HANDOVER_US}
+    last["snapshot"] = eras.snapshot(64, stakes, digest, "00" * 32)
+    handover = finalized(last) | {"view": last["view"], "changes": changes}
+    handover |= {"stakes": stakes.hex(), "state": "00" * 32}
+    first = finalized(last | {"height": 65, "view": eras.ERA_VIEWS + 1}, era=1)
+    verdict["proof"] |= {"finality": first, "handovers": [handover]}
+    proof = {"height": 64, "stakes": [FULL_STAKE] * 4, "changes": digest.hex(), "state": "00" * 32}
+    proof |= deepcopy({"finality": first, "handovers": [handover]})
+    fresh = [{"validator": 0, "slashes": 0, "stake": FULL_STAKE}]
+    later = status(3, 108, 4, uptime_s=200)
+    later.answer |= {"height": 66}
+    return {
+        "later read": get(3, 107, "/v1/verdicts/0/1", verdict),
+        "stake proof": get(3, 107, "/v1/stakes", proof),
+        "later status": later,
+        "later stakes": get(3, 108, "/v1/validators", {"height": 66, "validators": fresh}),
+        "replaced key": post(108, report(0, "valid", slot=3), 403),
+    }
 
 
 def get(node: int, at: float, path: str, answer: Json, status: int | None = 200) -> Exchange:
@@ -206,7 +239,7 @@ class Sample:
 
     def __init__(self, final: list[Json] | None = None) -> None:
         self.final = final or verdicts()
-        self.exchanges = exchanges(self.final)
+        self.exchanges = exchanges(self.final) | change_of_era(self.final)
         self.events = events(self.final)
         crash = {
             "at": {"secs": 20, "nanos": 0},

@@ -2,7 +2,7 @@
 
 import unittest
 
-from checker.checks.answers import take_liar
+from checker.checks.answers import Taken, take_liar
 from checker.checks.rule import judge
 from checker.checks.suite import check_record
 from checker.formats import Json
@@ -112,6 +112,7 @@ class Excuses(unittest.TestCase):
             self.assertEqual(wrong_answers(sample), wrong)
 
     def test_a_rejection_with_two_culprits_leaves_either_for_another(self) -> None:
-        taken: dict[int, list[int]] = {}
-        placed = [take_liar(culprits, taken, set()) for culprits in ([1, 2], [1], [2], [], [2, 3])]
+        taken: Taken = {}
+        cases: list[list[int]] = [[1, 2], [1], [2], [], [2, 3]]
+        placed = [take_liar([(seat, 0) for seat in seats], taken, set()) for seats in cases]
         self.assertEqual(placed, [True, True, False, False, True])

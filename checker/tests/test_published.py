@@ -4,7 +4,7 @@ import json
 import unittest
 from pathlib import Path
 
-from checker import formats
+from checker import eras, formats
 from checker.checks import proofs, rule
 
 ROOT = Path(__file__).parents[2]
@@ -40,6 +40,16 @@ class Vectors(unittest.TestCase):
 
 class VectorsOfProtocol1(Vectors):
     file = "vectors-v1.json"
+
+
+class VectorsOfLaterEras(unittest.TestCase):
+    def test_handovers_lead_to_the_verdict_and_the_stakes(self) -> None:
+        vectors = json.loads((ROOT / "docs/vectors.json").read_text())
+        proof = vectors["verdict_of_era_2"]["proof"]
+        lineage = proofs.Lineage(eras.Eras(vectors["genesis"], proof["handovers"]))
+        self.assertEqual([*map(lineage.handover_flaw, proof["handovers"])], [None, None])
+        self.assertIsNone(lineage.finality_flaw(proof["finality"], 2))
+        self.assertIsNone(lineage.stakes_flaw(vectors["stakes_of_era_2"]))
 
 
 class Cases(unittest.TestCase):

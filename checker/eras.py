@@ -1,0 +1,104 @@
+"""Changes and handovers as docs/formats.md lays them out, and the keys and rules of each era."""
+
+import struct
+from copy import deepcopy
+from dataclasses import dataclass
+from math import inf
+
+from checker import formats
+from checker.formats import Json
+
+ERA_VIEWS = 10_000_000_000
+KINDS = ("keys", "address", "seat", "producer", "rules")
+Operator = tuple[int, int]
+"""A seat, and how many operators had left it before."""
+
+
+def era_of(view: int) -> int:
+    return view // ERA_VIEWS
+
+
+def change_bytes(change: Json) -> bytes:
+    [(kind, body)] = change.items()
+    parts = [struct.pack(">BH", KINDS.index(kind), body.get("validator", body.get("shard", 0)))]
+    if identity := body.get("identity"):
+        parts += [formats.public_keys(identity), bytes.fromhex(identity["possession"])]
+    if "address" in body:
+        parts += [struct.pack(">I", len(body["address"])), body["address"].encode()]
+    parts.append(
+        formats.rules_bytes(body) if kind == "rules" else bytes.fromhex(body.get("key", ""))
+    )
+    return b"".join(parts)
+
+
+def changes_digest(changes: list[Json]) -> bytes:
+    digest = bytes(32)
+    for change in reversed(changes):
+        digest = formats.sha256(b"lattice-change" + change_bytes(change) + digest)
+    return digest
+
+
+def snapshot(height: int, stakes: bytes, changes: bytes, state: str) -> str:
+    head = b"lattice-snapshot" + struct.pack(">Q", height)
+    return formats.sha256(head + stakes + changes + bytes.fromhex(state)).hex()
+
+
+def new_identities(handover: Json) -> list[tuple[str, int, Json]]:
+    """Each with its kind of change, and its seat."""
+    changes = (item for change in handover["changes"] for item in change.items())
+    return [(kind, it["validator"], it["identity"]) for kind, it in changes if "identity" in it]
+
+
+def applied(committee: Json, handover: Json) -> Json:
+    after = deepcopy(committee)
+    for _, validator, identity in new_identities(handover):
+        after["validators"][validator]["identity"] = identity
+    for change in handover["changes"]:
+        after["rules"] = change.get("rules", after["rules"])
+        if producer := change.get("producer"):
+            after["producers"][producer["shard"]] = producer["key"]
+    return after
+
+
+@dataclass
+class Tenure:
+    """One key's time in a seat."""
+
+    era: int
+    """Its first."""
+    operator: int
+    """How many operators had left the seat before."""
+    after_us: float
+    until_us: float = inf
+
+
+class Eras:
+    """Takes the handovers as they are. `proofs` checks them."""
+
+    def __init__(self, genesis: Json, handovers: list[Json]) -> None:
+        self.handovers = handovers
+        self.committees = [genesis]
+        """By era, in the form of a genesis."""
+        self.tenures = [[Tenure(0, 0, -inf)] for _ in genesis["validators"]]
+        for era, handover in enumerate(handovers, 1):
+            self.committees.append(applied(self.committees[-1], handover))
+            for kind, validator, _ in new_identities(handover):
+                last = self.tenures[validator][-1]
+                last.until_us = handover["header"]["time_us"]
+                operator = last.operator + (kind == "seat")
+                self.tenures[validator].append(Tenure(era, operator, last.until_us))
+
+    def rules_of(self, verdict: Json) -> Json:
+        era = sum(h["header"]["time_us"] < verdict["logged_us"] for h in self.handovers)
+        return self.committees[era]["rules"]
+
+    def tenures_during(self, verdict: Json, validator: int) -> list[Tenure]:
+        return [
+            tenure
+            for tenure in (self.tenures[validator] if validator < len(self.tenures) else [])
+            if tenure.after_us < verdict["closed_us"] and tenure.until_us >= verdict["logged_us"]
+        ]
+
+    def operator_after(self, height: int, validator: int) -> int:
+        era = sum(handover["header"]["height"] <= height for handover in self.handovers)
+        return max(tenure.operator for tenure in self.tenures[validator] if tenure.era <= era)
