@@ -150,6 +150,8 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_pending_entries", "Own and clients' entries that are not final yet.", whole(node.entries_pending)),
         ("lattice_open_blocks", "Blocks without a verdict.", whole(status.open_blocks as u64)),
         ("lattice_open_disputes", "Disputes without a verdict.", whole(status.open_disputes as u64)),
+        ("lattice_era", "Handovers of seats, keys or rules since the genesis.", whole(status.era)),
+        ("lattice_pending_motions", "Motions that are not in force yet.", whole(status.pending_motions as u64)),
         ("lattice_validators", "Validators in the network.", whole(rules.validators.into())),
         ("lattice_quorum", "Validators in a quorum.", whole(rules.quorum() as u64)),
         ("lattice_slash_factor", "The network's slash_factor.", Some(rules.slash_factor.into())),

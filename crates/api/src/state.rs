@@ -104,7 +104,15 @@ impl Shared {
             |sequence| (Instant::now() < deadline).then(|| history.verdict(sequence)).transpose();
         let Found { disputes, unsearched } = lock(&self.disputes).find(query, read)?;
         let disputes = disputes.into_iter().map(|sequence| history.verdict(sequence));
-        Ok(Found { disputes: disputes.collect::<Result<_, _>>()?, unsearched })
+        let mut disputes: Vec<_> = disputes.collect::<Result<_, _>>()?;
+        // The slashes of a seat's earlier operators are not its present one's.
+        let tenures = query.slashing.into_iter().flat_map(|id| history.succession().tenures(id));
+        if let Some(seated) =
+            tenures.rev().find(|tenure| tenure.is_new_operator).and_then(|it| it.after)
+        {
+            disputes.retain(|verdict| verdict.closed_us > seated.time_us);
+        }
+        Ok(Found { disputes, unsearched })
     }
 
     pub fn health(&self) -> HealthReport {

@@ -3,9 +3,26 @@
 use lattice_api::wire::{PenaltyEntry, word};
 use lattice_ledger::INITIAL_STAKE;
 use lattice_protocol::{Alarm, Decision, Evidence, Finding, ValidatorId, Verdict};
-use maud::{Markup, html};
+use maud::{DOCTYPE, Markup, html};
 
 pub const STYLE: &str = include_str!("../assets/style.css");
+
+/// A whole page. `head` brings its style, and any script or policy.
+pub fn document(title: &str, head: Markup, body: Markup) -> Markup {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                (head)
+                title { (title) }
+                link rel="icon" href="data:,";
+            }
+            body { (body) }
+        }
+    }
+}
 
 /// To about three digits, without trailing zeros.
 pub fn duration(us: u64) -> String {

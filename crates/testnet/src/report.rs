@@ -4,47 +4,38 @@ mod disputes;
 mod waits;
 
 use crate::{audit::Audit, records::Records, summary::Summary};
-use lattice_pages::view::{STYLE, counted, figures};
-use maud::{DOCTYPE, Markup, PreEscaped, html};
+use lattice_pages::view::{STYLE, counted, document, figures};
+use maud::{Markup, PreEscaped, html};
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:";
 
 pub fn render(records: &Records, summary: &Summary) -> String {
     let Summary { scenario, validators, shards, duration_s, seed, .. } = summary;
     let source = if records.served.is_some() { "real processes" } else { "simulated" };
-    let page = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="Content-Security-Policy" content=(POLICY);
-                title { (scenario) " · Lattice run" }
-                link rel="icon" href="data:,";
-                style { (PreEscaped(STYLE)) }
-            }
-            body {
-                header {
-                    h1 { (scenario) }
-                    (state_badge(summary.promises_held, "promises held", "promises broken"))
-                    span.muted {
-                        (validators) " validators (" (source) "), " (shards) " shards, "
-                        (duration_s) " s, seed " (seed)
-                    }
-                }
-                main {
-                    section #headline { (headline(summary)) (mishaps(records, summary)) }
-                    section #waits { h2 { "Waits and faults over time" } (waits::plot(records)) }
-                    div.columns {
-                        section #promises { h2 { "Promises" } (promises(&summary.promises)) }
-                        section #figures { h2 { "Figures" } (table(summary)) }
-                    }
-                    section #disputes { h2 { "Disputes" } (disputes::list(records)) }
-                }
+    let head = html! {
+        meta http-equiv="Content-Security-Policy" content=(POLICY);
+        style { (PreEscaped(STYLE)) }
+    };
+    let body = html! {
+        header {
+            h1 { (scenario) }
+            (state_badge(summary.promises_held, "promises held", "promises broken"))
+            span.muted {
+                (validators) " validators (" (source) "), " (shards) " shards, "
+                (duration_s) " s, seed " (seed)
             }
         }
+        main {
+            section #headline { (headline(summary)) (mishaps(records, summary)) }
+            section #waits { h2 { "Waits and faults over time" } (waits::plot(records)) }
+            div.columns {
+                section #promises { h2 { "Promises" } (promises(&summary.promises)) }
+                section #figures { h2 { "Figures" } (table(summary)) }
+            }
+            section #disputes { h2 { "Disputes" } (disputes::list(records)) }
+        }
     };
-    page.into_string()
+    document(&format!("{scenario} · Lattice run"), head, body).into_string()
 }
 
 fn state_badge(is_good: bool, good: &str, bad: &str) -> Markup {

@@ -20,7 +20,7 @@ use lattice_api::{
     wire::{self, ErrorBody, ErrorCode, word},
 };
 use lattice_ledger::{Ledger, OpenBlock};
-use lattice_protocol::{Decision, Rules, Verdict};
+use lattice_protocol::{Decision, Evidence, Succession, Verdict};
 use maud::{Markup, html};
 
 pub async fn page(
@@ -59,7 +59,7 @@ fn content(history: &History, title: &str, shard: u16, slot: u32) -> Result<Cont
     let verdict = history.find(shard, slot)?.ok_or_else(|| {
         ErrorCode::NotFound.because(format!("the log has no block for shard {shard}, slot {slot}"))
     })?;
-    Ok(Content::fixed(closed(ledger.rules(), title, &verdict)))
+    Ok(Content::fixed(closed(history.succession(), title, &verdict)))
 }
 
 fn open(ledger: &Ledger, title: &str, block: &OpenBlock) -> Markup {
@@ -74,14 +74,36 @@ fn open(ledger: &Ledger, title: &str, block: &OpenBlock) -> Markup {
         }
         section {
             h2 { "Estimates so far" }
-            @if block.dispute().is_some() { p.story { (opening(ledger.rules(), &block.evidence, validator_link)) } }
+            @if block.dispute().is_some() { p.story { (opening(ledger.rules_of(block), &block.evidence, validator_link)) } }
             p.muted { "Nothing here is final: the bounds move as reports come in." }
-            (plot::dispute(ledger.rules(), &block.evidence))
+            (plot::dispute(ledger.rules_of(block), &block.evidence))
         }
     }
 }
 
-fn closed(rules: &Rules, title: &str, verdict: &Verdict) -> Markup {
+/// So that no one takes a newcomer for the operator who was slashed.
+fn successors(succession: &Succession, verdict: &Verdict) -> Markup {
+    let has_left = |report: &&Evidence| {
+        let (signer, tenures) =
+            (succession.signer_of(verdict, report), succession.tenures(report.validator));
+        let mut later = tenures.into_iter().skip_while(|tenure| Some(*tenure) != signer).skip(1);
+        later.any(|tenure| tenure.is_new_operator)
+    };
+    let slashed =
+        verdict.reports.iter().filter(|report| verdict.slashed.contains(&report.validator));
+    let seats: Vec<_> = slashed.filter(has_left).map(|report| report.validator).collect();
+    html! {
+        @if !seats.is_empty() {
+            p #successors .muted {
+                "Of those slashed, these have since lost their seats to new operators:"
+                @for seat in seats { " " (validator_link(seat)) }
+            }
+        }
+    }
+}
+
+fn closed(succession: &Succession, title: &str, verdict: &Verdict) -> Markup {
+    let rules = succession.rules_at(verdict.logged_us);
     let Verdict { shard, slot, closed_us, .. } = *verdict;
     let mut facts = vec![
         ("Verdict number", verdict.sequence.to_string()),
@@ -108,7 +130,7 @@ fn closed(rules: &Rules, title: &str, verdict: &Verdict) -> Markup {
         }
         section {
             @match verdict.decision {
-                _ if verdict.disputed => { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link)) },
+                _ if verdict.disputed => { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link)) (successors(succession, verdict)) },
                 Decision::Accept => p { "Its checkers approved it, and no one objected." },
                 Decision::Reject => p { "Too few validators would back it, or its backers and checkers could not get to it in time. No one is slashed." },
             }

@@ -1,12 +1,13 @@
 //! What every live page has around its content.
 
 use super::attendance::status_line;
+use crate::view::document;
 use axum::{
     http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY},
     response::{IntoResponse, Response},
 };
 use lattice_api::{Api, wire::ErrorBody};
-use maud::{DOCTYPE, Markup, html};
+use maud::{Markup, html};
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
                       connect-src 'self'; form-action 'self'; img-src data:";
@@ -34,41 +35,34 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
         Content::live(html! { p.notice { "Nothing to show yet: " (error) "." } })
     });
     let (name, validator) = (&api.node.committee().genesis().name, api.node.validator());
-    let page = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (title) " · " (name) " · Lattice" }
-                link rel="icon" href="data:,";
-                link rel="stylesheet" href="/assets/style.css";
-                script type="module" src="/assets/live.js" {}
+    let head = html! {
+        link rel="stylesheet" href="/assets/style.css";
+        script type="module" src="/assets/live.js" {}
+    };
+    let body = html! {
+        header {
+            h1 { a href="/" { "Lattice" } }
+            span.muted { (name) ", as validator " (validator) " sees it" }
+            nav {
+                a href="/" { "Overview" }
+                a href="/validators" { "Validators" }
+                a href="/disputes" { "Disputes" }
+                a href="/history" { "History" }
+                a href="/changes" { "Changes" }
+                a href="/v1/openapi.json" { "API" }
             }
-            body {
-                header {
-                    h1 { a href="/" { "Lattice" } }
-                    span.muted { (name) ", as validator " (validator) " sees it" }
-                    nav {
-                        a href="/" { "Overview" }
-                        a href="/validators" { "Validators" }
-                        a href="/disputes" { "Disputes" }
-                        a href="/history" { "History" }
-                        a href="/v1/openapi.json" { "API" }
-                    }
-                    form action="/search" role="search" {
-                        input type="search" name="q" required aria-label="Block, validator or verdict"
-                            placeholder="3/17, validator 5, verdict 80";
-                        button { "Search" }
-                    }
-                }
-                p #offline .notice role="alert" hidden {
-                    "The node is not answering, so this page is stale. It is from " time {} "."
-                }
-                main data-live[is_live] { @if is_live { (condition(api)) } (body) }
+            form action="/search" role="search" {
+                input type="search" name="q" required aria-label="Block, validator or verdict"
+                    placeholder="3/17, validator 5, verdict 80";
+                button { "Search" }
             }
         }
+        p #offline .notice role="alert" hidden {
+            "The node is not answering, so this page is stale. It is from " time {} "."
+        }
+        main data-live[is_live] { @if is_live { (condition(api)) } (body) }
     };
+    let page = document(&format!("{title} · {name} · Lattice"), head, body);
     let headers = [(CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
     (status.unwrap_or_default(), headers, page).into_response()
 }

@@ -13,7 +13,7 @@ use lattice_protocol::{ValidatorId, Verdict};
 use maud::{Markup, html};
 use serde::Deserialize;
 
-const ROWS: usize = 25;
+pub const ROWS: usize = 25;
 
 #[derive(Deserialize)]
 pub struct Paging {

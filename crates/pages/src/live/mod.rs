@@ -2,6 +2,7 @@
 
 mod attendance;
 mod block;
+mod changes;
 mod frame;
 mod history;
 mod overview;
@@ -29,6 +30,7 @@ pub fn routes() -> Router<Api> {
         .route("/validators/{validator}", get(validator::page))
         .route("/history", get(history::verdicts))
         .route("/disputes", get(history::disputes))
+        .route("/changes", get(changes::page))
         .route("/search", get(search::page))
         .route("/blocks/{shard}/{slot}", get(block::page))
         .route("/blocks/{shard}/{slot}/dispute.svg", get(block::picture))

@@ -1,6 +1,6 @@
 //! The front page: progress, disputes, alarms, shards and ratios.
 
-use super::{Content, ago, block_link, block_path, frame, history, validator_link};
+use super::{Content, ago, block_link, block_path, changes, frame, history, validator_link};
 use crate::{
     plot::{self, colour},
     view::{duration, figures, headings, ratio},
@@ -22,6 +22,7 @@ pub async fn page(State(api): State<Api>) -> Response {
         let (validators, recent) = (ValidatorEntry::all(ledger), api.recent().clone());
         let body = html! {
             section #progress { (progress(&status, &validators[usize::from(status.validator)])) }
+            (changes::notice(ledger))
             section #open { h2 { "Open disputes" } (open_disputes(ledger)) }
             div.columns {
                 section #closed { h2 { "Recent disputes" } (closed_disputes(&api, &history)) }

@@ -14,9 +14,8 @@ use crate::{
 use axum::{extract::State, http::Uri, response::Response};
 use lattice_api::{
     Api, History, Path, Query,
-    wire::{ErrorBody, ValidatorEntry, word},
+    wire::{ErrorBody, Holder, ValidatorEntry, word},
 };
-use lattice_ledger::Ledger;
 use lattice_protocol::{ValidatorId, Verdict};
 use maud::{Markup, html};
 
@@ -33,11 +32,12 @@ pub async fn page(
         return missing(&api, &format!("There is no validator {validator}."));
     }
     let content = api.history().and_then(|history| {
-        let list = |verdicts: &[Verdict]| slashes(history.ledger(), validator, verdicts);
+        let list = |verdicts: &[Verdict]| slashes(&history, validator, verdicts);
         let slashes = paged_disputes(&api, &history, before, Some(validator), list)?;
         Ok(Content::live(html! {
             section #standing { (standing(&api, &history, validator)?) }
             section #slashes { h2 { "Disputes that slashed it" } (slashes) }
+            section #holders { h2 { "Keys that have held this seat" } (holders(&history, validator)) }
         }))
     });
     frame(&api, &format!("Validator {validator}"), content)
@@ -63,7 +63,7 @@ fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Mark
                 "It is left out of draws because it " (benched_for(bench.cause)) ", "
                 (ago(ledger, bench.since_us))
                 @for verdict in disputes_closed_at(history, bench.since_us)? {
-                    @if Dispute::new(ledger.rules(), &verdict, validator_link).goes_against(validator) {
+                    @if Dispute::new(history.succession().rules_at(verdict.logged_us), &verdict, validator_link).goes_against(validator) {
                         ", in the dispute over " (block_link(verdict.shard, verdict.slot))
                     }
                 }
@@ -82,10 +82,30 @@ fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Mark
         }
         p.muted {
             (thousands(entry.stake)) " staked · "
-            code { (api.node.committee().genesis().validators[usize::from(validator)].address) }
+            code { (history.succession().current().genesis().validators[usize::from(validator)].address) }
             " · " a href={"/v1/validators/" (validator)} { "JSON" }
         }
     })
+}
+
+fn holders(history: &History, validator: ValidatorId) -> Markup {
+    let tenures = history.succession().tenures(validator);
+    html! {
+        table {
+            (headings(&["Signing key", "Held", "By"]))
+            tbody { @for holder in tenures.into_iter().rev().map(Holder::from) {
+                tr data-key=(holder.first_height) {
+                    td { code { (holder.signing_key) } }
+                    td { (holder.period()) }
+                    td { (match (holder.first_height, holder.new_operator) {
+                        (0, _) => "first operator",
+                        (_, true) => "new operator",
+                        (_, false) => "same operator",
+                    }) }
+                }
+            } }
+        }
+    }
 }
 
 /// Verdicts are in the order of their times, so these are found by halving.
@@ -110,19 +130,19 @@ fn disputes_closed_at(history: &History, at_us: u64) -> Result<Vec<Verdict>, Err
     Ok(disputes)
 }
 
-fn slashes(ledger: &Ledger, validator: ValidatorId, verdicts: &[Verdict]) -> Markup {
+fn slashes(history: &History, validator: ValidatorId, verdicts: &[Verdict]) -> Markup {
     html! {
         table {
             (headings(&["Block", "Reported", "Why", "Stake lost", "When"]))
             tbody { @for verdict in verdicts {
-                @let dispute = Dispute::new(ledger.rules(), verdict, validator_link);
+                @let dispute = Dispute::new(history.succession().rules_at(verdict.logged_us), verdict, validator_link);
                 @if let Some(report) = dispute.report_of(validator) {
                     tr data-key=(verdict.sequence) {
                         td { (block_link(verdict.shard, verdict.slot)) }
                         td { (claim(report)) " " span.muted { (word(&report.role)) } }
                         td { (dispute.slashed_for(report).unwrap_or_default()) }
                         td { (stake_lost(verdict, validator)) }
-                        td { (ago(ledger, verdict.closed_us)) }
+                        td { (ago(history.ledger(), verdict.closed_us)) }
                     }
                 }
             } }

@@ -63,10 +63,9 @@ fn a_change_that_no_proof_holds_breaks_p2() {
 fn replacing_the_slashed_keeps_liars_under_a_third_where_they_would_take_over() {
     let most_liars = |name| {
         let mut scenario = BuiltIn::find(name).unwrap().scenario();
-        scenario.resize(90).unwrap();
         scenario.end_at(Duration::from_mins(20));
         Summary::of(&simulate(Plan::new(scenario), Timing::default())).most_liars_seated
     };
     let (kept, replaced) = (most_liars("steady"), most_liars("turnover"));
-    assert!(kept > 60 && replaced < 30, "{kept} and {replaced} of 90");
+    assert!(kept > 300 && replaced < 100, "{kept} and {replaced} of 900");
 }

@@ -1,0 +1,94 @@
+//! Motions that are pending, and the handovers so far.
+
+use super::{
+    Content, ago, frame,
+    history::{Paging, ROWS},
+    search::no_page,
+    validator_link,
+};
+use crate::view::counted;
+use axum::{extract::State, http::Uri, response::Response};
+use lattice_api::{
+    Api, History, Query,
+    wire::{ErrorBody, MotionEntry, Stage, describe_change},
+};
+use lattice_ledger::Ledger;
+use lattice_protocol::{Change, Rules};
+use maud::{Markup, html};
+use std::cmp::Reverse;
+
+pub async fn page(
+    State(api): State<Api>,
+    uri: Uri,
+    paging: Result<Query<Paging>, ErrorBody>,
+) -> Response {
+    let Ok(Query(Paging { before })) = paging else { return no_page(&api, &uri) };
+    let content = api.history().map(|history| {
+        Content::live(html! {
+            section #pending { h2 { "Pending" } (pending(history.ledger())) }
+            section #handovers { h2 { "Past changes" } (past(&history, before)) }
+        })
+    });
+    frame(&api, "Changes", content)
+}
+
+/// A line for the front page.
+pub fn notice(ledger: &Ledger) -> Markup {
+    let count = MotionEntry::count(ledger);
+    html! {
+        @if count > 0 {
+            p #motions { a href="/changes" { (counted(count, "motion")) " pending" } ", to change seats, keys or rules." }
+        }
+    }
+}
+
+fn list(changes: &[Change], before: &Rules) -> Markup {
+    html! { ul.changes { @for change in changes { li { (describe_change(change, before)) } } } }
+}
+
+fn pending(ledger: &Ledger) -> Markup {
+    let mut motions: Vec<_> = MotionEntry::all(ledger).collect();
+    motions.sort_by_key(|entry| match &entry.stage {
+        Stage::Passed { .. } => Reverse(usize::MAX),
+        Stage::Open { approvals, .. } => Reverse(approvals.len()),
+    });
+    html! {
+        @if motions.is_empty() { p.muted { "None." } }
+        @for MotionEntry { id, motion, stage } in motions.iter().take(ROWS) {
+            div data-key=(id) {
+                p {
+                    "By validator " (validator_link(motion.validator)) ": "
+                    strong { (stage.describe(ledger.rules().quorum(), ledger.now_us())) }
+                    br; code.muted { (id) }
+                }
+                (list(&motion.changes, ledger.rules()))
+            }
+        }
+        @if motions.len() > ROWS {
+            p.muted { "And " (motions.len() - ROWS) " more, which " code { "lattice pending" } " lists." }
+        }
+    }
+}
+
+fn past(history: &History, before: Option<u64>) -> Markup {
+    let (succession, all) = (history.succession(), history.succession().handovers());
+    let end = before.map_or(all.len(), |before| all.len().min(before as usize));
+    let start = end.saturating_sub(ROWS);
+    html! {
+        @if end == 0 { p.muted { "None: the genesis file is still in force." } }
+        @for handover in all[start..end].iter().rev() {
+            @let header = handover.header;
+            div data-key=(handover.era()) {
+                p {
+                    strong { "Era " (handover.era() + 1) } " began after height " (header.height) ", "
+                    (ago(history.ledger(), header.time_us))
+                }
+                (list(&handover.changes, succession.rules_at(header.time_us)))
+            }
+        }
+        nav.pager {
+            @if before.is_some() { a href="?" { "Newest" } }
+            @if start > 0 { a #older href={"?before=" (start)} { "Older" } }
+        }
+    }
+}
