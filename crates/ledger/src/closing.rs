@@ -12,17 +12,19 @@ use lattice_rules::{Bounds, Claim};
 const STRAGGLER_WAIT_US: u64 = SECOND_US;
 /// Until its block is this old, a dispute waits even for validators that have gone silent: their
 /// return would let it slash.
-const WAIT_FOR_SILENT_US: u64 = 34 * SECOND_US;
+const WAIT_FOR_SILENT_US: u64 = 28 * SECOND_US;
+/// Those who were down in an outage come back one by one, so more are likely to follow.
+const WAIT_AFTER_OUTAGE_US: u64 = 34 * SECOND_US;
 /// Until the block has this long to live, it waits for them to save the block.
 const SAVED_UNTIL_LEFT_US: u64 = 10 * SECOND_US;
-/// However old its block, a dispute gives all validators this many heights to report.
-const HEIGHTS_TO_REPORT: u64 = 2;
 
 pub(crate) struct Closing<'a> {
     pub rules: &'a Rules,
     pub roster: &'a Roster,
     pub now_us: u64,
     pub pace: Pace,
+    /// The network has just been without a quorum.
+    pub follows_outage: bool,
     /// No other dispute is open.
     pub is_alone: bool,
 }
@@ -40,8 +42,10 @@ impl Closing<'_> {
         let has_time = self.pace.for_the_gone(open, self.now_us + STRAGGLER_WAIT_US) > self.now_us;
         let wait_us = if self.is_alone && has_time { STRAGGLER_WAIT_US } else { 0 };
         let waited = decided_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
-        let deadline_us = dispute.deadline_us.min(self.pace.for_answers(open, dispute.opened_us));
-        if all_reported || waited || self.now_us >= deadline_us {
+        // One that nobody has objected to is only short of approvals, and they get a height more.
+        let grace_us = if dispute.opener.is_none() { self.pace.height_us } else { 0 };
+        let is_late = self.now_us >= self.pace.for_answers(open, dispute.opened_us + grace_us);
+        if all_reported || waited || is_late || self.now_us >= dispute.deadline_us {
             return Progress::Over;
         }
         Progress::Open { decided_us }
@@ -82,18 +86,19 @@ impl Closing<'_> {
     }
 
     fn has_waited(&self, open: &OpenBlock, dispute: &Dispute, usual_us: u64) -> bool {
-        let heard_us = dispute.opened_us + HEIGHTS_TO_REPORT * self.pace.height_us;
+        let heard_us = self.pace.answered_us(dispute.opened_us);
         self.now_us >= self.pace.for_the_gone(open, usual_us).max(heard_us.min(usual_us))
     }
 
-    /// In the end, those who have answered nothing for half a window are no longer waited for. With
+    /// In the end, those who have shown no life for half a window are no longer waited for. With
     /// a third down, every dispute would otherwise last its whole window.
     fn awaited_reports(&self, open: &OpenBlock, dispute: &Dispute) -> usize {
         let window_us = self.rules.window_us;
-        if !self.has_waited(open, dispute, open.logged_us + WAIT_FOR_SILENT_US) {
+        let wait_us = if self.follows_outage { WAIT_AFTER_OUTAGE_US } else { WAIT_FOR_SILENT_US };
+        if !self.has_waited(open, dispute, open.logged_us + wait_us) {
             return usize::from(self.rules.validators) - open.evidence.len();
         }
-        let is_live = |validator: &&Validator| validator.answered_us + window_us / 2 > self.now_us;
+        let is_live = |validator: &&Validator| validator.seen_us() + window_us / 2 > self.now_us;
         let reporters = open.evidence.iter().map(|report| self.roster.get(report.validator));
         self.roster.validators().iter().filter(is_live).count() - reporters.filter(is_live).count()
     }

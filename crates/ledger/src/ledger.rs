@@ -165,7 +165,9 @@ impl Ledger {
         for (block, dispute) in disputes {
             let (Self { roster, now_us, pace, .. }, rules) = (&*self, self.rules_for(&block));
             let (now_us, pace) = (*now_us, *pace);
-            let closing = Closing { rules, roster, now_us, pace, is_alone: still_open == 1 };
+            let follows_outage = self.outages.has_just_ended(rules);
+            let closing =
+                Closing { rules, roster, now_us, pace, follows_outage, is_alone: still_open == 1 };
             match closing.progress(&self.blocks[&block], &dispute) {
                 Progress::Over => {
                     self.close_dispute(&block, dispute.opener, effects);

@@ -10,10 +10,11 @@ const LONGEST_STEP_US: u64 = 10 * SECOND_US;
 const BUDGET_TO_SLASH_US: u64 = 52 * SECOND_US;
 /// A wait that could still save a block gives up that margin.
 const BUDGET_TO_SAVE_US: u64 = 57 * SECOND_US;
-/// What the lanes are asked reaches them in one height and the log in the next, or the one after.
-const HEIGHTS_TO_ANSWER: u64 = 3;
 /// One to reach the leader, one until a height sees that a wait is over, and two to be final.
 const HEIGHTS_OUTSIDE_THE_LEDGER: u64 = 4;
+/// What the lanes are asked in one height is answered in the next, or the one after.
+const HEIGHTS_TO_ANSWER: u64 = 2;
+const SLOW_HEIGHT_US: u64 = 3 * SECOND_US;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pace {
@@ -28,16 +29,23 @@ impl Pace {
         self.height_us = (2 * self.height_us + self.last_step_us) / 3;
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.height_us >= SLOW_HEIGHT_US
+    }
+
     /// When a wait for those who seem to be gone must end, if it would last until `usual_us`.
     pub fn for_the_gone(&self, open: &OpenBlock, usual_us: u64) -> u64 {
         usual_us.min(self.due_us(open, BUDGET_TO_SLASH_US))
     }
 
     /// When a block must have its verdict, if the lanes were last asked about it at `asked_us`.
-    /// However late it is, those that are up get the heights that they need to answer.
     pub fn for_answers(&self, open: &OpenBlock, asked_us: u64) -> u64 {
-        let answered_us = asked_us + HEIGHTS_TO_ANSWER * self.height_us;
-        self.due_us(open, BUDGET_TO_SAVE_US).max(answered_us)
+        self.due_us(open, BUDGET_TO_SAVE_US).max(self.answered_us(asked_us))
+    }
+
+    /// However late it is, those that are up get until then to answer.
+    pub fn answered_us(&self, asked_us: u64) -> u64 {
+        asked_us + HEIGHTS_TO_ANSWER * self.height_us
     }
 
     fn due_us(&self, open: &OpenBlock, budget_us: u64) -> u64 {

@@ -177,8 +177,7 @@ fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64, lanes_each: 
         }
     }
     let is_working = |holder: &Validator| {
-        let seen_us = holder.answered_us.max(holder.greeted_us.unwrap_or(0));
-        holder.absent.is_none() && seen_us + IDLE_AFTER_US > seating.now_us
+        holder.absent.is_none() && holder.seen_us() + IDLE_AFTER_US > seating.now_us
     };
     let working = seating.roster.validators().iter().zip(held_us).filter(|(v, _)| is_working(v));
     let most_us = lanes_each * most_per_lane_us(rules);

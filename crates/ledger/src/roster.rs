@@ -108,6 +108,11 @@ impl Validator {
         self.benched.filter(|_| self.stake > 0).map(|bench| bench.since_us.saturating_add(term_us))
     }
 
+    /// The log time of its last sign of life.
+    pub(crate) fn seen_us(&self) -> u64 {
+        self.answered_us.max(self.greeted_us.unwrap_or(0))
+    }
+
     pub fn can_be_drawn(&self) -> bool {
         self.benched.is_none() && self.absent.is_none()
     }

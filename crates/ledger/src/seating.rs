@@ -266,6 +266,11 @@ impl Seating<'_> {
         let will_approve =
             |seat: &Seat| seat.answer == Answer::Reported || (!is_last_chance && is_hopeful(seat));
         let lacking = walks::seats_lacking(self.rules.checkers, &open.checkers, will_approve);
+        // A round costs a height, and here the largest one leaves no one to draw.
+        let largest = LARGEST_ROUND * checkers;
+        if lacking > 0 && self.pace.is_slow() && usize::from(self.rules.validators) <= largest {
+            return largest;
+        }
         let few = checkers.div_ceil(4);
         let approvals = last_round.iter().filter(|seat| seat.answer == Answer::Reported).count();
         // So much silence points at the block or the log, and more checkers would only add to it.
@@ -273,7 +278,7 @@ impl Seating<'_> {
             return few;
         }
         let doublings = (rounds(open).count() - 1).saturating_sub(has_backlog.into()).min(4);
-        ((3 * lacking).div_ceil(2) << doublings).min(LARGEST_ROUND * checkers)
+        ((3 * lacking).div_ceil(2) << doublings).min(largest)
     }
 }
 

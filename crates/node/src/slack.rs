@@ -7,8 +7,6 @@
 use lattice_ordering::Delays;
 use std::time::Duration;
 
-/// Where a view takes less than this, a height more costs little and nothing waits.
-const SLOW_VIEW: Duration = Duration::from_secs(2);
 /// Most blocks take less.
 const LONGEST_FOR_LANE: Duration = Duration::from_secs(1);
 
@@ -27,10 +25,10 @@ pub struct Slack {
 
 impl Slack {
     pub fn of(delays: Delays) -> Self {
-        let view = delays.view();
-        if view < SLOW_VIEW {
+        if !delays.are_slow() {
             return Self::default();
         }
+        let view = delays.view();
         Self {
             for_lane: (view / 6).min(LONGEST_FOR_LANE),
             for_stragglers: view / 32,

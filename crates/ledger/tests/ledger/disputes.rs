@@ -199,3 +199,27 @@ fn slow_heights_leave_room_for_the_way_to_the_log_and_to_the_client() {
         assert!(age_us >= 24 * SECOND, "{height_s} s: {age_us}");
     }
 }
+
+#[test]
+fn the_dead_are_given_up_at_28_s_unless_they_are_seen_to_return() {
+    for returns in [false, true] {
+        let mut net = Net::cold(rules(30, 3, 5));
+        net.greet(0..20);
+        (0..30).for_each(|_| _ = net.wait(1));
+        let block = net.submit();
+        let is_up = |validator: &ValidatorId| *validator < 20;
+        let backers = net.backers(block);
+        net.report_all(&backers, block, valid(400));
+        net.log_one(report(net.checkers(block).into_iter().find(is_up).unwrap(), block, timeout()));
+        let rest: Vec<_> = net.unreported(block).into_iter().filter(is_up).collect();
+        net.report_all(&rest, block, timeout());
+        assert!((0..26).all(|_| net.wait(1).verdicts.is_empty()));
+        if returns {
+            net.greet(20..30);
+            assert!((0..6).all(|_| net.wait(1).verdicts.is_empty()));
+            net.report_all(&[20, 21, 22, 23, 24], block, timeout());
+        }
+        let verdict = (0..3).find_map(|_| net.wait(1).verdicts.pop()).unwrap();
+        assert_eq!(verdict.slashed.len(), if returns { backers.len() } else { 0 });
+    }
+}

@@ -8,7 +8,7 @@ use super::{
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
 use lattice_ledger::{Effects, Ledger, MAX_ENTRIES};
-use lattice_ordering::{LONGEST_TERM_US, term_of};
+use lattice_ordering::term_of;
 use lattice_planner::Planner;
 use lattice_protocol::{
     Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier,
@@ -125,8 +125,8 @@ impl State {
     }
 
     /// Whether this height's leader has had its time, and should not go on to `view`.
-    pub fn ends_term_before(&self, view: u64, slow_term: Duration) -> bool {
-        let longest_us = LONGEST_TERM_US.max(slow_term.as_micros() as u64);
+    pub fn ends_term_before(&self, view: u64, longest_term: Duration) -> bool {
+        let longest_us = longest_term.as_micros() as u64;
         self.shares_term(view) && self.header.time_us - self.term_began_us >= longest_us
     }
 

@@ -92,11 +92,11 @@ impl Node {
 
     fn propose_if_due(&mut self, parent: &State, now: Instant) {
         let is_term_spent =
-            parent.ends_term_before(self.overlay.progress().view - 1, self.overlay.slow_term());
+            parent.ends_term_before(self.overlay.progress().view - 1, self.overlay.longest_term());
         let Some(view) = self.overlay.view_to_propose(is_term_spent, now) else { return };
         let due = parent.drift.seen + parent.planner.settings.pace_with(&self.pool, &parent.ledger);
         let due = due.max(self.overlay.view_began() + self.slack.for_stragglers);
-        if parent.ends_term_before(view, self.overlay.slow_term()) {
+        if parent.ends_term_before(view, self.overlay.longest_term()) {
             self.overlay.resign(now);
         } else if now < due {
             self.propose_at = Some(due.min(now + POOL_WATCHED_EVERY));

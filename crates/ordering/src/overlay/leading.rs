@@ -17,9 +17,8 @@ const POLL: Duration = Duration::from_millis(90);
 /// Such a proposal is a datagram or two. It is cheap to send again directly, and often lost whole,
 /// which the link cannot repair.
 const SMALL_BODY_BYTES: usize = 1024;
-/// A dead relay or a lost datagram costs two round trips. Where those are this long, a proposal up
-/// to this size takes two ways from the start.
-const LONG_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// A dead relay or a lost datagram costs two round trips, and the leader's sync. Where those are
+/// slow, or a term has just failed, a proposal up to this size takes two ways from the start.
 const COPIED_BODY_BYTES: usize = 64 << 10;
 /// A poll lasts until one in so many of a quorum have answered. When links have just become slow,
 /// the measured round trip does not show it yet.
@@ -96,7 +95,8 @@ impl Overlay {
     pub fn propose(&mut self, batch: Batch, now: Instant) {
         let view = self.progress().view;
         let Some((ticket, _)) = self.lottery.won(term_of(view)) else { return };
-        let is_worth_a_copy = self.timeouts.delays.round_trip >= LONG_ROUND_TRIP
+        let is_worth_a_copy = (self.timeouts.delays.are_slow()
+            || self.end_of_failed_term().is_some())
             && batch.body.len() <= COPIED_BODY_BYTES;
         let ballot = Ballot { view, ..Ballot::notarize(&batch.header, self.progress().notarized) };
         let ballot = self.secret.sign(self.committee.id(), ballot);

@@ -190,9 +190,9 @@ impl Overlay {
         self.timeouts.allowance()
     }
 
-    /// How long a whole term takes on this node's round trips and syncs alone.
-    pub fn slow_term(&self) -> Duration {
-        self.timeouts.slow_term()
+    /// The log time after which this node, as a leader, starts no further view of its term.
+    pub fn longest_term(&self) -> Duration {
+        self.timeouts.longest_term()
     }
 
     pub fn view_began(&self) -> Instant {

@@ -33,6 +33,7 @@ const STRETCH_IF_LATE: Duration = Duration::from_millis(200);
 const MAX_STRETCH: Duration = Duration::from_secs(30);
 /// A view that takes no longer than this needs no stretch.
 const BRISK_VIEW: Duration = Duration::from_secs(1);
+const SLOW_VIEW: Duration = Duration::from_secs(2);
 /// What a view can wait for in a row: two syncs at a voter and one at the leader, and four hops.
 const SYNCS_IN_A_VIEW: u32 = 3;
 const ROUND_TRIPS_IN_A_VIEW: u32 = 2;
@@ -49,6 +50,11 @@ impl Delays {
     /// What they add to a view.
     pub fn view(&self) -> Duration {
         self.round_trip * ROUND_TRIPS_IN_A_VIEW + self.sync * SYNCS_IN_A_VIEW
+    }
+
+    /// Whether a height more costs so much that it is worth traffic and waiting to save one.
+    pub fn are_slow(&self) -> bool {
+        self.view() >= SLOW_VIEW
     }
 }
 
@@ -85,8 +91,14 @@ impl Timeouts {
 
     /// What all the views of a term need on measured delays alone, with a view to spare. On a slow
     /// network a term that is cut short costs more than a censor could.
-    pub fn slow_term(&self) -> Duration {
+    fn slow_term(&self) -> Duration {
         self.delays.view() * (TERM_VIEWS as u32 + 1)
+    }
+
+    /// The log time from a term's first height after which its leader starts no further view. On a
+    /// slow network that view and its parent's must both fit before the term times out.
+    pub fn longest_term(&self) -> Duration {
+        Duration::from_micros(LONGEST_TERM_US).max(self.slow_term() / 2)
     }
 
     pub fn view_began(&self) -> Instant {

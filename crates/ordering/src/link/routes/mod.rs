@@ -72,6 +72,10 @@ impl Peer {
     fn shortest_detour(&self) -> Option<&Detour> {
         self.working_detours().min_by_key(|detour| detour.relays.len())
     }
+
+    fn check_in_use(&self) -> &Check {
+        self.shortest_detour().map_or(&self.direct, |detour| &detour.check)
+    }
 }
 
 pub struct Routes {
@@ -141,9 +145,7 @@ impl Routes {
     }
 
     pub fn round_trip(&self, peer: ValidatorId) -> Duration {
-        let peer = self.peer(peer);
-        let check = peer.shortest_detour().map_or(&peer.direct, |detour| &detour.check);
-        check.round_trip.unwrap_or(self.usual_round_trip)
+        self.peer(peer).check_in_use().round_trip.unwrap_or(self.usual_round_trip)
     }
 
     /// Whether `relays` are validators, few enough, and none of them twice, this node or `end`.
@@ -277,7 +279,7 @@ impl Routes {
     /// can make it long.
     fn median_round_trip(&self, now: Instant) -> Duration {
         let median = |span| {
-            let checks = self.peers.iter().map(|peer| &peer.direct);
+            let checks = self.peers.iter().map(Peer::check_in_use);
             let known = checks.filter(|check| is_within(check.answered, span, now));
             let mut known: Vec<_> = known.filter_map(|check| check.round_trip).collect();
             let middle = known.len() / 2;
