@@ -184,14 +184,14 @@ fn more_lanes_raise_the_ceiling() {
 }
 
 #[test]
-fn a_dead_third_is_waited_for_until_the_block_is_34_s_old() {
+fn a_dead_third_is_waited_for_until_the_block_is_28_s_old() {
     let mut net = net();
     let (block, _) = net.backed();
     net.wait(10);
     net.log_one(report(net.checkers(block)[0], block, timeout()));
     net.report_all(&net.unreported(block)[..58], block, unfinished());
     let seconds = (1..).find(|_| !net.wait(1).verdicts.is_empty());
-    assert_eq!(seconds, Some(25));
+    assert_eq!(seconds, Some(19));
 }
 
 #[test]
