@@ -1,0 +1,118 @@
+//! Pools the waits of a scenario's disputes over many seeds, with what they cost, and shows where
+//! the slowest spent their time.
+//!
+//!     cargo run --release -p lattice-testnet --example waits -- mixed --seeds 12 --slowest 5
+
+use clap::Parser;
+use lattice_ledger::{Effects, Ledger};
+use lattice_testnet::{
+    plan::{Plan, Truth},
+    records::BlockRecord,
+    scenario::{Scenario, ScenarioArgs},
+    sim::{Timing, simulate_with, since_start},
+    summary::Summary,
+};
+use rayon::prelude::*;
+use std::collections::HashMap;
+
+/// Set RAYON_NUM_THREADS to use fewer cores than all.
+#[derive(Parser)]
+struct Args {
+    #[command(flatten)]
+    scenario: ScenarioArgs,
+    #[arg(long, default_value = "12")]
+    seeds: u64,
+    /// How many of the slowest disputes to trace.
+    #[arg(long, default_value = "0")]
+    slowest: usize,
+}
+
+/// A block's count of reports at each height that changed it, by the scenario's time.
+type Trace = Vec<(f64, usize)>;
+
+struct Run {
+    summary: Summary,
+    disputes: Vec<(BlockRecord, Trace)>,
+    undisputed_s: Vec<f64>,
+    heights: usize,
+    reports: usize,
+    lane_s: f64,
+}
+
+fn run(scenario: Scenario) -> Run {
+    let (mut traces, mut heights, mut reports) = (HashMap::<_, Trace>::new(), 0, 0);
+    let watch = |ledger: &Ledger, effects: &Effects| {
+        (heights, reports) = (heights + 1, reports + effects.counted.len());
+        let now_s = since_start(ledger.now_us()).as_secs_f64();
+        for (block, _) in &effects.counted {
+            let trace = traces.entry((block.shard, block.slot)).or_default();
+            let count = trace.last().map_or(0, |&(_, count)| count);
+            trace.pop_if(|(at_s, _)| *at_s == now_s);
+            trace.push((now_s, count + 1));
+        }
+    };
+    let records = simulate_with(Plan::new(scenario), Timing::default(), |_, _| {}, watch);
+    let (disputed, undisputed): (Vec<BlockRecord>, Vec<_>) =
+        records.blocks.iter().partition(|block| block.disputed_s.is_some());
+    let traced = |it: BlockRecord| (it, traces.remove(&(it.shard, it.slot)).unwrap_or_default());
+    Run {
+        summary: Summary::of(&records),
+        disputes: disputed.into_iter().map(traced).collect(),
+        undisputed_s: undisputed.iter().map(wait_s).collect(),
+        heights,
+        reports,
+        lane_s: records.measurements.usage.iter().map(|usage| usage.busy_us as f64 / 1e6).sum(),
+    }
+}
+
+fn wait_s(block: &BlockRecord) -> f64 {
+    block.final_s.unwrap_or(f64::INFINITY) - block.submitted_s
+}
+
+fn percentiles(waits_s: impl Iterator<Item = f64>) -> String {
+    let mut waits_s: Vec<f64> = waits_s.collect();
+    waits_s.sort_by(f64::total_cmp);
+    let at = |percent: usize| waits_s.get((waits_s.len() * percent).div_ceil(100).max(1) - 1);
+    [50, 99, 100].map(|percent| at(percent).map_or("-".into(), |s| format!("{s:.1}"))).join("/")
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    let scenario = args.scenario.plan()?.scenario;
+    let seeds = (scenario.seed..scenario.seed + args.seeds).into_par_iter();
+    let runs: Vec<Run> = seeds.map(|seed| run(Scenario { seed, ..scenario.clone() })).collect();
+    let mut disputes: Vec<_> = runs.iter().flat_map(|run| &run.disputes).collect();
+    disputes.sort_by(|(a, _), (b, _)| wait_s(b).total_cmp(&wait_s(a)));
+    for (block, trace) in disputes.iter().take(args.slowest) {
+        let age_s = |at_s: f64| at_s - block.submitted_s;
+        let counts = trace.iter().map(|&(at_s, count)| format!(" {:.2}:{count}", age_s(at_s)));
+        let kind = if block.truth == Truth::Invalid { "invalid " } else { "" };
+        println!(
+            "{kind}{} ms at {:.1} s, final after {:.2} s. Reports by age:{}",
+            block.work_ms,
+            block.submitted_s,
+            wait_s(block),
+            counts.collect::<String>()
+        );
+    }
+    let sum = |figure: fn(&Run) -> f64| runs.iter().map(figure).sum::<f64>();
+    let seconds = args.seeds as f64 * scenario.duration.as_secs_f64();
+    let opened = |(block, _): &&(BlockRecord, Trace)| Some(block.final_s? - block.disputed_s?);
+    println!(
+        "{}: p50/p99/max disputed={} opened={} undisputed={} punished={}/{} slashes={} \
+         rejected={} broken={} busy_lanes={:.0} reports/s={:.0} heights/s={:.2}",
+        scenario.name,
+        percentiles(disputes.iter().map(|(block, _)| wait_s(block))),
+        percentiles(disputes.iter().filter_map(opened)),
+        percentiles(runs.iter().flat_map(|run| run.undisputed_s.iter().copied())),
+        sum(|run| run.summary.whole.bad_punished as f64),
+        sum(|run| run.summary.whole.bad_blocks as f64),
+        sum(|run| run.summary.slashes as f64),
+        sum(|run| run.summary.whole.good_rejected as f64),
+        runs.iter().filter(|run| !run.summary.promises_held).count(),
+        sum(|run| run.lane_s) / seconds,
+        sum(|run| run.reports as f64) / seconds,
+        sum(|run| run.heights as f64) / seconds,
+    );
+    Ok(())
+}
