@@ -50,11 +50,8 @@ impl<R> Job<R> {
     }
 
     pub fn needs_lane(&self) -> bool {
-        let is_parked = match self.duty.priority {
-            Priority::Early => self.held.is_some(),
-            Priority::IfBegun => self.attempt.is_none(),
-            _ => false,
-        };
+        let is_parked = (self.duty.kind == DutyKind::HeadStart && self.held.is_some())
+            || (self.duty.priority == Priority::IfBegun && self.attempt.is_none());
         !self.is_done && !is_parked
     }
 

@@ -40,8 +40,10 @@ impl Closing<'_> {
         let decided_us =
             self.is_decided(open, dispute).then(|| dispute.decided_us.unwrap_or(self.now_us));
         let has_time = self.pace.for_the_gone(open, self.now_us + STRAGGLER_WAIT_US) > self.now_us;
-        let wait_us = if self.is_alone && has_time { STRAGGLER_WAIT_US } else { 0 };
-        let waited = decided_us.is_some_and(|at_us| self.now_us >= at_us + wait_us);
+        let waited = decided_us.is_some_and(|at_us| {
+            self.now_us >= at_us + STRAGGLER_WAIT_US
+                || !(self.is_alone && has_time && self.are_stragglers_worth_it(open))
+        });
         // One that nobody has objected to is only short of approvals, and they get a height more.
         let grace_us = if dispute.opener.is_none() { self.pace.height_us } else { 0 };
         let is_late = self.now_us >= self.pace.for_answers(open, dispute.opened_us + grace_us);
@@ -49,6 +51,23 @@ impl Closing<'_> {
             return Progress::Over;
         }
         Progress::Open { decided_us }
+    }
+
+    /// Whether a quorum has run the block to its end, so that the wait comes on top of a short one,
+    /// or else some witness is beyond the slashing factor of the median report. Where liars are many,
+    /// some are among the first two-thirds.
+    fn are_stragglers_worth_it(&self, open: &OpenBlock) -> bool {
+        let rules = self.rules;
+        let claims: Vec<Claim> = open.evidence.iter().map(Claim::from).collect();
+        let median = Bounds::at_rank(rules, &claims, claims.len() / 2 + 1).expect("it is decided");
+        let is_outlier = |claim: &Claim| median.excludes(claim.span(rules)).is_some();
+        let sign = claims.iter().filter(|claim| !claim.is_party(rules)).any(is_outlier);
+        match std::env::var("K_STRAG").as_deref().unwrap_or("3") {
+            "0" => false,
+            "1" => true,
+            "2" => sign,
+            _ => sign || median.high_us.is_some(),
+        }
     }
 
     /// Whether no missing report could save the block, and no awaited one slash a further party, or

@@ -144,9 +144,7 @@ fn is_new(seating: &Seating, open: &OpenBlock) -> bool {
 
 /// The backers' median, so that one liar among them cannot stretch it.
 fn length_us(rules: &Rules, backed: &OpenBlock) -> u64 {
-    let mut estimates: Vec<u64> = backed.reports_as(Role::Backer).map(|r| r.estimate_us).collect();
-    estimates.sort_unstable();
-    estimates.get(estimates.len() / 2).copied().unwrap_or(0).max(rules.floor_us)
+    backed.median_vouch_us().max(rules.floor_us)
 }
 
 /// What a block that is not yet backed is expected to take: the mean of those being checked.

@@ -1,6 +1,6 @@
 //! What a validator should execute, how deep, and in what order.
 
-use crate::{Anchors, Peers, Planner, demand::Depth, head_start, seats};
+use crate::{Anchors, Peers, Planner, demand::Depth, seats};
 use lattice_ledger::{Ledger, OpenBlock, Phase, Rulebook, Seat};
 use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
 use lattice_rules::Calibration;
@@ -56,12 +56,12 @@ pub enum Priority {
     Deferred,
     /// It is in the dispute's crew.
     Booked,
-    /// It joins the dispute when it has nothing else to do.
-    Spare,
-    /// The dispute has its crew. It joins only with a run that it has begun.
-    IfBegun,
-    /// The block may soon be disputed.
+    /// It is in the crew of a block that may soon be disputed.
     Early,
+    /// It joins when it has nothing else to do.
+    Spare,
+    /// The block has its crew. It joins only with a run that it has begun.
+    IfBegun,
 }
 
 impl Duty {
@@ -121,14 +121,12 @@ impl Planner {
                     is_surplus,
                 )?
             }
-            Phase::Checking
-                if self.head_starts.contains(&open.reference) && !open.has_reported(me) =>
-            {
-                let depth = Depth::of(&self.settings, ledger, open, false);
-                (DutyKind::HeadStart, Priority::Early, depth, head_start::rank(rules, open, me))
+            Phase::Checking => {
+                let crew = self.crews.of(open).filter(|_| !open.has_reported(me))?;
+                (DutyKind::HeadStart, crew.priority(me), crew.depth, crew.rank())
             }
-            Phase::Disputed(dispute) if !open.has_reported(me) => {
-                let crew = self.crews.of(&dispute)?;
+            Phase::Disputed(_) if !open.has_reported(me) => {
+                let crew = self.crews.of(open)?;
                 let (priority, rank) = match crew.priority(me) {
                     Priority::Urgent => (Priority::Urgent, crew.rank()),
                     Priority::Seated => (Priority::Seated, started_us),

@@ -75,6 +75,12 @@ impl Anchors {
         shards.flat_map(|(_, kept)| kept.iter())
     }
 
+    /// The block's estimate, if recent blocks' units have foretold their times.
+    pub(crate) fn foretold_us(&self, open: &OpenBlock) -> Option<u64> {
+        let length = self.unit_length(open.block.shard)? + Log2::of(open.block.units);
+        Some((length + open.reference_probe?).scale(1))
+    }
+
     /// The length of one unit, if recent blocks have all had about the same.
     pub fn unit_length(&self, shard: u16) -> Option<Log2> {
         let per_unit = |anchor: &Anchor| Some(anchor.length? - Log2::of(anchor.block.units));

@@ -1,28 +1,35 @@
-//! Which lanes go first on which dispute, and which disputes are given up (W2, W4 to W7).
+//! Which lanes go first on which dispute or head start, and which disputes are given up (W2 to W8).
 
 use crate::{
-    Priority, Settings,
-    demand::{Depth, reports_lacking, work_us},
+    Anchors, Priority, Settings,
+    demand::{Depth, reports_lacking, seat_work_us, work_us},
     forecast::{Forecast, LaneState, Task},
+    head_start, settings::k,
 };
-use lattice_ledger::{Answer, Dispute, Effects, Ledger, OpenBlock, Phase};
-use lattice_protocol::{Finding, Role, ValidatorId};
+use lattice_ledger::{Answer, Effects, Ledger, OpenBlock, Phase};
+use lattice_protocol::{BlockRef, Finding, Role, ValidatorId};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Crews {
-    /// By dispute number.
-    crews: BTreeMap<u64, Crew>,
+    crews: BTreeMap<BlockRef, Crew>,
     /// By validator.
     lanes: Vec<LaneState>,
     admissions: u64,
+    /// The log time of this plan. `None` in a calm.
+    planned_us: Option<u64>,
 }
 
-/// The lanes that are counted on for one dispute.
+/// The lanes that are counted on for one block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Crew {
     pub depth: Depth,
-    dispute: u64,
+    /// A median machine's time for one report.
+    work_us: u64,
+    /// When its block was backed.
+    backed_us: u64,
+    /// Its block is not disputed yet.
+    is_early: bool,
     /// Its block takes longer than a good one may.
     is_long: bool,
     is_hurried: bool,
@@ -37,58 +44,87 @@ pub(crate) struct Crew {
     quorum_us: Option<u64>,
     /// Its place in the order of admission. `None` while a quorum could not finish it in time.
     turn: Option<u64>,
-    /// Booked and not yet reported. Sorted.
-    members: Vec<ValidatorId>,
+    /// By validator.
+    shares: Vec<Share>,
+}
+
+/// One validator's part in a crew's block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Share {
+    is_booked: bool,
+    has_reported: bool,
+    /// The lane time that it is thought to have given the block.
+    spent_us: u32,
 }
 
 impl Crews {
-    pub fn of(&self, dispute: &Dispute) -> Option<&Crew> {
-        self.crews.get(&dispute.number)
+    pub fn of(&self, open: &OpenBlock) -> Option<&Crew> {
+        self.crews.get(&open.reference)
     }
 
-    pub fn follow(&mut self, settings: &Settings, ledger: &Ledger, effects: &Effects) {
-        let Self { crews: mut old, mut lanes, admissions } = std::mem::take(self);
+    pub fn follow(
+        &mut self,
+        settings: &Settings,
+        (ledger, effects): (&Ledger, &Effects),
+        anchors: &Anchors,
+    ) {
+        let Self { crews: mut old, mut lanes, admissions, planned_us } = std::mem::take(self);
+        let mut blocks = head_start::blocks(settings, ledger, anchors);
+        blocks.extend(ledger.disputes().map(|(open, _)| open));
         // Nothing is kept through a calm, so a node that has restarted soon has the others' plan.
-        if ledger.disputes().next().is_none() {
+        if blocks.is_empty() {
             return;
         }
         lanes.resize(ledger.validators().len(), LaneState::default());
-        for (_, report) in effects.counted.iter().filter(|(_, r)| r.role == Role::Escalation) {
-            lanes[usize::from(report.validator)].has_stalled = false;
+        for (block, report) in &effects.counted {
+            let validator = usize::from(report.validator);
+            lanes[validator].has_stalled &= report.role != Role::Escalation;
+            old.entry(*block).and_modify(|crew| crew.shares[validator].has_reported = true);
         }
-        let forecast = Forecast::new(settings, ledger, lanes);
+        let elapsed_us = planned_us.map_or(0, |then_us| ledger.now_us() - then_us);
+        let forecast = Forecast::new(settings, ledger, lanes, elapsed_us);
         let has_queue = ledger.open_blocks().any(|open| open.phase == Phase::Queued);
-        let mut round = Round { settings, ledger, forecast, has_queue, admissions };
-        let review = |(open, dispute): (_, Dispute)| {
-            (open, dispute, round.review(open, &dispute, old.remove(&dispute.number)))
-        };
-        let mut reviewed: Vec<_> = ledger.disputes().map(review).collect();
-        reviewed.sort_by_key(|(.., crew)| crew.rank());
-        for (open, dispute, mut crew) in reviewed {
-            round.staff(open, &dispute, &mut crew);
-            self.crews.insert(dispute.number, crew);
+        let is_alone = blocks.len() == 1;
+        let mut round =
+            Round { settings, ledger, anchors, forecast, has_queue, is_alone, planned_us, admissions };
+        round.share_out_time(&mut old);
+        let review = |open: &&'_ OpenBlock| round.review(open, old.remove(&open.reference));
+        let crews: Vec<Crew> = blocks.iter().map(review).collect();
+        round.note_seats(&blocks);
+        let mut reviewed: Vec<_> = blocks.into_iter().zip(crews).collect();
+        reviewed.sort_by_key(|(_, crew)| crew.rank());
+        for (open, mut crew) in reviewed {
+            round.staff(open, &mut crew);
+            self.crews.insert(open.reference, crew);
         }
         (self.lanes, self.admissions) = (round.forecast.into_states(), round.admissions);
+        self.planned_us = Some(ledger.now_us());
     }
 }
 
 impl Crew {
-    /// What the dispute asks of a validator that has not reported.
+    /// What the block asks of a validator that has not reported.
     pub fn priority(&self, validator: ValidatorId) -> Priority {
-        if self.members.binary_search(&validator).is_err() {
+        if !self.shares[usize::from(validator)].is_booked {
             return if self.takes_spares { Priority::Spare } else { Priority::IfBegun };
         }
         match self {
+            Self { is_early: true, .. } => Priority::Early,
             Self { is_urgent: true, .. } => Priority::Urgent,
             Self { is_routine: true, .. } => Priority::Seated,
             _ => Priority::Booked,
         }
     }
 
-    /// W3: quick disputes before long ones, and within each the admitted in their turn.
+    /// W3: quick disputes, long ones and head starts, and within each the admitted in their turn.
     pub fn rank(&self) -> u64 {
-        let class = 2 * u64::from(self.is_long) + u64::from(self.turn.is_none());
-        class << 60 | self.turn.unwrap_or(self.dispute)
+        let kind = if self.is_early { 2 } else { u64::from(self.is_long) };
+        (2 * kind + u64::from(self.turn.is_none())) << 60 | self.turn.unwrap_or(self.backed_us)
+    }
+
+    fn task(&self, validator: ValidatorId) -> Task {
+        let spent_us = self.shares[usize::from(validator)].spent_us.into();
+        Task { validator, work_us: self.work_us, spent_us }
     }
 }
 
@@ -103,34 +139,109 @@ fn is_borne_out(open: &OpenBlock) -> bool {
 struct Round<'a> {
     settings: &'a Settings,
     ledger: &'a Ledger,
+    anchors: &'a Anchors,
     forecast: Forecast,
     /// Some block has yet to start.
     has_queue: bool,
+    /// Only one block is disputed or suspect.
+    is_alone: bool,
+    /// The log time of the last plan.
+    planned_us: Option<u64>,
     admissions: u64,
 }
 
 impl Round<'_> {
-    /// Brings all but a crew's members up to date.
-    fn review(&self, open: &OpenBlock, dispute: &Dispute, old: Option<Crew>) -> Crew {
-        let Self { settings, ledger, .. } = *self;
-        let (rules, now_us) = (ledger.rules_of(open), ledger.now_us());
-        let (was_hurried, quorum_us, turn, members) = match old {
-            Some(old) => (old.is_hurried, old.quorum_us, old.turn, old.members),
-            None => (false, None, None, Vec::new()),
+    /// W5: credits the time since the last height to the runs that its plan put first.
+    fn share_out_time(&mut self, crews: &mut BTreeMap<BlockRef, Crew>) {
+        let mut crews: Vec<&mut Crew> = crews.values_mut().collect();
+        crews.sort_by_key(|crew| crew.rank());
+        for are_booked in [true, false] {
+            for crew in &mut crews {
+                let is_at_work = |(_, share): &(_, &mut Share)| {
+                    let is_asked = share.is_booked || crew.takes_spares || share.spent_us > 0;
+                    !share.has_reported && is_asked && share.is_booked == are_booked
+                };
+                for (validator, share) in (0..).zip(&mut crew.shares).filter(is_at_work) {
+                    let cost_us = self.forecast.cost_us(validator, crew.work_us);
+                    // A head start ends unseen. Any other run goes on until its report is logged.
+                    let most_us = if crew.is_early { cost_us } else { u32::MAX.into() };
+                    let left_us = most_us.saturating_sub(share.spent_us.into());
+                    share.spent_us += self.forecast.spend(validator, left_us) as u32;
+                    let patience_us = self.settings.stall_after.of(cost_us);
+                    if u64::from(share.spent_us) > patience_us + self.settings.stall_grace_us {
+                        self.forecast.note_stall(validator);
+                    }
+                }
+            }
+        }
+    }
+
+    fn is_new(&self, drawn_us: u64) -> bool {
+        self.planned_us.is_none_or(|planned_us| drawn_us > planned_us)
+    }
+
+    /// Tells the forecast of new seats, other than on the blocks that have crews.
+    fn note_seats(&mut self, staffed: &[&OpenBlock]) {
+        let Self { settings, ledger, anchors, .. } = *self;
+        for open in ledger.open_blocks() {
+            let seats = match open.phase {
+                _ if staffed.iter().any(|it| it.reference == open.reference) => continue,
+                Phase::Backing => &open.backers,
+                _ => &open.checkers,
+            };
+            if !seats.last().is_some_and(|seat| self.is_new(seat.drawn_us)) {
+                continue;
+            }
+            let work_us = seat_work_us(settings, ledger.rules_of(open), open, anchors);
+            for seat in seats {
+                if seat.answer == Answer::Awaited && self.is_new(seat.drawn_us) {
+                    let spent_us = ledger.now_us() - seat.drawn_us;
+                    self.forecast.seat(Task { validator: seat.validator, work_us, spent_us });
+                }
+            }
+        }
+        self.forecast.begin_booking();
+    }
+
+    /// Brings all but a crew's bookings up to date.
+    fn review(&mut self, open: &OpenBlock, old: Option<Crew>) -> Crew {
+        let Self { settings, ledger, anchors, .. } = *self;
+        let (rules, now_us, dispute) = (ledger.rules_of(open), ledger.now_us(), open.dispute());
+        let is_new_crew = old.is_none();
+        let (was_hurried, quorum_us, turn, mut shares) = match old {
+            Some(old) => (old.is_hurried, old.quorum_us, old.turn, old.shares),
+            None => (false, None, None, vec![Share::default(); rules.validators.into()]),
         };
-        let (age_us, is_alone) = (now_us - dispute.opened_us, ledger.disputes().nth(1).is_none());
+        let age_us = dispute.map_or(0, |dispute| now_us - dispute.opened_us);
+        let has_rival = dispute.is_some() && ledger.disputes().nth(1).is_some();
         // W2
-        let is_late =
-            now_us + settings.hurry_before_deadline.of_window(rules) >= dispute.deadline_us;
-        let is_hurried = was_hurried || is_late || !is_alone;
+        let hurry_us = now_us + settings.hurry_before_deadline.of_window(rules);
+        let is_late = dispute.is_some_and(|dispute| hurry_us >= dispute.deadline_us);
+        let is_hurried = was_hurried || is_late || has_rival;
         let depth = Depth::of(settings, ledger, open, is_hurried);
-        let is_long = work_us(open, depth) > rules.back_limit_us;
+        let work_us = work_us(open, depth, anchors);
+        let is_long = work_us > rules.back_limit_us;
+        if is_new_crew {
+            open.evidence.iter().for_each(|it| shares[usize::from(it.validator)].has_reported = true);
+        }
+        // A checker's run is its seat's, and needs no more time as a booking.
+        for seat in open.checkers.iter().filter(|seat| seat.answer == Answer::Awaited) {
+            if is_new_crew || self.is_new(seat.drawn_us) {
+                let (validator, spent_us) = (seat.validator, now_us - seat.drawn_us);
+                self.forecast.seat(Task { validator, work_us, spent_us });
+                let spent_us = self.forecast.cost_us(validator, work_us) as u32;
+                shares[usize::from(validator)] =
+                    Share { is_booked: true, has_reported: false, spent_us };
+            }
+        }
         // W7
         let last_few = 1..=settings.urgent_reports.of_validators(rules).max(1);
         let to_quorum = rules.quorum().saturating_sub(open.evidence.len());
         Crew {
             depth,
-            dispute: dispute.number,
+            work_us,
+            backed_us: open.checkers.first().map_or(open.logged_us, |seat| seat.drawn_us),
+            is_early: dispute.is_none(),
             is_long,
             is_hurried,
             is_urgent: last_few.contains(&to_quorum)
@@ -138,25 +249,30 @@ impl Round<'_> {
             is_routine: !is_long
                 && now_us >= open.logged_us + settings.routine_from_age_us
                 && (ledger.disputes().count() <= settings.routine_disputes_max || !self.has_queue),
-            needs_checkers: !is_long || is_alone || !is_borne_out(open),
-            takes_spares: is_alone || age_us >= settings.idle_lanes_join_after.of_window(rules),
+            needs_checkers: !is_long || !has_rival || !is_borne_out(open),
+            takes_spares: (self.is_alone && (dispute.is_some() || k("ESPARE", 1) == 1)) || (is_long && k("LSPARE", 0) == 1) || age_us >= settings.idle_lanes_join_after.of_window(rules),
             quorum_us: quorum_us.or((to_quorum == 0).then_some(now_us)),
             turn,
-            members,
+            shares,
         }
     }
 
     /// W4 and W6: books lanes until enough reports can be expected.
-    fn staff(&mut self, open: &OpenBlock, dispute: &Dispute, crew: &mut Crew) {
+    fn staff(&mut self, open: &OpenBlock, crew: &mut Crew) {
         let Self { settings, ledger, forecast, admissions, .. } = self;
         let rules = ledger.rules_of(open);
-        let task = Task { dispute: dispute.number, work_us: work_us(open, crew.depth) };
-        let mut is_free = vec![true; rules.validators.into()];
-        open.evidence.iter().for_each(|report| is_free[usize::from(report.validator)] = false);
-        crew.members.retain(|&member| forecast.can_keep_booking(member));
-        crew.members.retain(|&member| std::mem::take(&mut is_free[usize::from(member)]));
-        let expected = crew.members.iter().filter(|&&member| forecast.book(member, task)).count();
-
+        let (mut expected, mut unbooked) = (0, Vec::new());
+        for validator in 0..rules.validators {
+            let (task, share) = (crew.task(validator), &mut crew.shares[usize::from(validator)]);
+            let may_have_begun =
+                share.spent_us > 0 || forecast.free_us(validator) < settings.booking_firm_within_us;
+            share.is_booked &= may_have_begun && !share.has_reported;
+            if share.is_booked {
+                expected += usize::from(forecast.book(task));
+            } else if !share.has_reported {
+                unbooked.push(task);
+            }
+        }
         let is_stuck = |at_us| ledger.now_us() >= at_us + settings.book_everyone_after_us;
         let wanted = match crew.quorum_us {
             Some(at_us) if is_stuck(at_us) => usize::MAX,
@@ -165,20 +281,20 @@ impl Round<'_> {
         if wanted == 0 {
             return;
         }
-        let (recruits, finish_us) = forecast.soonest(wanted, task, &is_free);
+        let (recruits, finish_us) = forecast.soonest(wanted, unbooked);
         if crew.turn.is_none() {
-            let is_hopeless =
-                finish_us + settings.admission_margin.of_window(rules) > dispute.deadline_us;
+            let usual_us = ledger.now_us() + rules.window_us;
+            let deadline_us = open.dispute().map_or(usual_us, |dispute| dispute.deadline_us);
+            let is_hopeless = ledger.now_us() + finish_us + settings.admission_margin.of_window(rules) > deadline_us;
             if crew.is_long && is_hopeless && forecast.has_bookings() {
                 return;
             }
             crew.turn = Some(*admissions);
             *admissions += 1;
         }
-        for recruit in recruits {
-            forecast.book(recruit, task);
-            crew.members.push(recruit);
+        for task in recruits {
+            forecast.book(task);
+            crew.shares[usize::from(task.validator)].is_booked = true;
         }
-        crew.members.sort_unstable();
     }
 }

@@ -1,6 +1,6 @@
 //! What a dispute asks of the lanes: how deep, how long, and how many more reports (W1 to W4).
 
-use crate::Settings;
+use crate::{Anchors, Settings};
 use lattice_ledger::{Answer, Ledger, OpenBlock};
 use lattice_protocol::{Evidence, Finding, Role, Rules};
 use lattice_rules::{Claim, refutes};
@@ -49,19 +49,29 @@ fn refuting_vouches_us(settings: &Settings, rules: &Rules, open: &OpenBlock) -> 
     refuting.fold(settings.least_depth.of(rules.back_limit_us).min(rules.refuting_us()), u64::max)
 }
 
-/// W3: a median machine's time for one report, going by the median report so far.
-pub(crate) fn work_us(open: &OpenBlock, depth: Depth) -> u64 {
+/// W3: a median machine's time for one report, going by the median report so far. What the block's
+/// units foretell counts as two reports, so that it outweighs a lone objection.
+pub(crate) fn work_us(open: &OpenBlock, depth: Depth, anchors: &Anchors) -> u64 {
+    let to_end_us = |length_us| if length_us <= depth.reach_us { length_us } else { depth.depth_us };
     let cost_us = |report: &Evidence| match report.finding {
-        Finding::Valid | Finding::Invalid if report.estimate_us <= depth.reach_us => {
-            report.estimate_us
-        }
+        Finding::Valid | Finding::Invalid => to_end_us(report.estimate_us),
         _ => depth.depth_us,
     };
     let witnesses = open.evidence.iter().filter(|report| report.role != Role::Backer);
-    let mut costs: Vec<u64> = witnesses.map(cost_us).collect();
+    let foretold = anchors.foretold_us(open).filter(|_| open.dispute().is_some() && crate::settings::k("UNITS", 1) == 1).map(to_end_us);
+    let mut costs: Vec<u64> = witnesses.map(cost_us).chain(foretold).chain(foretold).collect();
     match costs.len() {
         0 => depth.depth_us,
         count => *costs.select_nth_unstable(count / 2).1,
+    }
+}
+
+/// A median machine's time for a seat on a block that no one doubts.
+pub(crate) fn seat_work_us(settings: &Settings, rules: &Rules, open: &OpenBlock, anchors: &Anchors) -> u64 {
+    let _ = settings;
+    match open.phase {
+        lattice_ledger::Phase::Backing => anchors.foretold_us(open).unwrap_or(rules.back_limit_us / 2).min(rules.back_limit_us),
+        _ => open.median_vouch_us(),
     }
 }
 

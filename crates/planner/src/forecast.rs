@@ -1,4 +1,4 @@
-//! When each lane will be free, and which lanes can be counted on (W4, W5).
+//! How far each lane has got, when it will be free, and which lanes can be counted on (W4, W5).
 
 use crate::Settings;
 use lattice_ledger::Ledger;
@@ -6,48 +6,48 @@ use lattice_protocol::ValidatorId;
 use lattice_rules::RATIO_RANGE_PPM;
 
 const ONE_PPM: u64 = 1_000_000;
-const SECOND_US: u64 = 1_000_000;
 
 /// What the planner remembers of a validator's lanes from one height to the next.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LaneState {
-    /// The numbers of the disputes that they should be running, and since when.
-    running: Vec<(u64, u64)>,
+    /// The lane time that its seats will still take.
+    seats_us: u64,
     /// One missed a forecast badly, and none has reported in a dispute since.
     pub has_stalled: bool,
-    /// It has stalled since the last calm. It may lack the lanes that it claims,
-    /// and counts as one from then on.
-    is_doubted: bool,
 }
 
-/// One report on one dispute.
+/// One validator's run of one block.
 #[derive(Clone, Copy)]
 pub(crate) struct Task {
-    pub dispute: u64,
-    /// On the median machine.
+    pub validator: ValidatorId,
+    /// The whole run, on the median machine.
     pub work_us: u64,
+    /// The lane time that it has had.
+    pub spent_us: u64,
 }
 
-/// Built anew in each height. Tasks must be booked in the order in which lanes serve them.
+/// Built anew in each height. First the time since the last height is shared out, and then tasks
+/// are booked. Both go in the order in which lanes serve them.
 pub(crate) struct Forecast {
-    now_us: u64,
-    stall_grace_us: u64,
+    elapsed_us: u64,
     lanes: Vec<Outlook>,
 }
 
-/// One validator's.
+/// One validator's. Its times count from now.
 struct Outlook {
     state: LaneState,
-    /// What was running in the last height.
-    was_running: Vec<(u64, u64)>,
     is_present: bool,
-    /// Its bookings were made for more lanes than it now counts for.
-    is_overbooked: bool,
     lanes: usize,
-    /// The time that passes while one lane does a median machine's second of a task.
-    second_us: u64,
-    /// One for each lane that has a booking.
-    free_us: Vec<u64>,
+    ratio_ppm: u64,
+    /// The share of a lane that seats yet to be drawn will leave.
+    left_ppm: u64,
+    /// Lane time since the last height that is not yet shared out.
+    unspent_us: u64,
+    /// When the first of its lanes is free.
+    free_us: u64,
+    /// The same for its other lanes, as far as they have bookings.
+    others_free_us: Vec<u64>,
+    has_booking: bool,
 }
 
 impl Outlook {
@@ -55,96 +55,131 @@ impl Outlook {
         self.is_present && !self.state.has_stalled
     }
 
-    /// When a lane can take another task. `None` while one has nothing booked.
-    fn next_free_us(&self) -> Option<u64> {
-        self.free_us.iter().copied().min().filter(|_| self.free_us.len() == self.lanes)
+    fn cost_us(&self, work_us: u64) -> u64 {
+        work_us * self.ratio_ppm / ONE_PPM
     }
 
-    fn cost_us(&self, task: Task) -> u64 {
-        task.work_us * self.second_us / SECOND_US
+    fn finish_us(&self, task: Task) -> u64 {
+        let left_us = self.cost_us(task.work_us).saturating_sub(task.spent_us);
+        self.free_us + left_us * ONE_PPM / self.left_ppm
+    }
+
+    fn occupy_until(&mut self, finish_us: u64) {
+        self.free_us = finish_us;
+        if self.others_free_us.len() + 1 < self.lanes {
+            self.others_free_us.push(0);
+        }
+        if let Some(other_us) = self.others_free_us.iter_mut().min().filter(|us| **us < finish_us) {
+            std::mem::swap(other_us, &mut self.free_us);
+        }
     }
 }
 
 impl Forecast {
-    pub fn new(settings: &Settings, ledger: &Ledger, states: Vec<LaneState>) -> Self {
+    pub fn new(
+        settings: &Settings,
+        ledger: &Ledger,
+        states: Vec<LaneState>,
+        elapsed_us: u64,
+    ) -> Self {
+        let most_lanes = ledger.most_credible_lanes();
         let outlook = |(id, mut state): (ValidatorId, LaneState)| {
             let (ratio, validator) = (ledger.ratio_ppm(id), ledger.validator(id));
             let ratio_ppm = ratio.map_or(ONE_PPM, |ppm| ppm.min(*RATIO_RANGE_PPM.end()).into());
-            let lanes = if state.is_doubted { 1 } else { validator.lanes.count.get() };
-            let is_overbooked = lanes < state.running.len();
+            let lanes = validator.lanes.count.min(most_lanes).get();
             // Routine duties take more of a slower lane, and less of each of several.
             let routine_ppm = if validator.can_be_drawn() {
                 settings.routine_load.of(ratio_ppm) / lanes as u64
             } else {
                 0
             };
-            let second_us = ratio_ppm * SECOND_US / (ONE_PPM - routine_ppm.min(ONE_PPM / 2));
-            let is_present = ratio.is_some() && validator.absent.is_none();
-            let was_running = std::mem::take(&mut state.running);
+            let seated_us = state.seats_us.min(elapsed_us);
+            state.seats_us -= seated_us;
             Outlook {
                 state,
-                was_running,
-                is_present,
-                is_overbooked,
+                is_present: ratio.is_some() && validator.absent.is_none(),
                 lanes,
-                second_us,
-                free_us: Vec::new(),
+                ratio_ppm,
+                left_ppm: ONE_PPM - routine_ppm.min(ONE_PPM / 2),
+                unspent_us: lanes as u64 * elapsed_us - seated_us,
+                free_us: 0,
+                others_free_us: Vec::new(),
+                has_booking: false,
             }
         };
-        let lanes = (0..).zip(states).map(outlook).collect();
-        Self { now_us: ledger.now_us(), stall_grace_us: settings.stall_grace_us, lanes }
+        Self { elapsed_us, lanes: (0..).zip(states).map(outlook).collect() }
     }
 
     pub fn into_states(self) -> Vec<LaneState> {
         self.lanes.into_iter().map(|lane| lane.state).collect()
     }
 
-    pub fn has_bookings(&self) -> bool {
-        self.lanes.iter().any(|lane| !lane.free_us.is_empty())
+    fn lane(&self, validator: ValidatorId) -> &Outlook {
+        &self.lanes[usize::from(validator)]
     }
 
-    /// Whether the validator should keep an earlier booking, after those that it has kept so far.
-    pub fn can_keep_booking(&self, validator: ValidatorId) -> bool {
-        let outlook = &self.lanes[usize::from(validator)];
-        !outlook.is_overbooked || outlook.next_free_us().is_none()
+    pub fn cost_us(&self, validator: ValidatorId, work_us: u64) -> u64 {
+        self.lane(validator).cost_us(work_us)
+    }
+
+    /// Takes up to `wanted_us` of the validator's time since the last height, on one lane.
+    pub fn spend(&mut self, validator: ValidatorId, wanted_us: u64) -> u64 {
+        let lane = &mut self.lanes[usize::from(validator)];
+        let spent_us = wanted_us.min(lane.unspent_us).min(self.elapsed_us);
+        lane.unspent_us -= spent_us;
+        spent_us
+    }
+
+    pub fn note_stall(&mut self, validator: ValidatorId) {
+        self.lanes[usize::from(validator)].state.has_stalled = true;
+    }
+
+    /// Notes a seat, which goes before all bookings.
+    pub fn seat(&mut self, Task { validator, work_us, spent_us }: Task) {
+        let lane = &mut self.lanes[usize::from(validator)];
+        lane.state.seats_us += lane.cost_us(work_us).saturating_sub(spent_us);
+    }
+
+    /// Call it after the last seat, and before the first booking.
+    pub fn begin_booking(&mut self) {
+        for lane in self.lanes.iter_mut().filter(|lane| lane.state.seats_us > 0) {
+            lane.occupy_until(lane.state.seats_us);
+        }
+    }
+
+    pub fn has_bookings(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.has_booking)
+    }
+
+    /// How soon the validator could begin another task.
+    pub fn free_us(&self, validator: ValidatorId) -> u64 {
+        self.lane(validator).free_us
     }
 
     /// Gives the task to the validator's first free lane, and says whether its report can be counted on.
-    pub fn book(&mut self, validator: ValidatorId, task: Task) -> bool {
-        let lane = &mut self.lanes[usize::from(validator)];
-        let cost_us = lane.cost_us(task);
-        let are_all_booked = lane.free_us.len() == lane.lanes;
-        if let Some(free_us) = lane.free_us.iter_mut().min().filter(|_| are_all_booked) {
-            *free_us += cost_us;
-        } else {
-            let running = lane.was_running.iter().find(|&&(dispute, _)| dispute == task.dispute);
-            let since_us = running.map_or(self.now_us, |&(_, since_us)| since_us);
-            lane.state.running.push((task.dispute, since_us));
-            lane.state.has_stalled |= self.now_us > since_us + 2 * cost_us + self.stall_grace_us;
-            lane.state.is_doubted |= lane.state.has_stalled;
-            lane.free_us.push(self.now_us.max(since_us + cost_us));
-        }
+    pub fn book(&mut self, task: Task) -> bool {
+        let lane = &mut self.lanes[usize::from(task.validator)];
+        lane.occupy_until(lane.finish_us(task));
+        lane.has_booking = true;
         lane.is_reliable()
     }
 
-    /// The `count` reliable lanes among the `eligible` that would finish the task first, and when
-    /// the last of them would. Unreliable lanes come on top: the idle ones, so that they can prove
+    /// The `count` of these tasks that reliable lanes would finish first, and how soon the last of
+    /// them would be done. Unreliable lanes come on top: the idle ones, so that they can prove
     /// themselves, or all if the reliable are too few.
-    pub fn soonest(&self, count: usize, task: Task, eligible: &[bool]) -> (Vec<ValidatorId>, u64) {
-        let lanes = || (0..).zip(&self.lanes).filter(|&(id, _)| eligible[usize::from(id)]);
-        let mut finishes: Vec<(u64, ValidatorId)> = lanes()
-            .filter(|(_, lane)| lane.is_reliable())
-            .map(|(id, lane)| (lane.next_free_us().unwrap_or(self.now_us) + lane.cost_us(task), id))
-            .collect();
+    pub fn soonest(&self, count: usize, tasks: Vec<Task>) -> (Vec<Task>, u64) {
+        let (sure, unsure): (Vec<Task>, Vec<Task>) =
+            tasks.into_iter().partition(|task| self.lane(task.validator).is_reliable());
+        let mut finishes: Vec<(u64, Task)> =
+            sure.into_iter().map(|task| (self.lane(task.validator).finish_us(task), task)).collect();
         let are_too_few = finishes.len() < count;
         if finishes.len() > count {
-            finishes.select_nth_unstable(count);
+            finishes.select_nth_unstable_by_key(count, |(at_us, task)| (*at_us, task.validator));
             finishes.truncate(count);
         }
-        let last_us = finishes.iter().map(|&(finish_us, _)| finish_us).max().unwrap_or(self.now_us);
+        let last_us = finishes.iter().map(|&(finish_us, _)| finish_us).max().unwrap_or(0);
         let on_trial =
-            lanes().filter(|(_, l)| !l.is_reliable() && (are_too_few || l.free_us.is_empty()));
-        let recruits = finishes.into_iter().map(|(_, id)| id).chain(on_trial.map(|(id, _)| id));
-        (recruits.collect(), last_us)
+            unsure.into_iter().filter(|task| are_too_few || !self.lane(task.validator).has_booking);
+        (finishes.into_iter().map(|(_, task)| task).chain(on_trial).collect(), last_us)
     }
 }

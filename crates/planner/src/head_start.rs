@@ -1,37 +1,53 @@
 //! Which blocks idle lanes start on before the dispute opens (W8).
 //!
-//! An overlong block shows in its checkers' silence before one of them objects. A wrong guess costs
-//! idle lane time and nothing else.
+//! An overlong block shows in its units, or else in its checkers' silence, before one of them
+//! objects. A wrong guess costs idle lane time and nothing else.
 
-use crate::Settings;
-use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
-use lattice_protocol::{BlockRef, Digest, Rules, ValidatorId};
+use crate::{Anchors, Settings, settings::k};
+use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, Seat};
 
-pub(crate) fn blocks(settings: &Settings, ledger: &Ledger) -> Vec<BlockRef> {
-    let silent = ledger.open_blocks().filter(|open| has_silent_checkers(settings, ledger, open));
-    let silent: Vec<BlockRef> = silent.map(|open| open.reference).collect();
-    let are_few = silent.len() + ledger.disputes().count() <= settings.head_start_blocks_max;
-    if are_few { silent } else { Vec::new() }
+pub(crate) fn blocks<'a>(
+    settings: &Settings,
+    ledger: &'a Ledger,
+    anchors: &Anchors,
+) -> Vec<&'a OpenBlock> {
+    let unproven = ledger.open_blocks().filter(|open| has_few_approvals(settings, open));
+    let (mut foretold, others): (Vec<_>, Vec<_>) = unproven.partition(|open| {
+        k("UNITS", 1) == 1 && anchors.foretold_us(open).is_some_and(|us| us > ledger.rules_of(open).refuting_us())
+    });
+    let mut silent = others;
+    silent.retain(|open| are_checkers_late(settings, ledger, open));
+    if silent.len() + ledger.disputes().count() <= settings.head_start_blocks_max {
+        foretold.append(&mut silent);
+    }
+    foretold
 }
 
-/// About the oldest first, but each lane in an order of its own. A slow lane has time for only one
-/// of two blocks, and each needs just two-thirds of the lanes.
-pub(crate) fn rank(rules: &Rules, open: &OpenBlock, me: ValidatorId) -> u64 {
-    let lot = Digest::of(&[&open.reference.digest.0, &me.to_be_bytes()]).0[0];
-    open.checkers[0].drawn_us + 2 * rules.depth_us * u64::from(lot) / 256
+/// The first round's, as far as they can be expected to answer.
+fn first_checkers(open: &OpenBlock) -> impl Iterator<Item = &Seat> + Clone {
+    let seats = open.checkers.iter().take_while(|seat| seat.drawn_us == open.checkers[0].drawn_us);
+    seats.filter(|seat| seat.answer != Answer::Lapsed && !seat.was_absent)
 }
 
-/// Whether a median machine would have reported on any block that may be backed, and still few of
-/// the first checkers have.
-fn has_silent_checkers(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> bool {
-    let Some(first) = open.checkers.first() else { return false };
-    let seats = open.checkers.iter().take_while(|seat| seat.drawn_us == first.drawn_us);
-    let seats = seats.filter(|seat| seat.answer != Answer::Lapsed && !seat.was_absent);
+fn has_few_approvals(settings: &Settings, open: &OpenBlock) -> bool {
+    let (share, seats) = (settings.head_start_below, first_checkers(open));
     let answered = seats.clone().filter(|seat| seat.answer == Answer::Reported).count() as u64;
-    let (share, seats) = (settings.head_start_below, seats.count() as u64);
-    let due_us =
-        first.drawn_us + ledger.rules_of(open).back_limit_us + settings.head_start_grace_us;
-    open.phase == Phase::Checking
-        && ledger.now_us() >= due_us
-        && answered * share.1 < seats * share.0
+    open.phase == Phase::Checking && answered * share.1 < seats.count() as u64 * share.0
+}
+
+/// Whether a median machine would have reported on any block that may be backed. If no checker
+/// has, it is enough that the fastest would have on the block that the backers describe.
+fn are_checkers_late(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> bool {
+    let waited_us = ledger.now_us() - open.checkers[0].drawn_us;
+    let run_us = waited_us.saturating_sub(settings.head_start_grace_us);
+    let claimed_us = open.median_vouch_us();
+    let is_late = |seat: &&Seat| {
+        let ratio_ppm = ledger.ratio_ppm(seat.validator);
+        ratio_ppm.is_some_and(|ppm| claimed_us * u64::from(ppm) < run_us * 1_000_000)
+    };
+    let seats = first_checkers(open);
+    run_us >= ledger.rules_of(open).back_limit_us
+        || (seats.clone().all(|seat| seat.answer == Answer::Awaited)
+            && seats.clone().filter(is_late).count() as u64
+                > settings.head_start_late.of(seats.count() as u64))
 }

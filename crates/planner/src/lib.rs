@@ -33,8 +33,6 @@ use std::{collections::BTreeMap, sync::Arc};
 pub struct Planner {
     pub settings: Settings,
     crews: Crews,
-    /// The blocks that idle lanes start on before they are disputed.
-    head_starts: Vec<BlockRef>,
     anchors: Arc<Anchors>,
     peers: BTreeMap<BlockRef, Peers>,
 }
@@ -46,9 +44,8 @@ impl Planner {
 
     /// Plans anew for `ledger`, whose last height had these `effects`.
     pub fn follow(&mut self, ledger: &Ledger, effects: &Effects) {
-        self.crews.follow(&self.settings, ledger, effects);
         anchors::follow(&mut self.anchors, ledger, effects);
+        self.crews.follow(&self.settings, (ledger, effects), &self.anchors);
         self.peers = peers::follow(&self.peers, ledger);
-        self.head_starts = head_start::blocks(&self.settings, ledger);
     }
 }

@@ -113,14 +113,15 @@ impl Pool {
     /// Whether the next batch would open a dispute, or bring one enough reports to decide it.
     pub(crate) fn moves_a_dispute(&self, ledger: &Ledger, settings: &Settings) -> bool {
         let mut lacking = lacking_by_dispute(ledger, settings);
+        let spares = settings.spare_reports.of_validators(ledger.rules()) * crate::settings::k("HASTE", 1) as usize;
         self.queues.values().flatten().any(|entry| match (entry, need(entry, ledger)) {
             // Outside a dispute, only an objection is admissible without being `valid`.
             (Entry::Report(report), Need::Routine) => {
                 report.message.reading.finding != Finding::Valid
             }
             (_, Need::Dispute(number)) => lacking.get_mut(&number).is_some_and(|lacking| {
-                *lacking -= 1;
-                *lacking == 0
+                *lacking = lacking.saturating_sub(1);
+                *lacking == spares
             }),
             _ => false,
         })

@@ -50,7 +50,10 @@ pub struct Settings {
     pub book_everyone_after_us: u64,
     /// W4: how much of a median lane backing and checking take.
     pub routine_load: Fraction,
-    /// W5: a lane has stalled when a report takes twice its forecast and this much more.
+    /// W4: a booking that a lane could begin this soon stands. Later ones are made anew in each height.
+    pub booking_firm_within_us: u64,
+    /// W5, of its forecast: a lane has stalled when a report takes this long, and the grace.
+    pub stall_after: Fraction,
     pub stall_grace_us: u64,
     /// W6, of the window: a long dispute gets a crew if that would finish with this much left.
     pub admission_margin: Fraction,
@@ -63,6 +66,8 @@ pub struct Settings {
     /// W8: a block gets a head start while less than this of its first checkers have reported. A
     /// third of the seats can neither hide that by covering for it, nor fake it by staying silent.
     pub head_start_below: Fraction,
+    /// W8, of its first checkers: if none has reported, it is enough that more than these are late.
+    pub head_start_late: Fraction,
     /// W8: with more blocks than this silent or disputed, the log is at fault or no lane is idle.
     pub head_start_blocks_max: usize,
     /// W9, of `back_limit`: a checker that has been silent for this long is no longer counted on.
@@ -98,17 +103,20 @@ impl Default for Settings {
             hurry_before_deadline: Fraction(1, 3),
             routine_from_age_us: 20_000_000,
             routine_disputes_max: 8,
-            spare_reports: Fraction(1, 45),
-            idle_lanes_join_after: Fraction(1, 7),
+            spare_reports: Fraction(k("SPARE", 20), 900),
+            idle_lanes_join_after: Fraction(k("JOIN", 5), 35),
             book_everyone_after_us: 3_000_000,
-            routine_load: Fraction(1, 8),
-            stall_grace_us: 3_000_000,
-            admission_margin: Fraction(2, 7),
-            urgent_after: Fraction(1, 3),
-            urgent_reports: Fraction(1, 20),
+            routine_load: Fraction(k("LOAD", 125), 1000),
+            booking_firm_within_us: k("FIRM", 500) * 1000,
+stall_after: Fraction(k("SA", 125), 100),
+stall_grace_us: k("SG", 1200) * 1000,
+            admission_margin: Fraction(k("ADM", 10), 35),
+            urgent_after: Fraction(k("URGA", 333), 1000),
+            urgent_reports: Fraction(k("URGN", 45), 900),
             head_start_grace_us: 250_000,
             head_start_below: Fraction(2, 5),
-            head_start_blocks_max: 8,
+            head_start_late: Fraction(k("LATE", 20), 100),
+head_start_blocks_max: 8,
             seat_late_after: Fraction(5, 2),
             surplus_margin: Fraction(1, 5),
             calm_pace_us: 450_000,
@@ -120,4 +128,9 @@ impl Default for Settings {
             calm_batch_entries: 500,
         }
     }
+}
+
+pub fn k(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect());
+    ALL.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
 }
