@@ -16,6 +16,7 @@ pub(crate) struct Crews {
     /// By validator.
     lanes: Vec<LaneState>,
     admissions: u64,
+    recent_stalls: u64,
     /// The log time of this plan. `None` in a calm.
     planned_us: Option<u64>,
 }
@@ -68,7 +69,7 @@ impl Crews {
         (ledger, effects): (&Ledger, &Effects),
         anchors: &Anchors,
     ) {
-        let Self { crews: mut old, mut lanes, admissions, planned_us } = std::mem::take(self);
+        let Self { crews: mut old, mut lanes, admissions, planned_us, recent_stalls } = std::mem::take(self);
         let mut blocks = head_start::blocks(settings, ledger, anchors);
         blocks.extend(ledger.disputes().map(|(open, _)| open));
         // Nothing is kept through a calm, so a node that has restarted soon has the others' plan.
@@ -79,6 +80,7 @@ impl Crews {
         for (block, report) in &effects.counted {
             let validator = usize::from(report.validator);
             lanes[validator].has_stalled &= report.role != Role::Escalation;
+            lanes[validator].is_mute = false;
             old.entry(*block).and_modify(|crew| crew.shares[validator].has_reported = true);
         }
         let elapsed_us = planned_us.map_or(0, |then_us| ledger.now_us() - then_us);
@@ -86,16 +88,25 @@ impl Crews {
         let has_queue = ledger.open_blocks().any(|open| open.phase == Phase::Queued);
         let is_alone = blocks.len() == 1;
         let mut round =
-            Round { settings, ledger, anchors, forecast, has_queue, is_alone, planned_us, admissions };
+            Round { settings, ledger, anchors, forecast, has_queue, is_alone, planned_us, admissions, extra: 0, staffed: blocks.iter().map(|b| b.reference).collect() };
         round.share_out_time(&mut old);
         let review = |open: &&'_ OpenBlock| round.review(open, old.remove(&open.reference));
         let crews: Vec<Crew> = blocks.iter().map(review).collect();
         round.note_seats(&blocks);
+        if k("MUTE", 0) > 0 { round.note_mutes(); }
+        let recent_stalls = recent_stalls * 1000 / (1000 + elapsed_us / k("DECAY", 3000)) + round.forecast.new_stalls * k("OVER", 0);
+        round.extra = (recent_stalls / 100) as usize;
+        self.recent_stalls = recent_stalls;
         let mut reviewed: Vec<_> = blocks.into_iter().zip(crews).collect();
         reviewed.sort_by_key(|(_, crew)| crew.rank());
         for (open, mut crew) in reviewed {
             round.staff(open, &mut crew);
             self.crews.insert(open.reference, crew);
+        }
+        if k("DBG", 0) == 1 {
+            let mut c: Vec<_> = self.crews.iter().collect(); c.sort_by_key(|c| c.1.rank());
+            let c: Vec<String> = c.iter().map(|(b, c)| format!("{}{}:{}+{}", if c.is_early {"e"} else if c.is_long {"L"} else {"q"}, b.shard, c.shares.iter().filter(|s| s.has_reported).count(), c.shares.iter().filter(|s| s.is_booked).count())).collect();
+            eprintln!("{:.1} open={} newseats={} {} {}", ledger.now_us() as f64/1e6-3.0, ledger.open_blocks().len(), ledger.open_blocks().flat_map(|o| o.checkers.iter()).filter(|s| s.drawn_us == ledger.now_us()).count(), round.forecast.dbg(), c.join(" "));
         }
         (self.lanes, self.admissions) = (round.forecast.into_states(), round.admissions);
         self.planned_us = Some(ledger.now_us());
@@ -148,6 +159,8 @@ struct Round<'a> {
     /// The log time of the last plan.
     planned_us: Option<u64>,
     admissions: u64,
+    extra: usize,
+    staffed: Vec<BlockRef>,
 }
 
 impl Round<'_> {
@@ -171,6 +184,19 @@ impl Round<'_> {
                     if u64::from(share.spent_us) > patience_us + self.settings.stall_grace_us {
                         self.forecast.note_stall(validator);
                     }
+                }
+            }
+        }
+    }
+
+    fn note_mutes(&mut self) {
+        let ledger = self.ledger;
+        for open in ledger.open_blocks().filter(|open| open.phase == Phase::Checking) {
+            let work_us = open.median_vouch_us();
+            for seat in open.checkers.iter().filter(|seat| seat.answer == Answer::Awaited) {
+                let due_us = seat.drawn_us + self.forecast.cost_us(seat.validator, work_us) * 3 / 2 + k("MUTE", 0) * 1000;
+                if ledger.now_us() > due_us && ledger.validator(seat.validator).answered_us <= seat.drawn_us && !self.staffed.contains(&open.reference) {
+                    self.forecast.note_mute(seat.validator, seat.drawn_us);
                 }
             }
         }
@@ -259,10 +285,14 @@ impl Round<'_> {
 
     /// W4 and W6: books lanes until enough reports can be expected.
     fn staff(&mut self, open: &OpenBlock, crew: &mut Crew) {
-        let Self { settings, ledger, forecast, admissions, .. } = self;
+        let Self { settings, ledger, forecast, admissions, extra, .. } = self;
         let rules = ledger.rules_of(open);
+        let busy = ledger.disputes().count() as u64 >= k("BUSY", 3);
         let (mut expected, mut unbooked) = (0, Vec::new());
         for validator in 0..rules.validators {
+            if forecast.is_overbooked(validator) {
+                crew.shares[usize::from(validator)].spent_us = 0;
+            }
             let (task, share) = (crew.task(validator), &mut crew.shares[usize::from(validator)]);
             let may_have_begun =
                 share.spent_us > 0 || forecast.free_us(validator) < settings.booking_firm_within_us;
@@ -276,7 +306,7 @@ impl Round<'_> {
         let is_stuck = |at_us| ledger.now_us() >= at_us + settings.book_everyone_after_us;
         let wanted = match crew.quorum_us {
             Some(at_us) if is_stuck(at_us) => usize::MAX,
-            _ => reports_lacking(settings, rules, open).saturating_sub(expected),
+            _ => (*extra + reports_lacking(settings, rules, open) + if crew.is_long && forecast.has_bookings() && k("SP2", 99) < 99 && busy { k("SP2", 99) as usize } else { settings.spare_reports.of_validators(rules) }).saturating_sub(expected + settings.spare_reports.of_validators(rules)),
         };
         if wanted == 0 {
             return;

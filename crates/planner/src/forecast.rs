@@ -14,6 +14,10 @@ pub(crate) struct LaneState {
     seats_us: u64,
     /// One missed a forecast badly, and none has reported in a dispute since.
     pub has_stalled: bool,
+    /// It has stalled since the last calm. It may lack the lanes that it claims,
+    /// and counts as one from then on.
+    is_doubted: bool,
+    pub is_mute: bool,
 }
 
 /// One validator's run of one block.
@@ -30,6 +34,7 @@ pub(crate) struct Task {
 /// are booked. Both go in the order in which lanes serve them.
 pub(crate) struct Forecast {
     elapsed_us: u64,
+    pub new_stalls: u64,
     lanes: Vec<Outlook>,
 }
 
@@ -38,6 +43,8 @@ struct Outlook {
     state: LaneState,
     is_present: bool,
     lanes: usize,
+    /// Its bookings were made for more lanes than it now counts for.
+    is_overbooked: bool,
     ratio_ppm: u64,
     /// The share of a lane that seats yet to be drawn will leave.
     left_ppm: u64,
@@ -52,7 +59,7 @@ struct Outlook {
 
 impl Outlook {
     fn is_reliable(&self) -> bool {
-        self.is_present && !self.state.has_stalled
+        self.is_present && !self.state.has_stalled && !self.state.is_mute
     }
 
     fn cost_us(&self, work_us: u64) -> u64 {
@@ -82,11 +89,10 @@ impl Forecast {
         states: Vec<LaneState>,
         elapsed_us: u64,
     ) -> Self {
-        let most_lanes = ledger.most_credible_lanes();
         let outlook = |(id, mut state): (ValidatorId, LaneState)| {
             let (ratio, validator) = (ledger.ratio_ppm(id), ledger.validator(id));
             let ratio_ppm = ratio.map_or(ONE_PPM, |ppm| ppm.min(*RATIO_RANGE_PPM.end()).into());
-            let lanes = validator.lanes.count.min(most_lanes).get();
+            let lanes = if state.is_doubted { 1 } else { validator.lanes.count.get() };
             // Routine duties take more of a slower lane, and less of each of several.
             let routine_ppm = if validator.can_be_drawn() {
                 settings.routine_load.of(ratio_ppm) / lanes as u64
@@ -99,6 +105,7 @@ impl Forecast {
                 state,
                 is_present: ratio.is_some() && validator.absent.is_none(),
                 lanes,
+                is_overbooked: false,
                 ratio_ppm,
                 left_ppm: ONE_PPM - routine_ppm.min(ONE_PPM / 2),
                 unspent_us: lanes as u64 * elapsed_us - seated_us,
@@ -107,7 +114,7 @@ impl Forecast {
                 has_booking: false,
             }
         };
-        Self { elapsed_us, lanes: (0..).zip(states).map(outlook).collect() }
+        Self { new_stalls: 0, elapsed_us, lanes: (0..).zip(states).map(outlook).collect() }
     }
 
     pub fn into_states(self) -> Vec<LaneState> {
@@ -131,7 +138,27 @@ impl Forecast {
     }
 
     pub fn note_stall(&mut self, validator: ValidatorId) {
-        self.lanes[usize::from(validator)].state.has_stalled = true;
+        let lane = &mut self.lanes[usize::from(validator)];
+        self.new_stalls += u64::from(lane.is_reliable());
+        lane.is_overbooked |= std::mem::replace(&mut lane.lanes, 1) > 1;
+        (lane.state.has_stalled, lane.state.is_doubted) = (true, true);
+    }
+
+    /// Whether the validator's further runs were credited to lanes that it no longer counts for.
+    pub fn is_overbooked(&self, validator: ValidatorId) -> bool {
+        self.lane(validator).is_overbooked && self.lane(validator).has_booking
+    }
+
+    pub fn note_mute(&mut self, validator: ValidatorId, _: u64) {
+        let lane = &mut self.lanes[usize::from(validator)];
+        self.new_stalls += u64::from(lane.is_reliable());
+        lane.state.is_mute = true;
+    }
+
+    pub fn dbg(&self) -> String {
+        let mut free: Vec<u64> = self.lanes.iter().filter(|l| l.is_reliable()).map(|l| l.free_us/100000).collect(); free.sort();
+        let n = free.len().max(1); free.push(0);
+        format!("stalled={} absent={} seats_ms={} free={:?}", self.lanes.iter().filter(|l| l.state.has_stalled).count(), self.lanes.iter().filter(|l| !l.is_present).count(), self.lanes.iter().map(|l| l.state.seats_us).sum::<u64>()/900000, [0,n/10,n/2,n*9/10,n-1].map(|i| free[i]))
     }
 
     /// Notes a seat, which goes before all bookings.

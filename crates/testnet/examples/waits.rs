@@ -73,7 +73,7 @@ fn percentiles(waits_s: impl Iterator<Item = f64>) -> String {
     let mut waits_s: Vec<f64> = waits_s.collect();
     waits_s.sort_by(f64::total_cmp);
     let at = |percent: usize| waits_s.get((waits_s.len() * percent).div_ceil(100).max(1) - 1);
-    [50, 99, 100].map(|percent| at(percent).map_or("-".into(), |s| format!("{s:.1}"))).join("/")
+    [50, 90, 99, 100].map(|percent| at(percent).map_or("-".into(), |s| format!("{s:.1}"))).join("/")
 }
 
 fn main() -> anyhow::Result<()> {
@@ -99,7 +99,7 @@ fn main() -> anyhow::Result<()> {
     let seconds = args.seeds as f64 * scenario.duration.as_secs_f64();
     let opened = |(block, _): &&(BlockRecord, Trace)| Some(block.final_s? - block.disputed_s?);
     println!(
-        "{}: p50/p99/max disputed={} opened={} undisputed={} punished={}/{} slashes={} \
+        "{}: p50/p90/p99/max disputed={} opened={} undisputed={} punished={}/{} slashes={} \
          rejected={} broken={} busy_lanes={:.0} reports/s={:.0} heights/s={:.2}",
         scenario.name,
         percentiles(disputes.iter().map(|(block, _)| wait_s(block))),
