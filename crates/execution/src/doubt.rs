@@ -205,8 +205,7 @@ impl Context<'_> {
 
     /// The estimate for this many units, if recent blocks' units have foretold their times.
     fn predicted_us(&self, units: u64) -> Option<u64> {
-        let unit_length = self.anchors.unit_length(self.duty.block.shard)?;
-        Some((unit_length + Log2::of(units) + self.duty.calibration.reference).scale(1))
+        self.anchors.estimate_us(self.duty.block.shard, units, self.duty.calibration.reference)
     }
 
     fn is_far(&self, estimate_us: u64, expected_us: u64) -> bool {

@@ -142,7 +142,8 @@ impl OpenBlock {
 
     /// The backers' median estimate, which one liar among them cannot move. 0 before any has vouched.
     pub fn median_vouch_us(&self) -> u64 {
-        let mut estimates: Vec<u64> = self.reports_as(Role::Backer).map(|r| r.estimate_us).collect();
+        let mut estimates: Vec<u64> =
+            self.reports_as(Role::Backer).map(|r| r.estimate_us).collect();
         estimates.sort_unstable();
         estimates.get(estimates.len() / 2).copied().unwrap_or(0)
     }

@@ -53,21 +53,14 @@ impl Closing<'_> {
         Progress::Open { decided_us }
     }
 
-    /// Whether a quorum has run the block to its end, so that the wait comes on top of a short one,
-    /// or else some witness is beyond the slashing factor of the median report. Where liars are many,
-    /// some are among the first two-thirds.
+    /// Whether most have run the block to its end, so that liars who run it too can be caught. If
+    /// they have not, only a witness beyond the slashing factor of the median is a sign of more.
     fn are_stragglers_worth_it(&self, open: &OpenBlock) -> bool {
         let rules = self.rules;
         let claims: Vec<Claim> = open.evidence.iter().map(Claim::from).collect();
-        let median = Bounds::at_rank(rules, &claims, claims.len() / 2 + 1).expect("it is decided");
-        let is_outlier = |claim: &Claim| median.excludes(claim.span(rules)).is_some();
-        let sign = claims.iter().filter(|claim| !claim.is_party(rules)).any(is_outlier);
-        match std::env::var("K_STRAG").as_deref().unwrap_or("3") {
-            "0" => false,
-            "1" => true,
-            "2" => sign,
-            _ => sign || median.high_us.is_some(),
-        }
+        let median = Bounds::at_rank(rules, &claims, claims.len() / 2 + 1).expect("a quorum is in");
+        let mut witnesses = claims.iter().filter(|claim| !claim.is_party(rules));
+        median.high_us.is_some() || witnesses.any(|it| median.excludes(it.span(rules)).is_some())
     }
 
     /// Whether no missing report could save the block, and no awaited one slash a further party, or

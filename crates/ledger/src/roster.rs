@@ -31,7 +31,7 @@ pub struct Validator {
     /// The log time of its last hello.
     pub greeted_us: Option<u64>,
     /// The log time of its last report or pass.
-    pub answered_us: u64,
+    pub(crate) answered_us: u64,
     /// For how many heights it has been benched or an opener, up to 255.
     pub(crate) heights_out: u8,
     pub(crate) punctuality: Punctuality,

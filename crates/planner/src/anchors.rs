@@ -77,8 +77,12 @@ impl Anchors {
 
     /// The block's estimate, if recent blocks' units have foretold their times.
     pub(crate) fn foretold_us(&self, open: &OpenBlock) -> Option<u64> {
-        let length = self.unit_length(open.block.shard)? + Log2::of(open.block.units);
-        Some((length + open.reference_probe?).scale(1))
+        self.estimate_us(open.block.shard, open.block.units, open.reference_probe?)
+    }
+
+    /// The same for any number of a shard's units.
+    pub fn estimate_us(&self, shard: u16, units: u64, reference: Log2) -> Option<u64> {
+        Some((self.unit_length(shard)? + Log2::of(units) + reference).scale(1))
     }
 
     /// The length of one unit, if recent blocks have all had about the same.

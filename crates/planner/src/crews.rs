@@ -4,7 +4,7 @@ use crate::{
     Anchors, Priority, Settings,
     demand::{Depth, reports_lacking, seat_work_us, work_us},
     forecast::{Forecast, LaneState, Task},
-    head_start, settings::k,
+    head_start,
 };
 use lattice_ledger::{Answer, Effects, Ledger, OpenBlock, Phase};
 use lattice_protocol::{BlockRef, Finding, Role, ValidatorId};
@@ -16,7 +16,6 @@ pub(crate) struct Crews {
     /// By validator.
     lanes: Vec<LaneState>,
     admissions: u64,
-    recent_stalls: u64,
     /// The log time of this plan. `None` in a calm.
     planned_us: Option<u64>,
 }
@@ -58,6 +57,12 @@ struct Share {
     spent_us: u32,
 }
 
+impl Share {
+    fn credit(&mut self, time_us: u64) {
+        self.spent_us = self.spent_us.saturating_add(time_us.try_into().unwrap_or(u32::MAX));
+    }
+}
+
 impl Crews {
     pub fn of(&self, open: &OpenBlock) -> Option<&Crew> {
         self.crews.get(&open.reference)
@@ -69,7 +74,7 @@ impl Crews {
         (ledger, effects): (&Ledger, &Effects),
         anchors: &Anchors,
     ) {
-        let Self { crews: mut old, mut lanes, admissions, planned_us, recent_stalls } = std::mem::take(self);
+        let Self { crews: mut old, mut lanes, admissions, planned_us } = std::mem::take(self);
         let mut blocks = head_start::blocks(settings, ledger, anchors);
         blocks.extend(ledger.disputes().map(|(open, _)| open));
         // Nothing is kept through a calm, so a node that has restarted soon has the others' plan.
@@ -80,33 +85,31 @@ impl Crews {
         for (block, report) in &effects.counted {
             let validator = usize::from(report.validator);
             lanes[validator].has_stalled &= report.role != Role::Escalation;
-            lanes[validator].is_mute = false;
             old.entry(*block).and_modify(|crew| crew.shares[validator].has_reported = true);
         }
         let elapsed_us = planned_us.map_or(0, |then_us| ledger.now_us() - then_us);
         let forecast = Forecast::new(settings, ledger, lanes, elapsed_us);
         let has_queue = ledger.open_blocks().any(|open| open.phase == Phase::Queued);
         let is_alone = blocks.len() == 1;
-        let mut round =
-            Round { settings, ledger, anchors, forecast, has_queue, is_alone, planned_us, admissions, extra: 0, staffed: blocks.iter().map(|b| b.reference).collect() };
+        let mut round = Round {
+            settings,
+            ledger,
+            anchors,
+            forecast,
+            has_queue,
+            is_alone,
+            planned_us,
+            admissions,
+        };
         round.share_out_time(&mut old);
         let review = |open: &&'_ OpenBlock| round.review(open, old.remove(&open.reference));
         let crews: Vec<Crew> = blocks.iter().map(review).collect();
         round.note_seats(&blocks);
-        if k("MUTE", 0) > 0 { round.note_mutes(); }
-        let recent_stalls = recent_stalls * 1000 / (1000 + elapsed_us / k("DECAY", 3000)) + round.forecast.new_stalls * k("OVER", 0);
-        round.extra = (recent_stalls / 100) as usize;
-        self.recent_stalls = recent_stalls;
         let mut reviewed: Vec<_> = blocks.into_iter().zip(crews).collect();
         reviewed.sort_by_key(|(_, crew)| crew.rank());
         for (open, mut crew) in reviewed {
             round.staff(open, &mut crew);
             self.crews.insert(open.reference, crew);
-        }
-        if k("DBG", 0) == 1 {
-            let mut c: Vec<_> = self.crews.iter().collect(); c.sort_by_key(|c| c.1.rank());
-            let c: Vec<String> = c.iter().map(|(b, c)| format!("{}{}:{}+{}", if c.is_early {"e"} else if c.is_long {"L"} else {"q"}, b.shard, c.shares.iter().filter(|s| s.has_reported).count(), c.shares.iter().filter(|s| s.is_booked).count())).collect();
-            eprintln!("{:.1} open={} newseats={} {} {}", ledger.now_us() as f64/1e6-3.0, ledger.open_blocks().len(), ledger.open_blocks().flat_map(|o| o.checkers.iter()).filter(|s| s.drawn_us == ledger.now_us()).count(), round.forecast.dbg(), c.join(" "));
         }
         (self.lanes, self.admissions) = (round.forecast.into_states(), round.admissions);
         self.planned_us = Some(ledger.now_us());
@@ -159,8 +162,6 @@ struct Round<'a> {
     /// The log time of the last plan.
     planned_us: Option<u64>,
     admissions: u64,
-    extra: usize,
-    staffed: Vec<BlockRef>,
 }
 
 impl Round<'_> {
@@ -177,26 +178,13 @@ impl Round<'_> {
                 for (validator, share) in (0..).zip(&mut crew.shares).filter(is_at_work) {
                     let cost_us = self.forecast.cost_us(validator, crew.work_us);
                     // A head start ends unseen. Any other run goes on until its report is logged.
-                    let most_us = if crew.is_early { cost_us } else { u32::MAX.into() };
+                    let most_us = if crew.is_early { cost_us } else { u64::MAX };
                     let left_us = most_us.saturating_sub(share.spent_us.into());
-                    share.spent_us += self.forecast.spend(validator, left_us) as u32;
-                    let patience_us = self.settings.stall_after.of(cost_us);
-                    if u64::from(share.spent_us) > patience_us + self.settings.stall_grace_us {
-                        self.forecast.note_stall(validator);
-                    }
-                }
-            }
-        }
-    }
-
-    fn note_mutes(&mut self) {
-        let ledger = self.ledger;
-        for open in ledger.open_blocks().filter(|open| open.phase == Phase::Checking) {
-            let work_us = open.median_vouch_us();
-            for seat in open.checkers.iter().filter(|seat| seat.answer == Answer::Awaited) {
-                let due_us = seat.drawn_us + self.forecast.cost_us(seat.validator, work_us) * 3 / 2 + k("MUTE", 0) * 1000;
-                if ledger.now_us() > due_us && ledger.validator(seat.validator).answered_us <= seat.drawn_us && !self.staffed.contains(&open.reference) {
-                    self.forecast.note_mute(seat.validator, seat.drawn_us);
+                    share.credit(self.forecast.spend(validator, left_us));
+                    self.forecast.note_progress(
+                        self.settings,
+                        Task { validator, work_us: crew.work_us, spent_us: share.spent_us.into() },
+                    );
                 }
             }
         }
@@ -208,7 +196,7 @@ impl Round<'_> {
 
     /// Tells the forecast of new seats, other than on the blocks that have crews.
     fn note_seats(&mut self, staffed: &[&OpenBlock]) {
-        let Self { settings, ledger, anchors, .. } = *self;
+        let Self { ledger, anchors, .. } = *self;
         for open in ledger.open_blocks() {
             let seats = match open.phase {
                 _ if staffed.iter().any(|it| it.reference == open.reference) => continue,
@@ -218,7 +206,7 @@ impl Round<'_> {
             if !seats.last().is_some_and(|seat| self.is_new(seat.drawn_us)) {
                 continue;
             }
-            let work_us = seat_work_us(settings, ledger.rules_of(open), open, anchors);
+            let work_us = seat_work_us(ledger.rules_of(open), open, anchors);
             for seat in seats {
                 if seat.answer == Answer::Awaited && self.is_new(seat.drawn_us) {
                     let spent_us = ledger.now_us() - seat.drawn_us;
@@ -248,16 +236,18 @@ impl Round<'_> {
         let work_us = work_us(open, depth, anchors);
         let is_long = work_us > rules.back_limit_us;
         if is_new_crew {
-            open.evidence.iter().for_each(|it| shares[usize::from(it.validator)].has_reported = true);
+            open.evidence
+                .iter()
+                .for_each(|it| shares[usize::from(it.validator)].has_reported = true);
         }
         // A checker's run is its seat's, and needs no more time as a booking.
         for seat in open.checkers.iter().filter(|seat| seat.answer == Answer::Awaited) {
             if is_new_crew || self.is_new(seat.drawn_us) {
                 let (validator, spent_us) = (seat.validator, now_us - seat.drawn_us);
                 self.forecast.seat(Task { validator, work_us, spent_us });
-                let spent_us = self.forecast.cost_us(validator, work_us) as u32;
-                shares[usize::from(validator)] =
-                    Share { is_booked: true, has_reported: false, spent_us };
+                let share = &mut shares[usize::from(validator)];
+                *share = Share { is_booked: true, ..Share::default() };
+                share.credit(self.forecast.cost_us(validator, work_us));
             }
         }
         // W7
@@ -276,7 +266,9 @@ impl Round<'_> {
                 && now_us >= open.logged_us + settings.routine_from_age_us
                 && (ledger.disputes().count() <= settings.routine_disputes_max || !self.has_queue),
             needs_checkers: !is_long || !has_rival || !is_borne_out(open),
-            takes_spares: (self.is_alone && (dispute.is_some() || k("ESPARE", 1) == 1)) || (is_long && k("LSPARE", 0) == 1) || age_us >= settings.idle_lanes_join_after.of_window(rules),
+            takes_spares: self.is_alone
+                || (dispute.is_some() && !has_rival)
+                || age_us >= settings.idle_lanes_join_after.of_window(rules),
             quorum_us: quorum_us.or((to_quorum == 0).then_some(now_us)),
             turn,
             shares,
@@ -285,9 +277,8 @@ impl Round<'_> {
 
     /// W4 and W6: books lanes until enough reports can be expected.
     fn staff(&mut self, open: &OpenBlock, crew: &mut Crew) {
-        let Self { settings, ledger, forecast, admissions, extra, .. } = self;
+        let Self { settings, ledger, forecast, admissions, .. } = self;
         let rules = ledger.rules_of(open);
-        let busy = ledger.disputes().count() as u64 >= k("BUSY", 3);
         let (mut expected, mut unbooked) = (0, Vec::new());
         for validator in 0..rules.validators {
             if forecast.is_overbooked(validator) {
@@ -306,16 +297,17 @@ impl Round<'_> {
         let is_stuck = |at_us| ledger.now_us() >= at_us + settings.book_everyone_after_us;
         let wanted = match crew.quorum_us {
             Some(at_us) if is_stuck(at_us) => usize::MAX,
-            _ => (*extra + reports_lacking(settings, rules, open) + if crew.is_long && forecast.has_bookings() && k("SP2", 99) < 99 && busy { k("SP2", 99) as usize } else { settings.spare_reports.of_validators(rules) }).saturating_sub(expected + settings.spare_reports.of_validators(rules)),
+            _ => reports_lacking(settings, ledger, open).saturating_sub(expected),
         };
         if wanted == 0 {
             return;
         }
         let (recruits, finish_us) = forecast.soonest(wanted, unbooked);
         if crew.turn.is_none() {
-            let usual_us = ledger.now_us() + rules.window_us;
-            let deadline_us = open.dispute().map_or(usual_us, |dispute| dispute.deadline_us);
-            let is_hopeless = ledger.now_us() + finish_us + settings.admission_margin.of_window(rules) > deadline_us;
+            let left_us = open.dispute().map_or(rules.window_us, |dispute| {
+                dispute.deadline_us.saturating_sub(ledger.now_us())
+            });
+            let is_hopeless = finish_us + settings.admission_margin.of_window(rules) > left_us;
             if crew.is_long && is_hopeless && forecast.has_bookings() {
                 return;
             }

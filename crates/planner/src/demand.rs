@@ -1,7 +1,7 @@
 //! What a dispute asks of the lanes: how deep, how long, and how many more reports (W1 to W4).
 
 use crate::{Anchors, Settings};
-use lattice_ledger::{Answer, Ledger, OpenBlock};
+use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
 use lattice_protocol::{Evidence, Finding, Role, Rules};
 use lattice_rules::{Claim, refutes};
 
@@ -52,13 +52,14 @@ fn refuting_vouches_us(settings: &Settings, rules: &Rules, open: &OpenBlock) -> 
 /// W3: a median machine's time for one report, going by the median report so far. What the block's
 /// units foretell counts as two reports, so that it outweighs a lone objection.
 pub(crate) fn work_us(open: &OpenBlock, depth: Depth, anchors: &Anchors) -> u64 {
-    let to_end_us = |length_us| if length_us <= depth.reach_us { length_us } else { depth.depth_us };
+    let to_end_us =
+        |length_us| if length_us <= depth.reach_us { length_us } else { depth.depth_us };
     let cost_us = |report: &Evidence| match report.finding {
         Finding::Valid | Finding::Invalid => to_end_us(report.estimate_us),
         _ => depth.depth_us,
     };
     let witnesses = open.evidence.iter().filter(|report| report.role != Role::Backer);
-    let foretold = anchors.foretold_us(open).filter(|_| open.dispute().is_some() && crate::settings::k("UNITS", 1) == 1).map(to_end_us);
+    let foretold = anchors.foretold_us(open).filter(|_| open.dispute().is_some()).map(to_end_us);
     let mut costs: Vec<u64> = witnesses.map(cost_us).chain(foretold).chain(foretold).collect();
     match costs.len() {
         0 => depth.depth_us,
@@ -67,21 +68,23 @@ pub(crate) fn work_us(open: &OpenBlock, depth: Depth, anchors: &Anchors) -> u64 
 }
 
 /// A median machine's time for a seat on a block that no one doubts.
-pub(crate) fn seat_work_us(settings: &Settings, rules: &Rules, open: &OpenBlock, anchors: &Anchors) -> u64 {
-    let _ = settings;
+pub(crate) fn seat_work_us(rules: &Rules, open: &OpenBlock, anchors: &Anchors) -> u64 {
     match open.phase {
-        lattice_ledger::Phase::Backing => anchors.foretold_us(open).unwrap_or(rules.back_limit_us / 2).min(rules.back_limit_us),
+        Phase::Backing => {
+            anchors.foretold_us(open).unwrap_or(rules.back_limit_us / 2).min(rules.back_limit_us)
+        }
         _ => open.median_vouch_us(),
     }
 }
 
 /// W4: how many more reports a dispute needs to have enough, which is a quorum and some spares on
 /// one side, for the backers or against them.
-pub(crate) fn reports_lacking(settings: &Settings, rules: &Rules, open: &OpenBlock) -> usize {
+pub(crate) fn reports_lacking(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> usize {
+    let rules = ledger.rules_of(open);
     let backed_us = open.backed_estimate_us().max(rules.floor_us);
     let spans = open.evidence.iter().map(|report| Claim::from(report).span(rules));
     let against =
         spans.filter(|span| refutes(span.lower_us, backed_us, rules.slash_factor)).count();
-    let enough = rules.quorum() + settings.spare_reports.of_validators(rules);
+    let enough = rules.quorum() + settings.spare_reports(ledger);
     enough.saturating_sub(against.max(open.evidence.len() - against))
 }

@@ -12,12 +12,11 @@ const ONE_PPM: u64 = 1_000_000;
 pub(crate) struct LaneState {
     /// The lane time that its seats will still take.
     seats_us: u64,
-    /// One missed a forecast badly, and none has reported in a dispute since.
+    /// One missed a forecast, and none has reported in a dispute since.
     pub has_stalled: bool,
-    /// It has stalled since the last calm. It may lack the lanes that it claims,
+    /// It has missed one by twice as much since the last calm. It may lack the lanes that it claims,
     /// and counts as one from then on.
     is_doubted: bool,
-    pub is_mute: bool,
 }
 
 /// One validator's run of one block.
@@ -34,7 +33,6 @@ pub(crate) struct Task {
 /// are booked. Both go in the order in which lanes serve them.
 pub(crate) struct Forecast {
     elapsed_us: u64,
-    pub new_stalls: u64,
     lanes: Vec<Outlook>,
 }
 
@@ -59,7 +57,7 @@ struct Outlook {
 
 impl Outlook {
     fn is_reliable(&self) -> bool {
-        self.is_present && !self.state.has_stalled && !self.state.is_mute
+        self.is_present && !self.state.has_stalled
     }
 
     fn cost_us(&self, work_us: u64) -> u64 {
@@ -114,7 +112,7 @@ impl Forecast {
                 has_booking: false,
             }
         };
-        Self { new_stalls: 0, elapsed_us, lanes: (0..).zip(states).map(outlook).collect() }
+        Self { elapsed_us, lanes: (0..).zip(states).map(outlook).collect() }
     }
 
     pub fn into_states(self) -> Vec<LaneState> {
@@ -137,28 +135,21 @@ impl Forecast {
         spent_us
     }
 
-    pub fn note_stall(&mut self, validator: ValidatorId) {
-        let lane = &mut self.lanes[usize::from(validator)];
-        self.new_stalls += u64::from(lane.is_reliable());
-        lane.is_overbooked |= std::mem::replace(&mut lane.lanes, 1) > 1;
-        (lane.state.has_stalled, lane.state.is_doubted) = (true, true);
+    /// W5. A report takes a height or two to show, however slow they are.
+    pub fn note_progress(&mut self, settings: &Settings, task: Task) {
+        let lane = &mut self.lanes[usize::from(task.validator)];
+        let grace_us = settings.stall_grace_us.max(2 * self.elapsed_us);
+        let patience_us = settings.stall_after.of(lane.cost_us(task.work_us)) + grace_us;
+        lane.state.has_stalled |= task.spent_us > patience_us;
+        if task.spent_us > 2 * patience_us {
+            lane.is_overbooked |= std::mem::replace(&mut lane.lanes, 1) > 1;
+            lane.state.is_doubted = true;
+        }
     }
 
     /// Whether the validator's further runs were credited to lanes that it no longer counts for.
     pub fn is_overbooked(&self, validator: ValidatorId) -> bool {
         self.lane(validator).is_overbooked && self.lane(validator).has_booking
-    }
-
-    pub fn note_mute(&mut self, validator: ValidatorId, _: u64) {
-        let lane = &mut self.lanes[usize::from(validator)];
-        self.new_stalls += u64::from(lane.is_reliable());
-        lane.state.is_mute = true;
-    }
-
-    pub fn dbg(&self) -> String {
-        let mut free: Vec<u64> = self.lanes.iter().filter(|l| l.is_reliable()).map(|l| l.free_us/100000).collect(); free.sort();
-        let n = free.len().max(1); free.push(0);
-        format!("stalled={} absent={} seats_ms={} free={:?}", self.lanes.iter().filter(|l| l.state.has_stalled).count(), self.lanes.iter().filter(|l| !l.is_present).count(), self.lanes.iter().map(|l| l.state.seats_us).sum::<u64>()/900000, [0,n/10,n/2,n*9/10,n-1].map(|i| free[i]))
     }
 
     /// Notes a seat, which goes before all bookings.
@@ -191,22 +182,22 @@ impl Forecast {
         lane.is_reliable()
     }
 
-    /// The `count` of these tasks that reliable lanes would finish first, and how soon the last of
-    /// them would be done. Unreliable lanes come on top: the idle ones, so that they can prove
+    /// The `count` of these tasks that reliable lanes would finish first, and how soon that many
+    /// would be done. Unreliable lanes come on top: the idle ones, so that they can prove
     /// themselves, or all if the reliable are too few.
-    pub fn soonest(&self, count: usize, tasks: Vec<Task>) -> (Vec<Task>, u64) {
-        let (sure, unsure): (Vec<Task>, Vec<Task>) =
-            tasks.into_iter().partition(|task| self.lane(task.validator).is_reliable());
-        let mut finishes: Vec<(u64, Task)> =
-            sure.into_iter().map(|task| (self.lane(task.validator).finish_us(task), task)).collect();
-        let are_too_few = finishes.len() < count;
-        if finishes.len() > count {
-            finishes.select_nth_unstable_by_key(count, |(at_us, task)| (*at_us, task.validator));
-            finishes.truncate(count);
+    pub fn soonest(&self, count: usize, mut tasks: Vec<Task>) -> (Vec<Task>, u64) {
+        let lane = |task: &Task| self.lane(task.validator);
+        let order =
+            |task: &Task| (!lane(task).is_reliable(), lane(task).finish_us(*task), task.validator);
+        let mut rest = Vec::new();
+        if tasks.len() > count {
+            tasks.select_nth_unstable_by_key(count, order);
+            rest = tasks.split_off(count);
         }
-        let last_us = finishes.iter().map(|&(finish_us, _)| finish_us).max().unwrap_or(0);
-        let on_trial =
-            unsure.into_iter().filter(|task| are_too_few || !self.lane(task.validator).has_booking);
-        (finishes.into_iter().map(|(_, task)| task).chain(on_trial).collect(), last_us)
+        let last_us = tasks.iter().map(|task| lane(task).finish_us(*task)).max().unwrap_or(0);
+        let are_too_few = tasks.iter().any(|task| !lane(task).is_reliable());
+        rest.retain(|task| !lane(task).is_reliable() && (are_too_few || !lane(task).has_booking));
+        tasks.append(&mut rest);
+        (tasks, last_us)
     }
 }

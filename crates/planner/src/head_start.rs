@@ -3,7 +3,7 @@
 //! An overlong block shows in its units, or else in its checkers' silence, before one of them
 //! objects. A wrong guess costs idle lane time and nothing else.
 
-use crate::{Anchors, Settings, settings::k};
+use crate::{Anchors, Settings};
 use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, Seat};
 
 pub(crate) fn blocks<'a>(
@@ -12,10 +12,9 @@ pub(crate) fn blocks<'a>(
     anchors: &Anchors,
 ) -> Vec<&'a OpenBlock> {
     let unproven = ledger.open_blocks().filter(|open| has_few_approvals(settings, open));
-    let (mut foretold, others): (Vec<_>, Vec<_>) = unproven.partition(|open| {
-        k("UNITS", 1) == 1 && anchors.foretold_us(open).is_some_and(|us| us > ledger.rules_of(open).refuting_us())
+    let (mut foretold, mut silent): (Vec<_>, Vec<_>) = unproven.partition(|open| {
+        anchors.foretold_us(open).is_some_and(|us| us > ledger.rules_of(open).refuting_us())
     });
-    let mut silent = others;
     silent.retain(|open| are_checkers_late(settings, ledger, open));
     if silent.len() + ledger.disputes().count() <= settings.head_start_blocks_max {
         foretold.append(&mut silent);

@@ -28,6 +28,13 @@ impl Settings {
         ledger.disputes().nth(self.calm_disputes_max).is_none()
     }
 
+    /// W4: how many reports are sought beyond a quorum.
+    pub(crate) fn spare_reports(&self, ledger: &Ledger) -> usize {
+        let share =
+            if self.is_calm(ledger) { self.calm_spare_reports } else { self.storm_spare_reports };
+        share.of_validators(ledger.rules())
+    }
+
     /// How many entries to take after a height that had this limit and took `step_us`. A batch that
     /// the voters cannot check in time is abandoned, and all their work on it is lost.
     pub fn next_entry_limit(&self, limit: usize, step_us: u64) -> usize {

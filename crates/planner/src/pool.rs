@@ -83,8 +83,7 @@ fn drop_surplus_blocks(candidates: &mut Vec<Candidate>) {
 
 /// How many more reports each dispute needs, by its number, if it needs any.
 fn lacking_by_dispute(ledger: &Ledger, settings: &Settings) -> BTreeMap<u64, usize> {
-    let lacking =
-        |open| Some(reports_lacking(settings, ledger.rules_of(open), open)).filter(|&n| n > 0);
+    let lacking = |open| Some(reports_lacking(settings, ledger, open)).filter(|&n| n > 0);
     ledger.disputes().filter_map(|(open, dispute)| Some((dispute.number, lacking(open)?))).collect()
 }
 
@@ -110,10 +109,10 @@ impl Pool {
         *self = Self::default();
     }
 
-    /// Whether the next batch would open a dispute, or bring one enough reports to decide it.
+    /// Whether the next batch would open a dispute, or bring one a quorum of like reports.
     pub(crate) fn moves_a_dispute(&self, ledger: &Ledger, settings: &Settings) -> bool {
         let mut lacking = lacking_by_dispute(ledger, settings);
-        let spares = settings.spare_reports.of_validators(ledger.rules()) * crate::settings::k("HASTE", 1) as usize;
+        let spares = settings.spare_reports(ledger);
         self.queues.values().flatten().any(|entry| match (entry, need(entry, ledger)) {
             // Outside a dispute, only an objection is admissible without being `valid`.
             (Entry::Report(report), Need::Routine) => {

@@ -42,7 +42,9 @@ pub struct Settings {
     /// W3: more disputes than this would keep queued blocks from ever starting, so they do wait.
     pub routine_disputes_max: usize,
     /// W4, of all validators: reports sought beyond a quorum, since forecasts are rough.
-    pub spare_reports: Fraction,
+    pub calm_spare_reports: Fraction,
+    /// The same while disputes wait for lanes, and each spare run delays all the later ones.
+    pub storm_spare_reports: Fraction,
     /// W4, of the window: the age at which idle lanes join one of several disputes. Every node
     /// must verify each report, and in a storm that is the next bottleneck.
     pub idle_lanes_join_after: Fraction,
@@ -61,7 +63,7 @@ pub struct Settings {
     pub urgent_after: Fraction,
     /// W7, of all validators: how many reports are a dispute's last.
     pub urgent_reports: Fraction,
-    /// W8: how long past `back_limit` checkers get before their silence counts.
+    /// W8: how long past their run checkers get before their silence counts.
     pub head_start_grace_us: u64,
     /// W8: a block gets a head start while less than this of its first checkers have reported. A
     /// third of the seats can neither hide that by covering for it, nor fake it by staying silent.
@@ -103,20 +105,21 @@ impl Default for Settings {
             hurry_before_deadline: Fraction(1, 3),
             routine_from_age_us: 20_000_000,
             routine_disputes_max: 8,
-            spare_reports: Fraction(k("SPARE", 20), 900),
-            idle_lanes_join_after: Fraction(k("JOIN", 5), 35),
+            calm_spare_reports: Fraction(1, 45),
+            storm_spare_reports: Fraction(1, 100),
+            idle_lanes_join_after: Fraction(1, 7),
             book_everyone_after_us: 3_000_000,
-            routine_load: Fraction(k("LOAD", 125), 1000),
-            booking_firm_within_us: k("FIRM", 500) * 1000,
-stall_after: Fraction(k("SA", 125), 100),
-stall_grace_us: k("SG", 1200) * 1000,
-            admission_margin: Fraction(k("ADM", 10), 35),
-            urgent_after: Fraction(k("URGA", 333), 1000),
-            urgent_reports: Fraction(k("URGN", 45), 900),
+            routine_load: Fraction(1, 8),
+            booking_firm_within_us: 500_000,
+            stall_after: Fraction(5, 4),
+            stall_grace_us: 1_200_000,
+            admission_margin: Fraction(2, 7),
+            urgent_after: Fraction(1, 7),
+            urgent_reports: Fraction(1, 12),
             head_start_grace_us: 250_000,
             head_start_below: Fraction(2, 5),
-            head_start_late: Fraction(k("LATE", 20), 100),
-head_start_blocks_max: 8,
+            head_start_late: Fraction(1, 5),
+            head_start_blocks_max: 8,
             seat_late_after: Fraction(5, 2),
             surplus_margin: Fraction(1, 5),
             calm_pace_us: 450_000,
@@ -128,9 +131,4 @@ head_start_blocks_max: 8,
             calm_batch_entries: 500,
         }
     }
-}
-
-pub fn k(name: &str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect());
-    ALL.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
 }

@@ -213,9 +213,11 @@ fn a_head_start_goes_on_if_the_dispute_is_deeper() {
 }
 
 #[test]
-fn a_head_start_waits_for_all_other_work() {
-    let spare = Duty { priority: Priority::Spare, ..duty(Dispute, 1, 300_000) };
-    assert_eq!(Bench::with(&[early(u64::MAX), spare]).run_for(300_000).len(), 1);
+fn a_head_start_waits_for_booked_work_and_goes_before_spare_work() {
+    for (priority, reports) in [(Priority::Booked, 1), (Priority::Spare, 0)] {
+        let other = Duty { priority, ..duty(Dispute, 1, 300_000) };
+        assert_eq!(Bench::with(&[early(u64::MAX), other]).run_for(300_000).len(), reports);
+    }
 }
 
 #[test]

@@ -214,12 +214,13 @@ fn the_dead_are_given_up_at_28_s_unless_they_are_seen_to_return() {
         let rest: Vec<_> = net.unreported(block).into_iter().filter(is_up).collect();
         net.report_all(&rest, block, timeout());
         assert!((0..26).all(|_| net.wait(1).verdicts.is_empty()));
-        if returns {
+        let verdict = if returns {
             net.greet(20..30);
             assert!((0..6).all(|_| net.wait(1).verdicts.is_empty()));
-            net.report_all(&[20, 21, 22, 23, 24], block, timeout());
-        }
-        let verdict = (0..3).find_map(|_| net.wait(1).verdicts.pop()).unwrap();
+            net.report_all(&[20, 21, 22, 23, 24], block, timeout()).verdicts.remove(0)
+        } else {
+            (0..3).find_map(|_| net.wait(1).verdicts.pop()).unwrap()
+        };
         assert_eq!(verdict.slashed.len(), if returns { backers.len() } else { 0 });
     }
 }

@@ -147,7 +147,10 @@ fn others_are_booked_in_place_of_lanes_that_stall() {
         (called(&net, block, Priority::Booked), called(&net, block, Priority::Spare));
     net.report_all(&crew[10..], block, unfinished());
     assert_eq!(called(&net, block, Priority::Spare), spares);
-    net.wait(10);
+    // One slow height shows nothing about the lanes.
+    net.wait(2);
+    assert_eq!(called(&net, block, Priority::Spare), spares);
+    (0..3).for_each(|_| drop(net.wait(1)));
     assert!(called(&net, block, Priority::Spare).len() <= spares.len() - 10);
 }
 
@@ -173,7 +176,15 @@ fn past_the_ceiling_the_newest_disputes_get_no_crew() {
 fn crews_for_40_disputes(lanes: u64) -> usize {
     let mut net = net();
     net.claim_lanes(0..VALIDATORS, lanes);
-    let blocks: Vec<_> = (0..40).map(|_| net.disputed().0).collect();
+    // All at once, or the lanes' silence meanwhile would cast doubt on their claims.
+    let mut dispute = |shard| {
+        let block = block(shard, 1);
+        net.after(1, &[Entry::Block(signed(block))]);
+        let block = block.reference();
+        net.after(1, &[report(net.backers(block)[0], block, valid(400))]);
+        net.after(1, &[report(net.checkers(block)[0], block, timeout())]).opened[0]
+    };
+    let blocks: Vec<_> = (0..40).map(&mut dispute).collect();
     blocks.iter().filter(|&&block| !called(&net, block, Priority::Booked).is_empty()).count()
 }
 
@@ -191,7 +202,7 @@ fn a_dead_third_is_waited_for_until_the_block_is_28_s_old() {
     net.log_one(report(net.checkers(block)[0], block, timeout()));
     net.report_all(&net.unreported(block)[..58], block, unfinished());
     let seconds = (1..).find(|_| !net.wait(1).verdicts.is_empty());
-    assert_eq!(seconds, Some(19));
+    assert_eq!(seconds, Some(18));
 }
 
 #[test]
@@ -211,22 +222,47 @@ fn a_validator_that_still_answers_is_waited_for_to_the_end() {
 fn stragglers_are_waited_for_only_in_a_lone_dispute() {
     let mut net = net();
     let ((first, ..), (second, ..)) = (net.disputed(), net.disputed());
-    let mut settle = |block| net.report_all(&net.unreported(block)[..59], block, unfinished());
+    let mut settle = |block| net.report_all(&net.unreported(block)[..62], block, valid(400));
     assert_eq!((settle(first).verdicts.len(), settle(second).verdicts.len()), (1, 0));
     assert_eq!(net.wait(1).verdicts.len(), 1);
 }
 
 #[test]
-fn lanes_without_a_seat_start_early_on_a_block_whose_checkers_are_silent() {
+fn an_overlong_block_waits_for_stragglers_only_if_a_witness_has_lied() {
+    for (liars, waits) in [(0, false), (1, true)] {
+        let mut net = net();
+        let (block, ..) = net.disputed();
+        net.report_all(&net.unreported(block)[..liars], block, valid(400));
+        let closed = net.report_all(&net.unreported(block)[..59], block, unfinished()).verdicts;
+        assert_eq!((closed.is_empty(), net.wait(1).verdicts.len()), (waits, liars));
+    }
+}
+
+#[test]
+fn lanes_without_a_seat_start_early_once_the_checkers_are_late_by_the_backers_claim() {
     let mut net = Net::new(VALIDATORS, 1, 10);
     let (block, _) = net.backed();
-    net.wait(1);
+    net.after(600_000, &[]);
     assert_eq!(called(&net, block, Priority::Early), [0; 0]);
-    net.wait(1);
-    let early = called(&net, block, Priority::Early);
-    assert_eq!(early.len(), usize::from(VALIDATORS) - 1 - 10);
+    net.after(100_000, &[]);
+    let (early, spares) =
+        (called(&net, block, Priority::Early), called(&net, block, Priority::Spare));
+    assert_eq!((early.len() + 10, early.len() + spares.len()), (61, 90 - 1 - 10));
     let duty = duty(&net, early[0], block).unwrap();
     assert_eq!((duty.kind, duty.depth_us), (DutyKind::HeadStart, 1_600_000));
+}
+
+#[test]
+fn lanes_start_at_the_backing_if_the_units_foretell_an_overlong_block() {
+    for (units, starts_early) in [(4, false), (6, true), (u64::MAX, true)] {
+        let mut net = Net::new(VALIDATORS, 1, 10);
+        (0..3).for_each(|_| drop(net.run_block(|_| Some(valid(400)))));
+        let long = Block { units, ..block(0, 1000) };
+        net.log_one(Entry::Block(signed(long)));
+        assert_eq!(called(&net, long.reference(), Priority::Early), [0; 0]);
+        net.report_all(&net.backers(long.reference()), long.reference(), valid(400));
+        assert_eq!(!called(&net, long.reference(), Priority::Early).is_empty(), starts_early);
+    }
 }
 
 #[test]
@@ -251,7 +287,7 @@ fn silence_on_many_blocks_at_once_starts_nothing() {
 }
 
 #[test]
-fn lanes_divide_themselves_between_two_suspects() {
+fn the_lanes_that_one_suspect_leaves_free_go_first_on_the_next() {
     let mut net = net();
     let ((first, _), (second, _)) = (net.backed(), net.backed());
     net.wait(2);
@@ -259,5 +295,30 @@ fn lanes_divide_themselves_between_two_suspects() {
         let next = (0..VALIDATORS).filter_map(|v| net.agenda(v).duties.first().copied());
         next.filter(|duty| duty.reference == block).count()
     };
-    assert!(favours(first) >= 30 && favours(second) >= 30);
+    assert!(favours(first) >= 58 && favours(second) >= 26);
+}
+
+#[test]
+fn a_head_start_keeps_its_crew_when_the_dispute_opens() {
+    let mut net = net();
+    let ((first, _), _) = (net.backed(), net.backed());
+    net.wait(1);
+    net.wait(1);
+    let early = called(&net, first, Priority::Early);
+    net.log_one(report(net.checkers(first)[0], first, overrun()));
+    let booked = called(&net, first, Priority::Booked);
+    assert!(early.len() >= 58 && early.iter().all(|v| booked.contains(v)));
+}
+
+#[test]
+fn a_booking_that_has_not_begun_moves_to_a_lane_that_turns_out_sooner() {
+    let mut net = net();
+    let blocks: Vec<_> = (0..3).map(|_| net.disputed().0).collect();
+    let is_booked = |net: &Net, v, block| called(net, block, Priority::Booked).contains(&v);
+    let is_passed_over = |&v: &u16| is_booked(&net, v, blocks[0]) && !is_booked(&net, v, blocks[2]);
+    let quick: Vec<_> = net.unreported(blocks[2]).into_iter().filter(is_passed_over).collect();
+    let crew_size = called(&net, blocks[2], Priority::Booked).len();
+    net.report_all(&quick, blocks[0], unfinished());
+    assert!(quick.iter().any(|&v| is_booked(&net, v, blocks[2])));
+    assert_eq!(called(&net, blocks[2], Priority::Booked).len(), crew_size);
 }

@@ -98,6 +98,6 @@ fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
     net.log_one(report(checker, block, timeout()));
     let reports: Vec<_> =
         net.unreported(block).into_iter().map(|by| report(by, block, timeout())).collect();
-    // With the opener's, a quorum of 30 and a spare.
-    assert!(!is_hastened(&net, &reports[..29]) && is_hastened(&net, &reports[..30]));
+    // With the opener's, a quorum of 30.
+    assert!(!is_hastened(&net, &reports[..28]) && is_hastened(&net, &reports[..29]));
 }
