@@ -10,7 +10,7 @@ use lattice_execution::{CpuShare, Executor};
 use lattice_node::{Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_protocol::{Committee, Secret, Succession};
-use lattice_store::FolderDisk;
+use lattice_store::{DataFile, FolderDisk};
 use std::{
     io::{self, Write},
     net::{SocketAddr, ToSocketAddrs},
@@ -112,7 +112,9 @@ fn place(
 ) -> anyhow::Result<(Secret, SocketAddr)> {
     let read =
         || anyhow::Ok(stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?);
-    let stored = config.data.exists().then(read).transpose();
+    // Other folders are left alone: --print-config may be asked about an older release's.
+    let handovers = config.data.join(DataFile::Handovers.name()).metadata();
+    let stored = handovers.is_ok_and(|file| file.len() > 0).then(read).transpose();
     let known = stored.as_ref().ok().cloned().flatten().unwrap_or(Succession::new(genesis.clone()));
     let seat_of = |secret| Some((secret, known.seat_of(&Secret::signing_key(secret))?));
     if let Some((secret, me)) = secrets.iter().find_map(seat_of) {

@@ -47,7 +47,7 @@ test("an old dispute keeps the rules of its time, and says that its seat has cha
   const { page } = await openTab(t, node);
   assert.equal(await picture(), pictureBefore);
   await page.goto(`${node}/blocks/${shard}/${slot}`);
-  const bounds = await page.locator("svg.dispute .bound").allTextContents();
-  assert.ok(bounds.length > 0 && bounds.every((label) => pictureBefore.includes(label)), `${bounds}`);
+  // `check_limit` ÷ the first `slash_factor`.
+  assert.deepEqual(await page.locator("svg.dispute .bound").allTextContents(), ["slashed below 6 s"]);
   assert.match(await page.locator("#successors").innerText(), new RegExp(`new operators.*\\b${slashed[0]}\\b`));
 });

@@ -193,6 +193,8 @@ fn mistaken_motions_are_refused_with_their_cause() {
         ("propose $a --rule validators=5", "never changes"),
         ("propose $a --withdraw", "has no open motion"),
         ("propose --key erin.key --rule depth=3s", "not the key of any validator"),
+        ("node --key erin.key --join", "needs --listen"),
+        ("rotate --key erin.key", "not the key of any validator"),
         ("pending --genesis other.json", "the node is in network"),
         ("approve 1234 $a", "neither a file nor a motion's id"),
         ("approve $(printf %064d 0) $a", "is not pending"),
@@ -206,6 +208,10 @@ fn mistaken_motions_are_refused_with_their_cause() {
         a="--key alice/alice.key"
         lattice keygen erin --address 127.0.0.1:7604
         lattice keygen fay --address 127.0.0.1:7605
+        lattice node --key fay.key --join --listen 127.0.0.1:7605 --api 127.0.0.1:7705 2> waiting &
+        until grep "waiting for validators" waiting; do kill -0 $!; sleep 0.1; done
+        kill $!
+        wait $!
         lattice genesis --name other --out other.json --producers erin.pub --validators {{alice,bob,carol,dave}}/*.pub
         id=$(lattice propose --key bob/bob.key --rule floor=50ms --json | cut -d '"' -f 4)
         lattice propose --key bob/bob.key --rule floor=50ms | grep $id

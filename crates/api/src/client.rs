@@ -8,7 +8,8 @@ use crate::wire::{
 use eventsource_stream::{EventStreamError, Eventsource};
 use futures::{StreamExt, stream::BoxStream};
 use lattice_protocol::{
-    Block, Genesis, Petition, ProofError, Report, Signed, StakeProof, Succession, ValidatorId,
+    Block, Finality, Genesis, Handover, Petition, ProofError, Report, Signed, StakeProof,
+    Succession, ValidatorId, era_of,
 };
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -119,8 +120,7 @@ impl Client {
     pub async fn follow(&self, succession: &mut Succession) -> Result<(), ClientError> {
         loop {
             let from = succession.handovers().len();
-            let page: HandoverPage =
-                json(self.get("/v1/handovers").query(&[("from", from)])).await?;
+            let page = self.handovers(from).await?;
             succession.extend(&page.handovers).map_err(ClientError::Handover)?;
             let known = succession.handovers().len();
             if known == from || known >= page.total {
@@ -131,7 +131,8 @@ impl Client {
 
     /// `None` until the first snapshot is final.
     pub async fn stakes(&self) -> Result<Option<StakeProof>, ClientError> {
-        if_final(json(self.get("/v1/stakes")).await)
+        let Some(proof) = self.bare::<StakeProof>("/v1/stakes").await? else { return Ok(None) };
+        Ok(Some(StakeProof { handovers: self.handovers_before(&proof.finality).await?, ..proof }))
     }
 
     /// `None` until the verdict is final.
@@ -140,7 +141,12 @@ impl Client {
         shard: u16,
         slot: u32,
     ) -> Result<Option<ProvedVerdict>, ClientError> {
-        if_final(json(self.get(&format!("/v1/verdicts/{shard}/{slot}"))).await)
+        let mut proved =
+            self.bare::<ProvedVerdict>(&format!("/v1/verdicts/{shard}/{slot}")).await?;
+        if let Some(ProvedVerdict { proof, .. }) = &mut proved {
+            proof.handovers = self.handovers_before(&proof.finality).await?;
+        }
+        Ok(proved)
     }
 
     pub async fn verdicts(&self, from: u64, limit: usize) -> Result<VerdictPage, ClientError> {
@@ -218,6 +224,33 @@ impl Client {
         Ok(events.boxed())
     }
 
+    /// A proof without its handovers, which may be too many for one answer. `None` if it is not final.
+    async fn bare<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, ClientError> {
+        match json(self.get(path).query(&[("known_handovers", u32::MAX)])).await {
+            Err(error) if error.code() == Some(ErrorCode::NotFinal) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    async fn handovers(&self, from: usize) -> Result<HandoverPage, ClientError> {
+        json(self.get("/v1/handovers").query(&[("from", from)])).await
+    }
+
+    async fn handovers_before(&self, finality: &Finality) -> Result<Vec<Handover>, ClientError> {
+        let (needed, mut all) = (era_of(finality.header.view) as usize, Vec::new());
+        while all.len() < needed {
+            let page = self.handovers(all.len()).await?.handovers;
+            if page.is_empty() {
+                return Err(ClientError::Unexpected(
+                    "it lacks the handovers of its own proof".into(),
+                ));
+            }
+            all.extend(page);
+        }
+        all.truncate(needed);
+        Ok(all)
+    }
+
     fn page(&self, from: u64, limit: usize) -> RequestBuilder {
         self.get("/v1/verdicts").query(&[("from", from), ("limit", limit as u64)])
     }
@@ -228,13 +261,6 @@ impl Client {
 
     fn post(&self, path: &str) -> RequestBuilder {
         self.http.post(format!("{}{path}", self.url))
-    }
-}
-
-fn if_final<T>(answer: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
-    match answer {
-        Err(error) if error.code() == Some(ErrorCode::NotFinal) => Ok(None),
-        answer => answer.map(Some),
     }
 }
 

@@ -1,10 +1,13 @@
 //! What is final, as of one height. The archive may run ahead of the certificate, and nothing
 //! beyond the certificate may be served (P2), so all reading of verdicts goes through here.
 
-use crate::wire::{ErrorBody, ErrorCode};
+use crate::{
+    limits::PROOF_PARTS,
+    wire::{ErrorBody, ErrorCode},
+};
 use lattice_ledger::Ledger;
 use lattice_node::{Fork, Handle, Settled};
-use lattice_protocol::{Header, Proof, Succession, Verdict};
+use lattice_protocol::{Handover, Header, Proof, Succession, Verdict};
 use lattice_store::Archive;
 use std::sync::Arc;
 
@@ -13,6 +16,16 @@ pub struct History {
     succession: Succession,
     archive: Archive,
     outrun_by: Option<Fork>,
+}
+
+/// What a proof carries for a client that has the first `known` of these.
+pub(crate) fn carried(handovers: &[Handover], known: usize) -> Result<Vec<Handover>, ErrorBody> {
+    let unknown = handovers.get(known..).unwrap_or_default();
+    if unknown.iter().map(|handover| 1 + handover.changes.len()).sum::<usize>() > PROOF_PARTS {
+        let cause = "this proof needs too many handovers for one answer: read them from /v1/handovers, and give known_handovers";
+        return Err(ErrorCode::TooLarge.because(cause));
+    }
+    Ok(unknown.to_vec())
 }
 
 impl History {
@@ -66,11 +79,36 @@ impl History {
     pub fn proof(&self, verdict: &Verdict, known: usize) -> Result<Proof, ErrorBody> {
         let path = self.archive.path(verdict.sequence, self.verdict_count())?;
         let finality = self.settled.finality.clone().expect("a verdict is final, so a height is");
-        let handovers = self.succession.handovers_before(&finality.header);
-        Ok(Proof { finality, path, handovers: handovers.get(known..).unwrap_or_default().to_vec() })
+        let handovers = carried(self.succession.handovers_before(&finality.header), known)?;
+        Ok(Proof { finality, path, handovers })
     }
 
     fn covers(&self, verdict: &Verdict) -> bool {
         verdict.sequence < self.verdict_count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::{Certificate, Change, Digest};
+
+    #[test]
+    fn a_long_succession_is_carried_only_in_part() {
+        let handover = Handover {
+            header: Header::default(),
+            view: 0,
+            parent_view: 0,
+            certificate: Certificate { signers: <_>::default(), signature: <_>::default() },
+            stakes: Digest::default(),
+            state: Digest::default(),
+            changes: vec![Change::Producer { shard: 0, key: Digest::default() }],
+        };
+        let all = vec![handover; PROOF_PARTS / 2 + 1];
+        let count = |known| carried(&all, known).map(|some| some.len()).map_err(|error| error.code);
+        assert_eq!(
+            [0, 1, usize::MAX].map(count),
+            [Err(ErrorCode::TooLarge), Ok(PROOF_PARTS / 2), Ok(0)]
+        );
     }
 }

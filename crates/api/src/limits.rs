@@ -34,6 +34,9 @@ pub const EVENT_STEP_VERDICTS: u64 = 32;
 pub const PAGE_VERDICTS: usize = 1000;
 /// Of JSON. A page's first verdict is sent whatever its size.
 pub const PAGE_BYTES: usize = 1 << 20;
+/// The handovers and changes that one proof may carry, at under 1 kB each. They grow for as long
+/// as the network lives, and no answer may outgrow [`UNSENT_BYTES`].
+pub const PROOF_PARTS: usize = 2048;
 /// A page of reports ends with the height that reaches this many.
 pub const PAGE_REPORTS: usize = 4096;
 

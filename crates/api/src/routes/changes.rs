@@ -5,6 +5,7 @@ use super::{
     verdicts::ProofQuery,
 };
 use crate::{
+    history::carried,
     limits::{MOTION_BYTES, PAGE_BYTES, RECEIPT_TIMEOUT},
     state::Api,
     wire::{ErrorBody, ErrorCode, HandoverPage, MotionEntry, MotionPage, Outcome, PetitionReceipt},
@@ -155,7 +156,7 @@ pub async fn get_stakes(
     let mut proof = api.node.stake_proof().ok_or_else(|| {
         ErrorCode::NotFinal.because("stakes are proved every 64 heights, and have not been yet")
     })?;
-    proof.handovers.drain(..query.known_handovers.min(proof.handovers.len()));
+    proof.handovers = carried(&proof.handovers, query.known_handovers)?;
     Ok(Json(proof))
 }
 
