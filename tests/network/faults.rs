@@ -74,7 +74,7 @@ fn nodes_tell_of_an_outage_and_none_of_its_backlog_is_rejected() {
         network = { validators = 4, shards = 2, slot = "100ms", backers = 1, checkers = 2 }
         traffic.work = "400ms"
         groups.half = { count = 2 }
-        event = [{ at = "0s", until = "12s", kind = "partition", group = "half" }]"#;
+        event = [{ at = "500ms", until = "12s", kind = "partition", group = "half" }]"#;
     let path = folder.path().join("scenario.toml");
     fs::write(&path, text).unwrap();
     let mut run = Run::start(path, &folder.path().join("out"), &[]);

@@ -81,7 +81,9 @@ fn is_backlog_short(seating: &Seating, queue: &[&OpenBlock], lanes: u64, usual_u
     let held_up = || queue.iter().filter(|open| open.is_held_up);
     let runs = held_up().count() as u64 * u64::from(seating.rules.backers + seating.rules.checkers);
     let started_by_us = seating.now_us + SLOW_LANES_FACTOR * runs * usual_us / lanes.max(1);
-    held_up().all(|open| started_by_us < open.logged_us + SHORT_BACKLOG_US)
+    // The last few cost the new blocks nothing, and would otherwise wait for all of them.
+    held_up().count() <= ROUTINE_BLOCKS_MAX
+        || held_up().all(|open| started_by_us < open.logged_us + SHORT_BACKLOG_US)
 }
 
 /// Oldest first, with shards taking turns, so that those which flood the queue delay only themselves.
