@@ -90,7 +90,9 @@ fn is_backlog_short(seating: &Seating, queue: &[&OpenBlock], lanes: u64, usual_u
 fn sort_into_turns(seating: &Seating, blocks: &Blocks, queue: &mut [&OpenBlock], is_short: bool) {
     let rules = seating.rules;
     let can_wait = |open: &OpenBlock| open.is_held_up && !is_short;
-    queue.sort_by_key(|open| (can_wait(open), open.logged_us, open.reference.slot));
+    // The newest blocks of a burst have a deadline, so they go before the rest of it in any case.
+    let place_us = |open: &OpenBlock| open.logged_us + u64::from(open.is_held_up) * SECOND_US;
+    queue.sort_by_key(|open| (can_wait(open), place_us(open), open.reference.slot));
     let mut ahead = count_by_shard(rules, blocks.under_way().filter(|open| is_new(seating, open)));
     // When few blocks start, most shards have none ahead, and the flood's are always the oldest.
     let queued = count_by_shard(rules, queue.iter().copied().filter(|open| !open.is_held_up));
