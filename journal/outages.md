@@ -45,3 +45,39 @@ the newest. And once new blocks overtake a backlog of over 128, its slots were f
 It held every block to 60 s of time with a quorum, which is more than P5 says and cannot be met. A block submitted during an outage may now take
 longer, if that backlog never goes 60 s without a verdict and takes at most 60 s plus ten times the time without a quorum.
 Blocks submitted before or after the outage are held to the minute as before.
+
+## Short backlogs, again
+
+Two faults showed on more seeds. In `outage-backlog`, seed 96019, three held-up blocks missed the first 30 s and then waited behind
+every new block: 73 s. The last ten now keep their place.
+
+And each shard's three newest blocks came after the held-up ones, where the forecast did not count them. With blocks of 0.7 s
+and the fastest third down, new blocks took 47 to 51 s, and one was rejected. The newest now go first, so the forecast is of the
+last to start: new blocks take 30 to 45 s on those seeds, and the backlog 64 to 120 s where it took 50.
+
+## What limits `outage-backlog`
+
+The slowest lanes. They are 13 to 17 seats deep while 150 of the 600 idle, and with exactly a quorum up they must also run every dispute.
+The last block starts about 24 s after the heal, and then takes up to 3 s of backing, 13 s of patience and 3 s for the
+replacements. So the queue's order cannot shorten it. On 24 seeds with draws sized by each seat's forecast it took 36.5 to 43.1 s, and 46.8 s on one that
+had seven disputes open at once. With 150 real processes, one run each, `44857c2` took 38.4 s and `cfa1447` 35.9 s.
+
+## Results
+
+Simulated on `cfa1447`, two seeds each, with 3 invalid blocks a minute and traffic for 100 s after the heal. No good block was rejected.
+
+| Outage | Validators | Fastest third | `work` | Held up | Backlog, after the heal | Longest new block |
+|---|---|---|---|---|---|---|
+| 1 min | 900 | Up | 450 ms | 417 | 20 s | 19 s |
+| 2 min | 900 | Up | 800 ms | 825 | 78 s | 19 s |
+| 2 min | 900 | Down | 450 ms | 830 | 124 s | 36 s |
+| 2 min | 900 | Down | 800 ms | 890 | 185 s | 36 s |
+| 5 min | 900 | Up | 450 ms | 2,017 | 111 s | 16 s |
+| 5 min | 900 | Down | 450 ms | 2,028 | 228 s | 35 s |
+| 5 min | 30 | Down | 450 ms | 208 | 264 s | 35 s |
+| 15 min | 900 | Up | 450 ms | 6,018 | 305 s | 17 s |
+| 15 min | 900 | Down | 450 ms | 6,035 | 676 s | 35 s |
+| 15 min | 200 | Up | 800 ms | 1,205 | 483 s | 18 s |
+| 15 min | 200 | Down | 450 ms | 1,208 | 889 s | 36 s |
+
+On `544043d`, 30 real processes drained the 400 blocks of a 150 s outage in 123 s after a partition, and 126 s after a crash of all.
