@@ -34,13 +34,15 @@ impl LaneClaim {
     }
 }
 
-/// The most lanes that a quorum all claim. Liars cannot raise it above the honest validators'
-/// median, nor lower it below their least.
+/// The lanes that the queue counts on for each validator. All get as many seats, so those with the
+/// fewest lanes set the pace: it is the harmonic mean of the quorum with the lowest claims. Whatever
+/// a third claims, that is no more than the others' harmonic mean.
 pub(crate) fn sure_lanes(rules: &Rules, validators: &[Validator]) -> u64 {
-    let claims = validators.iter().map(|validator| validator.lanes.count.into());
-    let mut several: Vec<u64> = claims.filter(|&lanes| lanes > 1).collect();
-    several
-        .len()
-        .checked_sub(rules.quorum())
-        .map_or(1, |fewer| *several.select_nth_unstable(fewer).1)
+    const WHOLE: u64 = 1 << 20;
+    let mut claims: Vec<u64> = validators.iter().map(|each| each.lanes.count.into()).collect();
+    claims.sort_unstable();
+    let lowest = &claims[..rules.quorum()];
+    let time: u64 = lowest.iter().map(|lanes| WHOLE / lanes).sum();
+    // A quarter of a lane is forgiven, so that a few small validators do not cost all a whole one.
+    (4 * WHOLE * lowest.len() as u64 / time + 1) / 4
 }

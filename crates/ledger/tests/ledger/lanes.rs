@@ -31,10 +31,11 @@ fn started(claims: &[(u16, u64)]) -> usize {
 }
 
 #[test]
-fn the_queue_has_room_for_the_lanes_that_a_quorum_claim() {
+fn the_queue_has_room_for_more_lanes_but_not_for_those_that_a_third_makes_up() {
     let (one, four) = (started(&[]), started(&[(90, 4)]));
     assert!((4 * one - 3..=4 * one).contains(&four), "{one}, {four}");
     assert_eq!(started(&[(30, 64), (29, 4)]), one);
     assert_eq!(started(&[(30, 64), (60, 4)]), four);
-    assert_eq!(started(&[(30, 1), (60, 4)]), four);
+    assert_eq!(started(&[(30, 64), (30, 4), (30, 1)]), one);
+    assert_eq!(started(&[(89, 4)]), four);
 }
