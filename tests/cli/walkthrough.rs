@@ -197,3 +197,24 @@ fn a_chain_with_its_own_executor_accepts_only_its_own_blocks() {
     let printed = follow_the_manual_with(bin.0.path(), &Folder::new(), &foreign);
     assert!(printed.contains("slot 1: accept") && printed.contains("slot 2: reject"), "{printed}");
 }
+
+#[test]
+fn the_network_learns_the_lanes_of_a_node_that_restarts_with_more() {
+    let printed = follow_the_manual(
+        &Folder::new(),
+        r#"
+        kill $!
+        wait $! || true
+        lattice node --config dave/node.toml --lanes 3 2> dave/log &
+        dave() {
+            exec 3<> /dev/tcp/127.0.0.1/7700
+            printf 'GET /v1/validators/3 HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n' >&3
+            cat <&3
+        }
+        until dave | grep '"lanes":3'; do sleep 0.2; done
+        lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7703
+        lattice status --node 127.0.0.1:7703 || true
+        "#,
+    );
+    assert!(printed.contains("slot 2: accept") && printed.contains("on 3 lanes"), "{printed}");
+}

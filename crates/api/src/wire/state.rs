@@ -2,7 +2,7 @@
 
 use super::Holder;
 use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind};
-use lattice_protocol::{Digest, Finding, Role, Side, ValidatorId, Verdict};
+use lattice_protocol::{Digest, Finding, LaneCount, Role, Side, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -12,6 +12,10 @@ pub struct ValidatorEntry {
     pub stake: u64,
     /// How many verdicts have slashed it.
     pub slashes: u32,
+    /// How many blocks it says that it executes at once.
+    #[serde(default)]
+    #[schema(value_type = u8, minimum = 1, maximum = 64)]
+    pub lanes: LaneCount,
     /// The machine's slowness against the reference machine, in millionths. Null until it is known.
     pub ratio_ppm: Option<u32>,
     /// Left out of draws for being slashed or contradicted.
@@ -141,6 +145,7 @@ impl ValidatorEntry {
             validator,
             stake: state.stake,
             slashes: state.slashes,
+            lanes: state.lanes.count,
             ratio_ppm: ledger.ratio_ppm(validator),
             benched: state.benched.is_some(),
             benched_until_us: state.benched_until_us(),
