@@ -5,8 +5,9 @@
 
 use crate::{
     Answer, OpenBlock, Phase, SECOND_US, Seat,
+    drawable::Drawable,
     lifecycle::Step,
-    seating::{Drawable, Seating, patience_us, seat_patience_us},
+    seating::{Seating, has_outrun_forecast, patience_us, seat_patience_us},
     walks::{self, has_margin},
 };
 use lattice_protocol::{Decision, Role, Rules};
@@ -180,7 +181,8 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     let patience_us = patience_us(seating.rules);
     let is_fresh = |seat: &Seat| {
         seat.answer == Answer::Awaited
-            && seating.now_us < seat.drawn_us + seat_patience_us(seating.rules, seat, false)
+            && (seating.now_us < seat.drawn_us + seat_patience_us(seating.rules, seat, false)
+                || !has_outrun_forecast(seating.rules, seat, seating.now_us))
     };
     let (fresh, known): (Vec<Seat>, Vec<Seat>) = seats().copied().partition(is_fresh);
     let age_us = open.started_us().map_or(0, |at_us| seating.now_us - at_us);

@@ -61,6 +61,8 @@ pub struct Dispute {
 pub struct Seat {
     pub validator: ValidatorId,
     pub drawn_us: u64,
+    /// When its answer was forecast, at the draw.
+    pub due_us: u64,
     /// What a checker's silence weighs against [`lattice_rules::sampling::APPROVAL_WEIGHT`].
     pub silence_weight: u8,
     /// The same in the walk that skips suspects. `None` if its holder is one.

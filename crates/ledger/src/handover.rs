@@ -78,6 +78,7 @@ fn validator(old: &v1::Validator, now_us: u64) -> Validator {
         greeted_us: old.greeted_us,
         answered_us: old.answered_us,
         heights_out: 0,
+        is_quiet: false,
         punctuality: Default::default(),
         misses: old.misses,
         back_off_us: old.back_off_us,
@@ -118,6 +119,7 @@ fn seats(old: &[v1::Seat]) -> Vec<Seat> {
     let seat = |old: &v1::Seat| Seat {
         validator: old.validator,
         drawn_us: old.drawn_us,
+        due_us: old.drawn_us,
         silence_weight: old.silence_weight,
         unsuspected_weight: Some(old.silence_weight),
         was_absent: false,

@@ -7,6 +7,7 @@ use crate::{
     backing,
     blocks::Blocks,
     closing::{Closing, Progress},
+    drawable::Drawable,
     governance::Governance,
     legacy::Legacy,
     lifecycle::{Step, next_step},
@@ -17,7 +18,8 @@ use crate::{
     ratios::Ratios,
     roster::Roster,
     sanctions::{Sanction, sanctions},
-    seating::{Drawable, Seating},
+    seating::Seating,
+    timetable,
 };
 use lattice_protocol::{
     Alarm, BLOCK_LIFE_US, BlockRef, Decision, Digest, Entry, Evidence, Penalty, Rules, Side,
@@ -188,7 +190,8 @@ impl Ledger {
         let openers = self.blocks.openers();
         self.note_late_seats();
         self.roster.count_heights_out(&openers);
-        let mut drawable = Drawable::new(&self.rules, &self.roster, &openers, has_backlog);
+        let mut drawable =
+            Drawable::new(&self.seating(), &self.blocks, &self.ratios, &openers, has_backlog);
         let blocks: Vec<BlockRef> = self.open_blocks().map(|open| open.reference).collect();
         blocks.iter().for_each(|block| self.advance(block, &mut drawable, effects));
 
@@ -214,9 +217,11 @@ impl Ledger {
         }
     }
 
-    /// S5
+    /// B7 and S5
     fn note_late_seats(&mut self) {
         let checking = self.blocks.iter().filter(|open| open.phase == Phase::Checking);
+        let quiet = checking.clone().flat_map(|open| timetable::quiet_holders(open, self.now_us));
+        quiet.for_each(|holder| self.roster.note_quiet(holder));
         let late = |open: &OpenBlock| (open.reference, self.seating().newly_late(open));
         for (block, places) in checking.map(late).collect::<Vec<_>>() {
             for place in places {
@@ -232,7 +237,8 @@ impl Ledger {
         match next_step(&seating, drawable, &self.blocks[block]) {
             Step::Wait => {}
             Step::Draw(role, count) => {
-                drawable.draw(self.blocks.get_mut(block), role, count, &self.beacon, self.now_us)
+                let rules = seating.rules.clone();
+                drawable.draw(&rules, self.blocks.get_mut(block), role, count, &self.beacon)
             }
             Step::Backed => {
                 let open = self.blocks.get_mut(block);

@@ -15,6 +15,7 @@ mod block;
 mod blocks;
 mod changing;
 mod closing;
+mod drawable;
 mod governance;
 mod handover;
 mod lanes;
@@ -35,6 +36,7 @@ mod sanctions;
 mod seating;
 mod shard;
 mod suspicion;
+mod timetable;
 mod walks;
 
 pub use admission::{Refusal, Standing};

@@ -1,8 +1,8 @@
 //! What an undisputed block needs next, on its way from backing through checking (B1 to B5).
 
 use crate::{
-    Answer, OpenBlock, Phase, backing, has_margin,
-    seating::{Drawable, Seating},
+    Answer, OpenBlock, Phase, backing, drawable::Drawable, has_margin, seating::Seating,
+    timetable::Load,
 };
 use lattice_protocol::{Decision, Role};
 
@@ -32,9 +32,11 @@ fn checking_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock) -> St
     if has_margin(seating.rules.checkers, &open.checkers, |seat| seat.answer == Answer::Reported) {
         return Step::Close(Decision::Accept);
     }
-    match seating.checkers_to_draw(open, drawable.has_backlog) {
-        0 => Step::Wait,
-        _ if !drawable.candidates(open, Role::Checker).contains(&true) => Step::Dispute,
-        count => Step::Draw(Role::Checker, count),
+    let wanted = seating.checkers_to_draw(open, drawable.load);
+    if wanted > 0 && drawable.candidates(open, Role::Checker).contains(&true) {
+        return Step::Draw(Role::Checker, wanted);
     }
+    // A dispute is too dear to open merely for speed.
+    let is_stuck = wanted > 0 && seating.checkers_to_draw(open, Load::Busy) > 0;
+    if is_stuck { Step::Dispute } else { Step::Wait }
 }

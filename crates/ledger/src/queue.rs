@@ -6,8 +6,9 @@ use crate::{
     OpenBlock, Phase, SECOND_US, Validator,
     admission::Admission,
     blocks::Blocks,
+    drawable::Drawable,
     lanes::sure_lanes,
-    seating::{Drawable, Seating, patience_us},
+    seating::{Seating, patience_us},
 };
 use lattice_protocol::{BlockRef, Role, Rules};
 use lattice_rules::Claim;

@@ -32,6 +32,8 @@ pub struct Validator {
     pub greeted_us: Option<u64>,
     /// The log time of its last report or pass.
     pub(crate) answered_us: u64,
+    /// It has let a seat pass its forecast, and has answered nothing since.
+    pub is_quiet: bool,
     /// For how many heights it has been benched or an opener, up to 255.
     pub(crate) heights_out: u8,
     pub(crate) punctuality: Punctuality,
@@ -86,6 +88,7 @@ impl Validator {
             greeted_us: None,
             answered_us: 0,
             heights_out: 0,
+            is_quiet: false,
             punctuality: Punctuality::default(),
             misses: 0,
             back_off_us: 0,
@@ -240,7 +243,12 @@ impl Roster {
 
     pub(crate) fn note_answer(&mut self, id: ValidatorId, now_us: u64) {
         let validator = self.get_mut(id);
-        (validator.misses, validator.answered_us) = (0, now_us);
+        (validator.misses, validator.is_quiet, validator.answered_us) = (0, false, now_us);
+    }
+
+    /// B7
+    pub(crate) fn note_quiet(&mut self, id: ValidatorId) {
+        self.get_mut(id).is_quiet = true;
     }
 
     /// V3

@@ -1,20 +1,23 @@
-//! Who may be drawn, how long they are waited for, and how many checkers (B3, S1, S3).
+//! How long seats are waited for, and how many more checkers a block draws (B3).
 //!
 //! Every draw is work for a lane. Silence that comes from busy lanes must therefore not lead to
 //! more draws, or a passing overload would feed itself for ever.
 
 use crate::{
-    Answer, BenchCause, OpenBlock, SECOND_US, Seat, Validator, pace::Pace,
-    punctuality::HEIGHTS_OF_NOTICE, roster::Roster, walks,
+    Answer, OpenBlock, SECOND_US, Seat, pace::Pace, roster::Roster, timetable::Load, walks,
 };
-use lattice_protocol::{Digest, Role, Rules, ValidatorId};
-use lattice_rules::sampling::{self, APPROVAL_WEIGHT, Draw};
-use std::collections::HashMap;
+use lattice_protocol::{Rules, ValidatorId};
+use lattice_rules::sampling::APPROVAL_WEIGHT;
 
 /// No round of checkers is more than this many times `checkers`.
 const LARGEST_ROUND: usize = 4;
-/// A block with this long to live has no time for long patience, and gives up on late seats.
-const AGEING_US: u64 = 25 * SECOND_US;
+/// Behind a backlog, no round is more than this many times `checkers`.
+const LARGEST_ROUND_IN_BACKLOG: usize = 2;
+/// A block that has been under way for this many times the patience draws as if there were no
+/// backlog. Few are, and another lean round could cost one its life.
+const UNLUCKY_AFTER: u64 = 6;
+/// A liar can stretch its own forecast, so none is honoured beyond this many times the patience.
+const LONGEST_FORECAST: u64 = 4;
 /// A block with this long to live stops waiting for its last few checkers. Doing so any sooner, or
 /// for more of them, makes a backlog grow.
 const LAST_CHANCE_US: u64 = 10 * SECOND_US;
@@ -35,156 +38,15 @@ pub(crate) fn seat_patience_us(rules: &Rules, seat: &Seat, is_busy: bool) -> u64
     if is_busy { busy_us } else { busy_us / 2 }
 }
 
+/// A slow lane with many seats is working through them, and replacing it would only add to the load.
+pub(crate) fn has_outrun_forecast(rules: &Rules, seat: &Seat, now_us: u64) -> bool {
+    let patience_us = patience_us(rules);
+    now_us >= (seat.due_us + patience_us).min(seat.drawn_us + LONGEST_FORECAST * patience_us)
+}
+
 /// These come in pairs, since a slow checker takes two more to outweigh (S2).
 fn spare_checkers(rules: &Rules) -> usize {
     (rules.checkers / 15 * 2).into()
-}
-
-/// What a draw makes of a validator.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Status {
-    Present,
-    /// It is drawn only as a checker.
-    Absent,
-    /// It is left out, but too recently to be passed over. Its checker's seat lapses at once.
-    NewlyOut,
-    Out,
-}
-
-/// The validators that one height's draws are made from.
-pub(crate) struct Drawable {
-    /// By validator.
-    statuses: Vec<Status>,
-    /// By validator: the second walk skips it.
-    is_suspect: Vec<bool>,
-    silence_weight: u8,
-    unsuspected_weight: u8,
-    /// The last draw that each shard has begun in each role.
-    begun: HashMap<(u16, Role), u16>,
-    /// Blocks are waiting for their lanes to have room.
-    pub has_backlog: bool,
-}
-
-impl Drawable {
-    /// S1 and S3 to S5. Those left out or skipped who may be honest raise the liars' share of the
-    /// rest, so there is one limit for them all. Whoever could open another dispute comes first.
-    pub fn new(rules: &Rules, roster: &Roster, openers: &[ValidatorId], has_backlog: bool) -> Self {
-        let those = |test: fn(&Validator) -> bool| {
-            (0..rules.validators).filter(move |&id| test(roster.get(id)))
-        };
-        let is_unconfirmed =
-            |v: &Validator| v.benched.is_some_and(|bench| bench.cause == BenchCause::Unconfirmed);
-        let status =
-            |v: &Validator| if v.benched.is_some() { Status::Out } else { Status::Present };
-        let mut statuses: Vec<Status> = roster.validators().iter().map(status).collect();
-        let unbenched_openers =
-            openers.iter().copied().filter(|&id| roster.get(id).benched.is_none());
-        let (mut left_out, mut passed_over) = (0, 0);
-        for id in those(is_unconfirmed).chain(unbenched_openers).take(roster.left_out_max()) {
-            let is_passed_over = roster.get(id).heights_out > HEIGHTS_OF_NOTICE;
-            statuses[usize::from(id)] = if is_passed_over { Status::Out } else { Status::NewlyOut };
-            (left_out, passed_over) = (left_out + 1, passed_over + usize::from(is_passed_over));
-        }
-        let absent = those(|v| v.absent.is_some() && v.heights_out == 0);
-        for id in absent.take(roster.left_out_max() - left_out) {
-            statuses[usize::from(id)] = Status::Absent;
-        }
-        let mut is_suspect = vec![false; statuses.len()];
-        let suspects = those(|v| v.punctuality.was_suspect_at_notice())
-            .filter(|&id| statuses[usize::from(id)] != Status::Out)
-            .take(roster.left_out_max() - passed_over);
-        let skipped = suspects.map(|id| is_suspect[usize::from(id)] = true).count();
-        Self {
-            statuses,
-            is_suspect,
-            silence_weight: sampling::silence_weight(rules, passed_over),
-            unsuspected_weight: sampling::silence_weight(rules, passed_over + skipped),
-            begun: HashMap::new(),
-            has_backlog,
-        }
-    }
-
-    /// How many lanes there are for the queue to fill. A suspect's own seats are not counted there,
-    /// and half of its room goes to the others.
-    pub fn count(&self) -> usize {
-        let present = self.statuses.iter().zip(&self.is_suspect);
-        let present = present.filter(|&(&status, _)| status == Status::Present);
-        present.map(|(_, &is_suspect)| if is_suspect { 1 } else { 2 }).sum::<usize>() / 2
-    }
-
-    /// For each validator, whether it may be drawn for this block in this role.
-    pub fn candidates(&self, open: &OpenBlock, role: Role) -> Vec<bool> {
-        let is_drawn = |&status: &Status| match role {
-            Role::Backer => status == Status::Present,
-            _ => status != Status::Out,
-        };
-        let mut eligible: Vec<bool> = self.statuses.iter().map(is_drawn).collect();
-        // Those who passed may check: leaving them out would thin the honest share of the draw.
-        let seats = if role == Role::Backer { &open.backers } else { &open.checkers };
-        let seated = seats.iter().map(|seat| seat.validator);
-        for validator in seated.chain(open.evidence.iter().map(|report| report.validator)) {
-            eligible[usize::from(validator)] = false;
-        }
-        eligible
-    }
-
-    /// A first draw for a margin goes on until the seats that are expected would give one of `count`.
-    pub fn draw(
-        &mut self,
-        open: &mut OpenBlock,
-        role: Role,
-        count: usize,
-        beacon: &Digest,
-        drawn_us: u64,
-    ) {
-        let opens_a_margin = match role {
-            Role::Backer => open.needs_margin && open.backers.is_empty(),
-            _ => open.checkers.is_empty(),
-        };
-        let mut wanted = count;
-        while wanted > 0 {
-            let drawn = self.take(open, role, wanted, beacon);
-            let seats = if role == Role::Backer { &mut open.backers } else { &mut open.checkers };
-            seats.extend(drawn.iter().map(|&validator| self.seat(validator, role, drawn_us)));
-            wanted = match opens_a_margin && !drawn.is_empty() {
-                true => walks::approvals_lacking(count as u16, seats, Seat::is_expected),
-                false => 0,
-            };
-        }
-    }
-
-    fn seat(&self, validator: ValidatorId, role: Role, drawn_us: u64) -> Seat {
-        let status = self.statuses[usize::from(validator)];
-        let is_suspect = self.is_suspect[usize::from(validator)];
-        Seat {
-            validator,
-            drawn_us,
-            silence_weight: if role == Role::Backer {
-                APPROVAL_WEIGHT
-            } else {
-                self.silence_weight
-            },
-            unsuspected_weight: (!is_suspect).then_some(self.unsuspected_weight),
-            was_absent: status == Status::Absent,
-            is_late: false,
-            answer: if status == Status::NewlyOut { Answer::Lapsed } else { Answer::Awaited },
-        }
-    }
-
-    fn take(
-        &mut self,
-        open: &mut OpenBlock,
-        role: Role,
-        count: usize,
-        beacon: &Digest,
-    ) -> Vec<ValidatorId> {
-        let (eligible, shard) = (self.candidates(open, role), open.block.shard);
-        let draw = open.draw.get_or_insert_with(|| {
-            let nth = self.begun.entry((shard, role)).and_modify(|nth| *nth += 1).or_default();
-            Draw::new(role, shard, *nth, beacon)
-        });
-        draw.take(count, eligible)
-    }
 }
 
 /// Judges a block's seats at one height.
@@ -205,7 +67,8 @@ impl Seating<'_> {
         seat.answer == Answer::Awaited && at_us >= seat.drawn_us + patience_us
     }
 
-    /// V3: only an accepted block shows that a seat could have been answered.
+    /// V3: only an accepted block shows that a seat could have been answered. A holder that has
+    /// answered another since is not gone, but at worst a suspect.
     pub fn missed_seats(&self, accepted: &OpenBlock) -> Vec<Seat> {
         // A backer's duty ends with the backing, so it had only until checkers were drawn.
         let backed_us = accepted.checkers.first().map_or(self.now_us, |seat| seat.drawn_us);
@@ -214,7 +77,7 @@ impl Seating<'_> {
             accepted.backers.iter().take_while(|seat| Some(seat.drawn_us) == accepted.started_us());
         let backers = first_round.filter(|seat| self.is_overdue(seat, backed_us));
         let checkers = accepted.checkers.iter().filter(|seat| self.is_overdue(seat, self.now_us));
-        backers.chain(checkers).copied().collect()
+        backers.chain(checkers).filter(|seat| !self.is_busy(seat)).copied().collect()
     }
 
     /// How many of these seats are awaited and not overdue.
@@ -231,6 +94,7 @@ impl Seating<'_> {
             let waits = 1 + u64::from(self.is_busy(seat));
             (seat.answer, seat.was_absent, seat.is_late) == (Answer::Awaited, false, false)
                 && self.now_us >= seat.drawn_us + waits * patience_us(self.rules)
+                && has_outrun_forecast(self.rules, seat, self.now_us)
         };
         (0..open.checkers.len()).filter(|&place| is_newly_late(&open.checkers[place])).collect()
     }
@@ -243,42 +107,58 @@ impl Seating<'_> {
         seat.is_some_and(|seat| self.now_us < seat.drawn_us + patience_us(self.rules))
     }
 
-    /// Enough for whichever walk is nearer its margin. Each round has twice as much to spare as the
-    /// last, since a third that picks its silences could otherwise hold a block off for all its
-    /// life. Behind a backlog there are no spares, and doubling starts a round later.
-    pub fn checkers_to_draw(&self, open: &OpenBlock, has_backlog: bool) -> usize {
+    /// Enough for whichever walk is nearer its margin. Each wait doubles what a round has to spare,
+    /// since a third that picks its silences could otherwise hold a block off for all its life.
+    /// Behind a backlog there are no spares, and doubling starts a wait later.
+    pub fn checkers_to_draw(&self, open: &OpenBlock, load: Load) -> usize {
         let checkers = usize::from(self.rules.checkers);
+        let unlucky_us = open.started_us().unwrap_or(0) + UNLUCKY_AFTER * patience_us(self.rules);
+        let has_backlog = load == Load::Backlog && self.now_us < unlucky_us;
         let Some(last_round) = rounds(open).next_back() else {
             return checkers + if has_backlog { 0 } else { spare_checkers(self.rules) };
         };
-        if self.now_us < last_round[0].drawn_us + patience_us(self.rules) {
+        let is_early = self.now_us < last_round[0].drawn_us + patience_us(self.rules);
+        if is_early && load != Load::Slack {
             return 0;
         }
-        let is_ageing = self.now_us + AGEING_US >= open.expires_us;
-        let is_hopeful = |seat: &Seat| {
-            seat.is_expected()
-                && !self.is_overdue(seat, self.now_us)
-                && !(is_ageing && seat.is_late)
-        };
-        let is_last_chance = open.checkers.iter().filter(|seat| is_hopeful(seat)).count()
-            <= LAST_SEATS
-            && self.now_us + LAST_CHANCE_US >= open.expires_us;
-        let will_approve =
-            |seat: &Seat| seat.answer == Answer::Reported || (!is_last_chance && is_hopeful(seat));
-        let lacking = walks::seats_lacking(self.rules.checkers, &open.checkers, will_approve);
+        let wanted = (3 * self.seats_lacking(open, load)).div_ceil(2);
+        let most = checkers * if has_backlog { LARGEST_ROUND_IN_BACKLOG } else { LARGEST_ROUND };
+        if is_early {
+            return wanted.min(most);
+        }
         // A round costs a height, and here the largest one leaves no one to draw.
         let largest = LARGEST_ROUND * checkers;
-        if lacking > 0 && self.pace.is_slow() && usize::from(self.rules.validators) <= largest {
+        if wanted > 0 && self.pace.is_slow() && usize::from(self.rules.validators) <= largest {
             return largest;
         }
         let few = checkers.div_ceil(4);
         let approvals = last_round.iter().filter(|seat| seat.answer == Answer::Reported).count();
         // So much silence points at the block or the log, and more checkers would only add to it.
-        if lacking > 0 && last_round.len() >= few && approvals * 4 < last_round.len() {
+        if wanted > 0 && last_round.len() >= few && approvals * 4 < last_round.len() {
             return few;
         }
-        let doublings = (rounds(open).count() - 1).saturating_sub(has_backlog.into()).min(4);
-        ((3 * lacking).div_ceil(2) << doublings).min(largest)
+        (wanted << self.waits(open).saturating_sub(has_backlog.into()).min(4)).min(most)
+    }
+
+    fn seats_lacking(&self, open: &OpenBlock, load: Load) -> usize {
+        let is_hopeful = |seat: &Seat| {
+            load.hopes_for(seat, self.roster.get(seat.validator).is_quiet)
+                && !(self.is_overdue(seat, self.now_us)
+                    && has_outrun_forecast(self.rules, seat, self.now_us))
+        };
+        let hopeful = open.checkers.iter().filter(|seat| is_hopeful(seat)).count();
+        let is_last_chance =
+            hopeful <= LAST_SEATS && self.now_us + LAST_CHANCE_US >= open.expires_us;
+        let will_approve =
+            |seat: &Seat| seat.answer == Answer::Reported || (!is_last_chance && is_hopeful(seat));
+        walks::seats_lacking(self.rules.checkers, &open.checkers, will_approve)
+    }
+
+    /// How many of its rounds came a whole patience after the last such round.
+    fn waits(&self, open: &OpenBlock) -> usize {
+        let mut drawn_us: Vec<u64> = rounds(open).map(|round| round[0].drawn_us).collect();
+        drawn_us.dedup_by(|later, earlier| *later < *earlier + patience_us(self.rules));
+        drawn_us.len() - 1
     }
 }
 

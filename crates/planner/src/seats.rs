@@ -23,9 +23,13 @@ pub(crate) fn is_surplus(
     me: ValidatorId,
 ) -> bool {
     let rules = ledger.rules_of(open);
-    let will_approve = |seat: &Seat| {
-        seat.answer == Answer::Reported || (seat.is_expected() && !is_due(settings, ledger, seat))
+    let is_late = |seat: &Seat| {
+        let forecast_us = seat.due_us + settings.forecast_grace.of(rules.back_limit_us);
+        ledger.validator(seat.validator).is_quiet
+            || (is_due(settings, ledger, seat) && ledger.now_us() > forecast_us)
     };
+    let will_approve =
+        |seat: &Seat| seat.answer == Answer::Reported || (seat.is_expected() && !is_late(seat));
     let earlier = open.checkers.iter().take_while(|seat| seat.validator != me).count();
     let needed = rules.checkers + settings.surplus_margin.of(rules.checkers.into()) as u16;
     has_margin(needed, &open.checkers[..earlier], will_approve)

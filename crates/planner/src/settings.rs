@@ -74,6 +74,8 @@ pub struct Settings {
     pub head_start_blocks_max: usize,
     /// W9, of `back_limit`: a checker that has been silent for this long is no longer counted on.
     pub seat_late_after: Fraction,
+    /// W9, of `back_limit`: unless it is less than this past its forecast.
+    pub forecast_grace: Fraction,
     /// W9, of `checkers`: a seat can wait if those before it would exceed the margin by this.
     pub surplus_margin: Fraction,
 
@@ -121,6 +123,7 @@ impl Default for Settings {
             head_start_late: Fraction(1, 5),
             head_start_blocks_max: 8,
             seat_late_after: Fraction(5, 2),
+            forecast_grace: Fraction(2, 1),
             surplus_margin: Fraction(1, 5),
             calm_pace_us: 450_000,
             hasty_pace_us: 150_000,

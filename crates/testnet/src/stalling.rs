@@ -14,6 +14,8 @@ use std::cell::Cell;
 const ATTACK_FROM_US: u64 = 20_000_000;
 /// Just short of when a busy holder's seat is overdue.
 const HOLD_US: u64 = 5_000_000;
+/// Just short of when a seat has outrun its forecast.
+const HOLD_PAST_DUE_US: u64 = 2_000_000;
 /// The period of [`Targets::Bursts`].
 const CYCLE_US: u64 = 150_000_000;
 
@@ -132,7 +134,9 @@ impl Stallers<'_> {
         let is_released = |seat: &Seat| match self.tactic.release {
             Release::Drawn => is_drawn,
             Release::Late => is_drawn && is_near,
-            Release::Brink => ledger.now_us() > seat.drawn_us + HOLD_US,
+            Release::Brink => {
+                ledger.now_us() > (seat.drawn_us + HOLD_US).max(seat.due_us + HOLD_PAST_DUE_US)
+            }
             Release::Never => false,
         };
         let checkers = open.checkers.iter().filter(|s| is_released(s) || !self.stalls(open, s));

@@ -25,9 +25,24 @@ fn a_late_vouch_makes_a_backer_who_is_slashed_with_the_rest() {
     assert_eq!(verdict.slashed, backers);
 }
 
+/// Gives 60 validators so much to check that draws are no longer spent on speed.
+fn load_lanes(net: &mut Net) {
+    for _ in 0..4 {
+        let block = net.submit();
+        let backer = net.backers(block)[0];
+        net.after(0, &[report(backer, block, valid(1000))]);
+    }
+}
+
+fn wait_since_draw(net: &mut Net, block: BlockRef, ms: u64) {
+    let drawn_us = net.open(block).checkers[0].drawn_us;
+    net.after(drawn_us + ms * 1000 - net.ledger.now_us(), &[]);
+}
+
 #[test]
-fn a_checker_that_is_busy_elsewhere_is_replaced_later_than_a_silent_one() {
-    for (is_busy, seconds) in [(false, 3), (true, 6)] {
+fn under_load_a_checker_that_is_busy_elsewhere_is_replaced_later_than_a_silent_one() {
+    // The seat is forecast for 0.7 s after its draw.
+    for (is_busy, overdue_ms) in [(false, 3700), (true, 6000)] {
         let mut net = Net::new(60, 1, 10);
         let (elsewhere, ..) = net.disputed();
         let (block, _) = net.backed();
@@ -38,9 +53,10 @@ fn a_checker_that_is_busy_elsewhere_is_replaced_later_than_a_silent_one() {
         if is_busy {
             net.log_one(report(slow, elsewhere, valid(400)));
         }
-        net.wait(seconds - 1);
+        load_lanes(&mut net);
+        wait_since_draw(&mut net, block, overdue_ms - 1);
         assert_eq!(net.checkers(block), [slow]);
-        net.wait(1);
+        wait_since_draw(&mut net, block, overdue_ms);
         assert!(net.checkers(block).len() > 1);
     }
 }
@@ -51,13 +67,15 @@ fn a_block_near_its_end_stops_waiting_for_its_last_checker() {
         let mut net = Net::new(60, 1, 10);
         let block = net.submit();
         net.wait(age);
+        let (elsewhere, ..) = net.disputed();
         net.report_all(&net.backers(block)[..1], block, valid(400));
         let checkers = net.checkers(block);
-        let elsewhere = net.seat(checkers[0]);
-        net.log_one(report(checkers[0], elsewhere, valid(400)));
-        net.report_all(&checkers[1..], block, valid(400));
-        let drawn_us = net.open(block).checkers[0].drawn_us;
-        net.after(drawn_us + 5 * SECOND - net.ledger.now_us(), &[]);
+        let slow = *checkers.iter().find(|&&v| !net.open(elsewhere).has_reported(v)).unwrap();
+        net.log_one(report(slow, elsewhere, valid(400)));
+        let others: Vec<_> = checkers.into_iter().filter(|&v| v != slow).collect();
+        net.report_all(&others, block, valid(400));
+        load_lanes(&mut net);
+        wait_since_draw(&mut net, block, 5000);
         assert_eq!(net.checkers(block).len() > 1, is_replaced);
     }
 }

@@ -70,10 +70,14 @@ fn probe_ns(validator: ValidatorId, height: u32) -> u32 {
     if height > 340 && !validator.is_multiple_of(4) { probe_ns / 2 } else { probe_ns }
 }
 
+fn accuser(open: &OpenBlock) -> Option<ValidatorId> {
+    open.checkers.iter().map(|seat| seat.validator).find(|v| v % 3 == 1)
+}
+
 fn answer(open: &OpenBlock, validator: ValidatorId, height: u32) -> Entry {
     let (block, truth) = (open.reference, truth(open.block));
     let (backs, is_cartel) = (open.phase == Phase::Backing, validator % 4 == 1);
-    let accuser = open.checkers.iter().map(|seat| seat.validator).find(|v| v % 3 == 1);
+    let accuser = accuser(open);
     let noise = lot(&[validator.into(), block.shard.into(), block.slot], 100);
     let honest_ms = (300 + lot(&[block.slot], 300) + noise).into();
     let claim = match truth {
@@ -115,6 +119,9 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
         let seats = if open.phase == Phase::Backing { &open.backers } else { &open.checkers };
         let asked: Vec<ValidatorId> = match open.dispute() {
             Some(_) if truth(open.block) == Truth::Ignored => Vec::new(),
+            None if truth(open.block) == Truth::Borderline && open.phase == Phase::Checking => {
+                accuser(open).into_iter().collect()
+            }
             Some(_) => (0..VALIDATORS).filter(|&v| !open.has_reported(v)).collect(),
             None => {
                 seats.iter().filter(|s| s.answer == Answer::Awaited).map(|s| s.validator).collect()

@@ -14,4 +14,5 @@ mod outages;
 mod producers;
 mod roster;
 mod routine;
+mod timetable;
 mod walks;

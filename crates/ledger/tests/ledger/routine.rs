@@ -119,7 +119,7 @@ fn colluders_cannot_fill_the_seats_while_the_honest_still_run() {
 fn an_objection_outranks_a_margin_reached_at_the_same_height() {
     let mut net = Net::new(100, 3, 4);
     let (block, _) = net.backed();
-    net.wait(3);
+    net.wait(4);
     let checkers = net.checkers(block);
     let mut entries: Vec<_> = checkers[..4].iter().map(|&v| report(v, block, valid(400))).collect();
     entries.push(report(checkers[4], block, timeout()));
