@@ -77,6 +77,8 @@ struct World<'a> {
     clients: Clients,
     operators: Operators,
     ambush: Ambush,
+    /// When a seat's machine was last swapped. P5's minute begins anew, as after any other fault.
+    swapped_at: Millis,
     history: History,
     conduct: Conduct,
     losses: Losses,
@@ -111,6 +113,7 @@ impl<'a> World<'a> {
             rng,
             operators: Operators::new(&keys, &plan.reforms),
             ambush: Ambush::default(),
+            swapped_at: 0,
             history: History::new(&keys),
             conduct: Conduct::default(),
             losses: Losses::default(),
@@ -240,6 +243,7 @@ impl<'a> World<'a> {
             if self.losses.is_quorum_up(self.plan, &self.healed) {
                 owed_since.get_or_insert(self.now);
             }
+            owed_since = owed_since.map(|since| since.max(self.swapped_at));
             match owed_since {
                 Some(since) => {
                     let waited = self.longest_wait(since);
@@ -347,6 +351,7 @@ impl<'a> World<'a> {
         if let Some(index) = leaver {
             tracing::info!(ms = self.now, machine = index, "a new operator takes over");
             self.machines[index].swap(self.now);
+            self.swapped_at = self.now;
             self.note_crash(index, Aftermath::EmptyFolder);
         }
     }

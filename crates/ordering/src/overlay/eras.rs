@@ -25,8 +25,10 @@ impl Overlay {
         let proofs: Vec<Quorum> = self.proofs().cloned().collect();
         let next = Self::new(committee, (self.me, secret), record, &proofs, self.rng.random(), now);
         let old = std::mem::replace(self, next);
-        self.timeouts.delays = old.timeouts.delays;
-        if old.joined().is_some() {
+        self.timeouts = old.timeouts;
+        self.timeouts.view_was_notarized(now);
+        self.timeouts.begin_term(now);
+        if old.rejoin.joined().is_some() {
             self.rejoin = old.rejoin;
         }
     }
