@@ -136,7 +136,10 @@ impl Ledger {
                 self.roster.note_answer(evidence.validator, self.now_us);
                 self.ratios.note_reading(&self.blocks[&block], &evidence, self.now_us);
                 let objects = Claim::from(&evidence).is_objection(self.rules_for(&block));
-                if self.seating().is_prompt(&self.blocks[&block], evidence.validator) {
+                if self
+                    .seating_of(&self.blocks[&block])
+                    .is_prompt(&self.blocks[&block], evidence.validator)
+                {
                     self.roster.punctuality_mut(evidence.validator).note_prompt();
                 }
                 let open = self.blocks.get_mut(&block);
@@ -233,7 +236,7 @@ impl Ledger {
     }
 
     fn advance(&mut self, block: &BlockRef, drawable: &mut Drawable, effects: &mut Effects) {
-        let seating = Seating { rules: self.rules_for(block), ..self.seating() };
+        let seating = self.seating_of(&self.blocks[block]);
         match next_step(&seating, drawable, &self.blocks[block]) {
             Step::Wait => {}
             Step::Draw(role, count) => {
@@ -335,7 +338,7 @@ impl Ledger {
         if decision == Decision::Accept {
             self.learn_trims(&open);
             effects.accepted.push(open.clone());
-            for seat in self.seating().missed_seats(&open) {
+            for seat in self.seating_of(&open).missed_seats(&open) {
                 self.roster.note_miss(seat.validator, seat.drawn_us, self.now_us);
             }
         }
@@ -386,6 +389,10 @@ impl Ledger {
 
     fn seating(&self) -> Seating<'_> {
         Seating { rules: &self.rules, roster: &self.roster, now_us: self.now_us, pace: self.pace }
+    }
+
+    fn seating_of(&self, open: &OpenBlock) -> Seating<'_> {
+        Seating { rules: self.rules_of(open), ..self.seating() }
     }
 
     pub(crate) fn admission(&self, entry: &Entry) -> Admission<'_> {
