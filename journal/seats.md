@@ -60,6 +60,8 @@ silently, so passing one drops the others.
 Every change lengthens every later proof. A limit for the whole network would let liars delay an urgent rotation, so each
 seat has its own: four, then one a week. A third of 900 that uses all of it adds 15,600 handovers a year at worst, which is
 23 MB of JSON and 37 s of checking for a client that keeps nothing. A client that keeps its handovers pays once.
+A review found that one such motion could hold 16 rotations of the same seat; it now holds one. An hourly limit for the network would
+only halve the worst case, so I left it out.
 
 ## Open blocks
 
@@ -99,4 +101,6 @@ at a handover, which is mended.
 - Whoever gathers two-thirds of any past era's keys can fool a client that has only the genesis file.
 - A thief of a producer's key can take the shard's highest slots. A new key does not free them.
 - A leader that sees a rotation before it is logged can put one of its keys into a motion of its own, and the owner must make new keys.
+  Through an honest node that takes a lying leader, so a third of tries at most. Letting the rotation win instead would let any liar
+  veto a newcomer's motion by rotating to a copy of its link key. The cure is keys that prove possession of all four parts for one seat.
 - If no validator is at its genesis address any more, a wiped node needs one present address put in its file.

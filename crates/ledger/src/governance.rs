@@ -28,7 +28,7 @@ pub enum Denial {
     Serial(u32),
     #[error("there is no such open motion: it was never logged, or is withdrawn, expired or done")]
     UnknownMotion,
-    #[error("a new key of validator {0} is in another motion already")]
+    #[error("a new key of validator {0} is in another motion already; make new keys")]
     KeyInMotion(ValidatorId),
     #[error("this seat's keys change after height {0}; until then it cannot change itself")]
     KeysAreChanging(u64),

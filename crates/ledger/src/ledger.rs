@@ -225,7 +225,7 @@ impl Ledger {
         let checking = self.blocks.iter().filter(|open| open.phase == Phase::Checking);
         let quiet = checking.clone().flat_map(|open| timetable::quiet_holders(open, self.now_us));
         quiet.for_each(|holder| self.roster.note_quiet(holder));
-        let late = |open: &OpenBlock| (open.reference, self.seating().newly_late(open));
+        let late = |open: &OpenBlock| (open.reference, self.seating_of(open).newly_late(open));
         for (block, places) in checking.map(late).collect::<Vec<_>>() {
             for place in places {
                 let seat = &mut self.blocks.get_mut(&block).checkers[place];

@@ -33,6 +33,8 @@ pub enum Change {
 pub enum ChangeError {
     #[error("a motion holds at most {MAX_MOTION_CHANGES} changes")]
     TooMany,
+    #[error("a seat's own motion changes its keys once at most, and its address once at most")]
+    Repeated,
     #[error("one motion may give away at most {0} seats, so that a quorum stays")]
     TooManySeats(usize),
     #[error("there is no validator {0} in this network")]
@@ -185,8 +187,12 @@ impl Motion {
     /// As [`Change::fits`], and whether it is small enough.
     pub fn fits(&self, rules: &Rules) -> Result<(), ChangeError> {
         let most_seats = rules.seats_given_at_once();
+        let rotations = self.changes.iter().filter_map(Change::new_identity).count();
         if self.changes.len() > MAX_MOTION_CHANGES {
             Err(ChangeError::TooMany)
+        } else if self.is_own() && rotations.max(self.changes.len() - rotations) > 1 {
+            // No one approves it, and every later proof would carry the padding.
+            Err(ChangeError::Repeated)
         } else if self.changes.iter().filter(|change| change.gives_a_seat()).count() > most_seats {
             Err(ChangeError::TooManySeats(most_seats))
         } else {

@@ -4,10 +4,17 @@ use lattice_node::{Busy, Message, Tap, Wait};
 use lattice_ordering as ordering;
 use lattice_protocol::*;
 use lattice_store::{DataFile, Disk};
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 fn newcomer(nth: u16) -> Secret {
     Secret::test_newcomer(0, nth)
+}
+
+async fn soon<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(60), work).await.expect("no answer in a minute")
 }
 
 impl Cluster {
@@ -38,7 +45,7 @@ impl Cluster {
         let motion =
             self.key(validator).sign(self.committee.id(), Motion { validator, serial, changes });
         let id = motion.message.id();
-        assert_eq!(self.node(0).petition(Petition::Motion(motion)).await, Ok(Ok(())));
+        assert_eq!(soon(self.node(0).petition(Petition::Motion(motion))).await, Ok(Ok(())));
         id
     }
 
@@ -47,7 +54,7 @@ impl Cluster {
         for validator in 1..3 {
             let approval =
                 self.key(validator).sign(self.committee.id(), Approval { validator, motion });
-            assert_eq!(self.node(1).petition(Petition::Approval(approval)).await, Ok(Ok(())));
+            assert_eq!(soon(self.node(1).petition(Petition::Approval(approval))).await, Ok(Ok(())));
         }
     }
 
@@ -100,7 +107,7 @@ async fn a_wiped_node_follows_the_genesis_through_eras_in_which_every_key_has_ch
 
     let replaced = Approval { validator: 1, motion: Digest::default() };
     let replaced = Petition::Approval(newcomer(1).sign(cluster.committee.id(), replaced));
-    assert_eq!(cluster.node(3).petition(replaced).await, Ok(Err(Denial::ReplacedKey)));
+    assert_eq!(soon(cluster.node(3).petition(replaced)).await, Ok(Err(Denial::ReplacedKey)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,7 +122,7 @@ async fn a_new_operator_finds_its_seat_and_the_old_one_stands_down() {
 
     cluster.kill(3);
     cluster.kill(2);
-    assert_eq!(cluster.seek(3, newcomer(0)).await.unwrap(), Some(3));
+    assert_eq!(soon(cluster.seek(3, newcomer(0))).await.unwrap(), Some(3));
     cluster.start(3, None);
     pass(10).await;
     cluster.assert_grows(&[0, 1, 3]).await;
@@ -204,7 +211,7 @@ async fn a_replaced_producer_logs_nothing_more_and_new_rules_reach_every_ledger(
     let submit =
         |key: Secret| cluster.node(2).submit(Entry::Block(key.sign(cluster.committee.id(), block)));
     assert_eq!(submit(Secret::test_producer(0, 1)).await, Err(Busy));
-    assert_eq!(submit(newcomer(0)).await, Ok(lattice_ledger::Standing::Admissible));
+    assert_eq!(soon(submit(newcomer(0))).await, Ok(lattice_ledger::Standing::Admissible));
 }
 
 /// A leader that swaps what it should propose: a repeat for an empty child, or a child for a repeat.

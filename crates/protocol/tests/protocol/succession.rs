@@ -178,7 +178,9 @@ fn a_motion_is_refused_for_any_change_that_could_harm_the_network() {
     for (changes, error) in [
         (vec![keys(secret(3))], ChangeError::UsedKey(2)),
         (vec![keys(secret(0))], ChangeError::UsedKey(2)),
-        (vec![keys(newcomer(2)); 2], ChangeError::UsedKey(2)),
+        (vec![keys(newcomer(2)), keys(newcomer(2)), seat(3)], ChangeError::UsedKey(2)),
+        (vec![keys(newcomer(2)), keys(newcomer(3))], ChangeError::Repeated),
+        (vec![moved("a:1"); 2], ChangeError::Repeated),
         (
             vec![Change::Keys { validator: 2, identity: unproved }],
             ChangeError::Identity(2, IdentityError::Possession),
