@@ -100,7 +100,7 @@ fn main() -> anyhow::Result<()> {
     let opened = |(block, _): &&(BlockRecord, Trace)| Some(block.final_s? - block.disputed_s?);
     println!(
         "{}: p50/p90/p99/max disputed={} opened={} undisputed={} punished={}/{} slashes={} \
-         rejected={} broken={} busy_lanes={:.0} reports/s={:.0} heights/s={:.2}",
+         rejected={} broken={} busy_lanes={:.0} reports/dispute={:.0} reports/s={:.0} heights/s={:.2}",
         scenario.name,
         percentiles(disputes.iter().map(|(block, _)| wait_s(block))),
         percentiles(disputes.iter().filter_map(opened)),
@@ -111,6 +111,8 @@ fn main() -> anyhow::Result<()> {
         sum(|run| run.summary.whole.good_rejected as f64),
         runs.iter().filter(|run| !run.summary.promises_held).count(),
         sum(|run| run.lane_s) / seconds,
+        disputes.iter().filter_map(|(_, trace)| Some(trace.last()?.1 as f64)).sum::<f64>()
+            / disputes.len().max(1) as f64,
         sum(|run| run.reports as f64) / seconds,
         sum(|run| run.heights as f64) / seconds,
     );
