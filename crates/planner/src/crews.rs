@@ -58,6 +58,10 @@ struct Share {
 }
 
 impl Share {
+    fn task(&self, validator: ValidatorId, work_us: u64) -> Task {
+        Task { validator, work_us, spent_us: self.spent_us.into() }
+    }
+
     fn credit(&mut self, time_us: u64) {
         self.spent_us = self.spent_us.saturating_add(time_us.try_into().unwrap_or(u32::MAX));
     }
@@ -135,11 +139,6 @@ impl Crew {
         let kind = if self.is_early { 2 } else { u64::from(self.is_long) };
         (2 * kind + u64::from(self.turn.is_none())) << 60 | self.turn.unwrap_or(self.backed_us)
     }
-
-    fn task(&self, validator: ValidatorId) -> Task {
-        let spent_us = self.shares[usize::from(validator)].spent_us.into();
-        Task { validator, work_us: self.work_us, spent_us }
-    }
 }
 
 /// Whether its checkers will clear its opener (V2) whatever the rest of them report. Until then
@@ -181,10 +180,7 @@ impl Round<'_> {
                     let most_us = if crew.is_early { cost_us } else { u64::MAX };
                     let left_us = most_us.saturating_sub(share.spent_us.into());
                     share.credit(self.forecast.spend(validator, left_us));
-                    self.forecast.note_progress(
-                        self.settings,
-                        Task { validator, work_us: crew.work_us, spent_us: share.spent_us.into() },
-                    );
+                    self.forecast.note_progress(self.settings, share.task(validator, crew.work_us));
                 }
             }
         }
@@ -219,7 +215,7 @@ impl Round<'_> {
 
     /// Brings all but a crew's bookings up to date.
     fn review(&mut self, open: &OpenBlock, old: Option<Crew>) -> Crew {
-        let Self { settings, ledger, anchors, .. } = *self;
+        let Self { settings, ledger, .. } = *self;
         let (rules, now_us, dispute) = (ledger.rules_of(open), ledger.now_us(), open.dispute());
         let is_new_crew = old.is_none();
         let (was_hurried, quorum_us, turn, mut shares) = match old {
@@ -233,12 +229,12 @@ impl Round<'_> {
         let is_late = dispute.is_some_and(|dispute| hurry_us >= dispute.deadline_us);
         let is_hurried = was_hurried || is_late || has_rival;
         let depth = Depth::of(settings, ledger, open, is_hurried);
-        let work_us = work_us(open, depth, anchors);
+        let work_us = work_us(open, depth);
         let is_long = work_us > rules.back_limit_us;
         if is_new_crew {
-            open.evidence
-                .iter()
-                .for_each(|it| shares[usize::from(it.validator)].has_reported = true);
+            for report in &open.evidence {
+                shares[usize::from(report.validator)].has_reported = true;
+            }
         }
         // A checker's run is its seat's, and needs no more time as a booking.
         for seat in open.checkers.iter().filter(|seat| seat.answer == Answer::Awaited) {
@@ -280,11 +276,11 @@ impl Round<'_> {
         let Self { settings, ledger, forecast, admissions, .. } = self;
         let rules = ledger.rules_of(open);
         let (mut expected, mut unbooked) = (0, Vec::new());
-        for validator in 0..rules.validators {
+        for (validator, share) in (0..).zip(&mut crew.shares) {
             if forecast.is_overbooked(validator) {
-                crew.shares[usize::from(validator)].spent_us = 0;
+                share.spent_us = 0;
             }
-            let (task, share) = (crew.task(validator), &mut crew.shares[usize::from(validator)]);
+            let task = share.task(validator, crew.work_us);
             let may_have_begun =
                 share.spent_us > 0 || forecast.free_us(validator) < settings.booking_firm_within_us;
             share.is_booked &= may_have_begun && !share.has_reported;

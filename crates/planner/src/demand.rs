@@ -49,18 +49,17 @@ fn refuting_vouches_us(settings: &Settings, rules: &Rules, open: &OpenBlock) -> 
     refuting.fold(settings.least_depth.of(rules.back_limit_us).min(rules.refuting_us()), u64::max)
 }
 
-/// W3: a median machine's time for one report, going by the median report so far. What the block's
-/// units foretell counts as two reports, so that it outweighs a lone objection.
-pub(crate) fn work_us(open: &OpenBlock, depth: Depth, anchors: &Anchors) -> u64 {
-    let to_end_us =
-        |length_us| if length_us <= depth.reach_us { length_us } else { depth.depth_us };
+/// W3: a median machine's time for one report, going by the median report so far. The block's units
+/// have no say, or a producer could get a long dispute past W6 by understating them.
+pub(crate) fn work_us(open: &OpenBlock, depth: Depth) -> u64 {
     let cost_us = |report: &Evidence| match report.finding {
-        Finding::Valid | Finding::Invalid => to_end_us(report.estimate_us),
+        Finding::Valid | Finding::Invalid if report.estimate_us <= depth.reach_us => {
+            report.estimate_us
+        }
         _ => depth.depth_us,
     };
     let witnesses = open.evidence.iter().filter(|report| report.role != Role::Backer);
-    let foretold = anchors.foretold_us(open).filter(|_| open.dispute().is_some()).map(to_end_us);
-    let mut costs: Vec<u64> = witnesses.map(cost_us).chain(foretold).chain(foretold).collect();
+    let mut costs: Vec<u64> = witnesses.map(cost_us).collect();
     match costs.len() {
         0 => depth.depth_us,
         count => *costs.select_nth_unstable(count / 2).1,
