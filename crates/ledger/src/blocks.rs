@@ -79,6 +79,7 @@ impl Blocks {
         let open = OpenBlock::new(block, now_us);
         Arc::make_mut(&mut self.shards[usize::from(block.shard)])
             .record(&open.reference, catches_up);
+        self.producers[usize::from(block.shard)].note_block(now_us);
         self.open.insert((block.shard, block.slot), Arc::new(open));
     }
 

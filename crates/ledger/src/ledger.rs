@@ -14,6 +14,7 @@ use crate::{
     offences::Offences,
     outages::Outages,
     pace::Pace,
+    producers::is_wrongly_backed,
     queue,
     ratios::Ratios,
     roster::Roster,
@@ -117,6 +118,9 @@ impl Ledger {
         for block in queue::newly_held_up(&self.admission_under(&self.rules), is_outage_news) {
             self.blocks.get_mut(&block).is_held_up = true;
         }
+        if self.outages.has_just_ended(&self.rules) {
+            self.blocks.producers.iter_mut().for_each(|each| each.forgive_haste(self.now_us));
+        }
         self.advance_reference(&mut effects);
         self.roster.end_bench_terms(self.now_us);
         self.advance_disputes(&mut effects);
@@ -192,6 +196,7 @@ impl Ledger {
         let has_backlog = queue::has_backlog(&self.rules, &self.blocks, self.now_us);
         let openers = self.blocks.openers();
         self.note_late_seats();
+        self.doubt_shards_of_long_blocks();
         self.roster.count_heights_out(&openers);
         let mut drawable =
             Drawable::new(&self.seating(), &self.blocks, &self.ratios, &openers, has_backlog);
@@ -217,6 +222,14 @@ impl Ledger {
             }
             open.needs_margin = needs_margin;
             self.advance(block, &mut drawable, effects);
+        }
+    }
+
+    /// B6
+    fn doubt_shards_of_long_blocks(&mut self) {
+        let long = self.blocks.iter().filter(|open| is_wrongly_backed(self.rules_of(open), open));
+        for shard in long.map(|open| open.block.shard).collect::<Vec<_>>() {
+            self.blocks.producers[usize::from(shard)].doubt(self.now_us);
         }
     }
 

@@ -33,6 +33,9 @@ const LATE_WORD_US: u64 = 20 * SECOND_US;
 const SHORT_BACKLOG_US: u64 = 30 * SECOND_US;
 /// Slow lanes get as many seats as fast ones, so a backlog takes this many times its work per lane.
 const SLOW_LANES_FACTOR: u64 = 2;
+/// Hasty shards may fill the lanes only with this many blocks' seats each. The cost of their blocks
+/// cannot be foreseen: liars can back them with any estimate, and each may take 160 backers.
+const SEATS_PER_LANE_FOR_HASTE: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Turns {
@@ -101,7 +104,8 @@ fn sort_into_turns(seating: &Seating, blocks: &Blocks, queue: &mut [&OpenBlock],
         let turns_lost = queued[usize::from(open.block.shard)] / ROUTINE_BLOCKS_MAX;
         let ahead = &mut ahead[usize::from(open.block.shard)];
         *ahead += 1;
-        (*ahead + turns_lost + usize::from(can_wait(open)), turns_lost)
+        let is_costly = blocks.producer(open.block.shard).is_costly(seating.now_us);
+        (is_costly || can_wait(open), *ahead + turns_lost + usize::from(can_wait(open)), turns_lost)
     });
 }
 
@@ -124,16 +128,22 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
     let disputes_us = disputes.sum::<u64>() / DISPUTE_WORK_DIVISOR;
     // However busy the lanes are with new blocks, a backlog never stands still.
     let mut is_backlog_still = lanes > 0 && !blocks.under_way().any(|open| open.is_held_up);
+    let mut places_for_haste = places_for_haste(seating, blocks, lanes);
     for open in queue {
         let age_us = seating.now_us - open.logged_us;
         let yields = open.is_held_up || age_us < WAIT_FOR_DISPUTES_US;
         let ahead_us = due_us + if yields { disputes_us } else { 0 };
         let of_its_shard = &mut under_way[usize::from(open.block.shard)];
-        let has_room = ahead_us < room_us || (open.is_held_up && is_backlog_still);
+        let is_disputed = || blocks.of_shard(open.block.shard).any(|open| open.dispute().is_some());
+        let has_place = places_for_haste > 0
+            || !blocks.producer(open.block.shard).is_hasty(seating.now_us)
+            || (*of_its_shard == 0 && !is_disputed());
+        let has_room = (ahead_us < room_us && has_place) || (open.is_held_up && is_backlog_still);
         if has_room && *of_its_shard < ROUTINE_BLOCKS_MAX {
             is_backlog_still &= !open.is_held_up;
             due_us += u64::from(rules.backers) * usual_us + coming_checks_us(rules, usual_us);
             *of_its_shard += 1;
+            places_for_haste = places_for_haste.saturating_sub(1);
             turns.started.push(open.reference);
         } else if age_us >= LONGEST_WAIT_US && !open.is_held_up {
             turns.expired.push(open.reference);
@@ -142,14 +152,26 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
     turns
 }
 
+/// How many more blocks may start before hasty shards wait, so that modest ones find the lanes free.
+fn places_for_haste(seating: &Seating, blocks: &Blocks, lanes: u64) -> usize {
+    if !blocks.producers.iter().any(|producer| producer.is_modest(seating.now_us)) {
+        return usize::MAX;
+    }
+    let seats = u64::from(seating.rules.backers + seating.rules.checkers);
+    let places = (SEATS_PER_LANE_FOR_HASTE * lanes / seats) as usize;
+    let started = blocks.iter().filter(|open| open.phase != Phase::Queued);
+    places.max(ROUTINE_BLOCKS_MAX).saturating_sub(started.count())
+}
+
 /// It started no longer ago than backing and checking should take.
 fn is_new(seating: &Seating, open: &OpenBlock) -> bool {
     open.started_us().is_some_and(|at_us| seating.now_us < at_us + 2 * patience_us(seating.rules))
 }
 
-/// The backers' median, so that one liar among them cannot stretch it.
+/// The backers' median, but not far below their highest. Liars answer first, so they are often most
+/// of the backers. They can stretch it only to `back_limit`, but could shrink it tenfold.
 fn length_us(rules: &Rules, backed: &OpenBlock) -> u64 {
-    backed.median_vouch_us().max(rules.floor_us)
+    backed.median_vouch_us().max(backed.backed_estimate_us() * 3 / 4).max(rules.floor_us)
 }
 
 /// What a block that is not yet backed is expected to take: the mean of those being checked.

@@ -66,3 +66,22 @@ fn half_the_shards_flooding_with_a_third_down_reject_none_of_the_others() {
     }
     assert_eq!(decisions(&simulate(plan, Timing::default()), FLOODERS), [300, 0]);
 }
+
+#[test]
+fn nor_does_a_third_of_them_at_twelve_times_the_pace() {
+    const FLOODERS: u16 = 13;
+    let scenario = "seed = 3\nduration = '120s'\nnetwork.slot = '500ms'\n\
+        groups.down = { count = 300 }\nevent = [{ at = '5s', kind = 'crash', group = 'down' }]";
+    let mut plan = Plan::new(Scenario::parse(scenario).unwrap());
+    for block in &mut plan.blocks {
+        if block.shard < FLOODERS && block.due >= ATTACK_FROM {
+            block.work = Duration::from_secs(1);
+        } else if (block.slot + u32::from(block.shard)) % 12 != 0 {
+            block.due = Duration::from_secs(100_000);
+        }
+    }
+    let records = simulate(plan, Timing::default());
+    assert_eq!(decisions(&records, FLOODERS), [540, 0]);
+    let others = records.verdicts.iter().filter(|verdict| verdict.shard >= FLOODERS);
+    assert!(others.map(|verdict| verdict.closed_us - verdict.logged_us).max() < Some(35_000_000));
+}
