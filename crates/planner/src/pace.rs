@@ -7,8 +7,9 @@ use std::time::Duration;
 impl Settings {
     /// The least time from the height that gave `ledger` to the next.
     pub fn pace(&self, ledger: &Ledger) -> Duration {
+        let by_size_us = self.pace_us_per_validator * u64::from(ledger.rules().validators);
         Duration::from_micros(if self.is_calm(ledger) {
-            self.calm_pace_us
+            by_size_us.max(self.calm_pace_us).min(self.storm_pace_us)
         } else {
             self.storm_pace_us
         })

@@ -82,6 +82,8 @@ pub struct Settings {
     /// The least time between proposals. A block waits for three or four of them, but most of a
     /// validator's work is by the height.
     pub calm_pace_us: u64,
+    /// The calm pace is at least this for each validator, since a larger network's heights cost more.
+    pub pace_us_per_validator: u64,
     /// The pace for a height that opens or decides a dispute.
     pub hasty_pace_us: u64,
     /// With more disputes open, they wait for lanes, and validators are busy checking reports.
@@ -126,6 +128,7 @@ impl Default for Settings {
             forecast_grace: Fraction(2, 1),
             surplus_margin: Fraction(1, 5),
             calm_pace_us: 450_000,
+            pace_us_per_validator: 667,
             hasty_pace_us: 150_000,
             calm_disputes_max: 3,
             storm_pace_us: 650_000,

@@ -21,7 +21,7 @@ const HUNT_UNTIL_LEADERS: u32 = 64;
 /// leader that stalls does not stop the clock on which blocks' deadlines run.
 pub const VIEW_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The longest that a term may last, however busy its leader keeps it. An honest one takes
-/// 1.8 s, or 2.6 s in a storm, and what is allowed beyond that adds to censors' share of the time.
+/// 1.8 to 2.6 s, and what is allowed beyond that adds to censors' share of the time.
 pub const TERM_TIMEOUT: Duration = Duration::from_millis(3300);
 
 /// A leader resigns after this much log time, rather than have a view cut short by the timeout of
