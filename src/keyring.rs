@@ -70,14 +70,27 @@ impl KeyFiles {
         key_files::read_secret(&self.next_file())
     }
 
-    /// Gives the staged key the key file's name. Returns where the old one is kept.
-    pub fn promote(&self) -> anyhow::Result<PathBuf> {
-        let old = key_files::read_secret(&self.0)?;
+    /// Stages a new key in place of one that cannot be used. That one is kept, since a motion that
+    /// was signed for it could still be logged.
+    pub fn stage_another(&self) -> anyhow::Result<Secret> {
+        self.retire(&self.next_file())?;
+        fs::remove_file(self.next_file())?;
+        self.stage()
+    }
+
+    fn retire(&self, file: &Path) -> anyhow::Result<PathBuf> {
+        let old = key_files::read_secret(file)?;
         let tag = &old.signing_key().to_string()[..16];
         let retired = self.0.with_added_extension(format!("{RETIRED}{tag}"));
         if !key_files::read_secret(&retired).is_ok_and(|kept| kept.seed() == old.seed()) {
             self.write(&retired, &old)?;
         }
+        Ok(retired)
+    }
+
+    /// Gives the staged key the key file's name. Returns where the old one is kept.
+    pub fn promote(&self) -> anyhow::Result<PathBuf> {
+        let retired = self.retire(&self.0)?;
         let renamed =
             fs::rename(self.next_file(), &self.0).and_then(|()| files::sync_folder(&self.0));
         renamed.with_context(|| format!("cannot rename {}", self.next_file().display()))?;
@@ -124,6 +137,17 @@ mod tests {
             assert!(all.iter().all(|secret| keys.find(&secret.identity()).is_some()));
         }
         assert_eq!(fs::read_dir(&folder).unwrap().count(), all.len());
+    }
+
+    #[test]
+    fn a_staged_key_that_is_given_up_can_still_be_found() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut keys = KeyFiles::beside(&folder.path().join("a.key"));
+        key_files::write_secret(&keys.0, &Secret::generate(), None).unwrap();
+        let (first, second) = (keys.stage().unwrap(), keys.stage_another().unwrap());
+        assert_ne!(first.seed(), second.seed());
+        assert_eq!(keys.stage().unwrap().seed(), second.seed());
+        assert!(keys.find(&first.identity()).is_some());
     }
 
     #[test]

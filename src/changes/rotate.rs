@@ -2,7 +2,7 @@ use super::network::{Access, Network, Operator};
 use crate::{keyring::KeyFiles, output::Output};
 use anyhow::Context;
 use lattice_api::wire::Holder;
-use lattice_protocol::{Change, Secret, ValidatorId};
+use lattice_protocol::{Change, Identity, Secret, ValidatorId};
 use lattice_testnet::tell;
 use serde::Serialize;
 use std::{fmt, path::PathBuf, process::ExitCode};
@@ -40,12 +40,27 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let _held = keys.lock()?;
     let (validator, holder) = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
-        let holder = put_in_force(network, &operator, &keys.stage()?).await?;
+        let mut new = keys.stage()?;
+        if is_taken(network, operator.validator, &new.identity()) {
+            tell!("Another motion has taken the new key, so a fresh one is made.");
+            new = keys.stage_another()?;
+        }
+        let holder = put_in_force(network, &operator, &new).await?;
         Ok((operator.validator, holder))
     })?;
     let retired_file = keys.promote()?;
     args.output.print(&Rotated { validator, holder, secret_file: args.key, retired_file })?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Whoever saw an earlier try before it was logged may have put its keys into a motion.
+fn is_taken(network: &Network, validator: ValidatorId, new: &Identity) -> bool {
+    let made = || network.succession.handovers().iter().flat_map(|handover| &handover.changes);
+    let is_ours = |change: &Change| change.new_identity() == Some((validator, new));
+    let pending = network.pending.motions.iter().flat_map(|entry| &entry.motion.changes);
+    let mut others = made().chain(pending).filter_map(Change::new_identity);
+    !made().chain(network.coming_changes()).any(is_ours)
+        && others.any(|(_, other)| other.shares_a_key_with(new))
 }
 
 async fn put_in_force(

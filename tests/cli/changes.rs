@@ -176,6 +176,20 @@ fn an_interrupted_rotation_a_move_and_a_lost_disk_end_as_the_manual_says() {
 }
 
 #[test]
+fn a_rotation_whose_key_another_motion_has_copied_goes_on_with_a_fresh_one() {
+    let folder = Folder::new();
+    let steps = "
+        lattice keygen seen
+        cp seen.key alice/alice.key.next
+        lattice propose --key bob/bob.key --keys 3=seen.pub
+        lattice rotate --key alice/alice.key";
+    let printed = follow_the_manual(&folder, steps);
+    let key = |name| secret(&folder, name).signing_key();
+    assert_ne!(key("alice/alice.key"), key("seen.key"));
+    assert!(printed.contains(&format!("Validator 0 has the key {}", key("alice/alice.key"))));
+}
+
+#[test]
 fn mistaken_motions_are_refused_with_their_cause() {
     let cases = [
         ("propose $a --seat 4=erin.pub", "there is no validator 4"),

@@ -124,9 +124,7 @@ impl Governance {
         let open = self.open.values().filter(|open| !is_replaced(open)).map(|open| &open.motion);
         let others = open.chain(self.scheduled.iter().map(|passed| &passed.motion));
         for (_, other) in others.flat_map(|other| identities(other)) {
-            let is_shared = |key: &&[u8]| other.each_key().contains(key);
-            if let Some((id, _)) =
-                identities(motion).find(|(_, new)| new.each_key().iter().any(is_shared))
+            if let Some((id, _)) = identities(motion).find(|(_, new)| new.shares_a_key_with(other))
             {
                 return Err(Denial::KeyInMotion(id));
             }

@@ -46,6 +46,10 @@ impl Identity {
         [&self.signing_key.0, &self.voting_key.0, &self.link_key.0, &self.draw_key.0]
     }
 
+    pub fn shares_a_key_with(&self, other: &Self) -> bool {
+        self.each_key().iter().any(|key| other.each_key().contains(key))
+    }
+
     pub(crate) fn keys(&self) -> Vec<u8> {
         self.each_key().concat()
     }
