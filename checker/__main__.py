@@ -1,12 +1,14 @@
-"""The command line: python -m checker record|check."""
+"""The command line: python -m checker record|load|check."""
 
 import argparse
 import json
+import math
 import sys
 from pathlib import Path
 
 from checker import record
-from checker.recording import session
+from checker.recording import real_nodes, session
+from checker.recording.load import Traffic
 
 
 def outage(text: str) -> tuple[float, float]:
@@ -16,10 +18,16 @@ def outage(text: str) -> tuple[float, float]:
     return start, end
 
 
+def seconds(text: str) -> float:
+    if not 0 < float(text) < math.inf:
+        raise argparse.ArgumentTypeError(f"{text} is not a positive number of seconds")
+    return float(text)
+
+
 def parser() -> argparse.ArgumentParser:
     top = argparse.ArgumentParser(
         prog="python -m checker",
-        description="Check a test network's promises from outside.",
+        description="Check a network's promises from outside.",
         epilog="Exit codes: 0 if the promises held, 1 if one broke, 2 for bad input.",
     )
     commands = top.add_subparsers(dest="command", required=True)
@@ -28,6 +36,27 @@ def parser() -> argparse.ArgumentParser:
     recording.add_argument("file", type=Path, help="where to write the record")
     recording.add_argument(
         "--wait", type=float, default=300, metavar="SECONDS", help="for the run to start (300)"
+    )
+    loading = commands.add_parser(
+        "load", help="record a new network of real nodes, and send it blocks and lies"
+    )
+    loading.add_argument("genesis", type=Path, help="the network's first genesis file")
+    loading.add_argument("keys", type=Path, help="a folder with all its secret .key files")
+    loading.add_argument("urls", type=Path, help="a file with each validator's URL, in order")
+    loading.add_argument("file", type=Path, help="where to write the record")
+    loading.add_argument(
+        "--duration", type=seconds, default=300, metavar="SECONDS", help="of the record (300)"
+    )
+    loading.add_argument(
+        "--period", type=seconds, default=0.3, metavar="SECONDS", help="between blocks (0.3)"
+    )
+    loading.add_argument(
+        "--liars",
+        type=int,
+        nargs="+",
+        default=[],
+        metavar="VALIDATOR",
+        help="each objects to one good block, and is slashed for it",
     )
     checking = commands.add_parser("check", help="check a record against the promises")
     checking.add_argument("file", type=Path, help="a record")
@@ -60,7 +89,13 @@ def main() -> int:
     try:
         if arguments.command == "check":
             return check(arguments)
-        session.record(arguments.folder, arguments.file, arguments.wait)
+        if arguments.command == "load":
+            traffic = Traffic(arguments.duration, arguments.period, arguments.liars)
+            real_nodes.record(
+                arguments.genesis, arguments.keys, arguments.urls, arguments.file, traffic
+            )
+        else:
+            session.record(arguments.folder, arguments.file, arguments.wait)
         return 0
     except (record.BadInput, OSError) as error:
         print(f"error: {error}", file=sys.stderr)

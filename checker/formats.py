@@ -187,10 +187,13 @@ def finalize_vote(network: bytes, finality: Json) -> bytes:
     return namespace + network + views + header_digest(header)
 
 
+def signing_key(secret: bytes) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(sha256(b"lattice-signing-key" + secret))
+
+
 def seeded_key(role: bytes, seed: int, index: int) -> Ed25519PrivateKey:
     """A test network's signing key. `role` is b"v", b"n" for a later key, or b"s" for a shard."""
-    secret = b"lattice-test-network:" + role + struct.pack(">QH", seed, index)
-    return Ed25519PrivateKey.from_private_bytes(sha256(b"lattice-signing-key" + secret))
+    return signing_key(b"lattice-test-network:" + role + struct.pack(">QH", seed, index))
 
 
 def is_report(message: Json) -> bool:
@@ -205,15 +208,22 @@ def signed_bytes(network: bytes, message: Json) -> bytes:
     return bytes([len(namespace)]) + namespace + network + statement
 
 
-def sign(network: bytes, seed: int, message: Json, generation: int = 0) -> Json:
-    """The request body on a test network, after the seat's key has changed `generation` times."""
+def seeded_key_for(seed: int, message: Json, generation: int) -> Ed25519PrivateKey:
+    """On a test network, after the seat's key has changed `generation` times."""
     if generation:
-        key = seeded_key(b"n", (seed + generation) & U64_MAX, message["validator"])
-    elif is_report(message):
-        key = seeded_key(b"v", seed, message["validator"])
-    else:
-        key = seeded_key(b"s", seed, message["shard"])
+        return seeded_key(b"n", (seed + generation) & U64_MAX, message["validator"])
+    if is_report(message):
+        return seeded_key(b"v", seed, message["validator"])
+    return seeded_key(b"s", seed, message["shard"])
+
+
+def sign_with(key: Ed25519PrivateKey, network: bytes, message: Json) -> Json:
     return {"message": message, "signature": key.sign(signed_bytes(network, message)).hex()}
+
+
+def sign(network: bytes, seed: int, message: Json, generation: int = 0) -> Json:
+    """The request body on a test network."""
+    return sign_with(seeded_key_for(seed, message, generation), network, message)
 
 
 def is_authentic(genesis: Json, network: bytes, signed: Json) -> bool:

@@ -27,6 +27,7 @@ class Readers:
         """The lane figures of each node that was ready at its last visit."""
         self.generations: Counter[int] = Counter()
         """How often each seat's key has changed."""
+        self.handovers: list[Json] = []
         self._final: list[Place] = []
         self._served: dict[int, Place] = {}
         self._last_dispute_us = -1
@@ -37,6 +38,10 @@ class Readers:
         with self._reports_lock:
             return [report for report in self._reports if place(report) == place(block)]
 
+    def has_read(self, blocks: list[Json]) -> bool:
+        """Whether it has the verdict on each."""
+        return set(map(place, blocks)) <= set(self._final)
+
     def follow_verdicts(self) -> None:
         for _ in self._client.every(0.3):
             path = f"/v1/verdicts?from={len(self._final)}&limit=200&proofs=true"
@@ -44,10 +49,10 @@ class Readers:
                 self._final += map(place, page["verdicts"])
 
     def follow_handovers(self) -> None:
-        known = 0
         for _ in self._client.every(0.5):
-            if page := self._client.get(self._client.pick(), f"/v1/handovers?from={known}"):
-                known += len(page["handovers"])
+            path = f"/v1/handovers?from={len(self.handovers)}"
+            if page := self._client.get(self._client.pick(), path):
+                self.handovers += page["handovers"]
                 for handover in page["handovers"]:
                     self.generations.update(seat for _, seat, _ in new_identities(handover))
 

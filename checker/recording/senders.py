@@ -5,8 +5,11 @@ and reports copy an honest validator's finding, in the name of one that would re
 """
 
 import random
+from collections.abc import Callable
 from copy import deepcopy
 from queue import Empty
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from checker import formats, scenario
 from checker.formats import Json
@@ -19,10 +22,13 @@ SLOTS_PER_SHARD = 64
 FIRST_SLOT = 1_000_000
 FORGED_SLOT = 2_000_000
 UNITS = 1000
+Keys = Callable[[Json, int], Ed25519PrivateKey]
+"""The key for a message, given how often its seat's key has changed."""
 
 
 class Senders:
-    def __init__(self, client: Client, readers: Readers) -> None:
+    def __init__(self, client: Client, readers: Readers, keys: Keys) -> None:
+        self._keys = keys
         self._client = client
         self._readers = readers
         self._rules = client.setup.genesis["rules"]
@@ -36,19 +42,19 @@ class Senders:
         client = self._client
         turn, shard = divmod(number, self._rules["shards"])
         slot = FIRST_SLOT + turn
-        block, rival = self._sign(_block(shard, slot)), self._sign(_block(shard, slot))
+        block, rival = self.sign(valid_block(shard, slot)), self.sign(valid_block(shard, slot))
         answers = client.race(BLOCKS, [block, block, rival])
         for _ in client.every(0.5):
             if any(answer.status == 200 for answer in answers):
                 break
             answers = client.race(BLOCKS, [block, rival])
         client.race(BLOCKS, [block, rival])
-        self._forge(BLOCKS, _block(shard, FORGED_SLOT + turn))
+        self._forge(BLOCKS, valid_block(shard, FORGED_SLOT + turn))
         for _ in client.every(1.0):
             if verdict := client.get(client.pick(), verdict_path((shard, slot))):
                 validator = random.randrange(self._rules["validators"])
                 report = self._report(validator, verdict, {"finding": "valid", "estimate_us": 1000})
-                client.race(REPORTS, [self._sign(report)])
+                client.race(REPORTS, [self.sign(report)])
                 self._use_replaced_keys(verdict, {"finding": "valid", "estimate_us": 1000})
                 return
 
@@ -85,7 +91,7 @@ class Senders:
         seated = {r["role"]: r["validator"] for r in counted if r["role"] != "escalation"}
         reports = [self._report(v, dispute, model) for v in [*slowest, *seated.values()]]
         reports += [self._report(v, dispute, model, extra_us=100) for v in slowest]
-        bodies = [self._sign(report) for report in reports]
+        bodies = [self.sign(report) for report in reports]
         if not bodies:
             return
         self._client.race(REPORTS, bodies + bodies[:1])
@@ -106,7 +112,7 @@ class Senders:
         return {"validator": validator, "block": formats.reference(block), "reading": reading}
 
     def _forge(self, path: str, message: Json) -> None:
-        signed = self._sign(message)
+        signed = self.sign(message)
         altered = deepcopy(signed)
         if formats.is_report(message):
             altered["message"]["reading"]["time_us"] += 1
@@ -116,9 +122,9 @@ class Senders:
             stranger = message | {"shard": self._rules["shards"]}
         forgeries = [
             altered,
-            self._sign(stranger),
+            self.sign(stranger),
             formats.sign(self._network, self._seed + 1, message),
-            formats.sign(bytes(32), self._seed, message),
+            formats.sign_with(self._keys(message, 0), bytes(32), message),
             signed | {"signature": "00" * 64},
             signed | {"signature": signed["signature"][:-2]},
             {"message": message},
@@ -126,21 +132,23 @@ class Senders:
         ]
         self._client.race(path, forgeries)
 
-    def _sign(self, message: Json) -> Json:
-        generation = self._readers.generations[message.get("validator")]
-        return formats.sign(self._network, self._seed, message, generation)
+    def sign(self, message: Json) -> Json:
+        return self._sign_as(message, self._readers.generations[message.get("validator")])
+
+    def _sign_as(self, message: Json, generation: int) -> Json:
+        return formats.sign_with(self._keys(message, generation), self._network, message)
 
     def _use_replaced_keys(self, block: Json, model: Json) -> None:
         changed = list(self._readers.generations.copy().items())
         bodies = [
-            formats.sign(self._network, self._seed, self._report(seat, block, model, 300), now - 1)
+            self._sign_as(self._report(seat, block, model, 300), now - 1)
             for seat, now in random.sample(changed, min(len(changed), 2))
         ]
         if bodies:
             self._client.race(REPORTS, bodies)
 
 
-def _block(shard: int, slot: int) -> Json:
+def valid_block(shard: int, slot: int) -> Json:
     salt = random.randbytes(32)
     result = formats.workload_result(UNITS, salt).hex()
     return {"shard": shard, "slot": slot, "units": UNITS, "salt": salt.hex(), "result": result}

@@ -10,7 +10,7 @@ from functools import partial
 from itertools import cycle
 from pathlib import Path
 
-from checker import scenario
+from checker import formats, scenario
 from checker.formats import Json
 from checker.record import BadInput, End, Setup, Writer
 from checker.recording.client import Client
@@ -33,9 +33,9 @@ def record(folder: Path, target: Path, wait_s: float) -> None:
         writer = Writer(file)
         writer.write(setup)
         client = Client(setup, start, writer)
-        for number in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(number, lambda *_: client.stopping.set())
-        _drive(client, folder)
+        readers = Readers(client)
+        senders = Senders(client, readers, partial(formats.seeded_key_for, setup.scenario["seed"]))
+        drive(client, readers, senders, partial(_has_ended, folder), [])
         end = End(client.now(), [])
         if _has_ended(folder):
             end.blocks = _read_lines(folder / "blocks.jsonl")
@@ -75,9 +75,15 @@ def _find_run(folder: Path, wait_s: float) -> tuple[Setup, float]:
     return setup, start
 
 
-def _drive(client: Client, folder: Path) -> None:
-    readers = Readers(client)
-    senders = Senders(client, readers)
+def drive(
+    client: Client,
+    readers: Readers,
+    senders: Senders,
+    has_ended: Callable[[], bool],
+    other_tasks: list[Callable[[], None]],
+) -> None:
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: client.stopping.set())
     duration = scenario.seconds(client.setup.scenario["duration"])
     most_blocks = SLOTS_PER_SHARD * client.setup.genesis["rules"]["shards"]
     block_period = max(BLOCK_PERIOD_S, duration / most_blocks)
@@ -99,13 +105,15 @@ def _drive(client: Client, folder: Path) -> None:
                 start(partial(readers.follow_events, stream))
             start(senders.join_disputes)
             start(senders.join_disputes)
+            for other in other_tasks:
+                start(other)
             last_block = -1
             for _ in client.every(1 / min(VISITS_PER_S, count)):
                 for task in [task for task in running if task.done()]:
                     running.remove(task)
                     task.result()
                 now = client.now()
-                if _has_ended(folder) or now > duration + LONGEST_ENDING_S:
+                if has_ended() or now > duration + LONGEST_ENDING_S:
                     break
                 start(partial(readers.visit, next(nodes)))
                 due = int(now // block_period)

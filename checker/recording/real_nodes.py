@@ -1,0 +1,74 @@
+"""Records a network of `lattice node` processes, under a load of the checker's own."""
+
+import json
+import re
+import time
+from pathlib import Path
+
+from checker.eras import Eras
+from checker.record import BadInput, End, Setup, Writer
+from checker.recording import session
+from checker.recording.client import Client
+from checker.recording.key_files import KeyFiles
+from checker.recording.load import Load, Traffic
+from checker.recording.readers import Readers
+from checker.recording.senders import Senders
+
+LONGEST_DRAIN_S = 90.0
+
+
+def record(genesis: Path, folder: Path, urls: Path, target: Path, traffic: Traffic) -> None:
+    setup, keys = _read_setup(genesis, urls, traffic), KeyFiles(folder)
+    if missing := keys.missing(setup.genesis):
+        raise BadInput(
+            f"{folder} lacks {len(missing)} of the key files, first that of {missing[0]}"
+        )
+    with target.open("w", encoding="utf-8") as file:
+        writer = Writer(file)
+        writer.write(setup)
+        client = Client(setup, time.monotonic(), writer)
+        _require_no_verdicts(client)
+        readers = Readers(client)
+        senders = Senders(
+            client,
+            readers,
+            lambda message, generation: keys.key_for(
+                Eras(setup.genesis, readers.handovers[:]), message, generation
+            ),
+        )
+        load = Load(client, senders, traffic)
+
+        def has_ended() -> bool:
+            overtime = client.now() - traffic.duration_s
+            return overtime > LONGEST_DRAIN_S or (overtime > 0 and readers.has_read(load.blocks))
+
+        session.drive(client, readers, senders, has_ended, [load.produce, load.object_falsely])
+        writer.write(End(client.now(), load.blocks))
+
+
+def _read_setup(genesis_file: Path, urls: Path, traffic: Traffic) -> Setup:
+    try:
+        genesis = json.loads(genesis_file.read_text())
+        count = len(genesis["validators"])
+    except (ValueError, KeyError, TypeError) as error:
+        raise BadInput(f"{genesis_file} is not a genesis file: {error!r}") from error
+    apis = urls.read_text().split()
+    if len(apis) != count:
+        raise BadInput(f"{urls} has {len(apis)} URLs, and the genesis {count} validators")
+    for api in apis:
+        if not re.fullmatch(r"http://[^/]+:\d{1,5}/?", api):
+            raise BadInput(f"{api} in {urls} is not of the form http://HOST:PORT")
+    for liar in traffic.liars:
+        if liar not in range(count):
+            raise BadInput(f"there is no validator {liar} to lie")
+    return Setup(genesis, traffic.scenario(), traffic.groups(), apis)
+
+
+def _require_no_verdicts(client: Client) -> None:
+    """The load gets validators slashed, and takes the shards' slots from 1 on."""
+    for node, api in enumerate(client.setup.apis):
+        status = client.get(node, "/v1/status")
+        if not (status and status["ready"]):
+            raise BadInput(f"{api} is not ready: start every node first")
+        if status["verdict_count"]:
+            raise BadInput(f"{api} already has verdicts: the load needs a new network")
