@@ -22,6 +22,9 @@ struct Args {
     /// As leaders, the stallers drop the entries of this share of the others.
     #[arg(long)]
     censor_percent: Option<u16>,
+    /// They also make their heights as slow as they can without losing their terms.
+    #[arg(long)]
+    lag: bool,
     /// Every block's length. By default they vary, as in scenarios.
     #[arg(long, value_parser = humantime::parse_duration)]
     work: Option<Duration>,
@@ -55,6 +58,9 @@ impl Args {
         }
         if self.censor_percent.is_some() {
             text += "[[event]]\nat = '20s'\nkind = 'censor'\ngroup = 'stallers'\n";
+        }
+        if self.lag {
+            text += "[[event]]\nat = '20s'\nkind = 'lag'\ngroup = 'stallers'\ndelay = '1200ms'\n";
         }
         let mut plan = Plan::new(Scenario::parse(&text)?);
         let is_spared = |id: &u16| self.censor_percent.is_some_and(|share| id * 37 % 100 >= share);

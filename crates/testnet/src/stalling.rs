@@ -48,6 +48,19 @@ pub enum Release {
     Never,
 }
 
+/// What they do as backers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Backing {
+    /// Pass: at once if that makes the block contested, and otherwise late.
+    Hold,
+    /// Pass at once.
+    Pass,
+    /// Vouch at once for `floor`, so that the block's work is underrated.
+    Understate,
+    /// Vouch at once for `back_limit`.
+    Overstate,
+}
+
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Tactic {
     #[arg(long, default_value = "seats")]
@@ -57,6 +70,8 @@ pub struct Tactic {
     pub percent: u64,
     #[arg(long, default_value = "late")]
     pub release: Release,
+    #[arg(long, default_value = "hold")]
+    pub backing: Backing,
 }
 
 impl Tactic {
@@ -109,20 +124,22 @@ impl Stallers<'_> {
 
     fn answers(&self, ledger: &Ledger, open: &OpenBlock) -> Vec<Entry> {
         match open.phase {
-            Phase::Backing => self.passes(ledger, open),
+            Phase::Backing => self.as_backers(ledger, open),
             Phase::Checking => self.approvals(ledger, open),
             Phase::Queued | Phase::Disputed(_) => Vec::new(),
         }
     }
 
-    /// As backers they pass: at once if that makes the block contested, and otherwise late.
-    fn passes(&self, ledger: &Ledger, open: &OpenBlock) -> Vec<Entry> {
+    fn as_backers(&self, ledger: &Ledger, open: &OpenBlock) -> Vec<Entry> {
         let theirs = open.backers.iter().filter(|seat| self.has(seat.validator)).count();
         let (can_contest, block) = (open.backers.len() <= 5 && theirs >= 3, open.reference);
-        let held = open.backers.iter().filter(|seat| self.holds(seat));
-        held.filter(|seat| can_contest || ledger.now_us() > seat.drawn_us + HOLD_US)
-            .map(|seat| Entry::Pass(unsigned(Pass { validator: seat.validator, block })))
-            .collect()
+        let answer = |&Seat { validator, drawn_us, .. }: &Seat| match self.tactic.backing {
+            Backing::Hold if !can_contest && ledger.now_us() <= drawn_us + HOLD_US => None,
+            Backing::Hold | Backing::Pass => Some(Entry::Pass(unsigned(Pass { validator, block }))),
+            Backing::Understate => Some(claim(ledger, open, validator, ledger.rules().floor_us)),
+            Backing::Overstate => Some(claim(ledger, open, validator, ledger.rules().back_limit_us)),
+        };
+        open.backers.iter().filter(|seat| self.holds(seat)).filter_map(answer).collect()
     }
 
     fn approvals(&self, ledger: &Ledger, open: &OpenBlock) -> Vec<Entry> {
@@ -142,7 +159,8 @@ impl Stallers<'_> {
         let checkers = open.checkers.iter().filter(|s| is_released(s) || !self.stalls(open, s));
         let late_backers = open.backers.iter().filter(|seat| !open.awaits_checker(seat.validator));
         let answering = late_backers.chain(checkers).filter(|seat| self.holds(seat));
-        answering.map(|seat| approval(ledger, open, seat.validator)).collect()
+        // Repeating the backers' estimate takes no work.
+        answering.map(|seat| claim(ledger, open, seat.validator, open.backed_estimate_us())).collect()
     }
 
     fn stalls(&self, open: &OpenBlock, seat: &Seat) -> bool {
@@ -169,10 +187,9 @@ fn probe_ns(ledger: &Ledger, validator: ValidatorId) -> u32 {
     ledger.calibration(validator).map_or(1, |known| known.profile.probe.scale(1) as u32)
 }
 
-/// Repeats the backers' estimate, which takes no work and risks no stake.
-fn approval(ledger: &Ledger, open: &OpenBlock, validator: ValidatorId) -> Entry {
+fn claim(ledger: &Ledger, open: &OpenBlock, validator: ValidatorId, estimate_us: u64) -> Entry {
     let ratio_ppm = ledger.ratio_ppm(validator).unwrap_or(1_000_000);
-    let time_us = open.backed_estimate_us() * u64::from(ratio_ppm) / 1_000_000;
+    let time_us = estimate_us * u64::from(ratio_ppm) / 1_000_000;
     let probe_ns = probe_ns(ledger, validator);
     let reading = Reading { finding: Finding::Valid, time_us, ratio_ppm, probe_ns };
     Entry::Report(unsigned(Report { validator, block: open.reference, reading }))
