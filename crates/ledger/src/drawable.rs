@@ -5,7 +5,7 @@ use crate::{
     blocks::Blocks,
     punctuality::HEIGHTS_OF_NOTICE,
     ratios::Ratios,
-    seating::Seating,
+    seating::{LARGEST_ROUND, Seating},
     timetable::{self, Load, Timetable},
     walks,
 };
@@ -200,10 +200,11 @@ impl Drawable {
         }
     }
 
+    /// The limit matters when censors have made so many doubtful that no walk is expected to gain.
     fn extend_to_margin(&self, drawing: &mut Drawing, margin: usize) {
-        let mut lacking = margin;
-        while lacking > 0 && drawing.eligible.contains(&true) {
-            self.extend(drawing, lacking);
+        let (mut lacking, most) = (margin, LARGEST_ROUND * margin);
+        while lacking > 0 && drawing.seats.len() < most && drawing.eligible.contains(&true) {
+            self.extend(drawing, lacking.min(most - drawing.seats.len()));
             lacking =
                 walks::approvals_lacking(margin as u16, &drawing.seats, |s| self.is_hoped_for(s));
         }

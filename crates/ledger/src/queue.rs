@@ -168,10 +168,13 @@ fn is_new(seating: &Seating, open: &OpenBlock) -> bool {
     open.started_us().is_some_and(|at_us| seating.now_us < at_us + 2 * patience_us(seating.rules))
 }
 
-/// The backers' median, but not far below their highest. Liars answer first, so they are often most
+/// The median report, but not far below the highest vouch. Liars answer first, so they are often most
 /// of the backers. They can stretch it only to `back_limit`, but could shrink it tenfold.
 fn length_us(rules: &Rules, backed: &OpenBlock) -> u64 {
-    backed.median_vouch_us().max(backed.backed_estimate_us() * 3 / 4).max(rules.floor_us)
+    let mut estimates: Vec<u64> = backed.evidence.iter().map(|report| report.estimate_us).collect();
+    estimates.sort_unstable();
+    let median_us = estimates.get(estimates.len() / 2).copied().unwrap_or(0);
+    median_us.min(rules.back_limit_us).max(backed.backed_estimate_us() * 3 / 4).max(rules.floor_us)
 }
 
 /// What a block that is not yet backed is expected to take: the mean of those being checked.

@@ -4,13 +4,13 @@
 //! more draws, or a passing overload would feed itself for ever.
 
 use crate::{
-    Answer, OpenBlock, SECOND_US, Seat, pace::Pace, roster::Roster, timetable::Load, walks,
+    Answer, OpenBlock, SECOND_US, Seat, pace::Pace, roster::Roster, timetable::{self, Load}, walks,
 };
 use lattice_protocol::{Rules, ValidatorId};
 use lattice_rules::sampling::APPROVAL_WEIGHT;
 
 /// No round of checkers is more than this many times `checkers`.
-const LARGEST_ROUND: usize = 4;
+pub(crate) const LARGEST_ROUND: usize = 4;
 /// Behind a backlog, no round is more than this many times `checkers`.
 const LARGEST_ROUND_IN_BACKLOG: usize = 2;
 /// A block that has been under way for this many times the patience draws as if there were no
@@ -90,13 +90,17 @@ impl Seating<'_> {
 
     /// S5: the places of the checkers' seats that have just become late.
     pub fn newly_late(&self, open: &OpenBlock) -> Vec<usize> {
-        let is_newly_late = |seat: &Seat| {
+        let is_late = |&place: &usize| {
+            let seat = &open.checkers[place];
             let waits = 1 + u64::from(self.is_busy(seat));
-            (seat.answer, seat.was_absent, seat.is_late) == (Answer::Awaited, false, false)
+            seat.answer == Answer::Awaited
                 && self.now_us >= seat.drawn_us + waits * patience_us(self.rules)
                 && has_outrun_forecast(self.rules, seat, self.now_us)
         };
-        (0..open.checkers.len()).filter(|&place| is_newly_late(&open.checkers[place])).collect()
+        let mut late: Vec<usize> = (0..open.checkers.len()).filter(is_late).collect();
+        let is_telling = timetable::is_telling(open, late.len());
+        late.retain(|&place| is_telling && !open.checkers[place].was_absent && !open.checkers[place].is_late);
+        late
     }
 
     /// S5: whether a report now would clear a little suspicion. Only the first round counts, since

@@ -94,12 +94,15 @@ impl Timetable {
     }
 }
 
-/// The highest vouch, since liars answer first and would gain by forecasts that are too short. A
+/// The highest report, since liars answer first and would gain by forecasts that are too short. A
 /// block that is not yet backed is taken to be a usual one.
 pub(crate) fn length_us(rules: &Rules, open: &OpenBlock) -> u64 {
     match open.phase {
         Phase::Backing => rules.back_limit_us * 2 / 5,
-        _ => open.backed_estimate_us().max(rules.floor_us),
+        _ => {
+            let highest_us = open.evidence.iter().map(|report| report.estimate_us).max();
+            highest_us.unwrap_or(0).min(rules.back_limit_us).max(rules.floor_us)
+        }
     }
 }
 
@@ -129,18 +132,19 @@ pub(crate) fn seats_worth_drawing(
     (least..=seats.len()).step_by(2).min_by_key(cost_us).unwrap_or(least)
 }
 
-/// The holders of seats that are well past due, if about as many have answered. Otherwise the block
-/// is longer than its backers say, or the log is at fault.
+/// Whether the silence of so many checkers is their own: about as many have answered, which a third
+/// could not. Otherwise the block is longer than its backers say, or the log is at fault.
+pub(crate) fn is_telling(open: &OpenBlock, silent: usize) -> bool {
+    let answered = open.checkers.iter().filter(|seat| seat.answer == Answer::Reported).count();
+    answered >= TELLING_ANSWERS && 5 * answered >= 4 * silent
+}
+
+/// The holders of seats that are well past due.
 pub(crate) fn quiet_holders(open: &OpenBlock, now_us: u64) -> Vec<ValidatorId> {
     let is_past_due = |seat: &&Seat| {
         let grace_us = (seat.due_us - seat.drawn_us) / 4 + ROUND_TRIP_US / 2;
         seat.answer == Answer::Awaited && now_us > seat.due_us + grace_us
     };
     let silent: Vec<_> = open.checkers.iter().filter(is_past_due).map(|s| s.validator).collect();
-    let answered = open.checkers.iter().filter(|seat| seat.answer == Answer::Reported).count();
-    if answered >= TELLING_ANSWERS && 5 * answered >= 4 * silent.len() {
-        silent
-    } else {
-        Vec::new()
-    }
+    if is_telling(open, silent.len()) { silent } else { Vec::new() }
 }
