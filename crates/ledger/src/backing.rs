@@ -7,7 +7,7 @@ use crate::{
     Answer, OpenBlock, Phase, SECOND_US, Seat,
     drawable::Drawable,
     lifecycle::Step,
-    seating::{Seating, has_outrun_forecast, patience_us, seat_patience_us},
+    seating::{Seating, has_outrun_forecast, patience_us, seat_patience_us, waits},
     walks::{self, has_margin},
 };
 use lattice_protocol::{Decision, Role, Rules};
@@ -79,6 +79,7 @@ pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock
     match step {
         Step::Draw(_, 0) => Step::Wait,
         Step::Draw(..) if is_log_silent(seating, open) => Step::Wait,
+        Step::Draw(..) if drawable.is_log_deaf && !open.backers.is_empty() => Step::Wait,
         Step::Draw(..) if !is_anyone_left() => last_resort(seating, open),
         step => step,
     }
@@ -178,20 +179,8 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     if 2 * passes >= BACKERS_MAX {
         return Step::Close(Decision::Reject);
     }
-    let patience_us = patience_us(seating.rules);
-    let is_fresh = |seat: &Seat| {
-        seat.answer == Answer::Awaited
-            && (seating.now_us < seat.drawn_us + seat_patience_us(seating.rules, seat, false)
-                || !has_outrun_forecast(seating.rules, seat, seating.now_us))
-    };
-    let (fresh, known): (Vec<Seat>, Vec<Seat>) = seats().copied().partition(is_fresh);
-    let age_us = open.started_us().map_or(0, |at_us| seating.now_us - at_us);
-    let doublings = (age_us / (2 * patience_us)).min(3);
-    let is_opposed =
-        known.iter().any(|seat| seat.unsuspected_weight.is_some() && !has_vouched(seat));
-    let lacking =
-        walks::seats_lacking(margin, &known, has_vouched) << if is_opposed { doublings } else { 0 };
-    let to_back = (lacking + spare_backers(seating.rules)).saturating_sub(fresh.len());
+    let doublings = waits(&open.backers, 2 * patience_us(seating.rules)).min(3);
+    let to_back = seats_to_back(seating, seats().copied().collect(), margin, doublings);
     // A block that looks bad gets no more draws than it would take to reject it.
     let hopeful = seating.hopeful(&open.backers);
     let to_reject = short_of_rejection as usize / usize::from(APPROVAL_WEIGHT) + SPARE_PASSES;
@@ -199,4 +188,23 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     let to_reject = if passes > vouches + hopeful { to_reject } else { to_reject << doublings };
     let left = BACKERS_MAX.saturating_sub(seats().count());
     Step::Draw(Role::Backer, to_back.min(to_reject.saturating_sub(hopeful)).min(left))
+}
+
+/// What the nearer walk lacks if the seats that are still fresh vouch. Once anyone is against the
+/// block, a third of its seats are taken to be, whether or not they have shown it yet.
+fn seats_to_back(seating: &Seating, mut seats: Vec<Seat>, margin: u16, doublings: usize) -> usize {
+    let Seating { rules, now_us, .. } = *seating;
+    let is_fresh = |seat: &Seat| {
+        seat.is_expected()
+            && (now_us < seat.drawn_us + seat_patience_us(rules, seat, false)
+                || !has_outrun_forecast(rules, seat, now_us))
+    };
+    let has_vouched = |seat: &Seat| seat.answer == Answer::Reported;
+    let against = || seats.iter().filter(|seat| !has_vouched(seat) && !is_fresh(seat));
+    let is_opposed = against().any(|seat| seat.unsuspected_weight.is_some());
+    let unshown = if is_opposed { (seats.len() / 3).saturating_sub(against().count()) } else { 0 };
+    let hoped_for = seats.iter_mut().filter(|seat| is_fresh(seat)).skip(unshown);
+    hoped_for.for_each(|seat| seat.answer = Answer::Reported);
+    let lacking = walks::seats_lacking(margin + spare_backers(rules) as u16, &seats, has_vouched);
+    if is_opposed { lacking << doublings } else { lacking }
 }

@@ -43,6 +43,8 @@ pub(crate) struct Drawable {
     begun: HashMap<(u16, Role), u16>,
     timetable: Timetable,
     pub load: Load,
+    /// More draws would only add to the answers that are not getting into the log.
+    pub is_log_deaf: bool,
     /// Disputes need whatever time the lanes have left.
     is_stormy: bool,
 }
@@ -110,6 +112,7 @@ impl Drawable {
                 false if timetable.has_slack(rules, present) => Load::Slack,
                 false => Load::Busy,
             },
+            is_log_deaf: timetable::is_log_deaf(seating, blocks),
             is_stormy: blocks.disputes().count() > CALM_DISPUTES_MAX,
             timetable,
         }

@@ -4,7 +4,11 @@
 //! more draws, or a passing overload would feed itself for ever.
 
 use crate::{
-    Answer, OpenBlock, SECOND_US, Seat, pace::Pace, roster::Roster, timetable::{self, Load}, walks,
+    Answer, OpenBlock, SECOND_US, Seat,
+    pace::Pace,
+    roster::Roster,
+    timetable::{self, Load},
+    walks,
 };
 use lattice_protocol::{Rules, ValidatorId};
 use lattice_rules::sampling::APPROVAL_WEIGHT;
@@ -99,7 +103,9 @@ impl Seating<'_> {
         };
         let mut late: Vec<usize> = (0..open.checkers.len()).filter(is_late).collect();
         let is_telling = timetable::is_telling(open, late.len());
-        late.retain(|&place| is_telling && !open.checkers[place].was_absent && !open.checkers[place].is_late);
+        late.retain(|&place| {
+            is_telling && !open.checkers[place].was_absent && !open.checkers[place].is_late
+        });
         late
     }
 
@@ -141,7 +147,11 @@ impl Seating<'_> {
         if wanted > 0 && last_round.len() >= few && approvals * 4 < last_round.len() {
             return few;
         }
-        (wanted << self.waits(open).saturating_sub(has_backlog.into()).min(4)).min(most)
+        (wanted
+            << waits(&open.checkers, patience_us(self.rules))
+                .saturating_sub(has_backlog.into())
+                .min(4))
+        .min(most)
     }
 
     fn seats_lacking(&self, open: &OpenBlock, load: Load) -> usize {
@@ -157,15 +167,15 @@ impl Seating<'_> {
             |seat: &Seat| seat.answer == Answer::Reported || (!is_last_chance && is_hopeful(seat));
         walks::seats_lacking(self.rules.checkers, &open.checkers, will_approve)
     }
-
-    /// How many of its rounds came a whole patience after the last such round.
-    fn waits(&self, open: &OpenBlock) -> usize {
-        let mut drawn_us: Vec<u64> = rounds(open).map(|round| round[0].drawn_us).collect();
-        drawn_us.dedup_by(|later, earlier| *later < *earlier + patience_us(self.rules));
-        drawn_us.len() - 1
-    }
 }
 
 fn rounds(open: &OpenBlock) -> impl DoubleEndedIterator<Item = &[Seat]> {
     open.checkers.chunk_by(|a, b| a.drawn_us == b.drawn_us)
+}
+
+/// How many rounds of these seats came at least `wait_us` after the last such round.
+pub(crate) fn waits(seats: &[Seat], wait_us: u64) -> usize {
+    let mut drawn_us: Vec<u64> = seats.iter().map(|seat| seat.drawn_us).collect();
+    drawn_us.dedup_by(|later, earlier| *later < *earlier + wait_us);
+    drawn_us.len().saturating_sub(1)
 }

@@ -3,8 +3,12 @@
 //! A forecast only sizes draws. It decides no margin, so a liar who bends it costs some work at most.
 
 use crate::{
-    Answer, OpenBlock, Phase, SECOND_US, Seat, blocks::Blocks, lanes::sure_lanes, ratios::Ratios,
-    seating::Seating, walks::has_margin,
+    Answer, OpenBlock, Phase, SECOND_US, Seat,
+    blocks::Blocks,
+    lanes::sure_lanes,
+    ratios::Ratios,
+    seating::{LARGEST_ROUND, Seating, patience_us},
+    walks::has_margin,
 };
 use lattice_protocol::{Rules, ValidatorId};
 use lattice_rules::Log2;
@@ -61,9 +65,8 @@ impl Timetable {
             work_us: 0,
         };
         for open in blocks.under_way() {
-            let seats = if open.checkers.is_empty() { &open.backers } else { &open.checkers };
             let length_us = length_us(rules, open);
-            for seat in seats.iter().filter(|seat| seat.answer == Answer::Awaited) {
+            for seat in current_seats(open).iter().filter(|seat| seat.answer == Answer::Awaited) {
                 timetable.book(seat);
                 timetable.work_us += if seat.is_expected() { length_us } else { 0 };
             }
@@ -147,4 +150,22 @@ pub(crate) fn quiet_holders(open: &OpenBlock, now_us: u64) -> Vec<ValidatorId> {
     };
     let silent: Vec<_> = open.checkers.iter().filter(is_past_due).map(|s| s.validator).collect();
     if is_telling(open, silent.len()) { silent } else { Vec::new() }
+}
+
+/// B8: whether most validators owe an answer and have not been heard lately, which a third cannot
+/// bring about by its own silence. In a small network one overlong block could.
+pub(crate) fn is_log_deaf(seating: &Seating, blocks: &Blocks) -> bool {
+    let Seating { rules, roster, now_us, .. } = *seating;
+    let mut is_unheard = vec![false; rules.validators.into()];
+    for seat in blocks.under_way().flat_map(current_seats) {
+        is_unheard[usize::from(seat.validator)] |= seat.answer == Answer::Awaited
+            && now_us > seat.due_us
+            && now_us >= roster.get(seat.validator).answered_us + patience_us(rules);
+    }
+    is_unheard.len() > LARGEST_ROUND * usize::from(rules.checkers)
+        && is_unheard.iter().filter(|&&is| is).count() >= rules.majority()
+}
+
+fn current_seats(open: &OpenBlock) -> &[Seat] {
+    if open.checkers.is_empty() { &open.backers } else { &open.checkers }
 }

@@ -137,7 +137,9 @@ impl Stallers<'_> {
             Backing::Hold if !can_contest && ledger.now_us() <= drawn_us + HOLD_US => None,
             Backing::Hold | Backing::Pass => Some(Entry::Pass(unsigned(Pass { validator, block }))),
             Backing::Understate => Some(claim(ledger, open, validator, ledger.rules().floor_us)),
-            Backing::Overstate => Some(claim(ledger, open, validator, ledger.rules().back_limit_us)),
+            Backing::Overstate => {
+                Some(claim(ledger, open, validator, ledger.rules().back_limit_us))
+            }
         };
         open.backers.iter().filter(|seat| self.holds(seat)).filter_map(answer).collect()
     }
@@ -160,7 +162,9 @@ impl Stallers<'_> {
         let late_backers = open.backers.iter().filter(|seat| !open.awaits_checker(seat.validator));
         let answering = late_backers.chain(checkers).filter(|seat| self.holds(seat));
         // Repeating the backers' estimate takes no work.
-        answering.map(|seat| claim(ledger, open, seat.validator, open.backed_estimate_us())).collect()
+        answering
+            .map(|seat| claim(ledger, open, seat.validator, open.backed_estimate_us()))
+            .collect()
     }
 
     fn stalls(&self, open: &OpenBlock, seat: &Seat) -> bool {

@@ -25,7 +25,11 @@ fn assert_all_accepted(pick: &str, events: &str, targets: Targets, percent: u64,
     let mut plan = Plan::new(Scenario::parse(&scenario).unwrap());
     plan.blocks.iter_mut().for_each(|block| block.work = Duration::from_millis(800));
     let stallers = plan.groups["stallers"].clone();
-    let records = Tactic { targets, percent, release, backing: Backing::Hold }.simulate(plan, &stallers, |_, _| {});
+    let records = Tactic { targets, percent, release, backing: Backing::Hold }.simulate(
+        plan,
+        &stallers,
+        |_, _| {},
+    );
     assert_eq!(decisions(&records, 0), [1200, 0]);
 }
 
