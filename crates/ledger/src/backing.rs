@@ -79,7 +79,6 @@ pub(crate) fn next_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock
     match step {
         Step::Draw(_, 0) => Step::Wait,
         Step::Draw(..) if is_log_silent(seating, open) => Step::Wait,
-        Step::Draw(..) if drawable.is_log_deaf && !open.backers.is_empty() => Step::Wait,
         Step::Draw(..) if !is_anyone_left() => last_resort(seating, open),
         step => step,
     }

@@ -69,6 +69,8 @@ pub struct Seat {
     pub unsuspected_weight: Option<u8>,
     /// Its holder was absent at the draw.
     pub was_absent: bool,
+    /// Its holder was absent or a suspect at the draw, even if not yet for long enough to be skipped.
+    pub was_doubted: bool,
     /// Its silence has been held against its holder.
     pub is_late: bool,
     pub answer: Answer,
@@ -189,7 +191,7 @@ impl OpenBlock {
 impl Seat {
     /// Whether draws are sized in the hope of its answer. No margin depends on this.
     pub fn is_expected(&self) -> bool {
-        self.answer == Answer::Awaited && !self.was_absent && self.unsuspected_weight.is_some()
+        self.answer == Answer::Awaited && !self.was_doubted
     }
 
     fn awaits(&self, validator: ValidatorId) -> bool {

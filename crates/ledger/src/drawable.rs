@@ -31,6 +31,8 @@ pub(crate) struct Drawable {
     statuses: Vec<Status>,
     /// By validator: the second walk skips it.
     is_suspect: Vec<bool>,
+    /// By validator: it is absent or a suspect now.
+    is_doubted: Vec<bool>,
     /// By validator.
     is_quiet: Vec<bool>,
     /// How many vouches back a block.
@@ -43,8 +45,6 @@ pub(crate) struct Drawable {
     begun: HashMap<(u16, Role), u16>,
     timetable: Timetable,
     pub load: Load,
-    /// More draws would only add to the answers that are not getting into the log.
-    pub is_log_deaf: bool,
     /// Disputes need whatever time the lanes have left.
     is_stormy: bool,
 }
@@ -103,6 +103,11 @@ impl Drawable {
             statuses,
             is_suspect,
             backers: rules.backers.into(),
+            is_doubted: roster
+                .validators()
+                .iter()
+                .map(|v| v.absent.is_some() || v.punctuality.is_suspect())
+                .collect(),
             is_quiet: roster.validators().iter().map(|validator| validator.is_quiet).collect(),
             silence_weight: sampling::silence_weight(rules, passed_over),
             unsuspected_weight: sampling::silence_weight(rules, passed_over + skipped),
@@ -112,7 +117,6 @@ impl Drawable {
                 false if timetable.has_slack(rules, present) => Load::Slack,
                 false => Load::Busy,
             },
-            is_log_deaf: timetable::is_log_deaf(seating, blocks),
             is_stormy: blocks.disputes().count() > CALM_DISPUTES_MAX,
             timetable,
         }
@@ -230,10 +234,10 @@ impl Drawable {
     fn pass_over_laggards(&self, drawing: &mut Drawing) {
         let mut laggards = Vec::new();
         for id in (0..drawing.eligible.len()).filter(|&id| drawing.eligible[id]) {
-            let is_doubted = self.is_suspect[id] || self.is_quiet[id];
+            let is_doubted = self.is_doubted[id] || self.is_quiet[id];
             let wait_us = self.timetable.wait_us(id as ValidatorId, drawing.length_us);
             if is_doubted || 2 * wait_us > 3 * drawing.length_us {
-                laggards.push((Reverse((self.is_suspect[id], is_doubted, wait_us)), id));
+                laggards.push((Reverse((self.is_doubted[id], is_doubted, wait_us)), id));
             }
         }
         laggards.sort_unstable();
@@ -260,6 +264,7 @@ impl Drawable {
             },
             unsuspected_weight: (!is_suspect).then_some(self.unsuspected_weight),
             was_absent: status == Status::Absent,
+            was_doubted: is_suspect || self.is_doubted[usize::from(validator)],
             is_late: false,
             answer: match status {
                 Status::NewlyOut => Answer::Lapsed,

@@ -123,6 +123,7 @@ fn seats(old: &[v1::Seat]) -> Vec<Seat> {
         silence_weight: old.silence_weight,
         unsuspected_weight: Some(old.silence_weight),
         was_absent: false,
+        was_doubted: false,
         is_late: false,
         answer: recode(&old.answer),
     };

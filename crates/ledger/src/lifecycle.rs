@@ -32,9 +32,6 @@ fn checking_step(seating: &Seating, drawable: &Drawable, open: &OpenBlock) -> St
     if has_margin(seating.rules.checkers, &open.checkers, |seat| seat.answer == Answer::Reported) {
         return Step::Close(Decision::Accept);
     }
-    if drawable.is_log_deaf && !open.checkers.is_empty() {
-        return Step::Wait;
-    }
     let wanted = seating.checkers_to_draw(open, drawable.load);
     if wanted > 0 && drawable.candidates(open, Role::Checker).contains(&true) {
         return Step::Draw(Role::Checker, wanted);

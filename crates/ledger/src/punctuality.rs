@@ -39,6 +39,10 @@ impl Punctuality {
         self.suspected = (self.suspected << 1 | u64::from(is_suspect)) & remembered;
     }
 
+    pub fn is_suspect(&self) -> bool {
+        self.suspected & 1 == 1
+    }
+
     pub fn was_suspect_at_notice(&self) -> bool {
         self.suspected >> HEIGHTS_OF_NOTICE == 1
     }

@@ -3,12 +3,8 @@
 //! A forecast only sizes draws. It decides no margin, so a liar who bends it costs some work at most.
 
 use crate::{
-    Answer, OpenBlock, Phase, SECOND_US, Seat,
-    blocks::Blocks,
-    lanes::sure_lanes,
-    ratios::Ratios,
-    seating::{LARGEST_ROUND, Seating, patience_us},
-    walks::has_margin,
+    Answer, OpenBlock, Phase, SECOND_US, Seat, blocks::Blocks, lanes::sure_lanes, ratios::Ratios,
+    seating::Seating, walks::has_margin,
 };
 use lattice_protocol::{Rules, ValidatorId};
 use lattice_rules::Log2;
@@ -150,20 +146,6 @@ pub(crate) fn quiet_holders(open: &OpenBlock, now_us: u64) -> Vec<ValidatorId> {
     };
     let silent: Vec<_> = open.checkers.iter().filter(is_past_due).map(|s| s.validator).collect();
     if is_telling(open, silent.len()) { silent } else { Vec::new() }
-}
-
-/// B8: whether most validators owe an answer and have not been heard lately, which a third cannot
-/// bring about by its own silence. In a small network one overlong block could.
-pub(crate) fn is_log_deaf(seating: &Seating, blocks: &Blocks) -> bool {
-    let Seating { rules, roster, now_us, .. } = *seating;
-    let mut is_unheard = vec![false; rules.validators.into()];
-    for seat in blocks.under_way().flat_map(current_seats) {
-        is_unheard[usize::from(seat.validator)] |= seat.answer == Answer::Awaited
-            && now_us > seat.due_us
-            && now_us >= roster.get(seat.validator).answered_us + patience_us(rules);
-    }
-    is_unheard.len() > LARGEST_ROUND * usize::from(rules.checkers)
-        && is_unheard.iter().filter(|&&is| is).count() >= rules.majority()
 }
 
 fn current_seats(open: &OpenBlock) -> &[Seat] {
