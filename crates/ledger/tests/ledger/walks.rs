@@ -100,3 +100,27 @@ fn prompt_answers_clear_a_suspect() {
     let (block, _) = net.backed();
     assert_eq!(net.open(block).checkers.iter().filter(is_skipped).count(), 0);
 }
+
+#[test]
+fn censors_who_let_only_a_third_be_heard_make_no_suspects() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, _) = net.backed();
+    net.report_all(&net.checkers(block)[..11], block, valid(400));
+    (0..15).for_each(|_| _ = net.wait(1));
+    assert!(net.open(block).checkers.iter().all(|seat| !seat.is_late));
+}
+
+#[test]
+fn a_first_draw_stays_bounded_when_no_walk_is_expected_to_gain() {
+    let mut net = Net::new(900, 3, 30);
+    let quiet = |net: &Net| net.ledger.validators().iter().filter(|v| v.is_quiet).count();
+    // Censors let the even be heard, and they are just enough to tell against the odd.
+    while quiet(&net) < 400 {
+        let (block, _) = net.backed();
+        assert!(net.checkers(block).len() <= 4 * 34 + 30);
+        let heard: Vec<_> = net.checkers(block).into_iter().filter(|v| v % 2 == 0).collect();
+        net.report_all(&heard, block, valid(400));
+        net.wait(1);
+        assert!(net.ledger.now_us() < 600 * SECOND, "only {} became quiet", quiet(&net));
+    }
+}
