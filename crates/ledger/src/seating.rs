@@ -15,6 +15,9 @@ use lattice_rules::sampling::APPROVAL_WEIGHT;
 
 /// No round of checkers is more than this many times `checkers`.
 pub(crate) const LARGEST_ROUND: usize = 4;
+/// A block with this many times `checkers` stops drawing for speed. Censors can make most validators
+/// quiet, and it would draw them all.
+const MOST_IN_HASTE: usize = 5;
 /// Behind a backlog, no round is more than this many times `checkers`.
 const LARGEST_ROUND_IN_BACKLOG: usize = 2;
 /// A block that has been under way for this many times the patience draws as if there were no
@@ -122,6 +125,8 @@ impl Seating<'_> {
     /// Behind a backlog there are no spares, and doubling starts a wait later.
     pub fn checkers_to_draw(&self, open: &OpenBlock, load: Load) -> usize {
         let checkers = usize::from(self.rules.checkers);
+        let room_for_haste = (MOST_IN_HASTE * checkers).saturating_sub(open.checkers.len());
+        let load = if load == Load::Slack && room_for_haste == 0 { Load::Busy } else { load };
         let unlucky_us = open.started_us().unwrap_or(0) + UNLUCKY_AFTER * patience_us(self.rules);
         let has_backlog = load == Load::Backlog && self.now_us < unlucky_us;
         let Some(last_round) = rounds(open).next_back() else {
@@ -134,7 +139,7 @@ impl Seating<'_> {
         let wanted = (3 * self.seats_lacking(open, load)).div_ceil(2);
         let most = checkers * if has_backlog { LARGEST_ROUND_IN_BACKLOG } else { LARGEST_ROUND };
         if is_early {
-            return wanted.min(most);
+            return wanted.min(most).min(room_for_haste);
         }
         // A round costs a height, and here the largest one leaves no one to draw.
         let largest = LARGEST_ROUND * checkers;

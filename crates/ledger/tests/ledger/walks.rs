@@ -1,7 +1,7 @@
 //! Suspects, and the two walks (S5).
 
 use crate::harness::*;
-use lattice_ledger::Seat;
+use lattice_ledger::{OpenBlock, Seat};
 use lattice_protocol::*;
 use lattice_rules::sampling::{APPROVAL_WEIGHT, silence_weight};
 
@@ -121,6 +121,8 @@ fn a_first_draw_stays_bounded_when_no_walk_is_expected_to_gain() {
         let heard: Vec<_> = net.checkers(block).into_iter().filter(|v| v % 2 == 0).collect();
         net.report_all(&heard, block, valid(400));
         net.wait(1);
+        let is_young = |open: &&OpenBlock| net.ledger.now_us() < open.logged_us + 3 * SECOND;
+        assert!(net.ledger.open_blocks().filter(is_young).all(|open| open.checkers.len() <= 166));
         assert!(net.ledger.now_us() < 600 * SECOND, "only {} became quiet", quiet(&net));
     }
 }
