@@ -60,3 +60,19 @@ head starts used up the dispute's four attempts; they no longer do.
 [performance.md](../docs/performance.md) has the figures. The price is that a routine check can wait up to 200 ms
 for a slice to end. Together with the finer slices of [timing-noise.md](timing-noise.md), the undisputed p99 rose by
 0.01 to 0.47 s in three alternating runs.
+
+## Protocol 2: from the backing, with a crew
+
+Disputes now open early, so the head start decides the wait from submission. It began 1.35 s after the draw, and every lane chose its own order.
+A head start is now planned like a dispute ([forecast.md](forecast.md)), so two blocks at once get the same split of lanes as two disputes.
+Commit `14a7928`, `mixed`, seeds 100 to 111, pooled, at a pace of 450 ms:
+
+| Starts | p50 | p99 | Busy lanes |
+|---|---|---|---|
+| After `back_limit` + 0.25 s of silence (`K_UNITS=0 K_LATE=100`) | 5.3 s | 8.0 s | 190 |
+| Also once a fifth of the checkers are late by the backers' claim, and none has answered (`K_UNITS=0`) | 4.9 s | 7.7 s | 193 |
+| **Also at the backing, if the block's units foretell an overlong run** | 4.1 s | 6.4 s | 194 |
+| The same, without lanes outside the crew (`K_ESPARE=0`) | 4.4 s | 6.5 s | 178 |
+
+The test workloads' units are truthful, which flatters the third row. A producer that hides a block's length gets the second. Starting when the
+block is logged would save another height, but a producer could then make every lane run its block without the help of any lying backer.

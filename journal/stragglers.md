@@ -57,3 +57,19 @@ two-thirds of a window ended sooner too. Bad blocks punished, on 10 seeds of `th
 
 Giving up early takes 6 to 16 s off the wait with a third down, and the backers are benched either way. We kept the wait, because
 punishing no fewer liars than before comes first. Without the stragglers' second, `mixed` took 8.9 s where it takes 9.6 s, on six seeds.
+
+## Protocol 2: the second only where it can catch someone
+
+The second is 1.35 s once rounded up to heights, and it came on top of the longest disputes, where it catches no one: a lane that stops at the
+depth cannot lie by a factor, and those who cover for a block answer at once. `K_STRAG` at commit `14a7928`, at a pace of 450 ms. The slashes
+are of 24 seeds in which some validators triple their times and false objectors strike twice a minute; the objectors are included.
+
+| Wait | Slashes, 60 liars | 2 liars | `mixed`, pooled p99 of 12 seeds | Reports a second |
+|---|---|---|---|---|
+| Never (0) | 441 | 42 | 6.3 s | 300 |
+| Always (1) | 1,299 | 66 | 7.5 s | 313 |
+| If a witness is beyond the factor of the median (2) | 1,299 | 59 | 6.3 s | 300 |
+| **That, or if most have run the block to its end (3)** | 1,299 | 66 | 6.4 s | 303 |
+
+A sign alone misses a few slow liars. The last row loses none, and its wait falls only on short blocks. What it gives up is a liar who calls
+an overlong or invalid block good, is the only one to, and reports after the quorum, when it can change nothing.

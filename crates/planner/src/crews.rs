@@ -156,7 +156,7 @@ struct Round<'a> {
     forecast: Forecast,
     /// Some block has yet to start.
     has_queue: bool,
-    /// Only one block is disputed or suspect.
+    /// Only one block has a crew.
     is_alone: bool,
     /// The log time of the last plan.
     planned_us: Option<u64>,

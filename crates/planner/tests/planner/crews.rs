@@ -287,7 +287,7 @@ fn silence_on_many_blocks_at_once_starts_nothing() {
 }
 
 #[test]
-fn the_lanes_that_one_suspect_leaves_free_go_first_on_the_next() {
+fn the_lanes_that_one_head_start_leaves_free_go_first_on_the_next() {
     let mut net = net();
     let ((first, _), (second, _)) = (net.backed(), net.backed());
     net.wait(2);
