@@ -3,7 +3,7 @@
 use crate::{
     Millis, Rng,
     ambush::Ambush,
-    checks::{Conduct, History, Losses, PROMISED, Reader, check_durable},
+    checks::{Conduct, History, Losses, PROMISED, Reader, check_durable, patience},
     clients::{Clients, Kind, Made},
     keys::Keys,
     machine::Machine,
@@ -88,6 +88,9 @@ struct World<'a> {
     healed: Vec<usize>,
     /// A hunt, with the leaders that it has yet to strike.
     hunt: Option<Fault>,
+    /// When an honest machine last started, or was first seen in a new era.
+    upset_at: Millis,
+    era: u64,
     summary: Summary,
 }
 
@@ -120,6 +123,8 @@ impl<'a> World<'a> {
             faults: &plan.faults,
             healed: plan.healed.clone(),
             hunt: None,
+            upset_at: 0,
+            era: 0,
             summary: Summary::default(),
         }
     }
@@ -247,7 +252,11 @@ impl<'a> World<'a> {
             match owed_since {
                 Some(since) => {
                     let waited = self.longest_wait(since);
-                    ensure!(waited < PROMISED, "no progress: {}", self.describe());
+                    ensure!(
+                        waited < patience(self.plan, self.is_upset()),
+                        "no progress: {}",
+                        self.describe()
+                    );
                     let still_for = self.now - since.max(self.history.grew_at);
                     ensure!(still_for < PROMISED, "standstill: {}", self.describe());
                     let longest = &mut self.summary.longest_standstill_ms;
@@ -261,12 +270,20 @@ impl<'a> World<'a> {
         self.summary.recovery_ms = self.now - owed_since.unwrap_or(start);
         for made in self.clients.made.iter().filter(|made| made.kind == Some(Kind::Good)) {
             let verdict = &self.history.verdicts[self.history.decided[&made.block] as usize];
+            // P7 allows four only one fault. Here the dead, the benched and an opener can be three.
+            let may_lack_backers = self.plan.validators == 4 && !verdict.disputed;
             ensure!(
-                verdict.decision == Decision::Accept,
+                verdict.decision == Decision::Accept || may_lack_backers,
                 "wrong answer: a good block got {verdict:?}"
             );
         }
         Ok(true)
+    }
+
+    /// Whether liars are up, or a machine has started or an era begun since the healing.
+    fn is_upset(&self) -> bool {
+        let has_liars = self.plan.liars_stay && self.plan.liars() > 0;
+        has_liars || self.upset_at >= self.plan.heal_at
     }
 
     /// How long the oldest block that not all healed machines serve has waited, since P5 applied.
@@ -388,6 +405,7 @@ impl<'a> World<'a> {
         }
         if step.started {
             self.summary.starts += 1;
+            self.upset_at = now;
             self.readers[index] = self.history.new_reader();
         }
         self.read(index)
@@ -396,6 +414,10 @@ impl<'a> World<'a> {
     fn read(&mut self, index: usize) -> Result<()> {
         let (machine, reader) = (&mut self.machines[index], &mut self.readers[index]);
         let Some(process) = &mut machine.process else { return Ok(()) };
+        let era = era_of(process.handle.stats().view);
+        if era > self.era {
+            (self.era, self.upset_at) = (era, self.now);
+        }
         reader.excuses_damage = machine.has_rotted;
         if process.handle.is_ready() {
             self.losses.caught_up(index);

@@ -105,16 +105,17 @@ fn last_resort(seating: &Seating, open: &OpenBlock) -> Step {
     if vouches >= seating.rules.backers.into() && vouches > passes {
         return Step::Backed;
     }
-    let given_up_us = seating.pace.for_the_gone(open, open.expires_us - BACKED_UNTIL_LEFT_US);
+    let asked_us = open.backers.last().map_or(open.logged_us, |seat| seat.drawn_us);
+    let due_us = seating.pace.for_answers(open, asked_us);
+    let given_up_us = due_us.min(open.expires_us - BACKED_UNTIL_LEFT_US);
     let first_count = first_seats(seating.rules, open).count();
     let is_refused = honest_passes(seating.rules, open) > 0
         || (seating.now_us >= given_up_us && 2 * first_passes(seating.rules, open) >= first_count);
     let is_outvoted =
         passes >= seating.rules.majority() || (is_refused && seating.hopeful(&open.backers) == 0);
-    let asked_us = open.backers.last().map_or(open.logged_us, |seat| seat.drawn_us);
     match is_outvoted {
         true => Step::Close(Decision::Reject),
-        false if seating.now_us >= seating.pace.for_answers(open, asked_us) => Step::Expire,
+        false if seating.now_us >= due_us => Step::Expire,
         false => Step::Wait,
     }
 }

@@ -44,9 +44,8 @@ impl Closing<'_> {
             self.now_us >= at_us + STRAGGLER_WAIT_US
                 || !(self.is_alone && has_time && self.are_stragglers_worth_it(open))
         });
-        // One that nobody has objected to is only short of approvals, and they get a height more.
-        let grace_us = if dispute.opener.is_none() { self.pace.height_us } else { 0 };
-        let is_late = self.now_us >= self.pace.for_answers(open, dispute.opened_us + grace_us);
+        // With no objection to it, a block is better accepted late than rejected in time.
+        let is_late = dispute.opener.is_some() && self.now_us >= self.pace.for_answers(open, dispute.opened_us);
         if all_reported || waited || is_late || self.now_us >= dispute.deadline_us {
             return Progress::Over;
         }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// No step of log time is longer.
 const LONGEST_STEP_US: u64 = 10 * SECOND_US;
-/// P5's minute, less a failed term on the way in and one on the way out.
-const BUDGET_TO_SLASH_US: u64 = 52 * SECOND_US;
+/// P5's minute, less a slow network's failed term on the way in.
+const BUDGET_TO_SLASH_US: u64 = 46 * SECOND_US;
 /// A wait that could still save a block gives up that margin.
 const BUDGET_TO_SAVE_US: u64 = 57 * SECOND_US;
 /// One to reach the leader, one until a height sees that a wait is over, and two to be final.

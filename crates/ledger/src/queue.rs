@@ -3,7 +3,7 @@
 //! Starting a whole backlog at once would make every seat late, and late seats draw more.
 
 use crate::{
-    OpenBlock, Phase, SECOND_US, Validator,
+    Dispute, OpenBlock, Phase, SECOND_US, Validator,
     admission::Admission,
     blocks::Blocks,
     drawable::Drawable,
@@ -126,7 +126,8 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
     let mut due_us = seats_work_us(seating, blocks, usual_us, lanes_each);
     let disputes = blocks.disputes().map(|(open, _)| work_to_save_us(rules, open));
     let disputes_us = disputes.sum::<u64>() / DISPUTE_WORK_DIVISOR;
-    // However busy the lanes are with new blocks, a backlog never stands still.
+    let is_dispute_starved = blocks.disputes().any(|(open, d)| is_starved(seating, open, &d));
+    // However busy the lanes are with new blocks, a backlog otherwise never stands still.
     let mut is_backlog_still = lanes > 0 && !blocks.under_way().any(|open| open.is_held_up);
     let mut places_for_haste = places_for_haste(seating, blocks, lanes);
     for open in queue {
@@ -139,6 +140,7 @@ pub(crate) fn take_turns(seating: &Seating, drawable: Option<&Drawable>, blocks:
             || !blocks.producer(open.block.shard).is_hasty(seating.now_us)
             || (*of_its_shard == 0 && !is_disputed());
         let has_room = (ahead_us < room_us && has_place) || (open.is_held_up && is_backlog_still);
+        let has_room = has_room && !(open.is_held_up && is_dispute_starved);
         if has_room && *of_its_shard < ROUTINE_BLOCKS_MAX {
             is_backlog_still &= !open.is_held_up;
             due_us += u64::from(rules.backers) * usual_us + coming_checks_us(rules, usual_us);
@@ -210,6 +212,14 @@ fn seats_work_us(seating: &Seating, blocks: &Blocks, usual_us: u64, lanes_each: 
     let working = seating.roster.validators().iter().zip(held_us).filter(|(v, _)| is_working(v));
     let most_us = lanes_each * most_per_lane_us(rules);
     coming_us + working.map(|(_, us): (_, u64)| us.min(most_us)).sum::<u64>()
+}
+
+/// No one objects to it, and it has long lacked a quorum. With few validators to spare it needs the
+/// slowest lane, whose seats the average load does not show.
+fn is_starved(seating: &Seating, open: &OpenBlock, dispute: &Dispute) -> bool {
+    dispute.opener.is_none()
+        && open.evidence.len() < seating.rules.quorum()
+        && seating.now_us >= dispute.opened_us + 2 * patience_us(seating.rules)
 }
 
 /// What a disputed block lacks of a quorum of approvals, if most so far have found it good.

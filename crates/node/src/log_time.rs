@@ -17,6 +17,9 @@ const MAX_BEHIND: Duration = Duration::from_millis(3500);
 /// waits that long.
 const CATCH_UP: Duration = Duration::from_millis(900);
 
+/// The first term after an outage often fails while nodes come back, and counts as part of it.
+const RECOVERY: Duration = Duration::from_secs(2);
+
 /// Tells an outage from a run of failed terms, whose certificates show that a quorum was up.
 pub struct Uptime {
     /// The first certificate after the last outage.
@@ -39,7 +42,9 @@ impl Uptime {
 
     /// How much of the time since `then` counts, for a node whose timeouts have this `allowance`.
     pub fn since(&self, then: Instant, allowance: Duration, now: Instant) -> Duration {
-        (now - then).min((now - self.resumed(allowance, now)).max(USUAL_STEP + allowance))
+        let resumed = self.resumed(allowance, now);
+        let recovery = if resumed > then { RECOVERY } else { Duration::ZERO };
+        (now - then).min((now - resumed).saturating_sub(recovery).max(USUAL_STEP + allowance))
     }
 }
 
@@ -157,7 +162,7 @@ mod tests {
         assert_eq!(counted_ms(&[2000; 4]), 8000);
         assert!((14_000..=15_000).contains(&counted_ms(&[750; 20])));
         assert_eq!(counted_ms(&[8000]), 3000);
-        assert_eq!(counted_ms(&[3_600_000, 2000]), 3000);
+        assert_eq!(counted_ms(&[3_600_000, 2000, 2000]), 3000);
         assert_eq!(steps_ms(&[750; 20])[..2], [10_000, 1400]);
     }
 

@@ -9,4 +9,4 @@ mod progress;
 pub use conduct::Conduct;
 pub use durability::check_durable;
 pub use history::{History, Reader};
-pub use progress::{Losses, PROMISED};
+pub use progress::{Losses, PROMISED, patience};

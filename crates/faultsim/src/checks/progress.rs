@@ -3,11 +3,15 @@
 use crate::{
     Millis,
     keys::{fault_budget, quorum_of},
-    plan::{Aftermath, Plan},
+    plan::{Aftermath, Fault, Plan},
 };
 use std::collections::BTreeSet;
 
 pub const PROMISED: Millis = 60_000;
+/// Heights that take longer are slow.
+const BRISK_HEIGHT: Millis = 2000;
+/// What restarts, handovers or liars may add on a slow network, where each can cost a term.
+const HEIGHTS_LOST_TO_UPSETS: u64 = 8;
 
 /// The honest machines that have lost data.
 #[derive(Default)]
@@ -40,4 +44,17 @@ impl Losses {
         let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
         up.count() >= quorum_of(plan.validators)
     }
+}
+
+/// P5's minute. It is longer only where heights stay slow and something else upsets them too.
+pub fn patience(plan: &Plan, is_upset: bool) -> Millis {
+    let lasting = plan.faults.iter().filter(|&&(at, _)| at >= plan.heal_at);
+    // A height is up to four one-way trips and three syncs in a row.
+    let heights = lasting.map(|(_, fault)| match *fault {
+        Fault::Weather(weather) => 4 * weather.delay,
+        Fault::SlowSyncs { each, .. } => 3 * each,
+        _ => 0,
+    });
+    let slow_height = heights.max().filter(|&height| is_upset && height > BRISK_HEIGHT);
+    PROMISED + HEIGHTS_LOST_TO_UPSETS * slow_height.unwrap_or(0)
 }

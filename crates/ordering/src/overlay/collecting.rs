@@ -80,6 +80,9 @@ impl Overlay {
         self.send(self.others().collect(), Message::Quorum(quorum.clone()));
         if kind == VoteKind::Notarize {
             self.collect((view, VoteKind::Finalize), now);
+            if let Some(held) = self.proposals.get(&view) {
+                self.timeouts.note_led_view(now - held.since);
+            }
         }
         self.learn(quorum, now);
     }

@@ -16,6 +16,7 @@ pub struct Held {
     /// If it is our own: who lacks it, and when it last left.
     pub wanted_by: Signers,
     pub sent: Instant,
+    pub since: Instant,
 }
 
 impl Overlay {
@@ -35,8 +36,10 @@ impl Overlay {
         let relayed = self.proposals.get(&view).map_or(0, |replaced| replaced.relayed);
         let wanted_by = Signers::default();
         self.heard_from(proposal.leader(), view, now);
-        self.proposals
-            .insert(view, Held { proposal, is_refused: false, relayed, wanted_by, sent: now });
+        self.proposals.insert(
+            view,
+            Held { proposal, is_refused: false, relayed, wanted_by, sent: now, since: now },
+        );
     }
 
     pub(super) fn on_proposal(

@@ -34,6 +34,8 @@ const MAX_STRETCH: Duration = Duration::from_secs(30);
 /// A view that takes no longer than this needs no stretch.
 const BRISK_VIEW: Duration = Duration::from_secs(1);
 const SLOW_VIEW: Duration = Duration::from_secs(2);
+/// A view that takes longer than this held an outage, and says nothing about the next.
+const LONGEST_LED_VIEW: Duration = Duration::from_secs(10);
 /// What a view can wait for in a row: two syncs at a voter and one at the leader, and four hops.
 const SYNCS_IN_A_VIEW: u32 = 3;
 const ROUND_TRIPS_IN_A_VIEW: u32 = 2;
@@ -62,6 +64,9 @@ pub struct Timeouts {
     pub delays: Delays,
     /// For slowness that the delays do not explain, such as loss or other nodes' disks.
     stretch: Duration,
+    /// How much more than a brisk one the last view took that we led. It shows the slow disks of
+    /// voters that the quorum needs, and liars cannot inflate it while a quorum is honest.
+    led_view: Duration,
     term_began: Instant,
     view_began: Instant,
     /// The view's start, or its leader's last word since.
@@ -74,9 +79,9 @@ pub struct Timeouts {
 
 impl Timeouts {
     pub fn new(now: Instant) -> Self {
-        let (delays, stretch, silent_term, dead_leaders) = <_>::default();
+        let (delays, stretch, led_view, silent_term, dead_leaders) = <_>::default();
         let (term_began, view_began, heard) = (now, now, now);
-        Self { delays, stretch, term_began, view_began, heard, silent_term, dead_leaders }
+        Self { delays, stretch, led_view, term_began, view_began, heard, silent_term, dead_leaders }
     }
 
     /// How much longer than on a brisk network the messages of a view are taken to need.
@@ -84,15 +89,19 @@ impl Timeouts {
         self.stretch + self.delays.round_trip * ROUND_TRIPS_IN_A_VIEW
     }
 
+    fn measured_view(&self) -> Duration {
+        self.delays.view().max(self.led_view)
+    }
+
     /// How much longer than on a brisk network a whole view is taken to need.
     pub fn allowance(&self) -> Duration {
-        self.stretch + self.delays.view()
+        self.stretch + self.measured_view()
     }
 
     /// What all the views of a term need on measured delays alone, with a view to spare. On a slow
     /// network a term that is cut short costs more than a censor could.
     fn slow_term(&self) -> Duration {
-        self.delays.view() * (TERM_VIEWS as u32 + 1)
+        self.measured_view() * (TERM_VIEWS as u32 + 1)
     }
 
     /// The log time from a term's first height after which its leader starts no further view. On a
@@ -121,7 +130,7 @@ impl Timeouts {
         let extra = self.allowance();
         let term = (TERM_TIMEOUT + extra * 2).max(self.slow_term());
         (self.heard + self.hastened(SILENCE) + extra)
-            .min(self.view_began + VIEW_TIMEOUT + extra * 3 / 2)
+            .min(self.view_began + VIEW_TIMEOUT + self.stretch * 3 / 2 + self.measured_view() * 2)
             .min(self.term_began + term)
     }
 
@@ -133,8 +142,16 @@ impl Timeouts {
     pub fn view_was_notarized(&mut self, now: Instant) {
         let needed = (now - self.view_began).saturating_sub(BRISK_VIEW);
         self.stretch = needed.clamp(self.stretch * 3 / 4, self.stretch);
+        self.led_view = needed.clamp(self.led_view * 3 / 4, self.led_view);
         (self.view_began, self.heard) = (now, now);
         (self.silent_term, self.dead_leaders) = (None, 0);
+    }
+
+    /// Our own proposal got its quorum after this time.
+    pub fn note_led_view(&mut self, took: Duration) {
+        if took <= LONGEST_LED_VIEW {
+            self.led_view = took.saturating_sub(BRISK_VIEW);
+        }
     }
 
     pub fn heard_leader(&mut self, now: Instant) {
