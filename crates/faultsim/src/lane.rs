@@ -66,7 +66,10 @@ impl Worker for CarelessBacker {
             let first_checker = open.and_then(|open| Some(open.checkers.first()?.validator));
             if duty.kind == DutyKind::Back && block.salt != Kind::Bad.salt() {
                 (block.units, block.result) = (block.units.min(VOUCHED_US), RIGHT_RESULT);
-            } else if duty.kind == DutyKind::Check && block.salt == Kind::Slandered.salt() && first_checker == Some(self.me) {
+            } else if duty.kind == DutyKind::Check
+                && block.salt == Kind::Slandered.salt()
+                && first_checker == Some(self.me)
+            {
                 block.result = HexBytes::default();
             }
         }

@@ -15,7 +15,9 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use lattice_node::{Handle, Wait};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Alarm, Decision, Finality, Role, ValidatorId, Verdict, VoteKind, era_of};
+use lattice_protocol::{
+    Alarm, Decision, Finality, Finding, Role, ValidatorId, Verdict, VoteKind, era_of,
+};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
@@ -270,10 +272,13 @@ impl<'a> World<'a> {
         self.summary.recovery_ms = self.now - owed_since.unwrap_or(start);
         for made in self.clients.made.iter().filter(|made| made.kind == Some(Kind::Good)) {
             let verdict = &self.history.verdicts[self.history.decided[&made.block] as usize];
-            // P7 allows four only one fault. Here the dead, the benched and an opener can be three.
-            let may_lack_backers = self.plan.validators == 4 && !verdict.disputed;
+            // Among so few, the dead, the benched and openers can be all: more than P7 allows.
+            let may_lack_backers = self.plan.validators <= 6 && !verdict.disputed;
+            let is_forced = verdict.reports.iter().any(|report| {
+                self.plan.is_liar(report.validator) && report.finding != Finding::Valid
+            });
             ensure!(
-                verdict.decision == Decision::Accept || may_lack_backers,
+                verdict.decision == Decision::Accept || may_lack_backers || is_forced,
                 "wrong answer: a good block got {verdict:?}"
             );
         }

@@ -45,7 +45,8 @@ impl Closing<'_> {
                 || !(self.is_alone && has_time && self.are_stragglers_worth_it(open))
         });
         // With no objection to it, a block is better accepted late than rejected in time.
-        let is_late = dispute.opener.is_some() && self.now_us >= self.pace.for_answers(open, dispute.opened_us);
+        let is_late = dispute.opener.is_some()
+            && self.now_us >= self.pace.for_answers(open, dispute.opened_us);
         if all_reported || waited || is_late || self.now_us >= dispute.deadline_us {
             return Progress::Over;
         }

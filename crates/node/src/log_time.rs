@@ -73,8 +73,10 @@ impl Drift {
     }
 
     /// The step of a child, after a quorum has been `up` for this long.
-    pub fn step_us(&self, up: Duration) -> u64 {
-        ((up + self.owed.min(CATCH_UP)).min(MAX_STEP).as_micros() as u64).max(1)
+    pub fn step_us(&self, up: Duration, now: Instant) -> u64 {
+        let holds_outage = up < now - self.seen;
+        let catch_up = if holds_outage { Duration::ZERO } else { self.owed.min(CATCH_UP) };
+        ((up + catch_up).min(MAX_STEP).as_micros() as u64).max(1)
     }
 
     /// Where a view takes long, nodes see a height that much apart, so the `allowance` is forgiven.
@@ -148,7 +150,7 @@ mod tests {
                 uptime.note_quorum(Duration::ZERO, now);
             }
             let up = uptime.since(drift.seen, Duration::ZERO, now);
-            let step_us = drift.step_us(up);
+            let step_us = drift.step_us(up, now);
             assert_eq!(drift.judge(step_us, Duration::ZERO, now), Step::Fair);
             drift = drift.after(step_us, up, now);
             step_us / 1000

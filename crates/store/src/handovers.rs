@@ -26,6 +26,10 @@ impl Handovers {
             file.count += 1;
             records.push(record.to_vec());
         }
+        // After a failed sync they may be only in the page cache, which then counts them as written.
+        if file.end > 0 {
+            file.write(0, &bytes[..file.end as usize])?;
+        }
         Ok((file, records))
     }
 
@@ -40,8 +44,7 @@ impl Handovers {
             [head.as_flattened(), record].concat()
         };
         let bytes: Vec<u8> = records.iter().flat_map(framed).collect();
-        let written = self.disk.write_at(FILE, self.end, &bytes);
-        written.and_then(|()| self.disk.sync(FILE)).map_err(StoreError::io(FILE))?;
+        self.write(self.end, &bytes)?;
         self.end += bytes.len() as u64;
         self.count += records.len();
         Ok(())
@@ -52,6 +55,11 @@ impl Handovers {
         let (checksum, rest) = rest.split_first_chunk()?;
         let record = rest.get(..u32::from_be_bytes(*len) as usize)?;
         (self.checksum(record).to_be_bytes() == *checksum).then_some(record)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
+        let written = self.disk.write_at(FILE, offset, bytes);
+        written.and_then(|()| self.disk.sync(FILE)).map_err(StoreError::io(FILE))
     }
 
     fn checksum(&self, record: &[u8]) -> u32 {

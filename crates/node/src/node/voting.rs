@@ -121,7 +121,7 @@ impl Node {
         let bytes = Body::encode(self.committee.id(), view, &self.secret, &entries, &petitions);
         let body = Body::decode(&bytes).expect("the most entries fit the largest body");
         let up = self.time_up_since(&parent.drift, now);
-        let step_us = parent.drift.step_us(up);
+        let step_us = parent.drift.step_us(up, now);
         let (time_us, drift) =
             (parent.header.time_us + step_us, parent.drift.after(step_us, up, now));
         let state =
