@@ -96,6 +96,19 @@ Two seeds (341, 868) missed the minute because a needed seat's machine was swapp
 until the new machine starts, so the check now counts from the swap. Seed 341 also showed that a node forgot its stretched timeouts
 at a handover, which is mended.
 
+At 1ff1c91, 380 of 384 seeds with changes passed, with 911 handovers, 26 of them repeated. None broke safety. The four that failed
+had 2 s syncs or round trips of 2.4 to 3 s with barely a quorum:
+
+| Seed | What happened |
+|---|---|
+| 119 | Every verdict came in time, but the newcomer's hello was not final within the minute |
+| 753 | The last verdict was not served everywhere within the minute. The era's first term failed, which cost 13 s |
+| 336 | One verdict was late. No era ended after the healing |
+| 107 | A good block was rejected among four validators, of which one lied and one was wiped |
+
+A wider sweep then found what I had argued away: the `handovers` file was read from the page cache after a kill between its write
+and its sync, and a power cut took it back. It is now synced as it is read (b32e28c).
+
 ## What is left
 
 - Whoever gathers two-thirds of any past era's keys can fool a client that has only the genesis file.
