@@ -73,6 +73,21 @@ mod tests {
     use crate::MemoryDisk;
 
     #[test]
+    fn what_is_read_after_a_failed_sync_survives_a_power_cut() {
+        let (network, records) = (Digest::default(), [vec![1; 9]]);
+        let failing = Arc::new(MemoryDisk::new());
+        let (mut file, _) = Handovers::open(failing.clone(), &network).unwrap();
+        failing.fail_after(1);
+        file.append(&records).unwrap_err();
+        let restarted = Arc::new(failing.copy());
+        assert_eq!(Handovers::open(restarted.clone(), &network).unwrap().1, records);
+        for seed in 0..8 {
+            let found = Handovers::open(Arc::new(restarted.crash(seed)), &network).unwrap().1;
+            assert_eq!(found, records);
+        }
+    }
+
+    #[test]
     fn damage_anywhere_leaves_a_true_start_that_can_be_added_to() {
         let (network, records) = (Digest::default(), [vec![1; 9], vec![2; 20], vec![3; 5]]);
         let whole = Arc::new(MemoryDisk::new());
