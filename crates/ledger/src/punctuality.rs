@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 /// Leaders who know a coming seed could have just the honest checkers that it draws skipped. So a
 /// draw goes by who was out this many heights before it, which is 12 terms.
 pub(crate) const HEIGHTS_OF_NOTICE: u8 = 48;
-/// One late seat makes a suspect, and it takes eight prompt ones to clear it. A wrong suspicion is
+/// One late seat makes a suspect, and it takes 15 prompt ones to clear it. A wrong suspicion is
 /// cheap, while liars who could go in and out quickly would overload the lanes each time.
 const RISE_DIVISOR: u16 = 4;
-const FALL_DIVISOR: u16 = 32;
+const FALL_DIVISOR: u16 = 64;
 const HABITUAL: u16 = u16::MAX / 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

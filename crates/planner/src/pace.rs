@@ -1,12 +1,15 @@
 //! How often a leader proposes, and how much. Only the leader keeps to either.
 
-use crate::{Pool, Settings};
+use crate::{Pool, Settings, seats};
 use lattice_ledger::{Ledger, MAX_ENTRIES};
 use std::time::Duration;
 
 impl Settings {
     /// The least time from the height that gave `ledger` to the next.
     pub fn pace(&self, ledger: &Ledger) -> Duration {
+        if self.is_calm(ledger) && seats::is_waiting_to_skip(self, ledger) {
+            return Duration::from_micros(self.notice_pace_us);
+        }
         let by_size_us = self.pace_us_per_validator * u64::from(ledger.rules().validators);
         Duration::from_micros(if self.is_calm(ledger) {
             by_size_us.max(self.calm_pace_us).min(self.storm_pace_us)

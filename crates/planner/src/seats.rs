@@ -1,7 +1,7 @@
-//! Which seats on an undisputed block can wait behind others (W9).
+//! Which seats on an undisputed block can wait behind others (W9), and when they call for haste.
 
 use crate::Settings;
-use lattice_ledger::{Answer, Ledger, OpenBlock, Seat, has_margin};
+use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, Seat, has_margin};
 use lattice_protocol::ValidatorId;
 
 /// Most backers who have had time to answer have passed. Among the others, liars would be first.
@@ -33,4 +33,17 @@ pub(crate) fn is_surplus(
     let earlier = open.checkers.iter().take_while(|seat| seat.validator != me).count();
     let needed = rules.checkers + settings.surplus_margin.of(rules.checkers.into()) as u16;
     has_margin(needed, &open.checkers[..earlier], will_approve)
+}
+
+/// Blocks are queued, and many seats are held by suspects whom no walk skips yet (S5). Until one
+/// does, the others have twice the work.
+pub(crate) fn is_waiting_to_skip(settings: &Settings, ledger: &Ledger) -> bool {
+    let is_waiting =
+        |open: &OpenBlock| open.phase == Phase::Queued && open.logged_us < ledger.now_us();
+    let checking = ledger.open_blocks().filter(|open| open.phase == Phase::Checking);
+    let seats = checking.flat_map(|open| &open.checkers);
+    let unskipped =
+        seats.clone().filter(|seat| seat.was_doubted && seat.unsuspected_weight.is_some());
+    ledger.open_blocks().any(is_waiting)
+        && unskipped.count() as u64 > settings.notice_seats.of(seats.count() as u64)
 }

@@ -84,6 +84,10 @@ pub struct Settings {
     pub calm_pace_us: u64,
     /// The calm pace is at least this for each validator, since a larger network's heights cost more.
     pub pace_us_per_validator: u64,
+    /// The pace while blocks queue behind suspects whom the ledger skips only after so many heights.
+    pub notice_pace_us: u64,
+    /// Of the checkers' seats: this many must be theirs.
+    pub notice_seats: Fraction,
     /// The pace for a height that opens or decides a dispute.
     pub hasty_pace_us: u64,
     /// With more disputes open, they wait for lanes, and validators are busy checking reports.
@@ -129,6 +133,8 @@ impl Default for Settings {
             surplus_margin: Fraction(1, 5),
             calm_pace_us: 450_000,
             pace_us_per_validator: 667,
+            notice_pace_us: 250_000,
+            notice_seats: Fraction(1, 20),
             hasty_pace_us: 150_000,
             calm_disputes_max: 3,
             storm_pace_us: 650_000,
