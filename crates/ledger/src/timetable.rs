@@ -134,7 +134,9 @@ pub(crate) fn seats_worth_drawing(
 /// Whether the silence of so many checkers is their own: about as many have answered, which a third
 /// could not. Otherwise the block is longer than its backers say, or the log is at fault.
 pub(crate) fn is_telling(open: &OpenBlock, silent: usize) -> bool {
-    let answered = open.checkers.iter().filter(|seat| seat.answer == Answer::Reported).count();
+    // Suspects who censor would otherwise put the honest in their place by answering.
+    let is_heard = |seat: &&Seat| seat.answer == Answer::Reported && !seat.was_doubted;
+    let answered = open.checkers.iter().filter(is_heard).count();
     answered >= TELLING_ANSWERS && 5 * answered >= 4 * silent
 }
 
