@@ -11,12 +11,13 @@ const MAX_IN_BATCH: usize = 128;
 /// One operator may bring every validator's approval.
 const MAX_WAITING: usize = 2048;
 const RETRY: Duration = Duration::from_millis(700);
-/// A false motion can take as long to check as a true one.
-const FORGERS_PER_BATCH: usize = 2;
+/// Empty motions could otherwise take all the room.
+const MOTIONS_CHOSEN: usize = MAX_MOTION_CHANGES;
 
 pub type Reply = oneshot::Sender<Result<(), Denial>>;
 
 /// What is left of a batch's room for petitions.
+#[derive(Clone, Copy)]
 struct Room {
     petitions: usize,
     changes: usize,
@@ -117,42 +118,78 @@ impl Offers {
         self.0.clear();
     }
 
-    /// Those for the batch of `view`, and the peers that offered a false one. Each peer's first
-    /// comes before anyone's second, and motions go by how few their seats have made before, so a
-    /// flood by a third holds up no one for long.
+    /// Those for the batch of `view`, and the peers that offered a false one. Motions go by how few
+    /// their seats have made before, and leave most of the room to approvals, of which each peer's
+    /// first comes before anyone's second. So a flood by a third keeps no one out for good.
     pub fn select(
         &mut self,
         ledger: &Ledger,
         committee: &Committee,
         view: u64,
     ) -> (Vec<Petition>, Vec<ValidatorId>) {
-        let mut ranked = Vec::new();
-        for (&peer, offered) in &mut self.0 {
+        let (mut motions, mut approvals) = (Vec::new(), Vec::new());
+        for offered in self.0.values_mut() {
             offered.retain(|petition| ledger.wants_petition(petition) == Ok(true));
+        }
+        for (&peer, offered) in &self.0 {
             let lot = Digest::of(&[&view.to_be_bytes(), &peer.to_be_bytes()]);
             for (turn, petition) in offered.iter().enumerate() {
-                let serial = match petition {
-                    Petition::Motion(motion) => motion.message.serial,
-                    Petition::Approval(_) => 0,
-                };
-                ranked.push(((serial, turn, lot), peer, petition.clone()));
+                let offer = Offer { peer, petition, place: (turn, lot) };
+                match petition {
+                    Petition::Motion(motion) => motions.push((motion.message.serial, offer)),
+                    Petition::Approval(_) => approvals.push(offer),
+                }
             }
         }
-        ranked.sort_by_key(|(rank, ..)| *rank);
-        let (mut room, mut chosen, mut forgers) = (Room::new(), Vec::new(), Vec::new());
-        for (_, peer, petition) in ranked {
-            if forgers.len() == FORGERS_PER_BATCH {
-                break;
-            }
-            if forgers.contains(&peer) || chosen.contains(&petition) || !room.take(&petition) {
-                continue;
-            }
-            match committee.verify_petition(&petition) {
-                Ok(()) => chosen.push(petition),
-                Err(_) => forgers.push(peer),
-            }
+        let mut choice =
+            Choice { committee, room: Room::new(), chosen: Vec::new(), forgers: Vec::new() };
+        motions.sort_by_key(|(serial, offer)| (*serial, offer.place));
+        if !choice.take_motions(&motions) {
+            // A false motion is never logged, so its serial stays low and would always come first.
+            motions.sort_by_key(|(_, offer)| offer.place);
+            choice.take_motions(&motions);
         }
+        approvals.sort_by_key(|offer| offer.place);
+        approvals.iter().for_each(|offer| _ = choice.take(offer));
+
+        let Choice { chosen, forgers, .. } = choice;
         self.0.retain(|peer, offered| !offered.is_empty() && !forgers.contains(peer));
         (chosen, forgers)
+    }
+}
+
+struct Offer<'a> {
+    peer: ValidatorId,
+    petition: &'a Petition,
+    /// Among its peer's offers, and then by lot.
+    place: (usize, Digest),
+}
+
+/// One batch's petitions, while they are being chosen.
+struct Choice<'a> {
+    committee: &'a Committee,
+    room: Room,
+    chosen: Vec<Petition>,
+    forgers: Vec<ValidatorId>,
+}
+
+impl Choice<'_> {
+    /// Returns false if it stopped at one with a false change, which can take as long to check as
+    /// a whole batch's true ones.
+    fn take_motions(&mut self, motions: &[(u32, Offer)]) -> bool {
+        motions.iter().all(|(_, offer)| {
+            self.chosen.len() == MOTIONS_CHOSEN
+                || !matches!(self.take(offer), Err(PetitionError::Change(_)))
+        })
+    }
+
+    fn take(&mut self, &Offer { peer, petition, .. }: &Offer) -> Result<(), PetitionError> {
+        let mut room = self.room;
+        if room.take(petition) && !self.forgers.contains(&peer) && !self.chosen.contains(petition) {
+            self.committee.verify_petition(petition).inspect_err(|_| self.forgers.push(peer))?;
+            self.room = room;
+            self.chosen.push(petition.clone());
+        }
+        Ok(())
     }
 }

@@ -68,3 +68,67 @@ fn the_most_petitions_fit_beside_the_most_entries() {
         assert_eq!(Body::decode(&bytes).unwrap().petitions, petitions);
     }
 }
+
+const LIARS: std::ops::Range<ValidatorId> = 1..20;
+
+/// Seat 0 has made a motion before. Each batch has a new leader, to which every liar offers what
+/// `offer` gives. Returns how many batches pass before seat 0's next motion is in one.
+fn batches_waited(
+    offer: impl Fn(&Committee, &mut Ledger, ValidatorId) -> Vec<Petition>,
+) -> Option<u64> {
+    let rules = Rules { validators: 60, ..Rules::default() };
+    let committee = Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap();
+    let mut ledger = Ledger::new(committee.rules());
+    let own = |serial| signed(&committee, Motion { validator: 0, serial, changes: vec![moved(0)] });
+    ledger.govern(1, &[own(0)]);
+    let offered: Vec<_> = LIARS.map(|liar| (liar, offer(&committee, &mut ledger, liar))).collect();
+    (0..100).find(|&view| {
+        let mut offers = Offers::default();
+        offers.add(0, vec![own(1)]);
+        offered.iter().for_each(|(liar, petitions)| offers.add(*liar, petitions.clone()));
+        let (chosen, forgers) = offers.select(&ledger, &committee, view);
+        assert!(fit_a_batch(&chosen) && !forgers.contains(&0));
+        chosen.contains(&own(1))
+    })
+}
+
+fn moved(validator: ValidatorId) -> Change {
+    Change::Address { validator, address: "elsewhere:1".into() }
+}
+
+fn signed(committee: &Committee, motion: Motion) -> Petition {
+    Petition::Motion(Secret::test_validator(0, motion.validator).sign(committee.id(), motion))
+}
+
+#[test]
+fn liars_that_approve_each_others_motions_keep_no_motion_out() {
+    let waited = batches_waited(|committee, ledger, liar| {
+        let motion = Motion { validator: liar, serial: 0, changes: vec![moved(0)] };
+        ledger.govern(2, &[signed(committee, motion.clone())]);
+        let approve = |validator| {
+            let approval = Approval { validator, motion: motion.id() };
+            Petition::Approval(Secret::test_validator(0, validator).sign(committee.id(), approval))
+        };
+        LIARS.map(approve).collect()
+    });
+    assert_eq!(waited, Some(0));
+}
+
+#[test]
+fn false_signatures_keep_no_motion_out() {
+    let waited = batches_waited(|_, _, liar| {
+        let message = Motion { validator: liar, serial: 0, changes: vec![moved(0); 16] };
+        vec![Petition::Motion(Signed { message, signature: <_>::default() })]
+    });
+    assert_eq!(waited, Some(0));
+}
+
+#[test]
+fn false_changes_leave_a_true_motion_its_turn_by_lot() {
+    let waited = batches_waited(|committee, _, validator| {
+        let identity = Secret::test_validator(0, 0).identity();
+        let changes = vec![Change::Keys { validator, identity }];
+        vec![signed(committee, Motion { validator, serial: 0, changes })]
+    });
+    assert!(waited.is_some());
+}
