@@ -2,19 +2,52 @@
 //!
 //! In a wide cut, finding out beforehand would take checks between all pairs. A way that works for
 //! one peer beyond the cut mostly works for the others, and the message itself is the test.
+//!
+//! A sample tells whether the cut is wide. Otherwise one validator that answers only through some
+//! relay, or pretends to, would draw a copy of the whole network's traffic to that relay.
 
-use super::{CHECK_EVERY, Path, Route, Routes, is_within};
+use super::{CHECK_EVERY, Errand, FRESH_FOR, Path, Route, Routes, is_within};
+use crate::link::frame::Control;
 use lattice_protocol::ValidatorId;
 use rand::{RngExt, seq::IteratorRandom};
 use tokio::time::Instant;
 
+/// A cut is narrow if all of this many but one answer directly.
+const SAMPLED: usize = 32;
+
+/// Peers that were pinged once, and when.
+pub struct Sample(Vec<ValidatorId>, Instant);
+
 impl Routes {
+    /// Call it when a peer has turned out to be beyond a cut.
+    pub(super) fn sample_the_cut(&mut self, now: Instant) {
+        let sampled = self.sample.as_ref().map(|Sample(_, at)| *at);
+        let is_known_wide = sampled >= Some(self.cut_since) && !self.is_cut_narrow();
+        if is_known_wide || is_within(sampled, FRESH_FOR, now) {
+            return;
+        }
+        let others = (0..self.peers.len() as ValidatorId)
+            .filter(|peer| *peer != self.me && !self.silent.contains(peer));
+        let peers = others.sample(&mut self.rng, SAMPLED);
+        let route = Route { relays: Path::new(), is_checked: true };
+        self.errands.extend(peers.iter().map(|&to| Errand::Say(to, route.clone(), Control::Ping)));
+        self.sample = Some(Sample(peers, now));
+    }
+
+    fn is_cut_narrow(&self) -> bool {
+        self.sample.as_ref().is_some_and(|Sample(peers, at)| {
+            let is_missing = |peer: &&ValidatorId| self.peer(**peer).direct.answered < Some(*at);
+            peers.iter().filter(is_missing).count() <= peers.len() / SAMPLED
+        })
+    }
+
     /// A route for a second copy of a message that goes to `peer` directly.
     pub fn hedge(&mut self, peer: ValidatorId, now: Instant) -> Option<Route> {
         let (state, is_silent) = (&self.peers[usize::from(peer)], self.silent.contains(&peer));
         let way_back = (state.way_back.as_ref())
             .filter(|&&(_, at)| now - at < CHECK_EVERY && Some(at) > state.direct.answered);
-        let is_untried = is_silent || state.direct.answered < Some(self.cut_since);
+        let is_untried =
+            is_silent || (state.direct.answered < Some(self.cut_since) && !self.is_cut_narrow());
         let is_heard = is_within(state.heard_directly, CHECK_EVERY, now);
         let relays = match (way_back, is_untried && !self.detoured.is_empty()) {
             // The link works one way only, so no offer or reverse path may help.

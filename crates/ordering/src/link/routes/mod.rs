@@ -21,6 +21,7 @@ use super::{
 };
 use budget::{Budget, DETOUR_CHECK, Need};
 use check::{CHECK_EVERY, Check, GRACE, is_within};
+use hedge::Sample;
 use lattice_protocol::ValidatorId;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use search::Search;
@@ -90,6 +91,7 @@ pub struct Routes {
     detoured: BTreeSet<ValidatorId>,
     /// When `detoured` last got its first member.
     cut_since: Instant,
+    sample: Option<Sample>,
     /// Silent peers that have spoken, or whose run is in doubt.
     stirring: BTreeSet<ValidatorId>,
     /// The silent peers that were last pinged and last looked up, in their turns.
@@ -120,6 +122,7 @@ impl Routes {
             silent: BTreeSet::new(),
             detoured: BTreeSet::new(),
             cut_since: now,
+            sample: None,
             stirring: BTreeSet::new(),
             turns: [me; 2],
             last_called: me,
@@ -256,6 +259,7 @@ impl Routes {
                 self.cut_since = now;
             }
             if self.detoured.insert(peer) {
+                self.sample_the_cut(now);
                 self.search.hurry(now);
             }
         }

@@ -186,6 +186,24 @@ fn a_wide_cut_takes_no_checks_between_all_pairs() {
 }
 
 #[test]
+fn one_validator_behind_one_relay_draws_no_copies_of_the_others_messages() {
+    const BYTES: usize = 20_000;
+    let mut mesh = cut(300, 8, ONE_NEIGHBOUR);
+    for _ in 0..2 {
+        mesh.round(0, 100, LIMIT);
+        mesh.idle(5 * SECOND);
+    }
+    let before = mesh.links[299].traffic().bytes_received;
+    for sender in 1..18 {
+        let share: Vec<_> = (0..16).map(|place| 2 + 16 * sender + place).collect();
+        mesh.send(sender, &share, vec![0; BYTES]);
+    }
+    mesh.idle(SECOND / 2);
+    let drawn = mesh.links[299].traffic().bytes_received - before;
+    assert!(drawn < BYTES as u64, "{drawn}");
+}
+
+#[test]
 fn only_silent_peers_are_looked_up_and_one_that_speaks_at_once() {
     let mut mesh = cut(40, 6, |_, _, _| true);
     assert!(mesh.take_look_ups(0).is_empty());
