@@ -161,9 +161,9 @@ impl Link {
     pub fn send(&mut self, to: &[ValidatorId], message: Bytes, socket: &mut dyn Socket) {
         let routes: Vec<_> =
             to.iter().map(|&peer| (peer, self.routes.choose(peer, self.now))).collect();
-        let direct = routes.iter().filter(|(_, route)| route.relays.is_empty());
-        let hedges: Vec<_> = direct
-            .filter_map(|&(peer, _)| Some((peer, self.routes.hedge(peer, self.now)?)))
+        let hedges: Vec<_> = to
+            .iter()
+            .filter_map(|&peer| Some((peer, self.routes.hedge(peer, self.now)?)))
             .collect();
         self.send_by(routes, message.clone(), socket);
         if !hedges.is_empty() {

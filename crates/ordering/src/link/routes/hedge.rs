@@ -41,8 +41,12 @@ impl Routes {
         })
     }
 
-    /// A route for a second copy of a message that goes to `peer` directly.
+    /// A route for a second copy of a message that goes to `peer` directly, or by a detour that is
+    /// only hearsay: a neighbour may offer what it reached just before the cut.
     pub fn hedge(&mut self, peer: ValidatorId, now: Instant) -> Option<Route> {
+        if self.detoured.contains(&peer) {
+            return None;
+        }
         let (state, is_silent) = (&self.peers[usize::from(peer)], self.silent.contains(&peer));
         let way_back = (state.way_back.as_ref())
             .filter(|&&(_, at)| now - at < CHECK_EVERY && Some(at) > state.direct.answered);
