@@ -57,6 +57,11 @@ pub struct Drift {
     /// Time that counted and that no step has held: what did not fit in one, or what a new leader
     /// missed because its parent reached it late.
     owed: Duration,
+    /// How late this height may have reached us. A child that much early is merely on time: a voter
+    /// that waited for it would see it late too, and hold up every height after it.
+    lateness: Duration,
+    /// Since it started, this node has seen no batch before a quorum had.
+    is_replay: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -69,7 +74,13 @@ pub enum Step {
 
 impl Drift {
     pub fn none(seen: Instant) -> Self {
-        Self { seen, ahead: Duration::ZERO, behind: Duration::ZERO, owed: Duration::ZERO }
+        let (ahead, behind, owed, lateness) = <_>::default();
+        Self { seen, ahead, behind, owed, lateness, is_replay: true }
+    }
+
+    /// At a height of unknown age.
+    pub fn unknown(seen: Instant) -> Self {
+        Self { lateness: MAX_STEP, ..Self::none(seen) }
     }
 
     /// The step of a child, after a quorum has been `up` for this long.
@@ -97,17 +108,25 @@ impl Drift {
     /// The drift at a child seen now. Old error fades, since honest clocks differ too.
     pub fn after(&self, step_us: u64, up: Duration, seen: Instant) -> Self {
         let (step, elapsed) = (Duration::from_micros(step_us), seen - self.seen);
+        let credit = elapsed / 20 + self.owed.max(self.lateness);
         Self {
             seen,
-            ahead: (self.ahead + step).saturating_sub(elapsed + elapsed / 20 + self.owed),
+            ahead: (self.ahead + step).saturating_sub(elapsed + credit),
             behind: (self.behind * 19 / 20 + elapsed.min(USUAL_STEP)).saturating_sub(step),
             owed: (self.owed * 19 / 20 + up).saturating_sub(step).min(MAX_STEP),
+            lateness: (self.lateness * 19 / 20 + elapsed.min(MAX_STEP))
+                .saturating_sub(step)
+                .min(MAX_STEP),
+            is_replay: false,
         }
     }
 
     /// The drift at a child that a quorum approved without us. It may have reached us late, so
     /// only part of the error is held against later leaders.
     pub fn after_certified(&self, step_us: u64, seen: Instant) -> Self {
+        if self.is_replay {
+            return Self::unknown(seen);
+        }
         let up = (seen - self.seen).min(Duration::from_micros(step_us));
         let drift = self.after(step_us, up, seen);
         let (ahead, behind) = (MAX_AHEAD / 2, MAX_BEHIND - USUAL_STEP);
@@ -166,6 +185,20 @@ mod tests {
         assert_eq!(counted_ms(&[8000]), 3000);
         assert_eq!(counted_ms(&[3_600_000, 2000, 2000]), 3000);
         assert_eq!(steps_ms(&[750; 20])[..2], [10_000, 1400]);
+    }
+
+    #[test]
+    fn a_voter_that_saw_a_height_late_does_not_hold_up_the_next() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let live = Drift::none(start).after(1, Duration::ZERO, start);
+        let delayed = live.after(500_000, second / 2, start + 4 * second);
+        let restarted = Drift::none(start).after_certified(500_000, start + 4 * second);
+        for (drift, longest_fair_s) in [(delayed, 4), (restarted, 10)] {
+            let fair = |seconds: &u64| {
+                drift.judge(seconds * 1_000_000, Duration::ZERO, drift.seen) == Step::Fair
+            };
+            assert_eq!((1..20).take_while(fair).last(), Some(longest_fair_s));
+        }
     }
 
     #[test]

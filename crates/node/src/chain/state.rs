@@ -108,7 +108,7 @@ impl State {
             planner: Planner::default(),
             entries: Vec::new(),
             effects: Arc::default(),
-            drift: Drift::none(now),
+            drift: if header.height == 0 { Drift::none(now) } else { Drift::unknown(now) },
             entry_limit: MAX_ENTRIES,
             term_began_us: header.time_us,
             verdicts,

@@ -49,7 +49,9 @@ impl Overlay {
                 && now >= poll.began + POLL + self.timeouts.lag() / 2
                 && self.has_sample(poll)
         };
-        let knows_locks = is_term_spent
+        // The last leader may have had more time than we would allow ourselves.
+        let went_on = self.proposals.range(self.progress().notarized + 1..view).next().is_some();
+        let knows_locks = (is_term_spent && !went_on)
             || self.end_of_failed_term().is_none()
             || self.poll.as_ref().is_some_and(is_answered);
         (is_undisputed && knows_locks && !has_proposed && self.may_vote(view)).then_some(view)
