@@ -92,6 +92,10 @@ impl Closing<'_> {
         if opener.is_some() && is_free && awaited > 0 {
             return false;
         }
+        // Liars can look alive and never report, and censors may have used up the rest of its minute.
+        if is_old && self.now_us >= dispute.opened_us + rules.window_us / 4 {
+            return true;
+        }
         let tightest = bounds_after(awaited);
         let mut parties = claims.iter().filter(|c| c.is_party(rules)).map(|c| c.span(rules));
         parties.all(|span| present.excludes(span).is_some() == tightest.excludes(span).is_some())

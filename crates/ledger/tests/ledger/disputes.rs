@@ -179,6 +179,24 @@ fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_40_s_old() {
 }
 
 #[test]
+fn liars_who_look_alive_hold_a_settled_dispute_only_until_its_block_is_40_s_old() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, _) = net.backed();
+    (0..15).for_each(|_| _ = net.wait(1));
+    let objector = net.checkers(block)[0];
+    net.log_one(report(objector, block, timeout()));
+    // Two more like these would slash the backers.
+    net.report_all(&net.unreported(block)[..18], block, valid(900));
+    let mute = net.unreported(block);
+    (0..10).for_each(|_| _ = net.wait(1));
+    let (other, ..) = net.disputed();
+    net.report_all(&mute, other, valid(400));
+    let verdict = (0..25).find_map(|_| net.wait(1).verdicts.pop()).unwrap();
+    assert_eq!((verdict.decision, &verdict.slashed), (Decision::Accept, &vec![objector]));
+    assert!((40..=41).contains(&((verdict.closed_us - verdict.logged_us) / SECOND)));
+}
+
+#[test]
 fn slow_heights_leave_room_for_the_way_to_the_log_and_to_the_client() {
     for (height_s, reports) in (1..=6).flat_map(|height_s| [(height_s, 15), (height_s, 16)]) {
         let mut net = Net::new(30, 3, 5);
