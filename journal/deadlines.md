@@ -85,6 +85,16 @@ So I put an allowance back for such mixes: 8 heights, where it had been 20 for e
 | 50, 107, 175 | My new check that the good block is accepted. A liar objected in one. The others, among six, never got a vouch; presumably the dead, the benched and openers left no backer | Narrowed the check |
 | 1998 | Among four with a censor, a block waited about 40 s for any backer, and missed the minute | **Still fails** |
 
+## A restarted voter that held up every height
+
+A rehearsal on 60 real nodes failed where the old code had passed: 500 ms round trips, exactly a quorum, and three of it wiped in turn. Heights took 3 to 5 s, and five good
+blocks were rejected. I first suspected the limit on entries. The same plan in the simulation, with a block every 0.3 s, showed 39 votes at 520 ms and
+the wiped node's at 2 to 3 s, in every view. It had fetched its first parent late, so the next step of log time looked early. It waited, and thereby saw that batch late too.
+The fault was old, but steps had been too short to show it. Counting failed terms had made them long.
+
+A voter now credits how late a batch may have reached it, up to 10 s, and all 10 s after a start. Log time still cannot pass its own clock. I did not give that credit for
+every batch that a quorum approved without it: liars can arrange those, and could race the clock. Before, two of three seeds rejected good blocks. Now none of six does, and the longest wait is 14 s.
+
 ## How long to wait for a dead third
 
 The target for `third-down` is 18 s, with no fewer liars punished than by 0.1.0. The two cannot both hold. With exactly 600 up nobody can be slashed, so a
@@ -106,9 +116,11 @@ By that slope 0.1.0 is matched at 26 s, and the 16 s that the target needs would
 What would meet both is a rejection at once and the slash in a later record. That breaks "one verdict with its slash list", on which the
 proofs, the API and the checker rest. Not built.
 
+On `b32e28c` it is 833 and 29.4 s, and 2,492 in `small-third-down`. A few disputes just after the crash still end `no-quorum` at 39 s.
+
 In `silent-third` and `peak-failure` nothing waits for the dead. Their slowest disputes close with 605 to 620 reports, as soon as they can, so their time is the lanes' and the planner's.
 
-`small-silent-third` seemed to have got worse, with 0 of 120 against 1. On 300 seeds 0.1.0 punishes 10 of 1,200, and `15a7d48` 9. It is noise: nine of
+`small-silent-third` seemed to have got worse, with 0 of 120 against 1. On 300 seeds 0.1.0 punishes 10 of 1,200, and `15a7d48` 9; on 1,000 seeds it is 30, and 38 for `b32e28c`. It is noise: nine of
 30 cover or withhold, which leaves 21 reports, and three lying backers need 23.
 
 ## A backlog that starved its own disputes
@@ -117,3 +129,4 @@ I landed the 28 s with a test failing, in which a long outage among 90 validator
 rejected good blocks, and with 28 s, 7. With exactly a quorum up, half of the blocks run out of checkers and need every lane's report. The slowest lane fell 35 s behind,
 which the queue's average did not show, and the backlog kept starting. It now pauses while such a dispute has lacked its quorum for 6 s. Keeping one held-up block
 under way even then left 6 of 90 seeds. With none it is 1 of 90 (seed 92, five blocks). There the liars and the dead are over a third, and new blocks alone fill the slowest lane.
+On `53dee50`, which also sizes draws by forecasts, the same 90 seeds reject none.
