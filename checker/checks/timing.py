@@ -42,7 +42,10 @@ def draining_backlog(excused: list[Period], lives: dict[Place, Period]) -> Itera
     previous = -inf
     for block in sorted(held_up, key=lambda block: lives[block][1]):
         start, end = lives[block]
-        limit = DEADLINE_S + DRAIN_FACTOR * (end - time_with_quorum(excused, 0, end))
+        # An earlier outage counts only if its backlog was still there.
+        oldest = min((lives[b][0] for b in held_up if lives[b][1] > start), default=start)
+        counted = [outage for outage in excused if outage[1] > oldest]
+        limit = DEADLINE_S + DRAIN_FACTOR * (end - time_with_quorum(counted, 0, end))
         pause = time_with_quorum(excused, max(start, previous), end)
         if pause <= DEADLINE_S and time_with_quorum(excused, start, end) <= limit:
             yield block

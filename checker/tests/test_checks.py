@@ -146,7 +146,7 @@ class Outages(unittest.TestCase):
     def test_only_an_outages_backlog_may_be_late_and_only_while_it_drains(self) -> None:
         def excused(submitted: float, *finals: float) -> list[int]:
             lives = {(0, slot): (submitted, final) for slot, final in enumerate(finals)}
-            return [slot for _, slot in draining_backlog([(100, 110)], lives)]
+            return [slot for _, slot in draining_backlog([(80, 90), (100, 110)], lives)]
 
         self.assertEqual(excused(105, 160, 210, 260, 271), [0, 1, 2])
         self.assertEqual(excused(105, 160, 221), [0])

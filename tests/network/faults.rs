@@ -15,6 +15,8 @@ fn run_with(folder: &Path, duration: &str, events: &str) -> Run {
     let summary = run.json("summary.json");
     assert_eq!(serde_json::from_str::<Value>(&run.printed("stdout")).unwrap(), summary);
     assert_eq!((&summary["verdicts"], &summary["nodes_checked"]), (&summary["blocks"], &9.into()));
+    // The audit lets an outage's backlog take longer, but these are small.
+    assert!(summary["longest_wait_s"].as_f64().unwrap() <= 60.0, "{summary}");
     run
 }
 

@@ -31,11 +31,16 @@ pub fn check_durable(
 
     let (view, settled) = (finalization.ballot.view, process.handle.settled());
     let reached = settled.finality.as_ref().map_or(0, |finality| finality.header.view);
-    // In a later era it takes no certificate of this one, and may have none to show yet.
-    if reached < view && process.handle.succession().current().era() > committee.era() {
-        return Ok(());
+    // In a later era it takes no certificate of this one, and may have none to show yet. But the
+    // handover that it holds settles the era's last batch.
+    let succession = process.handle.succession();
+    match succession.handovers().last().filter(|last| last.era() >= committee.era()) {
+        Some(last) if last.header.digest() == finalization.ballot.header => {}
+        Some(_) if reached < view => return Ok(()),
+        _ => {
+            ensure!(reached >= view, "durability: signer {signer}'s disk does not hold view {view}")
+        }
     }
-    ensure!(reached >= view, "durability: signer {signer}'s disk does not hold view {view}");
     let held = process.handle.archive().page(0, verdicts.len(), usize::MAX)?;
     ensure!(held == verdicts, "durability: signer {signer}'s disk lacks verdicts of view {view}");
     Ok(())

@@ -297,6 +297,7 @@ fn p5_a_verdict_is_late_unless_there_was_no_quorum() {
 fn p5_lets_only_an_outages_backlog_be_late_and_only_while_it_drains() {
     let is_late = |submitted_s: f64, finals_s: &[f64]| {
         let mut records = SMALL.clone();
+        stop_everyone(&mut records, 80, 90);
         stop_everyone(&mut records, 100, 110);
         for (block, &final_s) in records.blocks.iter_mut().zip(finals_s) {
             (block.submitted_s, block.final_s) = (submitted_s, Some(final_s));

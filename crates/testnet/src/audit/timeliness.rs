@@ -38,9 +38,13 @@ fn is_in_draining_backlog(records: &Records, outages: &[Range<f64>], block: &Blo
         |block: &BlockRecord| outages.iter().any(|outage| outage.contains(&block.submitted_s));
     let Some(final_s) = block.final_s.filter(|_| is_held_up(block)) else { return false };
     let (limit_s, wait_s) = (VERDICT_LIMIT.as_secs_f64(), |span| time_with_quorum(outages, span));
-    let backlog = records.blocks.iter().filter(|other| is_held_up(other));
-    let earlier = backlog.filter_map(|other| other.final_s).filter(|&at_s| at_s < final_s);
-    let lost_s = final_s - wait_s(0.0..final_s);
+    let backlog = || records.blocks.iter().filter(|other| is_held_up(other));
+    let earlier = backlog().filter_map(|other| other.final_s).filter(|&at_s| at_s < final_s);
+    // An earlier outage counts only if its backlog was still there.
+    let is_open = |other: &&BlockRecord| other.final_s.is_none_or(|at_s| at_s > block.submitted_s);
+    let oldest_s = backlog().filter(is_open).map(|open| open.submitted_s).fold(final_s, f64::min);
+    let counted = outages.iter().filter(|outage| outage.end > oldest_s);
+    let lost_s: f64 = counted.map(|outage| (outage.end.min(final_s) - outage.start).max(0.0)).sum();
     wait_s(earlier.fold(block.submitted_s, f64::max)..final_s) <= limit_s
         && wait_s(block.submitted_s..final_s) <= limit_s + DRAIN_FACTOR * lost_s
 }

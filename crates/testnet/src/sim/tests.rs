@@ -196,8 +196,10 @@ fn every_runaway_block_of_a_storm_is_punished() {
 
 #[test]
 fn the_lanes_recover_from_the_backlog_of_an_outage() {
-    let Summary { promises_held, outage_s, whole, .. } = summary_of("chaos", 240);
+    let Summary { promises_held, outage_s, longest_wait_s, whole, .. } = summary_of("chaos", 240);
     assert!(promises_held && outage_s >= 80.0);
+    // The audit lets a backlog take longer, but this one has no need to.
+    assert!(longest_wait_s.unwrap() <= 60.0, "{longest_wait_s:?}");
     assert_eq!((whole.bad_punished, whole.good_rejected), (whole.bad_blocks, 0));
 }
 
