@@ -114,3 +114,18 @@ Wrong guesses:
   that had been heard, it displaced good copies in a plain cut (rounds of up to 1 s for 0.12 s), so it is only for those heard directly.
 
 The price is in odd shapes at 900, where a new leader now needs seconds to reach the very last peer: up to 8 s in the ring.
+
+## One validator is not a wide cut
+
+Any detour started the second copies. In a mesh of 300 where validator 0 reached only one other, 17 senders sent 20 KB to 16 peers
+each, and that one relay received 5.7 MB: a copy of everything. A liar can fake the same with an echo, and name the relay.
+
+| Option | Result |
+|---|---|
+| Restart the copies less often, or only for proven detours | Not built. One start lasts until every peer has been sent to, and a liar can prove a way |
+| Ping 16 peers; the cut is narrow if 15 answer | The relay is spared. But by arithmetic 2 nodes of 900 take a wide cut for a narrow one |
+| **Ping 32; narrow if 31 answer** | Chosen. A wide cut costs 26.6 datagrams a second, for 25 |
+
+The wide-cut test then failed with a round of 1.0 s. That was not the sample: without it, 5 of 8 other seeds had such a round. A
+neighbour offered a peer that it had reached just before the cut, and messages took only that way. With a second copy beside any
+detour that has not answered, 1 seed of 8 has one. On 24 seeds each, the first round's mean in seven shapes at 9 and 64 moved by 4% at most.
