@@ -20,6 +20,8 @@ const FURTHER_BACKERS: usize = 17;
 const BACKED_UNTIL_LEFT_US: u64 = 16 * SECOND_US;
 /// When this many backers are all silent, the fault is more likely the log's than theirs.
 const UNLIKELY_SILENCE: usize = 5;
+/// A dead third is seldom most of this many.
+const MANY_BACKERS: usize = 20;
 /// The margin is this much above `backers`. A third reaches a margin `m` with probability 2^−m.
 const EXTRA_MARGIN: u16 = 3;
 /// Passes that outnumber the other seats by this, in some prefix, reject a block. A third that passes on a good block gets
@@ -32,7 +34,9 @@ const BACKERS_MAX: usize = 160;
 const SPARE_PASSES: usize = 4;
 /// With contested blocks open on this many shards, every new block needs the margin for a while.
 const CONTESTED_SHARDS: usize = 4;
-pub(crate) const WARY_FOR_US: u64 = 60 * SECOND_US;
+/// Stallers can start it too, and it triples the backers' work. A real flood renews it, and its
+/// shards are doubted for longer (B6).
+pub(crate) const WARY_FOR_US: u64 = 10 * SECOND_US;
 
 /// Drawn at once, so that the slowest machines are not waited for. Whoever vouches cannot check,
 /// so a network with few validators to spare draws none.
@@ -57,8 +61,7 @@ fn is_contested(rules: &Rules, open: &OpenBlock) -> bool {
 
 /// Suspects' passes are left out, or a stalling third could hold every block to the margin.
 pub(crate) fn is_flooded<'a>(rules: &Rules, blocks: impl Iterator<Item = &'a OpenBlock>) -> bool {
-    let is_telling =
-        |seat: &&Seat| seat.answer == Answer::Passed && seat.unsuspected_weight.is_some();
+    let is_telling = |seat: &&Seat| seat.answer == Answer::Passed && !seat.was_doubted;
     let is_refused = |open: &&OpenBlock| {
         open.phase == Phase::Backing
             && open.backers.iter().filter(is_telling).count() > spare_backers(rules)
@@ -181,6 +184,7 @@ fn by_margin(seating: &Seating, open: &OpenBlock, margin: u16) -> Step {
     }
     let doublings = waits(&open.backers, 2 * patience_us(seating.rules)).min(3);
     let to_back = seats_to_back(seating, seats().copied().collect(), margin, doublings);
+    let to_back = to_back.min(most_while_unheard(seating, open, margin));
     // A block that looks bad gets no more draws than it would take to reject it.
     let hopeful = seating.hopeful(&open.backers);
     let to_reject = short_of_rejection as usize / usize::from(APPROVAL_WEIGHT) + SPARE_PASSES;
@@ -207,4 +211,16 @@ fn seats_to_back(seating: &Seating, mut seats: Vec<Seat>, margin: u16, doublings
     hoped_for.for_each(|seat| seat.answer = Answer::Reported);
     let lacking = walks::seats_lacking(margin + spare_backers(rules) as u16, &seats, has_vouched);
     if is_opposed { lacking << doublings } else { lacking }
+}
+
+/// When most of many backers are silent, the log is more likely at fault than they are, and a full
+/// round would only add to the work that it then releases.
+fn most_while_unheard(seating: &Seating, open: &OpenBlock, margin: u16) -> usize {
+    let is_waited_out = |seat: &Seat| seating.now_us >= seat.drawn_us + patience_us(seating.rules);
+    let silent = open.backers.iter().filter(|s| s.answer == Answer::Awaited && is_waited_out(s));
+    let answers = count(open, Answer::Reported) + count(open, Answer::Passed);
+    if open.backers.len() < MANY_BACKERS || 4 * silent.count() <= 5 * answers {
+        return usize::MAX;
+    }
+    if open.backers.last().is_some_and(is_waited_out) { margin.into() } else { 0 }
 }

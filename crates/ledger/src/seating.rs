@@ -99,10 +99,7 @@ impl Seating<'_> {
     pub fn newly_late(&self, open: &OpenBlock) -> Vec<usize> {
         let is_late = |&place: &usize| {
             let seat = &open.checkers[place];
-            let waits = 1 + u64::from(self.is_busy(seat));
-            seat.answer == Answer::Awaited
-                && self.now_us >= seat.drawn_us + waits * patience_us(self.rules)
-                && has_outrun_forecast(self.rules, seat, self.now_us)
+            seat.answer == Answer::Awaited && has_outrun_forecast(self.rules, seat, self.now_us)
         };
         let mut late: Vec<usize> = (0..open.checkers.len()).filter(is_late).collect();
         let is_telling = timetable::is_telling(open, late.len());

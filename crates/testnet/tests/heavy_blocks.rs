@@ -55,6 +55,13 @@ fn nor_does_a_third_that_also_censors() {
 }
 
 #[test]
+fn nor_do_censors_who_stretch_their_terms_and_stall_only_while_not_suspected() {
+    let censor = "{ at = '20s', kind = 'censor', group = 'stallers' }, \
+        { at = '20s', kind = 'lag', group = 'stallers', delay = '1200ms' }";
+    assert_all_accepted("random", censor, Targets::Unsuspected, 100, Release::Late);
+}
+
+#[test]
 fn half_the_shards_flooding_with_a_third_down_reject_none_of_the_others() {
     const FLOODERS: u16 = 20;
     let scenario = "seed = 2\nduration = '90s'\nnetwork.slot = '3s'\n\

@@ -64,7 +64,7 @@ fn a_third_that_passes_cannot_keep_a_good_block_from_being_backed() {
 }
 
 #[test]
-fn the_margin_is_asked_of_every_block_only_until_a_minute_after_a_flood() {
+fn the_margin_is_asked_of_every_block_only_until_shortly_after_a_flood() {
     let mut net = Net::new(900, 3, 30);
     let first_draw = |net: &mut Net| {
         let block = net.submit();
