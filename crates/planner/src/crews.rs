@@ -102,6 +102,7 @@ impl Crews {
             forecast,
             has_queue,
             is_alone,
+            has_few_disputes: ledger.disputes().count() <= settings.few_disputes_max,
             planned_us,
             admissions,
         };
@@ -158,6 +159,8 @@ struct Round<'a> {
     has_queue: bool,
     /// Only one block has a crew.
     is_alone: bool,
+    /// Too few are open to be each other's obstacle.
+    has_few_disputes: bool,
     /// The log time of the last plan.
     planned_us: Option<u64>,
     admissions: u64,
@@ -249,6 +252,11 @@ impl Round<'_> {
         // W7
         let last_few = 1..=settings.urgent_reports.of_validators(rules).max(1);
         let to_quorum = rules.quorum().saturating_sub(open.evidence.len());
+        let is_nearly_done =
+            last_few.contains(&to_quorum) && age_us >= settings.urgent_after.of_window(rules);
+        let is_starved = self.has_few_disputes
+            && (1..=rules.quorum() / 2).contains(&to_quorum)
+            && age_us >= settings.starved_after.of_window(rules);
         Crew {
             depth,
             work_us,
@@ -256,8 +264,7 @@ impl Round<'_> {
             is_early: dispute.is_none(),
             is_long,
             is_hurried,
-            is_urgent: last_few.contains(&to_quorum)
-                && age_us >= settings.urgent_after.of_window(rules),
+            is_urgent: is_nearly_done || is_starved,
             is_routine: !is_long
                 && now_us >= open.logged_us + settings.routine_from_age_us
                 && (ledger.disputes().count() <= settings.routine_disputes_max || !self.has_queue),
@@ -273,7 +280,7 @@ impl Round<'_> {
 
     /// W4 and W6: books lanes until enough reports can be expected.
     fn staff(&mut self, open: &OpenBlock, crew: &mut Crew) {
-        let Self { settings, ledger, forecast, admissions, .. } = self;
+        let Self { settings, ledger, forecast, admissions, has_few_disputes, .. } = self;
         let rules = ledger.rules_of(open);
         let (mut expected, mut unbooked) = (0, Vec::new());
         for (validator, share) in (0..).zip(&mut crew.shares) {
@@ -304,7 +311,7 @@ impl Round<'_> {
                 dispute.deadline_us.saturating_sub(ledger.now_us())
             });
             let is_hopeless = finish_us + settings.admission_margin.of_window(rules) > left_us;
-            if crew.is_long && is_hopeless && forecast.has_bookings() {
+            if crew.is_long && is_hopeless && !*has_few_disputes && forecast.has_bookings() {
                 return;
             }
             crew.turn = Some(*admissions);

@@ -59,6 +59,11 @@ pub struct Settings {
     pub stall_grace_us: u64,
     /// W6, of the window: a long dispute gets a crew if that would finish with this much left.
     pub admission_margin: Fraction,
+    /// W6 and W7: with no more disputes than this, one that is slow waits for lanes that are busy
+    /// with seats. Shedding it would help no other.
+    pub few_disputes_max: usize,
+    /// W7, of the window: the age from which one of so few is urgent with half a quorum.
+    pub starved_after: Fraction,
     /// W7, of the window: the age from which a dispute's last reports are urgent.
     pub urgent_after: Fraction,
     /// W7, of all validators: how many reports are a dispute's last.
@@ -122,6 +127,8 @@ impl Default for Settings {
             stall_after: Fraction(5, 4),
             stall_grace_us: 1_200_000,
             admission_margin: Fraction(2, 7),
+            few_disputes_max: 8,
+            starved_after: Fraction(3, 7),
             urgent_after: Fraction(1, 7),
             urgent_reports: Fraction(1, 12),
             head_start_grace_us: 250_000,

@@ -165,6 +165,28 @@ fn the_last_reports_of_an_ageing_dispute_are_urgent() {
 }
 
 #[test]
+fn one_of_a_few_disputes_that_lingers_with_half_a_quorum_is_urgent() {
+    for (disputes, is_urgent) in [(8, true), (9, false)] {
+        let mut net = net();
+        let blocks: Vec<_> = (0..disputes).map(|_| net.disputed().0).collect();
+        net.report_all(&net.unreported(blocks[0])[..30], blocks[0], unfinished());
+        net.wait(11);
+        assert_eq!(called(&net, blocks[0], Priority::Urgent), [0; 0]);
+        net.wait(4);
+        assert_eq!(called(&net, blocks[0], Priority::Urgent).len() >= 28, is_urgent);
+    }
+}
+
+#[test]
+fn none_of_a_few_disputes_is_shed() {
+    let mut net = Net::cold(Rules { depth_us: 12 * SECOND, ..rules(VALIDATORS, 1, 2) });
+    net.greet(0..VALIDATORS);
+    let blocks: Vec<_> = (0..9).map(|_| net.disputed().0).collect();
+    let has_crew = |&block: &BlockRef| called(&net, block, Priority::Booked).len() > 50;
+    assert!(blocks[..8].iter().all(has_crew) && !has_crew(&blocks[8]));
+}
+
+#[test]
 fn past_the_ceiling_the_newest_disputes_get_no_crew() {
     let mut net = net();
     let blocks: Vec<_> = (0..30).map(|_| net.disputed().0).collect();
