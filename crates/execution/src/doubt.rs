@@ -146,13 +146,14 @@ impl Context<'_> {
         }
     }
 
-    /// Where units foretell times, it takes two-thirds of the approvals to raise a doubt, so liars
-    /// seldom can. Where they do not, it takes two-thirds to lay one.
+    /// Where units foretell times, it takes two-thirds of many approvals to raise a doubt, so liars
+    /// seldom can, though they answer first. Where they do not, it takes two-thirds to lay one.
     fn doubts_approval(&self, estimate_us: u64) -> bool {
         let is_far = |expected_us| self.is_far(estimate_us, expected_us);
         match (self.predicted_us(self.duty.block.units), self.duty.peers.terciles_us) {
             (Some(predicted_us), _) => {
-                is_far(predicted_us) || self.is_outside_approvals(estimate_us)
+                is_far(predicted_us)
+                    || (!self.duty.peers.are_few && self.is_outside_approvals(estimate_us))
             }
             (None, Some(terciles_us)) if self.duty.kind != DutyKind::Back => {
                 terciles_us.into_iter().any(is_far)

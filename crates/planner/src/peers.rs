@@ -1,7 +1,7 @@
 //! What others have reported on a block. It tells a lane whether to look again, never what to sign.
 
 use lattice_ledger::{Ledger, OpenBlock};
-use lattice_protocol::{BlockRef, Finding};
+use lattice_protocol::{BlockRef, Finding, Role};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -10,6 +10,8 @@ pub struct Peers {
     pub approvals: usize,
     /// The estimates a third and two-thirds of the way up the approvals.
     pub terciles_us: Option<[u64; 2]>,
+    /// The block is undisputed and most of its seats are silent, so the approvals may all be liars'.
+    pub are_few: bool,
     /// The other reports, which all stand for some time and upward.
     pub open_ended: usize,
 }
@@ -35,6 +37,8 @@ impl Peers {
         Self {
             approvals: estimates.len(),
             terciles_us: estimates.len().checked_sub(1).map(terciles),
+            are_few: open.dispute().is_none()
+                && 5 * open.reports_as(Role::Checker).count() <= 3 * open.checkers.len(),
             open_ended: open.evidence.len() - estimates.len(),
         }
     }

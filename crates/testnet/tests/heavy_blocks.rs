@@ -96,3 +96,18 @@ fn nor_does_a_third_of_them_at_twelve_times_the_pace() {
     let others = records.verdicts.iter().filter(|verdict| verdict.shard >= FLOODERS);
     assert!(others.map(|verdict| verdict.closed_us - verdict.logged_us).max() < Some(35_000_000));
 }
+
+#[test]
+fn a_third_that_answers_first_with_a_tiny_estimate_does_not_make_the_honest_run_blocks_twice() {
+    let scenario = "seed = 4\nduration = '60s'\ngroups.liars = { count = 300 }";
+    let mut plan = Plan::new(Scenario::parse(scenario).unwrap());
+    plan.blocks.iter_mut().for_each(|block| block.work = Duration::from_millis(800));
+    let (liars, backing) = (plan.groups["liars"].clone(), Backing::Understate);
+    let tactic = Tactic { targets: Targets::Seats, percent: 0, release: Release::Late, backing };
+    let records = tactic.simulate(plan, &liars, |_, _| {});
+    assert_eq!(decisions(&records, 0), [400, 0]);
+    let usage = || records.measurements.usage.iter();
+    let checks_us: u64 = usage().map(|each| each.check_us).sum();
+    let busy_us: u64 = usage().map(|each| each.busy_us).sum();
+    assert!(checks_us < busy_us / 10, "{checks_us} of {busy_us}");
+}

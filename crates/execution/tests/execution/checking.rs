@@ -18,7 +18,7 @@ fn uneven() -> [Anchor; 4] {
 }
 
 fn approved(duty: Duty, approvals: usize, terciles_us: [u64; 2]) -> Duty {
-    Duty { peers: Peers { approvals, terciles_us: Some(terciles_us), open_ended: 0 }, ..duty }
+    Duty { peers: Peers { approvals, terciles_us: Some(terciles_us), ..Peers::default() }, ..duty }
 }
 
 fn opposed(duty: Duty, open_ended: usize) -> Duty {
@@ -112,6 +112,15 @@ fn liars_can_cost_a_lane_one_run_and_one_anchor_and_cannot_move_its_figure() {
             assert_eq!(bench.script().begun, [0, 1001, 0]);
         }
     }
+}
+
+#[test]
+fn liars_who_answer_first_cost_a_lane_that_meets_its_forecast_no_second_run() {
+    let mut duty = approved(seat(0, 400_000), 14, [100_000; 2]);
+    duty.peers.are_few = true;
+    let mut bench = Bench::anchored(&accepted(), &[duty]);
+    assert_within(bench.only_reading(), 1.001, 400_000);
+    assert_eq!(bench.script().begun, [0]);
 }
 
 #[test]
