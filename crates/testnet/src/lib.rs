@@ -20,3 +20,4 @@ pub mod summary;
 pub mod sweep;
 mod tell;
 pub mod validator;
+pub mod hook;
