@@ -20,4 +20,3 @@ pub mod summary;
 pub mod sweep;
 mod tell;
 pub mod validator;
-pub mod hook;

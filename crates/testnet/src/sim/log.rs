@@ -109,10 +109,8 @@ impl Log {
         let step_us = (now_us - self.extended_us).clamp(1, LONGEST_STEP_US);
         let (time_us, mut pool) = (self.ledger.now_us() + step_us, self.pool(now_us, all));
         let settings = self.planner.settings;
-        let mut batch = pool.select(&self.ledger, &settings, self.entry_limit, |_| true).entries;
-        let beacon = HexBytes(self.rng.random());
-        crate::hook::call(&self.ledger, self.leader.unwrap(), time_us, &beacon, &mut batch);
-        let effects = self.ledger.apply(time_us, &beacon, &batch);
+        let batch = pool.select(&self.ledger, &settings, self.entry_limit, |_| true).entries;
+        let effects = self.ledger.apply(time_us, &HexBytes(self.rng.random()), &batch);
         if let Some(council) = &mut self.council {
             council.govern(&mut self.ledger, since_start(now_us));
         }
