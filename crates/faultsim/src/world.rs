@@ -273,9 +273,13 @@ impl<'a> World<'a> {
         for made in self.clients.made.iter().filter(|made| made.kind == Some(Kind::Good)) {
             let verdict = &self.history.verdicts[self.history.decided[&made.block] as usize];
             // Among so few, the dead, the benched and openers can be all: more than P7 allows.
-            let may_lack_backers = self.plan.validators <= 6 && !verdict.disputed;
+            let may_lack_backers = self.plan.validators <= 6
+                && !verdict.disputed
+                && self.is_one_of_the_quorum_benched();
             let is_forced = verdict.reports.iter().any(|report| {
-                self.plan.is_liar(report.validator) && report.finding != Finding::Valid
+                self.plan.is_liar(report.validator)
+                    && report.finding != Finding::Valid
+                    && !verdict.slashed.contains(&report.validator)
             });
             ensure!(
                 verdict.decision == Decision::Accept || may_lack_backers || is_forced,
@@ -283,6 +287,13 @@ impl<'a> World<'a> {
             );
         }
         Ok(true)
+    }
+
+    fn is_one_of_the_quorum_benched(&self) -> bool {
+        let mut healed = self.healed.iter().filter_map(|&index| self.machines[index].serving());
+        healed.any(|Process { handle, .. }| {
+            handle.settled().ledger.validator(handle.validator()).benched.is_some()
+        })
     }
 
     /// Whether liars are up, or a machine has started or an era begun since the healing.
