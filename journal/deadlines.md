@@ -83,7 +83,7 @@ So I put an allowance back for such mixes: 8 heights, where it had been 20 for e
 | 2727, 2728, 3806 | Late | They pass on `b32e28c`. I did not find out why |
 | 1477, 2757, 4377; 4189, 4317 | Late at 1.5 s of delay; with slow disks on only some nodes | Gave them the 8 heights too, after seeing them fail. promises.md says so |
 | 50, 107, 175 | My new check that the good block is accepted. A liar objected in one. The others, among six, never got a vouch; in seed 50, two were down and two more benched as lying backers | Narrowed the check |
-| 1998 | Among four with a censor, a block waited about 40 s for any backer, and missed the minute | **Still fails** |
+| 1998 | Among four with a censor, a block waited about 40 s for any backer, and missed the minute | **Not mended.** The seed passes with the mend of the next section, probably only because its trace changed |
 
 ## A restarted voter that held up every height
 
