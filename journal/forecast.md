@@ -62,3 +62,18 @@ Letting those lanes put off the checks that faster seats would cover gained noth
 - A block's units first had a say in its dispute's cost, to rank a false objection as quick at once. A producer could then get a long dispute past
   shedding by understating them. Taking that out moved `cheap-storm`'s p99 from 7.0 to 7.3 s.
 - Logging no optional reports saved 4 of 616 in each dispute of `cheap-storm`. What is left there is the quorum itself.
+
+## A late find: the slowest lanes starve
+
+The final table showed `silent-third` with 558 of 570 punished, where it had been 570. Six seeds had not shown it. With 620 honest, every dispute needs
+nearly the slowest lane, and censors leave those with many seats. The forecast then shed a third open dispute, which helped no other. I did not
+separate my part in this from that of the new draws, which landed in between. Seeds 5018 to 5047, at a pace of 600 ms:
+
+| While at most 8 disputes are open | Punished, of 570 |
+|---|---|
+| As before | 560 |
+| None is shed, and the last 150 reports are urgent from 10 s (or from 5 s) | 567 |
+| None is shed, and the last 300 from 10 s | 570 |
+
+Not shedding was no help alone. The last row fed itself in `peak-failure`, where missed seats draw more seats: the undisputed p99 of six seeds went from 5.9
+to 18 s. From 15 s it is 6.4 s, and 912 of 912 were punished on 48 seeds, so we kept that. After a rebase the table's 30 seeds gave 569 of 570.

@@ -40,9 +40,25 @@ That matches the middle of the last row. The p99 is two such blocks at once, whe
 15.9, and 19 without AVX-512 IFMA. The likely cause is that all 900 processes wake at once there and share SMT siblings and caches, which
 we did not measure. Going back to 650 ms should give about 12 cores and cost 0.6 s of the undisputed p99. It is one constant, `calm_pace_us`.
 
+## The second round
+
+Head starts from the backing ([head-start.md](head-start.md)), crews that follow the lanes ([forecast.md](forecast.md)) and a stragglers' second only where
+it can catch someone ([stragglers.md](stragglers.md)) took the simulated p99 of `mixed` from 9.4 to 6.4 s at a pace of 450 ms. It is 7.0 s at 600 ms.
+A lone 8 s block, traced at `dd97ccd` (`--example waits -- mixed --seed 5000 --seeds 1 --slowest 12`, the one at 22.8 s):
+
+| Step | Seconds |
+|---|---|
+| Logged, backed, checkers drawn | 0.90 |
+| The lanes see that | 0.15 |
+| Up to 2 s on the 600th fastest lane, by arithmetic. The dispute opens meanwhile, at 2.92 s | 2.4 to 2.6 |
+| Seats that interrupt those lanes, and the reports' way into the log: the remainder | 0.6 to 0.8 |
+| Final, and seen by the client | 0.30 |
+| In all | 4.57 |
+
+The p99 is two at once, which need about 4.3 s of the lanes where one needs 3.
+
 ## Not tried on real processes
 
-- Dropping the stragglers' second would save about 1.3 s of most overlong blocks, and let lying witnesses go.
 - With exactly a quorum up, a dispute waits until its block is 34 s old for the dead to return, so `third-down` takes 39 s in the
   simulator against an aim of 18. Giving up after 6 s punished 124 liars where waiting punished 141 and 0.1.0 137 (10 seeds), and 137
   against 254 and 251 in `small-third-down` (100 seeds). We kept the wait, since no fewer liars may be punished.
