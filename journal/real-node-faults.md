@@ -1,0 +1,42 @@
+# Checking real nodes under faults
+
+The checker could record only `lattice run`, whose keys are seeded and whose scenario makes the traffic. The first check of
+`lattice node` on ten machines patched `formats.seeded_key` from a script outside the repository, so no user could repeat it.
+`python -m checker load` is that script, made part of the checker.
+
+## Keys
+
+Files are matched to seats by their public keys, not their names, so a newcomer's key is found through the handovers.
+A key that `lattice rotate` makes on another machine is never seen. The checker then signs with a random key, which the
+checks already treat as a forgery. Signing with the old key instead would have tested `replaced-key` twice and nothing else.
+
+## Getting a false objection counted
+
+The liar's own node is honest, and answers its seat within microseconds. The checker's report is refused until the seat is drawn.
+
+| Tried | Result |
+|---|---|
+| Up to eight tiny blocks for each liar, the report resent every 100 ms | 3 or 4 of 12 liars slashed on 60 nodes; none of 2 on seven |
+| Blocks for the liar's whole turn, resent every 5 ms | A dispute in 1 of 3 runs on seven nodes. I had guessed that polling was the gap; it is the head start of the liar's lane |
+| **A block of 40 million units with a precomputed result, resent every 20 ms** | Disputes in 4 of 4 runs on seven nodes |
+
+The old script declared all 12 liars for the whole run. With 9 more down, `right-answer` then excused any rejection of a good
+block. Now each lies in a turn of its own. That mattered: it is how the check caught the fault below.
+
+## What the rehearsal found
+
+A build of 09:04, with 500 ms round trips, exactly a quorum up, and three of that quorum wiped in turn: 5 good blocks were
+rejected `no-quorum`, and 3 took 61 to 65 s. On `ad6d511` the same fault had rejected none.
+
+- Views raced while nothing became final, for 21, 11 and 20 s. A wiped node saw its first parent late, so log time looked early to
+  it, and it held back every later vote. With exactly a quorum, each height needs that vote. `53dee50` mends it.
+- Those long steps raised the ledger's estimate of a height to about 5 s, and disputes with no objector were closed early to keep
+  the minute. `2edb378` had already dropped that. I first blamed the block's life, having read newer code than had run.
+
+Two reruns on `720304f`, before the first mend, passed with 51 and 53 s. They had 20 s of history instead of 170, and one of the two
+causes was gone, so they showed little. With 95 s of history, on one machine behind a UDP relay:
+
+| Build | Good blocks rejected | Median wait | Longest | Wiped nodes ready in |
+|---|---|---|---|---|
+| 09:04 | 7 | 36.7 s | 64.6 s | 21.6, 5.8 and 6.7 s |
+| `53dee50`, two runs | 0; 0 | 7.9; 8.0 s | 15.9; 20.6 s | 4.2 to 8.8 s |
