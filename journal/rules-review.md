@@ -44,7 +44,9 @@ anyway. So it is never absent and risks no stake.
 Findings 5, 8 and 9 are one mistake: a share of those who have answered is no sample, since liars answer first.
 Findings 1 and 6 are another: a draw is fair only if all its inputs were fixed before anyone knew the seed.
 
-## What is left
+## What was left then
+
+The [second review](#where-each-finding-stands) has today's state of each row.
 
 | Case | Figures | Forced by P1 to P5? |
 |---|---|---|
@@ -112,9 +114,9 @@ one waits until their approvals are within 3 of the margin. It too loses no stak
 (*) With the order of the draw always on. That variant also ran for 420 s: of 2,800 it rejected none at 0.7 s, 172 at 0.8 s,
 and none against the late staller at 0.5 s.
 
-### The remainder is open
+### The remainder was open
 
-P1 to P5 do not force it. At 0.8 s, 6.67 blocks a second × 72 honest runs is 384 median lanes, of the 668 that the honest 600
+P1 to P5 did not force it. At 0.8 s, 6.67 blocks a second × 72 honest runs is 384 median lanes, of the 668 that the honest 600
 are worth. The loss comes from uniform draws and the prefix margin. If the honest answer a share `s` of their seats, a seat gains
 `g = 4s/3 − 1`, and the margins of 30 and 6 take `24/g` honest seats. At `s` = 1 that loads a median lane to 0.64, so every lane
 over 1.56 times slower saturates. That makes `s` 0.96 and the load 0.75, and so on with no fixed point. By this estimate, which ignores
@@ -124,3 +126,83 @@ A cure must give a slow lane's seat to another without raising the liars' share,
 reopening finding 10. Neither was tried.
 
 Wrong guess: that deferring surplus seats, in the planner alone, would do. No planner change got below 422.
+
+# The second review
+
+Another model, which wrote none of the rules that it reviewed, searched what was added after 44857c2: two walks, forecasts, outages,
+lanes, producers' debts and motions. It wrote three of the mends below, and no one has reviewed those. All runs are simulated.
+
+## How
+
+It read the ledger, the planner and the lanes' doubts, and then scripted a third of liars together with their leaders and some producers.
+A hook lets the script rewrite each batch, knowing its leader and beacon. That is commit aa9c6aa, reverted since: cherry-pick it and run
+`cargo run --release -p lattice-testnet --example review -- ARGS`. Motions were only read.
+
+The last pass was on ca8a97e, with new seeds:
+
+- **131 scripted cases on three seeds** (9001, 9002, 9004), with 4 to 900 validators, and three more on one seed. No honest validator was
+  slashed and no verdict took over 60 s; one took 60 s to the nearest second. The rejections are below.
+- **A grid of 588 scenarios**, 4,704 runs from seed 9100. Sizes 4, 7, 10, 30, 100, 200 and 900; good blocks with a median of 0.3 or 0.7 s; bad
+  ones invalid or of 1.1, 2, 2.4, 3, 4 and 30 s; and exactly `n − q` faulty, who cover, object, censor, are half or nearly all down,
+  or lose their seats while the rules change. From 10 validators up no promise broke and no honest validator was benched. At 900, no invalid
+  or overlong block was accepted. Findings 21 and 22 are the smaller ones.
+
+## Where each finding stands
+
+**Five are open, and P1 to P5 force none of them: 13, 19, 20, 21 and what remains of 12.** Finding 17 is open in part.
+
+| | Attack | As found | State on ca8a97e |
+|---|---|---|---|
+| 12 | Producers flood valid blocks, which cost them nothing. Leaders log a 1.9 s block only where liars will hold 3 of its 5 backers' seats | 13 producers: 115 of the others' 810 rejected. 52 with stallers, 40 with 300 down | Mended in bd44299: none with 13, 20 or 30 producers. **Open** at the usual pace: with stallers, 30 producers of 0.94 s blocks cost 9, 15 and 41 of 300, and 20 producers of 1 s blocks 2, 2 and 3 of 600. Thirteen cost 12 of 810 once, on 7c421aa (`--flooders 30 --flood-ms 940 --stall --modest`) |
+| 13 | Stallers also censor, and stretch their terms; every block takes 0.8 s | 232 of 510, with 400 validators. 151 of 1,200 if they only pass | Those who only pass: mended by 8f1ff9b and ea9361e. Stallers: **open**. 0, 2 and 289 of 1,200; at 0.7 s, 0, 0 and 1; at 0.6 s none; with 81 validators 0, 0 and 7 of 180 (`--work 800 --stall --release never --censor 100 --lag`) |
+| 14 | Liars claim 64 lanes, so the queue is sized for the honest half that has several | 314 of 2,000 after an outage | Mended in 8dd17a7: none. With censors, see 20 |
+| 15 | Censors make most validators quiet, so a first draw takes hundreds of backers, and 80 liars pass. Early rounds draw all 897 checkers | 14 of 1,200 ordinary blocks rejected within seconds, and 7 disputes that no one opened | Mended in 8f1ff9b and a1a5409: none |
+| 16 | Liars look alive but stay mute in a dispute, which waits to slash a backer who claimed 44%. Censors drop blocks too | P5 broke in 2 of 28 runs of 400 s, by up to 1 s | Mended in e97d5d4: 54 s at most on those seeds. The rest comes with drawn leaders: the ledger cannot see how long censors kept a block out. promises.md now gives those odds |
+| 17 | Seats' own motions lengthen every later proof. Whoever sees a rotation can copy its key | By reading: 16 identities in a motion; a rotation blocked for good | Mended in 1ff1c91 and aa129e3. **Open** and free, but it harms no verdict: 15,600 handovers a year, and a lying leader can spoil each try at a rotation ([seats.md](seats.md)) |
+| 18 | Liars approve first with 0.1 s, so every honest lane doubts itself, and runs the block twice and an anchor | At 0.8 s, 871 of 1,200 rejected with censors, and 1,125 of 2,000 after an outage | Mended in 0639ed8: none |
+| 19 | The same where units foretell no times | | **Open.** None at 0.4 s or in the usual mix; 189 of 600 at 0.5 s; 361 at 0.8 s (`--work 500 --claim-all 100 --secs 90 --more traffic.workload=~memory~`). Stallers: 0, 2 and 56 of 1,200 at 0.8 s. Without a forecast, the check is what keeps P6 |
+| 20 | Stalling censors after a 2-minute outage; blocks of 0.8 s; half of the honest have 16 lanes | 1,130 of 2,000 | **Open**, not diagnosed, and worse than earlier that day: 403, 574 and 614, against 6 and 1 on two commits before ea9361e (`--work 800 --outage 120 --secs 300 --lanes 16 --stall --release never --censor 100`) |
+| 21 | With 7 validators and one checker, liars alone accept 3 s blocks. Their false lengths seem to spoil the anchors | An honest validator slashed, on 1 seed of 12 in 4 scenarios. 44857c2 does it too | **Open.** Not seen with the 2 checkers that `lattice genesis` gives 7 validators |
+| 22 | With 4 to 10 validators, the audit faults the rejection of a 0.8 s block | 4 of 252 scenarios, on the seats of `lattice genesis` | No wrong verdict: so few machines put the reference up to 1.2-fold from the scenario's median, and P7 goes by the reference. None with it pinned |
+
+These cost the liars something, and follow from the promises:
+
+| Case | Figures | Why |
+|---|---|---|
+| Stallers all object once a 0.8 s block is 20 s old | 0, 0 and 41 of 1,200 rejected; in that run all 300 were benched | The objection must open a dispute, P5 ends it, and P3 rejects without a quorum |
+| A backer claims 44%, and a checker objects | Up to 2 of 2,667 rejected, in 37 or so disputes that bench about two liars each | P3 rejects if the backer is slashed or the objector is not |
+| Covered 2.5 s blocks flood, and an honest opener's dispute gets too few reports | Up to 6 honest validators benched in a run, beside 32 or more liars. In 15 minutes, at most 22 beside 137 (a1a5409) | P7, not P1 to P5: such a dispute looks like a liar's, who must be benched. It takes no stake |
+
+The first review's open rows: the stalling third at 0.7 and 0.8 s is mended (a0d8db4; none of 3,600 at 0.8 s), as is the producers' flood with 300
+down (none with 13, 20 or 30 producers). Stallers still delay every block at no cost: at 0.8 s the median is 8 s and the longest 34 s.
+Its finding 10 did not recur in three runs of 400 s, which is far shorter than the runs that showed it.
+
+## The sampling bound
+
+No way round it was found. Each walk is a supermartingale whatever the suspects are, if they were fixed before the seed was known, and
+stopping a draw early or late moves no seat. Choosing 300 honest suspects raises the chance from 9.7 × 10^−11 to 1.8 × 10^−9 for each seed,
+as documented. Two gaps are now stated in protocol.md. A block's later rounds follow its first seed, so after 48 heights their suspects can
+be chosen; every honest checker would have to stay silent that long. And the absent are not drawn as backers, which weakens the
+bound on rejecting a good block. This is argument only: no simulation can see such odds.
+
+## What was tried for 12 and 18
+
+Rejected of the other shards' 810, with 13 producers who grind 1.9 s blocks and a stalling third, on seeds 8101 and 8102:
+
+| Rule | Flooding | One block in 5 s |
+|---|---|---|
+| Hasty shards go last, and share 54 places | 34, 156 | 139, 148 |
+| And a shard whose checkers find its block long needs the margin | 0, 0 | 0, 0 |
+
+Sending shards with a refused block to the back of the queue as well took 13 producers of 1 s blocks from 54 and 102 to none. Only a refusal
+does that, since lying checkers can raise the other doubt against any shard. The price is that hasty shards share 15 to 25 blocks a second.
+
+For 18, the first try took a block's length and its rate of approvals from liars' hands. The three runs still did not end in 100 s. With
+the lanes' doubt mended, they rejected none with or without it, so it was left out.
+
+## Wrong guesses
+
+- That 16 showed as waits of 63 and 67 s. The script dropped liars' reports after the batch was chosen, so they crowded out honest ones.
+  And a claim of 55% holds no dispute open; it must be under half of the honest median.
+- That 18 came from the queue's estimate. It was the first review's one mistake again, now in the lane: those who have answered are no sample.
+- That one seed would show a collapse. Finding 13 rejects 0, 2 or 289, so every "none" on three seeds is weak evidence.
