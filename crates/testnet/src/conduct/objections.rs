@@ -89,7 +89,11 @@ impl Objections {
         let due = planned.filter(|b| b.truth == Truth::Good && event.covers(b.due))?.due;
         // Only a fresh seat: an older one may have been answered honestly already.
         let fresh = open.checkers.iter().filter(|seat| seat.drawn_us == ledger.now_us());
-        let objector = fresh.map(|seat| seat.validator).find(|&v| self.plan.is_member(event, v))?;
+        // A spare backer's vouch may be on its way, and would be its one report.
+        let may_object = |&v: &ValidatorId| {
+            self.plan.is_member(event, v) && open.backers.iter().all(|seat| seat.validator != v)
+        };
+        let objector = fresh.map(|seat| seat.validator).find(may_object)?;
         let period = ((due - event.at).as_secs_f64() / 60.0 * campaign.per_minute) as u64;
         let Campaign { event, finding, .. } = campaign;
         Some(Objection { event, period, block: open.reference, objector, finding })

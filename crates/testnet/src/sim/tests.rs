@@ -100,9 +100,7 @@ fn silent_objectors_report_nothing_but_their_objections() {
         let own = reports.filter(|report| records.plan.groups["few"].contains(&report.validator));
         (own.count(), Summary::of(&records).false_objections)
     };
-    // A period has its objection only if a member is drawn in it.
-    let (reports, objections) = reports_by_few(true);
-    assert!(reports == objections && (3..=4).contains(&objections), "{reports}, {objections}");
+    assert_eq!(reports_by_few(true), (4, 4));
     assert!(reports_by_few(false).0 > 4);
 }
 
