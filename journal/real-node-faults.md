@@ -40,3 +40,21 @@ causes was gone, so they showed little. With 95 s of history, on one machine beh
 |---|---|---|---|---|
 | 09:04 | 7 | 36.7 s | 64.6 s | 21.6, 5.8 and 6.7 s |
 | `53dee50`, two runs | 0; 0 | 7.9; 8.0 s | 15.9; 20.6 s | 4.2 to 8.8 s |
+
+## The run on the frozen build
+
+`ca8a97e` passed that fault (16 s) and failed one that the 09:04 build had passed: disks of 10 operations a second, then 1.2 s of delay.
+
+| Build, one run each | Good blocks rejected | Longest wait | Disputes in those two faults |
+|---|---|---|---|
+| `ad6d511` | 0 | 45 s | |
+| 09:04 | 0 | 28 s | 0 |
+| `ca8a97e` | 67 | 104 s | 113 |
+
+docs/scale.md has the mechanism. The limit of 600 entries is older than all three builds, and I did not bisect. The draws changed in
+between (`134314a` and after), but the load sits at three quarters of the limit, so the earlier passes may have been luck. My mistake was
+to retest only the failed fault while the ledger kept changing. Mends that were not built: keep the limit where heights are slow from
+syncs or round trips and not from work; give disputes a share of each batch; draw no more checkers while batches are full.
+
+`approvals` broke on all three networks, because `134314a` let an early spare's vouch fill a checker's seat, which one of the checker's
+doctored records is there to catch. No version of the check that allows this is as strict, since the checker cannot see the draws.
