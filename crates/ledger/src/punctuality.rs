@@ -9,6 +9,9 @@ pub(crate) const HEIGHTS_OF_NOTICE: u8 = 48;
 /// cheap, while liars who could go in and out quickly would overload the lanes each time.
 const RISE_DIVISOR: u16 = 4;
 const FALL_DIVISOR: u16 = 64;
+/// A seat that is skipped gains a staller nothing, so its answer says little. If it counted in full,
+/// honest lanes that are late under load would take the stallers' places among the suspects.
+const FALL_DIVISOR_IF_SKIPPED: u16 = 512;
 const HABITUAL: u16 = u16::MAX / 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +28,9 @@ impl Punctuality {
     }
 
     pub fn note_prompt(&mut self) {
-        self.lateness -= self.lateness.div_ceil(FALL_DIVISOR);
+        let divisor =
+            if self.was_suspect_at_notice() { FALL_DIVISOR_IF_SKIPPED } else { FALL_DIVISOR };
+        self.lateness -= self.lateness.div_ceil(divisor);
     }
 
     /// `None` unless it is late often enough to be a suspect.

@@ -93,7 +93,7 @@ fn a_draw_goes_by_the_suspects_of_48_heights_before() {
 #[test]
 fn prompt_answers_clear_a_suspect() {
     let mut net = with_latecomers(30);
-    for _ in 0..1200 {
+    for _ in 0..8 * 1200 {
         let (block, _) = net.backed();
         net.report_all(&net.checkers(block), block, valid(400));
     }
