@@ -85,17 +85,15 @@ def _check_window(history: History, verdict: Json, findings: Findings) -> None:
 
 
 def _check_sample(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
-    """B2 and S2. A spare backer can be drawn to check too, and its vouch then fills that seat."""
+    """B3 and S2. Any vouch after the first `backers` can fill a checker's seat."""
     valid = {r["validator"]: r for r in reports if r["finding"] == "valid"}.values()
-    vouch_heights = sorted(r["height"] for r in valid if r["role"] == "backer")
-    is_backed = len(vouch_heights) >= rules["backers"]
-    backed_at = vouch_heights[rules["backers"] - 1] if is_backed else inf
-    approvals = sum(r["height"] > backed_at for r in valid)
+    vouches = sum(r["role"] == "backer" for r in valid)
+    others = len(valid) - min(vouches, rules["backers"])
     findings.expect(
         "approvals",
-        approvals >= rules["checkers"],
-        f"{formats.place(verdict)} is accepted on {len(vouch_heights)} vouches, and "
-        f"{approvals} approvals after its backing",
+        vouches >= rules["backers"] and others >= rules["checkers"],
+        f"{formats.place(verdict)} is accepted on {vouches} vouches, and "
+        f"{others} reports besides those that back it",
     )
 
 

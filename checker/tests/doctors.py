@@ -179,9 +179,6 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     "approvals": {
         "no backer": lambda s: feed(s).pop(0),
         "no checker": lambda s: feed(s).pop(1),
-        "a spare's vouch from before the draw": lambda s: feed(s)[1].update(
-            role="backer", height=1
-        ),
     },
     "window": {"closed early": quorum_signs(2, closed_us=35_000_001)},
     "admission": {
