@@ -146,7 +146,7 @@ impl Default for Settings {
             calm_disputes_max: 3,
             storm_pace_us: 650_000,
             slowest_height_us: 1_500_000,
-            least_entry_limit: 600,
+            least_entry_limit: 1200,
             calm_batch_entries: 500,
         }
     }
