@@ -150,6 +150,7 @@ The last pass was on ca8a97e, with new seeds:
 ## Where each finding stands
 
 **Five are open, and P1 to P5 force none of them: 13, 19, 20, 21 and what remains of 12.** Finding 17 is open in part.
+The collapse in 13 was mended afterwards, and nobody has reviewed that: [two-walks.md](two-walks.md#the-collapse-and-its-cause).
 
 | | Attack | As found | State on ca8a97e |
 |---|---|---|---|

@@ -74,3 +74,36 @@ about 35 s. The rejections that were traced had waited 11 to 29 s in the queue, 
 
 With the usual mix of lengths, 6 seeds rejected none of 7,200, on an earlier commit. Finding 10's two rejections were never
 diagnosed. Its script (`--targets after-absence`) rejects none of 8,400 now, which is too few to show that they are gone.
+
+## The collapse, and its cause
+
+On `ca8a97e` the test of censors who stall only while they are not suspected failed: 231 of 1,200 rejected. It had passed by its seed.
+Seven of nine seeds rejected blocks, five of them over 100.
+
+We first turned constants, on the guess that too many seats were drawn. Rejected on seeds 1 to 9, of 10,800:
+
+| Change | Rejected |
+|---|---|
+| None | 871 |
+| Trust no length to liars alone; few draws when swamped; both | 501; 893; 193 |
+| Room of 1 s or 1.5 s a lane | 974; 789 |
+| A lane counts for at most 1.2 s or 2 s | 329; 1,402 |
+| No spare seats behind a backlog; later doubling | 642; 697 |
+
+Six combinations of the best gave 65 to 912 on 12 seeds. That is noise: each only changes which seeds collapse.
+
+A trace of who was suspected showed the cause. Once skipped, the stallers answered at once, and each answer cleared a 64th. Honest lanes
+behind a backlog can never answer within 3 s, so their lateness only rose. At 90 s, 93% of the liars' seats and 3% of the honest were
+skipped. At 134 s it was 7% and 45%, and the stallers were stalling again.
+
+| Change | That case, seeds 1–11 and 101–106 | By the fastest third, 6 seeds | The fastest, on all seats | After an absence |
+|---|---|---|---|---|
+| None | 871 on nine, and 555 on the six | 1,716 | 10 | 0 |
+| An answer within its forecast clears too | 1,529 on the eleven | | | |
+| A suspect keeps its place unless another is much later | 0 | 0 | 959 | 47 |
+| **A skipped suspect's answer clears a 512th** | 0 | 0 | 2 | 0 |
+
+The second row helps the liars as much as the honest. The third keeps wrong suspects too. Seed 300034 of `silent-objectors`, with the
+objectors of `ca8a97e`, also ends well with the last: 818 unforced rejections become none. That is one seed, and we did not trace it.
+
+The price is that a validator who was skipped needs eight times as many prompt answers, up to about 800, to count in the second walk again.
