@@ -15,6 +15,11 @@ use std::{cmp::Reverse, collections::HashMap};
 
 const CALM_DISPUTES_MAX: usize = 3;
 
+/// Disputes then need whatever time the lanes and the log have left, which forecasts do not know.
+pub(crate) fn is_stormy(blocks: &Blocks) -> bool {
+    blocks.disputes().count() > CALM_DISPUTES_MAX
+}
+
 /// What a draw makes of a validator.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Status {
@@ -45,8 +50,6 @@ pub(crate) struct Drawable {
     begun: HashMap<(u16, Role), u16>,
     timetable: Timetable,
     pub load: Load,
-    /// Disputes need whatever time the lanes have left.
-    is_stormy: bool,
 }
 
 /// A draw under way. A copy can look ahead in it.
@@ -114,10 +117,9 @@ impl Drawable {
             begun: HashMap::new(),
             load: match has_backlog {
                 true => Load::Backlog,
-                false if timetable.has_slack(rules, present) => Load::Slack,
+                false if !is_stormy(blocks) && timetable.has_slack(rules, present) => Load::Slack,
                 false => Load::Busy,
             },
-            is_stormy: blocks.disputes().count() > CALM_DISPUTES_MAX,
             timetable,
         }
     }
@@ -219,7 +221,7 @@ impl Drawable {
 
     /// B7. Looking ahead changes no seat's place in the draw, so the bound holds wherever it stops.
     fn extend_for_speed(&self, rules: &Rules, drawing: &mut Drawing) {
-        if self.load == Load::Slack && !self.is_stormy {
+        if self.load == Load::Slack {
             let (mut ahead, least) = (drawing.clone(), drawing.seats.len());
             self.extend(&mut ahead, rules.checkers.into());
             let count =

@@ -7,7 +7,7 @@ use crate::{
     backing,
     blocks::Blocks,
     closing::{Closing, Progress},
-    drawable::Drawable,
+    drawable::{Drawable, is_stormy},
     governance::Governance,
     legacy::Legacy,
     lifecycle::{Step, next_step},
@@ -235,6 +235,9 @@ impl Ledger {
 
     /// B7 and S5
     fn note_late_seats(&mut self) {
+        if is_stormy(&self.blocks) {
+            return;
+        }
         let checking = self.blocks.iter().filter(|open| open.phase == Phase::Checking);
         let quiet = checking.clone().flat_map(|open| timetable::quiet_holders(open, self.now_us));
         quiet.for_each(|holder| self.roster.note_quiet(holder));
