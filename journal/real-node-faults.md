@@ -41,7 +41,7 @@ causes was gone, so they showed little. With 95 s of history, on one machine beh
 | 09:04 | 7 | 36.7 s | 64.6 s | 21.6, 5.8 and 6.7 s |
 | `53dee50`, two runs | 0; 0 | 7.9; 8.0 s | 15.9; 20.6 s | 4.2 to 8.8 s |
 
-## The run on the frozen build
+## The run on `ca8a97e`
 
 `ca8a97e` passed that fault (16 s) and failed one that the 09:04 build had passed: disks of 10 operations a second, then 1.2 s of delay.
 
@@ -51,10 +51,42 @@ causes was gone, so they showed little. With 95 s of history, on one machine beh
 | 09:04 | 0 | 28 s | 0 |
 | `ca8a97e` | 67 | 104 s | 113 |
 
-docs/scale.md has the mechanism. The limit of 600 entries is older than all three builds, and I did not bisect. The draws changed in
+Heights of 4.5 s shrank batches to 600 entries, or 130 a second, and the load needs 96. Reports that waited for room counted as overdue
+and drew more checkers. Blocks that ran out of checkers were disputed, and those disputes' reports rank behind routine ones, so they
+ended in `no-quorum`.
+
+The limit of 600 entries is older than all three builds, and I did not bisect. The draws changed in
 between (`134314a` and after), but the load sits at three quarters of the limit, so the earlier passes may have been luck. My mistake was
 to retest only the failed fault while the ledger kept changing. Mends that were not built: keep the limit where heights are slow from
 syncs or round trips and not from work; give disputes a share of each batch; draw no more checkers while batches are full.
 
 `approvals` broke on all three networks, because `134314a` let an early spare's vouch fill a checker's seat, which one of the checker's
-doctored records is there to catch. No version of the check that allows this is as strict, since the checker cannot see the draws.
+doctored records was there to catch. No version of the check that allows this is as strict, since the checker cannot see the draws.
+
+## The repeat on `0662af9`
+
+Another helper ran all three networks once more, after batches were kept at 1,200 entries or more and skipped suspects were cleared more
+slowly. **P5 and P7 still broke on slow disks**, and held everywhere else. `97d22a9` changed the ledger afterwards and was not in the run.
+
+| Slow disks, then delay | Good blocks rejected | Over 60 s | Longest wait | Disputes | A height: disks; delay | Slowest sync |
+|---|---|---|---|---|---|---|
+| `ca8a97e` | 67, `no-quorum` | 47 | 104 s | 113 | 4.2; 4.7 s | 5.0 s |
+| `0662af9` | 4, `overloaded` | 8 | 86 s | 39 | 3.8; 4.4 s | 4.1 s |
+
+No dispute ended in `no-quorum` this time. It is one run of each, and the syncs were a little quicker, so the mend may not be the whole gain.
+
+Full batches do not explain what is left: only 2 of 21 heights on slow disks counted over 1,000 reports. Eight undisputed blocks stayed
+open for 51 to 71 s after they were logged, and I did not trace why. Shards 15 and 27 each had two of them, and the four rejected blocks
+came after those, with no report. The first run's two longest waits, 94 and 104 s, were also undisputed blocks of one shard.
+
+The load and the script of process faults were the first run's, with new keys and the checker of `6136da4`. Its schedule of link, disk and
+power faults was not saved, so I rebuilt it from the script's phases and the docs. Which machines lost power or were cut off, and when the
+second cut healed, may differ.
+
+## The two changed tests
+
+- **`approvals` is looser than B3 requires.** `6136da4` dropped the test of heights for every report, but only vouches needed that. A report in
+  the role of `checker` must still come after the block is backed, and the check would now count one from before. The links-and-disks
+  records have no such report, in 1,428 and 1,485 blocks, so the stricter check would pass on them. It is not built.
+- **`prompt_answers_clear_a_suspect` is scaled fairly**: eight times the blocks, and the same assertion. It bounds only how slow
+  clearing may be, so it would also pass with the old 64th.
