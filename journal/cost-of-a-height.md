@@ -38,3 +38,9 @@ without clients, and on a machine of its own nobody would notice it.
 
 A finalization is deferred only if the node has itself voted for that ballot, and a second one for a view is checked at once. So a forgery can
 neither displace the true one nor stop a vote.
+
+## The pace
+
+With that, `mixed --duration 80s` on five 8-core machines, one run each: 15.8 cores at 450 ms (`1cb5bce`), and 12.9 at 600 ms
+(`e0bf400`, which also logs fewer reports). The limit of 12 is a condition, and the undisputed target of 3.5 s was out of reach at either
+pace (3.9 and 4.1 s in the simulator). So 900 validators get 600 ms. Up to 675 keep 450 ms.

@@ -50,3 +50,15 @@ Heights then went to 600 ms, for the CPU. On ea9361e, over four seeds:
 - Enlarging first rounds during storms. `storm-40` punished 583 of 588, where 44857c2 punished all, so more than three open disputes now suspend it.
 - Drawing checkers together with backers would save 1.3 s. But a cartel would see the checkers before it staked a vouch.
 - Forecasts for backers from the first vouch. A liar's 100 ms would make the honest overdue at once, and draw it more seats.
+
+## Forecasts in a flood of objections
+
+`objector-flood` with 900 processes had held before there were forecasts. With them it **broke P7**: 266 good blocks rejected on five
+8-core machines (`ca8a97e`), and 37 wrong verdicts on one of 32 cores (`0662af9`). No simulation showed it, not even with heights of 1.5 s.
+
+The run had made 177 executions a block, which is the cap of 150 checkers in haste and the disputes' share. Forecasts count only
+seats, so 25 open disputes left the lanes looking idle. Most seats then missed their forecasts, and were replaced at once.
+
+A first guess, that batches were too small, did not mend it. Now the lanes have no slack, and no one becomes quiet or late, while more than 3
+disputes are open. We changed both at once, and ran it once (`97d22a9`): none rejected, 94 executions a block, and 14.0 protocol cores for 19.2.
+Stallers can use the pause only by keeping four disputes open, and each benches one of them.
