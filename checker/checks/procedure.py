@@ -87,8 +87,11 @@ def _check_window(history: History, verdict: Json, findings: Findings) -> None:
 def _check_sample(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
     """B3 and S2. Any vouch after the first `backers` can fill a checker's seat."""
     valid = {r["validator"]: r for r in reports if r["finding"] == "valid"}.values()
-    vouches = sum(r["role"] == "backer" for r in valid)
-    others = len(valid) - min(vouches, rules["backers"])
+    vouch_heights = sorted(r["height"] for r in valid if r["role"] == "backer")
+    vouches = len(vouch_heights)
+    backed_at = max(vouch_heights[: rules["backers"]], default=inf)
+    approvals = sum(r["role"] != "backer" and r["height"] > backed_at for r in valid)
+    others = approvals + max(vouches - rules["backers"], 0)
     findings.expect(
         "approvals",
         vouches >= rules["backers"] and others >= rules["checkers"],

@@ -179,6 +179,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     "approvals": {
         "no backer": lambda s: feed(s).pop(0),
         "no checker": lambda s: feed(s).pop(1),
+        "an approval from before the draw": lambda s: feed(s)[1].update(height=1),
     },
     "window": {"closed early": quorum_signs(2, closed_us=35_000_001)},
     "admission": {
