@@ -7,6 +7,11 @@ waited 18.9 s at p99. The aim is 8 s, with 5 s from the opening, 3.5 s undispute
 
 ## Where it stands
 
+On `97d22a9`, one run of six minutes: 5.9, 2.7 and 3.9 s, on 11.1 cores. Only the undisputed target misses. [head-start.md](head-start.md),
+[seat-forecasts.md](seat-forecasts.md) and [cost-of-a-height.md](cost-of-a-height.md) have the steps. The rest of this page is from before them.
+
+## The first attempt
+
 `mixed`, 900 processes on one machine, `ad6d511`, one run of six minutes: 9.1, 6.1 and 4.3 s, on 15.9 cores. All four miss.
 docs/performance.md has the alternating runs. Each dispute of that run, from submission:
 
