@@ -60,7 +60,7 @@ disks were slow (31 validators, one of 20 runs). A late answer beside a liar is 
 
 ## Results
 
-The same plans on `ae02fc4`, a draft of what landed, with 4 seeds for each of 4, 7, 16, 31 and 61 validators. No good block was rejected in these rows.
+The same plans on a draft of what landed, with 4 seeds for each of 4, 7, 16, 31 and 61 validators. No good block was rejected in these rows.
 
 | Longest wait, s | Good | Bad, backers pass | Bad, backers vouch | Good, false objection |
 |---|---|---|---|---|

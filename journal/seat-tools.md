@@ -1,6 +1,6 @@
 # What operators touch when seats change hands
 
-The ledger and the node could change a committee. This is about the commands, files and routes round that. Figures are from b2095cd
+The ledger and the node could change a committee. This is about the commands, files and routes round that. Figures are from a draft of `394be30`
 (a release build without LTO, on a loaded 32-vCPU host) unless they say otherwise.
 
 ## A rotation must not lose a key
