@@ -46,7 +46,7 @@ impl<L: Load, C: Clock> Executor for Machine<L, C> {
     const EVEN_UNITS: bool = L::EVEN_UNITS;
 
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
-        let (run, bias) = (self.load.begin(block)?, self.hardware.draw_run_bias(block.shard));
+        let (run, bias) = (self.load.begin(block)?, self.hardware.draw_run_bias(block)?);
         Ok(Run { run, bias, corruption: self.hardware.draw_corruption() })
     }
 

@@ -14,7 +14,7 @@ use blocks::Order;
 use lattice_protocol::{Digest, LaneCount, Rules, ValidatorId};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Plan {
@@ -63,9 +63,7 @@ impl Plan {
     }
 
     pub fn block(&self, shard: u16, slot: u32) -> Option<&PlannedBlock> {
-        let shards = usize::from(self.rules().shards);
-        let block = self.blocks.get(slot as usize * shards + usize::from(shard));
-        block.filter(|block| block.shard == shard)
+        blocks::index(&self.blocks, shard, slot).map(|index| &self.blocks[index])
     }
 
     pub fn blocks_by_due_time(&self) -> Vec<&PlannedBlock> {
@@ -111,6 +109,27 @@ impl Plan {
 
     fn spoiler(&self, block: &PlannedBlock) -> Option<&Event> {
         self.scenario.events.get(block.spoiled_by?)
+    }
+
+    /// The time that the block's units stand for, on the median machine.
+    pub fn declared(&self, block: &PlannedBlock) -> Duration {
+        match self.spoiler(block).map(|event| event.kind) {
+            Some(Kind::SlowBlocks { declares: Some(declared), .. }) => declared,
+            _ => block.work,
+        }
+    }
+
+    /// Whether the block's producer keeps its data from anyone.
+    pub fn is_withheld(&self, block: &PlannedBlock) -> bool {
+        (0..self.rules().validators).any(|validator| !self.has_data(block, validator))
+    }
+
+    pub fn has_data(&self, block: &PlannedBlock, validator: ValidatorId) -> bool {
+        let Some(event @ Event { data_for: Some(name), .. }) = self.spoiler(block) else {
+            return true;
+        };
+        self.is_member(event, validator)
+            || self.groups.get(name).is_some_and(|group| group.contains(&validator))
     }
 
     /// Whether `validator`, if it is drawn to back this block, vouches for it falsely.

@@ -33,7 +33,7 @@ pub struct Scenario {
     pub seed: u64,
     /// How long blocks are submitted.
     pub duration: Duration,
-    /// How often each shard makes a block.
+    /// How often each shard makes a block, unless it is hot.
     pub slot: Duration,
     pub rules: Rules,
     /// Whether the genesis fixes the reference at the median machine's probe.
@@ -100,6 +100,10 @@ pub struct Traffic {
     #[serde(deserialize_with = "values::skew")]
     pub skew: f64,
     pub workload: WorkloadName,
+    /// The first so many shards make a block every `hot_slot`.
+    pub hot_shards: u16,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hot_slot: Option<values::Period>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +117,16 @@ pub enum WorkloadName {
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { work: Duration::from_millis(300), skew: 1.1, workload: WorkloadName::Chain }
+        let (work, workload) = (Duration::from_millis(300), WorkloadName::Chain);
+        Self { work, skew: 1.1, workload, hot_shards: 0, hot_slot: None }
+    }
+}
+
+impl Scenario {
+    /// How often this shard makes a block.
+    pub fn slot_of(&self, shard: u16) -> Duration {
+        let hot_slot = self.traffic.hot_slot.filter(|_| shard < self.traffic.hot_shards);
+        hot_slot.map_or(self.slot, |slot| slot.0)
     }
 }
 
@@ -151,6 +164,9 @@ pub struct Event {
     /// The other side of a partition. `None` for everyone outside `group`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
+    /// Who can get the data of its bad blocks, besides `group`. `None` for everyone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_for: Option<String>,
     pub kind: Kind,
 }
 
@@ -170,6 +186,9 @@ pub enum Kind {
         /// What its lying backers claim. `None` for 50 to 100% of `back_limit`.
         #[serde(default)]
         claim: Option<Duration>,
+        /// Its units are those of a block this long. `None` for the truth.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        declares: Option<Duration>,
     },
     InvalidBlocks {
         per_minute: f64,

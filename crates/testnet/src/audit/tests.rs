@@ -104,13 +104,20 @@ fn stop_everyone(records: &mut Records, at_s: u64, until_s: u64) {
         until,
         group: Some(EVERYONE.into()),
         from: None,
+        data_for: None,
         kind,
     });
 }
 
 fn everyone_does(plan: &mut Plan, kind: Kind) {
-    let event =
-        Event { at: Duration::ZERO, until: None, group: Some(EVERYONE.into()), from: None, kind };
+    let event = Event {
+        at: Duration::ZERO,
+        until: None,
+        group: Some(EVERYONE.into()),
+        from: None,
+        data_for: None,
+        kind,
+    };
     plan.scenario.events.push(event);
 }
 

@@ -59,12 +59,13 @@ impl Observer {
         let secret = |shard| Secret::test_producer(scenario.seed, shard);
         let secrets: Vec<_> = (0..scenario.rules.shards).map(secret).collect();
         let make = |planned: &PlannedBlock| {
-            let PlannedBlock { shard, slot, due, truth, work, .. } = *planned;
+            let PlannedBlock { shard, slot, due, truth, .. } = *planned;
             if locked(&self.sightings).has_seen(shard, slot) {
                 return None;
             }
             let (workload, salt) = (scenario.traffic.workload, planned.salt(scenario));
-            let units = workload.units_for((work.as_secs_f64() * units_per_s as f64) as u64, &salt);
+            let steps = self.plan.declared(planned).as_secs_f64() * units_per_s as f64;
+            let units = workload.units_for(steps as u64, &salt);
             let mut block = Block { shard, slot, units, salt, result: salt };
             if truth != Truth::Invalid {
                 block.result = workload.result(&block);
@@ -90,7 +91,9 @@ impl Observer {
         while !locked(&self.sightings).has_seen(shard, slot) {
             let node = self.some_node();
             match timeout(patience, node.api.submit_block(block)).await {
-                Ok(Ok(receipt)) if receipt.status != Outcome::Pending => return,
+                Ok(Ok(receipt)) if receipt.status != Outcome::Pending => {
+                    return locked(&self.sightings).note_taken(shard, slot, self.stamp_s());
+                }
                 Ok(Ok(_)) | Err(_) => patience = LONGEST_PATIENCE.min(2 * patience),
                 Ok(Err(error)) if error.is_transient() => {
                     node.is_healthy.fetch_and(error.code().is_some(), Relaxed);

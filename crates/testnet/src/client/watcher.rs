@@ -66,18 +66,26 @@ impl Sightings {
         block.is_some_and(|block| block.disputed_s.or(block.final_s).is_some())
     }
 
+    pub fn note_taken(&mut self, shard: u16, slot: u32, at_s: f64) {
+        if let Some(index) = self.index(shard, slot) {
+            self.blocks[index].taken_s.get_or_insert(at_s);
+        }
+    }
+
     fn add(&mut self, sighting: Sighting) -> Result<()> {
         if !self.known.insert(serde_json::to_string(&sighting.seen)?) {
             return Ok(());
         }
         match &sighting.seen {
             Seen::Dispute { shard, slot } => {
+                self.note_taken(*shard, *slot, sighting.at_s);
                 if let Some(index) = self.index(*shard, *slot) {
                     self.blocks[index].disputed_s.get_or_insert(sighting.at_s);
                 }
             }
             Seen::Verdict(verdict) => {
                 self.verdict_count = self.verdict_count.max(verdict.sequence as usize + 1);
+                self.note_taken(verdict.shard, verdict.slot, sighting.at_s);
                 if let Some(index) = self.index(verdict.shard, verdict.slot) {
                     self.blocks[index].final_s.get_or_insert(sighting.at_s);
                 }
@@ -113,8 +121,11 @@ impl Observer {
     }
 
     pub(super) fn sight(&self, validator: ValidatorId, seen: Seen) -> Result<()> {
-        let at_s = (self.now_s() * 1e3).round() / 1e3;
-        locked(&self.sightings).add(Sighting { at_s, validator, seen })
+        locked(&self.sightings).add(Sighting { at_s: self.stamp_s(), validator, seen })
+    }
+
+    pub(super) fn stamp_s(&self) -> f64 {
+        (self.now_s() * 1e3).round() / 1e3
     }
 
     fn note(&self, validator: ValidatorId, event: Event) -> Result<()> {

@@ -63,26 +63,34 @@ impl Order {
 pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
     let zipf = |rank| f64::from(rank).powf(-scenario.traffic.skew);
     let weights: Vec<f64> = (1..=scenario.rules.shards).map(zipf).collect();
-    let blocks = (0..).flat_map(|slot| good_blocks(scenario, &weights, slot));
-    let mut blocks: Vec<_> = blocks.take_while(|block| block.due < scenario.duration).collect();
+    let shortest_slot = scenario.slot_of(0).min(scenario.slot);
+    let slots = (0..).take_while(|&slot| shortest_slot * slot < scenario.duration);
+    let blocks = slots.flat_map(|slot| good_blocks(scenario, &weights, slot));
+    let mut blocks: Vec<_> = blocks.filter(|block| block.due < scenario.duration).collect();
     let shards = WeightedIndex::new(&weights).expect("weights are positive");
-    for (index, event) in scenario.events.iter().enumerate() {
+    for (spoiler, event) in scenario.events.iter().enumerate() {
         let Some(Order { count, truth, work, span }) = Order::of(scenario, event) else { continue };
-        let mut rng = scenario.rng("bad-blocks", index as u64);
+        let mut rng = scenario.rng("bad-blocks", spoiler as u64);
         // A moment whose slot has no good block left is drawn again, but not for ever.
         let placed = (0..100 * count.min(blocks.len())).filter_map(|_| {
             let due = event.at + span.mul_f64(rng.random());
-            let slot = (due.as_nanos() / scenario.slot.as_nanos()) as usize;
-            let row = blocks.chunks_mut(weights.len()).nth(slot)?;
-            let (before, from) = row.split_at_mut(rng.sample(&shards).min(row.len()));
-            let block = from.iter_mut().chain(before).find(|block| block.truth == Truth::Good)?;
-            let (work, spoiled_by) = (work.unwrap_or(block.work), Some(index));
+            let first = rng.sample(&shards) as u16;
+            let slot = |shard| (due.as_nanos() / scenario.slot_of(shard).as_nanos()) as u32;
+            let found = ((first..scenario.rules.shards).chain(0..first))
+                .filter_map(|shard| index(&blocks, shard, slot(shard)))
+                .find(|&found| blocks[found].truth == Truth::Good)?;
+            let block = &mut blocks[found];
+            let (work, spoiled_by) = (work.unwrap_or(block.work), Some(spoiler));
             *block = PlannedBlock { due, truth, work, spoiled_by, ..*block };
             Some(())
         });
         placed.take(count).for_each(drop);
     }
     blocks
+}
+
+pub(super) fn index(blocks: &[PlannedBlock], shard: u16, slot: u32) -> Option<usize> {
+    blocks.binary_search_by_key(&(slot, shard), |block| (block.slot, block.shard)).ok()
 }
 
 /// One slot's blocks. The heaviest go to the shards that a weighted draw puts first.
@@ -99,7 +107,8 @@ fn good_blocks(scenario: &Scenario, weights: &[f64], slot: u32) -> Vec<PlannedBl
     let mut order: Vec<(f64, u16)> = (0..shards).zip(weights).map(draw_place).collect();
     order.sort_by(|a, b| a.0.total_cmp(&b.0));
     let block = |((_, shard), work): ((f64, u16), Duration)| {
-        let due = scenario.slot * slot + scenario.slot * shard.into() / shards.into();
+        let period = scenario.slot_of(shard);
+        let due = period * slot + period * shard.into() / shards.into();
         PlannedBlock { shard, slot, due, truth: Truth::Good, work, spoiled_by: None }
     };
     let mut blocks: Vec<_> = order.into_iter().zip(works.into_iter().rev()).map(block).collect();

@@ -1,6 +1,5 @@
 use super::*;
 use crate::scenario::BuiltIn;
-use std::time::Duration;
 
 fn plan(name: &str) -> Plan {
     Plan::new(BuiltIn::find(name).unwrap().scenario())
@@ -66,4 +65,27 @@ fn groups_are_disjoint_and_picked_by_speed() {
     assert!(machines("throttled").all(|machine| machine.slowness < 0.6));
     assert!(machines("upgraded").chain(machines("throttled")).all(|m| m.changes.len() == 1));
     assert!(machines("liars").all(|machine| machine.changes.is_empty()));
+}
+
+#[test]
+fn hot_shards_send_at_their_own_interval() {
+    let plan = plan("hot-shards");
+    let count = |shard| plan.blocks.iter().filter(|block| block.shard == shard).count();
+    assert_eq!([count(0), count(1), count(2), count(13)], [120, 120, 50, 50]);
+    assert!(plan.blocks.iter().all(|block| plan.block(block.shard, block.slot) == Some(block)));
+    assert_eq!(plan.block(2, 50), None);
+}
+
+#[test]
+fn a_producer_may_understate_a_block_or_withhold_its_data() {
+    let understated = plan("understated");
+    for block in &understated.blocks {
+        let declared = if block.truth == Truth::Slow { 300 } else { block.work.as_millis() };
+        assert_eq!(understated.declared(block).as_millis(), declared);
+    }
+    let withheld = plan("withheld-data");
+    for block in &withheld.blocks {
+        let holders = (0..900).filter(|&validator| withheld.has_data(block, validator)).count();
+        assert_eq!(holders, if block.truth == Truth::Good { 900 } else { 329 });
+    }
 }

@@ -35,8 +35,7 @@ struct File {
     rules: Option<Spanned<RulesTable>>,
     #[serde(default)]
     hardware: Hardware,
-    #[serde(default)]
-    traffic: Traffic,
+    traffic: Option<Spanned<Traffic>>,
     #[serde(default)]
     groups: BTreeMap<String, Spanned<Group>>,
     #[serde(default)]
@@ -80,6 +79,8 @@ struct EventTable {
     per_minute: Option<Spanned<Rate>>,
     work: Option<Spanned<Period>>,
     claim: Option<Spanned<Period>>,
+    declares: Option<Spanned<Period>>,
+    data_for: Option<Spanned<String>>,
     silent: Option<Spanned<bool>>,
     factor: Option<Spanned<Multiplier>>,
     disk: Option<Spanned<Disk>>,
@@ -134,8 +135,8 @@ impl Scenario {
     }
 
     pub(super) fn check_length(&self) -> Result<(), String> {
-        let slots = self.duration.as_nanos().div_ceil(self.slot.as_nanos());
-        match slots * u128::from(self.rules.shards) {
+        let slots = |shard| self.duration.as_nanos().div_ceil(self.slot_of(shard).as_nanos());
+        match (0..self.rules.shards).map(slots).sum() {
             ..=MOST_BLOCKS => Ok(()),
             blocks => Err(format!("that makes {blocks} blocks, and a run holds {MOST_BLOCKS}")),
         }
@@ -154,6 +155,8 @@ impl File {
         check_rules(&sized).map_err(|cause| (network_span, cause))?;
         let rules = rules.amend(sized);
         check_rules(&rules).map_err(|cause| (rules_span, cause))?;
+        let (traffic_span, traffic) = unwrap_table(self.traffic);
+        check_traffic(&traffic, rules.shards).map_err(|cause| (traffic_span, cause))?;
 
         let as_written = |name: Spanned<String>| {
             let value = text[name.span()].parse::<toml::Value>().and_then(toml::Value::try_into);
@@ -169,7 +172,7 @@ impl File {
             rules,
             pin_reference: network.pin_reference,
             hardware: self.hardware,
-            traffic: self.traffic,
+            traffic,
             events: Vec::new(),
         };
         scenario.check_length().map_err(|cause| (duration_span, cause))?;
@@ -183,6 +186,14 @@ impl File {
             }
         }
         Ok(scenario)
+    }
+}
+
+fn check_traffic(traffic: &Traffic, shards: u16) -> Result<(), String> {
+    match (traffic.hot_shards, traffic.hot_slot) {
+        (1.., None) => Err("`hot_shards` needs `hot_slot`".into()),
+        (hot, _) if hot > shards => Err(format!("{hot} shards are hot, and there are {shards}")),
+        _ => Ok(()),
     }
 }
 
@@ -306,10 +317,13 @@ impl EventTable {
         }
         let from = self.from.take_if(|_| matches!(kind, Kind::Partition { .. }));
         let from = from.map(|from| other_side(from, group.as_deref(), scenario)).transpose()?;
+        let data_for = self.data_for.take_if(|_| kind.makes_bad_blocks());
+        let data_for = data_for.map(|name| known_group(name, scenario)).transpose()?;
         if let Some(span) = self.unused_key() {
             return Err((span, format!("a {} event does not take this key", kind.name())));
         }
-        Ok(Event { at, until: self.until.map(|until| until.get_ref().0), group, from, kind })
+        let until = self.until.map(|until| until.get_ref().0);
+        Ok(Event { at, until, group, from, data_for, kind })
     }
 
     fn take_kind(&mut self, rules: &Rules) -> Result<Kind, Flaw> {
@@ -321,6 +335,7 @@ impl EventTable {
                 per_minute: rate()?,
                 work: optional(&mut self.work).ok_or(needs("`work`"))?.0,
                 claim: self.claim.take().map(|claim| check_claim(claim, rules)).transpose()?,
+                declares: optional(&mut self.declares).map(|time| time.0),
             },
             KindName::InvalidBlocks => Kind::InvalidBlocks { per_minute: rate()? },
             KindName::FalseTimeouts => Kind::FalseTimeouts {
@@ -370,6 +385,8 @@ impl EventTable {
         let spans = [
             self.from.as_ref().map(Spanned::span),
             self.claim.as_ref().map(Spanned::span),
+            self.declares.as_ref().map(Spanned::span),
+            self.data_for.as_ref().map(Spanned::span),
             self.silent.as_ref().map(Spanned::span),
             self.per_minute.as_ref().map(Spanned::span),
             self.work.as_ref().map(Spanned::span),

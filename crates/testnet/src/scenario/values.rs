@@ -1,6 +1,6 @@
 //! Values that check their own range while they are read, so that an error has their line.
 
-use serde::{Deserialize, Deserializer, Serializer, de::Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{ops::RangeInclusive, time::Duration};
 
 const LONGEST: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -92,9 +92,11 @@ fn fraction<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
 #[serde(transparent)]
 pub struct Time(#[serde(deserialize_with = "time")] pub Duration);
 
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Period(#[serde(deserialize_with = "period")] pub Duration);
+pub struct Period(
+    #[serde(deserialize_with = "period", serialize_with = "write_period")] pub Duration,
+);
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(transparent)]

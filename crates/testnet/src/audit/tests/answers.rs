@@ -33,7 +33,14 @@ fn add_event(
         .insert(name.clone(), Group { count: members.len() as u16, ..<_>::default() });
     plan.groups.insert(name.clone(), members);
     let at = Duration::from_secs(at_s);
-    plan.scenario.events.push(Event { at, until: None, group: Some(name), from: None, kind });
+    plan.scenario.events.push(Event {
+        at,
+        until: None,
+        group: Some(name),
+        from: None,
+        data_for: None,
+        kind,
+    });
 }
 
 #[test]
