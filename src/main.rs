@@ -1,3 +1,3 @@
 fn main() -> std::process::ExitCode {
-    lattice::main_with(|| lattice_execution::Workload)
+    lattice::main_with_trusted(|| lattice_execution::Workload)
 }

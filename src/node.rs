@@ -4,9 +4,10 @@ use crate::{
     genesis,
     keyring::KeyFiles,
     signing_record,
+    worker::{self, Placement},
 };
 use anyhow::{Context, bail, ensure};
-use lattice_execution::{CpuShare, Executor};
+use lattice_execution::{CpuShare, Executor, spawn, spawn_isolated};
 use lattice_node::{Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_protocol::{Committee, Secret, Succession};
@@ -37,9 +38,18 @@ pub struct Args {
     /// Check the settings, the key and the genesis, print the settings as TOML, and stop
     #[arg(long)]
     print_config: bool,
+    #[command(flatten)]
+    worker: worker::Args,
 }
 
-pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
+pub fn run<E: Executor>(
+    args: Args,
+    executor: impl Fn() -> E,
+    placement: Placement,
+) -> anyhow::Result<ExitCode> {
+    if let Some(logs) = args.worker.logs() {
+        return worker::run(logs, executor);
+    }
     let config = Config::resolve(args.settings)?;
     let (key, genesis) = (config.key.display(), config.genesis.display());
     let keys = KeyFiles::beside(&config.key);
@@ -71,14 +81,15 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         let me = succession.seat_of(&key).expect("it returns once the key has a seat");
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
         let rules = succession.current().rules().clone();
-        let (worker, lane) = lattice_execution::spawn(
-            me,
-            rules,
-            config.lanes,
-            executor,
-            CpuShare::FULL,
-            lane_outputs,
-        )?;
+        let (worker, lane) = match placement {
+            Placement::Thread => {
+                spawn(me, rules, config.lanes, executor, CpuShare::FULL, lane_outputs)
+            }
+            Placement::Worker => {
+                let logs = (config.log_format, config.log_level);
+                spawn_isolated(me, rules, config.lanes, move || worker::command(logs), lane_outputs)
+            }
+        }?;
         let (committee, seed) = (committee.clone(), rand::random());
         Ok((
             Setup {

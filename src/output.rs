@@ -12,7 +12,7 @@ use std::{
 pub struct Output {
     /// Print each result as one line of JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 impl Output {

@@ -1,46 +1,89 @@
 //! What a producer needs of an executor: a block's true result, and how many units fit a time.
+//! It goes by the wall clock, so it works where the CPU clock is too coarse for a validator.
 
-use anyhow::anyhow;
-use lattice_execution::{Executor, LocalError, Speed};
+use anyhow::{anyhow, bail, ensure};
+use lattice_execution::{Clock, Executor, LocalError, RunState, Speed};
 use lattice_protocol::{Block, Digest};
 use std::time::{Duration, Instant};
 
 /// A stretch of units that takes this long can be timed.
 const MEASURABLE: Duration = Duration::from_millis(1);
 
-fn start<E: Executor>(executor: &mut E, block: &Block) -> Result<E::Run, LocalError> {
-    let mut run = executor.begin(block)?;
-    while !executor.load(&mut run)? {}
-    Ok(run)
+struct Trial<'a, E: Executor> {
+    executor: &'a mut E,
+    run: E::Run,
+}
+
+impl<'a, E: Executor> Trial<'a, E> {
+    fn start(executor: &'a mut E, block: &Block) -> anyhow::Result<Self> {
+        let run = executor.begin(block).map_err(failed)?;
+        let mut trial = Self { executor, run };
+        while trial.is_running()? && !trial.executor.load(&mut trial.run).map_err(failed)? {}
+        Ok(trial)
+    }
+
+    fn is_running(&self) -> anyhow::Result<bool> {
+        match self.executor.state(&self.run) {
+            RunState::Invalid => bail!("the block is invalid; to submit it anyway, give --result"),
+            state => Ok(state == RunState::Running),
+        }
+    }
+
+    /// Says whether the units took long enough to time.
+    fn advance(&mut self, units: u64) -> anyhow::Result<bool> {
+        let began = Instant::now();
+        self.executor.advance(&mut self.run, units).map_err(failed)?;
+        Ok(began.elapsed() >= MEASURABLE)
+    }
+
+    fn advance_unfinished(&mut self, units: u64) -> anyhow::Result<bool> {
+        let is_measurable = self.is_running()? && self.advance(units)?;
+        ensure!(self.is_running()?, "the block ends by itself, so --work cannot size it");
+        Ok(is_measurable)
+    }
 }
 
 fn failed(cause: LocalError) -> anyhow::Error {
     anyhow!("cannot execute the block: {cause}")
 }
 
-pub fn result(executor: &mut impl Executor, block: &Block) -> anyhow::Result<Digest> {
-    let mut run = start(executor, block).map_err(failed)?;
-    executor.advance(&mut run, block.units).map_err(failed)?;
-    Ok(executor.result(&run))
+/// Gives up after `limit`, or at once where the units foretell that it would.
+pub fn result<E: Executor>(
+    mut executor: E,
+    block: &Block,
+    limit: Duration,
+) -> anyhow::Result<Digest> {
+    let too_long = format!(
+        "finding the result of {} units would take over {}; give --result, or a longer --timeout",
+        block.units,
+        humantime::format_duration(limit)
+    );
+    let foretold = E::EVEN_UNITS.then(|| speed(&mut executor, block).ok()).flatten();
+    ensure!(foretold.is_none_or(|speed| block.units <= speed.units(limit)), too_long);
+    let (began, mut trial) = (Instant::now(), Trial::start(&mut executor, block)?);
+    let (mut left, mut step) = (block.units, 1);
+    while trial.is_running()? && left > 0 {
+        ensure!(began.elapsed() < limit, too_long);
+        let units = left.min(step);
+        left -= units;
+        step = if trial.advance(units)? { units } else { units.saturating_mul(2) };
+    }
+    Ok(trial.executor.result(&trial.run))
 }
 
 /// Times the first few dozen milliseconds of an endless block like this one.
 pub fn speed(executor: &mut impl Executor, like: &Block) -> anyhow::Result<Speed> {
-    let mut run = start(executor, &Block { units: u64::MAX, ..*like }).map_err(failed)?;
-    let mut units = 1;
-    loop {
-        let began = Instant::now();
-        executor.advance(&mut run, units).map_err(failed)?;
-        if began.elapsed() >= MEASURABLE {
-            break;
-        }
-        units *= 2;
+    let mut trial = Trial::start(executor, &Block { units: u64::MAX, ..*like })?;
+    let mut units = 1_u64;
+    // Twice in a row, since a wait for a core can make any one stretch look long.
+    while !(trial.advance_unfinished(units)? && trial.advance_unfinished(units)?) {
+        units = units.checked_mul(2).ok_or(anyhow!("the block's units take no time"))?;
     }
-    let mut outcome = Ok(());
-    let speed = Speed::of(units, |units| {
+    let mut outcome = Ok(true);
+    let speed = Speed::on(Clock::Wall, units, |units| {
         if outcome.is_ok() {
-            outcome = executor.advance(&mut run, units);
+            outcome = trial.advance_unfinished(units);
         }
     });
-    outcome.map(|()| speed).map_err(failed)
+    outcome.map(|_| speed)
 }

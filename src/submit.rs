@@ -140,23 +140,12 @@ impl Args {
         let place = Digest::of(&[&committee.id().0, &shard.to_be_bytes(), &slot.to_be_bytes()]);
         let (salt, result) = (self.salt.unwrap_or(place), self.result.unwrap_or_default());
         let mut block = Block { shard, slot, units: self.units, salt, result };
-        if self.work.is_none() && self.result.is_some() {
-            return Ok(block);
-        }
-        let speed = producing::speed(&mut executor, &block)?;
         if let Some(work) = self.work {
-            block.units = speed.units(work);
+            block.units = producing::speed(&mut executor, &block)?.units(work);
         }
         if self.result.is_none() {
             let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
-            ensure!(
-                block.units <= speed.units(limit),
-                "finding the result of {} units would take over {}; give --result, or a longer \
-                 --timeout",
-                block.units,
-                humantime::format_duration(limit)
-            );
-            block.result = producing::result(&mut executor, &block)?;
+            block.result = producing::result(executor, &block, limit)?;
         }
         Ok(block)
     }

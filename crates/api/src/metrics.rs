@@ -165,11 +165,12 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_lane_checked_total", "Readings that the lane checked before signing.", whole(lane.checked)),
         ("lattice_lane_check_seconds_total", "Lane time spent on those checks.", Some(seconds(lane.check_us))),
         ("lattice_lane_misexecuted_total", "Blocks that gave two results on this machine.", whole(lane.misexecuted)),
+        ("lattice_lane_crashes_total", "Executor workers that crashed or hung.", whole(lane.crashes)),
         ("lattice_lane_cpu_seconds_total", "The lane's CPU time.", Some(lane.cpu_ns as f64 / 1e9)),
         ("lattice_last_turn_seconds", "Time since the node's loop last turned.", Some(process.last_turn_ms as f64 / 1e3)),
         ("lattice_log_lines_dropped_total", "Lines that standard error did not take.", whole(process.log_lines_dropped)),
         ("lattice_peak_resident_bytes", "The most memory that the process has held.", whole(process.peak_rss_bytes)),
-        ("process_cpu_seconds_total", "The process's CPU time, the lane's included.", Some(seconds(process.cpu_us))),
+        ("process_cpu_seconds_total", "The process's CPU time, without its workers'.", Some(seconds(process.cpu_us))),
     ]
 }
 

@@ -3,12 +3,23 @@
 use lattice_protocol::{Block, HexBytes};
 
 /// A fault of this machine, such as a failed read or data that has not come yet. It says nothing
-/// about the block, so the lane tries again later. A fault of the block must show as a wrong
-/// result instead.
+/// about the block, so the lane tries again later. A fault of the block is
+/// [`RunState::Invalid`] instead.
 pub type LocalError = Box<dyn std::error::Error + Send + Sync>;
 
-/// Runs blocks, a little at a time, on the calling thread: only that thread's CPU is timed. The
-/// lane can stop only between calls, so none may wait or take long.
+/// Where a run stands. It must be the same on every machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunState {
+    /// It goes on until the block's units are done.
+    Running,
+    /// The program has ended, maybe with units to spare, and has a result.
+    Finished,
+    /// The block is invalid whatever result it claims: it is malformed, traps, or runs out of gas.
+    Invalid,
+}
+
+/// Runs blocks, a little at a time. Only CPU time counts. The lane can stop only between calls, so
+/// none may wait or take long.
 pub trait Executor: Send + 'static {
     /// A block in progress. The lane keeps several and switches between them.
     type Run;
@@ -16,6 +27,9 @@ pub trait Executor: Send + 'static {
     /// Whether every unit of a block costs the same, so that a slow chunk can only be noise and is
     /// discounted. Where a producer can choose costly units this must stay false.
     const EVEN_UNITS: bool = false;
+
+    /// The bytes of writable memory that a lane's worker process may have, for all of its runs.
+    const MEMORY_LIMIT: u64 = 4 << 30;
 
     /// Starts a run. Its time counts as the block's. Work that a producer can make long belongs in
     /// [`Self::load`].
@@ -37,10 +51,23 @@ pub trait Executor: Send + 'static {
         None
     }
 
-    /// The result after all of the block's units. It must not depend on the machine.
+    /// Asked after `begin` and after each `load` and `advance`. Anything but `Running` ends the run.
+    fn state(&self, _run: &Self::Run) -> RunState {
+        RunState::Running
+    }
+
+    /// The result of a run that has finished, or done all of its units.
+    /// It must not depend on the machine.
     fn result(&mut self, run: &Self::Run) -> HexBytes<32>;
 
     /// Does a fixed amount of work that resembles a block's and takes about 50 µs. It must be the
     /// same amount on every validator, and must not find its data cached by another lane's probe.
     fn probe(&mut self);
+
+    /// A valid block of 10 to 20 ms whose data is built in, and whose result is a constant in the
+    /// source. A lane runs it before it objects, to see that its own machine is sound. Without
+    /// one, it waits for other validators instead. Its shard should be `u16::MAX`.
+    fn test_block(&mut self) -> Option<Block> {
+        None
+    }
 }

@@ -115,6 +115,12 @@ impl Executor for Maze {
     fn probe(&mut self) {
         self.probe.read(Self::PROBE_READS);
     }
+
+    fn test_block(&mut self) -> Option<Block> {
+        let result =
+            "4193db3a3c4203f133a5ace6db57384f3648df1b4c115ec15b2b4ad53dcdc7b7".parse().ok()?;
+        Some(Block { shard: u16::MAX, slot: 0, units: 13_000, salt: HexBytes([0; 32]), result })
+    }
 }
 
 #[cfg(test)]

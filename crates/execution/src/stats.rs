@@ -1,5 +1,6 @@
 //! What a validator's lanes have done, readable from other threads.
 
+use crate::Crash;
 use serde::{Deserialize, Serialize};
 use std::sync::Mutex;
 
@@ -23,7 +24,11 @@ pub struct LaneFigures {
     pub check_us: u64,
     /// Why the lane is silent. It is cleared by the next report.
     pub fault: Option<Fault>,
-    /// The lane thread's CPU time, probes included.
+    /// Worker processes that have crashed or hung, and the latest block of the last ten minutes
+    /// under which one did.
+    pub crashes: u64,
+    pub last_crash: Option<Crash>,
+    /// The CPU time of the lane's thread and workers, probes included.
     pub cpu_ns: u64,
     /// Duties that still need the lane.
     pub queue_depth: u64,
@@ -57,16 +62,19 @@ pub enum Fault {
     Unsteady,
     #[error("the executor kept returning errors: the log has them")]
     Executor,
+    #[error("this machine's CPU clock is too coarse to time a block: the log has its step")]
+    Clock,
 }
 
 impl Fault {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Unreproduced,
         Self::Unrepeatable,
         Self::Contradicted,
         Self::Ratio,
         Self::Unsteady,
         Self::Executor,
+        Self::Clock,
     ];
 }
 
@@ -84,6 +92,8 @@ impl LaneFigures {
             check_us: self.check_us + later.check_us,
             cpu_ns: self.cpu_ns + later.cpu_ns,
             queue_depth: self.queue_depth + later.queue_depth,
+            crashes: self.crashes + later.crashes,
+            last_crash: later.last_crash.or(self.last_crash),
             fault: later.fault,
             ratio_ppm: later.ratio_ppm,
             probe_ns: later.probe_ns,

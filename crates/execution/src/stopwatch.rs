@@ -1,12 +1,10 @@
-//! Times an executor by the thread's CPU clock, which stands still while the process is paused or
-//! waits for a core.
+//! Times an executor by a CPU clock.
 
 use crate::{
-    CpuShare, Executor, LocalError, Meter, Slice,
+    Clock, CpuShare, Executor, LocalError, Meter, RunState, Slice,
     noise::{Stretch, noise_among, without_noise},
 };
-use lattice_protocol::Block;
-use rustix::time::{ClockId, clock_gettime};
+use lattice_protocol::{Block, Digest, HexBytes};
 use std::time::Duration;
 
 /// Work is timed in batches of this many equal chunks. A probe is one batch.
@@ -22,16 +20,12 @@ const GROWTH: f64 = 8.0;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
 const BURST: Duration = Duration::from_millis(3);
 
-pub fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
-}
-
 /// The time of [`CHUNKS`] calls of `work`, without noise.
-pub(crate) fn time_chunks(mut work: impl FnMut()) -> Duration {
-    let mut before = thread_cpu_time();
+pub(crate) fn time_chunks(clock: Clock, mut work: impl FnMut()) -> Duration {
+    let mut before = clock.now();
     let mut chunks: [Stretch; CHUNKS] = std::array::from_fn(|_| {
         work();
-        let start = std::mem::replace(&mut before, thread_cpu_time());
+        let start = std::mem::replace(&mut before, clock.now());
         Stretch { steps: 1, time: before - start }
     });
     without_noise(&mut chunks).0
@@ -39,6 +33,7 @@ pub(crate) fn time_chunks(mut work: impl FnMut()) -> Duration {
 
 pub struct Stopwatch<E> {
     executor: E,
+    clock: Clock,
     share: CpuShare,
     /// The latest batch of even units, which saves each run from finding its chunk size again.
     batch: Batch,
@@ -49,13 +44,21 @@ pub struct TimedRun<R> {
     run: R,
     units: u64,
     units_done: u64,
-    /// Time spent before the first unit that no slice has reported yet.
-    loading: Duration,
+    claimed: Digest,
+    state: RunState,
+    /// Time outside whole chunks that no slice has reported yet. It counts in full.
+    unchunked: Duration,
     is_loaded: bool,
     batch: Batch,
     slices: Vec<Stretch>,
     /// The time of all chunks, with their noise.
     unfiltered: Duration,
+}
+
+impl<R> TimedRun<R> {
+    fn is_running(&self) -> bool {
+        self.state == RunState::Running
+    }
 }
 
 /// The units of a slice and their time, by which the next slice is sized.
@@ -76,22 +79,22 @@ impl Batch {
 
 impl<E: Executor> Stopwatch<E> {
     pub fn new(executor: E, share: CpuShare) -> Self {
-        Self { executor, share, batch: Batch::UNKNOWN, crowding: 1.0 }
+        Self::on(Clock::Thread, executor, share)
     }
 
-    /// Loads for up to `budget`, and returns the time not yet reported.
-    fn load(
-        &mut self,
-        timed: &mut TimedRun<E::Run>,
-        budget: Duration,
-    ) -> Result<Duration, LocalError> {
-        let mut spent = std::mem::take(&mut timed.loading);
-        while !timed.is_loaded && spent < budget {
-            let start = thread_cpu_time();
+    pub fn on(clock: Clock, executor: E, share: CpuShare) -> Self {
+        Self { executor, clock, share, batch: Batch::UNKNOWN, crowding: 1.0 }
+    }
+
+    /// Loads for up to `budget`.
+    fn load(&mut self, timed: &mut TimedRun<E::Run>, budget: Duration) -> Result<(), LocalError> {
+        while !timed.is_loaded && timed.is_running() && timed.unchunked < budget {
+            let start = self.clock.now();
             timed.is_loaded = self.executor.load(&mut timed.run)?;
-            spent += thread_cpu_time() - start;
+            timed.state = self.executor.state(&timed.run);
+            timed.unchunked += self.clock.now() - start;
         }
-        Ok(spent)
+        Ok(())
     }
 
     /// The run's work so far in steps of equal cost, or 0 if the executor has no such measure.
@@ -108,13 +111,19 @@ impl<E: Executor> Stopwatch<E> {
     ) -> Result<Vec<Stretch>, LocalError> {
         let (chunk, end) = (units.div_ceil(CHUNKS as u64), timed.units_done + units);
         let mut chunks = Vec::with_capacity(CHUNKS);
-        let start = thread_cpu_time();
+        let start = self.clock.now();
         let mut before = start;
         while timed.units_done < end && (E::EVEN_UNITS || before - start <= 2 * budget) {
             let (units, steps_before) = (chunk.min(end - timed.units_done), self.steps(timed));
             self.executor.advance(&mut timed.run, units)?;
             timed.units_done += units;
-            let after = thread_cpu_time();
+            timed.state = self.executor.state(&timed.run);
+            let after = self.clock.now();
+            if !timed.is_running() {
+                // It may have ended anywhere in the chunk, which therefore shows no speed.
+                timed.unchunked += after - before;
+                break;
+            }
             let steps = self.steps(timed).saturating_sub(steps_before);
             chunks.push(Stretch { steps, time: after - before });
             before = after;
@@ -148,7 +157,7 @@ impl<E: Executor> Stopwatch<E> {
             [unfiltered, Duration::ZERO, noise.min(BURST.max(timed.unfiltered / 4))]
         };
         // A block's last few units are too short a batch to size the next block's by.
-        if units == planned {
+        if units == planned && timed.is_running() {
             timed.batch = Batch { units: timed.units_done - done_before, time: time + doubt };
             if E::EVEN_UNITS {
                 self.batch = timed.batch;
@@ -156,23 +165,41 @@ impl<E: Executor> Stopwatch<E> {
         }
         Ok([time, doubt, noise])
     }
+
+    /// An invalid block's result differs from the one that it claims, whichever that is.
+    fn conclude(&mut self, timed: &mut TimedRun<E::Run>) -> Digest {
+        timed.units_done = timed.units;
+        if timed.state == RunState::Invalid {
+            return HexBytes(timed.claimed.0.map(|byte| !byte));
+        }
+        let start = self.clock.now();
+        let result = self.executor.result(&timed.run);
+        timed.unchunked += self.clock.now() - start;
+        result
+    }
 }
 
 impl<E: Executor> Meter for Stopwatch<E> {
     type Run = TimedRun<E::Run>;
 
     fn probe(&mut self) -> u32 {
-        time_chunks(|| self.executor.probe()).as_nanos().try_into().unwrap_or(u32::MAX)
+        time_chunks(self.clock, || self.executor.probe()).as_nanos().try_into().unwrap_or(u32::MAX)
+    }
+
+    fn test_block(&mut self) -> Option<Block> {
+        self.executor.test_block()
     }
 
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
-        let start = thread_cpu_time();
+        let start = self.clock.now();
         let run = self.executor.begin(block)?;
         Ok(TimedRun {
+            state: self.executor.state(&run),
             run,
             units: block.units,
             units_done: 0,
-            loading: thread_cpu_time() - start,
+            claimed: block.result,
+            unchunked: self.clock.now() - start,
             is_loaded: false,
             batch: self.batch,
             slices: Vec::new(),
@@ -186,17 +213,19 @@ impl<E: Executor> Meter for Stopwatch<E> {
 
     fn run(&mut self, timed: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
         let budget = self.share.cpu_time(Duration::from_micros(budget_us)).min(LONGEST_SLICE);
-        let loading = self.load(timed, budget)?;
+        self.load(timed, budget)?;
+        let has_work = timed.is_loaded && timed.is_running();
         let [time, doubt, noise] =
-            if timed.is_loaded { self.execute(timed, budget)? } else { Default::default() };
-        let ended = timed.is_loaded && timed.units_done == timed.units;
+            if has_work { self.execute(timed, budget)? } else { Default::default() };
+        let ended = !timed.is_running() || (timed.is_loaded && timed.units_done == timed.units);
+        let result = ended.then(|| self.conclude(timed));
         let lane_us = |time| self.share.lane_time(time).as_micros() as u64;
         Ok(Slice {
-            time_us: lane_us(loading + time),
+            time_us: lane_us(std::mem::take(&mut timed.unchunked) + time),
             doubt_us: lane_us(doubt),
             noise_us: lane_us(noise),
             units_done: timed.units_done,
-            result: ended.then(|| self.executor.result(&timed.run)),
+            result,
         })
     }
 }

@@ -1,11 +1,15 @@
 //! The lanes' threads.
 
-use crate::{CpuShare, Executor, Lane, LaneFigures, LaneStats, Output, Place, Runner, Stopwatch};
+use crate::{
+    CpuShare, Executor, Fault, Isolated, Lane, LaneFigures, LaneStats, Output, Place, Runner,
+    Stopwatch, Turn, check_cpu_clocks,
+};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
 use lattice_protocol::{LaneCount, Rules, ValidatorId};
 use std::{
     io,
+    process::Command,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread,
     time::{Duration, Instant},
@@ -13,7 +17,7 @@ use std::{
 use tokio::sync::mpsc::Sender;
 
 /// Votes go before execution when cores are short. The lane's readings do not suffer from that.
-const NICENESS: i32 = 5;
+pub(crate) const NICENESS: i32 = 5;
 
 /// The node's view of whatever executes blocks for it.
 pub trait Worker: Send {
@@ -26,8 +30,8 @@ pub trait Worker: Send {
     }
 }
 
-/// Starts a validator's lanes, each with an executor of its own. They end when the worker or the
-/// receiver of `outputs` is dropped, and if an executor panics, `outputs` closes.
+/// Starts a validator's lanes, each with an executor of its own on its thread. They end when the
+/// worker or the receiver of `outputs` is dropped, and if an executor panics, `outputs` closes.
 pub fn spawn<E: Executor>(
     me: ValidatorId,
     rules: Rules,
@@ -40,7 +44,75 @@ pub fn spawn<E: Executor>(
         let (meter, rules) = (Stopwatch::new(executor(), share), rules.clone());
         move || Lane::at(place, meter, rules)
     };
+    spawn_if_timeable(me, lanes, prepare, outputs)
+}
+
+/// Like [`spawn`], with each lane's executor in a worker process that `command` starts. They last
+/// no longer than the calling thread.
+pub fn spawn_isolated(
+    me: ValidatorId,
+    rules: Rules,
+    lanes: LaneCount,
+    command: impl Fn() -> Command + Clone + Send + 'static,
+    outputs: Sender<Output>,
+) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+    let meters = (0..lanes.get()).map(|_| Isolated::start(command.clone()));
+    let meters = meters.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
+    let prepare = |place: Place| {
+        let (meter, rules) = (meters[place.index()].clone(), rules.clone());
+        move || Supervised { lane: Lane::at(place, meter.clone(), rules), meter }
+    };
+    spawn_if_timeable(me, lanes, prepare, outputs)
+}
+
+/// A validator that cannot time blocks can still vote.
+fn spawn_if_timeable<S: Runner, B: FnOnce() -> S + Send + 'static>(
+    me: ValidatorId,
+    lanes: LaneCount,
+    prepare: impl Fn(Place) -> B,
+    outputs: Sender<Output>,
+) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+    if let Err(coarse) = check_cpu_clocks() {
+        tracing::error!("this validator will run no block: {coarse}");
+        return spawn_runners(me, LaneCount::ONE, |_| Untimed::default, outputs);
+    }
     spawn_runners(me, lanes, prepare, outputs)
+}
+
+/// A lane whose figures include its worker's.
+struct Supervised {
+    lane: Lane<Isolated>,
+    meter: Isolated,
+}
+
+impl Runner for Supervised {
+    fn observe(&mut self, agenda: Agenda) {
+        self.lane.observe(agenda);
+    }
+
+    fn turn(&mut self) -> Option<Turn> {
+        self.lane.turn()
+    }
+
+    fn figures(&self) -> LaneFigures {
+        self.meter.complete(self.lane.figures())
+    }
+}
+
+/// Stands in for the lanes of a machine whose CPU clock is too coarse.
+#[derive(Default)]
+struct Untimed;
+
+impl Runner for Untimed {
+    fn observe(&mut self, _: Agenda) {}
+
+    fn turn(&mut self) -> Option<Turn> {
+        None
+    }
+
+    fn figures(&self) -> LaneFigures {
+        LaneFigures { lanes: 1, fault: Some(Fault::Clock), ..LaneFigures::default() }
+    }
 }
 
 /// Like [`spawn`], for something that wraps a [`Lane`]. What `prepare` returns builds it on the
@@ -58,10 +130,7 @@ pub fn spawn_runners<S: Runner, B: FnOnce() -> S + Send + 'static>(
         let (build, outputs, stats) = (prepare(place), outputs.clone(), stats.clone());
         stats.publish(index, LaneFigures { lanes: 1, ..LaneFigures::default() });
         thread::Builder::new().name("lane".into()).spawn(move || {
-            // Only Linux keeps a niceness for each thread.
-            if cfg!(target_os = "linux") {
-                rustix::process::nice(NICENESS).expect("anyone may lower their own priority");
-            }
+            rustix::process::nice(NICENESS).expect("anyone may lower their own priority");
             drive(build(), index, mailbox, &outputs, &stats);
         })?;
     }
@@ -82,8 +151,9 @@ fn drive(
         }
         let start = Instant::now();
         let turn = lane.turn();
-        let cpu_ns = crate::thread_cpu_time().as_nanos() as u64;
-        stats.publish(index, LaneFigures { cpu_ns, ..lane.figures() });
+        let mut figures = lane.figures();
+        figures.cpu_ns += crate::thread_cpu_time().as_nanos() as u64;
+        stats.publish(index, figures);
         idle = turn.is_none();
         let Some(turn) = turn else { continue };
         thread::sleep(Duration::from_micros(turn.hold_us).saturating_sub(start.elapsed()));

@@ -1,6 +1,6 @@
 //! The built-in computation: a chain of integer steps, each of which needs the one before.
 
-use crate::{CHUNKS, Executor, LocalError, stopwatch::time_chunks};
+use crate::{CHUNKS, Clock, Executor, LocalError, stopwatch::time_chunks};
 use lattice_protocol::{Block, Digest, HexBytes};
 use std::{hint::black_box, time::Duration};
 
@@ -64,6 +64,12 @@ impl Executor for Workload {
     fn probe(&mut self) {
         black_box(Chain::default()).advance(Self::PROBE_UNITS);
     }
+
+    fn test_block(&mut self) -> Option<Block> {
+        let result =
+            "abc5af57e96d955e0b26f027509b088040033d6e50ebf66f8fb6959319038615".parse().ok()?;
+        Some(Block { shard: u16::MAX, slot: 0, units: 5_000_000, salt: HexBytes([0; 32]), result })
+    }
 }
 
 /// The result that a valid block must claim. It costs as much as executing the block.
@@ -86,8 +92,12 @@ impl Speed {
     }
 
     /// The speed of other `work`, which is called several times to do `units` each time.
-    pub fn of(units: u64, mut work: impl FnMut(u64)) -> Self {
-        let time = time_chunks(|| work(units));
+    pub fn of(units: u64, work: impl FnMut(u64)) -> Self {
+        Self::on(Clock::Thread, units, work)
+    }
+
+    pub fn on(clock: Clock, units: u64, mut work: impl FnMut(u64)) -> Self {
+        let time = time_chunks(clock, || work(units));
         Self { units_per_second: (CHUNKS as u64 * units) as f64 / time.as_secs_f64() }
     }
 

@@ -53,6 +53,9 @@ impl Status {
             self.mismatch.clone(),
             self.slow_disk(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
+            self.lane.last_crash.map(|crash| {
+                format!("{crash}; the lane has restarted its worker, and the log says more")
+            }),
         ];
         findings.into_iter().flatten().collect()
     }

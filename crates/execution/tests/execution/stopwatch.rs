@@ -1,7 +1,8 @@
 //! Timing, on the thread's real CPU clock.
 
 use lattice_execution::{
-    CpuShare, Executor, LocalError, Meter, Slice, Stopwatch, Workload, result_of, thread_cpu_time,
+    CpuShare, Executor, LocalError, Maze, Meter, Slice, Stopwatch, Workload, result_of,
+    thread_cpu_time,
 };
 use lattice_protocol::{Block, HexBytes};
 use std::time::Duration;
@@ -80,6 +81,19 @@ fn a_run_in_slices_gives_the_blocks_result() {
         let result = slices(Workload, units, usize::MAX).pop().unwrap().result;
         assert_eq!(result, Some(result_of(units, &HexBytes([1; 32]))));
     }
+}
+
+#[test]
+fn the_built_in_test_blocks_give_their_results() {
+    fn assert_valid(executor: impl Executor) {
+        let mut stopwatch = Stopwatch::new(executor, CpuShare::FULL);
+        let block = stopwatch.test_block().unwrap();
+        let mut run = stopwatch.begin(&block).unwrap();
+        let mut results = std::iter::repeat_with(|| stopwatch.run(&mut run, 5000).unwrap().result);
+        assert_eq!(results.find_map(|result| result), Some(block.result));
+    }
+    assert_valid(Workload);
+    assert_valid(Maze::default());
 }
 
 #[test]

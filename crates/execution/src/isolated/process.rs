@@ -1,0 +1,109 @@
+//! One worker process, as its lane sees it: it answers in time, or it is ended.
+
+use super::{
+    Cause,
+    wire::{Answer, Line, Reply, Request},
+};
+use rustix::{
+    net::sockopt::{Timeout, set_socket_timeout},
+    process::{Pid, Signal, kill_process_group},
+};
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    os::unix::process::CommandExt,
+    process::{Child, Command},
+    time::Duration,
+};
+
+/// How often a worker that has not answered is looked at. Ordinary calls end sooner.
+const LOOK: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the executor {cause}: {detail}")]
+pub struct Death {
+    pub cause: Cause,
+    pub detail: String,
+}
+
+/// Dropping it ends the worker, and all that the worker has started.
+pub struct Process {
+    child: Child,
+    line: Line,
+    is_ended: bool,
+    pub cpu_ns: u64,
+}
+
+impl Process {
+    pub fn start(mut command: Command) -> io::Result<Self> {
+        let (line, theirs) = Line::pair()?;
+        set_socket_timeout(&line.0, Timeout::Recv, Some(LOOK))?;
+        // In a group of its own, it does not get the Ctrl-C that is meant for the node.
+        let child = command.stdin(theirs).process_group(0).spawn()?;
+        Ok(Self { child, line, is_ended: false, cpu_ns: 0 })
+    }
+
+    pub fn call(&mut self, request: &Request, limit: Duration) -> Result<Reply, Death> {
+        self.line.send(request).map_err(|_| self.autopsy())?;
+        self.await_reply(limit)
+    }
+
+    /// The worker may compute for `limit`, and sleep for as long. Time in which it waits for a
+    /// core, or in which the whole machine is paused, is neither.
+    pub fn await_reply(&mut self, limit: Duration) -> Result<Reply, Death> {
+        let (mut first_look, mut slept) = (None, Duration::ZERO);
+        loop {
+            match self.line.receive::<Answer>() {
+                Ok((Reply::Panicked(detail), _)) => {
+                    return Err(Death { cause: Cause::Panic, detail });
+                }
+                Ok((reply, cpu_ns)) => {
+                    self.cpu_ns = cpu_ns;
+                    return Ok(reply);
+                }
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(_) => return Err(self.autopsy()),
+            }
+            let (is_runnable, cpu) = self.look().unwrap_or_default();
+            self.cpu_ns = self.cpu_ns.max(cpu.as_nanos() as u64);
+            slept += if is_runnable { Duration::ZERO } else { LOOK };
+            let computed = cpu.saturating_sub(*first_look.get_or_insert(cpu));
+            let spent = [("computed", computed), ("slept", slept)];
+            if let Some((how, _)) = spent.into_iter().find(|&(_, time)| time > limit) {
+                let detail = format!("one call {how} for over {limit:.1?}");
+                return Err(Death { cause: Cause::Hang, detail });
+            }
+        }
+    }
+
+    /// Whether the worker is on a core or waiting for one, and its CPU time: fields 3, 14 and 15
+    /// of proc_pid_stat(5).
+    fn look(&self) -> Option<(bool, Duration)> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id())).ok()?;
+        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        let ticks = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
+        let cpu_ms = (ticks(14)? + ticks(15)?) * 1000 / rustix::param::clock_ticks_per_second();
+        Some((fields[0] == "R", Duration::from_millis(cpu_ms)))
+    }
+
+    fn autopsy(&mut self) -> Death {
+        let ended = self.end();
+        Death { cause: Cause::Abort, detail: format!("its worker ended with {ended}") }
+    }
+
+    /// A worker that is already dying keeps its own exit status.
+    fn end(&mut self) -> String {
+        // The group's number cannot pass to another while its leader has not been waited for.
+        if !std::mem::replace(&mut self.is_ended, true) {
+            _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
+        }
+        self.child.wait().map_or_else(|error| error.to_string(), |status| status.to_string())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.end();
+    }
+}

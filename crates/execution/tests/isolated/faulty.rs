@@ -1,0 +1,101 @@
+//! An executor with the bugs that virtual machines have. The salt's first byte chooses one.
+
+use lattice_execution::{Executor, LocalError, RunState, thread_cpu_time};
+use lattice_protocol::{Block, HexBytes};
+use std::{hint::black_box, process, thread, time::Duration};
+
+pub const SOUND: u8 = 0;
+pub const PANICS: u8 = 1;
+pub const EXHAUSTS_MEMORY: u8 = 2;
+pub const EXHAUSTS_STACK: u8 = 3;
+pub const EXITS: u8 = 4;
+pub const SPINS: u8 = 5;
+pub const SLEEPS: u8 = 6;
+pub const LACKS_DATA: u8 = 7;
+pub const TRAPS: u8 = 8;
+pub const FINISHES: u8 = 9;
+/// Two of these do not fit in one worker.
+pub const HOLDS_MEMORY: u8 = 10;
+pub const WORKS_ON_ANOTHER_THREAD: u8 = 11;
+pub const SPINS_WHEN_DROPPED: u8 = 12;
+/// Its error is the worker's process id.
+pub const TELLS_PID: u8 = 13;
+
+pub const RESULT: HexBytes<32> = HexBytes([7; 32]);
+pub const OTHER_THREADS_WORK: Duration = Duration::from_millis(50);
+
+pub struct Faulty;
+
+pub struct Run {
+    bug: u8,
+    units: u64,
+    _memory: Vec<u8>,
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        while black_box(self.bug) == SPINS_WHEN_DROPPED {}
+    }
+}
+
+fn recurse(depth: u64) -> u64 {
+    let frame = black_box([depth; 64]);
+    if frame[0] == u64::MAX { 0 } else { recurse(depth + 1) + black_box(frame)[1] }
+}
+
+fn burn() {
+    while thread_cpu_time() < OTHER_THREADS_WORK {}
+}
+
+impl Executor for Faulty {
+    type Run = Run;
+    const MEMORY_LIMIT: u64 = 256 << 20;
+
+    fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
+        let bug = block.salt.0[0];
+        let bytes = match bug {
+            LACKS_DATA => return Err("é".repeat(5000).into()),
+            TELLS_PID => return Err(process::id().to_string().into()),
+            HOLDS_MEMORY => 150 << 20,
+            _ => 0,
+        };
+        Ok(Run { bug, units: 0, _memory: black_box(vec![0; bytes]) })
+    }
+
+    fn advance(&mut self, run: &mut Run, units: u64) -> Result<(), LocalError> {
+        match run.bug {
+            PANICS => panic!("division by zero"),
+            EXHAUSTS_MEMORY => drop(black_box(vec![0_u8; 300 << 20])),
+            EXHAUSTS_STACK => _ = black_box(recurse(0)),
+            EXITS => process::exit(0),
+            SPINS => while black_box(true) {},
+            SLEEPS => loop {
+                thread::sleep(Duration::from_millis(10));
+            },
+            WORKS_ON_ANOTHER_THREAD => thread::spawn(burn).join().unwrap(),
+            _ => {}
+        }
+        run.units += units;
+        Ok(())
+    }
+
+    fn state(&self, run: &Run) -> RunState {
+        match run.bug {
+            TRAPS if run.units > 100 => RunState::Invalid,
+            FINISHES if run.units > 100 => RunState::Finished,
+            _ => RunState::Running,
+        }
+    }
+
+    fn result(&mut self, _: &Run) -> HexBytes<32> {
+        RESULT
+    }
+
+    fn probe(&mut self) {
+        (0..10_000).for_each(|step| _ = black_box(step));
+    }
+
+    fn test_block(&mut self) -> Option<Block> {
+        Some(crate::block(SOUND))
+    }
+}

@@ -1,0 +1,202 @@
+//! An executor's faults, in real worker processes. This program is also the worker.
+
+mod faulty;
+
+use faulty::*;
+use lattice_execution::{
+    Cause, Crash, Fatal, Isolated, LaneFigures, LocalError, Meter, RunLost, Slice, serve,
+};
+use lattice_protocol::{Block, HexBytes};
+use libtest_mimic::{Arguments, Trial};
+use rustix::process::{Pid, Signal, kill_process};
+use std::{
+    env, fs,
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
+};
+
+fn this_program(role: &str) -> Command {
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.arg(role).stderr(Stdio::null());
+    command
+}
+
+fn start() -> Isolated {
+    Isolated::start(|| this_program("--worker")).unwrap()
+}
+
+fn block(bug: u8) -> Block {
+    Block { shard: 3, slot: bug.into(), units: 1000, salt: HexBytes([bug; 32]), result: RESULT }
+}
+
+/// The last slice.
+fn execute(meter: &mut Isolated, block: &Block) -> Result<Slice, LocalError> {
+    let mut run = meter.begin(block)?;
+    loop {
+        let slice = meter.run(&mut run, 5000)?;
+        if slice.result.is_some() {
+            return Ok(slice);
+        }
+    }
+}
+
+fn fatal(meter: &mut Isolated, bug: u8) -> Option<Cause> {
+    execute(meter, &block(bug)).unwrap_err().downcast_ref().map(|&Fatal(cause)| cause)
+}
+
+fn assert_sound(meter: &mut Isolated) {
+    assert_eq!(execute(meter, &block(SOUND)).unwrap().result, Some(RESULT));
+}
+
+fn figures(meter: &Isolated) -> LaneFigures {
+    meter.complete(LaneFigures::default())
+}
+
+fn pid(meter: &mut Isolated) -> i32 {
+    execute(meter, &block(TELLS_PID)).unwrap_err().to_string().parse().unwrap()
+}
+
+/// The state in proc_pid_stat(5), or `None` for a process that has ended.
+fn state(pid: i32) -> Option<char> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.chars().next().filter(|&state| state != 'Z')
+}
+
+fn eventually(holds: impl Fn() -> bool) -> bool {
+    (0..6000).any(|_| {
+        thread::sleep(Duration::from_millis(10));
+        holds()
+    })
+}
+
+fn a_block_that_crashes_two_workers_is_named_and_never_run_again() {
+    let aborts = [EXHAUSTS_MEMORY, EXHAUSTS_STACK, EXITS].map(|bug| (bug, Cause::Abort));
+    for (bug, cause) in aborts.into_iter().chain([(PANICS, Cause::Panic)]) {
+        let mut meter = start();
+        assert!(execute(&mut meter, &block(bug)).unwrap_err().is::<RunLost>());
+        for _ in 0..3 {
+            assert_eq!(fatal(&mut meter, bug), Some(cause), "bug {bug}");
+            assert_sound(&mut meter);
+        }
+        let LaneFigures { crashes, last_crash, .. } = figures(&meter);
+        assert_eq!((crashes, last_crash), (2, Some(Crash { shard: 3, slot: bug.into(), cause })));
+    }
+}
+
+fn a_call_that_never_returns_is_ended_once() {
+    for bug in [SPINS, SLEEPS] {
+        let mut meter = start();
+        let first = pid(&mut meter);
+        meter.limit_calls(300_000);
+        assert_eq!([(); 2].map(|()| fatal(&mut meter, bug)), [Some(Cause::Hang); 2]);
+        assert_eq!((figures(&meter).crashes, state(first)), (1, None));
+        assert_sound(&mut meter);
+    }
+}
+
+fn a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block() {
+    let mut meter = start();
+    meter.limit_calls(300_000);
+    execute(&mut meter, &block(SPINS_WHEN_DROPPED)).unwrap();
+    assert_sound(&mut meter);
+    assert_eq!(figures(&meter).last_crash.unwrap().slot, u32::from(SPINS_WHEN_DROPPED));
+}
+
+fn runs_that_shared_a_worker_with_a_crash_can_begin_again() {
+    let mut meter = start();
+    let [first, second] = [1, 2].map(|slot| Block { slot, ..block(HOLDS_MEMORY) });
+    let mut held = meter.begin(&first).unwrap();
+    assert!(execute(&mut meter, &second).unwrap_err().is::<RunLost>());
+    assert!(meter.run(&mut held, 5000).unwrap_err().is::<RunLost>());
+    for block in [second, first, second] {
+        assert_eq!(execute(&mut meter, &block).unwrap().result, Some(RESULT));
+    }
+}
+
+fn a_worker_that_is_killed_from_outside_costs_no_block_and_no_probe() {
+    let mut meter = start();
+    let kill = |meter: &mut _| kill_process(Pid::from_raw(pid(meter)).unwrap(), Signal::KILL);
+    kill(&mut meter).unwrap();
+    assert!(meter.probe() > 0);
+    kill(&mut meter).unwrap();
+    assert!(execute(&mut meter, &block(SOUND)).unwrap_err().is::<RunLost>());
+    assert_sound(&mut meter);
+}
+
+fn an_executors_error_and_its_test_block_reach_the_lane() {
+    let mut meter = start();
+    let error = execute(&mut meter, &block(LACKS_DATA)).unwrap_err();
+    assert_eq!((error.to_string(), figures(&meter).crashes), ("é".repeat(1000), 0));
+    assert_eq!(meter.test_block(), Some(block(SOUND)));
+}
+
+fn a_program_can_finish_early_and_a_trap_matches_no_claim() {
+    let mut meter = start();
+    let finished = execute(&mut meter, &Block { units: u64::MAX, ..block(FINISHES) }).unwrap();
+    assert_eq!((finished.result, finished.units_done), (Some(RESULT), u64::MAX));
+    let mut trap = Block { units: u64::MAX, ..block(TRAPS) };
+    for _ in 0..3 {
+        let result = execute(&mut meter, &trap).unwrap().result.unwrap();
+        assert_ne!(result, trap.result);
+        trap.result = result;
+    }
+}
+
+fn work_on_other_threads_counts() {
+    let mut meter = start();
+    let slice = execute(&mut meter, &Block { units: 1, ..block(WORKS_ON_ANOTHER_THREAD) }).unwrap();
+    assert!(slice.time_us >= OTHER_THREADS_WORK.as_micros() as u64 / 2, "{slice:?}");
+    assert!(figures(&meter).cpu_ns >= 1000 * slice.time_us);
+}
+
+fn an_executor_that_cannot_be_built_says_why() {
+    let error = Isolated::start(|| this_program("--broken-worker")).err().unwrap().to_string();
+    assert!(error.ends_with("the executor panicked: no state to load"), "{error}");
+}
+
+fn a_spinning_worker_ends_with_a_node_that_is_killed() {
+    let mut node = this_program("--node").stdout(Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(node.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let worker = said.parse().unwrap();
+    assert!(eventually(|| state(worker) == Some('R')));
+    node.kill().unwrap();
+    node.wait().unwrap();
+    assert!(eventually(|| state(worker).is_none()));
+}
+
+fn hang_as_a_node() {
+    let mut meter = start();
+    meter.limit_calls(120_000_000);
+    println!("{}", pid(&mut meter));
+    _ = execute(&mut meter, &block(SPINS));
+}
+
+macro_rules! trials {
+    ($($test:ident,)*) => {
+        vec![$(Trial::test(stringify!($test), || { $test(); Ok(()) })),*]
+    };
+}
+
+fn main() {
+    match env::args().nth(1).as_deref() {
+        Some("--worker") => return serve(|| Faulty).unwrap(),
+        Some("--broken-worker") => return serve::<Faulty>(|| panic!("no state to load")).unwrap(),
+        Some("--node") => return hang_as_a_node(),
+        _ => {}
+    }
+    let trials = trials![
+        a_block_that_crashes_two_workers_is_named_and_never_run_again,
+        a_call_that_never_returns_is_ended_once,
+        a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block,
+        runs_that_shared_a_worker_with_a_crash_can_begin_again,
+        a_worker_that_is_killed_from_outside_costs_no_block_and_no_probe,
+        an_executors_error_and_its_test_block_reach_the_lane,
+        a_program_can_finish_early_and_a_trap_matches_no_claim,
+        work_on_other_threads_counts,
+        an_executor_that_cannot_be_built_says_why,
+        a_spinning_worker_ends_with_a_node_that_is_killed,
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials).exit();
+}
