@@ -4,9 +4,9 @@ use anyhow::{Context, anyhow};
 use lattice_protocol::text;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{self, Read, Write},
-    os::unix::fs::{OpenOptionsExt, fchown},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
     path::Path,
 };
 
@@ -69,9 +69,9 @@ pub fn create_json(path: &Path, mode: u32, value: &impl Serialize) -> anyhow::Re
 }
 
 /// The file appears whole or not at all, and never replaces one: a key that is overwritten is lost
-/// for good. `owner` is a user's id.
+/// for good. It gets the owner, group and mode of `model`, if any.
 pub fn create_json_for(
-    owner: Option<u32>,
+    model: Option<&Metadata>,
     path: &Path,
     mode: u32,
     value: &impl Serialize,
@@ -80,7 +80,12 @@ pub fn create_json_for(
         let open =
             |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
         let mut draft = tempfile::Builder::new().make_in(folder_of(path), open)?;
-        fchown(&draft, owner, None)?;
+        if let Some(model) = model {
+            // Only root can give a file to any group, and a group without rights does not matter.
+            let group = (model.mode() & 0o070 != 0).then(|| model.gid());
+            fchown(&draft, Some(model.uid()), group)?;
+            draft.as_file().set_permissions(model.permissions())?;
+        }
         writeln!(draft, "{}", serde_json::to_string_pretty(value)?)?;
         draft.as_file().sync_all()?;
         draft.persist_noclobber(path)?;

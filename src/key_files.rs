@@ -4,7 +4,7 @@ use crate::files;
 use anyhow::{Context, anyhow, ensure};
 use lattice_protocol::{HexBytes, Identity, IdentityError, Secret};
 use serde::{Deserialize, Serialize};
-use std::{fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::Path};
+use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path};
 
 const VERSION: u16 = 1;
 
@@ -30,9 +30,13 @@ fn check_version(path: &Path, version: u16) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn write_secret(path: &Path, secret: &Secret, owner: Option<u32>) -> anyhow::Result<()> {
+pub fn write_secret(
+    path: &Path,
+    secret: &Secret,
+    model: Option<&fs::Metadata>,
+) -> anyhow::Result<()> {
     files::create_json_for(
-        owner,
+        model,
         path,
         0o600,
         &SecretFile { version: VERSION, secret: secret.seed() },
@@ -48,9 +52,19 @@ pub fn read_secret(path: &Path) -> anyhow::Result<Secret> {
     })?;
     check_version(path, file.version)?;
     let metadata = fs::metadata(path).with_context(|| format!("cannot read {name}"))?;
-    let mode = metadata.permissions().mode() & 0o777;
-    ensure!(mode & 0o077 == 0, "{name} is open to others (mode {mode:o}); run `chmod 600 {name}`");
+    let mode = metadata.mode() & 0o777;
+    ensure!(
+        is_private(mode, (metadata.uid(), metadata.gid()), rustix::process::geteuid().is_root()),
+        "{name} is open to others (mode {mode:o}); run `chmod 600 {name}`, or mount it with mode 0440 \
+         for the node's group"
+    );
     Ok(Secret::from_seed(file.secret))
+}
+
+/// Root may lend a key to a service through the group, which is how Kubernetes mounts a secret.
+fn is_private(mode: u32, (owner, group): (u32, u32), is_read_by_root: bool) -> bool {
+    let is_lent = owner == 0 && (group != 0 || !is_read_by_root || mode & 0o200 == 0);
+    mode & if is_lent { 0o037 } else { 0o077 } == 0
 }
 
 impl PublicFile {
@@ -90,4 +104,19 @@ pub fn parse_reachable(address: &str) -> anyhow::Result<String> {
         "that is for `node --listen`; give the address to which other validators send"
     );
     parse_address(address)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_private;
+
+    #[test]
+    fn only_root_may_let_a_group_read_a_key_and_no_one_may_let_it_write() {
+        for is_root in [false, true] {
+            assert!(is_private(0o600, (1000, 1000), is_root));
+            assert!(is_private(0o440, (0, 0), is_root) && is_private(0o640, (0, 1000), is_root));
+            assert!(!is_private(0o440, (1000, 1000), is_root));
+            assert!([0o444, 0o460, 0o442].iter().all(|&mode| !is_private(mode, (0, 7), is_root)));
+        }
+    }
 }

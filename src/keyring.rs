@@ -2,17 +2,20 @@
 //!
 //! A new key is durable as `KEY.next` before anything is signed for it, and takes the name `KEY` only
 //! once it is in force and the old one is durable as `KEY.retired-…`. So wherever a rotation stops,
-//! every key that the seat could have is in one of these files.
+//! every key that the seat could have is in one of these files. If the key file is a symbolic link,
+//! all this happens where it points: the link itself may be made anew at every deploy.
 
 use crate::{files, key_files};
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use lattice_protocol::{Committee, Identity, Secret, ValidatorId};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use std::{
+    collections::BTreeSet,
     fs::{self, File, TryLockError},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
+const NEXT: &str = "next";
 const RETIRED: &str = "retired-";
 
 #[derive(Clone)]
@@ -23,27 +26,36 @@ impl KeyFiles {
         Self(key.into())
     }
 
-    pub fn next_file(&self) -> PathBuf {
-        self.0.with_added_extension("next")
+    /// Looked up each time, since a deploy may point the link elsewhere while the node runs.
+    fn target(&self) -> PathBuf {
+        let target = self.0.is_symlink().then(|| self.0.canonicalize().ok());
+        target.flatten().unwrap_or(self.0.clone())
     }
 
-    fn retired_files(&self) -> Vec<PathBuf> {
-        let stem = self.0.with_added_extension(RETIRED);
-        let stem = stem.file_name().unwrap_or_default().as_encoded_bytes();
-        let entries = fs::read_dir(files::folder_of(&self.0)).into_iter().flatten().flatten();
-        let retired =
-            entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(stem));
-        retired.map(|entry| entry.path()).collect()
+    pub fn next_file(&self) -> PathBuf {
+        self.target().with_added_extension(NEXT)
+    }
+
+    /// Release 0.2.0 put these, and the staged key, beside a link.
+    fn retired(&self) -> Vec<Secret> {
+        let mut secrets = Vec::new();
+        for key in BTreeSet::from([self.target(), self.0.clone()]) {
+            let stem = key.with_added_extension(RETIRED);
+            let stem = stem.file_name().unwrap_or_default().as_encoded_bytes();
+            let entries = fs::read_dir(files::folder_of(&key)).into_iter().flatten().flatten();
+            let files = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(stem));
+            secrets.extend(files.flat_map(|file| key_files::read_secret(&file.path())));
+        }
+        secrets
     }
 
     /// The named key first. Only that one must be readable.
     pub fn secrets(&self) -> anyhow::Result<Vec<Secret>> {
         // In the order in which a key moves through the names, so that none slips past.
-        let next = key_files::read_secret(&self.next_file()).ok();
+        let next = [self.next_file(), self.0.with_added_extension(NEXT)];
+        let next = next.map(|file| key_files::read_secret(&file).ok()).into_iter().flatten();
         let named = key_files::read_secret(&self.0)?;
-        let retired =
-            self.retired_files().into_iter().flat_map(|file| key_files::read_secret(&file));
-        Ok([named].into_iter().chain(next).chain(retired).collect())
+        Ok([named].into_iter().chain(next).chain(self.retired()).collect())
     }
 
     /// The one that holds a seat in this committee.
@@ -60,6 +72,23 @@ impl KeyFiles {
             Err(TryLockError::WouldBlock) => bail!("another `lattice rotate` is at work on {name}"),
             locked => locked.map(|()| file).with_context(|| format!("cannot lock {name}")),
         }
+    }
+
+    /// Fails if a new file of the same name would not reach the place where the key is kept.
+    pub fn check_replaceable(&self) -> anyhow::Result<()> {
+        let name = self.0.display();
+        let file = statx(CWD, &self.0, AtFlags::empty(), StatxFlags::NLINK)
+            .with_context(|| format!("cannot read {name}"))?;
+        ensure!(
+            !file.stx_attributes.contains(StatxAttributes::MOUNT_ROOT),
+            "{name} is mounted from elsewhere, so a new key would be lost with this folder. Mount \
+             the folder that holds it, or rotate the key where it is kept"
+        );
+        ensure!(
+            file.stx_nlink == 1,
+            "{name} has another hard link, which would keep the old key. Make one a symbolic link"
+        );
+        Ok(())
     }
 
     /// The key that an unfinished rotation has made, since the log may yet take it. Else a new one.
@@ -81,7 +110,7 @@ impl KeyFiles {
     fn retire(&self, file: &Path) -> anyhow::Result<PathBuf> {
         let old = key_files::read_secret(file)?;
         let tag = &old.signing_key().to_string()[..16];
-        let retired = self.0.with_added_extension(format!("{RETIRED}{tag}"));
+        let retired = self.target().with_added_extension(format!("{RETIRED}{tag}"));
         if !key_files::read_secret(&retired).is_ok_and(|kept| kept.seed() == old.seed()) {
             self.write(&retired, &old)?;
         }
@@ -90,16 +119,15 @@ impl KeyFiles {
 
     /// Gives the staged key the key file's name. Returns where the old one is kept.
     pub fn promote(&self) -> anyhow::Result<PathBuf> {
-        let retired = self.retire(&self.0)?;
-        let renamed =
-            fs::rename(self.next_file(), &self.0).and_then(|()| files::sync_folder(&self.0));
+        let (retired, key) = (self.retire(&self.0)?, self.target());
+        let renamed = fs::rename(self.next_file(), &key).and_then(|()| files::sync_folder(&key));
         renamed.with_context(|| format!("cannot rename {}", self.next_file().display()))?;
         Ok(retired)
     }
 
-    /// For the key file's owner, so that a service can read what root has written.
+    /// With the key file's rights, so that a service can read what root has written.
     fn write(&self, path: &Path, secret: &Secret) -> anyhow::Result<()> {
-        key_files::write_secret(path, secret, Some(fs::metadata(&self.0)?.uid()))
+        key_files::write_secret(path, secret, Some(&fs::metadata(&self.0)?))
     }
 }
 
@@ -148,6 +176,26 @@ mod tests {
         assert_ne!(first.seed(), second.seed());
         assert_eq!(keys.stage().unwrap().seed(), second.seed());
         assert!(keys.find(&first.identity()).is_some());
+    }
+
+    #[test]
+    fn a_linked_key_is_replaced_where_it_is_kept() {
+        let [vault, deploy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (kept, link) = (vault.path().join("a.key"), deploy.path().join("b.key"));
+        let old = Secret::generate();
+        key_files::write_secret(&kept, &old, None).unwrap();
+        std::os::unix::fs::symlink(&kept, &link).unwrap();
+        let mut keys = KeyFiles::beside(&link);
+        keys.check_replaceable().unwrap();
+        let new = keys.stage().unwrap();
+        assert!(keys.find(&new.identity()).is_some());
+        keys.promote().unwrap();
+        assert_eq!(key_files::read_secret(&kept).unwrap().seed(), new.seed());
+        assert!(link.is_symlink() && fs::read_dir(&deploy).unwrap().count() == 1);
+        assert!(keys.find(&old.identity()).is_some());
+
+        fs::hard_link(&kept, deploy.path().join("c.key")).unwrap();
+        assert!(keys.check_replaceable().unwrap_err().to_string().contains("hard link"));
     }
 
     #[test]

@@ -14,7 +14,8 @@ Examples:
 
 Run it on the node's machine, on the node's own key file. It writes the new key to alice.key.next,
 where the running node finds it, and waits for the change, which takes under a minute. Then
-alice.key holds the new key, and alice.key.retired-… the old. If it is interrupted, run it again.")]
+alice.key holds the new key, and alice.key.retired-… the old. If it is interrupted, run it again.
+If alice.key is a symbolic link, these files are where it points.")]
 pub struct Args {
     /// The validator's secret key file
     #[arg(long, value_name = "FILE")]
@@ -37,6 +38,7 @@ struct Rotated {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let keys = KeyFiles::beside(&args.key);
     keys.secrets()?;
+    keys.check_replaceable()?;
     let _held = keys.lock()?;
     let (validator, holder) = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
