@@ -35,8 +35,8 @@ struct Choices {
     /// The data folder, made if need be [default: data]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// A small file, outside the data folder, that keeps the node from contradicting its own votes
-    /// [default: beside the key]
+    /// A small file that keeps the node from contradicting its own votes [default: beside the key,
+    /// or in the data folder if it would not last there]
     #[arg(long, value_name = "FILE")]
     #[serde(alias = "signing-record")]
     signing_record: Option<PathBuf>,
@@ -109,21 +109,21 @@ impl Config {
     }
 
     /// A file that gives these settings from wherever it is put.
-    pub fn to_toml(&self, listen: SocketAddr) -> anyhow::Result<toml::Table> {
-        let absolute = |path| std::path::absolute(path).map(|path| path.display().to_string());
+    pub fn to_toml(&self, listen: SocketAddr, record: &Path) -> anyhow::Result<toml::Table> {
+        let absolute =
+            |path: &Path| std::path::absolute(path).map(|path| path.display().to_string());
         let format = self.log_format.to_possible_value().expect("no format is hidden");
         let settings = [
             ("key", absolute(&self.key)?),
             ("genesis", absolute(&self.genesis)?),
             ("data", absolute(&self.data)?),
+            ("signing_record", absolute(record)?),
             ("listen", listen.to_string()),
             ("api", self.api.to_string()),
             ("log_format", format.get_name().into()),
             ("log_level", self.log_level.as_str().to_ascii_lowercase()),
         ];
-        let record = self.signing_record.as_ref().map(absolute).transpose()?;
-        let settings = settings.into_iter().chain(record.map(|path| ("signing_record", path)));
-        let settings = settings.map(|(key, value)| (key.into(), value.into()));
+        let settings = settings.into_iter().map(|(key, value)| (key.into(), value.into()));
         let settings = settings.chain(self.join.then(|| ("join".into(), true.into())));
         Ok(settings.chain([("lanes".into(), toml::Value::try_from(self.lanes)?)]).collect())
     }

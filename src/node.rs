@@ -11,7 +11,7 @@ use lattice_execution::{CpuShare, Executor, spawn, spawn_isolated};
 use lattice_node::{Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_protocol::{Committee, Secret, Succession};
-use lattice_store::{DataFile, FolderDisk};
+use lattice_store::{DataFile, FolderDisk, SigningFile};
 use std::{
     io::{self, Write},
     net::{SocketAddr, ToSocketAddrs},
@@ -59,8 +59,9 @@ pub fn run<E: Executor>(
     let is_testnet = committee.genesis().testnet;
     ensure!(!is_testnet, "{genesis} is a test network's genesis, whose keys anyone can derive");
     let (secret, listen) = place(&config, &committee, &secrets)?;
+    let record = signing_record::place(&config, committee.id())?;
     if args.print_config {
-        write!(io::stdout(), "{}", config.to_toml(listen)?)?;
+        write!(io::stdout(), "{}", config.to_toml(listen, &record)?)?;
         return Ok(ExitCode::SUCCESS);
     }
 
@@ -71,7 +72,9 @@ pub fn run<E: Executor>(
     }
     let build = async || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
-        let signing = Arc::new(signing_record::open(&config, committee.id())?.1);
+        let signing = Arc::new(SigningFile::open(&record)?);
+        let (data, record) = (std::path::absolute(&config.data)?, record.display());
+        tracing::info!(data = %data.display(), signing_record = %record, "opened");
         let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
         let key = secret.signing_key();
         if stored_succession(&committee, disk.clone())?.seat_of(&key).is_none() {

@@ -41,13 +41,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         config.data.display()
     );
     // Both are held, so that a running node is refused and none can start meanwhile.
+    let (path, record) = signing_record::open_existing(&config, &network)?;
     let _folder = FolderDisk::open(&config.data)?;
-    let (record, _held) = signing_record::open(&config, &network)?;
-    // The record goes last: without it, an interrupted reset would leave a node that may misvote.
-    let files = DataFile::ALL.iter().map(|file| config.data.join(file.name())).chain([record]);
-    for file in files {
+    for file in DataFile::ALL.map(|file| config.data.join(file.name())) {
         fs::remove_file(&file).with_context(|| format!("cannot delete {}", file.display()))?;
     }
-    writeln!(io::stdout(), "This validator has forgotten the history of network {network}.")?;
+    // The record goes last: without it, an interrupted reset would leave a node that may misvote.
+    let (data, path) = (config.data.display(), path.display());
+    record.delete().with_context(|| format!("cannot delete {path}"))?;
+    writeln!(
+        io::stdout(),
+        "This validator has forgotten the history of network {network}: {data} is empty, and {path} is gone."
+    )?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,47 +1,55 @@
-//! Where a node keeps its signing record: never in the data folder, whose loss it must outlive.
+//! Where a node keeps its signing record: apart from the data folder if it can, to outlive its loss.
 
-use crate::config::Config;
-use anyhow::{Context, ensure};
+use crate::{config::Config, files};
+use anyhow::Context;
 use lattice_protocol::Digest;
-use lattice_store::{SigningFile, StoreError};
-use std::path::{Path, PathBuf};
+use lattice_store::SigningFile;
+use rustix::fs::{Access, FsWord, access, statfs};
+use std::{
+    os::unix::fs::MetadataExt,
+    path::{self, Path, PathBuf},
+};
 
-/// Opens the record where it is. A new one goes beside the key or, if that folder is read-only as
-/// with mounted secrets, beside the data folder, which must exist.
-pub fn open(config: &Config, network: &Digest) -> anyhow::Result<(PathBuf, SigningFile)> {
-    let mut places = places(config, network)?;
-    if let Some(existing) = places.iter().find(|place| place.exists()) {
-        places = vec![existing.clone()];
-    }
-    let mut causes = Vec::new();
-    for place in places {
-        match SigningFile::open(&place) {
-            Ok(file) => return Ok((place, file)),
-            Err(error @ StoreError::SigningFile { .. }) => causes.push(error.to_string()),
-            Err(error) => return Err(error.into()),
-        }
-    }
-    anyhow::bail!(
-        "{}; give --signing-record a writable path outside the data folder",
-        causes.join("; ")
-    )
-}
+/// The magic numbers of tmpfs and of overlayfs, which is a container's root.
+const PASSING_FILE_SYSTEMS: [FsWord; 2] = [0x0102_1994, 0x794c_7630];
 
-fn places(config: &Config, network: &Digest) -> anyhow::Result<Vec<PathBuf>> {
-    let data = config.data.canonicalize()?;
-    let is_outside = |path: &Path| {
-        !path.with_file_name(".").canonicalize().is_ok_and(|folder| folder.starts_with(&data))
-    };
+/// Where the record is, or else where a new one goes. It creates nothing.
+pub fn place(config: &Config, network: &Digest) -> anyhow::Result<PathBuf> {
     if let Some(chosen) = &config.signing_record {
-        let path = chosen.display();
-        ensure!(is_outside(chosen), "the signing record {path} must be outside the data folder");
-        return Ok(vec![chosen.clone()]);
+        return Ok(path::absolute(chosen)?);
     }
     // Named for the network, so that one key can serve in another without a clash.
     let suffix = format!("{}.signed", &network.to_string()[..8]);
-    let places = [&config.key, &data].map(|beside| beside.with_added_extension(&suffix));
-    let places: Vec<_> = places.into_iter().filter(|place| is_outside(place)).collect();
-    Some(places)
-        .filter(|places| !places.is_empty())
-        .context("there is no place outside the data folder for the signing record")
+    let data = config.data.canonicalize().or_else(|_| path::absolute(&config.data))?;
+    let beside_key = path::absolute(config.key.with_added_extension(&suffix))?;
+    let in_data = data.join(format!("record.{suffix}"));
+    // Release 0.2.0 put it beside the data folder if it could not beside the key.
+    let known = [&in_data, &beside_key, &data.with_added_extension(&suffix)];
+    let new = if is_lasting(files::folder_of(&beside_key), &data) { &beside_key } else { &in_data };
+    Ok(known.into_iter().find(|place| place.exists()).unwrap_or(new).clone())
+}
+
+/// Whether a file can be made in `folder`, and will be there for as long as `data` is.
+fn is_lasting(folder: &Path, data: &Path) -> bool {
+    let device = |path: &Path| path.ancestors().find_map(|at| Some(at.metadata().ok()?.dev()));
+    let passes = statfs(folder).is_ok_and(|system| PASSING_FILE_SYSTEMS.contains(&system.f_type));
+    access(folder, Access::WRITE_OK).is_ok() && (!passes || device(folder) == device(data))
+}
+
+/// The record of a stopped node, for a command that must not act on a node that it has only half
+/// found.
+pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathBuf, SigningFile)> {
+    let record = place(config, network)?;
+    for (what, path) in [("data folder", &config.data), ("signing record", &record)] {
+        path.metadata().with_context(|| {
+            format!(
+                "there is no {what} at {}, so nothing was changed. Give the same --data and \
+                 --signing-record as the node gets: it logs both as it starts, and makes them if \
+                 they are gone",
+                path.display()
+            )
+        })?;
+    }
+    let file = SigningFile::open(&record)?;
+    Ok((record, file))
 }

@@ -7,6 +7,7 @@ mod judge;
 mod outdated;
 mod released;
 mod reset;
+mod restores;
 mod setup;
 mod walkthrough;
 

@@ -42,22 +42,31 @@ fn the_record_lies_beside_the_key_and_keeps_a_second_node_from_signing() {
 }
 
 #[test]
-fn the_record_is_never_inside_the_data_folder() {
+fn a_key_folder_that_will_not_last_leaves_the_record_to_the_data_folder() {
+    let (folder, secrets) = (network(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let key = secrets.path().join("v0.key");
+    fs::copy(folder.path("v0.key"), &key).unwrap();
+    drop(start(&folder, &format!("--key {}", key.display())));
+    let [record] = &records(&folder, "data")[..] else { panic!("no record in the data folder") };
+    folder.says(&format!("{NODE} --key {} --print-config", key.display()), 0, record);
+}
+
+#[test]
+fn a_reset_that_finds_only_half_of_a_node_deletes_nothing() {
     let folder = network();
-    fs::create_dir(folder.path("data")).unwrap();
-    fs::rename(folder.path("v0.key"), folder.path("data/v0.key")).unwrap();
-    drop(start(&folder, "--key data/v0.key"));
-    assert!(records(&folder, "data").is_empty());
-    assert!(matches!(&records(&folder, ".")[..], [name] if name.starts_with("data.")));
-    let inside = format!("{NODE} --key data/v0.key --signing-record data/record");
-    folder.says(&inside, 3, "must be outside the data folder");
+    drop(start(&folder, "--key v0.key --data lib --signing-record record.signed"));
+    let reset = "reset --key v0.key --forget-history";
+    folder.says(&format!("{reset} --data lib"), 2, "there is no signing record");
+    folder.says(&format!("{reset} --signing-record record.signed"), 2, "there is no data folder");
+    assert!(folder.path("lib/journal-0").exists() && !folder.path("data").exists());
+    assert_eq!(records(&folder, "."), ["record.signed"]);
 }
 
 #[test]
 fn a_reset_needs_a_stopped_node_and_a_confirmation() {
     let folder = network();
     let node = start(&folder, "--key v0.key");
-    folder.says("reset --key v0.key --forget-history", 2, "in use by another process");
+    folder.says("reset --key v0.key --forget-history", 2, "signing with this key");
     drop(node);
     folder.says("reset --key v0.key", 2, "confirm with --forget-history");
     assert_eq!(records(&folder, ".").len(), 1);

@@ -1,7 +1,7 @@
 //! All that a machine stores, on a drive whose syncs can take time.
 
 use crate::{Millis, Rng};
-use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk, SigningDisk};
+use lattice_store::{DataFile, Disk, FileId, MemoryDisk, MemorySigningDisk, SigningDisk};
 use rand::RngExt;
 use std::{
     io,
@@ -30,6 +30,11 @@ impl Drive {
     /// As a backup or a killed process leaves it.
     pub fn copy(&self) -> Self {
         self.with_folder(self.folder.copy())
+    }
+
+    /// As `tar` or `rsync` brings it back.
+    pub fn restored(&self) -> Self {
+        Self { record: Arc::new(self.record.restored()), ..self.copy() }
     }
 
     pub fn after_power_cut(&self, seed: u64) -> Self {
@@ -85,9 +90,13 @@ impl SigningDisk for Drive {
         self.record.read()
     }
 
-    fn write(&self, bytes: &[u8]) -> io::Result<()> {
+    fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()> {
         self.block();
-        self.record.write(bytes)
+        self.record.write(bytes, saves)
+    }
+
+    fn id(&self) -> FileId {
+        self.record.id()
     }
 }
 

@@ -243,6 +243,9 @@ impl Machine {
             Aftermath::RestoredFolder => drive.with_folder(self.backup.folder.copy()),
             Aftermath::EmptyFolder => drive.with_folder(MemoryDisk::new()),
             Aftermath::RestoredMachine => self.backup.copy(),
+            Aftermath::CopiedMachine => self.backup.restored(),
+            Aftermath::MovedMachine => drive.restored(),
+            Aftermath::LostRecord => Drive::default().with_folder(drive.folder.copy()),
             Aftermath::EmptyMachine => Drive::default(),
         };
         (self.process, self.pause, self.missed) = (None, None, Duration::ZERO);

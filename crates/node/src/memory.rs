@@ -7,6 +7,10 @@ use lattice_store::{Found, Journal, Note, SigningDisk, SigningStore, StoreError}
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
+/// Releases before this protocol could lose their record at every start, or kept none.
+const RECORD_KEPT_SINCE_PROTOCOL: u16 = 3;
+const ASKS_FIRST: &str = "the node votes once its peers have said how far the network is";
+
 pub struct Memory {
     journal: Journal,
     signing: SigningStore,
@@ -29,6 +33,8 @@ pub struct Recovered {
     pub quorums: Vec<Quorum>,
     pub signed: Vec<Entry>,
     pub record: SigningRecord,
+    /// Whether the record covers every vote that this validator has cast.
+    pub is_intact: bool,
     pub fork: Option<Fork>,
 }
 
@@ -61,13 +67,23 @@ impl Memory {
         let shown = shown.filter(|(of, _)| of == network).map(|(_, quorum)| quorum);
         recovered.quorums.splice(..0, shown);
         let (signing, found) = SigningStore::open(signing, network, me)?;
-        match found {
-            Found::Record(bytes) => recovered.record = postcard::from_bytes(&bytes)?,
-            Found::Nothing => {}
-            Found::Damage => tracing::warn!(
-                "the signing record is damaged: making a new one from the journal and from peers"
-            ),
+        let protocol = recovered.quorums.iter().map(|quorum| quorum.ballot.protocol).max();
+        if let Found::Record(bytes) | Found::Doubtful(bytes) = &found {
+            recovered.record = postcard::from_bytes(bytes)?;
         }
+        let doubt = match (found, protocol) {
+            (Found::Record(_), _) | (Found::Nothing, Some(..RECORD_KEPT_SINCE_PROTOCOL)) => None,
+            (Found::Doubtful(_), _) => Some("a copy, or has not been confirmed since it was made"),
+            (Found::Nothing, None) => Some("new"),
+            (Found::Nothing, Some(_)) => Some("missing"),
+            (Found::Damage, _) => Some("damaged"),
+        };
+        match (doubt, protocol) {
+            (Some(doubt), Some(_)) => tracing::warn!("the signing record is {doubt}: {ASKS_FIRST}"),
+            (Some(doubt), None) => tracing::info!("the signing record is {doubt}: {ASKS_FIRST}"),
+            (None, _) => {}
+        }
+        recovered.is_intact = doubt.is_none();
         let released = engine_files.signing_record();
         recovered.record.raise(released.voted, released.lock.as_ref());
         let mut memory = Self {
@@ -82,7 +98,7 @@ impl Memory {
             recent_sync: Duration::ZERO,
         };
         // What was read may be only in the page cache, after a failed sync.
-        memory.save(&recovered.record)?;
+        memory.save(&recovered.record, recovered.is_intact)?;
         Ok((memory, recovered))
     }
 
@@ -109,7 +125,8 @@ impl Memory {
         if self.unsynced_view.is_some_and(|unsynced| unsynced <= view) {
             self.sync()?;
         }
-        record.map_or(Ok(()), |record| self.save(record))
+        // Only a node that has joined asks for this.
+        record.map_or(Ok(()), |record| self.save(record, true))
     }
 
     /// After this, a restart comes back to the height that `finalization` names, whatever peers say.
@@ -139,9 +156,9 @@ impl Memory {
         stats.recent_sync_us = self.recent_sync.as_micros() as u64;
     }
 
-    fn save(&mut self, record: &SigningRecord) -> Result<(), NodeError> {
+    fn save(&mut self, record: &SigningRecord, is_intact: bool) -> Result<(), NodeError> {
         let bytes = postcard::to_stdvec(record).expect("a signing record is plain data");
-        self.timed(|memory| memory.signing.save(bytes))
+        self.timed(|memory| memory.signing.save(bytes, is_intact))
     }
 
     fn timed(

@@ -1,6 +1,7 @@
 //! Why a node cannot vote yet.
 
-use lattice_ordering::Progress;
+use lattice_ordering::{Answers, Progress};
+use lattice_protocol::Rules;
 use serde::{Deserialize, Serialize};
 use std::{fmt, time::Duration};
 use tokio::time::Instant;
@@ -13,6 +14,9 @@ const TOLD_AFTER: Duration = Duration::from_secs(5);
 pub enum Wait {
     /// It has just started, and too few validators have said how far the network is.
     Quorum { answered: u64, needed: u64 },
+    /// A quorum has answered, but too few of it have their own signing record. The rest may have
+    /// forgotten verdicts.
+    Intact { intact: u64, needed: u64, silent: u64 },
     /// A quorum certified this view, and no peer has given the history up to it.
     History {
         view: u64,
@@ -25,12 +29,33 @@ pub enum Wait {
     Handovers { known: u64, reached: u64 },
 }
 
+impl Wait {
+    pub(crate) fn to_join(Answers { all, intact }: Answers, rules: &Rules) -> Self {
+        if all < rules.quorum() {
+            return Self::Quorum { answered: all as u64, needed: rules.quorum() as u64 };
+        }
+        let (needed, silent) = (Answers::intact_needed(rules), usize::from(rules.validators) - all);
+        Self::Intact { intact: intact as u64, needed: needed as u64, silent: silent as u64 }
+    }
+}
+
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Quorum { answered, needed } => {
                 write!(f, "only {answered} of the {needed} validators that a quorum needs are up")
             }
+            Self::Intact { silent: 0, .. } => write!(
+                f,
+                "every validator was restored, moved or wiped, so none can say that no verdict is \
+                 forgotten: see `lattice trust --help`"
+            ),
+            Self::Intact { intact, needed, silent } => write!(
+                f,
+                "the network waits for nodes whose memory is intact: it has {intact} of {needed}, \
+                 and the others that are up were restored, moved or wiped. Start the {silent} that \
+                 did not answer, or see `lattice trust --help`"
+            ),
             Self::Key { era } => write!(
                 f,
                 "in era {era} this seat has a key that the node does not hold: it was rotated, or \

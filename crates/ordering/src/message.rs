@@ -180,6 +180,8 @@ pub enum Message {
         nonce: u64,
         progress: Progress,
         quorums: Vec<Quorum>,
+        /// Whether the sender knows all that it has signed. If not, `progress` may understate.
+        is_intact: bool,
     },
     /// The best that the sender knows for that term.
     Ticket(Ticket),

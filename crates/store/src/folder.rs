@@ -31,11 +31,19 @@ impl FolderDisk {
             TryLockError::Error(cause) => unusable(cause),
         })?;
         let files = DataFile::ALL.iter().map(|file| open(file.name())).collect::<Result<_, _>>()?;
-        // A new name is durable only once the folder that lists it is synced.
         for folder in [path, &path.join("..")] {
-            File::open(folder).and_then(|folder| folder.sync_all()).map_err(unusable)?;
+            sync_names(folder).map_err(unusable)?;
         }
         Ok(Self { files, _lock: lock })
+    }
+}
+
+/// A new name is durable only once the folder that lists it is synced. One that this user may pass
+/// through and not list, such as a parent of mode 0711, cannot be, and is someone else's to keep.
+pub(crate) fn sync_names(folder: &Path) -> io::Result<()> {
+    match File::open(folder) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        opened => opened?.sync_all(),
     }
 }
 

@@ -20,7 +20,7 @@ pub use handovers::Handovers;
 pub use journal::Journal;
 pub use memory::MemoryDisk;
 pub use note::Note;
-pub use signing::{Found, MemorySigningDisk, SigningDisk, SigningFile, SigningStore};
+pub use signing::{FileId, Found, MemorySigningDisk, SigningDisk, SigningFile, SigningStore};
 
 use journal::Owner;
 use lattice_protocol::{Digest, ValidatorId};

@@ -20,14 +20,14 @@ const HEIGHTS_LOST_TO_UPSETS: u64 = 8;
 pub struct Losses {
     /// Those that have not caught up since.
     behind: BTreeSet<usize>,
-    /// Those that lost their signing record too. They stay among the faulty.
+    /// Those that were rolled back unawares. They stay among the faulty.
     forgetful: BTreeSet<usize>,
 }
 
 impl Losses {
     pub fn crashed(&mut self, machine: usize, aftermath: Aftermath) {
         self.behind.extend(aftermath.loses_folder().then_some(machine));
-        self.forgetful.extend(aftermath.loses_record().then_some(machine));
+        self.forgetful.extend((aftermath == Aftermath::RestoredMachine).then_some(machine));
     }
 
     pub fn caught_up(&mut self, machine: usize) {

@@ -34,7 +34,10 @@ impl Liar {
     pub(super) fn mislead(&mut self, mut message: Message) -> Message {
         let coin = self.rng.random();
         match &mut message {
-            Message::Ordering(ordering::Message::Answer { progress, quorums, .. }) => {
+            Message::Ordering(ordering::Message::Answer {
+                progress, quorums, is_intact, ..
+            }) => {
+                *is_intact = self.rng.random();
                 let view = if coin { 1 } else { u64::MAX };
                 (*progress, *quorums) =
                     (Progress { view, notarized: view - 1, finalized: view - 1 }, Vec::new());
@@ -92,7 +95,12 @@ impl Liar {
             1 => ordering::Message::Prod { kind, view },
             2 => ordering::Message::WantProposal { view },
             3 => ordering::Message::Ask { nonce: other, progress },
-            4 => ordering::Message::Answer { nonce: other, progress, quorums: Vec::new() },
+            4 => ordering::Message::Answer {
+                nonce: other,
+                progress,
+                quorums: Vec::new(),
+                is_intact: true,
+            },
             5 => return fetch(Item::Batches { newest: digest, above: view }),
             6 => return fetch(Item::Verdicts { from: view, to: u64::MAX, size: other }),
             7 => return fetch(Item::Snapshot { digest }),

@@ -2,6 +2,7 @@
 
 mod ending;
 mod faults;
+mod lost_records;
 mod reforms;
 mod shrinking;
 
@@ -74,7 +75,7 @@ pub struct Host {
     pub validator: ValidatorId,
     /// Twins have this too, perhaps with no tricks.
     pub lies: Option<Lies>,
-    /// Whether it may lose its signing record, which makes it one of the faulty.
+    /// Whether it is within the fault budget, and so may be rolled back, or lose its record beside liars.
     pub may_forget: bool,
     /// How fast its clock runs.
     pub clock_permille: u64,
@@ -142,8 +143,14 @@ pub enum Aftermath {
     /// The data folder of its last backup.
     RestoredFolder,
     EmptyFolder,
-    /// Its last backup, signing record included.
+    /// Its last snapshot, signing record included, of which the node can tell nothing.
     RestoredMachine,
+    /// A copy of all the files of its last backup.
+    CopiedMachine,
+    /// A copy of all that was written.
+    MovedMachine,
+    /// All that was written, but for the signing record.
+    LostRecord,
     /// Nothing but its key.
     EmptyMachine,
 }
@@ -154,7 +161,8 @@ impl Aftermath {
     }
 
     pub fn loses_record(self) -> bool {
-        matches!(self, Self::RestoredMachine | Self::EmptyMachine)
+        self.loses_folder()
+            && !matches!(self, Self::DamagedJournal | Self::RestoredFolder | Self::EmptyFolder)
     }
 }
 
@@ -206,7 +214,8 @@ impl Plan {
             last_blocks,
             reforms: Vec::new(),
         };
-        if seed % 128 < 64 { plan } else { plan.with_reforms() }
+        let plan = if seed % 128 < 64 { plan } else { plan.with_reforms() };
+        if seed % 256 < 128 { plan } else { plan.with_lost_records() }
     }
 
     pub fn style(&self) -> Style {

@@ -50,7 +50,7 @@ impl Plan {
         self
     }
 
-    fn put_off(&mut self, time: Millis) {
+    pub(super) fn put_off(&mut self, time: Millis) {
         self.heal_at += time;
         self.faults.iter_mut().filter(|(at, _)| *at > 0).for_each(|(at, _)| *at += time);
     }

@@ -13,7 +13,7 @@ use crate::{
 
 /// A third lags, a third loses its folders, and the third that remembers goes down. The first two
 /// thirds are a quorum.
-fn amnesia(validators: u16, loss: Aftermath) -> Plan {
+pub fn amnesia(validators: u16, loss: Aftermath) -> Plan {
     let third = usize::from(validators) / 3;
     let fate = |machine| match machine / third {
         0 => (10_000, crash(machine, Kill, 16_000)),
@@ -43,8 +43,8 @@ fn a_network_that_has_lost_every_copy_waits_for_ever() {
 
 /// Round trips take 500 ms. The leader dies, and as the next begins, one of the rest loses its
 /// folder.
-fn brink(heal_at: Millis, victim: usize) -> Plan {
-    let wipe = Crash { moment: Moment::NewLeader, aftermath: EmptyFolder, down_for: 0 };
+pub fn brink(heal_at: Millis, victim: usize, aftermath: Aftermath) -> Plan {
+    let wipe = Crash { moment: Moment::NewLeader, aftermath, down_for: 0 };
     let faults = vec![
         (0, Fault::Weather(Weather { delay: 250, jitter: 10, ..Weather::default() })),
         (heal_at, Fault::Hunt { leaders: 1, freezes: true, lasts: FOR_GOOD }),
@@ -56,7 +56,7 @@ fn brink(heal_at: Millis, victim: usize) -> Plan {
 #[test]
 fn the_last_of_a_quorum_goes_on_after_it_loses_its_folder_as_a_term_begins() {
     for (heal_at, victim) in (0..12).map(|trial| (10_000 + 730 * trial, trial as usize % 4)) {
-        assert_eq!(run(&brink(heal_at, victim)).unwrap().outcome, Outcome::Recovered);
+        assert_eq!(run(&brink(heal_at, victim, EmptyFolder)).unwrap().outcome, Outcome::Recovered);
     }
 }
 

@@ -3,6 +3,7 @@
 mod deadlines;
 mod hardships;
 mod lost_folders;
+mod lost_records;
 mod reforms;
 
 use crate::{

@@ -118,7 +118,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (memory, Recovered { quorums, signed, record, fork }) =
+    let (memory, Recovered { quorums, signed, record, is_intact, fork }) =
         Memory::recover((journal, records, note), signing, (committee.id(), me), &mut chain, now)?;
     archive.resume(chain.settled().verdicts())?;
     let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
@@ -132,6 +132,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     }
     let standstill = Standstill::new(forgotten, now);
     let committee = succession.current().clone();
+    let record = (record, is_intact);
     let overlay =
         Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
     let author = Author::new(me, secret.clone(), *committee.id());

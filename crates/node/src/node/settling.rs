@@ -140,8 +140,7 @@ impl Node {
             tracing::info!(height, "{}", if is_ready { "caught up" } else { "catching up" });
         }
         published.refusal = self.network.link.refusal(REFUSAL_SHOWN_FOR, now);
-        let needed = self.committee.rules().quorum() as u64;
-        let joining = |answered| Wait::Quorum { answered: answered as u64, needed };
+        let joining = |answers| Wait::to_join(answers, self.committee.rules());
         let wait =
             self.dormancy().or(self.overlay.answers().map(joining)).or(self.standstill.wait(now));
         let wait = wait.filter(|_| !self.forks.is_outrun());

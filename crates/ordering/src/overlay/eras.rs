@@ -23,7 +23,8 @@ impl Overlay {
         let lock = self.record.lock.take().filter(is_new).or_else(|| Some(ending.clone()));
         let record = SigningRecord { voted: self.record.voted.max(self.saved_voted), lock };
         let proofs: Vec<Quorum> = self.proofs().cloned().collect();
-        let next = Self::new(committee, (self.me, secret), record, &proofs, self.rng.random(), now);
+        let (record, seed) = ((record, self.is_intact), self.rng.random());
+        let next = Self::new(committee, (self.me, secret), record, &proofs, seed, now);
         let old = std::mem::replace(self, next);
         self.timeouts = old.timeouts;
         self.timeouts.view_was_notarized(now);

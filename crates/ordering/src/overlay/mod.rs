@@ -35,6 +35,7 @@ use leading::Poll;
 use lottery::Lottery;
 use proposals::Held;
 use rand::{SeedableRng, rngs::StdRng};
+pub use rejoin::Answers;
 use rejoin::Rejoin;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use sync::Asking;
@@ -77,6 +78,8 @@ pub struct Overlay {
     record: SigningRecord,
     /// The `voted` of the record on disk, which can be a view ahead of the truth.
     saved_voted: u64,
+    /// Whether the record covers every vote that this validator has cast. Joining makes it so.
+    is_intact: bool,
     rejoin: Rejoin,
     asking: Asking,
     certificates: Certificates,
@@ -102,7 +105,7 @@ impl Overlay {
     pub fn new(
         committee: Arc<Committee>,
         (me, secret): (ValidatorId, Secret),
-        record: SigningRecord,
+        (record, is_intact): (SigningRecord, bool),
         quorums: &[Quorum],
         seed: [u8; 32],
         now: Instant,
@@ -121,7 +124,8 @@ impl Overlay {
             committee,
             saved_voted: record.voted,
             record,
-            rejoin: Rejoin::new(me),
+            is_intact,
+            rejoin: Rejoin::new(me, is_intact),
             asking: Asking::new(&mut rng, now),
             rng,
             certificates,
@@ -166,8 +170,8 @@ impl Overlay {
         self.rejoin.joined()
     }
 
-    /// Until then, how many have said, this node included.
-    pub fn answers(&self) -> Option<usize> {
+    /// While too few have said.
+    pub fn answers(&self) -> Option<Answers> {
         self.rejoin.answers()
     }
 
@@ -221,8 +225,8 @@ impl Overlay {
             Message::Prod { kind, view } => self.on_prod(from, kind, view, now),
             Message::WantProposal { view } => self.on_want_proposal(from, view),
             Message::Ask { nonce, progress } => self.on_ask(from, nonce, progress),
-            Message::Answer { nonce, progress, quorums } => {
-                self.on_answer(from, nonce, progress, quorums, now);
+            Message::Answer { nonce, progress, quorums, is_intact } => {
+                self.on_answer((from, is_intact, progress), nonce, quorums, now);
             }
             Message::Ticket(ticket) => self.on_ticket(from, ticket, now),
         }
@@ -239,7 +243,16 @@ impl Overlay {
             self.resend_proposal(now);
             self.show_life(now);
             self.prod_the_silent(now);
+        } else if self.takes_part() {
+            self.give_up_if_overdue(now);
+            self.prod_the_silent(now);
         }
+    }
+
+    /// Before it joins, a node that is not intact helps to end the terms that it may have voted in.
+    /// That promises nothing, and the network may have no quorum without it.
+    fn takes_part(&self) -> bool {
+        self.rejoin.answers().is_none()
     }
 
     fn send(&mut self, to: Vec<ValidatorId>, message: Message) {

@@ -1,38 +1,97 @@
 //! How far the network was when this node started.
 //!
-//! A finalization rests on a quorum's locks, which outlive their data folders. So one of any quorum
-//! that answers now proves a view beyond every verdict that a client can have seen.
+//! A finalization rests on a quorum's locks, which outlive their data folders. A node is *intact* if
+//! it has its own signing record, and not a copy or a new one. Only intact nodes can say that the
+//! log got no further, so the answers must include one from every possible quorum.
 
-use lattice_protocol::{Signers, ValidatorId};
+use crate::{Progress, next_term_start};
+use lattice_protocol::{Rules, Signers, ValidatorId};
+
+/// Who has answered, this node included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answers {
+    pub all: usize,
+    pub intact: usize,
+}
+
+impl Answers {
+    /// So many leave no quorum among the rest.
+    pub fn intact_needed(rules: &Rules) -> usize {
+        usize::from(rules.validators) - rules.quorum() + 1
+    }
+
+    fn suffice(self, rules: &Rules, has_history: bool) -> bool {
+        // Once all have answered, no one is left who could know more than the intact ones.
+        let is_everyone = self.all == usize::from(rules.validators);
+        let needed = if is_everyone { 1 } else { Self::intact_needed(rules) };
+        self.all >= rules.quorum() && (self.intact >= needed || !has_history)
+    }
+}
 
 pub enum Rejoin {
-    Asking { answered: Signers },
-    Joined { view: u64 },
+    Asking {
+        answered: Signers,
+        intact: Signers,
+        /// A node that is not intact may have voted up to this view, and a leader may still hold
+        /// such a vote. So it asks again, of peers that are past it and will add none of their own.
+        forgotten: Option<u64>,
+    },
+    Joined {
+        view: u64,
+    },
 }
 
 impl Rejoin {
-    pub fn new(me: ValidatorId) -> Self {
-        Self::Asking { answered: Signers::from_iter([me]) }
+    pub fn new(me: ValidatorId, is_intact: bool) -> Self {
+        let intact = Signers::from_iter(is_intact.then_some(me));
+        Self::Asking { answered: Signers::from_iter([me]), intact, forgotten: None }
     }
 
+    pub fn is_asking(&self, ours: Progress) -> bool {
+        matches!(self, Self::Asking { forgotten, .. } if *forgotten < Some(ours.view))
+    }
+
+    /// A peer that was not intact is asked again, since it becomes so by joining.
     pub fn awaits(&self, peer: ValidatorId) -> bool {
-        matches!(self, Self::Asking { answered } if !answered.contains(peer))
+        matches!(self, Self::Asking { intact, .. } if !intact.contains(peer))
     }
 
-    /// Records a fresh answer, once we have come as far (`view`) as it claims. Returns whether it
-    /// completes the quorum.
-    pub fn answered(&mut self, peer: ValidatorId, quorum: usize, view: u64) -> bool {
-        let Self::Asking { answered } = self else { return false };
-        let is_last = answered.insert(peer) && answered.count() >= quorum;
-        if is_last {
-            *self = Self::Joined { view };
+    /// Records a fresh answer, once we have come as far (`ours`) as it claims. Returns whether it
+    /// ends a round of asking.
+    pub fn answered(
+        &mut self,
+        me: ValidatorId,
+        (peer, is_intact, theirs): (ValidatorId, bool, Progress),
+        ours: Progress,
+        rules: &Rules,
+    ) -> bool {
+        let Self::Asking { answered, intact, forgotten } = self else { return false };
+        if Some(theirs.view) <= *forgotten {
+            return false;
         }
-        is_last
+        answered.insert(peer);
+        if is_intact {
+            intact.insert(peer);
+        }
+        let has_history = ours.notarized > 0;
+        if !(Answers { all: answered.count(), intact: intact.count() }).suffice(rules, has_history)
+        {
+            return false;
+        }
+        *self = if intact.contains(me) || forgotten.is_some() || !has_history {
+            Self::Joined { view: ours.view }
+        } else {
+            // A quorum voted in the view before any that it voted in, and one of them has answered.
+            let forgotten = Some(next_term_start(ours.view));
+            Self::Asking { answered: Signers::from_iter([me]), intact: <_>::default(), forgotten }
+        };
+        true
     }
 
-    pub fn answers(&self) -> Option<usize> {
-        let Self::Asking { answered } = self else { return None };
-        Some(answered.count())
+    /// During the first round.
+    pub fn answers(&self) -> Option<Answers> {
+        let Self::Asking { answered, intact, forgotten: None } = self else { return None };
+        Some(Answers { all: answered.count(), intact: intact.count() })
     }
 
     pub fn joined(&self) -> Option<u64> {

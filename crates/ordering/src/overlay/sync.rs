@@ -1,7 +1,7 @@
 //! Comparing certificates with peers: with a quorum at start-up, and with one at a time whenever
 //! the view stands still, which spreads a certificate that its collector gave to only a few.
 
-use super::Overlay;
+use super::{Action, Overlay};
 use crate::{Message, Progress, Quorum};
 use lattice_protocol::ValidatorId;
 use rand::{Rng, seq::IteratorRandom};
@@ -43,7 +43,7 @@ impl Overlay {
         if now < self.asking.next {
             return;
         }
-        if self.joined().is_none() {
+        if self.rejoin.is_asking(self.progress()) {
             let awaited = self.others().filter(|&peer| self.rejoin.awaits(peer));
             let peers = awaited.sample(&mut self.rng, ASKED_AT_ONCE);
             self.ask(peers);
@@ -59,14 +59,14 @@ impl Overlay {
 
     pub(super) fn on_ask(&mut self, from: ValidatorId, nonce: u64, theirs: Progress) {
         let quorums = self.certificates.beyond(theirs).into_iter().cloned().collect();
-        self.send(vec![from], Message::Answer { nonce, progress: self.progress(), quorums });
+        let (progress, is_intact) = (self.progress(), self.is_intact);
+        self.send(vec![from], Message::Answer { nonce, progress, quorums, is_intact });
     }
 
     pub(super) fn on_answer(
         &mut self,
-        from: ValidatorId,
+        answer @ (from, _, theirs): (ValidatorId, bool, Progress),
         nonce: u64,
-        theirs: Progress,
         quorums: Vec<Quorum>,
         now: Instant,
     ) {
@@ -78,17 +78,27 @@ impl Overlay {
             return;
         }
         self.note_poll_answer(from, theirs);
-        let (progress, quorum) = (self.progress(), self.committee.rules().quorum());
-        if self.joined().is_some() && self.is_still(now) {
+        if self.takes_part() && self.is_still(now) {
             let lacking: Vec<_> = self.certificates.beyond(theirs).into_iter().cloned().collect();
             lacking.into_iter().for_each(|quorum| self.send(vec![from], Message::Quorum(quorum)));
-        } else if !theirs.is_ahead_of(&progress)
-            && self.rejoin.answered(from, quorum, progress.view)
+        }
+        let ours = self.progress();
+        if !theirs.is_ahead_of(&ours)
+            && self.rejoin.answered(self.me, answer, ours, self.committee.rules())
         {
-            // The record may have gone back in time with the whole machine. Then the votes that it
-            // forgot are most likely within what the quorum has shown.
-            self.record.raise(progress.view, self.certificates.notarization());
-            self.timeouts.begin_term(now);
+            self.end_round(now);
+        }
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        (self.asking.rounds, self.asking.next) = (0, now);
+        self.timeouts.begin_term(now);
+        let Some(view) = self.joined() else { return };
+        // An intact node does so too, in case its disk was rolled back beneath the file system.
+        self.record.raise(view, self.certificates.notarization());
+        if !std::mem::replace(&mut self.is_intact, true) {
+            let record = self.record_to_save(self.record.voted);
+            self.actions.push(Action::MakeDurable(view, Some(record)));
         }
     }
 }

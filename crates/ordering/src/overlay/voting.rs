@@ -47,7 +47,7 @@ impl Overlay {
         self.cast(ballot, Some(record), proposer.or(self.leader(view)));
     }
 
-    fn record_to_save(&mut self, voted: u64) -> SigningRecord {
+    pub(super) fn record_to_save(&mut self, voted: u64) -> SigningRecord {
         self.saved_voted = self.saved_voted.max(voted);
         SigningRecord { voted: self.saved_voted, lock: self.record.lock.clone() }
     }
@@ -79,7 +79,7 @@ impl Overlay {
         };
         // A node that has just started sits this view out, so it has no reason to wait for the leader.
         let has_voted = self.own_votes.contains_key(&(progress.view, VoteKind::Notarize));
-        let sits_out = self.joined().is_some() && !self.may_vote(progress.view) && !has_voted;
+        let sits_out = self.takes_part() && !self.may_vote(progress.view) && !has_voted;
         if sits_out && (view, kind) == (Ballot::nullify(progress.view).view, VoteKind::Nullify) {
             self.give_up(now);
         }

@@ -41,7 +41,7 @@ fn a_forgery_is_blamed_on_its_sender_and_goes_no_further() {
         Message::Ticket(stolen),
         Message::Vote(vote(&network.committee, liar, odd_nullify)),
         Message::Quorum(too_few.clone()),
-        Message::Answer { nonce: 0, progress, quorums: vec![too_few; 1000] },
+        Message::Answer { nonce: 0, progress, quorums: vec![too_few; 1000], is_intact: true },
     ] {
         assert!(is_only_blame(&network.receive(liar, message.clone()), liar), "{message:?}");
         assert_eq!((network.overlay.progress(), network.overlay.leader(1)), (progress, None));
@@ -147,7 +147,10 @@ fn an_answer_counts_only_if_it_is_fresh_and_proves_its_claim() {
     ] {
         for peer in [1, 1, 2] {
             assert_eq!(network.overlay.joined(), None);
-            network.receive(peer, Message::Answer { nonce, progress, quorums: quorums.clone() });
+            network.receive(
+                peer,
+                Message::Answer { nonce, progress, quorums: quorums.clone(), is_intact: true },
+            );
         }
         assert_eq!(network.overlay.joined(), joined);
     }
@@ -177,7 +180,7 @@ fn a_flood_about_any_view_leaves_the_tables_within_two_terms() {
             2..15 => Message::Prod { kind, view },
             15..30 => Message::WantProposal { view },
             30..45 => Message::Ask { nonce, progress },
-            45..60 => Message::Answer { nonce, progress, quorums: Vec::new() },
+            45..60 => Message::Answer { nonce, progress, quorums: Vec::new(), is_intact: true },
             _ => {
                 Message::Vote(Vote { ballot: Ballot { kind, ..Ballot::nullify(view) }, signature })
             }

@@ -42,7 +42,8 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
                 assert!(!may_lock_again);
                 let progress = Progress { view: 5, notarized: 1, finalized: 0 };
                 let quorums = vec![hidden.clone()];
-                network.receive(locked, Message::Answer { nonce, progress, quorums });
+                network
+                    .receive(locked, Message::Answer { nonce, progress, quorums, is_intact: true });
             }
         }
         on_their_way = network.step();
@@ -106,7 +107,10 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
     while network.overlay.view_to_propose(false, network.now).is_none() {
         for (peer, message) in network.step() {
             if let Message::Ask { nonce, progress } = message {
-                network.receive(peer, Message::Answer { nonce, progress, quorums: Vec::new() });
+                network.receive(
+                    peer,
+                    Message::Answer { nonce, progress, quorums: Vec::new(), is_intact: true },
+                );
             }
         }
     }

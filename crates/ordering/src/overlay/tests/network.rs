@@ -23,13 +23,14 @@ pub struct Network {
 impl Network {
     /// The node has an empty journal, and has heard from no one.
     pub fn starting(saved: SigningRecord) -> Self {
-        Self::starting_among(4, saved)
+        Self::starting_among(4, saved, true)
     }
 
-    fn starting_among(validators: u16, saved: SigningRecord) -> Self {
+    pub fn starting_among(validators: u16, saved: SigningRecord, is_intact: bool) -> Self {
         let (committee, now) = (committee(validators), Instant::now());
         let me = (ME, secret(ME));
-        let overlay = Overlay::new(committee.clone(), me, saved.clone(), &[], [0; 32], now);
+        let overlay =
+            Overlay::new(committee.clone(), me, (saved.clone(), is_intact), &[], [0; 32], now);
         Self { committee, overlay, now, saved }
     }
 
@@ -39,11 +40,14 @@ impl Network {
     }
 
     pub fn joined_among(validators: u16, saved: SigningRecord) -> Self {
-        let mut network = Self::starting_among(validators, saved);
+        let mut network = Self::starting_among(validators, saved, true);
         let progress = Progress { view: 1, notarized: 0, finalized: 0 };
         for peer in 1..validators {
             let nonce = network.overlay.asking.nonce;
-            network.receive(peer, Message::Answer { nonce, progress, quorums: Vec::new() });
+            network.receive(
+                peer,
+                Message::Answer { nonce, progress, quorums: Vec::new(), is_intact: true },
+            );
         }
         network
     }

@@ -66,7 +66,10 @@ fn a_node_without_its_record_takes_its_view_and_lock_from_the_answers() {
     let mut network = Network::starting(<_>::default());
     for from in [1, 2] {
         let (nonce, progress) = (network.overlay.asking.nonce, peer.overlay.progress());
-        network.receive(from, Message::Answer { nonce, progress, quorums: vec![lock.clone()] });
+        network.receive(
+            from,
+            Message::Answer { nonce, progress, quorums: vec![lock.clone()], is_intact: true },
+        );
     }
     network.propose(6, Some(&lock), 2);
     assert_eq!((network.overlay.joined(), network.votes()), (Some(6), vec![]));

@@ -1,0 +1,146 @@
+//! Real nodes whose whole homes come back from backups: key, signing record and data.
+
+use crate::{Folder, LATTICE};
+use lattice_api::client::Client;
+use lattice_node::Wait;
+use std::{
+    fs::{self, File},
+    net::{Ipv4Addr, SocketAddr},
+    process::{Child, Command},
+    time::Duration,
+};
+
+/// Four nodes, each in a folder of its own, on a loopback address of the test's own.
+struct Homes {
+    folder: Folder,
+    host: Ipv4Addr,
+    nodes: [Option<Child>; 4],
+}
+
+impl Homes {
+    fn started() -> Self {
+        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
+        let mut homes = Self { folder: Folder::new(), host, nodes: <_>::default() };
+        for node in 0..4 {
+            fs::create_dir(homes.folder.path(&node.to_string())).unwrap();
+            homes.folder.run(&format!("keygen {node}/v --address {}", homes.address(node)), 0);
+        }
+        homes.folder.run("keygen p", 0);
+        let validators = "--validators 0/v.pub 1/v.pub 2/v.pub 3/v.pub";
+        homes.folder.run(&format!("genesis --name homes --producers p.pub {validators}"), 0);
+        (0..4).for_each(|node| homes.start(node));
+        homes
+    }
+
+    fn address(&self, node: usize) -> SocketAddr {
+        (self.host, 7600 + node as u16).into()
+    }
+
+    fn flags(&self, node: usize) -> String {
+        format!("--key {node}/v.key --data {node}/data --api {}", self.address(node))
+    }
+
+    fn start(&mut self, node: usize) {
+        let log = File::create(self.folder.path(&format!("log{node}"))).unwrap();
+        let mut command = Command::new(LATTICE);
+        command.arg("node").args(self.flags(node).split(' ')).current_dir(&self.folder.0);
+        self.nodes[node] = Some(command.stderr(log).spawn().unwrap());
+    }
+
+    fn kill(&mut self, node: usize) {
+        if let Some(mut process) = self.nodes[node].take() {
+            _ = process.kill();
+            _ = process.wait();
+        }
+    }
+
+    fn shell(&self, script: &str) {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&self.folder.0).status();
+        assert!(status.unwrap().success(), "{script}");
+    }
+
+    fn client(&self, node: usize) -> Client {
+        Client::new(&format!("http://{}", self.address(node)))
+    }
+
+    /// The limit only keeps a failing test from hanging.
+    async fn until(&self, node: usize, is_so: impl AsyncFn(&Client) -> Option<bool>) {
+        for _ in 0..3000 {
+            if is_so(&self.client(node)).await == Some(true) {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        panic!("node {node} never got there:\n{}", self.folder.read(&format!("log{node}")));
+    }
+
+    /// Returns once every node that is up serves the verdict.
+    async fn decide(&self, slot: u32) {
+        self.until(0, async |api| Some(api.status().await.ok()?.ready)).await;
+        let submit = format!("submit --key p.key --slot {slot} --units 9 --no-wait");
+        self.folder.run(&format!("{submit} --node {}", self.address(0)), 0);
+        self.serve(slot).await;
+    }
+
+    async fn serve(&self, slot: u32) {
+        for node in (0..4).filter(|&node| self.nodes[node].is_some()) {
+            self.until(node, async |api| Some(api.verdict(0, slot).await.ok()?.is_some())).await;
+        }
+    }
+
+    async fn await_wait(&self, intact: u64, silent: u64) {
+        let wait = Some(Wait::Intact { intact, needed: 2, silent });
+        self.until(0, async |api| Some(api.status().await.ok()?.wait == wait)).await;
+    }
+}
+
+impl Drop for Homes {
+    fn drop(&mut self) {
+        (0..4).for_each(|node| self.kill(node));
+    }
+}
+
+#[tokio::test]
+async fn a_restored_quorum_waits_for_the_node_that_remembers() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..3).for_each(|node| homes.kill(node));
+    homes.shell("tar -cf 0.tar 0; cp -a 1 1.old; cp -a 2 2.old");
+    (0..3).for_each(|node| homes.start(node));
+    homes.decide(2).await;
+
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("rm -r 0; tar -xf 0.tar; cp -a 1.old/. 1; rm -r 2; mv 2.old 2");
+    (0..3).for_each(|node| homes.start(node));
+    homes.await_wait(0, 1).await;
+    homes.folder.says(&format!("status --node {}", homes.address(0)), 1, "memory is intact");
+    assert!(homes.client(0).verdict(0, 2).await.is_err(), "neither found nor denied");
+
+    homes.start(3);
+    homes.serve(2).await;
+    homes.decide(3).await;
+}
+
+#[tokio::test]
+async fn one_node_moves_by_itself_and_all_at_once_on_their_operators_word() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    let copy = |node: usize| format!("mv {node} old; cp -a old {node}; rm -r old");
+    [2, 3].into_iter().for_each(|node| homes.kill(node));
+    homes.shell(&copy(2));
+    homes.start(2);
+    homes.decide(2).await;
+
+    (0..3).for_each(|node| homes.kill(node));
+    (0..4).for_each(|node| homes.shell(&copy(node)));
+    (0..4).for_each(|node| homes.start(node));
+    homes.await_wait(0, 0).await;
+    let trust = format!("trust {}", homes.flags(1));
+    homes.folder.says(&format!("{trust} --accept-loss"), 2, "signing with this key");
+    homes.kill(1);
+    homes.folder.says(&trust, 2, "confirm with --accept-loss");
+    homes.folder.says(&format!("{trust} --accept-loss"), 0, "now counts as intact");
+    homes.start(1);
+    homes.serve(2).await;
+    homes.decide(3).await;
+}
