@@ -72,13 +72,15 @@ impl Drive {
     }
 
     /// A sync blocks the node's thread, so the process's clock jumps and nothing else happens.
-    fn block(&self) {
+    /// `file` is `None` for the signing record.
+    fn block(&self, file: Option<DataFile>) {
         let mut slowness = self.slowness();
         let time = slowness.each_sync.min(slowness.left);
         slowness.left -= time;
         let time = Duration::from_millis(time);
         // The index also syncs when its last reader drops it, which is outside any process.
         if !time.is_zero() && tokio::runtime::Handle::try_current().is_ok() {
+            tracing::debug!(?file, ?time, "slow sync");
             // The first poll moves the clock. The rest would only yield.
             _ = pin!(tokio::time::advance(time)).poll(&mut Context::from_waker(Waker::noop()));
         }
@@ -91,7 +93,7 @@ impl SigningDisk for Drive {
     }
 
     fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()> {
-        self.block();
+        self.block(None);
         self.record.write(bytes, saves)
     }
 
@@ -118,7 +120,7 @@ impl Disk for Drive {
     }
 
     fn sync(&self, file: DataFile) -> io::Result<()> {
-        self.block();
+        self.block(Some(file));
         self.folder.sync(file)
     }
 }
