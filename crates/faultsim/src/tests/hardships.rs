@@ -97,3 +97,12 @@ fn a_cut_that_follows_long_round_trips_is_soon_detoured() {
         assert_recovers(&Plan { seed, ..plan(4, 25_000, faults.clone()) });
     }
 }
+
+#[test]
+fn slow_disks_that_are_all_needed_hold_up_one_height_after_a_snapshot() {
+    let slow = (0..16).map(|machine| Fault::SlowSyncs { machine, each: 1600, lasts: FOR_GOOD });
+    // The first snapshot, at height 64, comes about 28 s in. The backup only makes the run last.
+    let faults = slow.map(|fault| (26_000, fault)).chain([(170_000, Fault::Backup(0))]).collect();
+    let summary = run(&Plan { last_blocks: Vec::new(), ..plan(16, 26_000, faults) }).unwrap();
+    assert!(summary.heights >= 88, "{summary:?}");
+}

@@ -5,6 +5,7 @@ mod hardships;
 mod lost_folders;
 mod lost_records;
 mod reforms;
+mod regressions;
 
 use crate::{
     Millis, Plan,

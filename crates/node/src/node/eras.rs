@@ -70,7 +70,8 @@ impl Node {
         tracing::info!(era = self.committee.era(), "a new era has begun");
         self.handle.published().succession = succession;
         self.take_seat(now);
-        Ok(())
+        // A node that has lost its seat still serves the last verdicts that it signed.
+        self.ending.clone().map_or(Ok(()), |ending| self.settle_if_held(&ending))
     }
 
     fn era_entered(&self) -> u64 {
@@ -118,7 +119,7 @@ impl Node {
             }
             let read = poll_fn(|context| self.network.poll_read(context));
             timeout_at(next_tick, read).await.unwrap_or(Ok(()))?;
-            self.network.drop_messages();
+            self.network.call_senders(Instant::now());
             self.follow_succession(Instant::now())?;
         }
         Ok(())

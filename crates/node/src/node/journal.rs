@@ -3,11 +3,15 @@
 use super::Node;
 use crate::{NodeError, record::Record};
 use lattice_ordering::Batch;
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// Nodes restart their journals at different heights after a snapshot, so that no height finds
 /// many of them busy with it.
 const STAGGER_HEIGHTS: u16 = 16;
+/// A restart takes about five syncs. Nodes with slower ones restart together: where the quorum needs
+/// them all, they would otherwise hold up one height after another.
+const STAGGERED_SYNC: Duration = Duration::from_millis(50);
 
 impl Node {
     /// A batch is journaled as it is taken, so the sync before any vote on it covers it.
@@ -21,7 +25,8 @@ impl Node {
     /// Prunes: starts a new journal at the latest snapshot.
     pub(super) fn restart_journal_if_due(&mut self) -> Result<(), NodeError> {
         let height = self.chain.snapshot_height();
-        let due = height + u64::from(self.me % STAGGER_HEIGHTS);
+        let is_staggered = self.memory.recent_sync() < STAGGERED_SYNC;
+        let due = height + if is_staggered { u64::from(self.me % STAGGER_HEIGHTS) } else { 0 };
         if height == self.memory.journal_height || self.chain.settled().header.height < due {
             return Ok(());
         }

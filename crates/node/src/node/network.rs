@@ -88,11 +88,15 @@ impl Network {
 
     pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {
         self.link.enter(committee, secret);
-        self.drop_messages();
+        self.inbox.clear();
     }
 
-    pub fn drop_messages(&mut self) {
-        self.inbox.clear();
+    /// Answers each message with only a comparison of eras. A node without its seat's key keeps its
+    /// old link, whose datagrams still open, and may be the only one that has the handover.
+    pub fn call_senders(&mut self, now: Instant) {
+        for (sender, _) in self.inbox.drain(..) {
+            self.courier.call(sender, now, self.socket.as_mut());
+        }
     }
 
     /// Reads all that has come, which [`Self::next_message`] then gives. A node that took one

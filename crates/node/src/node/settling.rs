@@ -18,12 +18,7 @@ impl Node {
     pub(super) fn settle_recovered(&mut self, quorums: &[Quorum]) -> Result<(), NodeError> {
         let fork = self.forks.fork().cloned();
         for quorum in quorums.iter().filter(|quorum| quorum.ballot.kind == VoteKind::Finalize) {
-            if self.is_to_be_shown(quorum)
-                && let Lineage::Whole(way) = self.chain.lineage(quorum.ballot.header)
-                && !self.way_contradicts_archive(&way)?
-            {
-                self.settle_way(quorum.clone(), &way)?;
-            }
+            self.settle_if_held(quorum)?;
         }
         // Only what became final after the evidence counts as progress.
         let is_still_there = |fork: &Fork| fork.ours == self.handle.settled().finality;
@@ -32,6 +27,17 @@ impl Node {
         }
         self.forks.fork().into_iter().for_each(|fork| tracing::error!("{fork}"));
         self.settle().map(drop)
+    }
+
+    /// Asks no peer, so a node that takes no part can do it too.
+    pub(super) fn settle_if_held(&mut self, finalization: &Quorum) -> Result<(), NodeError> {
+        if self.is_to_be_shown(finalization)
+            && let Lineage::Whole(way) = self.chain.lineage(finalization.ballot.header)
+            && !self.way_contradicts_archive(&way)?
+        {
+            self.settle_way(finalization.clone(), &way)?;
+        }
+        Ok(())
     }
 
     /// A snapshot settles its height without a certificate, which is still to be shown.
