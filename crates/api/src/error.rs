@@ -59,6 +59,7 @@ impl From<StoreError> for ErrorBody {
             StoreError::Corrupt { .. } => {
                 ErrorCode::Damaged.because(format!("{cause}; the node is repairing it"))
             }
+            StoreError::Missing => ErrorCode::CatchingUp.because(cause),
             _ => Self::internal(cause),
         }
     }

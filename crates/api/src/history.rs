@@ -5,10 +5,10 @@ use crate::{
     limits::PROOF_PARTS,
     wire::{ErrorBody, ErrorCode},
 };
-use lattice_ledger::Ledger;
+use lattice_ledger::{Ledger, Refusal, Standing};
 use lattice_node::{Fork, Handle, Settled};
-use lattice_protocol::{Handover, Header, Proof, Succession, Verdict};
-use lattice_store::Archive;
+use lattice_protocol::{Block, Entry, Handover, Header, Proof, Signed, Succession, Verdict};
+use lattice_store::{Archive, StoreError};
 use std::sync::Arc;
 
 pub struct History {
@@ -68,7 +68,10 @@ impl History {
     }
 
     pub fn find(&self, shard: u16, slot: u32) -> Result<Option<Verdict>, ErrorBody> {
-        let found = self.archive.find(shard, slot)?.filter(|verdict| self.covers(verdict));
+        let found = match self.archive.find(shard, slot) {
+            Err(StoreError::Missing) if self.is_undecided(shard, slot) => None,
+            found => found?.filter(|verdict| self.covers(verdict)),
+        };
         if found.is_none() {
             self.ensure_growing()?;
         }
@@ -81,6 +84,18 @@ impl History {
         let finality = self.settled.finality.clone().expect("a verdict is final, so a height is");
         let handovers = carried(self.succession.handovers_before(&finality.header), known)?;
         Ok(Proof { finality, path, handovers })
+    }
+
+    /// Whether the ledger alone shows that the slot has no verdict: it is open, or would take a block.
+    fn is_undecided(&self, shard: u16, slot: u32) -> bool {
+        let (units, salt, result, signature) = <_>::default();
+        let message = Block { shard, slot, units, salt, result };
+        let standing = self.ledger().standing(&Entry::Block(Signed { message, signature }));
+        let is_used = matches!(
+            standing,
+            Standing::Repeat | Standing::Refused(Refusal::OtherBlock | Refusal::SlotTooOld)
+        );
+        !is_used || self.ledger().open_block(shard, slot).is_some()
     }
 
     fn covers(&self, verdict: &Verdict) -> bool {

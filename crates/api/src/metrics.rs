@@ -144,6 +144,7 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_peers_shunned_total", "Times that a peer sent what no honest node would.", whole(node.peers_shunned)),
         ("lattice_snapshots_installed_total", "Snapshots taken from peers to catch up.", whole(node.snapshots_installed)),
         ("lattice_data_bytes", "The size of the data folder.", data_bytes.and_then(whole)),
+        ("lattice_missing_verdicts", "Old verdicts that the node has yet to fetch.", whole(status.missing_verdicts)),
         ("lattice_damaged", "1 while damage in the data folder awaits repair.", whole(status.damage.is_some().into())),
         ("lattice_damage_found_total", "Times that damage was found in the data folder.", whole(node.damage_found)),
         ("lattice_forked", "1 if the node holds certificates of a rival history.", whole(status.fork.is_some().into())),

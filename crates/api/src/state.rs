@@ -149,6 +149,7 @@ impl Shared {
             time_us: header.time_us,
             final_age_ms: lock(&self.last_final).map(|at| at.elapsed().as_millis() as u64),
             verdict_count: header.verdict_count,
+            missing_verdicts: self.node.archive().missing(),
             open_blocks: open.len(),
             open_disputes: open.filter(|block| block.dispute().is_some()).count(),
             node: self.node.stats(),

@@ -1,6 +1,6 @@
 //! Decides what a node that is behind fetches, and checks what it gets. All of it hangs from a
-//! certified header: batches by their digests, and from a snapshot height's header the verdict
-//! history and then the snapshot.
+//! certified header: batches by their digests, and from a snapshot height's header the snapshot
+//! and, once that is installed, the verdicts that it skipped.
 
 mod downloads;
 mod flow;
@@ -9,7 +9,6 @@ mod item;
 mod transfer;
 mod uploads;
 
-pub use item::Page;
 #[cfg(test)]
 pub use item::{MAX_SNAPSHOT_BYTES, PIECE_BYTES, check_batches, check_page};
 pub use uploads::Uploads;
@@ -20,8 +19,8 @@ use downloads::Downloads;
 use history::History;
 use item::REPLAYED_HEIGHTS;
 use lattice_ordering::{Batch, Quorum};
-use lattice_protocol::{Checkpoint, Digest, Header, Signers, ValidatorId};
-use lattice_store::Lack;
+use lattice_protocol::{Checkpoint, Digest, Header, Signers, ValidatorId, merkle::Frontier};
+use lattice_store::{Lack, Page};
 use tokio::time::Instant;
 
 /// A batch that the node needs, as [`crate::chain::Lineage::Broken`] gives it.
@@ -32,21 +31,25 @@ pub struct Gap {
     pub anchor: Option<Header>,
 }
 
-/// The header whose history and snapshot are being fetched.
+/// The header whose snapshot is being fetched.
 pub struct Anchor {
     pub header: Header,
     /// Finalizes it, or a descendant.
     pub proof: Quorum,
     /// Every batch from it up to this height is held.
     linked: u64,
+    /// A tree that is proved to begin the header's.
+    pub continues: Frontier,
 }
 
 /// Something whole and checked.
 pub enum Arrival {
     /// Newest first.
     Batches(Vec<Batch>),
-    /// See [`CatchUp::next_page`].
+    /// See [`CatchUp::take_pages`].
     History,
+    /// See [`Anchor::continues`].
+    Continuation,
     /// The anchor's.
     Snapshot(Bytes),
     Repair(Page),
@@ -59,6 +62,8 @@ pub struct CatchUp {
     goal: Option<Quorum>,
     batches: Option<Item>,
     anchor: Option<Anchor>,
+    /// The first verdict that the node lacks, whose proof ties its own to the anchor's.
+    continuation: Option<Item>,
     history: History,
     /// Verdicts that the archive has lost, and the root that they must lead to.
     repair: Option<(Item, Digest)>,
@@ -69,9 +74,9 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn new(me: ValidatorId, validators: u16, seed: [u8; 32], now: Instant) -> Self {
         let others = (0..validators).filter(|&peer| peer != me).collect();
-        let (goal, batches, anchor, history, repair, suspect) = <_>::default();
+        let (goal, batches, anchor, continuation, history, repair, suspect) = <_>::default();
         let downloads = Downloads::new(others, seed, now);
-        Self { downloads, goal, batches, anchor, history, repair, suspect }
+        Self { downloads, goal, batches, anchor, continuation, history, repair, suspect }
     }
 
     pub fn anchor(&self) -> Option<&Anchor> {
@@ -88,7 +93,7 @@ impl CatchUp {
 
     /// Gives up the history that it was following.
     pub fn abandon(&mut self) {
-        (self.goal, self.batches, self.anchor, self.history) = <_>::default();
+        (self.goal, self.batches, self.anchor, self.continuation) = <_>::default();
     }
 
     /// `gap` is on the way to the goal, if there is one.
@@ -118,7 +123,7 @@ impl CatchUp {
         if self.batches.is_none_or(|item| self.downloads.seems_gone(&item, now)) {
             self.goal = None;
         }
-        self.plan_bulk(verdicts_held, now);
+        self.plan_snapshot(verdicts_held, now);
     }
 
     /// A newer anchor replaces the old one unless that one's snapshot is arriving, and the batches
@@ -136,17 +141,27 @@ impl CatchUp {
             }
         };
         if is_better {
-            self.anchor = Some(Anchor { header, proof: goal.clone(), linked: header.height });
+            let (proof, continues) = (goal.clone(), Frontier::default());
+            self.anchor = Some(Anchor { header, proof, linked: header.height, continues });
         }
     }
 
-    pub fn plan_bulk(&mut self, verdicts_held: u64, now: Instant) {
-        let Some(Anchor { header, .. }) = &self.anchor else { return };
-        if verdicts_held < header.verdict_count {
-            self.history.plan(header, verdicts_held, &mut self.downloads, now);
-        } else {
-            let snapshot = Item::Snapshot { digest: header.snapshot };
-            self.downloads.want(snapshot, self.downloads.fastest_source(), now);
+    fn plan_snapshot(&mut self, held: u64, now: Instant) {
+        self.continuation = None;
+        let Some(Anchor { header, continues, .. }) = &self.anchor else { return };
+        let (size, mut item) = (header.verdict_count, Item::Snapshot { digest: header.snapshot });
+        if held < size && held != continues.size() {
+            item = *self.continuation.insert(Item::Verdicts { from: held, to: held + 1, size });
+        }
+        self.downloads.want(item, self.downloads.fastest_source(), now);
+    }
+
+    /// `hole` is the archive's newest.
+    pub fn plan_history(&mut self, hole: Option<Lack>, now: Instant) {
+        self.history.aim_at(hole);
+        // What the node needs in order to vote has the link to itself.
+        if self.anchor.is_none() {
+            self.history.plan(&mut self.downloads, now);
         }
     }
 
@@ -179,7 +194,8 @@ impl CatchUp {
     ) -> Vec<(ValidatorId, Fetch)> {
         self.suspect.take_if(|item| self.downloads.seems_gone(item, now));
         let snapshot = self.anchor.as_ref().map(|at| Item::Snapshot { digest: at.header.snapshot });
-        let singles = [self.batches, snapshot, self.repair.map(|(item, _)| item), self.suspect];
+        let repair = self.repair.map(|(item, _)| item);
+        let singles = [self.batches, self.continuation, snapshot, repair, self.suspect];
         self.downloads.retain(|item| singles.contains(&Some(*item)) || self.history.wants(item));
         self.downloads.requests(signers, now)
     }
@@ -193,6 +209,11 @@ impl CatchUp {
             (Item::Verdicts { from, to, size }, Some((lacked, root))) if lacked == item => {
                 item::check_page(&bytes, from, to, size, root).map(Arrival::Repair)
             }
+            (Item::Verdicts { from, to, size }, _) if self.continuation == Some(item) => {
+                let anchor = self.anchor.as_mut()?;
+                let page = item::check_page(&bytes, from, to, size, anchor.header.verdict_root);
+                page.map(|page| anchor.continues = page.before).map(|()| Arrival::Continuation)
+            }
             (Item::Verdicts { .. }, _) => {
                 self.history.add(item, &bytes).then_some(Arrival::History)
             }
@@ -202,14 +223,15 @@ impl CatchUp {
         self.downloads.judge(&item, from, arrival.is_some());
         if arrival.is_some() {
             self.batches.take_if(|wanted| *wanted == item);
+            self.continuation.take_if(|wanted| *wanted == item);
             self.suspect.take_if(|wanted| *wanted == item);
             self.repair.take_if(|(wanted, _)| *wanted == item);
         }
         arrival
     }
 
-    /// The page of the anchor's history that comes after `held` verdicts, if it has arrived.
-    pub fn next_page(&mut self, held: u64) -> Option<Page> {
-        self.history.next_page(held)
+    /// Those that have arrived, from the start of the hole on.
+    pub fn take_pages(&mut self) -> Vec<Page> {
+        self.history.take_pages()
     }
 }

@@ -29,7 +29,7 @@ pub struct Attention {
     is_deferring: watch::Receiver<bool>,
 }
 
-/// The latest final state. The archive holds every verdict that `finality` covers.
+/// The latest final state. The archive reaches every verdict that `finality` covers.
 #[derive(Debug)]
 pub struct Settled {
     /// `None` until a height is final.
@@ -212,7 +212,8 @@ impl Handle {
         &self.archive
     }
 
-    /// Whether the node has caught up: it holds all that was final anywhere when it started.
+    /// Whether the node has caught up: it has reached all that was final anywhere when it started.
+    /// Old verdicts may still be missing from its archive.
     pub fn is_ready(&self) -> bool {
         self.published().is_ready
     }

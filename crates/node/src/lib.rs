@@ -22,11 +22,11 @@ mod outdated;
 mod petitions;
 mod record;
 mod released_votes;
-mod scrubber;
 mod seat;
 mod slack;
 #[cfg(test)]
 mod tests;
+mod upkeep;
 mod vigil;
 mod wait;
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
-    /// Starts a journal. The archive durably holds every verdict up to it.
+    /// Starts a journal. The archive durably holds every verdict up to it, or a hole in its place.
     Snapshot(Snapshot),
     Batch(Batch),
     /// Only release 0.1.0 wrote this and the next.

@@ -12,7 +12,7 @@ fn parent(left: Digest, right: Digest) -> Digest {
 }
 
 /// A perfect subtree: the `2^level` leaves from `index × 2^level`. Its hash never changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Subtree {
     pub level: u8,
     pub index: u64,
@@ -71,6 +71,18 @@ pub fn root_from_path(leaf: Digest, index: u64, size: u64, path: &[Digest]) -> O
     (index < size && ranges.len() == path.len()).then(|| ranges.iter().zip(path).fold(leaf, climb))
 }
 
+/// The perfect subtrees that a leaf's audit path reveals, up to the largest that holds the leaf.
+pub fn subtrees_on(path: &[Digest], leaf: Digest, index: u64, size: u64) -> Vec<(Subtree, Digest)> {
+    let (mut hash, mut known) = (leaf, Vec::new());
+    for (level, &sibling) in (0..(size ^ index).ilog2() as u8).zip(path) {
+        let index = index >> level;
+        hash = if index % 2 == 0 { parent(hash, sibling) } else { parent(sibling, hash) };
+        known.push((Subtree { level, index: index ^ 1 }, sibling));
+        known.push((Subtree { level: level + 1, index: index >> 1 }, hash));
+    }
+    known
+}
+
 /// The right edge of the tree: enough to append leaves and to compute the root.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frontier {
@@ -91,6 +103,11 @@ impl Frontier {
     /// The hashes of its largest perfect subtrees, from the left.
     pub fn peaks(&self) -> &[Digest] {
         &self.peaks
+    }
+
+    /// [`Self::peaks`], each with its place.
+    pub fn subtrees(&self) -> impl Iterator<Item = (Subtree, Digest)> {
+        cover(0, self.size).zip(self.peaks.iter().copied())
     }
 
     pub fn root(&self) -> Digest {
@@ -143,6 +160,8 @@ mod tests {
             let stored = |at| nodes.get(&at).copied().ok_or(());
             for (index, &own) in (0..size).zip(&leaves) {
                 let path = path(index, size, stored).unwrap();
+                let revealed = subtrees_on(&path, own, index, size);
+                assert!(revealed.into_iter().all(|(at, hash)| stored(at) == Ok(hash)));
                 let before = Frontier::load(index, stored).unwrap();
                 assert!(before.continues_to(own, &path, size, root));
                 assert!(!before.continues_to(leaf(b"other"), &path, size, root));

@@ -3,16 +3,19 @@
 
 mod damage;
 mod flushed;
+mod holes;
 mod index;
 mod repair;
 mod sealed;
 mod tree;
 mod verdicts;
 
+pub use holes::Page;
 pub use repair::Lack;
 
 use crate::{DataFile, Disk, StoreError};
 use flushed::{Flushed, Row};
+use holes::Hole;
 use lattice_protocol::{
     Digest, Verdict,
     merkle::{self, Frontier, Subtree},
@@ -91,6 +94,36 @@ impl Archive {
         self.0.flushed.restore(before, verdicts)
     }
 
+    /// Goes on from `tree`, which the caller knows to continue this one. The verdicts between are
+    /// [`StoreError::Missing`] until they are filled in.
+    pub fn skip_to(&self, tree: &Frontier) -> Result<(), StoreError> {
+        if tree.size() > self.len() {
+            self.flush()?;
+            let _flushing = self.0.flushing.lock();
+            self.0.flushed.skip_to(tree)?;
+            self.0.tail.write().frontier = tree.clone();
+        }
+        Ok(())
+    }
+
+    /// The latest run of verdicts that were skipped. Until it has begun to fill it hides the proofs
+    /// of all before it, so nodes that filled an older one first could wait for each other.
+    pub fn newest_hole(&self) -> Option<Lack> {
+        self.0.flushed.checkpoint.lock().holes.last().map(Hole::lack)
+    }
+
+    /// How many verdicts were skipped, and are not yet filled in.
+    pub fn missing(&self) -> u64 {
+        let checkpoint = self.0.flushed.checkpoint.lock();
+        checkpoint.holes.iter().map(Hole::sequences).map(|hole| hole.end - hole.start).sum()
+    }
+
+    /// Durably adds pages that follow each other from the start of [`Self::newest_hole`].
+    pub fn fill(&self, pages: Vec<Page>) -> Result<(), StoreError> {
+        let _flushing = self.0.flushing.lock();
+        self.0.flushed.fill(pages)
+    }
+
     /// The size of the whole data folder.
     pub fn disk_bytes(&self) -> Result<u64, StoreError> {
         let disk = &self.0.flushed.tree.0;
@@ -146,7 +179,10 @@ impl Archive {
         Ok(self.page(sequence, 1, 0)?.pop())
     }
 
+    /// `None` only if no hole could hide it.
     pub fn find(&self, shard: u16, slot: u32) -> Result<Option<Verdict>, StoreError> {
+        // Before the look-up, which the filling of the last hole could otherwise overtake.
+        let is_whole = self.missing() == 0;
         let unflushed = {
             let tail = self.0.tail.read();
             let row = tail.unflushed.iter().find(|row| row.listing.key == (shard, slot));
@@ -154,7 +190,10 @@ impl Archive {
         };
         match unflushed {
             Some(sequence) => self.get(sequence),
-            None => self.0.flushed.find((shard, slot)),
+            None => match self.0.flushed.find((shard, slot))? {
+                None if !is_whole => Err(StoreError::Missing),
+                found => Ok(found),
+            },
         }
     }
 

@@ -2,8 +2,8 @@ use crate::{DataFile, FORMAT_VERSION};
 use lattice_protocol::{Digest, ValidatorId};
 use std::{io, path::PathBuf};
 
-/// A node goes on after [`Self::Corrupt`], which the archive repairs. After any other it must stop:
-/// it can no longer tell what it has promised.
+/// A node goes on after [`Self::Corrupt`] and [`Self::Missing`], which pass. After any other it must
+/// stop: it can no longer tell what it has promised.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("cannot use the data folder {}: {cause}", path.display())]
@@ -30,6 +30,8 @@ pub enum StoreError {
     OtherSigner { network: Digest, validator: ValidatorId },
     #[error("the disk failed on the signing record: {0}")]
     Signing(io::Error),
+    #[error("the node has yet to fetch old verdicts that this needs")]
+    Missing,
     #[error("verdict {offered} cannot follow the {held} in the archive")]
     Gap { offered: u64, held: u64 },
     #[error("there is no verdict {sequence} in a tree of {tree_size}; the archive holds {held}")]

@@ -12,7 +12,7 @@ mod note;
 mod page;
 mod signing;
 
-pub use archive::{Archive, Lack};
+pub use archive::{Archive, Lack, Page};
 pub use disk::{DataFile, Disk};
 pub use error::StoreError;
 pub use folder::FolderDisk;

@@ -72,6 +72,9 @@ pub struct Status {
     /// How long ago this process saw a height become final. Null if it has seen none.
     pub final_age_ms: Option<u64>,
     pub verdict_count: u64,
+    /// Those of them that the node skipped in order to vote sooner, and has yet to fetch.
+    #[serde(default)]
+    pub missing_verdicts: u64,
     pub open_blocks: usize,
     pub open_disputes: usize,
     pub node: Stats,

@@ -52,6 +52,7 @@ impl Status {
             self.standstill(),
             self.mismatch.clone(),
             self.slow_disk(),
+            self.missing_history(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
             self.lane.last_crash.map(|crash| {
                 format!("{crash}; the lane has restarted its worker, and the log says more")
@@ -84,6 +85,17 @@ impl Status {
             format!(
                 "nothing has become final for {seconds} s: check that {needed} validators are up \
                  and in reach"
+            )
+        })
+    }
+
+    fn missing_history(&self) -> Option<String> {
+        let (missing, all) = (self.missing_verdicts, self.verdict_count.max(self.missing_verdicts));
+        (missing > 0).then(|| {
+            format!(
+                "the node holds {} of {all} verdicts and is fetching the rest: until then, wipe or \
+                 retire no other node",
+                all - missing
             )
         })
     }

@@ -107,6 +107,7 @@ impl History {
         while reader.verdicts < finality.header.verdict_count {
             match self.read_verdict(&process.handle, finality, reader.verdicts) {
                 Err(error) if reader.excuses_damage && error.is::<StoreError>() => break,
+                Err(error) if matches!(error.downcast_ref(), Some(StoreError::Missing)) => break,
                 read => read?,
             }
             reader.verdicts += 1;

@@ -7,7 +7,7 @@ use crate::{
 use bytes::Bytes;
 use lattice_ordering::Batch;
 use lattice_protocol::{Digest, Verdict, merkle::Frontier};
-use lattice_store::Archive;
+use lattice_store::{Archive, Page};
 use serde::{Deserialize, Serialize};
 
 /// With its envelope a piece fits one datagram, even on a detour, so a loss costs no more than it.
@@ -29,12 +29,6 @@ struct ProvedPage {
     verdicts: Vec<Verdict>,
     /// Of the last verdict.
     path: Vec<Digest>,
-}
-
-/// Verdicts, and the tree before them, that are proved to begin a certified tree.
-pub struct Page {
-    pub before: Frontier,
-    pub verdicts: Vec<Verdict>,
 }
 
 fn encoded(content: &impl Serialize) -> Bytes {
@@ -78,7 +72,7 @@ fn batches<'a>(chain: &'a Chain, newest: &Digest, above: u64) -> Option<Vec<&'a 
     Some(batches)
 }
 
-/// It ends before the first damaged verdict, which another peer can supply.
+/// It ends before the first damaged or missing verdict, which another peer can supply.
 fn page(archive: &Archive, from: u64, to: u64, size: u64) -> Option<ProvedPage> {
     let (mut verdicts, mut bytes) = (Vec::new(), 0);
     for sequence in (from..to.min(size)).take(MAX_PAGE_VERDICTS as usize) {
@@ -106,5 +100,5 @@ pub fn check_page(bytes: &[u8], from: u64, to: u64, size: u64, root: Digest) -> 
     let ((last, rest), mut tree) = (verdicts.split_last()?, before.clone());
     rest.iter().for_each(|verdict| tree.push(verdict.leaf(), |_, _| {}));
     let is_proved = tree.size() < to && tree.continues_to(last.leaf(), &path, size, root);
-    is_proved.then_some(Page { before, verdicts })
+    is_proved.then_some(Page { before, verdicts, path })
 }

@@ -3,12 +3,13 @@
 use super::Node;
 use crate::{
     Fetch, Fetched, Item, Message, NodeError,
-    catch_up::{Arrival, Gap, Page},
+    catch_up::{Arrival, Gap},
     chain::Snapshot,
 };
 use bytes::Bytes;
 use lattice_ordering::Batch;
 use lattice_protocol::ValidatorId;
+use lattice_store::Page;
 use tokio::time::Instant;
 
 impl Node {
@@ -20,15 +21,19 @@ impl Node {
         self.send_fetches(now);
     }
 
-    /// Looks for damage, mends what it can, and asks peers for the rest.
+    /// Writes what has come of the skipped verdicts, looks for damage, mends what it can, and asks
+    /// peers for the rest.
     pub(super) fn tend_archive(&mut self, now: Instant) -> Result<(), NodeError> {
         self.uploads.prune(now);
-        self.scrubber.step(&self.archive, now);
+        self.catch_up.plan_history(self.archive.newest_hole(), now);
+        self.upkeep.fill(&self.archive, || self.catch_up.take_pages(), now)?;
+        self.upkeep.scrub(&self.archive, now);
         self.catch_up.plan_repair(self.archive.repair()?, now);
         Ok(())
     }
 
     fn send_fetches(&mut self, now: Instant) {
+        self.catch_up.plan_history(self.archive.newest_hole(), now);
         // The signers of our newest certificate hold all that leads up to it.
         let signers = self.overlay.notarization().map(|quorum| &quorum.certificate.signers);
         for (peer, fetch) in self.catch_up.requests(signers, now) {
@@ -50,21 +55,21 @@ impl Node {
         fetched: Fetched,
         now: Instant,
     ) -> Result<(), NodeError> {
-        let Some(arrival) = self.catch_up.receive(from, fetched, now) else {
-            self.catch_up.plan_bulk(self.archive.len(), now);
-            self.send_fetches(now);
-            return Ok(());
-        };
-        self.may_advance = true;
-        match arrival {
-            Arrival::Batches(batches) => self.take_batches(batches, now),
-            Arrival::History => self.append_history(),
-            Arrival::Snapshot(bytes) => self.install(bytes, now),
-            Arrival::Repair(Page { before, verdicts }) => {
+        match self.catch_up.receive(from, fetched, now) {
+            None | Some(Arrival::History) => {
+                self.send_fetches(now);
+                return Ok(());
+            }
+            Some(Arrival::Batches(batches)) => self.take_batches(batches, now)?,
+            Some(Arrival::Continuation) => self.check_continuation()?,
+            Some(Arrival::Snapshot(bytes)) => self.install(bytes, now)?,
+            Some(Arrival::Repair(Page { before, verdicts, .. })) => {
                 self.archive.restore(before, &verdicts)?;
-                self.tend_archive(now)
+                self.tend_archive(now)?;
             }
         }
+        self.may_advance = true;
+        Ok(())
     }
 
     fn take_batches(&mut self, batches: Vec<Batch>, now: Instant) -> Result<(), NodeError> {
@@ -77,35 +82,33 @@ impl Node {
         Ok(())
     }
 
-    fn append_history(&mut self) -> Result<(), NodeError> {
-        while let Some(Page { before, verdicts }) = self.catch_up.next_page(self.archive.len()) {
-            // The archive has grown by replay meanwhile, so the pages are planned again.
-            if before.size() != self.archive.len() {
-                self.catch_up.abandon();
-            } else if before == self.archive.frontier() {
-                self.archive.append(&verdicts)?;
-            } else {
-                return self.refuse_anchor();
-            }
+    /// If the archive has grown by replay meanwhile, the proof is fetched again.
+    fn check_continuation(&mut self) -> Result<(), NodeError> {
+        let own = self.archive.frontier();
+        match self.catch_up.anchor().map(|anchor| &anchor.continues) {
+            Some(tree) if tree.size() == own.size() && *tree != own => self.refuse_anchor(),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     fn install(&mut self, bytes: Bytes, now: Instant) -> Result<(), NodeError> {
-        let Some(header) = self.catch_up.anchor().map(|anchor| anchor.header) else {
-            return Ok(());
-        };
+        let Some(anchor) = self.catch_up.anchor() else { return Ok(()) };
+        let (header, is_ahead) = (anchor.header, anchor.header.verdict_count > self.archive.len());
         if header.verdict_count < self.chain.settled().header.verdict_count
-            || self.contradicts_archive(&header, &[])?
+            || (!is_ahead && self.contradicts_archive(&header, &[])?)
         {
             return self.refuse_anchor();
         }
-        // If damage hid the answer, the snapshot is fetched again while that is repaired.
-        let is_checked = self.archive.frontier_at(header.verdict_count).is_ok();
+        // If replay, damage or a hole hid the answer, the snapshot is fetched again.
+        let is_checked = match is_ahead {
+            true => anchor.continues == self.archive.frontier(),
+            false => self.archive.frontier_at(header.verdict_count).is_ok(),
+        };
         let batch = self.chain.batch(&header.digest()).filter(|_| is_checked);
         let Some(batch) = batch.cloned() else { return Ok(()) };
         tracing::info!(height = header.height, "installing a snapshot");
         self.chain.install(Snapshot { batch, bytes }, now)?;
+        self.archive.skip_to(self.chain.settled().verdicts())?;
         self.stats.snapshots_installed += 1;
         // The old journal cannot rebuild this state, and votes will soon rest on it.
         self.restart_journal()

@@ -121,7 +121,7 @@ impl Node {
     }
 
     /// Whether the header commits to other verdicts than the archive's, followed by those of `last`
-    /// that it lacks. Damage that hides the answer is no proof of a fork.
+    /// that it lacks. Damage or a hole that hides the answer is no proof of a fork.
     pub(super) fn contradicts_archive(
         &self,
         header: &Header,
@@ -129,7 +129,7 @@ impl Node {
     ) -> Result<bool, NodeError> {
         let size = header.verdict_count.min(self.archive.len());
         let mut tree = match self.archive.frontier_at(size) {
-            Err(StoreError::Corrupt { .. }) => return Ok(false),
+            Err(StoreError::Corrupt { .. } | StoreError::Missing) => return Ok(false),
             tree => tree?,
         };
         let lacked = last.iter().filter(|verdict| verdict.sequence >= size);

@@ -22,9 +22,9 @@ use crate::{
     memory::{Memory, Recovered},
     petitions::{Offers, Waiting},
     record::Record,
-    scrubber::Scrubber,
     seat::Stored,
     slack::Slack,
+    upkeep::Upkeep,
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
@@ -86,7 +86,7 @@ pub struct Node {
     /// Final heights that wait for a certificate which clients can be shown.
     unannounced: Vec<Applied>,
     forks: ForkWatch,
-    scrubber: Scrubber,
+    upkeep: Upkeep,
     was_journal_damaged: bool,
     memory: Memory,
     archive: Archive,
@@ -122,7 +122,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         Memory::recover((journal, records, note), signing, (committee.id(), me), &mut chain, now)?;
     archive.resume(chain.settled().verdicts())?;
     let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
-    let scrubber = Scrubber::new(rng.random(), now);
+    let upkeep = Upkeep::new(rng.random(), now);
     let is_forgotten = |lock: &&Quorum| {
         lock.ballot.view > chain.settled().header.view && chain.batch(&lock.ballot.header).is_none()
     };
@@ -164,7 +164,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         finalization: None,
         unannounced: Vec::new(),
         forks: ForkWatch::new(fork, now),
-        scrubber,
+        upkeep,
         memory,
         standstill,
         archive,

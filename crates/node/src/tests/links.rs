@@ -9,7 +9,7 @@ use crate::{
 use bytes::Bytes;
 use lattice_ordering::Quorum;
 use lattice_protocol::{Digest, Evidence, Finding, Header, HexBytes, Role, ValidatorId, Verdict};
-use lattice_store::Archive;
+use lattice_store::{Archive, Lack};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
@@ -103,7 +103,7 @@ impl Network {
         network
     }
 
-    /// Runs until the snapshot, or the batch, has arrived.
+    /// Runs until the snapshot and then the history have arrived, or the batch.
     fn catch_up(&self, link: Link, peers: &[Peer], seed: u8) -> Outcome {
         let (start, mut rng) = (Instant::now(), StdRng::from_seed([seed; 32]));
         let me = peers.len() as ValidatorId;
@@ -113,7 +113,7 @@ impl Network {
         let false_snapshot = Bytes::from(vec![8; MAX_SNAPSHOT_BYTES * usize::from(false_snapshot)]);
         let mut events = BTreeMap::from([((start, 0), Event::Tick)]);
         let (mut order, mut held, mut free_at, mut bytes_sent) = (1.., 0, start, 0);
-        let mut first_asked = None;
+        let (mut first_asked, mut gap) = (None, Some(self.gap));
         loop {
             let ((now, _), event) = events.pop_first().unwrap();
             assert!(now - start < 3000 * SECOND, "it never caught up over {link:?}");
@@ -157,19 +157,25 @@ impl Network {
                 }
                 Event::Answer(peer, answer) => match laggard.receive(peer, answer, now) {
                     Some(Arrival::Snapshot(_) | Arrival::Batches(_)) => {
-                        assert_eq!(held, self.archive.len());
-                        return Outcome { seconds: (now - start).as_secs_f64(), bytes_sent };
+                        assert_eq!(held, 0, "the history held up the state");
+                        gap = None;
                     }
                     _ => {
-                        while let Some(page) = laggard.next_page(held) {
+                        for page in laggard.take_pages() {
                             assert_eq!(page.before, self.archive.frontier_at(held).unwrap());
                             held += page.verdicts.len() as u64;
                         }
                     }
                 },
             }
+            let (tree_size, root) = (self.archive.len(), self.archive.frontier().root());
+            if gap.is_none() && held == tree_size {
+                return Outcome { seconds: (now - start).as_secs_f64(), bytes_sent };
+            }
             laggard.set_goal(Some(self.goal.clone()));
-            laggard.plan(Some(self.gap), &behind, held, now);
+            laggard.plan(gap, &behind, 0, now);
+            let hole = Lack { sequences: held..tree_size, tree_size, root };
+            laggard.plan_history(gap.is_none().then_some(hole), now);
             for (peer, fetch) in laggard.requests(None, now) {
                 send(now, Event::Request(peer, fetch), &mut rng);
             }

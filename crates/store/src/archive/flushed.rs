@@ -55,7 +55,7 @@ impl Flushed {
         let (verdicts, tree, damage) =
             (Verdicts(disk.clone()), Tree(disk.clone()), Damage::default());
         let is_new_to_tree = Index::is_unsealed(&*disk);
-        let (index, checkpoint) = match Index::open(disk.clone()) {
+        let (index, mut checkpoint) = match Index::open(disk.clone()) {
             Err(StoreError::Corrupt { .. }) => {
                 if !is_new_to_tree && verdicts.len()? > 0 {
                     damage.note(Part::Index);
@@ -65,6 +65,10 @@ impl Flushed {
             }
             opened => opened?,
         };
+        if !checkpoint.holes.is_empty() {
+            // A torn fill may have left sound listings in a hole, which a repair would believe.
+            checkpoint.end = checkpoint.end.max(verdicts.len()?);
+        }
         let (index, checkpoint) = (RwLock::new(index), Mutex::new(checkpoint));
         let beyond_rebuilding = Mutex::default();
         Ok(Self { verdicts, tree, index, checkpoint, damage, beyond_rebuilding, is_new_to_tree })
@@ -80,21 +84,34 @@ impl Flushed {
 
     /// `frontier` is the tree with `rows` in it.
     pub fn write(&self, rows: &[Arc<Row>], frontier: Frontier) -> Result<(), StoreError> {
-        let Checkpoint { end, indexed, frontier: before } = self.checkpoint.lock().clone();
-        self.tree.cut(before.size())?;
+        let mut checkpoint = self.checkpoint.lock().clone();
+        let before = checkpoint.frontier.size();
+        self.tree.cut(before)?;
+        let listings = self.write_rows(rows.iter().map(|row| &**row), &mut checkpoint.end)?;
+        if checkpoint.indexed == before {
+            checkpoint.indexed = frontier.size();
+        }
+        self.commit(&listings, Checkpoint { frontier, ..checkpoint })
+    }
+
+    /// Syncs consecutive rows past `end`, which it moves on. They count once they are committed.
+    pub(super) fn write_rows<'a>(
+        &self,
+        rows: impl Iterator<Item = &'a Row> + Clone,
+        end: &mut u64,
+    ) -> Result<Vec<Listing>, StoreError> {
         // A fresh page, so that a torn write cannot reach what is already synced.
-        let mut end = next_page(end);
-        self.verdicts.write(end, rows.iter().map(|row| &*row.encoded))?;
+        *end = next_page(*end);
+        self.verdicts.write(*end, rows.clone().map(|row| &*row.encoded))?;
         self.verdicts.sync()?;
-        let mut listings: Vec<_> = rows.iter().map(|row| row.listing.clone()).collect();
+        let mut listings: Vec<_> = rows.map(|row| row.listing.clone()).collect();
         for listing in &mut listings {
-            listing.move_to(end);
-            end = listing.place.end;
+            listing.move_to(*end);
+            *end = listing.place.end;
         }
         self.tree.write(&listings)?;
         self.tree.sync()?;
-        let indexed = if indexed == before.size() { frontier.size() } else { indexed };
-        self.commit(&listings, Checkpoint { frontier, end, indexed })
+        Ok(listings)
     }
 
     /// If the index turns out to be damaged, the checkpoint goes into a new one.
@@ -120,11 +137,15 @@ impl Flushed {
     }
 
     pub(super) fn listing(&self, sequence: u64) -> Result<Listing, StoreError> {
+        if self.is_missing(sequence) {
+            return Err(StoreError::Missing);
+        }
         self.tree.listing(sequence).ok_or_else(|| self.damage.note(Part::Listing(sequence)))
     }
 
     pub fn hash(&self, subtree: Subtree) -> Result<Digest, StoreError> {
-        Ok(self.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)])
+        let listed = || Ok(self.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)]);
+        self.hash_in_hole(subtree).unwrap_or_else(listed)
     }
 
     /// A verdict that matches its leaf, and the size of its encoding.
@@ -163,7 +184,8 @@ impl Flushed {
     }
 }
 
-/// Stands in for a lost checkpoint. If the tree is damaged too, the journal has the last word.
+/// Stands in for a lost checkpoint. If the tree is damaged too, the journal has the last word. What
+/// were holes count as damage from here on.
 fn checkpoint_of(tree: &Tree, verdicts: &Verdicts) -> Result<Checkpoint, StoreError> {
     let Some(last) = tree.last()? else { return Ok(Checkpoint::default()) };
     let stored = |subtree: Subtree| {
@@ -171,5 +193,5 @@ fn checkpoint_of(tree: &Tree, verdicts: &Verdicts) -> Result<Checkpoint, StoreEr
         Ok::<_, ()>(listing.hashes[usize::from(subtree.level)])
     };
     let frontier = Frontier::load(last.sequence + 1, stored).unwrap_or_default();
-    Ok(Checkpoint { frontier, end: verdicts.len()?.max(last.place.end), indexed: 0 })
+    Ok(Checkpoint { frontier, end: verdicts.len()?.max(last.place.end), ..Checkpoint::default() })
 }

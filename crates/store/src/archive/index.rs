@@ -2,6 +2,7 @@
 //! be rebuilt, so a damaged index is thrown away.
 
 use super::{
+    holes::Hole,
     sealed::Sealed,
     tree::{Listing, ShardSlot},
 };
@@ -23,8 +24,17 @@ pub struct Checkpoint {
     pub frontier: Frontier,
     /// Nothing that is needed lies past this in [`DataFile::Verdicts`].
     pub end: u64,
-    /// The slots of all verdicts before this one are in the index.
+    /// The slots of all held verdicts before this one are in the index.
     pub indexed: u64,
+    /// Oldest first.
+    pub holes: Vec<Hole>,
+}
+
+impl Checkpoint {
+    /// Release 0.2.0 wrote no count of holes, for which the zero stands in.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+    }
 }
 
 pub struct Index {
@@ -72,7 +82,7 @@ impl Index {
         let index = Self::over(disk)?;
         let checkpoint = attempt(&index.file, || {
             let table = index.database.begin_read()?.open_table(CHECKPOINT)?;
-            Ok(table.get(())?.and_then(|found| postcard::from_bytes(found.value()).ok()))
+            Ok(table.get(())?.and_then(|found| Checkpoint::decode(found.value())))
         })?;
         Ok((index, checkpoint.ok_or_else(|| StoreError::corrupt(FILE, "it has no checkpoint"))?))
     }

@@ -58,9 +58,9 @@ impl Flushed {
     }
 
     pub fn scrub(&self, from: u64) -> u64 {
-        let (len, mut bytes) = (self.len(), 0);
-        let mut next = from.checked_rem(len).unwrap_or(0);
-        for sequence in (next..len).take(SCRUBBED_VERDICTS) {
+        let held = self.held_from(from.checked_rem(self.len()).unwrap_or(0));
+        let (mut next, mut bytes) = (held.start, 0);
+        for sequence in held.take(SCRUBBED_VERDICTS) {
             if let Ok((verdict, size)) = self.read(sequence) {
                 // One look-up reads a page that many verdicts share, and costs more than the rest.
                 if bytes == 0
@@ -99,10 +99,11 @@ impl Flushed {
         }
         if !self.is_indexed() {
             let checkpoint = self.checkpoint.lock().clone();
-            let sequences = (checkpoint.indexed..self.len()).take(LISTINGS_A_STEP as usize);
+            let held = self.held_from(checkpoint.indexed);
+            let sequences = held.clone().take(LISTINGS_A_STEP as usize);
             let listings: Vec<_> = sequences.map_while(|at| self.listing(at).ok()).collect();
-            if !listings.is_empty() {
-                let indexed = checkpoint.indexed + listings.len() as u64;
+            let indexed = held.start + listings.len() as u64;
+            if indexed > checkpoint.indexed {
                 self.commit(&listings, Checkpoint { indexed, ..checkpoint })?;
             }
         }
@@ -123,8 +124,9 @@ impl Flushed {
             self.damage.clear(|part| part == Part::Listing(sequence));
             return Ok(None);
         }
-        let start = (0..sequence).rfind(is_sound).map_or(0, |sound| sound + 1);
-        let end = (sequence..self.len()).find(is_sound).unwrap_or(self.len());
+        let held = self.held_around(sequence);
+        let start = (held.start..sequence).rfind(is_sound).map_or(held.start, |sound| sound + 1);
+        let end = (sequence..held.end).find(is_sound).unwrap_or(held.end);
         self.rebuild(start..end)?;
         Ok(None)
     }
@@ -135,7 +137,8 @@ impl Flushed {
         let Ok(before) = Frontier::load(run.start, |at| self.hash(at)) else { return Ok(()) };
         let (mut tree, len) = (before.clone(), self.verdicts.len()?);
         self.search(run.clone(), len).for_each(|(verdict, _)| tree.push(verdict.leaf(), |_, _| {}));
-        let is_proved = match self.tree.listing(run.end).filter(|_| run.end < self.len()) {
+        let is_held = run.end < self.held_around(run.start).end;
+        let is_proved = match self.tree.listing(run.end).filter(|_| is_held) {
             Some(next) => {
                 tree.push(next.hashes[0], |_, _| {});
                 root_mark(&tree) == next.root
@@ -180,9 +183,10 @@ impl Flushed {
             return None;
         }
         // The first of a damaged stretch, which reading notes. The next step goes on from there.
-        let earlier = (0..sequence).rev().take(LISTINGS_A_STEP as usize);
+        let held = self.held_around(sequence);
+        let earlier = (held.start..sequence).rev().take(LISTINGS_A_STEP as usize);
         let start = earlier.take_while(|&at| self.read(at).is_err()).last().unwrap_or(sequence);
-        Some(start..self.len().min(sequence + NEIGHBOURS))
+        Some(start..held.end.min(sequence + NEIGHBOURS))
     }
 
     pub fn restore(&self, mut tree: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {

@@ -271,8 +271,8 @@ fn unfinished_messages_displace_only_their_senders() {
         receive(&mut us, &most.collect::<Vec<_>>(), now);
     }
     assert_eq!(receive(&mut us, &last, now).0, [vec![7; 5000]]);
-    let first_hole = [craft(&mut flooder, 0, 0, count, &[0; PAYLOAD_BYTES])];
-    assert!(receive(&mut us, &first_hole, now).0.is_empty(), "4.7 MB were held");
+    let newest_hole = [craft(&mut flooder, 0, 0, count, &[0; PAYLOAD_BYTES])];
+    assert!(receive(&mut us, &newest_hole, now).0.is_empty(), "4.7 MB were held");
 }
 
 #[test]

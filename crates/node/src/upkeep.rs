@@ -1,0 +1,43 @@
+//! Work on the archive that can wait, paced so that votes do not.
+
+use lattice_store::{Archive, Page, StoreError};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const SCRUBS_APART: Duration = Duration::from_secs(1);
+/// After writing old verdicts, the disk is left to votes for this many times as long.
+const REST_AFTER_FILL: u32 = 4;
+
+pub struct Upkeep {
+    next_scrubbed: u64,
+    scrub_due: Instant,
+    fill_due: Instant,
+}
+
+impl Upkeep {
+    /// `first` should be random, or a node that restarts often would never scrub to the end.
+    pub fn new(first: u64, now: Instant) -> Self {
+        Self { next_scrubbed: first, scrub_due: now, fill_due: now }
+    }
+
+    /// Reads a little of the archive, to find damage while peers still have sound copies.
+    pub fn scrub(&mut self, archive: &Archive, now: Instant) {
+        if now >= self.scrub_due {
+            self.next_scrubbed = archive.scrub(self.next_scrubbed);
+            self.scrub_due = now + SCRUBS_APART;
+        }
+    }
+
+    pub fn fill(
+        &mut self,
+        archive: &Archive,
+        take_pages: impl FnOnce() -> Vec<Page>,
+        now: Instant,
+    ) -> Result<(), StoreError> {
+        if let Some(pages) = (now >= self.fill_due).then(take_pages).filter(|all| !all.is_empty()) {
+            archive.fill(pages)?;
+            self.fill_due = now + (1 + REST_AFTER_FILL) * now.elapsed();
+        }
+        Ok(())
+    }
+}
