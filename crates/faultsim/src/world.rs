@@ -461,6 +461,7 @@ impl<'a> World<'a> {
         let Some(verdicts) = self.history.verdicts.get(..header.verdict_count as usize) else {
             return Ok(());
         };
+        let verdicts = (verdicts, self.history.final_apart_from(header.height));
         let signers = finalization.certificate.signers.iter();
         for signer in signers.filter(|&signer| self.conduct.has_stored(signer, &ballot)) {
             let machine = &self.machines[usize::from(signer)];

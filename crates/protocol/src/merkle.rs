@@ -76,7 +76,7 @@ pub fn subtrees_on(path: &[Digest], leaf: Digest, index: u64, size: u64) -> Vec<
     let (mut hash, mut known) = (leaf, Vec::new());
     for (level, &sibling) in (0..(size ^ index).ilog2() as u8).zip(path) {
         let index = index >> level;
-        hash = if index % 2 == 0 { parent(hash, sibling) } else { parent(sibling, hash) };
+        hash = if index & 1 == 0 { parent(hash, sibling) } else { parent(sibling, hash) };
         known.push((Subtree { level, index: index ^ 1 }, sibling));
         known.push((Subtree { level: level + 1, index: index >> 1 }, hash));
     }

@@ -5,17 +5,18 @@ use anyhow::{Context, Result, ensure};
 use lattice_node::Message;
 use lattice_ordering::{self as ordering, Link, Quorum};
 use lattice_protocol::{Committee, Secret, ValidatorId, Verdict};
+use lattice_store::StoreError;
 use std::{sync::Arc, time::Duration};
 
 /// Starts `signer` alone on a disk that has lost power, and gives it nothing but the certificate.
-/// It must then serve all of `verdicts`.
+/// It must then serve all of `verdicts`, but may have skipped the first `final_before`.
 pub fn check_durable(
     keys: &Keys,
     (signer, secret): (ValidatorId, Secret),
     committee: Arc<Committee>,
     drive: Drive,
     finalization: &Quorum,
-    verdicts: &[Verdict],
+    (verdicts, final_before): (&[Verdict], u64),
 ) -> Result<()> {
     let mut process =
         Process::start(keys, (signer, secret), drive, None, [0; 32]).context("durability")?;
@@ -41,7 +42,11 @@ pub fn check_durable(
             ensure!(reached >= view, "durability: signer {signer}'s disk does not hold view {view}")
         }
     }
-    let held = process.handle.archive().page(0, verdicts.len(), usize::MAX)?;
-    ensure!(held == verdicts, "durability: signer {signer}'s disk lacks verdicts of view {view}");
+    let is_kept = |verdict: &Verdict| match process.handle.archive().get(verdict.sequence) {
+        Err(StoreError::Missing) => verdict.sequence < final_before,
+        held => held.is_ok_and(|held| held.as_ref() == Some(verdict)),
+    };
+    let is_whole = verdicts.iter().all(is_kept);
+    ensure!(is_whole, "durability: signer {signer}'s disk lacks verdicts of view {view}");
     Ok(())
 }

@@ -75,6 +75,12 @@ impl History {
         self.checked.keys().zip(earlier).map(|(height, before)| height - before).max().unwrap_or(0)
     }
 
+    /// How many verdicts other finalizations than that of this height have made final.
+    pub fn final_apart_from(&self, height: u64) -> u64 {
+        let latest = self.checked.iter().rfind(|(other, _)| **other != height);
+        latest.map_or(0, |(_, finality)| finality.header.verdict_count)
+    }
+
     pub fn new_reader(&self) -> Reader {
         Reader { owed: self.height(), ..Reader::default() }
     }
