@@ -22,12 +22,15 @@ use axum::{
         sse::{self, KeepAlive, Sse},
     },
 };
-use futures::Stream;
+use futures::TryStreamExt;
 use serde::Deserialize;
+use std::convert::identity;
 use tokio::sync::broadcast::error::RecvError;
 use utoipa::IntoParams;
 
 const EVENT_STREAM: &str = "text/event-stream";
+/// Without it nginx holds events back until its buffer is full.
+const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -47,7 +50,7 @@ pub async fn stream_events(
     Extension(peer): Extension<Peer>,
     Query(query): Query<EventQuery>,
     headers: HeaderMap,
-) -> Result<Sse<impl Stream<Item = Result<sse::Event, ErrorBody>>>, ErrorBody> {
+) -> Result<Response, ErrorBody> {
     let header = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
     let after = header.as_deref().filter(|id| !id.is_empty()).or(query.after.as_deref());
     let resumed = after.map(str::parse::<Cursor>).transpose();
@@ -78,7 +81,8 @@ pub async fn stream_events(
             }
         }
     };
-    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(EVENT_KEEP_ALIVE)))
+    let events = Sse::new(events.map_err(identity::<ErrorBody>));
+    Ok((UNBUFFERED, events.keep_alive(KeepAlive::new().interval(EVENT_KEEP_ALIVE))).into_response())
 }
 
 /// The next events after `cursor`, if there are any, and the cursor after them.

@@ -61,6 +61,7 @@ async fn any_id_resumes_on_another_node_with_nothing_lost_or_repeated() {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let request = http.get(format!("{}/v1/events?after=0", network.client(0).url()));
     let mut by_header = request.header("Last-Event-ID", &live[3].0).send().await.unwrap();
+    assert_eq!(by_header.headers()["x-accel-buffering"], "no", "nginx would hold events back");
     let opening = by_header.chunk().await.unwrap().unwrap();
     assert!(opening.starts_with(format!("id: {}\n", live[3].0).as_bytes()));
     assert_eq!(network.client(1).alarms().await.unwrap().alarms[0].block, Some(second));
