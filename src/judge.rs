@@ -1,5 +1,5 @@
 use crate::{files, output};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lattice_protocol::Rules;
 use lattice_rules::{Case, CaseReport, CaseRules};
 use lattice_testnet::tell;
@@ -45,6 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Unknown keys are ignored, so a rule in other letter case would silently take its default.
     let text = files::read_text(&args.file)?.to_ascii_lowercase();
     let name = files::name(&args.file);
+    ensure!(!text.trim().is_empty(), "{name} holds no case");
     // A genesis file's rules may be pasted in whole, so only other names deserve a warning.
     let mut familiar: Map<_, _> = serde_json::from_value(json!(Rules::default()))?;
     for case in files::json_values(&text) {

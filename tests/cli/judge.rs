@@ -35,6 +35,10 @@ fn a_bad_case_is_refused_with_its_line_and_cause() {
         folder.says("judge cases", 2, "line 3");
         folder.says("judge cases", 2, cause);
     }
+    for empty in ["", " \n\n"] {
+        folder.write("cases", empty);
+        folder.says("judge cases", 2, "cases holds no case");
+    }
     folder.says("judge absent", 2, "cannot read absent");
 }
 
