@@ -1,6 +1,6 @@
 //! Datagrams to and from validators.
 
-use super::{DATAGRAM_BYTES, addresses::Addresses};
+use super::{DATAGRAM_BYTES, MAX_MESSAGE_BYTES, addresses::Addresses};
 use lattice_protocol::{Genesis, ValidatorId};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use std::{
@@ -17,6 +17,12 @@ const MAX_BACKLOG_BYTES: usize = 8 << 20;
 /// The kernel takes at most 64 KiB in one call, headers included.
 const MAX_BURST_DATAGRAMS: usize = 44;
 const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// Whether a receive buffer cannot hold what comes at once: a largest message, which Linux books at
+/// about twice its size, and a datagram from every validator.
+fn is_too_small(buffer_bytes: usize, validators: usize) -> bool {
+    buffer_bytes < (2 * (MAX_MESSAGE_BYTES + validators * DATAGRAM_BYTES)).min(KERNEL_BUFFER_BYTES)
+}
 
 /// An unreliable, unauthenticated network.
 pub trait Socket: Send {
@@ -68,6 +74,14 @@ impl UdpSocket {
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
+        let granted = state.recv_buffer_size((&socket).into())?;
+        if is_too_small(granted, genesis.validators.len()) {
+            tracing::warn!(
+                granted,
+                "the kernel caps UDP buffers, so bursts of votes are lost and sent again, which \
+                 slows verdicts: run `sysctl net.core.rmem_max={KERNEL_BUFFER_BYTES}`"
+            );
+        }
         Ok(Self {
             socket: tokio::net::UdpSocket::from_std(socket)?,
             state,
@@ -183,6 +197,14 @@ impl Socket for UdpSocket {
 mod tests {
     use super::*;
     use crate::fixtures::committee;
+
+    #[test]
+    fn linuxs_default_cap_is_noticed_and_the_advised_one_is_enough() {
+        for validators in [4, 900, 2000] {
+            assert!(is_too_small(2 * 212_992, validators));
+            assert!(!is_too_small(KERNEL_BUFFER_BYTES, validators));
+        }
+    }
 
     #[tokio::test]
     async fn a_send_that_the_kernel_refuses_is_counted_and_holds_up_no_other() {
