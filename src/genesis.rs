@@ -1,5 +1,6 @@
-use crate::{files, key_files::PublicFile, output::Output};
+use crate::{files, key_files::PublicFile, output::Output, probe};
 use anyhow::{Context, anyhow, bail};
+use lattice_execution::Executor;
 use lattice_protocol::{Committee, Digest, Genesis, Member, PROTOCOL_VERSION, Rules, Succession};
 use lattice_testnet::scenario::{RulesTable, check_rules};
 use serde::Serialize;
@@ -21,7 +22,9 @@ Examples:
   lattice genesis --name main --validators validators/*.pub --producers shards/*.pub --rules rules.toml \\
     --reference-probe-ns 600000
 
-The same arguments give the same network id on any machine, so every operator can check it.")]
+The time limits mean time on this machine, which it measures, unless --reference-probe-ns names
+another. With that flag the same arguments give the same network id on any machine, so every
+operator can check it.")]
 pub struct Args {
     /// The network's name, which is part of its id
     #[arg(long)]
@@ -41,10 +44,14 @@ pub struct Args {
     /// A TOML file with the keys of a scenario's [rules], such as depth = "3s"
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
-    /// What `lattice probe` prints on the machine that the limits are meant for [default: the
-    /// median of what validators claim, which a lying third can move]
+    /// What `lattice probe` prints on the machine that the limits are meant for [default: this
+    /// machine's figure]
     #[arg(long, value_name = "NS", value_parser = clap::value_parser!(u32).range(PROBES_NS))]
     reference_probe_ns: Option<u32>,
+    /// Let the limits follow the median of what validators claim, which a lying third can move.
+    /// Only for a test network whose machines are not known yet
+    #[arg(long, conflicts_with = "reference_probe_ns")]
+    unpinned: bool,
     /// The file to create
     #[arg(long, value_name = "FILE", default_value = DEFAULT_FILE)]
     out: PathBuf,
@@ -87,23 +94,30 @@ pub fn check_apart(one: &str, other: &str) -> Result<(), String> {
     }
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
     let producer = |path: &PathBuf| Ok(PublicFile::read(path)?.identity.signing_key);
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
         name: args.name.clone(),
         testnet: false,
         rules: args.rules()?,
-        reference_probe_ns: args.reference_probe_ns,
         validators: args.members()?,
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,
+        reference_probe_ns: args.reference_probe_ns,
     };
     let committee = check_rules(&genesis.rules).map_err(|cause| anyhow!(cause));
     let committee = committee.and_then(|()| Ok(Committee::new(genesis)?));
-    let committee = committee.context("these do not make a network")?;
+    let mut committee = committee.context("these do not make a network")?;
+    // Last, since it takes seconds.
+    if args.reference_probe_ns.is_none() && !args.unpinned {
+        let measured = probe::measure(executor()).context("give --reference-probe-ns")?;
+        let reference_probe_ns = Some(measured.probe_ns);
+        committee = Committee::new(Genesis { reference_probe_ns, ..committee.genesis().clone() })?;
+    }
     files::create_json(&args.out, 0o644, committee.genesis())?;
     let (network, rules) = (*committee.id(), committee.rules());
-    let (file, quorum, reference_probe_ns) = (&args.out, rules.quorum(), args.reference_probe_ns);
+    let (file, quorum) = (&args.out, rules.quorum());
+    let reference_probe_ns = committee.genesis().reference_probe_ns;
     args.output.print(&Written { file, network, quorum, rules, reference_probe_ns })?;
     Ok(ExitCode::SUCCESS)
 }
@@ -151,12 +165,12 @@ impl fmt::Display for Written<'_> {
         writeln!(f, "shards      {shards}")?;
         writeln!(f, "seats       {backers} to back a block, {checkers} to check it")?;
         match self.reference_probe_ns {
-            Some(probe_ns) => write!(f, "reference   a probe of {probe_ns} ns"),
-            None => write!(
+            Some(probe_ns) => write!(
                 f,
-                "reference   not pinned, so a lying third can move every time limit; to pin it, \
-                 give --reference-probe-ns what `lattice probe` prints on a typical machine"
+                "reference   a probe of {probe_ns} ns; to make the same network again, give \
+                 --reference-probe-ns {probe_ns}"
             ),
+            None => write!(f, "reference   not pinned, so a lying third can move every time limit"),
         }
     }
 }

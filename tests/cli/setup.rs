@@ -6,6 +6,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 
 const GENESIS: &str =
     "genesis --name test --validators v0.pub v1.pub v2.pub v3.pub --producers p.pub";
+const PINNED: &str = "--reference-probe-ns 600000";
 const CHECK: &str = "node --key v0.key --print-config";
 
 fn keys() -> Folder {
@@ -19,7 +20,7 @@ fn keys() -> Folder {
 
 pub fn network() -> Folder {
     let folder = keys();
-    folder.run(GENESIS, 0);
+    folder.run(&format!("{GENESIS} {PINNED}"), 0);
     folder
 }
 
@@ -54,13 +55,14 @@ fn files_saved_on_windows_give_the_same_network() {
     let folder = keys();
     let (public, rules) = (folder.read("v1.pub"), "slash_factor = 2.5\ndepth = \"3s\"\n");
     folder.write("rules.toml", rules);
-    let clean = folder.json(&format!("{GENESIS} --rules rules.toml"), 0);
+    let clean = folder.json(&format!("{GENESIS} {PINNED} --rules rules.toml"), 0);
     assert_eq!(clean["rules"]["depth_us"], 3_000_000);
     let (genesis, secret) = (folder.read("genesis.json"), folder.read("v0.key"));
     for form in 0..2 {
         folder.write("v1.pub", &windows_forms(&public)[form]);
         folder.write("rules.toml", &windows_forms(rules)[form]);
-        let built = folder.json(&format!("{GENESIS} --rules rules.toml --out {form}.json"), 0);
+        let built =
+            folder.json(&format!("{GENESIS} {PINNED} --rules rules.toml --out {form}.json"), 0);
         assert_eq!(built["network"], clean["network"]);
         folder.write("genesis.json", &windows_forms(&genesis)[form]);
         folder.write("v0.key", &windows_forms(&secret)[form]);
@@ -174,13 +176,14 @@ fn a_genesis_made_in_a_simulations_folder_is_kept() {
 }
 
 #[test]
-fn a_genesis_takes_a_machines_probe_as_its_reference_or_says_how_to() {
+fn a_genesis_pins_its_reference_by_default_and_can_be_made_again() {
     let folder = keys();
-    assert!(folder.run(&format!("{GENESIS} --out free.json"), 0).contains("`lattice probe`"));
+    folder.says(&format!("{GENESIS} --unpinned --out free.json"), 0, "not pinned");
     assert!(!folder.read("free.json").contains("reference"));
-    let probe_ns = &folder.json("probe", 0)["probe_ns"];
+    let probe_ns = &folder.json(&format!("{GENESIS} --out own.json"), 0)["reference_probe_ns"];
     folder.run(&format!("{GENESIS} --reference-probe-ns {probe_ns}"), 0);
     assert!(folder.read("genesis.json").contains(&format!("\"reference_probe_ns\": {probe_ns}")));
+    assert_eq!(folder.read("genesis.json"), folder.read("own.json"));
     folder.run(CHECK, 0);
     folder.says(&format!("{GENESIS} --reference-probe-ns 600"), 2, "10000..=100000000");
 }

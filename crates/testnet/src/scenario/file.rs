@@ -50,8 +50,7 @@ struct NetworkTable {
     slot: Option<Period>,
     backers: Option<u16>,
     checkers: Option<u16>,
-    #[serde(default)]
-    pin_reference: bool,
+    pin_reference: Option<bool>,
 }
 
 #[derive(Default, Deserialize)]
@@ -170,7 +169,7 @@ impl File {
             slot: network.slot.map_or(Duration::from_secs(6), |slot| slot.0),
             groups: check_groups(self.groups, rules.validators)?,
             rules,
-            pin_reference: network.pin_reference,
+            pin_reference: network.pin_reference.unwrap_or(true),
             hardware: self.hardware,
             traffic,
             events: Vec::new(),
