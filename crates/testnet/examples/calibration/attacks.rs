@@ -53,7 +53,9 @@ fn claim(reading: &mut Reading, estimate_us: f64) {
 
 impl Attack {
     pub fn scenario(&self) -> anyhow::Result<Scenario> {
-        Ok(Scenario::parse(&self.toml)?)
+        // Most of these attacks aim at the reference, so it is free unless they say otherwise.
+        let pin_reference = self.toml.contains("pin_reference = true");
+        Ok(Scenario { pin_reference, ..Scenario::parse(&self.toml)? })
     }
 
     pub fn tamper(&self, plan: &Plan, ledger: &Ledger, entry: &mut Entry) {
