@@ -9,8 +9,8 @@ use std::{path::PathBuf, process::ExitCode};
 Examples:
   lattice move 192.0.2.9:7600 --key alice.key
 
-It returns once the move has its height, which is under a minute away. From then the others send to
-the new address, so have the node listen there. Being out of reach meanwhile is never slashed.")]
+It returns once the move has its height, which is under a minute away. From then the node may listen at
+the new address. The others keep to the old one until it answers there, so a wrong one does no harm.")]
 pub struct Args {
     /// Where other validators are to reach this one over UDP
     #[arg(value_name = "HOST:PORT", value_parser = parse_reachable)]

@@ -2,7 +2,7 @@
 //!
 //! Such a node may know none of its peers' present keys, so these datagrams go outside the link. A
 //! handover proves itself, part by part. What is left is to keep strangers from wasting a node's
-//! time, or aiming it at another: each side gives the other a *token*, sent only to the address of
+//! time, or aiming it at another: each side gives the other a *token*, sent only to the addresses of
 //! the other's seat, and does no work for a datagram that is not sealed with it.
 
 use crate::budget::Budget;
@@ -238,7 +238,11 @@ impl Courier {
             token: self.token_for(peer),
             content,
         });
-        socket.send(peer, &[&MARK[..], &self.seal(&theirs, &letter), &letter].concat());
+        let datagram = [&MARK[..], &self.seal(&theirs, &letter), &letter].concat();
+        // Only the link can tell which of them is true, and it needs both sides in one era.
+        for address in self.succession.current().addresses(peer) {
+            socket.send_to(peer, address, &datagram);
+        }
     }
 
     /// Returns whether any was the one that came next.

@@ -65,7 +65,6 @@ pub async fn find_seat(
     socket: &mut dyn Socket,
 ) -> Result<Succession, NodeError> {
     let ((mut stored, succession), key) = (Stored::open(genesis, disk)?, secret.signing_key());
-    point(socket, &succession);
     // No one else can work this out, and a simulation repeats.
     let seed = secret.beacon(genesis.id(), 0).seed().0;
     let mut courier = Courier::new(Caller::Key(key), succession, seed, Instant::now());
@@ -87,12 +86,4 @@ pub async fn find_seat(
         timeout_at(next_call, read).await.unwrap_or(Ok(()))?;
         datagrams.iter().for_each(|datagram| courier.receive(datagram, Instant::now(), socket));
     }
-}
-
-/// Tells the socket of every address that differs from the genesis file's, or has done.
-pub(crate) fn point(socket: &mut dyn Socket, succession: &Succession) {
-    let changes = succession.handovers().iter().flat_map(|handover| &handover.changes);
-    let moves: std::collections::BTreeMap<_, _> =
-        changes.filter_map(|change| change.new_address()).collect();
-    moves.into_iter().for_each(|(peer, address)| socket.set_address(peer, address));
 }

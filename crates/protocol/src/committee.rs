@@ -11,6 +11,9 @@ use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use std::collections::{HashMap, HashSet};
 
+/// A seat's first address, its last true one, and the four mistakes that it may make in a row.
+const MAX_ADDRESSES: usize = 6;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SignatureError {
     #[error("there is no shard {0} in this network")]
@@ -37,6 +40,8 @@ pub struct Committee {
     genesis: Genesis,
     id: Digest,
     era: u64,
+    /// By seat, oldest first: where its present operator was before its present address.
+    former_addresses: Vec<Vec<String>>,
     /// By its digest, the seat of every key that a validator has had. None may serve again.
     used_keys: HashMap<Digest, ValidatorId>,
     signing_keys: Vec<VerifyingKey>,
@@ -147,6 +152,7 @@ impl Committee {
         Ok(Self {
             id: genesis.id(),
             era: 0,
+            former_addresses: vec![Vec::new(); genesis.validators.len()],
             used_keys: (0..).zip(identities()).flat_map(used_keys).collect(),
             signing_keys,
             producer_keys,
@@ -186,9 +192,7 @@ impl Committee {
             self.dalek_keys.insert(key.clone(), point);
             (self.genesis.producers[shard], self.producer_keys[shard]) = (bytes, key);
         }
-        for (validator, address) in changes.iter().filter_map(Change::new_address) {
-            self.genesis.validators[usize::from(validator)].address = address.into();
-        }
+        changes.iter().for_each(|change| self.note_address(change));
         if let Some(rules) = changes.iter().filter_map(Change::new_rules).next_back() {
             self.genesis.rules = rules.clone();
         }
@@ -196,6 +200,25 @@ impl Committee {
             sum(self.voting_keys.iter().copied()).expect("at least four validators");
         self.era += 1;
         Some(())
+    }
+
+    fn note_address(&mut self, change: &Change) {
+        let Some((validator, address)) = change.new_address() else { return };
+        let (seat, address) = (usize::from(validator), address.to_owned());
+        let former = &mut self.former_addresses[seat];
+        former.push(std::mem::replace(&mut self.genesis.validators[seat].address, address.clone()));
+        former.retain(|old| *old != address && !change.gives_a_seat());
+        if former.len() >= MAX_ADDRESSES {
+            // The first stays, since it is the one that an operator can mend in the genesis file.
+            former.remove(1);
+        }
+    }
+
+    /// Where a validator may be, oldest first. It can have given a wrong address, or not have moved yet.
+    pub fn addresses(&self, validator: ValidatorId) -> impl Iterator<Item = &str> {
+        let seat = usize::from(validator);
+        let present = &self.genesis.validators[seat].address;
+        self.former_addresses[seat].iter().chain([present]).map(String::as_str)
     }
 
     pub fn era(&self) -> u64 {

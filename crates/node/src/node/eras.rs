@@ -66,7 +66,6 @@ impl Node {
         self.handovers.save(&succession)?;
         self.committee = succession.current().clone();
         self.ending = succession.handovers().last().map(finalization_of);
-        self.network.point(&succession);
         tracing::info!(era = self.committee.era(), "a new era has begun");
         self.handle.published().succession = succession;
         self.take_seat(now);

@@ -1,8 +1,8 @@
 //! Typed messages over the link, the node's own to itself included.
 
-use crate::{Message, Tap, courier::Courier, seat};
+use crate::{Message, Tap, courier::Courier};
 use lattice_ordering::{Link, Socket};
-use lattice_protocol::{Committee, Secret, Succession, ValidatorId};
+use lattice_protocol::{Committee, Secret, ValidatorId};
 use std::{
     collections::VecDeque,
     future::poll_fn,
@@ -80,10 +80,6 @@ impl Network {
             self.courier.call_anyone(now, self.socket.as_mut());
         }
         strangers.into_iter().for_each(|peer| self.courier.call(peer, now, self.socket.as_mut()));
-    }
-
-    pub fn point(&mut self, succession: &Succession) {
-        seat::point(self.socket.as_mut(), succession);
     }
 
     pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {

@@ -10,6 +10,7 @@ use lattice_protocol::{
 };
 use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{
+    collections::HashMap,
     io,
     sync::{Arc, Mutex},
     task::{Context, Poll, ready},
@@ -17,13 +18,30 @@ use std::{
 };
 use tokio::{sync::mpsc, task::JoinHandle};
 
-type Wires = Arc<Mutex<[Option<mpsc::UnboundedSender<Vec<u8>>>; 4]>>;
+/// By address.
+type Wires = Arc<Mutex<HashMap<String, mpsc::UnboundedSender<Vec<u8>>>>>;
 
-struct Wired(Wires, mpsc::UnboundedReceiver<Vec<u8>>);
+struct Wired {
+    wires: Wires,
+    incoming: mpsc::UnboundedReceiver<Vec<u8>>,
+    addresses: [String; 4],
+}
+
+pub fn first_address(seat: ValidatorId) -> String {
+    format!("first:{}", seat + 1)
+}
 
 impl Socket for Wired {
     fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
-        if let Some(wire) = &self.0.lock().unwrap()[usize::from(to)] {
+        self.send_to(to, &self.addresses[usize::from(to)].clone(), datagrams);
+    }
+
+    fn set_address(&mut self, peer: ValidatorId, address: &str) {
+        self.addresses[usize::from(peer)] = address.into();
+    }
+
+    fn send_to(&mut self, _: ValidatorId, address: &str, datagrams: &[u8]) {
+        if let Some(wire) = self.wires.lock().unwrap().get(address) {
             datagrams.chunks(DATAGRAM_BYTES).for_each(|datagram| _ = wire.send(datagram.to_vec()));
         }
     }
@@ -33,7 +51,7 @@ impl Socket for Wired {
         context: &mut Context<'_>,
         deliver: &mut dyn FnMut(&[u8]),
     ) -> Poll<io::Result<()>> {
-        deliver(&ready!(self.1.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?);
+        deliver(&ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?);
         Poll::Ready(Ok(()))
     }
 }
@@ -51,6 +69,8 @@ pub struct Machine {
     pub disk: Arc<MemoryDisk>,
     /// If its operator is not the genesis file's.
     newcomer: Option<Secret>,
+    /// Where it listens, if not where the genesis file says.
+    pub address: Option<String>,
     pub spare_keys: Vec<Secret>,
     signing: Arc<MemorySigningDisk>,
     process: Option<(Handle, JoinHandle<NodeError>)>,
@@ -71,7 +91,7 @@ pub async fn pass(seconds: u64) {
 impl Cluster {
     pub fn started(shards: u16) -> Self {
         let rules = Rules { validators: 4, shards, backers: 1, checkers: 1, ..Rules::default() };
-        let committee = Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap();
+        let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
         let (machines, wires) = <_>::default();
         let mut cluster = Self { committee: committee.into(), machines, wires, starts: 0, slot: 0 };
         (0..4).for_each(|node| cluster.start(node, None));
@@ -80,13 +100,21 @@ impl Cluster {
 
     fn plug_in(&self, node: usize) -> Wired {
         let (wire, incoming) = mpsc::unbounded_channel();
-        self.wires.lock().unwrap()[node] = Some(wire);
-        Wired(self.wires.clone(), incoming)
+        let addresses = [0, 1, 2, 3].map(first_address);
+        let own = self.machines[node].address.as_ref().unwrap_or(&addresses[node]);
+        self.wires.lock().unwrap().insert(own.clone(), wire);
+        Wired { wires: self.wires.clone(), incoming, addresses }
     }
 
     /// Lets a machine that has only `secret` learn its seat. It does not start the node.
-    pub fn seek(&mut self, node: usize, secret: Secret) -> JoinHandle<Option<ValidatorId>> {
-        self.machines[node] = Machine { newcomer: Some(secret.clone()), ..Machine::default() };
+    pub fn seek(
+        &mut self,
+        node: usize,
+        secret: Secret,
+        address: &str,
+    ) -> JoinHandle<Option<ValidatorId>> {
+        let (newcomer, address) = (Some(secret.clone()), Some(address.into()));
+        self.machines[node] = Machine { newcomer, address, ..Machine::default() };
         let (mut socket, disk) = (self.plug_in(node), self.machines[node].disk.clone());
         let genesis = self.committee.clone();
         tokio::spawn(async move {

@@ -122,7 +122,7 @@ async fn a_new_operator_finds_its_seat_and_the_old_one_stands_down() {
 
     cluster.kill(3);
     cluster.kill(2);
-    assert_eq!(soon(cluster.seek(3, newcomer(0))).await.unwrap(), Some(3));
+    assert_eq!(soon(cluster.seek(3, newcomer(0), "new:1")).await.unwrap(), Some(3));
     cluster.start(3, None);
     pass(10).await;
     cluster.assert_grows(&[0, 1, 3]).await;
@@ -130,6 +130,58 @@ async fn a_new_operator_finds_its_seat_and_the_old_one_stands_down() {
     let stakes = cluster.node(3).stake_proof().unwrap();
     assert_eq!(Succession::new(cluster.committee.clone()).verify_stakes(&stakes), Ok(()));
     assert_eq!(stakes.stakes, [INITIAL_STAKE; 4]);
+}
+
+impl Cluster {
+    async fn announce_moves(&self, seats: &[ValidatorId], host: &str) {
+        for &validator in seats {
+            let address = format!("{host}:{}", validator + 1);
+            self.propose(validator, vec![Change::Address { validator, address }]).await;
+        }
+        self.await_changes().await;
+    }
+
+    async fn restart_all(&mut self) {
+        (0..4).for_each(|node| self.kill(node));
+        (0..4).for_each(|node| self.start(node, None));
+        pass(10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_addresses_stop_no_verdict_even_after_a_restart() {
+    for seats in [&[2, 3][..], &[0, 1, 2, 3]] {
+        let mut cluster = Cluster::started(2);
+        cluster.produce(6).await;
+        for host in ["typo", "another-typo"] {
+            cluster.announce_moves(seats, host).await;
+            cluster.assert_grows(&[0, 1, 2, 3]).await;
+        }
+        assert!(cluster.era(3) >= 2);
+        cluster.restart_all().await;
+        cluster.assert_grows(&[0, 1, 2, 3]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_are_followed_when_they_move_at_last_even_one_that_missed_the_handover() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    cluster.kill(3);
+    cluster.announce_moves(&[1, 2, 3], "new").await;
+    // The three are exactly a quorum, so each must be found where it is.
+    for node in [2, 1] {
+        cluster.assert_grows(&[0, 1, 2]).await;
+        cluster.kill(node);
+        cluster.machines[node].address = Some(format!("new:{}", node + 1));
+        cluster.start(node, None);
+        pass(10).await;
+    }
+    cluster.machines[3].address = Some("new:4".into());
+    cluster.start(3, None);
+    pass(20).await;
+    cluster.assert_grows(&[0, 1, 2, 3]).await;
+    assert!((0..4).all(|node| cluster.node(node).stats().peers_silent == 0));
 }
 
 /// Loses every finalize vote that is cast in the view in which a snapshot height was first proposed.

@@ -2,7 +2,7 @@
 //! or slow name cannot keep the others from starting.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     io,
     net::SocketAddr,
     pin::{Pin, pin},
@@ -21,6 +21,8 @@ const REFRESH: Duration = Duration::from_secs(300);
 /// up its place, or a few hung names would hold up all others.
 const AT_ONCE: usize = 4;
 const SLOW: Duration = Duration::from_millis(100);
+/// Enough for all that a seat has had, and for a newcomer's.
+const OTHER_HOSTS: usize = 8;
 
 type LookUp = Arc<dyn Fn(String) -> Pin<Box<dyn Future<Output = Found> + Send>> + Send + Sync>;
 type Found = io::Result<Vec<SocketAddr>>;
@@ -33,6 +35,14 @@ struct Host {
     _follower: JoinSet<()>,
 }
 
+impl Host {
+    fn at(&self, port: u16) -> Option<SocketAddr> {
+        let mut address = (*self.address.borrow())?;
+        address.set_port(port);
+        Some(address)
+    }
+}
+
 pub(super) struct Addresses {
     own: SocketAddr,
     look_up: LookUp,
@@ -40,6 +50,8 @@ pub(super) struct Addresses {
     hosts: HashMap<String, Arc<Host>>,
     /// Each validator's host, and its port there.
     known: Vec<(Arc<Host>, u16)>,
+    /// By validator, the hosts at which it was last sought, which are kept looked up.
+    others: HashMap<usize, VecDeque<Arc<Host>>>,
 }
 
 impl Addresses {
@@ -52,7 +64,7 @@ impl Addresses {
         let look_up: LookUp = Arc::new(move |peer| Box::pin(look_up(peer)));
         let (places, hosts, known) =
             (Arc::new(Semaphore::new(AT_ONCE)), HashMap::new(), Vec::new());
-        let mut addresses = Self { own, look_up, places, hosts, known };
+        let mut addresses = Self { own, look_up, places, hosts, known, others: HashMap::new() };
         addresses.known = peers.map(|peer| addresses.locate(peer)).collect::<io::Result<_>>()?;
         Ok(addresses)
     }
@@ -62,6 +74,19 @@ impl Addresses {
         self.known[peer] = self.locate(address)?;
         self.hosts.retain(|_, host| Arc::strong_count(host) > 1);
         Ok(())
+    }
+
+    /// What `address`, at which `peer` may be, stands for. `None` until its name has resolved.
+    pub fn elsewhere(&mut self, peer: usize, address: &str) -> Option<SocketAddr> {
+        let (host, port) = self.locate(address.into()).ok()?;
+        let others = self.others.entry(peer).or_default();
+        others.retain(|other| !Arc::ptr_eq(other, &host));
+        others.push_front(host.clone());
+        if others.len() > OTHER_HOSTS {
+            others.pop_back();
+            self.hosts.retain(|_, host| Arc::strong_count(host) > 1);
+        }
+        host.at(port)
     }
 
     fn locate(&mut self, peer: String) -> io::Result<(Arc<Host>, u16)> {
@@ -90,17 +115,16 @@ impl Addresses {
         Ok((host.clone(), port))
     }
 
-    /// Looks the peer's name up now, if it has one.
+    /// Looks the peer's names up now, if it has any.
     pub fn doubt(&self, peer: usize) {
-        self.known[peer].0.doubt.notify_one();
+        let hosts = self.others.get(&peer).into_iter().flatten().chain([&self.known[peer].0]);
+        hosts.for_each(|host| host.doubt.notify_one());
     }
 
     /// `None` until the peer's name has resolved.
     pub fn of(&self, peer: usize) -> Option<SocketAddr> {
         let (host, port) = &self.known[peer];
-        let mut address = (*host.address.borrow())?;
-        address.set_port(*port);
-        Some(address)
+        host.at(*port)
     }
 }
 

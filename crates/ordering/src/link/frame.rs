@@ -88,6 +88,10 @@ pub enum Control {
     Offer(Vec<(Path, Signers)>),
     /// Fragments to send again, by index. `seen` is the highest serial that has come from their sender.
     Repair { id: u32, seen: u64, missing: Signers },
+    /// "Are you at this address?" The sender numbers the receiver's addresses.
+    Knock { place: u8 },
+    /// The answer to a knock.
+    Here { place: u8 },
 }
 
 pub enum Body<'a> {

@@ -14,6 +14,7 @@ mod routes;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod whereabouts;
 
 pub use frame::DATAGRAM_BYTES;
 pub use routes::Attendance;
@@ -30,6 +31,7 @@ use routes::{Errand, Route, Routes};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::Instant;
+use whereabouts::Whereabouts;
 
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS)) as u16;
@@ -77,6 +79,7 @@ pub struct Link {
     now: Instant,
     peers: Vec<Peer>,
     routes: Routes,
+    whereabouts: Whereabouts,
     next_id: u32,
     reassembly: Reassembly,
     kept: Kept,
@@ -95,6 +98,7 @@ impl Link {
         let (validators, now) = (committee.rules().validators, Instant::now());
         Self {
             origin: Origin::new(committee.id(), me),
+            whereabouts: Whereabouts::new(&committee),
             committee,
             secret,
             // Without its top bit, no serial ever overflows.
@@ -121,6 +125,7 @@ impl Link {
             peer.keys = None;
             peer.shunned_until.take_if(|_| old.identity != new.identity);
         }
+        self.whereabouts.enter(&self.committee, &committee);
         (self.committee, self.secret) = (committee, secret);
         (self.reassembly, self.kept) = <_>::default();
     }
@@ -228,6 +233,7 @@ impl Link {
         self.now = now;
         self.echoed.clear();
         self.kept.expire(now);
+        self.follow_moves(socket);
         let round_trip = |peer| self.routes.round_trip(peer);
         for Repair { peer, id, missing } in self.reassembly.repairs(round_trip, now) {
             let seen = self.peers[usize::from(peer)].admission.highest_serial();
@@ -237,7 +243,10 @@ impl Link {
         for errand in self.routes.tick(now) {
             match errand {
                 Errand::Say(peer, route, control) => self.say(peer, &route, control, socket),
-                Errand::LookUp(peer) => socket.look_up(peer),
+                Errand::LookUp(peer) => {
+                    socket.look_up(peer);
+                    self.knock(peer, socket);
+                }
             }
         }
     }
@@ -351,6 +360,8 @@ impl Link {
         }
         match control {
             Control::Ping => {}
+            Control::Knock { place } => self.on_knock(peer, place, socket),
+            Control::Here { place } => self.on_here(peer, place, socket),
             Control::Call { .. } => self.routes.on_call(peer, now),
             Control::Echo { stamp, relays, .. } => {
                 let round_trip = Duration::from_millis(self.stamp().wrapping_sub(stamp).into());

@@ -40,7 +40,12 @@ pub trait Socket: Send {
     /// `peer` does not answer, so it may have moved.
     fn look_up(&mut self, _peer: ValidatorId) {}
 
-    /// A handover has given `peer` this `HOST:PORT`.
+    /// Sends one datagram to a `HOST:PORT` that the log has named for `peer`'s seat.
+    fn send_to(&mut self, peer: ValidatorId, _address: &str, datagram: &[u8]) {
+        self.send(peer, datagram);
+    }
+
+    /// From now on `send` goes to this `HOST:PORT`.
     fn set_address(&mut self, _peer: ValidatorId, _address: &str) {}
 
     /// How many sends have failed on this machine.
@@ -97,23 +102,26 @@ impl UdpSocket {
     /// False if the kernel has no room. Any other failure is a lost datagram.
     fn try_send(&mut self, to: ValidatorId, contents: &[u8]) -> bool {
         // Its look-up has said why.
-        let Some(destination) = self.peers.of(to.into()) else { return true };
+        self.peers.of(to.into()).is_none_or(|address| self.try_send_to(to, address, contents))
+    }
+
+    fn try_send_to(&mut self, to: ValidatorId, destination: SocketAddr, contents: &[u8]) -> bool {
         let segment_size = Some(DATAGRAM_BYTES);
         let burst = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
         let send = || self.state.try_send((&self.socket).into(), &burst);
         match self.socket.try_io(Interest::WRITABLE, send) {
             Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
-            Err(error) => self.report(to, &error.to_string()),
+            Err(error) => self.report(to, Some(destination), &error.to_string()),
         }
         true
     }
 
-    fn report(&mut self, peer: ValidatorId, cause: &str) {
+    fn report(&mut self, peer: ValidatorId, address: Option<SocketAddr>, cause: &str) {
         self.send_errors += 1;
         if self.warned.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
             self.warned = Some(Instant::now());
-            let address = self.peers.of(peer.into()).map(tracing::field::display);
+            let address = address.map(tracing::field::display);
             let failures = self.send_errors;
             tracing::warn!(
                 peer,
@@ -151,8 +159,14 @@ impl Socket for UdpSocket {
                 self.backlog_bytes += burst.len();
                 self.backlog.push_back((to, burst.to_vec()));
             } else {
-                self.report(to, "the queue for sending is full");
+                self.report(to, self.peers.of(to.into()), "the queue for sending is full");
             }
+        }
+    }
+
+    fn send_to(&mut self, peer: ValidatorId, address: &str, datagram: &[u8]) {
+        if let Some(destination) = self.peers.elsewhere(peer.into(), address) {
+            self.try_send_to(peer, destination, datagram);
         }
     }
 

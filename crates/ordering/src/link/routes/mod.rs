@@ -143,6 +143,10 @@ impl Routes {
         (self.silent.len() as u64, self.detoured.len() as u64)
     }
 
+    pub fn is_silent(&self, peer: ValidatorId) -> bool {
+        self.silent.contains(&peer)
+    }
+
     pub fn usual_round_trip(&self) -> Duration {
         self.usual_round_trip
     }

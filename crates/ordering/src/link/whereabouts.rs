@@ -1,0 +1,118 @@
+//! Which of a peer's addresses to send to.
+//!
+//! A move is only its operator's word, and a typing error in it must not cut the peer off. So a
+//! link keeps to the address in use until the peer has answered a *knock* at another.
+
+use super::{
+    Link, SECOND, Socket,
+    allowance::ECHO_ALLOWANCE,
+    frame::{self, Body, Control},
+};
+use lattice_protocol::{Committee, ValidatorId};
+use std::collections::BTreeSet;
+use tokio::time::Instant;
+
+pub struct Whereabouts {
+    /// By peer, the place of the address in use among [`Committee::addresses`].
+    in_use: Vec<usize>,
+    /// The peers whose address the socket has yet to be told.
+    untold: BTreeSet<ValidatorId>,
+    /// Those whose newest address is not in use. They get a knock in turns.
+    expected_to_move: BTreeSet<ValidatorId>,
+    last_turn: Option<(ValidatorId, Instant)>,
+}
+
+fn newest(committee: &Committee, peer: ValidatorId) -> usize {
+    committee.addresses(peer).count() - 1
+}
+
+impl Whereabouts {
+    /// Without a memory, the newest addresses are the best guess.
+    pub fn new(committee: &Committee) -> Self {
+        let peers = 0..committee.rules().validators;
+        Self {
+            in_use: peers.clone().map(|peer| newest(committee, peer)).collect(),
+            untold: peers.filter(|_| committee.era() > 0).collect(),
+            expected_to_move: BTreeSet::new(),
+            last_turn: None,
+        }
+    }
+
+    pub fn enter(&mut self, old: &Committee, new: &Committee) {
+        for peer in 0..new.rules().validators {
+            let address = old.addresses(peer).nth(self.in_use[usize::from(peer)]);
+            let kept = new.addresses(peer).position(|each| Some(each) == address);
+            self.untold.extend(kept.is_none().then_some(peer));
+            self.choose(new, peer, kept.unwrap_or(newest(new, peer)));
+        }
+    }
+
+    fn choose(&mut self, committee: &Committee, peer: ValidatorId, place: usize) {
+        self.in_use[usize::from(peer)] = place;
+        match place == newest(committee, peer) {
+            true => self.expected_to_move.remove(&peer),
+            false => self.expected_to_move.insert(peer),
+        };
+    }
+
+    fn next_turn(&mut self, now: Instant) -> Option<ValidatorId> {
+        let after = match self.last_turn {
+            Some((_, at)) if now - at < SECOND => return None,
+            last => last.map_or(0, |(peer, _)| peer + 1),
+        };
+        let peer =
+            *self.expected_to_move.range(after..).next().or(self.expected_to_move.first())?;
+        self.last_turn = Some((peer, now));
+        Some(peer)
+    }
+}
+
+impl Link {
+    pub(super) fn follow_moves(&mut self, socket: &mut dyn Socket) {
+        for peer in std::mem::take(&mut self.whereabouts.untold) {
+            let place = self.whereabouts.in_use[usize::from(peer)];
+            self.committee.addresses(peer).nth(place).inspect(|it| socket.set_address(peer, it));
+        }
+        if let Some(peer) = self.whereabouts.next_turn(self.now) {
+            self.knock(peer, socket);
+        }
+    }
+
+    pub(super) fn knock(&mut self, peer: ValidatorId, socket: &mut dyn Socket) {
+        if peer != self.origin.sender && newest(&self.committee, peer) > 0 {
+            self.say_everywhere(peer, |place| Control::Knock { place }, socket);
+        }
+    }
+
+    /// The one who knocks may not be where we take it to be either.
+    pub(super) fn on_knock(&mut self, peer: ValidatorId, place: u8, socket: &mut dyn Socket) {
+        if self.peers[usize::from(peer)].echoes.add(1, self.now) < ECHO_ALLOWANCE {
+            self.say_everywhere(peer, |_| Control::Here { place }, socket);
+        }
+    }
+
+    pub(super) fn on_here(&mut self, peer: ValidatorId, place: u8, socket: &mut dyn Socket) {
+        let (place, in_use) = (usize::from(place), self.whereabouts.in_use[usize::from(peer)]);
+        let is_better = place > in_use || (place < in_use && self.routes.is_silent(peer));
+        if let Some(address) = self.committee.addresses(peer).nth(place).filter(|_| is_better) {
+            tracing::debug!(peer, address, "a validator answers at another of its addresses");
+            socket.set_address(peer, address);
+            self.whereabouts.choose(&self.committee, peer, place);
+            self.routes.challenge(peer);
+        }
+    }
+
+    fn say_everywhere(
+        &mut self,
+        peer: ValidatorId,
+        what: impl Fn(u8) -> Control,
+        socket: &mut dyn Socket,
+    ) {
+        for (place, address) in (0..).zip(self.committee.clone().addresses(peer)) {
+            let (body, mut datagram) = (Body::Control(what(place)), Vec::new());
+            self.seal(peer, |out| frame::write_delivery(0, &[], &body, out), &mut datagram);
+            self.traffic.bytes_sent += datagram.len() as u64;
+            socket.send_to(peer, address, &datagram);
+        }
+    }
+}
