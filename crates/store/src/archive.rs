@@ -13,7 +13,7 @@ mod verdicts;
 pub use holes::Page;
 pub use repair::Lack;
 
-use crate::{DataFile, Disk, StoreError};
+use crate::{DataFile, Disk, Note, StoreError};
 use flushed::{Flushed, Row};
 use holes::Hole;
 use lattice_protocol::{
@@ -122,6 +122,11 @@ impl Archive {
     pub fn fill(&self, pages: Vec<Page>) -> Result<(), StoreError> {
         let _flushing = self.0.flushing.lock();
         self.0.flushed.fill(pages)
+    }
+
+    /// Where this node notes how long log time stood still. Its loss does no harm.
+    pub fn pauses(&self) -> Note {
+        Note(self.0.flushed.tree.0.clone(), DataFile::Pauses)
     }
 
     /// The size of the whole data folder.

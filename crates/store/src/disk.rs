@@ -10,17 +10,19 @@ pub enum DataFile {
     Tree,
     Index,
     Note,
+    Pauses,
     Handovers,
 }
 
 impl DataFile {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::JournalEven,
         Self::JournalOdd,
         Self::Verdicts,
         Self::Tree,
         Self::Index,
         Self::Note,
+        Self::Pauses,
         Self::Handovers,
     ];
 
@@ -31,6 +33,7 @@ impl DataFile {
             Self::Verdicts => "verdicts",
             Self::Tree => "tree",
             Self::Note => "last-final",
+            Self::Pauses => "pauses",
             Self::Handovers => "handovers",
             Self::Index => "index.redb",
         }

@@ -50,5 +50,5 @@ pub fn open(
     let journal_damage = damage.map(|damage| damage.to_string());
     journal_damage.iter().for_each(|damage| tracing::error!("{damage}; keeping what came before"));
     let archive = Archive::open(disk.clone())?;
-    Ok(Store { journal, records, journal_damage, archive, note: Note(disk) })
+    Ok(Store { journal, records, journal_damage, archive, note: Note(disk, DataFile::Note) })
 }

@@ -4,22 +4,20 @@
 use crate::{DataFile, Disk, StoreError};
 use std::sync::Arc;
 
-const FILE: DataFile = DataFile::Note;
-
-pub struct Note(pub(crate) Arc<dyn Disk>);
+pub struct Note(pub(crate) Arc<dyn Disk>, pub(crate) DataFile);
 
 impl Note {
     pub fn write(&self, value: &[u8]) -> Result<(), StoreError> {
         let head = [value.len() as u32, crc32fast::hash(value)].map(u32::to_be_bytes);
         self.0
-            .write_at(FILE, 0, &[head.as_flattened(), value].concat())
-            .map_err(StoreError::io(FILE))
+            .write_at(self.1, 0, &[head.as_flattened(), value].concat())
+            .map_err(StoreError::io(self.1))
     }
 
     /// `None` unless a whole value is there.
     pub fn read(&self) -> Option<Vec<u8>> {
-        let mut bytes = vec![0; self.0.len(FILE).ok()? as usize];
-        self.0.read_at(FILE, 0, &mut bytes).ok()?;
+        let mut bytes = vec![0; self.0.len(self.1).ok()? as usize];
+        self.0.read_at(self.1, 0, &mut bytes).ok()?;
         let (len, rest) = bytes.split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk()?;
         let value = rest.get(..u32::from_be_bytes(*len) as usize)?;
