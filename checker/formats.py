@@ -16,7 +16,8 @@ OBJECTIONS = ("timeout", "invalid")
 ROLES = ("backer", "checker", "escalation")
 DECISIONS = ("accept", "reject")
 SIDES = ("too-low", "too-high")
-ALARMS = (None, "no-quorum", "inconclusive")
+ALARMS = (None, "no-quorum", "inconclusive", "unchecked")
+REASONS = (None, "refused", "unavailable", "unchecked", "disputed")
 RULES = (
     "validators",
     "shards",
@@ -143,6 +144,10 @@ def leaf(verdict: Json) -> bytes:
             struct.pack(">HBQ", penalty["validator"], SIDES.index(penalty["side"]), penalty["lost"])
             for penalty in verdict["penalties"]
         ]
+    reason = REASONS.index(verdict.get("reason"))
+    tail = bytes([reason]) + bytes.fromhex(verdict.get("extension", ""))
+    if tail != b"\0":
+        parts.append(tail if protocol(verdict) >= 2 else b"\xff" * 4 + tail)
     return sha256(b"".join(parts))
 
 

@@ -34,7 +34,8 @@ KEY_USES = ["signing", "voting", "link", "draw"]
 FINDINGS = ["valid", "unfinished", "timeout", "invalid"]
 ROLES = ["backer", "checker", "escalation"]
 DECISIONS = ["accept", "reject"]
-ALARMS = [None, "no-quorum", "inconclusive"]
+ALARMS = [None, "no-quorum", "inconclusive", "unchecked"]
+REASONS = [None, "refused", "unavailable", "unchecked", "disputed"]
 SIDES = ["too-low", "too-high"]
 RULES = (
     "validators shards backers checkers slash_factor back_limit_us check_limit_us overrun_us "
@@ -102,11 +103,14 @@ def report_bytes(report: Json) -> bytes:
     return pack("HBBQIIQ", report["validator"], *codes, *numbers) + raw(report["signature"])
 
 
-def penalties_bytes(verdict: Json) -> bytes:
-    if "penalties" not in verdict:  # Protocol 1
-        return b""
+def tail_bytes(verdict: Json) -> bytes:
+    """What protocols after the first have added, and whatever later ones will."""
+    later = pack("B", REASONS.index(verdict.get("reason"))) + raw(verdict.get("extension", ""))
+    later = b"" if later == b"\0" else later
+    if "penalties" not in verdict:
+        return later and b"\xff" * 4 + later
     fields = [(p["validator"], SIDES.index(p["side"]), p["lost"]) for p in verdict["penalties"]]
-    return pack("I", len(fields)) + b"".join(pack("HBQ", *penalty) for penalty in fields)
+    return pack("I", len(fields)) + b"".join(pack("HBQ", *penalty) for penalty in fields) + later
 
 
 def leaf(verdict: Json) -> bytes:
@@ -119,7 +123,7 @@ def leaf(verdict: Json) -> bytes:
         pack("QQQ", verdict["logged_us"], disputed_us or 0, verdict["closed_us"]),
         pack(f"I{len(slashed)}HI", len(slashed), *slashed, len(reports)),
         *map(report_bytes, reports),
-        penalties_bytes(verdict),
+        tail_bytes(verdict),
     )
 
 

@@ -3,7 +3,7 @@
 use crate::{exit::Unavailable, files, genesis, remote::Remote};
 use anyhow::{Context, ensure};
 use lattice_api::wire::{ProvedVerdict, VerdictPage};
-use lattice_protocol::{Rules, SignatureError, StakeProof, Succession, Verdict};
+use lattice_protocol::{Reason, Rules, SignatureError, StakeProof, Succession, Verdict};
 use lattice_rules::Claim;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::path::{Path, PathBuf};
@@ -77,7 +77,7 @@ pub fn check(succession: &mut Succession, proved: &ProvedVerdict) -> anyhow::Res
         let is_derived = report.estimate_us == report.reading().estimate_us();
         ensure!(is_derived, "validator {validator}'s estimate is not its time ÷ ratio");
     }
-    if verdict.disputed {
+    if verdict.disputed && matches!(verdict.reason, None | Some(Reason::Disputed)) {
         ensure!(
             follows_from_reports(succession.rules_at(verdict.logged_us), verdict),
             "the verdict does not follow from its reports"
@@ -92,8 +92,7 @@ pub fn check(succession: &mut Succession, proved: &ProvedVerdict) -> anyhow::Res
 fn follows_from_reports(rules: &Rules, verdict: &Verdict) -> bool {
     let Verdict { decision, slashed, alarm, reports, .. } = verdict;
     let Some(penalties) = &verdict.penalties else {
-        let due = lattice_ledger_v1::judge(rules, reports);
-        return (&due.decision, &due.slashed, &due.alarm) == (decision, slashed, alarm);
+        return lattice_frozen::follows_protocol_1(rules, verdict);
     };
     let due = lattice_rules::judge(rules, reports);
     let side_of = |&validator| {

@@ -125,7 +125,7 @@ impl Upgraded {
         histories.dedup();
         let [history] = &histories[..] else { panic!("the nodes differ: {histories:?}") };
         assert_eq!(history[..old.len()], old[..]);
-        assert!(history.is_sorted_by_key(Verdict::version));
+        assert!(history.is_sorted_by_key(|verdict| verdict.penalties.is_some()));
         history[old.len()..].to_vec()
     }
 
@@ -135,8 +135,8 @@ impl Upgraded {
         let outcome = |open: &OpenBlock| {
             let verdict = new.iter().find(|verdict| verdict.digest == open.digest).unwrap();
             assert_eq!(
-                (verdict.version(), verdict.logged_us, verdict.alarm),
-                (2, open.logged_us, None)
+                (verdict.penalties.is_some(), verdict.logged_us, verdict.alarm),
+                (true, open.logged_us, None)
             );
             assert!(open.disputed_us.is_none() || verdict.disputed_us == open.disputed_us);
             (verdict.decision, verdict.slashed.clone())

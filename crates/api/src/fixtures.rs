@@ -30,6 +30,8 @@ pub fn verdict(sequence: u64, report_count: u16) -> Verdict {
         decision: Decision::Accept,
         slashed: Vec::new(),
         penalties: Some(Vec::new()),
+        reason: None,
+        extension: Default::default(),
         alarm: None,
         disputed: report_count > 0,
         logged_us: 0,

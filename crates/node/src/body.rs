@@ -4,8 +4,8 @@ use crate::petitions::fit_a_batch;
 use bytes::Bytes;
 use lattice_ledger::MAX_ENTRIES;
 use lattice_protocol::{
-    Beacon, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Secret, Signature,
-    Signed, ValidatorId,
+    Beacon, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Rules, Secret,
+    Signature, Signed, Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,6 +16,8 @@ pub struct Body {
     beacon: Beacon,
     pub entries: Vec<Entry>,
     pub petitions: Vec<Petition>,
+    /// The validators whom the leader would have later walks skip, ascending.
+    pub skipped: Vec<ValidatorId>,
 }
 
 /// Reports on one block name it once, which saves a third.
@@ -24,6 +26,9 @@ struct Packed {
     beacon: Beacon,
     others: Vec<Entry>,
     reports: BTreeMap<BlockRef, Vec<(ValidatorId, Reading, Signature)>>,
+    petitions: Vec<Petition>,
+    /// One bit for each validator.
+    skipped: Signers,
 }
 
 impl Body {
@@ -33,9 +38,16 @@ impl Body {
         leader: &Secret,
         entries: &[Entry],
         petitions: &[Petition],
+        skipped: &[ValidatorId],
     ) -> Bytes {
         let beacon = leader.beacon(network, view);
-        let mut packed = Packed { beacon, others: Vec::new(), reports: BTreeMap::new() };
+        let mut packed = Packed {
+            beacon,
+            others: Vec::new(),
+            reports: BTreeMap::new(),
+            petitions: petitions.to_vec(),
+            skipped: skipped.iter().copied().collect(),
+        };
         for entry in entries {
             match *entry {
                 Entry::Report(Signed {
@@ -47,33 +59,38 @@ impl Body {
                 other => packed.others.push(other),
             }
         }
-        let encoded = match petitions {
-            [] => postcard::to_stdvec(&packed),
-            _ => postcard::to_stdvec(&(packed, petitions)),
-        };
-        encoded.expect("entries are plain data").into()
+        postcard::to_stdvec(&packed).expect("entries are plain data").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let bytes = Some(bytes).filter(|bytes| bytes.len() <= MAX_BODY_BYTES)?;
-        let (Packed { beacon, others: mut entries, reports }, rest) =
-            postcard::take_from_bytes(bytes).ok()?;
-        // Protocol 1 ignored whatever followed the entries.
-        let petitions = postcard::from_bytes(rest).unwrap_or_default();
+        let Packed { beacon, others: mut entries, reports, petitions, skipped } =
+            postcard::from_bytes(bytes).ok()?;
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
                 Entry::Report(Signed { message: Report { validator, block, reading }, signature })
             }));
         }
-        (entries.len() <= MAX_ENTRIES).then_some(Self { beacon, entries, petitions })
+        (entries.len() <= MAX_ENTRIES).then_some(Self {
+            beacon,
+            entries,
+            petitions,
+            skipped: skipped.iter().collect(),
+        })
     }
 
     pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {
         let draw_key = &committee.genesis().validators[usize::from(leader)].identity.draw_key;
         self.beacon.is_of(draw_key, committee.id(), view)
+            && self.skips_few_enough(committee.rules())
             && committee.verify_entries(&self.entries)
             && fit_a_batch(&self.petitions)
             && self.petitions.iter().all(|petition| committee.verify_petition(petition).is_ok())
+    }
+
+    fn skips_few_enough(&self, rules: &Rules) -> bool {
+        self.skipped.len() <= usize::from(rules.validators) - rules.quorum()
+            && self.skipped.iter().all(|&validator| validator < rules.validators)
     }
 
     /// What seeds this height's draws.

@@ -57,6 +57,9 @@ impl Memory {
                     writes.into_iter().for_each(|write| engine_files.apply(write));
                 }
                 Record::Fork(fork) => recovered.fork = Some(*fork),
+                Record::ReleasedSigned(old) => {
+                    recovered.signed.extend(old.report().map(Entry::Report))
+                }
                 Record::Signed(entry) => recovered.signed.push(entry),
                 Record::Quorum(quorum) => recovered.quorums.push(quorum),
             }

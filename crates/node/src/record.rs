@@ -17,11 +17,13 @@ pub enum Record {
     /// Only release 0.1.0 wrote this and the next.
     ReleasedQuorum(ReleasedQuorum),
     ReleasedEngine(Vec<EngineWrite>),
-    /// An entry that this validator signed.
-    Signed(Entry),
+    /// As `Signed`, but written by release 0.1.0 or 0.2.0.
+    ReleasedSigned(lattice_frozen::StoredEntry),
     Quorum(Quorum),
     /// Evidence of a rival history.
     Fork(Box<Fork>),
+    /// An entry that this validator signed.
+    Signed(Entry),
 }
 
 impl Record {

@@ -239,6 +239,8 @@ mod tests {
             decision: judgement.decision,
             slashed: judgement.slashed,
             penalties: Some(Vec::new()),
+            reason: None,
+            extension: Default::default(),
             alarm: judgement.alarm,
             disputed: true,
             logged_us: 0,

@@ -135,18 +135,28 @@ impl Statement for Report {
     }
 }
 
-/// A drawn backer declines to vouch, so that it can be replaced at once. Not a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PassCause {
+    /// It ran the block, and will not vouch for it.
+    Refused = 0,
+    /// It cannot run the block.
+    Unavailable = 1,
+}
+
+/// A validator answers without a reading, so that no one waits for it. Not a report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass {
     pub validator: ValidatorId,
     pub block: BlockRef,
+    pub cause: PassCause,
 }
 
 impl Statement for Pass {
     const NAMESPACE: &'static [u8] = b"lattice-pass";
 
     fn to_bytes(&self) -> Vec<u8> {
-        [&self.validator.to_be_bytes()[..], &self.block.to_bytes()].concat()
+        [&self.validator.to_be_bytes()[..], &self.block.to_bytes(), &[self.cause as u8]].concat()
     }
 }
 

@@ -41,7 +41,7 @@ pub enum GenesisError {
     Version(u16),
     #[error("bad rules")]
     Rules(#[from] RulesError),
-    #[error("reference_probe_ns must be above zero, and needs protocol version 2")]
+    #[error("reference_probe_ns must be above zero, and needs protocol version 2 or later")]
     Reference,
     #[error("the rules say {stated} {what}, but {listed} are listed")]
     Count { what: &'static str, stated: u16, listed: usize },
@@ -105,7 +105,7 @@ impl Genesis {
 
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {
         match self.version {
-            1 => self.rules.validate_v1()?,
+            1 | 2 => self.rules.validate_v1()?,
             PROTOCOL_VERSION => self.rules.validate()?,
             unknown => return Err(GenesisError::Version(unknown)),
         }

@@ -27,7 +27,8 @@ pub use change::{Approval, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Peti
 pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
 pub use committee::{Committee, PetitionError, SignatureError};
 pub use entry::{
-    Block, BlockRef, Entry, Finding, Hello, Outage, Pass, Reading, Report, Signed, Statement,
+    Block, BlockRef, Entry, Finding, Hello, Outage, Pass, PassCause, Reading, Report, Signed,
+    Statement,
 };
 pub use genesis::{Genesis, GenesisError, Member};
 pub use header::Header;
@@ -37,10 +38,10 @@ pub use lanes::{LaneCount, LaneCountError, Lanes};
 pub use proof::{Finality, Proof, ProofError, VoteKind};
 pub use rules::{BLOCK_LIFE_US, Factor, Rules, RulesError};
 pub use succession::{ERA_VIEWS, Handover, Succession, Tenure, era_of};
-pub use verdict::{Alarm, Decision, Evidence, Penalty, Role, Side, Verdict};
+pub use verdict::{Alarm, Decision, Evidence, Extension, Penalty, Reason, Role, Side, Verdict};
 
 /// A seat: a position in the genesis file's list of validators.
 pub type ValidatorId = u16;
 
 /// The rules by which this build extends the log. It replays and proves heights of earlier ones.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;

@@ -25,6 +25,35 @@ pub enum Alarm {
     NoQuorum = 1,
     /// The block was rejected and no one was slashed.
     Inconclusive = 2,
+    /// The block was rejected because validators stopped answering on it. It may be good.
+    Unchecked = 3,
+}
+
+/// Why a block was rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+#[schema(as = RejectionReason)]
+pub enum Reason {
+    /// Its backers ran it, and would not vouch for it.
+    Refused = 1,
+    /// Validators could not run it, as when its data is withheld.
+    Unavailable = 2,
+    /// Validators stopped answering on it.
+    Unchecked = 3,
+    /// By the verdict rule, on a dispute's reports.
+    Disputed = 4,
+}
+
+/// Whatever a later protocol adds to a verdict, in a layout of its own. A verifier hashes it
+/// without reading it. Hexadecimal in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String)]
+pub struct Extension(#[serde(with = "hex")] pub Vec<u8>);
+
+impl Extension {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -88,7 +117,7 @@ pub struct Penalty {
     pub lost: u64,
 }
 
-/// A rejection that is not `disputed` means that the block found no backers.
+/// The fields and their codes are fixed for good. Later protocols add only to `extension`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self")]
 pub struct Verdict {
@@ -100,6 +129,9 @@ pub struct Verdict {
     #[schema(value_type = String)]
     pub digest: Digest,
     pub decision: Decision,
+    /// Null on an acceptance, and on verdicts of protocols 1 and 2.
+    #[serde(default)]
+    pub reason: Option<Reason>,
     /// Sorted.
     pub slashed: Vec<ValidatorId>,
     /// One for each of `slashed`, in its order. Only a verdict of protocol 1 lacks this key.
@@ -116,12 +148,19 @@ pub struct Verdict {
     pub closed_us: u64,
     /// A dispute's counted reports, in log order. Empty for an undisputed block.
     pub reports: Vec<Evidence>,
+    /// Left out when empty, as it always is up to protocol 3.
+    #[serde(default, skip_serializing_if = "Extension::is_empty")]
+    pub extension: Extension,
 }
 
 impl Verdict {
-    /// The protocol whose rules reached it.
+    /// The first protocol that had this layout. An acceptance is the same in protocols 2 and 3.
     pub fn version(&self) -> u16 {
-        if self.penalties.is_some() { 2 } else { 1 }
+        match self.penalties {
+            _ if self.reason.is_some() || !self.extension.is_empty() => 3,
+            Some(_) => 2,
+            None => 1,
+        }
     }
 
     pub fn block(&self) -> BlockRef {
@@ -155,6 +194,12 @@ impl Verdict {
                 bytes.extend(penalty.lost.to_be_bytes());
             }
         }
+        if self.version() == 3 {
+            // Without penalties, the tail could otherwise pass for them.
+            bytes.extend(self.penalties.is_none().then_some([u8::MAX; 4]).into_iter().flatten());
+            bytes.push(self.reason.map_or(0, |reason| reason as u8));
+            bytes.extend(&self.extension.0);
+        }
         merkle::leaf(&bytes)
     }
 }
@@ -169,7 +214,10 @@ impl Versioned for Verdict {
         out.serialize_element(&(shard, slot, digest, decision, slashed, alarm))?;
         let Self { disputed, logged_us, disputed_us, closed_us, reports, .. } = self;
         out.serialize_element(&(disputed, logged_us, disputed_us, closed_us, reports))?;
-        self.penalties.iter().try_for_each(|penalties| out.serialize_element(penalties))
+        match self.version() {
+            3 => out.serialize_element(&(&self.penalties, self.reason, &self.extension.0)),
+            _ => self.penalties.iter().try_for_each(|penalties| out.serialize_element(penalties)),
+        }
     }
 
     fn read_rest<'de, A: SeqAccess<'de>>(
@@ -179,9 +227,10 @@ impl Versioned for Verdict {
     ) -> Result<Self, A::Error> {
         let (shard, slot, digest, decision, slashed, alarm) = next(input)?;
         let (disputed, logged_us, disputed_us, closed_us, reports) = next(input)?;
-        let penalties = match version {
-            1 => None,
-            2 => Some(next(input)?),
+        let (penalties, reason, extension) = match version {
+            1 => (None, None, Vec::new()),
+            2 => (Some(next(input)?), None, Vec::new()),
+            3 => next(input)?,
             _ => return Err(Error::custom("a verdict of an unknown protocol")),
         };
         Ok(Self {
@@ -190,6 +239,7 @@ impl Versioned for Verdict {
             slot,
             digest,
             decision,
+            reason,
             slashed,
             penalties,
             alarm,
@@ -198,6 +248,7 @@ impl Versioned for Verdict {
             disputed_us,
             closed_us,
             reports,
+            extension: Extension(extension),
         })
     }
 }

@@ -51,6 +51,8 @@ fn verdict(sequence: u64, disputes: u64) -> Verdict {
         decision: if disputed { Decision::Reject } else { Decision::Accept },
         slashed: if disputed { vec![17, 204, 611] } else { Vec::new() },
         penalties: Some(Vec::new()),
+        reason: None,
+        extension: Default::default(),
         alarm: None,
         disputed,
         logged_us: time_us,

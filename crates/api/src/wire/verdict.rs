@@ -1,6 +1,6 @@
 //! The forms in which verdicts are served.
 
-use lattice_protocol::{Alarm, Decision, Digest, Penalty, Proof, ValidatorId, Verdict};
+use lattice_protocol::{Alarm, Decision, Digest, Penalty, Proof, Reason, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,6 +21,9 @@ pub struct VerdictSummary {
     #[schema(value_type = String)]
     pub digest: Digest,
     pub decision: Decision,
+    /// Null on an acceptance, and on verdicts of protocols 1 and 2.
+    #[serde(default)]
+    pub reason: Option<Reason>,
     pub slashed: Vec<ValidatorId>,
     /// Only a verdict of protocol 1 lacks this key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -43,6 +46,7 @@ impl From<&Verdict> for VerdictSummary {
             slot: verdict.slot,
             digest: verdict.digest,
             decision: verdict.decision,
+            reason: verdict.reason,
             slashed: verdict.slashed.clone(),
             penalties: verdict.penalties.clone(),
             alarm: verdict.alarm,

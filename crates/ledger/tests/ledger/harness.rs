@@ -36,7 +36,7 @@ pub fn report(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entr
 }
 
 pub fn pass(validator: ValidatorId, block: BlockRef) -> Entry {
-    Entry::Pass(signed(Pass { validator, block }))
+    Entry::Pass(signed(Pass { validator, block, cause: PassCause::Refused }))
 }
 
 pub fn rules(validators: u16, backers: u16, checkers: u16) -> Rules {

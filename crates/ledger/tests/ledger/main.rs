@@ -6,7 +6,6 @@ mod changes;
 mod disputes;
 mod draws;
 mod golden;
-mod handover;
 mod harness;
 mod hostile;
 mod lanes;

@@ -1,12 +1,11 @@
 //! The batches that a node holds, and the ledger after each.
 
-mod protocol_1;
 mod state;
 
 pub use lattice_protocol::SNAPSHOT_HEIGHTS;
 pub use state::State;
 
-use crate::{NodeError, body::Body};
+use crate::NodeError;
 use bytes::Bytes;
 use lattice_ledger::Ledger;
 use lattice_ordering::Batch;
@@ -206,8 +205,8 @@ impl Chain {
         let parent = self.state(&header.parent).expect("a lineage is executed oldest first");
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
         let drift = parent.drift.after_certified(step_us, *seen);
-        let state = Body::decode(body)
-            .and_then(|body| parent.certified_child(header, body, drift))
+        let state = parent
+            .certified_child(header, body, drift)
             .filter(|state| state.digest == *digest)
             .ok_or(NodeError::Diverged(header.height))?;
         Ok(self.insert(state))
@@ -230,7 +229,7 @@ impl Chain {
         if Checkpoint::digest_of_snapshot(&bytes) != batch.header.snapshot {
             return Err(NodeError::Snapshot);
         }
-        let state = State::decode(batch.header, &bytes, now)?;
+        let state = State::decode(batch.header, &bytes, now).ok_or(NodeError::Snapshot)?;
         self.stakes = Stakes::of(&bytes, &state.ledger);
         (self.snapshots, self.recent) = ([snapshot].into(), VecDeque::new());
         self.move_to(Arc::new(state), batch);

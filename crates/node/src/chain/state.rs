@@ -1,19 +1,15 @@
 //! What executing one batch gives: the ledger, and the header that commits to it.
 
-use super::{
-    SNAPSHOT_HEIGHTS,
-    protocol_1::{self, LedgerV1},
-    stakes_in,
-};
+use super::{SNAPSHOT_HEIGHTS, stakes_in};
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
+use lattice_frozen::FrozenLedger;
 use lattice_ledger::{Effects, Ledger, MAX_ENTRIES};
 use lattice_ordering::term_of;
 use lattice_planner::Planner;
 use lattice_protocol::{
     Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier,
 };
-use serde::Serialize;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -22,10 +18,10 @@ use tokio::time::Instant;
 pub struct State {
     pub header: Header,
     pub digest: Digest,
-    /// At a height of protocol 1, the ledger that the next protocol would take over.
+    /// At a height of an earlier protocol, the ledger that this one would take over.
     pub ledger: Arc<Ledger>,
-    /// At a height of protocol 1, the ledger that its header commits to.
-    ledger_v1: Option<LedgerV1>,
+    /// At a height of an earlier protocol, the ledger that its header commits to.
+    frozen: Option<FrozenLedger>,
     pub entries: Vec<Entry>,
     pub effects: Arc<Effects>,
     pub drift: Drift,
@@ -41,70 +37,65 @@ pub struct State {
 }
 
 /// The ledger as a header commits to it.
-#[derive(Serialize)]
-#[serde(untagged)]
 enum Hashed {
-    V1(LedgerV1),
-    Current(Ledger),
+    Frozen(FrozenLedger),
+    Current(Arc<Ledger>),
 }
 
 impl Hashed {
     fn snapshot(&self, height: u64, verdicts: &Frontier) -> Bytes {
-        let head = match self {
-            Self::V1(_) => Vec::new(),
+        match self {
+            Self::Frozen(ledger) => ledger.snapshot(height, verdicts).into(),
             Self::Current(ledger) => {
                 let stakes = Checkpoint::digest_of_stakes(stakes_in(ledger));
-                Checkpoint::head(
-                    height,
-                    &stakes,
-                    &Change::digest_of(ledger.handover().unwrap_or_default()),
-                )
+                let changes = Change::digest_of(ledger.handover().unwrap_or_default());
+                let head = Checkpoint::head(height, &stakes, &changes);
+                postcard::to_extend(&(ledger, verdicts), head)
+                    .expect("a ledger is plain data")
+                    .into()
             }
-        };
-        postcard::to_extend(&(self, verdicts), head).expect("a ledger is plain data").into()
+        }
     }
 }
 
 impl State {
     pub fn genesis(committee: &Committee, now: Instant) -> Self {
         let verdicts = Frontier::default();
-        let (version, rules) = (committee.genesis().version, committee.rules());
+        let genesis = committee.genesis();
         let header = Header {
-            version,
+            version: genesis.version,
             parent: *committee.id(),
             verdict_root: verdicts.root(),
             ..<_>::default()
         };
-        let ledger = match version {
-            1 => Hashed::V1(LedgerV1::new(rules)),
-            _ => Hashed::Current(
-                Ledger::new(rules).with_reference(committee.genesis().reference_probe_ns),
-            ),
-        };
+        let ledger = FrozenLedger::genesis(genesis).map(Hashed::Frozen).unwrap_or_else(|| {
+            let ledger = Ledger::new(&genesis.rules).with_reference(genesis.reference_probe_ns);
+            Hashed::Current(Arc::new(ledger))
+        });
         Self::at(header, ledger, verdicts, now)
     }
 
     /// From the bytes that `header.snapshot` names.
-    pub(super) fn decode(header: Header, bytes: &[u8], now: Instant) -> postcard::Result<Self> {
+    pub(super) fn decode(header: Header, bytes: &[u8], now: Instant) -> Option<Self> {
         let bytes = Checkpoint::read(bytes).map_or(bytes, |(_, state)| state);
-        let (ledger, rest) = match header.version {
-            1 => postcard::take_from_bytes(bytes).map(|(ledger, rest)| (Hashed::V1(ledger), rest)),
-            _ => postcard::take_from_bytes(bytes)
-                .map(|(ledger, rest)| (Hashed::Current(ledger), rest)),
-        }?;
-        Ok(Self::at(header, ledger, postcard::from_bytes(rest)?, now))
+        if header.version == PROTOCOL_VERSION {
+            let (ledger, verdicts) = postcard::from_bytes(bytes).ok()?;
+            return Some(Self::at(header, Hashed::Current(ledger), verdicts, now));
+        }
+        let (ledger, verdicts) = FrozenLedger::decode(header.version, bytes)?;
+        Some(Self::at(header, Hashed::Frozen(ledger), verdicts, now))
     }
 
     fn at(header: Header, ledger: Hashed, verdicts: Frontier, now: Instant) -> Self {
-        let (ledger, ledger_v1) = match ledger {
-            Hashed::V1(old) => (protocol_1::take_over(&old), Some(old)),
+        let (ledger, frozen) = match ledger {
+            Hashed::Frozen(old) => (Arc::new(old.inheritance().into()), Some(old)),
             Hashed::Current(ledger) => (ledger, None),
         };
         Self {
             header,
             digest: header.digest(),
-            ledger: Arc::new(ledger),
-            ledger_v1,
+            ledger,
+            frozen,
             planner: Planner::default(),
             entries: Vec::new(),
             effects: Arc::default(),
@@ -144,7 +135,7 @@ impl State {
         ledger.govern(self.header.height + 1, &body.petitions);
         let header =
             Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };
-        self.followed_by(header, Hashed::Current(ledger), effects, body, drift)
+        self.followed_by(header, Hashed::Current(Arc::new(ledger)), effects, body.entries, drift)
     }
 
     /// The child that a quorum approved, by the protocol that its header names. `None` if that
@@ -152,15 +143,16 @@ impl State {
     pub(super) fn certified_child(
         &self,
         header: &Header,
-        body: Body,
+        body: &[u8],
         drift: Drift,
     ) -> Option<Self> {
         if header.version == PROTOCOL_VERSION {
+            let body = Body::decode(body)?;
             return Some(self.child(header.view, header.time_us, header.body, body, drift));
         }
-        let parent = self.ledger_v1.as_ref().filter(|_| header.version == 1)?;
-        let (ledger, effects) = protocol_1::apply(parent, header.time_us, &body);
-        Some(self.followed_by(*header, Hashed::V1(ledger), effects, body, drift))
+        let (ledger, replayed) = self.frozen.as_ref()?.replay(header, body)?;
+        // Entries are kept for the clients that wait on them, and those of an earlier build are gone.
+        Some(self.followed_by(*header, Hashed::Frozen(ledger), replayed.into(), Vec::new(), drift))
     }
 
     /// Takes from `proposed` only what a leader chooses: the version, view, time and body.
@@ -169,7 +161,7 @@ impl State {
         proposed: Header,
         ledger: Hashed,
         effects: Effects,
-        body: Body,
+        entries: Vec<Entry>,
         drift: Drift,
     ) -> Self {
         let (Header { version, view, time_us, .. }, mut verdicts) =
@@ -194,7 +186,7 @@ impl State {
         let state = Self::at(header, ledger, verdicts, drift.seen);
         let mut planner = self.planner.clone();
         planner.follow(&state.ledger, &effects);
-        let (entries, effects) = (body.entries, Arc::new(effects));
+        let effects = Arc::new(effects);
         let entry_limit = planner
             .settings
             .next_entry_limit(self.entry_limit, time_us.saturating_sub(self.header.time_us));

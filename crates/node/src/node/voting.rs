@@ -118,7 +118,8 @@ impl Node {
             |entries| self.committee.verify_entries(entries),
         );
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
-        let bytes = Body::encode(self.committee.id(), view, &self.secret, &entries, &petitions);
+        let bytes =
+            Body::encode(self.committee.id(), view, &self.secret, &entries, &petitions, &[]);
         let body = Body::decode(&bytes).expect("the most entries fit the largest body");
         let up = self.time_up_since(&parent.drift, now);
         let step_us = parent.drift.step_us(up, now);

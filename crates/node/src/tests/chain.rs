@@ -57,18 +57,21 @@ fn certify(chain: &mut Chain, parent: Header, version: u16) -> Result<Header, No
 }
 
 #[test]
-fn protocol_1_is_only_replayed_and_never_follows_protocol_2() {
+fn earlier_protocols_are_only_replayed_and_never_follow_later_ones() {
     let committee = Committee::new(Genesis { version: 1, ..COMMITTEE.genesis().clone() }).unwrap();
     let mut chain = Chain::new(State::genesis(&committee, Instant::now()));
     let genesis = chain.settled().header;
     let old = certify(&mut chain, genesis, 1).unwrap();
 
     let (parent, empty) = (chain.tip(), Body::decode(&body(2, &[])).unwrap());
-    assert_eq!(parent.child(2, 2, Digest::default(), empty, parent.drift).header.version, 2);
+    assert_eq!(parent.child(2, 2, Digest::default(), empty, parent.drift).header.version, 3);
 
-    let new = certify(&mut chain, old, 2).unwrap();
-    assert!(matches!(certify(&mut chain, new, 1), Err(NodeError::Diverged(3))));
-    assert!(certify(&mut chain, new, 2).is_ok() && certify(&mut chain, old, 1).is_ok());
+    let second = certify(&mut chain, old, 2).unwrap();
+    for (parent, version) in [(second, 1), (certify(&mut chain, second, 3).unwrap(), 2)] {
+        assert!(matches!(certify(&mut chain, parent, version), Err(NodeError::Diverged(_))));
+        assert!(certify(&mut chain, parent, parent.version).is_ok());
+    }
+    assert!(certify(&mut chain, old, 3).is_ok() && certify(&mut chain, old, 1).is_ok());
 
     let mut born_new = empty_chain();
     let genesis = born_new.settled().header;

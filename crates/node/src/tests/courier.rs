@@ -39,7 +39,13 @@ fn succession(eras: u64, changes: u16, third: u16) -> Succession {
         let snapshot =
             Checkpoint { height, stakes, changes: Change::digest_of(&changes), state }.digest();
         let header = Header { height, view: era * ERA_VIEWS + 9, snapshot, ..Header::default() };
-        let vote = VoteKind::Finalize.message(2, COMMITTEE.id(), header.view, 8, &header.digest());
+        let vote = VoteKind::Finalize.message(
+            header.version,
+            COMMITTEE.id(),
+            header.view,
+            8,
+            &header.digest(),
+        );
         let votes = [(0, 0), (1, 1), (2, third)]
             .map(|(seat, key)| (seat, Secret::test_validator(0, key).vote(&vote)));
         let certificate = Certificate::aggregate(&votes).unwrap();

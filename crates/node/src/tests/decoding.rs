@@ -9,8 +9,8 @@ use crate::{
 use lattice_ledger::MAX_ENTRIES;
 use lattice_ordering::{self as ordering, Ballot, Progress, Proposal, Quorum, Ticket};
 use lattice_protocol::{
-    BlockRef, Certificate, Entry, Finality, Finding, Hello, HexBytes, Pass, Proof, Reading, Report,
-    Secret, Signed, Verdict, VoteKind,
+    BlockRef, Certificate, Entry, Finality, Finding, Hello, HexBytes, Pass, PassCause, Proof,
+    Reading, Report, Secret, Signed, Verdict, VoteKind,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -44,7 +44,10 @@ pub fn longest_entries(slot: u32) -> [Entry; 4] {
     let reading = Reading { finding: Finding::Invalid, time_us, ratio_ppm, probe_ns };
     [
         block(u16::MAX, slot, u64::MAX),
-        Entry::Pass(Signed { message: Pass { validator, block: reference }, signature }),
+        Entry::Pass(Signed {
+            message: Pass { validator, block: reference, cause: PassCause::Refused },
+            signature,
+        }),
         Entry::Hello(Signed {
             message: Hello { validator, seen_us: time_us, probe_ns },
             signature,

@@ -64,6 +64,7 @@ fn the_most_petitions_fit_beside_the_most_entries() {
             &Secret::test_validator(0, 0),
             &entries.collect::<Vec<_>>(),
             &petitions,
+            &[],
         );
         assert_eq!(Body::decode(&bytes).unwrap().petitions, petitions);
     }

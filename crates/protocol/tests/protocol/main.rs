@@ -51,6 +51,8 @@ fn dispute(network: &Digest) -> Verdict {
         decision: Decision::Reject,
         slashed: vec![0],
         penalties: Some(vec![Penalty { validator: 0, side: Side::TooLow, lost: 1_000_000_000 }]),
+        reason: Some(lattice_protocol::Reason::Disputed),
+        extension: Default::default(),
         alarm: None,
         disputed: true,
         logged_us: 1_000_000,
@@ -125,6 +127,8 @@ where
 
 fn other_text(text: &str) -> String {
     match text {
+        "disputed" => "refused".into(),
+        "refused" => "unavailable".into(),
         "reject" => "accept".into(),
         "valid" | "invalid" => "timeout".into(),
         "backer" | "escalation" => "checker".into(),

@@ -1,9 +1,13 @@
 use crate::{block, committee, report, secret, single_changes};
-use lattice_protocol::{Entry, Finding, Hello, Outage, Pass, Reading, SignatureError};
+use lattice_protocol::{Entry, Finding, Hello, Outage, Pass, PassCause, Reading, SignatureError};
 
 fn entries(validators: u16) -> [Entry; 5] {
     let network = *committee(validators).id();
-    let pass = Pass { validator: 1, block: block(&network).message.reference() };
+    let pass = Pass {
+        validator: 1,
+        block: block(&network).message.reference(),
+        cause: PassCause::Refused,
+    };
     [
         Entry::Block(block(&network)),
         Entry::Report(report(&network, 1, Finding::Valid)),

@@ -9,7 +9,8 @@ fn newcomer(nth: u16) -> Secret {
 }
 
 fn certify(header: &Header, view: u64, signers: &[(ValidatorId, Secret)]) -> Certificate {
-    let message = VoteKind::Finalize.message(2, committee(4).id(), view, 11, &header.digest());
+    let message =
+        VoteKind::Finalize.message(header.version, committee(4).id(), view, 11, &header.digest());
     let votes: Vec<_> = signers.iter().map(|(seat, key)| (*seat, key.vote(&message))).collect();
     Certificate::aggregate(&votes).unwrap()
 }

@@ -5,7 +5,8 @@ use crate::{
     succession::{proof_in, stake_proof},
 };
 use lattice_protocol::{
-    Approval, Change, Digest, Finding, Hello, Motion, Pass, Secret, Signed, Statement, VoteKind,
+    Approval, Change, Digest, Finding, Hello, Motion, Pass, PassCause, Secret, Signed, Statement,
+    VoteKind,
 };
 use serde_json::{Value, json};
 use std::{fs, path::Path};
@@ -30,7 +31,7 @@ fn vectors() -> Value {
     );
     let mut served = json!(verdict);
     served["proof"] = json!(proof);
-    let pass = Pass { validator: 2, block: verdict.block() };
+    let pass = Pass { validator: 2, block: verdict.block(), cause: PassCause::Refused };
     let hello = Hello { validator: 2, seen_us: 500_000, probe_ns: 20_000 };
     let (later_verdict, later_proof) = proof_in(2, 200, 2);
     let mut later = json!(later_verdict);

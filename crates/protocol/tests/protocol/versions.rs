@@ -26,6 +26,7 @@ fn an_old_genesis_verdict_and_proof_keep_their_id_json_and_stored_bytes() {
     assert_eq!(proof.verify(&committee, &verdict), Ok(()));
     let mut served = json!(verdict);
     served["proof"] = json!(proof);
+    assert_eq!(served.as_object_mut().unwrap().remove("reason"), Some(Value::Null));
     assert_eq!(served, vectors["verdict"]);
     let stored = postcard::to_stdvec(&(verdict, proof)).unwrap();
     assert_eq!(Digest::of(&[&stored]).to_string(), STORED_DIGEST);
@@ -45,8 +46,8 @@ fn a_proof_does_not_carry_over_to_the_other_protocol() {
     assert_eq!(proof.verify(&committee, &without), Err(ProofError::NotIncluded));
     proof.finality.header.version = 1;
     assert_eq!(proof.verify(&committee, &new), Err(ProofError::Signature));
-    proof.finality.header.version = 3;
-    assert_eq!(proof.verify(&committee, &new), Err(ProofError::Version(3)));
+    proof.finality.header.version = 4;
+    assert_eq!(proof.verify(&committee, &new), Err(ProofError::Version(4)));
 }
 
 #[test]

@@ -39,6 +39,8 @@ fn verdict(sequence: u64) -> Verdict {
         decision: Decision::Accept,
         slashed: Vec::new(),
         penalties: Some(Vec::new()),
+        reason: None,
+        extension: Default::default(),
         alarm: None,
         disputed,
         logged_us: sequence,
