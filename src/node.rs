@@ -10,8 +10,8 @@ use anyhow::{Context, bail, ensure};
 use lattice_execution::{CpuShare, Executor, spawn, spawn_isolated};
 use lattice_node::{Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
-use lattice_protocol::{Committee, Secret, Succession};
-use lattice_store::{DataFile, FolderDisk, SigningFile};
+use lattice_protocol::{Committee, Secret};
+use lattice_store::{DataFile, FolderDisk, SigningFile, StoredSuccession};
 use std::{
     io::{self, Write},
     net::{SocketAddr, ToSocketAddrs},
@@ -58,6 +58,7 @@ pub fn run<E: Executor>(
     let committee = Arc::new(genesis::load(&config.genesis)?);
     let is_testnet = committee.genesis().testnet;
     ensure!(!is_testnet, "{genesis} is a test network's genesis, whose keys anyone can derive");
+    lattice_process::init_logs(config.log_format, config.log_level);
     let (secret, listen) = place(&config, &committee, &secrets)?;
     let record = signing_record::place(&config, committee.id())?;
     if args.print_config {
@@ -65,7 +66,6 @@ pub fn run<E: Executor>(
         return Ok(ExitCode::SUCCESS);
     }
 
-    lattice_process::init_logs(config.log_format, config.log_level);
     let (lanes, cores) = (config.lanes.get(), std::thread::available_parallelism()?.get());
     if lanes > cores {
         tracing::warn!(lanes, cores, "more lanes than cores only delay reports: lower --lanes");
@@ -129,10 +129,10 @@ fn place(
     // Other folders are left alone: --print-config may be asked about an older release's.
     let handovers = config.data.join(DataFile::Handovers.name()).metadata();
     let stored = handovers.is_ok_and(|file| file.len() > 0).then(read).transpose();
-    let known = stored.as_ref().ok().cloned().flatten().unwrap_or(Succession::new(genesis.clone()));
+    let known = stored.iter().flatten().next().map_or(genesis, StoredSuccession::current);
     let seat_of = |secret| Some((secret, known.seat_of(&Secret::signing_key(secret))?));
     if let Some((secret, me)) = secrets.iter().find_map(seat_of) {
-        let advertised = &known.current().genesis().validators[usize::from(me)].address;
+        let advertised = &known.genesis().validators[usize::from(me)].address;
         return Ok((secret.clone(), config.listen.map_or_else(|| loopback(advertised), Ok)?));
     }
     let (key, genesis) = (config.key.display(), config.genesis.display());

@@ -2,30 +2,38 @@
 //! beyond the certificate may be served (P2), so all reading of verdicts goes through here.
 
 use crate::{
-    limits::PROOF_PARTS,
-    wire::{ErrorBody, ErrorCode},
+    limits::{LATEST_HOLDERS, PROOF_PARTS},
+    wire::{ErrorBody, ErrorCode, Holder},
 };
 use lattice_ledger::{Ledger, Refusal, Standing};
 use lattice_node::{Fork, Handle, Settled};
-use lattice_protocol::{Block, Entry, Handover, Header, Proof, Signed, Succession, Verdict};
-use lattice_store::{Archive, StoreError};
+use lattice_protocol::{
+    Block, Entry, Evidence, Handover, Header, Proof, Signed, Tenure, ValidatorId, Verdict, era_of,
+};
+use lattice_store::{Archive, StoreError, StoredSuccession};
 use std::sync::Arc;
 
 pub struct History {
     settled: Arc<Settled>,
-    succession: Succession,
+    succession: StoredSuccession,
     archive: Archive,
     outrun_by: Option<Fork>,
 }
 
-/// What a proof carries for a client that has the first `known` of these.
-pub(crate) fn carried(handovers: &[Handover], known: usize) -> Result<Vec<Handover>, ErrorBody> {
-    let unknown = handovers.get(known..).unwrap_or_default();
-    if unknown.iter().map(|handover| 1 + handover.changes.len()).sum::<usize>() > PROOF_PARTS {
-        let cause = "this proof needs too many handovers for one answer: read them from /v1/handovers, and give known_handovers";
-        return Err(ErrorCode::TooLarge.because(cause));
+/// All of them, unless they are too many for one answer.
+fn within_limit<E>(
+    handovers: impl Iterator<Item = Result<Handover, E>>,
+) -> Result<Option<Vec<Handover>>, E> {
+    let (mut all, mut parts) = (Vec::new(), 0);
+    for handover in handovers {
+        let handover = handover?;
+        parts += 1 + handover.changes.len();
+        if parts > PROOF_PARTS {
+            return Ok(None);
+        }
+        all.push(handover);
     }
-    Ok(unknown.to_vec())
+    Ok(Some(all))
 }
 
 impl History {
@@ -49,7 +57,7 @@ impl History {
     }
 
     /// It reaches the era of [`Self::header`], and may run ahead of it.
-    pub fn succession(&self) -> &Succession {
+    pub fn succession(&self) -> &StoredSuccession {
         &self.succession
     }
 
@@ -78,12 +86,47 @@ impl History {
         Ok(found)
     }
 
-    /// `verdict` came from this history. The first `known` handovers are left out.
-    pub fn proof(&self, verdict: &Verdict, known: usize) -> Result<Proof, ErrorBody> {
+    /// `verdict` came from this history, and `handovers` from [`Self::carried`].
+    pub fn proof(&self, verdict: &Verdict, handovers: Vec<Handover>) -> Result<Proof, ErrorBody> {
         let path = self.archive.path(verdict.sequence, self.verdict_count())?;
         let finality = self.settled.finality.clone().expect("a verdict is final, so a height is");
-        let handovers = carried(self.succession.handovers_before(&finality.header), known)?;
         Ok(Proof { finality, path, handovers })
+    }
+
+    /// What a proof of `header` carries. A client that says how many handovers it has gets all the
+    /// others, or an error. One that does not say gets all, or none if they are too many.
+    pub fn carried(&self, header: &Header, known: Option<u64>) -> Result<Vec<Handover>, ErrorBody> {
+        let eras = known.unwrap_or(0)..era_of(header.view);
+        // Each has a change, so a long line need not be read at all.
+        let may_fit = eras.end.saturating_sub(eras.start) <= PROOF_PARTS as u64 / 2;
+        let fitting = may_fit.then(|| within_limit(self.succession.handovers(eras))).transpose()?;
+        fitting.flatten().or(known.is_none().then(Vec::new)).ok_or_else(|| {
+            ErrorCode::TooLarge.because("this proof needs too many handovers for one answer: read them from /v1/handovers, and give a larger known_handovers")
+        })
+    }
+
+    /// The latest who have held the seat, oldest first.
+    pub fn holders(&self, validator: ValidatorId) -> Result<Vec<Holder>, ErrorBody> {
+        let handovers = self.succession.new_keys(validator, LATEST_HOLDERS)?;
+        let tenures = Tenure::all(self.succession.first().genesis(), validator, &handovers);
+        let earlier = tenures.len().saturating_sub(LATEST_HOLDERS);
+        Ok(tenures.into_iter().skip(earlier).map(Holder::from).collect())
+    }
+
+    /// Whether the seat has gone to a new operator since this report in this verdict was signed.
+    pub fn has_left(&self, verdict: &Verdict, report: &Evidence) -> Result<bool, ErrorBody> {
+        let seated_us = self.succession.seated_us(report.validator);
+        let Some(seated_us) = seated_us.filter(|&at| at >= verdict.logged_us) else {
+            return Ok(false);
+        };
+        if seated_us >= verdict.closed_us {
+            return Ok(true);
+        }
+        let handovers = self.succession.new_keys(report.validator, LATEST_HOLDERS)?;
+        let first = self.succession.first();
+        let tenures = Tenure::all(first.genesis(), report.validator, &handovers);
+        let is_present = |it: &&Tenure| it.after.is_some_and(|after| after.time_us >= seated_us);
+        Ok(!tenures.iter().filter(is_present).any(|it| it.has_signed(first.id(), verdict, report)))
     }
 
     /// Whether the ledger alone shows that the slot has no verdict: it is open, or would take a block.
@@ -109,7 +152,7 @@ mod tests {
     use lattice_protocol::{Certificate, Change, Digest};
 
     #[test]
-    fn a_long_succession_is_carried_only_in_part() {
+    fn a_long_succession_is_neither_carried_nor_read_to_its_end() {
         let handover = Handover {
             header: Header::default(),
             view: 0,
@@ -119,11 +162,11 @@ mod tests {
             state: Digest::default(),
             changes: vec![Change::Producer { shard: 0, key: Digest::default() }],
         };
-        let all = vec![handover; PROOF_PARTS / 2 + 1];
-        let count = |known| carried(&all, known).map(|some| some.len()).map_err(|error| error.code);
-        assert_eq!(
-            [0, 1, usize::MAX].map(count),
-            [Err(ErrorCode::TooLarge), Ok(PROOF_PARTS / 2), Ok(0)]
-        );
+        let count = |count| {
+            let all = std::iter::repeat_n(Ok::<_, ()>(handover.clone()), count);
+            within_limit(all).unwrap().map(|fitting| fitting.len())
+        };
+        let most = PROOF_PARTS / 2;
+        assert_eq!([0, most, most + 1, usize::MAX].map(count), [Some(0), Some(most), None, None]);
     }
 }

@@ -60,3 +60,5 @@ pub const LARGE_ANSWER_BYTES: usize = 8 << 10;
 pub const SEARCH_TIME: Duration = Duration::from_millis(150);
 /// How many of a validator's penalties are served.
 pub const LATEST_PENALTIES: usize = 20;
+/// How many of those who have held a seat are served. The handovers name all of them.
+pub const LATEST_HOLDERS: usize = 100;

@@ -106,11 +106,8 @@ impl Shared {
         let disputes = disputes.into_iter().map(|sequence| history.verdict(sequence));
         let mut disputes: Vec<_> = disputes.collect::<Result<_, _>>()?;
         // The slashes of a seat's earlier operators are not its present one's.
-        let tenures = query.slashing.into_iter().flat_map(|id| history.succession().tenures(id));
-        if let Some(seated) =
-            tenures.rev().find(|tenure| tenure.is_new_operator).and_then(|it| it.after)
-        {
-            disputes.retain(|verdict| verdict.closed_us > seated.time_us);
+        if let Some(seated_us) = query.slashing.and_then(|id| history.succession().seated_us(id)) {
+            disputes.retain(|verdict| verdict.closed_us > seated_us);
         }
         Ok(Found { disputes, unsearched })
     }

@@ -65,9 +65,10 @@ impl Operators {
     pub fn petitions(&mut self, keys: &Keys, node: &Handle, now: Millis) -> Vec<Petition> {
         self.next_at = now + RETRY_AFTER;
         let (ledger, succession) = (node.settled().ledger.clone(), node.succession());
+        let handovers = crate::checks::readable_handovers(node, u64::MAX);
         let passed = (ledger.scheduled().iter().flat_map(|passed| &passed.motion.changes))
             .chain(ledger.handover().into_iter().flatten())
-            .chain(succession.handovers().iter().flat_map(|handover| &handover.changes));
+            .chain(handovers.iter().flat_map(|handover| &handover.changes));
         let passed: Vec<&Change> = passed.collect();
         self.wishes.retain(|wish| !passed.contains(&&wish.change));
 

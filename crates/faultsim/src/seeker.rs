@@ -6,13 +6,14 @@ use crate::{
     process::{Cable, MemorySocket, Sent, paused_runtime},
 };
 use lattice_node::{NodeError, find_seat};
-use lattice_protocol::{Secret, Succession};
+use lattice_protocol::Secret;
+use lattice_store::StoredSuccession;
 use std::{sync::Arc, time::Duration};
 use tokio::{runtime::Runtime, task::JoinHandle};
 
 pub struct Seeker {
     pub cable: Cable,
-    search: JoinHandle<Result<Succession, NodeError>>,
+    search: JoinHandle<Result<StoredSuccession, NodeError>>,
     runtime: Runtime,
 }
 

@@ -7,7 +7,8 @@
 
 use crate::budget::Budget;
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
-use lattice_protocol::{Change, Digest, Handover, HexBytes, Succession, ValidatorId};
+use lattice_protocol::{Change, Digest, Handover, HexBytes, ValidatorId};
+use lattice_store::{StoreError, StoredSuccession};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -82,7 +83,9 @@ fn short_hash(parts: &[&[u8]]) -> Token {
 
 pub struct Courier {
     me: Caller,
-    succession: Succession,
+    succession: StoredSuccession,
+    /// How often damage to it was found.
+    pub repairs: u64,
     /// The next handover as far as it has come, and the digest of its other changes.
     partial: Option<(Handover, Digest)>,
     /// Until when more is expected.
@@ -95,12 +98,13 @@ pub struct Courier {
 }
 
 impl Courier {
-    pub fn new(me: Caller, succession: Succession, seed: [u8; 32], now: Instant) -> Self {
+    pub fn new(me: Caller, succession: StoredSuccession, seed: [u8; 32], now: Instant) -> Self {
         let (mut rng, budget) = (StdRng::from_seed(seed), Budget::new(now));
         let (partial, expecting, called, forgers) = <_>::default();
         Self {
             me,
             succession,
+            repairs: 0,
             partial,
             expecting,
             salt: rng.random(),
@@ -115,10 +119,21 @@ impl Courier {
         datagram.starts_with(&MARK)
     }
 
-    /// `None` while handovers are pouring in. The eras between are of no use, and their addresses
-    /// may be worse than those that work now.
-    pub fn settled(&self, now: Instant) -> Option<&Succession> {
-        self.expecting.is_none_or(|until| now >= until).then_some(&self.succession)
+    /// All that it knows, once that is durable. `None` while handovers are pouring in: the eras
+    /// between are of no use, and their addresses may be worse than those that work now.
+    pub fn settled(&mut self, now: Instant) -> Result<Option<&StoredSuccession>, StoreError> {
+        let is_settled = self.expecting.is_none_or(|until| now >= until);
+        let era = self.era();
+        self.repairs += u64::from(self.succession.repair()?);
+        if is_settled || self.succession.should_save() {
+            self.succession.save()?;
+        }
+        self.partial.take_if(|_| self.succession.current().era() != era);
+        Ok(is_settled.then_some(&self.succession))
+    }
+
+    pub fn succession(&self) -> &StoredSuccession {
+        &self.succession
     }
 
     /// Takes one that this node has seen become final. Nothing happens if it is not the next.
@@ -152,7 +167,7 @@ impl Courier {
             Content::Call { .. } if !is_sealed => self.send_call(peer, token, socket),
             _ if !is_sealed || !self.budget.allows(peer, now) => {}
             Content::Call { next_part } if era < own_era => {
-                self.serve((peer, token), era as usize, next_part as usize, socket);
+                self.serve((peer, token), era, next_part as usize, socket);
             }
             Content::Call { .. } => self.send_call(peer, token, socket),
             Content::Parts { parts, ends_burst } => {
@@ -166,7 +181,7 @@ impl Courier {
         }
     }
 
-    fn era(&self) -> u64 {
+    pub fn era(&self) -> u64 {
         self.succession.current().era()
     }
 
@@ -202,13 +217,15 @@ impl Courier {
     fn serve(
         &mut self,
         to: (ValidatorId, Token),
-        era: usize,
+        era: u64,
         next_part: usize,
         socket: &mut dyn Socket,
     ) {
-        let parts = self.succession.handovers()[era..].iter().flat_map(parts_of);
+        let mut handovers =
+            self.succession.handovers(era..u64::MAX).map_while(Result::ok).peekable();
+        let skipped = handovers.peek().map_or(0, |first| next_part.min(first.changes.len()));
         let (mut burst, mut room) = (Vec::<Vec<Part>>::new(), 0);
-        for part in parts.skip(next_part.min(self.succession.handovers()[era].changes.len())) {
+        for part in handovers.flat_map(|handover| parts_of(&handover)).skip(skipped) {
             let size = encoded(&part).len();
             if size > room {
                 if burst.len() == BURST_DATAGRAMS {

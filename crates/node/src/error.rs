@@ -6,8 +6,6 @@ use std::io;
 pub enum NodeError {
     #[error("this key is not a validator's in this genesis")]
     NotAValidator,
-    #[error("the data folder holds a handover that does not follow the one before: {0}")]
-    Handover(#[from] lattice_protocol::ProofError),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("the journal holds a record that this build cannot read: {0}")]

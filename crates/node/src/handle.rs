@@ -3,10 +3,8 @@
 use crate::{Fork, Outdated, Wait, chain::Stakes, petitions};
 use lattice_ledger::{Denial, Effects, Ledger, Standing};
 use lattice_ordering::{Attendance, Link};
-use lattice_protocol::{
-    Committee, Entry, Finality, Header, Petition, StakeProof, Succession, ValidatorId,
-};
-use lattice_store::Archive;
+use lattice_protocol::{Committee, Entry, Finality, Header, Petition, StakeProof, ValidatorId};
+use lattice_store::{Archive, StoredSuccession};
 use serde::{Deserialize, Serialize};
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -114,7 +112,7 @@ pub(crate) enum Request {
 
 pub(crate) struct Published {
     pub settled: Arc<Settled>,
-    pub succession: Succession,
+    pub succession: StoredSuccession,
     pub is_ready: bool,
     pub stats: Stats,
     pub refusal: Option<String>,
@@ -141,7 +139,7 @@ pub struct Handle {
 
 impl Handle {
     pub(crate) fn new(
-        succession: Succession,
+        succession: StoredSuccession,
         validator: ValidatorId,
         archive: Archive,
         ledger: Arc<Ledger>,
@@ -184,11 +182,11 @@ impl Handle {
     }
 
     /// While the node is ready, it reaches the era of any [`Self::settled`] that was read before.
-    pub fn succession(&self) -> Succession {
+    pub fn succession(&self) -> StoredSuccession {
         self.published().succession.clone()
     }
 
-    /// `None` until a snapshot of this protocol is final.
+    /// Without its handovers. `None` until a snapshot of this protocol is final.
     pub fn stake_proof(&self) -> Option<StakeProof> {
         let settled = self.settled();
         let (finality, Stakes { checkpoint, stakes }) =
@@ -198,7 +196,7 @@ impl Handle {
             stakes: stakes.clone(),
             changes: checkpoint.changes,
             state: checkpoint.state,
-            handovers: self.succession().handovers_before(&finality.header).to_vec(),
+            handovers: Vec::new(),
             finality,
         })
     }

@@ -5,8 +5,8 @@ use crate::{
     courier::{Caller, Courier},
 };
 use lattice_ordering::Socket;
-use lattice_protocol::{Committee, Identity, Secret, Succession};
-use lattice_store::{Disk, Handovers};
+use lattice_protocol::{Committee, Identity, Secret};
+use lattice_store::{Disk, StoredSuccession};
 use std::{future::poll_fn, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
@@ -23,36 +23,12 @@ impl Keyring for Vec<Secret> {
     }
 }
 
-/// The handovers in a data folder. They were checked before they were written.
-pub(crate) struct Stored(Handovers);
-
-impl Stored {
-    pub fn open(
-        genesis: &Arc<Committee>,
-        disk: Arc<dyn Disk>,
-    ) -> Result<(Self, Succession), NodeError> {
-        let (file, records) = Handovers::open(disk, genesis.id())?;
-        let mut succession = Succession::new(genesis.clone());
-        for record in records {
-            succession.push_checked(postcard::from_bytes(&record)?)?;
-        }
-        Ok((Self(file), succession))
-    }
-
-    /// Returns once all of them are durable.
-    pub fn save(&mut self, succession: &Succession) -> Result<(), NodeError> {
-        let encode = |handover| postcard::to_stdvec(handover).expect("a handover is plain data");
-        let new: Vec<_> = succession.handovers()[self.0.count()..].iter().map(encode).collect();
-        if new.is_empty() { Ok(()) } else { Ok(self.0.append(&new)?) }
-    }
-}
-
 /// As far as this data folder knows it.
 pub fn stored_succession(
     genesis: &Arc<Committee>,
     disk: Arc<dyn Disk>,
-) -> Result<Succession, NodeError> {
-    Ok(Stored::open(genesis, disk)?.1)
+) -> Result<StoredSuccession, NodeError> {
+    Ok(StoredSuccession::open(genesis.clone(), disk)?)
 }
 
 /// Asks the validators for handovers until one gives `secret` a seat, and keeps them in the data
@@ -63,16 +39,15 @@ pub async fn find_seat(
     secret: &Secret,
     disk: Arc<dyn Disk>,
     socket: &mut dyn Socket,
-) -> Result<Succession, NodeError> {
-    let ((mut stored, succession), key) = (Stored::open(genesis, disk)?, secret.signing_key());
+) -> Result<StoredSuccession, NodeError> {
+    let (succession, key) = (stored_succession(genesis, disk)?, secret.signing_key());
     // No one else can work this out, and a simulation repeats.
     let seed = secret.beacon(genesis.id(), 0).seed().0;
     let mut courier = Courier::new(Caller::Key(key), succession, seed, Instant::now());
     let mut next_call = Instant::now();
     loop {
         let now = Instant::now();
-        if let Some(known) = courier.settled(now).filter(|known| known.seat_of(&key).is_some()) {
-            stored.save(known)?;
+        if let Some(known) = courier.settled(now)?.filter(|known| known.seat_of(&key).is_some()) {
             return Ok(known.clone());
         }
         if now >= next_call {

@@ -1,6 +1,6 @@
-//! Work on the archive that can wait, paced so that votes do not.
+//! Work on the data folder that can wait, paced so that votes do not.
 
-use lattice_store::{Archive, Page, StoreError};
+use lattice_store::{Archive, Page, StoreError, StoredSuccession};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -9,7 +9,8 @@ const SCRUBS_APART: Duration = Duration::from_secs(1);
 const REST_AFTER_FILL: u32 = 4;
 
 pub struct Upkeep {
-    next_scrubbed: u64,
+    next_verdict: u64,
+    next_handover: u64,
     scrub_due: Instant,
     fill_due: Instant,
 }
@@ -17,13 +18,14 @@ pub struct Upkeep {
 impl Upkeep {
     /// `first` should be random, or a node that restarts often would never scrub to the end.
     pub fn new(first: u64, now: Instant) -> Self {
-        Self { next_scrubbed: first, scrub_due: now, fill_due: now }
+        Self { next_verdict: first, next_handover: first, scrub_due: now, fill_due: now }
     }
 
-    /// Reads a little of the archive, to find damage while peers still have sound copies.
-    pub fn scrub(&mut self, archive: &Archive, now: Instant) {
+    /// Reads a little of both, to find damage while peers still have sound copies.
+    pub fn scrub(&mut self, archive: &Archive, succession: &StoredSuccession, now: Instant) {
         if now >= self.scrub_due {
-            self.next_scrubbed = archive.scrub(self.next_scrubbed);
+            self.next_verdict = archive.scrub(self.next_verdict);
+            self.next_handover = succession.scrub(self.next_handover);
             self.scrub_due = now + SCRUBS_APART;
         }
     }

@@ -1,5 +1,9 @@
 //! Checks signatures and certificates against the keys of one era.
 
+mod resuming;
+
+pub use resuming::{KeyRegister, KeyUse, Seating};
+
 use crate::{
     Certificate, Change, ChangeError, Digest, ERA_VIEWS, Entry, Genesis, GenesisError, HexBytes,
     Identity, Motion, Petition, Rules, Secret, Signature, Signed, Signers, Statement, ValidatorId,
@@ -9,7 +13,10 @@ use blst::{MultiPoint, blst_p2_affine, min_sig};
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 /// A seat's first address, its last true one, and the four mistakes that it may make in a row.
 const MAX_ADDRESSES: usize = 6;
@@ -44,6 +51,8 @@ pub struct Committee {
     former_addresses: Vec<Vec<String>>,
     /// By its digest, the seat of every key that a validator has had. None may serve again.
     used_keys: HashMap<Digest, ValidatorId>,
+    /// Has the keys that `used_keys` lacks, and the era up to which it has them.
+    register: Option<(Arc<dyn KeyRegister>, u64)>,
     signing_keys: Vec<VerifyingKey>,
     producer_keys: Vec<VerifyingKey>,
     /// Both of those, as the other Ed25519 library takes them.
@@ -89,7 +98,7 @@ fn decode_key(bytes: &HexBytes<32>) -> Option<(VerifyingKey, ed25519::PublicKey)
 }
 
 fn used_keys((validator, identity): (ValidatorId, &Identity)) -> [(Digest, ValidatorId); 4] {
-    identity.each_key().map(|key| (Digest::of(&[key]), validator))
+    identity.key_digests().map(|key| (key, validator))
 }
 
 /// Commonware's own curve code needs AVX-512 on x86, where curve25519-dalek makes do with AVX2.
@@ -132,6 +141,10 @@ impl Committee {
     /// Checks all but what is slow: see [`Genesis::check_keys`].
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.validate()?;
+        Self::decode(genesis)
+    }
+
+    fn decode(genesis: Genesis) -> Result<Self, GenesisError> {
         let mut dalek_keys = HashMap::new();
         let mut decode = |owner, (index, bytes): (usize, &HexBytes<32>)| {
             let (key, point) = decode_key(bytes).ok_or(GenesisError::Key(owner, index))?;
@@ -154,6 +167,7 @@ impl Committee {
             era: 0,
             former_addresses: vec![Vec::new(); genesis.validators.len()],
             used_keys: (0..).zip(identities()).flat_map(used_keys).collect(),
+            register: None,
             signing_keys,
             producer_keys,
             dalek_keys,
@@ -186,7 +200,11 @@ impl Committee {
             self.used_keys.extend(used_keys((validator, identity)));
             self.genesis.validators[index].identity = identity.clone();
             self.dalek_keys.insert(key.clone(), point);
-            (self.signing_keys[index], self.voting_keys[index]) = (key, voting_key);
+            self.signing_keys[index] = key;
+            let old = std::mem::replace(&mut self.voting_keys[index], voting_key);
+            self.voting_key_sum
+                .add_aggregate(&min_sig::AggregatePublicKey::from_public_key(&voting_key));
+            self.voting_key_sum.sub_aggregate(&min_sig::AggregatePublicKey::from_public_key(&old));
         }
         for (shard, bytes, (key, point)) in producers {
             self.dalek_keys.insert(key.clone(), point);
@@ -196,8 +214,6 @@ impl Committee {
         if let Some(rules) = changes.iter().filter_map(Change::new_rules).next_back() {
             self.genesis.rules = rules.clone();
         }
-        self.voting_key_sum =
-            sum(self.voting_keys.iter().copied()).expect("at least four validators");
         self.era += 1;
         Some(())
     }
@@ -229,8 +245,12 @@ impl Committee {
         self.era * ERA_VIEWS + 1
     }
 
-    pub(crate) fn seat_with_key(&self, key: &[u8]) -> Option<ValidatorId> {
-        self.used_keys.get(&Digest::of(&[key])).copied()
+    /// The seat that this key holds, or once held.
+    pub fn seat_of(&self, signing_key: &HexBytes<32>) -> Option<ValidatorId> {
+        match self.use_of(&Digest::of(&[&signing_key.0])) {
+            KeyUse::Seat(seat) => Some(seat),
+            KeyUse::Never | KeyUse::Unknown => None,
+        }
     }
 
     /// With every change so far made to it. After the first era its own id means nothing.
@@ -321,8 +341,8 @@ impl Committee {
         motion.fits(self.rules())?;
         let mut new_keys = HashSet::new();
         for (validator, identity) in motion.changes.iter().filter_map(Change::new_identity) {
-            let is_new = |key| self.seat_with_key(key).is_none() && new_keys.insert(key);
-            if !identity.each_key().into_iter().all(is_new) {
+            let is_new = |key| self.use_of(&key) == KeyUse::Never && new_keys.insert(key);
+            if !identity.key_digests().into_iter().all(is_new) {
                 return Err(ChangeError::UsedKey(validator));
             }
         }

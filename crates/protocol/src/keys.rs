@@ -42,6 +42,11 @@ pub enum IdentityError {
 }
 
 impl Identity {
+    /// What its keys are remembered by, so that none serves twice.
+    pub fn key_digests(&self) -> [Digest; 4] {
+        self.each_key().map(|key| Digest::of(&[key]))
+    }
+
     pub fn each_key(&self) -> [&[u8]; 4] {
         [&self.signing_key.0, &self.voting_key.0, &self.link_key.0, &self.draw_key.0]
     }

@@ -25,7 +25,7 @@ pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use change::{Approval, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Petition};
 pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
-pub use committee::{Committee, PetitionError, SignatureError};
+pub use committee::{Committee, KeyRegister, KeyUse, PetitionError, Seating, SignatureError};
 pub use entry::{
     Block, BlockRef, Entry, Finding, Hello, Outage, Pass, PassCause, Reading, Report, Signed,
     Statement,

@@ -4,8 +4,8 @@
 //! make the next committee, and its own quorum finalizes that header. That is a *handover*.
 
 use crate::{
-    Certificate, Change, Checkpoint, Committee, Digest, Evidence, Finality, Header, HexBytes,
-    Identity, Proof, ProofError, Rules, ValidatorId, Verdict, committee::is_signed_by,
+    Certificate, Change, Checkpoint, Committee, Digest, Evidence, Finality, Genesis, Header,
+    HexBytes, Identity, Proof, ProofError, Rules, ValidatorId, Verdict, committee::is_signed_by,
     proof::verify_finalization,
 };
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,46 @@ pub struct Tenure<'a> {
     pub is_new_operator: bool,
 }
 
+impl<'a> Tenure<'a> {
+    /// Oldest first: the genesis file's, and those that `handovers` begin.
+    pub fn all(
+        genesis: &'a Genesis,
+        validator: ValidatorId,
+        handovers: &'a [Handover],
+    ) -> Vec<Self> {
+        let member = genesis.validators.get(usize::from(validator));
+        let first = member.map(|member| &member.identity);
+        let first = first.map(|identity| Tenure {
+            identity,
+            after: None,
+            until: None,
+            is_new_operator: true,
+        });
+        let mut tenures = Vec::from_iter(first);
+        for Handover { header, changes, .. } in handovers {
+            let own = || changes.iter().filter(|change| change.validator() == Some(validator));
+            if let Some((_, identity)) = own().filter_map(Change::new_identity).next_back() {
+                tenures.last_mut().into_iter().for_each(|last| last.until = Some(header));
+                let is_new_operator = own().any(Change::gives_a_seat);
+                tenures.push(Tenure {
+                    identity,
+                    after: Some(header),
+                    until: None,
+                    is_new_operator,
+                });
+            }
+        }
+        tenures
+    }
+
+    /// Whether it held the seat while the verdict's block was open, and signed this report.
+    pub fn has_signed(&self, network: &Digest, verdict: &Verdict, report: &Evidence) -> bool {
+        self.after.is_none_or(|after| after.time_us < verdict.closed_us)
+            && self.until.is_none_or(|until| until.time_us >= verdict.logged_us)
+            && is_signed_by(&self.identity.signing_key, network, &report.report(verdict.block()))
+    }
+}
+
 /// A genesis file and the handovers that are known to follow it. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Succession {
@@ -123,11 +163,7 @@ impl Succession {
 
     /// Takes the next handover, whose certificate and changes the caller has checked.
     pub fn push_checked(&mut self, handover: Handover) -> Result<(), ProofError> {
-        if handover.era() != self.current.era() {
-            return Err(ProofError::Era { found: handover.era(), known: self.current.era() });
-        }
-        let unusable = ProofError::Changes(handover.era());
-        Arc::make_mut(&mut self.current).hand_over(&handover.changes).ok_or(unusable)?;
+        Committee::follow(&mut self.current, &handover)?;
         Arc::make_mut(&mut self.handovers).push(handover);
         Ok(())
     }
@@ -172,44 +208,18 @@ impl Succession {
 
     /// Oldest first. Empty if there is no such validator.
     pub fn tenures(&self, validator: ValidatorId) -> Vec<Tenure<'_>> {
-        let member = self.first.genesis().validators.get(usize::from(validator));
-        let first = member.map(|member| &member.identity);
-        let first = first.map(|identity| Tenure {
-            identity,
-            after: None,
-            until: None,
-            is_new_operator: true,
-        });
-        let mut tenures = Vec::from_iter(first);
-        for Handover { header, changes, .. } in self.handovers() {
-            let own = || changes.iter().filter(|change| change.validator() == Some(validator));
-            if let Some((_, identity)) = own().filter_map(Change::new_identity).next_back() {
-                tenures.last_mut().into_iter().for_each(|last| last.until = Some(header));
-                let is_new_operator = own().any(Change::gives_a_seat);
-                tenures.push(Tenure {
-                    identity,
-                    after: Some(header),
-                    until: None,
-                    is_new_operator,
-                });
-            }
-        }
-        tenures
+        Tenure::all(self.first.genesis(), validator, &self.handovers)
     }
 
     /// Who signed a report in this verdict, of those that held the seat while the block was open.
     /// `None` if none of them did.
     pub fn signer_of(&self, verdict: &Verdict, report: &Evidence) -> Option<Tenure<'_>> {
-        let signed = report.report(verdict.block());
-        self.tenures(report.validator).into_iter().find(|tenure| {
-            tenure.after.is_none_or(|after| after.time_us < verdict.closed_us)
-                && tenure.until.is_none_or(|until| until.time_us >= verdict.logged_us)
-                && is_signed_by(&tenure.identity.signing_key, self.first.id(), &signed)
-        })
+        let mut tenures = self.tenures(report.validator).into_iter();
+        tenures.find(|tenure| tenure.has_signed(self.first.id(), verdict, report))
     }
 
     /// The seat that this key holds, or once held.
     pub fn seat_of(&self, signing_key: &HexBytes<32>) -> Option<ValidatorId> {
-        self.current.seat_with_key(&signing_key.0)
+        self.current.seat_of(signing_key)
     }
 }

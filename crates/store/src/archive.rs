@@ -6,7 +6,6 @@ mod flushed;
 mod holes;
 mod index;
 mod repair;
-mod sealed;
 mod tree;
 mod verdicts;
 

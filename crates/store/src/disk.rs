@@ -12,10 +12,11 @@ pub enum DataFile {
     Note,
     Pauses,
     Handovers,
+    HandoverIndex,
 }
 
 impl DataFile {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::JournalEven,
         Self::JournalOdd,
         Self::Verdicts,
@@ -24,6 +25,7 @@ impl DataFile {
         Self::Note,
         Self::Pauses,
         Self::Handovers,
+        Self::HandoverIndex,
     ];
 
     pub fn name(self) -> &'static str {
@@ -35,6 +37,7 @@ impl DataFile {
             Self::Note => "last-final",
             Self::Pauses => "pauses",
             Self::Handovers => "handovers",
+            Self::HandoverIndex => "handovers.redb",
             Self::Index => "index.redb",
         }
     }

@@ -1,105 +1,202 @@
-//! The handovers between eras, as opaque records that are only ever added to.
+//! A node's succession of committees. Only the present one is in memory, so that neither the start
+//! nor the memory grows with the number of handovers.
 
-use crate::{DataFile, Disk, StoreError};
-use lattice_protocol::Digest;
-use std::sync::Arc;
+mod shelf;
 
-const FILE: DataFile = DataFile::Handovers;
+use crate::{Disk, StoreError};
+use lattice_protocol::{
+    Change, Committee, Handover, HexBytes, ProofError, Rules, Seating, ValidatorId,
+};
+use serde::{Deserialize, Serialize};
+use shelf::Shelf;
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-pub struct Handovers {
-    disk: Arc<dyn Disk>,
-    network: Digest,
-    end: u64,
-    count: usize,
+/// How many handovers and changes may wait in memory, at under 1 kB each.
+const UNSAVED_PARTS: usize = 4096;
+const SCRUBBED_HANDOVERS: usize = 8;
+
+/// What pages ask about every verdict. It grows only with changes of the rules.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Milestones {
+    /// Each new set of rules, with the log time of its handover.
+    rules: Vec<(u64, Rules)>,
+    /// The log time of the handover that last gave each seat away.
+    seated_us: BTreeMap<ValidatorId, u64>,
 }
 
-impl Handovers {
-    /// Gives the records before the first that is torn, damaged or of another network. Any peer
-    /// has the rest, and they are written over it.
-    pub fn open(disk: Arc<dyn Disk>, network: &Digest) -> Result<(Self, Vec<Vec<u8>>), StoreError> {
-        let mut bytes = vec![0; disk.len(FILE).map_err(StoreError::io(FILE))? as usize];
-        disk.read_at(FILE, 0, &mut bytes).map_err(StoreError::io(FILE))?;
-        let (mut file, mut records) =
-            (Self { disk, network: *network, end: 0, count: 0 }, Vec::new());
-        while let Some(record) = file.read(&bytes[file.end as usize..]) {
-            file.end += (size_of::<[u32; 2]>() + record.len()) as u64;
-            file.count += 1;
-            records.push(record.to_vec());
-        }
-        // After a failed sync they may be only in the page cache, which then counts them as written.
-        if file.end > 0 {
-            file.write(0, &bytes[..file.end as usize])?;
-        }
-        Ok((file, records))
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    seating: Seating,
+    milestones: Milestones,
+    end: u64,
+}
+
+/// Clones share the files, and only one of them may be added to. The others go on reading.
+#[derive(Clone, Debug)]
+pub struct StoredSuccession {
+    shelf: Arc<Shelf>,
+    current: Arc<Committee>,
+    last: Option<Arc<Handover>>,
+    milestones: Arc<Milestones>,
+    unsaved: Vec<Handover>,
+    /// Of the saved ones, in their file.
+    end: u64,
+}
+
+impl StoredSuccession {
+    /// If it finds damage, it keeps the handovers before that. Any peer has the rest.
+    pub fn open(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
+        let mut succession = Self::empty(Arc::new(Shelf::new(genesis, disk)));
+        let opened = succession.resume().and_then(|()| succession.read_on());
+        succession.rebuild_after(opened).map(|()| succession)
     }
 
-    pub fn count(&self) -> usize {
-        self.count
+    fn empty(shelf: Arc<Shelf>) -> Self {
+        let (current, (last, milestones, unsaved, end)) = (shelf.genesis.clone(), <_>::default());
+        Self { shelf, current, last, milestones, unsaved, end }
     }
 
-    /// Returns once they are durable.
-    pub fn append(&mut self, records: &[Vec<u8>]) -> Result<(), StoreError> {
-        let framed = |record: &Vec<u8>| {
-            let head = [record.len() as u32, self.checksum(record)].map(u32::to_be_bytes);
-            [head.as_flattened(), record].concat()
-        };
-        let bytes: Vec<u8> = records.iter().flat_map(framed).collect();
-        self.write(self.end, &bytes)?;
-        self.end += bytes.len() as u64;
-        self.count += records.len();
+    fn resume(&mut self) -> Result<(), StoreError> {
+        let Checkpoint { seating, milestones, end } =
+            self.shelf.open_index(|checkpoint: &Checkpoint| checkpoint.seating.era)?;
+        // This also shows that the index is of this file, and of this network.
+        self.last = Some(Arc::new(self.shelf.handover(seating.era - 1)?));
+        let current = self.first().resume(seating, self.shelf.clone());
+        let unusable = || StoreError::corrupt(crate::DataFile::HandoverIndex, "a key is no key");
+        (self.current, self.milestones, self.end) =
+            (current.ok_or_else(unusable)?.into(), milestones.into(), end);
         Ok(())
     }
 
-    fn read<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let (len, rest) = bytes.split_first_chunk()?;
-        let (checksum, rest) = rest.split_first_chunk()?;
-        let record = rest.get(..u32::from_be_bytes(*len) as usize)?;
-        (self.checksum(record).to_be_bytes() == *checksum).then_some(record)
+    fn rebuild_after(&mut self, outcome: Result<(), StoreError>) -> Result<(), StoreError> {
+        if matches!(outcome, Err(StoreError::Corrupt { .. })) { self.rebuild() } else { outcome }
     }
 
-    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
-        let written = self.disk.write_at(FILE, offset, bytes);
-        written.and_then(|()| self.disk.sync(FILE)).map_err(StoreError::io(FILE))
+    fn rebuild(&mut self) -> Result<(), StoreError> {
+        self.shelf.forget_index();
+        *self = Self::empty(self.shelf.clone());
+        self.read_on()?;
+        *self.shelf.damage.lock() = None;
+        Ok(())
     }
 
-    fn checksum(&self, record: &[u8]) -> u32 {
-        crc32fast::hash(&[&self.network.0, record].concat())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::MemoryDisk;
-
-    #[test]
-    fn what_is_read_after_a_failed_sync_survives_a_power_cut() {
-        let (network, records) = (Digest::default(), [vec![1; 9]]);
-        let failing = Arc::new(MemoryDisk::new());
-        let (mut file, _) = Handovers::open(failing.clone(), &network).unwrap();
-        failing.fail_after(1);
-        file.append(&records).unwrap_err();
-        let restarted = Arc::new(failing.copy());
-        assert_eq!(Handovers::open(restarted.clone(), &network).unwrap().1, records);
-        for seed in 0..8 {
-            let found = Handovers::open(Arc::new(restarted.crash(seed)), &network).unwrap().1;
-            assert_eq!(found, records);
+    /// Takes the records that the index lacks. They are written again, since after a failed sync
+    /// they may be only in the page cache, which then counts them as written.
+    fn read_on(&mut self) -> Result<(), StoreError> {
+        let mut next = self.end;
+        while let Some((handover, end)) = self.shelf.record_at(next)
+            && self.push_checked(handover).is_ok()
+        {
+            next = end;
+            if self.should_save() {
+                tracing::info!(era = self.current.era(), "indexing the handovers");
+                self.write()?;
+            }
         }
+        self.write()
     }
 
-    #[test]
-    fn damage_anywhere_leaves_a_true_start_that_can_be_added_to() {
-        let (network, records) = (Digest::default(), [vec![1; 9], vec![2; 20], vec![3; 5]]);
-        let whole = Arc::new(MemoryDisk::new());
-        Handovers::open(whole.clone(), &network).unwrap().0.append(&records).unwrap();
-        assert!(Handovers::open(whole.clone(), &Digest::of(&[])).unwrap().1.is_empty());
-        for at in 0..whole.len(FILE).unwrap() {
-            let disk = Arc::new(whole.copy());
-            disk.write_at(FILE, at, &[0xa5]).unwrap();
-            let (mut file, found) = Handovers::open(disk.clone(), &network).unwrap();
-            assert!(records[..2].starts_with(&found), "{at}");
-            file.append(&records[file.count()..]).unwrap();
-            assert_eq!(Handovers::open(disk, &network).unwrap().1, records, "{at}");
+    /// The genesis file's.
+    pub fn first(&self) -> &Arc<Committee> {
+        &self.shelf.genesis
+    }
+
+    /// That of the latest era that is known.
+    pub fn current(&self) -> &Arc<Committee> {
+        &self.current
+    }
+
+    /// The handover that began that era.
+    pub fn last(&self) -> Option<&Handover> {
+        self.last.as_deref()
+    }
+
+    /// The seat that this key holds, or once held.
+    pub fn seat_of(&self, signing_key: &HexBytes<32>) -> Option<ValidatorId> {
+        self.current.seat_of(signing_key)
+    }
+
+    /// The rules of a block that was logged at this log time.
+    pub fn rules_at(&self, logged_us: u64) -> &Rules {
+        let latest = self.milestones.rules.iter().rfind(|(time_us, _)| *time_us < logged_us);
+        latest.map_or(self.first().rules(), |(_, rules)| rules)
+    }
+
+    /// The log time at which the seat last went to a new operator.
+    pub fn seated_us(&self, validator: ValidatorId) -> Option<u64> {
+        self.milestones.seated_us.get(&validator).copied()
+    }
+
+    /// The handovers that end these eras, as far as they are known.
+    pub fn handovers(
+        &self,
+        eras: Range<u64>,
+    ) -> impl Iterator<Item = Result<Handover, StoreError>> {
+        (eras.start..eras.end.min(self.current.era())).map(|era| {
+            match era.checked_sub(self.saved()) {
+                Some(index) => Ok(self.unsaved[index as usize].clone()),
+                None => self.shelf.handover(era),
+            }
+        })
+    }
+
+    /// The latest `most` saved handovers that changed a seat's keys, oldest first.
+    pub fn new_keys(&self, seat: ValidatorId, most: usize) -> Result<Vec<Handover>, StoreError> {
+        let eras = self.shelf.new_keys(seat, self.saved(), most)?;
+        eras.into_iter().map(|era| self.shelf.handover(era)).collect()
+    }
+
+    fn saved(&self) -> u64 {
+        self.current.era() - self.unsaved.len() as u64
+    }
+
+    /// Takes the next handover, whose certificate and changes the caller has checked.
+    pub fn push_checked(&mut self, handover: Handover) -> Result<(), ProofError> {
+        Committee::follow(&mut self.current, &handover)?;
+        let (milestones, time_us) = (Arc::make_mut(&mut self.milestones), handover.header.time_us);
+        let rules = handover.changes.iter().filter_map(Change::new_rules).next_back();
+        milestones.rules.extend(rules.map(|rules| (time_us, rules.clone())));
+        let seats = handover.changes.iter().filter(|change| change.gives_a_seat());
+        milestones.seated_us.extend(seats.filter_map(|seat| Some((seat.validator()?, time_us))));
+        self.last = Some(Arc::new(handover.clone()));
+        self.unsaved.push(handover);
+        Ok(())
+    }
+
+    pub fn should_save(&self) -> bool {
+        self.unsaved.iter().map(|each| 1 + each.changes.len()).sum::<usize>() >= UNSAVED_PARTS
+    }
+
+    /// Returns once all are durable.
+    pub fn save(&mut self) -> Result<(), StoreError> {
+        let written = self.write();
+        self.rebuild_after(written)
+    }
+
+    fn write(&mut self) -> Result<(), StoreError> {
+        if self.unsaved.is_empty() {
+            return Ok(());
         }
+        let places = self.shelf.write(&self.unsaved, &mut self.end)?;
+        let (seating, milestones) = (self.current.seating(), Milestones::clone(&self.milestones));
+        let checkpoint = Checkpoint { seating, milestones, end: self.end };
+        self.shelf.list(&self.unsaved, &places, &checkpoint)?;
+        self.unsaved.clear();
+        Arc::make_mut(&mut self.current).rest_on(self.shelf.clone());
+        Ok(())
+    }
+
+    /// Reads a few handovers from `from`, to find damage before a client does. Returns where to go on.
+    pub fn scrub(&self, from: u64) -> u64 {
+        let from = from.checked_rem(self.saved()).unwrap_or(0);
+        from + self.handovers(from..self.saved()).take(SCRUBBED_HANDOVERS).count() as u64
+    }
+
+    /// If a reader has found damage, makes a new index, of the handovers that are sound and follow
+    /// each other. Returns whether it did.
+    pub fn repair(&mut self) -> Result<bool, StoreError> {
+        let Some(damage) = self.shelf.damage.lock().clone() else { return Ok(false) };
+        tracing::error!("{damage}");
+        self.save().and_then(|()| self.rebuild()).map(|()| true)
     }
 }

@@ -2,6 +2,7 @@
 //! [`Archive`] of every verdict. `docs/storage.md` gives the formats.
 
 mod archive;
+mod database;
 mod disk;
 mod error;
 mod folder;
@@ -10,13 +11,14 @@ mod journal;
 mod memory;
 mod note;
 mod page;
+mod sealed;
 mod signing;
 
 pub use archive::{Archive, Lack, Page};
 pub use disk::{DataFile, Disk};
 pub use error::StoreError;
 pub use folder::FolderDisk;
-pub use handovers::Handovers;
+pub use handovers::StoredSuccession;
 pub use journal::Journal;
 pub use memory::MemoryDisk;
 pub use note::Note;

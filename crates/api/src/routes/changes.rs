@@ -5,7 +5,6 @@ use super::{
     verdicts::ProofQuery,
 };
 use crate::{
-    history::carried,
     limits::{MOTION_BYTES, PAGE_BYTES, RECEIPT_TIMEOUT},
     state::Api,
     wire::{ErrorBody, ErrorCode, HandoverPage, MotionEntry, MotionPage, Outcome, PetitionReceipt},
@@ -136,9 +135,13 @@ pub async fn list_handovers(
     Query(ListQuery { from }): Query<ListQuery>,
 ) -> Result<Json<HandoverPage>, ErrorBody> {
     let history = api.history()?;
-    let all = history.succession().handovers();
-    let handovers = fill_page(all.iter().skip(from).cloned());
-    Ok(Json(HandoverPage { next: from + handovers.len(), total: all.len(), handovers }))
+    let succession = history.succession();
+    let (total, mut read) =
+        (succession.current().era() as usize, succession.handovers(from as u64..u64::MAX));
+    // Damage further on only ends the page.
+    let first = read.next().transpose()?;
+    let handovers = fill_page(first.into_iter().chain(read.map_while(Result::ok)));
+    Ok(Json(HandoverPage { next: from + handovers.len(), total, handovers }))
 }
 
 /// Every validator's stake at the latest snapshot, with its proof
@@ -156,7 +159,7 @@ pub async fn get_stakes(
     let mut proof = api.node.stake_proof().ok_or_else(|| {
         ErrorCode::NotFinal.because("stakes are proved every 64 heights, and have not been yet")
     })?;
-    proof.handovers = carried(&proof.handovers, query.known_handovers)?;
+    proof.handovers = api.history()?.carried(&proof.finality.header, query.known_handovers)?;
     Ok(Json(proof))
 }
 

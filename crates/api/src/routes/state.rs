@@ -54,7 +54,7 @@ pub async fn get_validator(
         offences: offences.collect(),
         penalties,
         address: succession.current().genesis().validators[usize::from(validator)].address.clone(),
-        holders: succession.tenures(validator).into_iter().map(Into::into).collect(),
+        holders: history.holders(validator)?,
         next_serial: history.ledger().next_serial(validator),
     }))
 }

@@ -18,10 +18,9 @@ const ENVELOPE_BYTES: usize = 80;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ProofQuery {
-    /// How many handovers the client has already. The proof leaves those out.
-    #[serde(default)]
-    #[param(default = 0)]
-    pub known_handovers: usize,
+    /// How many handovers the client has already. The proof brings the others. Without this it
+    /// brings all, or none if they are too many for one answer.
+    pub known_handovers: Option<u64>,
 }
 
 /// The final verdict on a block, with its proof
@@ -44,7 +43,8 @@ pub async fn get_verdict(
     let verdict = history.find(shard, slot)?.ok_or_else(|| {
         ErrorCode::NotFinal.because(format!("shard {shard}, slot {slot} has no final verdict"))
     })?;
-    Ok(Json(ProvedVerdict { proof: history.proof(&verdict, query.known_handovers)?, verdict }))
+    let handovers = history.carried(&history.header(), query.known_handovers)?;
+    Ok(Json(ProvedVerdict { proof: history.proof(&verdict, handovers)?, verdict }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -65,7 +65,7 @@ pub struct PageQuery {
     proofs: bool,
     /// How many handovers the client has already. If it is given, the first proof brings the
     /// others, and the rest of the page none.
-    known_handovers: Option<usize>,
+    known_handovers: Option<u64>,
 }
 
 impl Default for PageQuery {
@@ -100,13 +100,15 @@ pub async fn list_verdicts(
         return Err(ErrorCode::BadRequest.because(cause));
     }
     let history = api.history()?;
+    let has_proofs = query.proofs && query.from < history.verdict_count() && query.limit > 0;
+    let carried = has_proofs.then(|| history.carried(&history.header(), query.known_handovers));
+    let carried = carried.transpose()?;
     let read = |sequence| {
         let verdict = history.verdict(sequence)?;
-        let known = match query.known_handovers {
-            Some(_) if sequence > query.from => usize::MAX,
-            known => known.unwrap_or(0),
-        };
-        Ok((query.proofs.then(|| history.proof(&verdict, known)).transpose()?, verdict))
+        let is_brought = query.known_handovers.is_none() || sequence == query.from;
+        let handovers =
+            carried.as_ref().map(|all| if is_brought { all.clone() } else { Vec::new() });
+        Ok((handovers.map(|handovers| history.proof(&verdict, handovers)).transpose()?, verdict))
     };
     page(&query, history.verdict_count(), read).map(Json)
 }

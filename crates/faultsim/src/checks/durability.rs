@@ -35,7 +35,7 @@ pub fn check_durable(
     // In a later era it takes no certificate of this one, and may have none to show yet. But the
     // handover that it holds settles the era's last batch.
     let succession = process.handle.succession();
-    match succession.handovers().last().filter(|last| last.era() >= committee.era()) {
+    match succession.last().filter(|last| last.era() >= committee.era()) {
         Some(last) if last.header.digest() == finalization.ballot.header => {}
         Some(_) if reached < view => return Ok(()),
         _ => {

@@ -2,17 +2,22 @@
 
 use anyhow::{Context, Result, ensure};
 use lattice_node::Handle;
-use lattice_protocol::{Digest, Finality, Header, Proof, Succession, Verdict, era_of};
+use lattice_protocol::{Digest, Finality, Handover, Header, Proof, Succession, Verdict, era_of};
 
 pub struct Eras {
     pub succession: Succession,
+}
+
+/// Those before `era`, up to any that has rotted.
+pub fn readable_handovers(node: &Handle, era: u64) -> Vec<Handover> {
+    node.succession().handovers(0..era).map_while(Result::ok).collect()
 }
 
 impl Eras {
     /// Returns the last headers of the eras that no node had shown to be over.
     pub fn read(&mut self, node: &Handle) -> Result<Vec<Header>> {
         let known = self.succession.handovers().len();
-        self.succession.extend(node.succession().handovers()).context("fork: a handover")?;
+        self.succession.extend(&readable_handovers(node, u64::MAX)).context("fork: a handover")?;
         Ok(self.succession.handovers()[known..].iter().map(|handover| handover.header).collect())
     }
 
@@ -32,9 +37,10 @@ impl Eras {
         path: Vec<Digest>,
         verdict: &Verdict,
     ) -> Result<()> {
-        let handovers = node.succession().handovers_before(&finality.header).to_vec();
-        let is_whole = handovers.len() as u64 == era_of(finality.header.view);
+        let era = era_of(finality.header.view);
+        let is_whole = node.succession().current().era() >= era;
         ensure!(is_whole || !node.is_ready(), "proof: it lacks handovers");
+        let handovers = readable_handovers(node, era);
         let proof = Proof { finality: finality.clone(), path, handovers };
         self.succession.verify(&proof, verdict).context("proof")?;
         let stray = verdict

@@ -8,5 +8,6 @@ mod progress;
 
 pub use conduct::Conduct;
 pub use durability::check_durable;
+pub use eras::readable_handovers;
 pub use history::{History, Reader};
 pub use progress::{Losses, PROMISED, patience};

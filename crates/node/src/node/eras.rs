@@ -57,15 +57,14 @@ impl Node {
 
     /// Moves to the latest era that is known, if the node is not in it.
     pub(super) fn follow_succession(&mut self, now: Instant) -> Result<(), NodeError> {
-        let known = self.network.courier.settled(now);
-        let Some(succession) = known.filter(|known| known.current().era() > self.era_entered())
-        else {
+        let entered = self.era_entered();
+        let known = self.network.courier.settled(now)?;
+        let Some(succession) = known.filter(|known| known.current().era() > entered) else {
             return Ok(());
         };
         let succession = succession.clone();
-        self.handovers.save(&succession)?;
         self.committee = succession.current().clone();
-        self.ending = succession.handovers().last().map(finalization_of);
+        self.ending = succession.last().map(finalization_of);
         tracing::info!(era = self.committee.era(), "a new era has begun");
         self.handle.published().succession = succession;
         self.take_seat(now);
@@ -97,7 +96,9 @@ impl Node {
     pub(super) fn dormancy(&self) -> Option<Wait> {
         let era = self.committee.era();
         let reached = self.overlay.locked_era().max(era_of(self.chain.settled().header.view));
-        let forgotten = (reached > era).then_some(Wait::Handovers { known: era, reached });
+        // Damage can take handovers from a running node.
+        let (known, reached) = (self.network.courier.era(), reached.max(era));
+        let forgotten = (reached > known.min(era)).then_some(Wait::Handovers { known, reached });
         forgotten.or(self.lacks_key.then_some(Wait::Key { era }))
     }
 

@@ -27,7 +27,7 @@ impl Node {
         self.uploads.prune(now);
         self.catch_up.plan_history(self.archive.newest_hole(), now);
         self.upkeep.fill(&self.archive, || self.catch_up.take_pages(), now)?;
-        self.upkeep.scrub(&self.archive, now);
+        self.upkeep.scrub(&self.archive, self.network.courier.succession(), now);
         self.catch_up.plan_repair(self.archive.repair()?, now);
         Ok(())
     }

@@ -22,7 +22,6 @@ use crate::{
     memory::{Memory, Recovered},
     petitions::{Offers, Waiting},
     record::Record,
-    seat::Stored,
     slack::Slack,
     upkeep::Upkeep,
     wait::Standstill,
@@ -31,7 +30,7 @@ use lattice_execution::{Output, Worker};
 use lattice_ordering::{Action, Delays, Link, Overlay, Quorum, Socket};
 use lattice_planner::Pool;
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
-use lattice_store::{Archive, Disk, SigningDisk, Store};
+use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
 use network::Network;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc, time::Duration};
@@ -64,7 +63,6 @@ pub struct Node {
     committee: Arc<Committee>,
     /// The finalization that ended the era before.
     ending: Option<Quorum>,
-    handovers: Stored,
     secret: Secret,
     keyring: Option<Box<dyn Keyring>>,
     /// `secret` is not the seat's in this era.
@@ -111,7 +109,7 @@ pub struct Node {
 pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let Setup { committee, secret, keyring, disk, signing, socket, tap, worker, outputs, seed } =
         setup;
-    let (handovers, succession) = Stored::open(&committee, disk.clone())?;
+    let succession = StoredSuccession::open(committee.clone(), disk.clone())?;
     let me = succession.seat_of(&secret.signing_key()).ok_or(NodeError::NotAValidator)?;
     let Store { journal, records, journal_damage, archive, note } =
         lattice_store::open(disk, committee.id(), me)?;
@@ -146,7 +144,6 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         me,
         committee,
         ending: None,
-        handovers,
         secret,
         keyring,
         lacks_key: false,

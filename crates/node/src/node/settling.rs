@@ -177,7 +177,9 @@ impl Node {
             peers_detoured: traffic.peers_detoured,
             peers_shunned: self.network.peers_shunned,
             entries_pending: self.author.outbox.len() as u64,
-            damage_found: self.archive.damage_found() + u64::from(self.was_journal_damaged),
+            damage_found: self.archive.damage_found()
+                + self.network.courier.repairs
+                + u64::from(self.was_journal_damaged),
             ..self.stats
         };
     }

@@ -2,6 +2,7 @@ use super::{COMMITTEE, decoding::mutants};
 use crate::courier::{Caller, Courier};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::*;
+use lattice_store::{MemoryDisk, StoredSuccession};
 use std::{
     io,
     sync::Arc,
@@ -29,8 +30,9 @@ impl Socket for Sent {
 }
 
 /// Each gives seat 3 away `changes` times, to the longest address. Seats 0 and 1 and `third` sign.
-fn succession(eras: u64, changes: u16, third: u16) -> Succession {
-    let mut succession = Succession::new(Arc::new(Committee::clone(&COMMITTEE)));
+fn succession(eras: u64, changes: u16, third: u16) -> StoredSuccession {
+    let (genesis, disk) = (Committee::clone(&COMMITTEE).into(), Arc::new(MemoryDisk::new()));
+    let mut succession = StoredSuccession::open(genesis, disk).unwrap();
     for era in 0..eras {
         let (identity, address) =
             (Secret::test_newcomer(0, era as u16).identity(), "a".repeat(253) + ":1");
@@ -60,10 +62,15 @@ fn succession(eras: u64, changes: u16, third: u16) -> Succession {
         };
         succession.push_checked(handover).unwrap();
     }
+    succession.save().unwrap();
     succession
 }
 
-fn courier(me: Caller, succession: Succession, now: Instant) -> Courier {
+fn all(succession: &StoredSuccession) -> Vec<Handover> {
+    succession.handovers(0..u64::MAX).map(Result::unwrap).collect()
+}
+
+fn courier(me: Caller, succession: StoredSuccession, now: Instant) -> Courier {
     let seed = Digest::of(&[format!("{me:?}").as_bytes()]).0;
     Courier::new(me, succession, seed, now)
 }
@@ -102,7 +109,7 @@ fn one_call_brings_a_long_line_of_handovers_and_loss_only_delays_them() {
         let calls = (0..100).position(|call| {
             let now = now + Duration::from_millis(300) * call;
             talk(&mut behind, &mut ahead, lost_every, now);
-            behind.settled(now).is_some_and(|known| known.handovers() == whole.handovers())
+            behind.settled(now).unwrap().is_some_and(|known| all(known) == all(&whole))
         });
         assert!(calls.is_some_and(|calls| (calls == 0) == (lost_every == usize::MAX)), "{calls:?}");
     }
@@ -116,7 +123,7 @@ fn a_handover_larger_than_a_burst_arrives_and_only_the_holder_of_a_seat_is_answe
         let key = Caller::Key(Secret::test_newcomer(0, key).signing_key());
         let mut seeker = courier(key, succession(0, 0, 2), now);
         talk(&mut seeker, &mut ahead, usize::MAX, now);
-        assert_eq!(seeker.settled(now).unwrap().handovers(), &whole.handovers()[..handovers]);
+        assert_eq!(all(seeker.settled(now).unwrap().unwrap()), all(&whole)[..handovers]);
     }
 }
 
@@ -125,10 +132,10 @@ fn a_forged_handover_is_not_taken_and_does_not_keep_the_true_one_out() {
     let now = Instant::now();
     let mut behind = courier(Caller::Seat(1), succession(0, 0, 2), now);
     talk(&mut behind, &mut courier(Caller::Seat(0), succession(2, 1, 3), now), usize::MAX, now);
-    assert_eq!(behind.settled(now).unwrap().current().era(), 0);
+    assert_eq!(behind.settled(now).unwrap().unwrap().current().era(), 0);
     let later = now + Duration::from_secs(60);
     talk(&mut behind, &mut courier(Caller::Seat(0), succession(2, 1, 2), now), usize::MAX, later);
-    assert_eq!(behind.settled(later).unwrap().current().era(), 2);
+    assert_eq!(behind.settled(later).unwrap().unwrap().current().era(), 2);
 }
 
 #[test]
@@ -146,5 +153,5 @@ fn without_the_token_no_datagram_gets_more_than_a_call_back() {
         let answers = answers(&mut restarted, valid, now);
         assert!(answers.iter().map(|(_, answer)| answer.len()).sum::<usize>() <= valid.len());
     }
-    assert_eq!(behind.settled(now).unwrap().current().era(), 0);
+    assert_eq!(behind.settled(now).unwrap().unwrap().current().era(), 0);
 }

@@ -6,7 +6,8 @@ use lattice_node::{Handle, NodeError, Setup, Tap};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    Block, Committee, Entry, Genesis, HexBytes, Proof, Rules, Secret, ValidatorId, Verdict,
+    Block, Committee, Entry, Genesis, Handover, HexBytes, Proof, Rules, Secret, ValidatorId,
+    Verdict, era_of,
 };
 use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{
@@ -82,6 +83,10 @@ pub struct Cluster {
     wires: Wires,
     starts: u8,
     slot: u32,
+}
+
+pub fn handovers(node: &Handle, era: u64) -> Vec<Handover> {
+    node.succession().handovers(0..era).map(Result::unwrap).collect()
 }
 
 pub async fn pass(seconds: u64) {
@@ -183,7 +188,7 @@ impl Cluster {
     pub fn served(&self, node: usize) -> Vec<Verdict> {
         let (node, settled) = (self.node(node), self.node(node).settled());
         let finality = settled.finality.clone().unwrap();
-        let handovers = node.succession().handovers_before(&finality.header).to_vec();
+        let handovers = handovers(node, era_of(finality.header.view));
         let count = finality.header.verdict_count;
         let verdicts = node.archive().page(0, count as usize, usize::MAX).unwrap();
         for verdict in &verdicts {

@@ -27,7 +27,13 @@ async fn a_node_that_is_needed_for_a_quorum_votes_on_and_mends_every_file() {
         assert!(cluster.served(1).starts_with(&served), "{file}");
         if matches!(file, DataFile::Verdicts | DataFile::Tree)
             || !(is_running
-                || matches!(file, DataFile::Note | DataFile::Pauses | DataFile::Handovers))
+                || matches!(
+                    file,
+                    DataFile::Note
+                        | DataFile::Pauses
+                        | DataFile::Handovers
+                        | DataFile::HandoverIndex
+                ))
         {
             assert!(cluster.node(1).stats().damage_found > 0, "{file}");
         }

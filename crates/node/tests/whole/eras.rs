@@ -127,7 +127,8 @@ async fn a_new_operator_finds_its_seat_and_the_old_one_stands_down() {
     pass(10).await;
     cluster.assert_grows(&[0, 1, 3]).await;
 
-    let stakes = cluster.node(3).stake_proof().unwrap();
+    let mut stakes = cluster.node(3).stake_proof().unwrap();
+    stakes.handovers = crate::cluster::handovers(cluster.node(3), u64::MAX);
     assert_eq!(Succession::new(cluster.committee.clone()).verify_stakes(&stakes), Ok(()));
     assert_eq!(stakes.stakes, [INITIAL_STAKE; 4]);
 }
@@ -222,7 +223,7 @@ async fn a_last_batch_that_misses_its_finalization_is_proposed_again_and_nothing
     cluster.produce(6).await;
     let mut applied = cluster.node(0).subscribe();
     cluster.rotate_all(0).await;
-    let handover = cluster.node(0).succession().handovers()[0].clone();
+    let handover = crate::cluster::handovers(cluster.node(0), 1).remove(0);
     assert!(handover.view > handover.header.view);
 
     let headers: Vec<_> = std::iter::from_fn(|| Some(applied.try_recv().ok()?.header)).collect();

@@ -20,7 +20,7 @@ use lattice_api::{
     wire::{self, ErrorBody, ErrorCode, word},
 };
 use lattice_ledger::{Ledger, OpenBlock};
-use lattice_protocol::{Decision, Evidence, Succession, Verdict};
+use lattice_protocol::{Decision, Evidence, Verdict};
 use maud::{Markup, html};
 
 pub async fn page(
@@ -59,7 +59,7 @@ fn content(history: &History, title: &str, shard: u16, slot: u32) -> Result<Cont
     let verdict = history.find(shard, slot)?.ok_or_else(|| {
         ErrorCode::NotFound.because(format!("the log has no block for shard {shard}, slot {slot}"))
     })?;
-    Ok(Content::fixed(closed(history.succession(), title, &verdict)))
+    Ok(Content::fixed(closed(history, title, &verdict)))
 }
 
 fn open(ledger: &Ledger, title: &str, block: &OpenBlock) -> Markup {
@@ -82,13 +82,8 @@ fn open(ledger: &Ledger, title: &str, block: &OpenBlock) -> Markup {
 }
 
 /// So that no one takes a newcomer for the operator who was slashed.
-fn successors(succession: &Succession, verdict: &Verdict) -> Markup {
-    let has_left = |report: &&Evidence| {
-        let (signer, tenures) =
-            (succession.signer_of(verdict, report), succession.tenures(report.validator));
-        let mut later = tenures.into_iter().skip_while(|tenure| Some(*tenure) != signer).skip(1);
-        later.any(|tenure| tenure.is_new_operator)
-    };
+fn successors(history: &History, verdict: &Verdict) -> Markup {
+    let has_left = |report: &&Evidence| history.has_left(verdict, report).unwrap_or(false);
     let slashed =
         verdict.reports.iter().filter(|report| verdict.slashed.contains(&report.validator));
     let seats: Vec<_> = slashed.filter(has_left).map(|report| report.validator).collect();
@@ -102,8 +97,8 @@ fn successors(succession: &Succession, verdict: &Verdict) -> Markup {
     }
 }
 
-fn closed(succession: &Succession, title: &str, verdict: &Verdict) -> Markup {
-    let rules = succession.rules_at(verdict.logged_us);
+fn closed(history: &History, title: &str, verdict: &Verdict) -> Markup {
+    let rules = history.succession().rules_at(verdict.logged_us);
     let Verdict { shard, slot, closed_us, .. } = *verdict;
     let mut facts = vec![
         ("Verdict number", verdict.sequence.to_string()),
@@ -130,7 +125,7 @@ fn closed(succession: &Succession, title: &str, verdict: &Verdict) -> Markup {
         }
         section {
             @match verdict.decision {
-                _ if verdict.disputed => { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link)) (successors(succession, verdict)) },
+                _ if verdict.disputed => { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link)) (successors(history, verdict)) },
                 Decision::Accept => p { "Its checkers approved it, and no one objected." },
                 Decision::Reject => p { "Too few validators would back it, or its backers and checkers could not get to it in time. No one is slashed." },
             }

@@ -23,11 +23,11 @@ pub async fn page(
     paging: Result<Query<Paging>, ErrorBody>,
 ) -> Response {
     let Ok(Query(Paging { before })) = paging else { return no_page(&api, &uri) };
-    let content = api.history().map(|history| {
-        Content::live(html! {
+    let content = api.history().and_then(|history| {
+        Ok(Content::live(html! {
             section #pending { h2 { "Pending" } (pending(history.ledger())) }
-            section #handovers { h2 { "Past changes" } (past(&history, before)) }
-        })
+            section #handovers { h2 { "Past changes" } (past(&history, before)?) }
+        }))
     });
     frame(&api, "Changes", content)
 }
@@ -70,13 +70,14 @@ fn pending(ledger: &Ledger) -> Markup {
     }
 }
 
-fn past(history: &History, before: Option<u64>) -> Markup {
-    let (succession, all) = (history.succession(), history.succession().handovers());
-    let end = before.map_or(all.len(), |before| all.len().min(before as usize));
-    let start = end.saturating_sub(ROWS);
-    html! {
+fn past(history: &History, before: Option<u64>) -> Result<Markup, ErrorBody> {
+    let succession = history.succession();
+    let end = succession.current().era().min(before.unwrap_or(u64::MAX));
+    let start = end.saturating_sub(ROWS as u64);
+    let shown = succession.handovers(start..end).collect::<Result<Vec<_>, _>>()?;
+    Ok(html! {
         @if end == 0 { p.muted { "None: the genesis file is still in force." } }
-        @for handover in all[start..end].iter().rev() {
+        @for handover in shown.iter().rev() {
             @let header = handover.header;
             div data-key=(handover.era()) {
                 p {
@@ -90,5 +91,5 @@ fn past(history: &History, before: Option<u64>) -> Markup {
             @if before.is_some() { a href="?" { "Newest" } }
             @if start > 0 { a #older href={"?before=" (start)} { "Older" } }
         }
-    }
+    })
 }

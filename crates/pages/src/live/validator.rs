@@ -37,7 +37,7 @@ pub async fn page(
         Ok(Content::live(html! {
             section #standing { (standing(&api, &history, validator)?) }
             section #slashes { h2 { "Disputes that slashed it" } (slashes) }
-            section #holders { h2 { "Keys that have held this seat" } (holders(&history, validator)) }
+            section #holders { h2 { "Keys that have held this seat" } (holders(history.holders(validator)?)) }
         }))
     });
     frame(&api, &format!("Validator {validator}"), content)
@@ -88,12 +88,11 @@ fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Mark
     })
 }
 
-fn holders(history: &History, validator: ValidatorId) -> Markup {
-    let tenures = history.succession().tenures(validator);
+fn holders(holders: Vec<Holder>) -> Markup {
     html! {
         table {
             (headings(&["Signing key", "Held", "By"]))
-            tbody { @for holder in tenures.into_iter().rev().map(Holder::from) {
+            tbody { @for holder in holders.into_iter().rev() {
                 tr data-key=(holder.first_height) {
                     td { code { (holder.signing_key) } }
                     td { (holder.period()) }

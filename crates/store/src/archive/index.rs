@@ -3,20 +3,16 @@
 
 use super::{
     holes::Hole,
-    sealed::Sealed,
     tree::{Listing, ShardSlot},
 };
-use crate::{DataFile, Disk, StoreError};
+use crate::{DataFile, Disk, StoreError, database::Database};
 use lattice_protocol::merkle::Frontier;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 const FILE: DataFile = DataFile::Index;
-const CACHE_BYTES: usize = 512 << 10;
-
 const SLOTS: TableDefinition<ShardSlot, u64> = TableDefinition::new("slots");
-const CHECKPOINT: TableDefinition<(), &[u8]> = TableDefinition::new("checkpoint");
 
 /// What a flush commits.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,26 +33,7 @@ impl Checkpoint {
     }
 }
 
-pub struct Index {
-    database: Database,
-    file: Sealed,
-}
-
-fn attempt<T>(
-    file: &Sealed,
-    action: impl FnOnce() -> Result<T, redb::Error>,
-) -> Result<T, StoreError> {
-    action().map_err(|error| match error {
-        redb::Error::Io(cause) if file.is_broken() => StoreError::corrupt(FILE, cause),
-        redb::Error::Io(cause) if cause.kind() != io::ErrorKind::InvalidData => {
-            StoreError::io(FILE)(cause)
-        }
-        redb::Error::PreviousIo if !file.is_broken() => {
-            StoreError::io(FILE)(io::Error::other(error))
-        }
-        other => StoreError::corrupt(FILE, other),
-    })
-}
+pub struct Index(Database);
 
 impl Index {
     /// Whether the file is a bare redb database, as release 0.1.0 wrote.
@@ -67,63 +44,34 @@ impl Index {
 
     /// Discards whatever the file held.
     pub fn create(disk: Arc<dyn Disk>, checkpoint: &Checkpoint) -> Result<Self, StoreError> {
-        if disk.len(FILE).map_err(StoreError::io(FILE))? > 0 {
-            disk.set_len(FILE, 0).and_then(|()| disk.sync(FILE)).map_err(StoreError::io(FILE))?;
-        }
-        let index = Self::over(disk)?;
-        index.commit(&[], checkpoint)?;
-        Ok(index)
+        let index = Self(Database::create(disk, FILE)?);
+        index.commit(&[], checkpoint).map(|()| index)
     }
 
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Checkpoint), StoreError> {
-        if !Sealed::new(disk.clone()).is_long_enough() {
-            return Err(StoreError::corrupt(FILE, "it is cut short"));
-        }
-        let index = Self::over(disk)?;
-        let checkpoint = attempt(&index.file, || {
-            let table = index.database.begin_read()?.open_table(CHECKPOINT)?;
-            Ok(table.get(())?.and_then(|found| Checkpoint::decode(found.value())))
-        })?;
-        Ok((index, checkpoint.ok_or_else(|| StoreError::corrupt(FILE, "it has no checkpoint"))?))
-    }
-
-    fn over(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
-        let (mut builder, file) = (Database::builder(), Sealed::new(disk));
-        builder.set_cache_size(CACHE_BYTES);
-        let database = attempt(&file, || Ok(builder.create_with_backend(file.clone())?))?;
-        Ok(Self { database, file })
+        let (database, checkpoint) = Database::open(disk, FILE, Checkpoint::decode)?;
+        Ok((Self(database), checkpoint))
     }
 
     pub fn condemn(&self) {
-        self.file.condemn();
+        self.0.condemn();
     }
 
     pub fn is_condemned(&self) -> bool {
-        self.file.is_broken()
+        self.0.is_condemned()
     }
 
     /// Durably, and all or none.
     pub fn commit(&self, listings: &[Listing], checkpoint: &Checkpoint) -> Result<(), StoreError> {
-        let checkpoint = postcard::to_stdvec(checkpoint).expect("a checkpoint always encodes");
-        attempt(&self.file, || {
-            let mut transaction = self.database.begin_write()?;
-            // Otherwise opening after a crash walks the whole file.
-            transaction.set_quick_repair(true);
-            {
-                let mut slots = transaction.open_table(SLOTS)?;
-                for listing in listings {
-                    slots.insert(listing.key, listing.sequence)?;
-                }
-                transaction.open_table(CHECKPOINT)?.insert((), &*checkpoint)?;
-            }
-            Ok(transaction.commit()?)
+        self.0.commit(checkpoint, |tables| {
+            let mut slots = tables.open_table(SLOTS)?;
+            listings
+                .iter()
+                .try_for_each(|each| Ok(slots.insert(each.key, each.sequence).map(drop)?))
         })
     }
 
     pub fn sequence_of(&self, key: ShardSlot) -> Result<Option<u64>, StoreError> {
-        attempt(&self.file, || {
-            let slots = self.database.begin_read()?.open_table(SLOTS)?;
-            Ok(slots.get(key)?.map(|found| found.value()))
-        })
+        self.0.read(|tables| Ok(tables.open_table(SLOTS)?.get(key)?.map(|found| found.value())))
     }
 }

@@ -2,6 +2,7 @@ mod archive;
 mod crashes;
 mod damage;
 mod folder;
+mod handovers;
 mod holes;
 
 use lattice_protocol::{Decision, Digest, Evidence, Finding, HexBytes, Role, Verdict};

@@ -1,4 +1,4 @@
-//! The index's file as redb sees it. redb trusts what it reads, and garbage makes it panic or miss
+//! An index's file as redb sees it. redb trusts what it reads, and garbage makes it panic or miss
 //! keys, so every sector carries a checksum and a bad one fails the read. It also panics on some
 //! files that were cut short, so a first page of our own says how long the file must be.
 
@@ -12,7 +12,6 @@ use std::{
     },
 };
 
-const FILE: DataFile = DataFile::Index;
 const SECTOR: usize = 512;
 const CHECKSUM: usize = 4;
 const CONTENT: usize = SECTOR - CHECKSUM;
@@ -22,6 +21,7 @@ const SECTORS_A_PAGE: u64 = PAGE.div_ceil(CONTENT) as u64;
 #[derive(Clone, Debug)]
 pub struct Sealed {
     disk: Arc<dyn Disk>,
+    pub file: DataFile,
     is_broken: Arc<AtomicBool>,
 }
 
@@ -46,8 +46,8 @@ fn parts(mut offset: u64, len: usize) -> Vec<(u64, Range<usize>)> {
 }
 
 impl Sealed {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, is_broken: Arc::default() }
+    pub fn new(disk: Arc<dyn Disk>, file: DataFile) -> Self {
+        Self { disk, file, is_broken: Arc::default() }
     }
 
     pub fn is_broken(&self) -> bool {
@@ -71,7 +71,7 @@ impl Sealed {
         let parts = parts(offset, out.len());
         let Some(&(first, _)) = parts.first() else { return Ok(()) };
         let mut sectors = vec![0; parts.len() * SECTOR];
-        self.disk()?.read_at(FILE, first * SECTOR as u64, &mut sectors)?;
+        self.disk()?.read_at(self.file, first * SECTOR as u64, &mut sectors)?;
         for ((number, part), sector) in parts.into_iter().zip(sectors.chunks(SECTOR)) {
             let (stored, content) = sector.split_at(CHECKSUM);
             if stored != checksum(number, content) {
@@ -91,11 +91,11 @@ impl Sealed {
             io::Read::read_exact(&mut data, &mut content[part])?;
             stored.copy_from_slice(&checksum(number, content));
         }
-        self.disk()?.write_at(FILE, first * SECTOR as u64, &sectors)
+        self.disk()?.write_at(self.file, first * SECTOR as u64, &sectors)
     }
 
     fn pages(&self) -> io::Result<u64> {
-        Ok(self.disk()?.len(FILE)? / (SECTORS_A_PAGE * SECTOR as u64))
+        Ok(self.disk()?.len(self.file)? / (SECTORS_A_PAGE * SECTOR as u64))
     }
 
     pub fn is_long_enough(&self) -> bool {
@@ -117,17 +117,17 @@ impl redb::StorageBackend for Sealed {
     /// In such an order that no crash leaves the file shorter than it says.
     fn set_len(&self, len: u64) -> Result<(), redb::BackendError> {
         let (disk, pages) = (self.disk()?, 1 + len.div_ceil(PAGE as u64));
-        let resize = || disk.set_len(FILE, pages * SECTORS_A_PAGE * SECTOR as u64);
+        let resize = || disk.set_len(self.file, pages * SECTORS_A_PAGE * SECTOR as u64);
         let declare = || self.seal(0, &pages.to_be_bytes());
         if pages < self.pages()? {
-            Ok(declare().and_then(|()| disk.sync(FILE)).and_then(|()| resize())?)
+            Ok(declare().and_then(|()| disk.sync(self.file)).and_then(|()| resize())?)
         } else {
-            Ok(resize().and_then(|()| disk.sync(FILE)).and_then(|()| declare())?)
+            Ok(resize().and_then(|()| disk.sync(self.file)).and_then(|()| declare())?)
         }
     }
 
     fn sync_data(&self) -> Result<(), redb::BackendError> {
-        Ok(self.disk()?.sync(FILE)?)
+        Ok(self.disk()?.sync(self.file)?)
     }
 
     /// redb writes whole pages, or its header, which has a sector to itself. So nothing else in a

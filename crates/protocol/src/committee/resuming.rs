@@ -1,0 +1,74 @@
+//! A committee whose past is on a disk: it is picked up in any era, and keeps no old keys in memory.
+
+use super::Committee;
+use crate::{Digest, Genesis, Handover, HexBytes, Member, ProofError, Rules, ValidatorId};
+use serde::{Deserialize, Serialize};
+use std::{collections::HashSet, fmt::Debug, sync::Arc};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyUse {
+    Never,
+    Seat(ValidatorId),
+    /// The register is damaged.
+    Unknown,
+}
+
+/// Every key that a validator has had.
+pub trait KeyRegister: Debug + Send + Sync {
+    /// Up to and including `era`. `key` is one of [`crate::Identity::key_digests`].
+    fn use_of(&self, key: &Digest, era: u64) -> KeyUse;
+}
+
+/// All that handovers change, as of one era.
+#[derive(Serialize, Deserialize)]
+pub struct Seating {
+    pub era: u64,
+    rules: Rules,
+    validators: Vec<Member>,
+    former_addresses: Vec<Vec<String>>,
+    producers: Vec<HexBytes<32>>,
+}
+
+impl Committee {
+    /// Becomes the next era's, by a handover whose certificate and changes the caller has checked.
+    pub fn follow(this: &mut Arc<Self>, handover: &Handover) -> Result<(), ProofError> {
+        if handover.era() != this.era {
+            return Err(ProofError::Era { found: handover.era(), known: this.era });
+        }
+        Arc::make_mut(this).hand_over(&handover.changes).ok_or(ProofError::Changes(handover.era()))
+    }
+
+    pub fn use_of(&self, key: &Digest) -> KeyUse {
+        let registered =
+            || self.register.as_ref().map(|(register, era)| register.use_of(key, *era));
+        self.used_keys
+            .get(key)
+            .copied()
+            .map(KeyUse::Seat)
+            .or_else(registered)
+            .unwrap_or(KeyUse::Never)
+    }
+
+    pub fn seating(&self) -> Seating {
+        let Genesis { rules, validators, producers, .. } = self.genesis.clone();
+        let former_addresses = self.former_addresses.clone();
+        Seating { era: self.era, rules, validators, former_addresses, producers }
+    }
+
+    /// This network's committee with that seating. `None` if one of its keys is not a key.
+    pub fn resume(&self, seating: Seating, register: Arc<dyn KeyRegister>) -> Option<Self> {
+        let Seating { era, rules, validators, former_addresses, producers } = seating;
+        let genesis = Genesis { rules, validators, producers, ..self.genesis.clone() };
+        let mut resumed =
+            Self { id: self.id, era, former_addresses, ..Self::decode(genesis).ok()? };
+        resumed.rest_on(register);
+        Some(resumed)
+    }
+
+    /// Forgets the keys that are not in use. `register` has all of them up to this era.
+    pub fn rest_on(&mut self, register: Arc<dyn KeyRegister>) {
+        (self.used_keys, self.register) = (<_>::default(), Some((register, self.era)));
+        let present: HashSet<_> = self.signing_keys.iter().chain(&self.producer_keys).collect();
+        self.dalek_keys.retain(|key, _| present.contains(key));
+    }
+}

@@ -1,0 +1,105 @@
+//! A redb database that can be rebuilt from another file, and so is thrown away when damaged.
+
+use crate::{DataFile, Disk, StoreError, sealed::Sealed};
+use redb::{ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use std::{io, sync::Arc};
+
+const CACHE_BYTES: usize = 512 << 10;
+const CHECKPOINT: TableDefinition<(), &[u8]> = TableDefinition::new("checkpoint");
+
+#[derive(Debug)]
+pub struct Database {
+    redb: redb::Database,
+    sealed: Sealed,
+}
+
+fn attempt<T>(
+    sealed: &Sealed,
+    action: impl FnOnce() -> Result<T, redb::Error>,
+) -> Result<T, StoreError> {
+    let file = sealed.file;
+    action().map_err(|error| match error {
+        redb::Error::Io(cause) if sealed.is_broken() => StoreError::corrupt(file, cause),
+        redb::Error::Io(cause) if cause.kind() != io::ErrorKind::InvalidData => {
+            StoreError::io(file)(cause)
+        }
+        redb::Error::PreviousIo if !sealed.is_broken() => {
+            StoreError::io(file)(io::Error::other(error))
+        }
+        other => StoreError::corrupt(file, other),
+    })
+}
+
+impl Database {
+    /// Discards whatever the file held.
+    pub fn create(disk: Arc<dyn Disk>, file: DataFile) -> Result<Self, StoreError> {
+        if disk.len(file).map_err(StoreError::io(file))? > 0 {
+            disk.set_len(file, 0).and_then(|()| disk.sync(file)).map_err(StoreError::io(file))?;
+        }
+        Self::over(Sealed::new(disk, file))
+    }
+
+    /// With the checkpoint of its last commit.
+    pub fn open<T>(
+        disk: Arc<dyn Disk>,
+        file: DataFile,
+        decode: impl FnOnce(&[u8]) -> Option<T>,
+    ) -> Result<(Self, T), StoreError> {
+        let sealed = Sealed::new(disk, file);
+        if !sealed.is_long_enough() {
+            return Err(StoreError::corrupt(file, "it is cut short"));
+        }
+        let database = Self::over(sealed)?;
+        let checkpoint = database.read(|tables| {
+            Ok(tables.open_table(CHECKPOINT)?.get(())?.and_then(|found| decode(found.value())))
+        })?;
+        Ok((database, checkpoint.ok_or_else(|| StoreError::corrupt(file, "it has no checkpoint"))?))
+    }
+
+    fn over(sealed: Sealed) -> Result<Self, StoreError> {
+        let mut builder = redb::Database::builder();
+        builder.set_cache_size(CACHE_BYTES);
+        let redb = attempt(&sealed, || Ok(builder.create_with_backend(sealed.clone())?))?;
+        Ok(Self { redb, sealed })
+    }
+
+    /// From now on it cannot reach its file, which another database may then take over.
+    pub fn condemn(&self) {
+        self.sealed.condemn();
+    }
+
+    pub fn is_condemned(&self) -> bool {
+        self.sealed.is_broken()
+    }
+
+    pub fn read<T>(
+        &self,
+        read: impl FnOnce(&ReadTransaction) -> Result<T, redb::Error>,
+    ) -> Result<T, StoreError> {
+        attempt(&self.sealed, || read(&self.redb.begin_read()?))
+    }
+
+    /// Durably, and all or none.
+    pub fn commit(
+        &self,
+        checkpoint: &impl serde::Serialize,
+        write: impl FnOnce(&WriteTransaction) -> Result<(), redb::Error>,
+    ) -> Result<(), StoreError> {
+        let checkpoint = postcard::to_stdvec(checkpoint).expect("a checkpoint always encodes");
+        attempt(&self.sealed, || {
+            let mut tables = self.redb.begin_write()?;
+            // Otherwise opening after a crash walks the whole file.
+            tables.set_quick_repair(true);
+            write(&tables)?;
+            tables.open_table(CHECKPOINT)?.insert((), &*checkpoint)?;
+            Ok(tables.commit()?)
+        })
+    }
+}
+
+/// redb writes as it closes, when another database may already have the file. A crash does no harm.
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.condemn();
+    }
+}

@@ -1,0 +1,182 @@
+//! The file of handovers, and an index of it by era, by seat and by key.
+
+use crate::{DataFile, Disk, StoreError, database::Database};
+use lattice_protocol::{Change, Committee, Digest, Handover, KeyRegister, KeyUse, ValidatorId};
+use parking_lot::{Mutex, RwLock};
+use redb::{ReadTransaction, ReadableTable, TableDefinition};
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+
+const FILE: DataFile = DataFile::Handovers;
+const INDEX: DataFile = DataFile::HandoverIndex;
+/// A length and a checksum.
+const HEAD_BYTES: u64 = 8;
+/// No handover is longer, so a damaged length cannot fill the memory.
+const MAX_RECORD_BYTES: u64 = 16 << 20;
+
+/// By era, where its handover begins.
+const PLACES: TableDefinition<u64, u64> = TableDefinition::new("places");
+/// The seat and the era of each handover that changed a seat's keys.
+const TENURES: TableDefinition<(ValidatorId, u64), ()> = TableDefinition::new("tenures");
+/// By half its digest, the seat of each new key and the era whose handover brought it.
+const KEYS: TableDefinition<u128, (ValidatorId, u64)> = TableDefinition::new("keys");
+
+fn half(digest: &Digest) -> u128 {
+    u128::from_be_bytes(*digest.0.first_chunk().expect("a digest is longer"))
+}
+
+#[derive(Debug)]
+pub struct Shelf {
+    disk: Arc<dyn Disk>,
+    pub genesis: Arc<Committee>,
+    /// With how many handovers it lists. A network that has had none needs none.
+    index: RwLock<Option<(Database, u64)>>,
+    pub damage: Mutex<Option<String>>,
+}
+
+impl Shelf {
+    pub fn new(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Self {
+        Self { disk, genesis, index: RwLock::default(), damage: Mutex::default() }
+    }
+
+    /// Returns the index's checkpoint, of which `count` says how many handovers it covers.
+    pub fn open_index<T: DeserializeOwned>(&self, count: fn(&T) -> u64) -> Result<T, StoreError> {
+        let decode = |bytes: &[u8]| postcard::from_bytes(bytes).ok();
+        let (index, checkpoint) = Database::open(self.disk.clone(), INDEX, decode)?;
+        *self.index.write() = Some((index, count(&checkpoint)));
+        Ok(checkpoint)
+    }
+
+    pub fn forget_index(&self) {
+        *self.index.write() = None;
+    }
+
+    /// The record that begins at `offset`, and where it ends. `None` if it is torn, damaged or of
+    /// another network.
+    pub fn record_at(&self, offset: u64) -> Option<(Handover, u64)> {
+        let mut head = [[0; 4]; 2];
+        self.disk.read_at(FILE, offset, head.as_flattened_mut()).ok()?;
+        let [len, checksum] = head.map(u32::from_be_bytes);
+        let mut record =
+            vec![0; Some(len).filter(|&len| u64::from(len) <= MAX_RECORD_BYTES)? as usize];
+        self.disk.read_at(FILE, offset + HEAD_BYTES, &mut record).ok()?;
+        let record = Some(record).filter(|record| self.checksum(record) == checksum)?;
+        Some((postcard::from_bytes(&record).ok()?, offset + HEAD_BYTES + u64::from(len)))
+    }
+
+    fn checksum(&self, record: &[u8]) -> u32 {
+        crc32fast::hash(&[&self.genesis.id().0, record].concat())
+    }
+
+    /// Syncs the handovers at `*end`, which it moves on, and returns where each begins.
+    pub fn write(&self, handovers: &[Handover], end: &mut u64) -> Result<Vec<u64>, StoreError> {
+        let (mut bytes, mut places) = (Vec::new(), Vec::new());
+        for handover in handovers {
+            let record = postcard::to_stdvec(handover).expect("a handover is plain data");
+            places.push(*end + bytes.len() as u64);
+            bytes.extend(
+                [record.len() as u32, self.checksum(&record)].map(u32::to_be_bytes).concat(),
+            );
+            bytes.extend(record);
+        }
+        let written = self.disk.write_at(FILE, *end, &bytes);
+        written.and_then(|()| self.disk.sync(FILE)).map_err(StoreError::io(FILE))?;
+        *end += bytes.len() as u64;
+        Ok(places)
+    }
+
+    pub fn list(
+        &self,
+        handovers: &[Handover],
+        places: &[u64],
+        checkpoint: &impl Serialize,
+    ) -> Result<(), StoreError> {
+        if self.index.read().is_none() {
+            *self.index.write() = Some((Database::create(self.disk.clone(), INDEX)?, 0));
+        }
+        let held = self.index.read();
+        let (index, _) = held.as_ref().expect("only the writer forgets it");
+        let listed = index.commit(checkpoint, |tables| {
+            let (mut by_era, mut keys) = (tables.open_table(PLACES)?, Vec::new());
+            let mut tenures = tables.open_table(TENURES)?;
+            for (handover, place) in handovers.iter().zip(places) {
+                let era = handover.era();
+                by_era.insert(era, place)?;
+                for (seat, identity) in handover.changes.iter().filter_map(Change::new_identity) {
+                    tenures.insert((seat, era), ())?;
+                    keys.extend(identity.key_digests().map(|key| (half(&key), (seat, era))));
+                }
+            }
+            // Neighbours then share the pages that are in the small cache.
+            keys.sort_by_key(|(key, _)| *key);
+            let mut by_key = tables.open_table(KEYS)?;
+            keys.into_iter().try_for_each(|(key, owner)| Ok(by_key.insert(key, owner).map(drop)?))
+        });
+        drop(held);
+        listed.map_err(|error| self.note(error))?;
+        self.index.write().iter_mut().for_each(|(_, count)| *count += handovers.len() as u64);
+        Ok(())
+    }
+
+    fn note(&self, error: StoreError) -> StoreError {
+        if matches!(error, StoreError::Corrupt { .. }) {
+            self.damage.lock().get_or_insert(error.to_string());
+        }
+        error
+    }
+
+    /// Fails unless the index lists the first `count` handovers.
+    fn look_up<T>(
+        &self,
+        count: u64,
+        read: impl FnOnce(&ReadTransaction) -> Result<T, redb::Error>,
+    ) -> Result<T, StoreError> {
+        match &*self.index.read() {
+            Some((index, listed)) if *listed >= count => index.read(read).map_err(|e| self.note(e)),
+            _ => Err(StoreError::corrupt(FILE, "some handovers are being fetched again")),
+        }
+    }
+
+    pub fn handover(&self, era: u64) -> Result<Handover, StoreError> {
+        let place = self.look_up(era + 1, |tables| {
+            Ok(tables.open_table(PLACES)?.get(era)?.map(|place| place.value()))
+        })?;
+        let found = place.and_then(|place| self.record_at(place));
+        found.map(|(handover, _)| handover).filter(|found| found.era() == era).ok_or_else(|| {
+            self.note(StoreError::corrupt(FILE, format!("handover {era} fails its checksum")))
+        })
+    }
+
+    /// The latest `most` eras before `era` whose handovers changed the seat's keys, oldest first.
+    pub fn new_keys(
+        &self,
+        seat: ValidatorId,
+        era: u64,
+        most: usize,
+    ) -> Result<Vec<u64>, StoreError> {
+        if era == 0 {
+            return Ok(Vec::new());
+        }
+        self.look_up(era, |tables| {
+            let table = tables.open_table(TENURES)?;
+            let latest = table.range((seat, 0)..(seat, era))?.rev().take(most);
+            let eras: Result<Vec<_>, _> =
+                latest.map(|row| row.map(|(key, _)| key.value().1)).collect();
+            Ok(eras?.into_iter().rev().collect())
+        })
+    }
+}
+
+impl KeyRegister for Shelf {
+    fn use_of(&self, key: &Digest, era: u64) -> KeyUse {
+        let found = self.look_up(era, |tables| {
+            Ok(tables.open_table(KEYS)?.get(half(key))?.map(|owner| owner.value()))
+        });
+        match (self.genesis.use_of(key), found) {
+            (KeyUse::Seat(seat), _) => KeyUse::Seat(seat),
+            (_, Ok(Some((seat, brought)))) if brought < era => KeyUse::Seat(seat),
+            (_, Ok(_)) => KeyUse::Never,
+            (_, Err(_)) => KeyUse::Unknown,
+        }
+    }
+}

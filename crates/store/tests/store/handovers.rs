@@ -1,0 +1,142 @@
+//! A succession on disk answers as one in memory does, after any crash or damage.
+
+use lattice_protocol::{
+    Certificate, Change, ChangeError, Committee, ERA_VIEWS, Genesis, Handover, Header, Motion,
+    Rules, Secret, Succession, Tenure,
+};
+use lattice_store::{DataFile, Disk, MemoryDisk, StoreError, StoredSuccession};
+use std::sync::{Arc, LazyLock};
+
+const ERAS: u16 = 12;
+
+fn genesis(seed: u64) -> Arc<Committee> {
+    let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
+    Committee::new(Genesis::for_test(seed, rules, |seat| format!("a:{seat}"))).unwrap().into()
+}
+
+static WHOLE: LazyLock<Succession> = LazyLock::new(|| {
+    let mut whole = Succession::new(genesis(0));
+    for era in 0..ERAS {
+        let (validator, identity) = (era % 3, Secret::test_newcomer(0, era).identity());
+        let rules =
+            Rules { window_us: 9_000_000 + u64::from(era), ..whole.first().rules().clone() };
+        let changes = match era % 2 {
+            0 => vec![Change::Seat { validator, identity, address: format!("b:{era}") }],
+            _ => vec![Change::Keys { validator, identity }, Change::Rules(rules)],
+        };
+        let (view, time_us) = (u64::from(era) * ERA_VIEWS + 1, 10 * u64::from(era + 1));
+        let (header, (stakes, state)) =
+            (Header { view, time_us, ..<_>::default() }, <_>::default());
+        let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
+        let handover =
+            Handover { header, view, parent_view: 0, certificate, stakes, state, changes };
+        whole.push_checked(handover).unwrap();
+    }
+    whole
+});
+
+fn open(disk: &Arc<MemoryDisk>) -> Result<StoredSuccession, StoreError> {
+    StoredSuccession::open(WHOLE.first().clone(), disk.clone())
+}
+
+/// Adds the rest, five to a save, and tells `saved` of each.
+fn complete(stored: &mut StoredSuccession, mut saved: impl FnMut(u64)) -> Result<(), StoreError> {
+    for handovers in WHOLE.handovers()[stored.current().era() as usize..].chunks(5) {
+        handovers.iter().for_each(|handover| stored.push_checked(handover.clone()).unwrap());
+        stored.save()?;
+        saved(stored.current().era());
+    }
+    Ok(())
+}
+
+fn whole_disk() -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::new());
+    complete(&mut open(&disk).unwrap(), drop).unwrap();
+    disk
+}
+
+fn reuse(newcomer: u16) -> Motion {
+    let identity = Secret::test_newcomer(0, newcomer).identity();
+    Motion { validator: 3, serial: 0, changes: vec![Change::Keys { validator: 3, identity }] }
+}
+
+fn assert_whole(stored: &StoredSuccession) {
+    assert_eq!(stored.current().genesis(), WHOLE.current().genesis());
+    assert!(stored.handovers(0..99).map(Result::unwrap).eq(WHOLE.handovers().iter().cloned()));
+    assert!((0..130).all(|us| stored.rules_at(us) == WHOLE.rules_at(us)));
+    let keys = (0..=ERAS).map(|number| Secret::test_newcomer(0, number));
+    for key in keys.chain([Secret::test_validator(0, 1)]).map(|secret| secret.signing_key()) {
+        assert_eq!(stored.seat_of(&key), WHOLE.seat_of(&key));
+    }
+    for seat in 0..4 {
+        let (handovers, tenures) = (stored.new_keys(seat, 99).unwrap(), WHOLE.tenures(seat));
+        assert_eq!(Tenure::all(WHOLE.first().genesis(), seat, &handovers), tenures);
+        let seated = tenures.iter().rfind(|tenure| tenure.is_new_operator).unwrap().after;
+        assert_eq!(stored.seated_us(seat), seated.map(|header| header.time_us));
+    }
+}
+
+#[test]
+fn no_key_serves_twice_though_none_is_in_memory() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut stored = open(&disk).unwrap();
+    stored.push_checked(WHOLE.handovers()[0].clone()).unwrap();
+    stored.save().unwrap();
+    let early = stored.current().clone();
+    complete(&mut stored, drop).unwrap();
+    let late = open(&Arc::new(disk.crash(0))).unwrap().current().clone();
+    let check = |committee: &Committee| [0, 5, ERAS].map(|key| committee.check_motion(&reuse(key)));
+    let used = || Err(ChangeError::UsedKey(3));
+    assert_eq!(check(&late), [used(), used(), Ok(())]);
+    assert_eq!(check(&early), [used(), Ok(()), Ok(())], "an era knows of no later one");
+}
+
+#[test]
+fn a_power_cut_or_a_failed_sync_at_any_operation_loses_nothing_that_was_saved_or_read() {
+    for cut in 0..=2 * whole_disk().operations() {
+        let (disk, mut promised) = (Arc::new(MemoryDisk::new()), 0);
+        disk.fail_after(cut / 2);
+        _ = open(&disk).and_then(|mut stored| complete(&mut stored, |era| promised = era));
+        let disk = Arc::new(if cut % 2 == 0 { disk.copy() } else { disk.crash(cut) });
+        let read = open(&disk).unwrap().current().era();
+        let mut stored = open(&Arc::new(disk.crash(cut))).unwrap();
+        assert!(stored.current().era() >= read && read >= promised, "cut {cut}");
+        complete(&mut stored, drop).unwrap();
+        assert_whole(&stored);
+    }
+}
+
+#[test]
+fn damage_anywhere_is_found_and_leaves_a_true_start_that_can_be_added_to() {
+    let whole = whole_disk();
+    for offset in (0..whole.len(DataFile::Handovers).unwrap()).step_by(97) {
+        let disk = Arc::new(whole.copy());
+        disk.write_at(DataFile::Handovers, offset, b"rot").unwrap();
+        let mut stored = open(&disk).unwrap();
+        stored.scrub(stored.scrub(0));
+        stored.repair().unwrap();
+        assert!(stored.current().era() < ERAS.into(), "at {offset}");
+        complete(&mut stored, drop).unwrap();
+        assert_whole(&stored);
+    }
+}
+
+#[test]
+fn a_lost_or_garbled_index_is_rebuilt_and_admits_no_used_key_meanwhile() {
+    let whole = whole_disk();
+    let len = whole.len(DataFile::HandoverIndex).unwrap();
+    for (offset, bytes) in (0..40).map(|page| (page * 4608, 4608)).chain([(0, len as usize)]) {
+        let disk = Arc::new(whole.copy());
+        disk.write_at(DataFile::HandoverIndex, offset, &vec![0xa5; bytes]).unwrap();
+        let mut stored = open(&disk).unwrap();
+        assert!(stored.current().check_motion(&reuse(1)).is_err());
+        _ = (stored.scrub(0), stored.new_keys(0, 1));
+        stored.repair().unwrap();
+        assert_whole(&stored);
+    }
+}
+
+#[test]
+fn another_network_s_handovers_are_not_taken() {
+    assert_eq!(StoredSuccession::open(genesis(1), whole_disk()).unwrap().current().era(), 0);
+}
