@@ -1,15 +1,18 @@
 """Submits a block to a Lattice node and verifies its verdict, following docs/formats.md.
 
-    pip install cryptography py_ecc
+    pip install cryptography py-arkworks-bls12381
     python examples/client.py --genesis genesis.json --key shard0.key --shard 0 --slot 2
 
-The genesis file is trusted: check it once with `lattice verify` or `lattice node`.
+The genesis file is trusted: check it once with `lattice verify` or `lattice node`. So is the
+file `--era`, in which the client notes how far it has followed the validators' changes of keys.
 """
 
 import argparse
+import dataclasses
 import functools
 import hashlib
 import json
+import operator
 import struct
 import sys
 import time
@@ -19,9 +22,7 @@ from pathlib import Path
 from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from py_ecc.bls.g2_primitives import pubkey_to_G1, signature_to_G2, subgroup_check
-from py_ecc.bls.hash_to_curve import hash_to_G1
-from py_ecc.optimized_bls12_381 import G2, add, pairing
+from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 Json = dict[str, Any]
 raw = bytes.fromhex
@@ -29,6 +30,8 @@ raw = bytes.fromhex
 VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 FINALIZE = 2
 ERA_VIEWS = 10_000_000_000
+# Asks for a proof without handovers, of which an old network has too many for one answer.
+BARE = f"known_handovers={2**32 - 1}"
 CHANGES = ["keys", "address", "seat", "producer", "rules"]
 KEY_USES = ["signing", "voting", "link", "draw"]
 FINDINGS = ["valid", "unfinished", "timeout", "invalid"]
@@ -45,6 +48,15 @@ RULES = (
 
 class ProofError(Exception):
     """The node served something that the genesis file does not vouch for."""
+
+
+@dataclasses.dataclass
+class Era:
+    """Whose signatures count, as far as the handovers have been followed."""
+
+    network: str
+    number: int
+    voting_keys: list[str]
 
 
 def sha256(*parts: bytes) -> bytes:
@@ -166,8 +178,14 @@ def change_bytes(change: Json) -> bytes:
     return encoded + rules_bytes(body) if kind == "rules" else encoded
 
 
-def hand_over(keys: list[str], handover: Json) -> None:
-    """Makes the voting keys those of the next era."""
+def first_era(genesis: Json) -> Era:
+    keys = [member["identity"]["voting_key"] for member in genesis["validators"]]
+    return Era(network_id(genesis).hex(), 0, keys)
+
+
+def hand_over(era: Era, handover: Json) -> None:
+    """Makes `era` the next one."""
+    check_certificate(era, handover)
     header, digest = handover["header"], bytes(32)
     for change in reversed(handover["changes"]):
         digest = sha256(b"lattice-change", change_bytes(change), digest)
@@ -176,39 +194,48 @@ def hand_over(keys: list[str], handover: Json) -> None:
         raise ProofError("a handover's changes are not those that its header commits to")
     for change in handover["changes"]:
         if new := change.get("keys", change.get("seat")):
-            keys[new["validator"]] = new["identity"]["voting_key"]
+            era.voting_keys[new["validator"]] = new["identity"]["voting_key"]
+    era.number += 1
 
 
-def verify(genesis: Json, verdict: Json) -> None:
-    """Raises ProofError unless a quorum of this network has made the verdict final."""
+def verify(genesis: Json, verdict: Json, era: Era | None = None) -> None:
+    """Raises ProofError unless a quorum of this network has made the verdict final. The proof's
+    handovers begin at `era`, or else at the genesis."""
     finality, path = verdict["proof"]["finality"], list(map(raw, verdict["proof"]["path"]))
     header = finality["header"]
     reached = root(leaf(verdict), verdict["sequence"], header["verdict_count"], path)
     if reached != raw(header["verdict_root"]):
         raise ProofError("the verdict is not in the tree")
 
-    keys = [member["identity"]["voting_key"] for member in genesis["validators"]]
-    network, handovers = network_id(genesis), verdict["proof"].get("handovers", [])
-    for era, handover in enumerate(handovers):
-        check_certificate(network, era, keys, handover)
-        hand_over(keys, handover)
-    check_certificate(network, len(handovers), keys, finality)
+    era = era or first_era(genesis)
+    for handover in verdict["proof"].get("handovers", []):
+        hand_over(era, handover)
+    check_certificate(era, finality)
 
 
-def check_certificate(network: bytes, era: int, keys: list[str], finality: Json) -> None:
-    header, certificate = finality["header"], finality["certificate"]
-    if {header["view"] // ERA_VIEWS, finality.get("view", header["view"]) // ERA_VIEWS} != {era}:
+@functools.lru_cache(maxsize=4096)
+def voting_point(key: str) -> G2Point:
+    """The genesis file or a quorum has vouched for the key."""
+    return G2Point.from_compressed_bytes_unchecked(raw(key))
+
+
+def check_certificate(era: Era, finality: Json) -> None:
+    header, certificate, keys = finality["header"], finality["certificate"], era.voting_keys
+    views = header["view"], finality.get("view", header["view"])
+    if any(view // ERA_VIEWS != era.number for view in views):
         raise ProofError("the handovers do not lead to the header's era")
     signers = int.from_bytes(raw(certificate["signers"]), "little")
     if signers >> len(keys) or 3 * signers.bit_count() < 2 * len(keys):
         raise ProofError("the signers are not a quorum")
+    try:
+        signature = G1Point.from_compressed_bytes(raw(certificate["signature"]))
+    except ValueError as error:
+        raise ProofError("the certificate's signature is not a point of the group") from error
 
-    # py_ecc names its decoders for Ethereum, where keys and signatures are in the other groups.
-    points = (signature_to_G2(raw(key)) for at, key in enumerate(keys) if signers >> at & 1)
-    signature = pubkey_to_G1(raw(certificate["signature"]))
-    message = hash_to_G1(finalize_vote(network, finality), VOTE_TAG, hashlib.sha256)
-    expected = pairing(functools.reduce(add, points), message)
-    if not subgroup_check(signature) or pairing(G2, signature) != expected:
+    points = (voting_point(key) for at, key in enumerate(keys) if signers >> at & 1)
+    message = G1Point.hash_to_curve(finalize_vote(raw(era.network), finality), VOTE_TAG)
+    key = functools.reduce(operator.add, points)
+    if not GT.pairing_check([message, -signature], [key, G2Point()]):
         raise ProofError("the certificate's signature is wrong")
 
 
@@ -222,7 +249,7 @@ def request(url: str, body: Json | None = None) -> Json | None:
             return answer
     except urllib.error.HTTPError as error:
         refusal = json.load(error)
-        if refusal["code"] in ("not-final", "catching-up", "busy", "rate-limited"):
+        if refusal["code"] in ("not-final", "catching-up", "damaged", "busy", "rate-limited"):
             return None
         sys.exit(f"the node refused: {refusal['error']}")
 
@@ -234,10 +261,34 @@ def await_verdict(node: str, signed: Json) -> Json:
         if not is_logged:
             receipt = request(f"{node}/v1/blocks", signed)
             is_logged = receipt is not None and receipt["status"] != "pending"
-        if verdict := request(f"{node}/v1/verdicts/{block['shard']}/{block['slot']}"):
+        if verdict := request(f"{node}/v1/verdicts/{block['shard']}/{block['slot']}?{BARE}"):
             return verdict
         time.sleep(0.5)
     sys.exit("no final verdict yet; it is safe to submit the block again")
+
+
+def follow(node: str, genesis: Json, file: Path, goal: int) -> Era:
+    """Checks the handovers up to era `goal`, but for those that `file` shows as checked."""
+    era = first_era(genesis)
+    if file.exists():
+        noted = Era(**json.loads(file.read_bytes()))
+        era = noted if noted.network == era.network and noted.number <= goal else era
+    deadline = time.monotonic() + 90
+    while era.number < goal:
+        page = request(f"{node}/v1/handovers?from={era.number}")
+        if not page or not page["handovers"]:
+            if time.monotonic() > deadline:
+                sys.exit(f"the node does not give handover {era.number}")
+            time.sleep(0.5)
+            continue
+        for handover in page["handovers"][: goal - era.number]:
+            hand_over(era, handover)
+        unfinished = file.with_name(f"{file.name}.new")
+        unfinished.write_text(json.dumps(dataclasses.asdict(era)))
+        unfinished.replace(file)
+        deadline = time.monotonic() + 90
+        print(f"checked {era.number} of {goal} handovers", file=sys.stderr)
+    return era
 
 
 def main() -> None:
@@ -245,6 +296,7 @@ def main() -> None:
     parser.add_argument("--node", default="http://127.0.0.1:7700")
     parser.add_argument("--genesis", type=Path, default="genesis.json")
     parser.add_argument("--key", type=Path, required=True, help="the producer's secret key file")
+    parser.add_argument("--era", type=Path, default="era.json", help="spares checking twice")
     parser.add_argument("--shard", type=int, default=0)
     parser.add_argument("--slot", type=int, required=True)
     args = parser.parse_args()
@@ -255,7 +307,8 @@ def main() -> None:
     block = {"shard": args.shard, "slot": args.slot, "units": units, "salt": salt.hex()}
     block["result"] = execute(units, salt).hex()
     verdict = await_verdict(args.node, sign_block(secret, network_id(genesis), block))
-    verify(genesis, verdict)
+    goal = verdict["proof"]["finality"]["header"]["view"] // ERA_VIEWS
+    verify(genesis, verdict, follow(args.node, genesis, args.era, goal))
     if raw(verdict["digest"]) != sha256(block_statement(block)):
         raise ProofError("the verdict is on another block")
     print(f"shard {args.shard}, slot {args.slot}: {verdict['decision']}, and the proof holds")

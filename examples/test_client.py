@@ -2,8 +2,10 @@
 
 import copy
 import json
+import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import client
 
@@ -44,3 +46,16 @@ class VectorTest(unittest.TestCase):
         for forged in (short, altered):
             with self.assertRaises(client.ProofError):
                 client.verify(VECTORS["genesis"], forged)
+
+    def test_handovers_are_followed_page_by_page_and_only_once(self) -> None:
+        verdict = copy.deepcopy(VECTORS["verdict_of_era_2"])
+        pages = [{"handovers": [handover]} for handover in verdict["proof"].pop("handovers")]
+        with (
+            tempfile.TemporaryDirectory() as folder,
+            mock.patch("client.request", side_effect=[None, *pages]) as request,
+        ):
+            for _ in range(2):
+                era = client.follow("", VECTORS["genesis"], Path(folder) / "era.json", 2)
+                client.verify(VECTORS["genesis"], verdict, era)
+        asked = [call.args[0] for call in request.call_args_list]
+        self.assertEqual(asked, [f"/v1/handovers?from={era}" for era in (0, 0, 1)])
