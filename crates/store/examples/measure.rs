@@ -1,8 +1,11 @@
 //! Measures a store as it grows. Run it twice on one folder: it exits as a crash would, so the
 //! second run's `open` is a recovery. Delete `tree` or `index.redb` first, and it is a repair.
 
+mod common;
+
 use clap::Parser;
-use lattice_protocol::{Decision, Digest, Evidence, Finding, HexBytes, Role, Verdict};
+use common::{SHARDS, VERDICTS_A_DAY, VERDICTS_A_MINUTE, verdict};
+use lattice_protocol::Digest;
 use lattice_store::{Archive, DataFile, FolderDisk, Journal};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -14,8 +17,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-const SHARDS: u64 = 40;
-const VERDICTS_A_MINUTE: u64 = SHARDS * 10;
 /// A node flushes about every 30 s.
 const VERDICTS_A_FLUSH: u64 = VERDICTS_A_MINUTE / 2;
 
@@ -28,38 +29,6 @@ struct Args {
     /// Disputes of 900 reports among each minute's 400 verdicts
     #[arg(long, default_value_t = 5)]
     disputes: u64,
-}
-
-fn verdict(sequence: u64, disputes: u64) -> Verdict {
-    let disputed = sequence * disputes % VERDICTS_A_MINUTE < disputes;
-    let time_us = sequence * 60_000_000 / VERDICTS_A_MINUTE;
-    let report = |validator: u16| Evidence {
-        validator,
-        role: Role::Escalation,
-        finding: Finding::Unfinished,
-        estimate_us: 2_500_000,
-        time_us: 3_000_000,
-        ratio_ppm: 1_200_000,
-        probe_ns: 30_000,
-        signature: HexBytes([validator as u8; 64]),
-    };
-    Verdict {
-        sequence,
-        shard: (sequence % SHARDS) as u16,
-        slot: (sequence / SHARDS) as u32,
-        digest: Digest::of(&[&sequence.to_be_bytes()]),
-        decision: if disputed { Decision::Reject } else { Decision::Accept },
-        slashed: if disputed { vec![17, 204, 611] } else { Vec::new() },
-        penalties: Some(Vec::new()),
-        reason: None,
-        extension: Default::default(),
-        alarm: None,
-        disputed,
-        logged_us: time_us,
-        disputed_us: disputed.then_some(time_us),
-        closed_us: time_us,
-        reports: (0..if disputed { 900 } else { 0 }).map(report).collect(),
-    }
 }
 
 #[derive(Default)]
@@ -137,7 +106,7 @@ fn main() -> anyhow::Result<()> {
         println!("{:<28} {:.1} MB", file.name(), bytes as f64 / 1e6);
         archive_bytes += if file.name().starts_with("journal") { 0 } else { bytes };
     }
-    let days = store.archive.len() as f64 / (VERDICTS_A_MINUTE * 60 * 24) as f64;
+    let days = store.archive.len() as f64 / VERDICTS_A_DAY as f64;
     println!("{:<28} {:.0} MB", "growth a day", archive_bytes as f64 / 1e6 / days);
     let status = fs::read_to_string("/proc/self/status")?;
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());

@@ -1,0 +1,151 @@
+//! Makes the keys, genesis file and data folders of a network that has run for days, on which
+//! `lattice node` then goes on. `python -m lab.aged` measures nodes on them.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod journal;
+mod signers;
+mod turnover;
+
+use anyhow::ensure;
+use clap::Parser;
+use common::{SHARDS, VERDICTS_A_DAY, verdict};
+use lattice_protocol::{Committee, Genesis, Member, Rules, Secret, Verdict, merkle};
+use lattice_store::{Archive, FolderDisk, Store, StoredSuccession};
+use rayon::prelude::*;
+use signers::{FirstQuorum, secret};
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc};
+use turnover::{ERAS_A_DAY, SEATS_AN_ERA};
+
+const PROTOCOL: u16 = 2;
+const DISPUTES_A_MINUTE: u64 = 5;
+/// As many as fill a few megabytes.
+const VERDICTS_AT_ONCE: usize = 8000;
+const HANDOVERS_AT_ONCE: usize = 3000;
+
+#[derive(Parser)]
+struct Args {
+    folder: PathBuf,
+    /// Days of verdicts
+    #[arg(long, default_value_t = 0.0)]
+    days: f64,
+    /// Days of handovers
+    #[arg(long, default_value_t = 0.0)]
+    turnover_days: f64,
+    #[arg(long, default_value_t = 4)]
+    validators: u16,
+    /// How many validators get a data folder
+    #[arg(long, default_value_t = 3)]
+    folders: u16,
+    /// How many of those hold the verdicts. The others have yet to fetch them
+    #[arg(long, default_value_t = 3)]
+    whole: usize,
+    /// The first validator's UDP port on loopback
+    #[arg(long, default_value_t = 27600)]
+    port: u16,
+    /// Make nothing, but compare every old verdict in this validator's folder with what was made
+    #[arg(long)]
+    check: Option<u16>,
+}
+
+impl Args {
+    fn verdicts(&self) -> u64 {
+        ((self.days * VERDICTS_A_DAY as f64) as u64).next_multiple_of(SHARDS)
+    }
+
+    fn genesis(&self) -> anyhow::Result<Arc<Committee>> {
+        let member = |seat: u16| Member {
+            address: format!("127.0.0.1:{}", self.port + seat),
+            identity: secret("v", seat.into()).identity(),
+        };
+        let (validators, shards) = (self.validators, SHARDS as u16);
+        let (backers, checkers) = if validators < 100 { (1, 1) } else { (3, 30) };
+        Ok(Arc::new(Committee::new(Genesis {
+            version: PROTOCOL,
+            name: "aged".into(),
+            testnet: false,
+            rules: Rules { validators, shards, backers, checkers, ..Rules::default() },
+            reference_probe_ns: None,
+            validators: (0..validators).into_par_iter().map(member).collect(),
+            producers: (0..SHARDS).map(|shard| secret("s", shard).signing_key()).collect(),
+        })?))
+    }
+
+    fn open(&self, genesis: &Committee, seat: u16) -> anyhow::Result<(Arc<FolderDisk>, Store)> {
+        let disk = Arc::new(FolderDisk::open(self.folder.join(format!("data{seat}")))?);
+        Ok((disk.clone(), lattice_store::open(disk, genesis.id(), seat)?))
+    }
+
+    fn write_key(&self, name: String, secret: &Secret) -> anyhow::Result<()> {
+        let path = self.folder.join(name).with_extension("key");
+        fs::write(&path, serde_json::json!({ "version": 1, "secret": secret.seed() }).to_string())?;
+        Ok(fs::set_permissions(path, fs::Permissions::from_mode(0o600))?)
+    }
+}
+
+fn make(args: &Args, genesis: &Arc<Committee>) -> anyhow::Result<()> {
+    let opened = (0..args.folders).map(|seat| args.open(genesis, seat));
+    let (disks, mut stores): (Vec<_>, Vec<_>) = opened.collect::<Result<_, _>>()?;
+    let whole: Vec<_> = stores.iter().take(args.whole).map(|store| store.archive.clone()).collect();
+    ensure!(whole.first().is_some_and(Archive::is_empty), "give a new folder, and a whole archive");
+    for first in (0..args.verdicts()).step_by(VERDICTS_AT_ONCE) {
+        let sequences = first..args.verdicts().min(first + VERDICTS_AT_ONCE as u64);
+        let made: Vec<Verdict> =
+            sequences.into_par_iter().map(|at| verdict(at, DISPUTES_A_MINUTE)).collect();
+        whole.par_iter().try_for_each(|each| each.append(&made).and_then(|()| each.flush()))?;
+    }
+
+    let (quorum, eras) =
+        (FirstQuorum::of(genesis), (args.turnover_days * ERAS_A_DAY as f64) as u64);
+    let opened = disks.into_iter().map(|disk| StoredSuccession::open(genesis.clone(), disk));
+    let mut successions = opened.collect::<Result<Vec<_>, _>>()?;
+    for first in (0..eras).step_by(HANDOVERS_AT_ONCE) {
+        let made = (first..eras.min(first + HANDOVERS_AT_ONCE as u64)).into_par_iter();
+        let made: Vec<_> = made.map(|era| turnover::handover(genesis, &quorum, era)).collect();
+        successions.par_iter_mut().try_for_each(|succession| {
+            made.iter().try_for_each(|handover| succession.push_checked(handover.clone()))?;
+            anyhow::Ok(succession.save()?)
+        })?;
+    }
+
+    let (tree, time_us) =
+        (whole[0].frontier(), args.days.max(args.turnover_days) * 86_400e6 + 60e6);
+    let records = journal::records(genesis, &quorum, &tree, (eras, time_us as u64))?;
+    for Store { journal, archive, .. } in &mut stores {
+        archive.skip_to(&tree)?;
+        journal.restart(&records)?;
+    }
+
+    fs::write(args.folder.join("genesis.json"), serde_json::to_vec(genesis.genesis())?)?;
+    args.write_key("shard0".into(), &secret("s", 0))?;
+    // The first folderless seat's key is that of its latest holder.
+    for seat in 0..=args.folders.min(args.validators - 1) {
+        let newcomers = (0..eras * SEATS_AN_ERA).rev().take(30).map(|number| secret("n", number));
+        let key = &successions[0].current().genesis().validators[usize::from(seat)].identity;
+        let holder = newcomers.into_iter().find(|each| each.signing_key() == key.signing_key);
+        args.write_key(format!("v{seat}"), &holder.unwrap_or(secret("v", seat.into())))?;
+    }
+    Ok(())
+}
+
+/// Each is found by its shard and slot, and proved.
+fn check(archive: &Archive, count: u64) -> anyhow::Result<()> {
+    let tree = archive.frontier();
+    (0..count).into_par_iter().try_for_each(|sequence| {
+        let made = verdict(sequence, DISPUTES_A_MINUTE);
+        let path = archive.path(sequence, tree.size())?;
+        let root = merkle::root_from_path(made.leaf(), sequence, tree.size(), &path);
+        let is_right = archive.find(made.shard, made.slot)? == Some(made);
+        ensure!(is_right && root == Some(tree.root()), "verdict {sequence} is wrong");
+        Ok(())
+    })
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    let genesis = args.genesis()?;
+    match args.check {
+        Some(seat) => check(&args.open(&genesis, seat)?.1.archive, args.verdicts()),
+        None => make(&args, &genesis),
+    }
+}
