@@ -56,18 +56,18 @@ impl Rejoin {
         matches!(self, Self::Asking { intact, .. } if !intact.contains(peer))
     }
 
-    /// Records a fresh answer, once we have come as far (`ours`) as it claims. Returns whether it
-    /// ends a round of asking.
+    /// Records a fresh answer, once we have come as far (`ours`) as it claims. If it ends a
+    /// round of asking, returns the highest view that this node may have voted in.
     pub fn answered(
         &mut self,
         me: ValidatorId,
         (peer, is_intact, theirs): (ValidatorId, bool, Progress),
         ours: Progress,
         rules: &Rules,
-    ) -> bool {
-        let Self::Asking { answered, intact, forgotten } = self else { return false };
+    ) -> Option<u64> {
+        let Self::Asking { answered, intact, forgotten } = self else { return None };
         if Some(theirs.view) <= *forgotten {
-            return false;
+            return None;
         }
         answered.insert(peer);
         if is_intact {
@@ -76,16 +76,17 @@ impl Rejoin {
         let has_history = ours.notarized > 0;
         if !(Answers { all: answered.count(), intact: intact.count() }).suffice(rules, has_history)
         {
-            return false;
+            return None;
         }
-        *self = if intact.contains(me) || forgotten.is_some() || !has_history {
-            Self::Joined { view: ours.view }
-        } else {
-            // A quorum voted in the view before any that it voted in, and one of them has answered.
-            let forgotten = Some(next_term_start(ours.view));
-            Self::Asking { answered: Signers::from_iter([me]), intact: <_>::default(), forgotten }
-        };
-        true
+        if intact.contains(me) || forgotten.is_some() || !has_history {
+            let voted = forgotten.unwrap_or(ours.view);
+            *self = Self::Joined { view: ours.view };
+            return Some(voted);
+        }
+        // A quorum voted in the view before any that it voted in, and one of them has answered.
+        *forgotten = Some(next_term_start(ours.view));
+        (*answered, *intact) = (Signers::from_iter([me]), Signers::default());
+        *forgotten
     }
 
     /// During the first round.

@@ -84,18 +84,18 @@ impl Overlay {
         }
         let ours = self.progress();
         if !theirs.is_ahead_of(&ours)
-            && self.rejoin.answered(self.me, answer, ours, self.committee.rules())
+            && let Some(voted) = self.rejoin.answered(self.me, answer, ours, self.committee.rules())
         {
-            self.end_round(now);
+            self.end_round(voted, now);
         }
     }
 
-    fn end_round(&mut self, now: Instant) {
+    fn end_round(&mut self, voted: u64, now: Instant) {
         (self.asking.rounds, self.asking.next) = (0, now);
         self.timeouts.begin_term(now);
         let Some(view) = self.joined() else { return };
         // An intact node does so too, in case its disk was rolled back beneath the file system.
-        self.record.raise(view, self.certificates.notarization());
+        self.record.raise(voted, self.certificates.notarization());
         if !std::mem::replace(&mut self.is_intact, true) {
             let record = self.record_to_save(self.record.voted);
             self.actions.push(Action::MakeDurable(view, Some(record)));

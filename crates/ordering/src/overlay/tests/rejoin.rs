@@ -63,5 +63,7 @@ fn a_restored_node_only_nullifies_until_intact_peers_are_past_all_that_it_may_ha
     }
     let actions = answer(&mut network, &intact);
     let [Action::MakeDurable(_, Some(record))] = &actions[..] else { panic!("{actions:?}") };
-    assert_eq!((network.overlay.joined(), record.voted, &record.lock), (Some(9), 9, &lock));
+    assert_eq!((network.overlay.joined(), record.voted, &record.lock), (Some(9), 5, &lock));
+    let ballot = network.propose(9, lock.as_ref(), 3);
+    assert_eq!(network.votes(), [ballot]);
 }
