@@ -1,7 +1,7 @@
 //! Where a node keeps its signing record: apart from the data folder if it can, to outlive its loss.
 
 use crate::{config::Config, files};
-use anyhow::Context;
+use anyhow::ensure;
 use lattice_protocol::Digest;
 use lattice_store::SigningFile;
 use rustix::fs::{Access, FsWord, access, statfs};
@@ -41,14 +41,13 @@ fn is_lasting(folder: &Path, data: &Path) -> bool {
 pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathBuf, SigningFile)> {
     let record = place(config, network)?;
     for (what, path) in [("data folder", &config.data), ("signing record", &record)] {
-        path.metadata().with_context(|| {
-            format!(
-                "there is no {what} at {}, so nothing was changed. Give the same --data and \
+        ensure!(
+            path.try_exists()?,
+            "there is no {what} at {}, so nothing was changed. Give the same --data and \
                  --signing-record as the node gets: it logs both as it starts, and makes them if \
                  they are gone",
-                path.display()
-            )
-        })?;
+            path.display()
+        );
     }
     let file = SigningFile::open(&record)?;
     Ok((record, file))
