@@ -1,10 +1,10 @@
 //! All that a validator must remember in order never to help finalize two rival batches.
 //!
 //! A finalization of view `v` means that a quorum is locked at `v` or above. Any later notarization
-//! has an honest voter among them, so its parent is of view `v` or above, and by induction it
-//! descends from `v`. Leaders, timeouts and nullify votes play no part in this.
+//! has an honest voter among them, so its parent is that batch or of a later view, and by induction
+//! it descends from `v`. Leaders, timeouts and nullify votes play no part in this.
 
-use crate::Quorum;
+use crate::{Proposal, Quorum};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +21,13 @@ impl SigningRecord {
         self.lock.as_ref().map_or(0, |lock| lock.ballot.view)
     }
 
-    pub(crate) fn may_notarize(&self, view: u64, parent_view: u64) -> bool {
-        view > self.voted && parent_view >= self.locked_view()
+    pub(crate) fn may_notarize(&self, proposal: &Proposal) -> bool {
+        let (ballot, batch_of) = (proposal.ballot(), |quorum: &Quorum| quorum.ballot.header);
+        // Voters that lost their records can have notarized two batches in the view of the lock.
+        let is_on_lock = proposal.parent.as_ref().map(batch_of) == self.lock.as_ref().map(batch_of);
+        let keeps_lock = ballot.parent_view > self.locked_view()
+            || (ballot.parent_view == self.locked_view() && is_on_lock);
+        ballot.view > self.voted && keeps_lock
     }
 
     /// A notarize vote in a later view may have been for a batch that passes this one over.

@@ -249,7 +249,7 @@ impl Overlay {
         }
     }
 
-    /// Before it joins, a node that is not intact helps to end the terms that it may have voted in.
+    /// Before it joins, a node that is not intact helps to end the term that it may have voted in.
     /// That promises nothing, and the network may have no quorum without it.
     fn takes_part(&self) -> bool {
         self.rejoin.answers().is_none()

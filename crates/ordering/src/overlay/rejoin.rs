@@ -4,7 +4,7 @@
 //! it has its own signing record, and not a copy or a new one. Only intact nodes can say that the
 //! log got no further, so the answers must include one from every possible quorum.
 
-use crate::{Progress, next_term_start};
+use crate::{Progress, term::last_view_of_term};
 use lattice_protocol::{Rules, Signers, ValidatorId};
 
 /// Who has answered, this node included.
@@ -32,8 +32,8 @@ pub enum Rejoin {
     Asking {
         answered: Signers,
         intact: Signers,
-        /// A node that is not intact may have voted up to this view, and a leader may still hold
-        /// such a vote. So it asks again, of peers that are past it and will add none of their own.
+        /// A node that is not intact may have cast a finalize vote up to this view, which a leader
+        /// may still hold. So it asks again, of peers that are past it and will add none of theirs.
         forgotten: Option<u64>,
     },
     Joined {
@@ -57,7 +57,7 @@ impl Rejoin {
     }
 
     /// Records a fresh answer, once we have come as far (`ours`) as it claims. If it ends a
-    /// round of asking, returns the highest view that this node may have voted in.
+    /// round of asking, returns the last view in which this node must not vote.
     pub fn answered(
         &mut self,
         me: ValidatorId,
@@ -83,8 +83,9 @@ impl Rejoin {
             *self = Self::Joined { view: ours.view };
             return Some(voted);
         }
-        // A quorum voted in the view before any that it voted in, and one of them has answered.
-        *forgotten = Some(next_term_start(ours.view));
+        // One who answered has been in every view that was notarized. This node may also have cast a
+        // notarize vote in the next term's first view, but a second one there cannot fork the log.
+        *forgotten = Some(last_view_of_term(ours.view));
         (*answered, *intact) = (Signers::from_iter([me]), Signers::default());
         *forgotten
     }

@@ -15,7 +15,7 @@ impl Overlay {
     pub fn undecided_proposal(&self) -> Option<&Proposal> {
         let view = self.progress().view;
         let held = self.leaders_proposal(view).filter(|held| !held.is_refused)?;
-        let may_notarize = self.record.may_notarize(view, held.proposal.ballot().parent_view);
+        let may_notarize = self.record.may_notarize(&held.proposal);
         (self.joined().is_some() && may_notarize).then_some(&held.proposal)
     }
 

@@ -1,6 +1,6 @@
 //! Whose answers let a node join, when some have lost their signing records.
 
-use super::network::Network;
+use super::network::{Network, finalize};
 use crate::{Action, Answers, Ballot, Message};
 use lattice_protocol::{ValidatorId, VoteKind};
 
@@ -49,21 +49,30 @@ fn a_new_network_starts_with_a_quorum_of_new_records() {
 }
 
 #[test]
-fn a_restored_node_only_nullifies_until_intact_peers_are_past_all_that_it_may_have_voted_in() {
+fn a_restored_node_only_nullifies_until_intact_peers_have_left_the_term() {
     let (mut network, intact) = (restored(), [(1, true), (2, true)]);
     let lock = network.overlay.notarization().cloned();
-    for view in [2, 5] {
-        answer(&mut network, &intact);
-        network.propose(view, lock.as_ref(), 2);
-        assert_eq!((network.overlay.joined(), network.votes()), (None, vec![]));
-        let prod = Message::Prod { kind: VoteKind::Nullify, view: Ballot::nullify(view).view };
-        network.receive(1, prod);
-        assert!(network.overlay.has_given_up());
-        network.certify(Ballot::nullify(view));
-    }
+    answer(&mut network, &intact.repeat(2));
+    network.propose(2, lock.as_ref(), 2);
+    assert_eq!((network.overlay.joined(), network.votes()), (None, vec![]));
+    network.receive(1, Message::Prod { kind: VoteKind::Nullify, view: Ballot::nullify(2).view });
+    assert!(network.overlay.has_given_up());
+    network.certify(Ballot::nullify(2));
     let actions = answer(&mut network, &intact);
     let [Action::MakeDurable(_, Some(record))] = &actions[..] else { panic!("{actions:?}") };
-    assert_eq!((network.overlay.joined(), record.voted, &record.lock), (Some(9), 5, &lock));
-    let ballot = network.propose(9, lock.as_ref(), 3);
+    assert_eq!((network.overlay.joined(), record.voted, &record.lock), (Some(5), 4, &lock));
+    let ballot = network.propose(5, lock.as_ref(), 3);
     assert_eq!(network.votes(), [ballot]);
+}
+
+#[test]
+fn a_second_notarized_batch_in_the_view_of_the_lock_is_not_built_on() {
+    let mut network = Network::joined(<_>::default());
+    let locked = network.propose(1, None, 1);
+    network.certify(locked);
+    assert_eq!(network.votes(), [finalize(locked)]);
+    let twin = *network.proposal(network.tickets(1)[1], 1, None, 2).ballot();
+    let twin = network.certify(twin);
+    network.propose(2, Some(&twin), 3);
+    assert_eq!(network.votes(), []);
 }
