@@ -249,6 +249,9 @@ impl<'a> World<'a> {
         while !self.has_recovered() {
             if self.losses.is_quorum_up(self.plan, &self.healed) {
                 owed_since.get_or_insert(self.now);
+            } else if !is_owed {
+                // Seats have gone to new operators, who cannot be told from wiped ones.
+                owed_since = None;
             }
             owed_since = owed_since.map(|since| since.max(self.swapped_at));
             match owed_since {
