@@ -60,7 +60,7 @@ impl Routes {
             }
             (Some((relays, _)), _) => relays.clone(),
             (None, true) if is_silent && self.rng.random() => self.way_further(peer)?,
-            (None, true) => self.way_across()?.0,
+            (None, true) => self.own_way_across()?,
             (None, false) => return None,
         };
         self.is_path_to(peer, &relays).then_some(Route { relays, is_checked: is_silent })
@@ -70,6 +70,13 @@ impl Routes {
     fn way_across(&mut self) -> Option<(Path, ValidatorId)> {
         let beyond = *self.detoured.iter().choose(&mut self.rng)?;
         Some((self.peer(beyond).shortest_detour()?.relays.clone(), beyond))
+    }
+
+    /// A working detour, or better one as long that other nodes are unlikely to be using.
+    fn own_way_across(&mut self) -> Option<Path> {
+        let (usual, _) = self.way_across()?;
+        let own = self.ways.own_find(&mut self.rng).filter(|way| way.relays.len() == usual.len());
+        Some(own.map_or(usual, |way| way.relays.clone()))
     }
 
     /// One that is said to lead to `peer`, or else one through a validator beyond the cut, for

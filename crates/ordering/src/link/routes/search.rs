@@ -33,8 +33,8 @@ pub struct Search {
     pause: Duration,
     /// Each asker's wish, and when the checks for it will have been answered.
     asked: BTreeMap<ValidatorId, (Signers, Instant)>,
-    /// Our own asks that are still to be answered.
-    awaited: BTreeMap<ValidatorId, Instant>,
+    /// Our own asks that are still to be answered, and whether each went to a random neighbour.
+    awaited: BTreeMap<ValidatorId, (Instant, bool)>,
     /// By the peer that they came from, which is their last.
     trails: BTreeMap<ValidatorId, (Path, Instant)>,
     logged: Option<Instant>,
@@ -83,9 +83,12 @@ impl Routes {
     }
 
     pub fn on_offer(&mut self, from: ValidatorId, ways: Vec<(Path, Signers)>, now: Instant) {
-        if self.search.awaited.remove(&from).is_some() {
+        if let Some((_, is_random)) = self.search.awaited.remove(&from) {
             for (relays, ends) in ways.into_iter().take(WAYS_IN_AN_OFFER) {
                 self.learn(&[&[from], &relays[..]].concat(), ends.iter(), now);
+                if is_random && relays.is_empty() && !self.silent.contains(&from) {
+                    self.ways.add(&[from], &[], now).is_own_find = true;
+                }
             }
         }
     }
@@ -140,7 +143,7 @@ impl Routes {
         }
         self.search.next_ask = now + self.search.pause;
         self.search.pause = LONGEST_PAUSE.min(self.search.pause * 5 / 4);
-        self.search.awaited.retain(|_, at| now - *at < 3 * FRESH_FOR);
+        self.search.awaited.retain(|_, (at, _)| now - *at < 3 * FRESH_FOR);
         self.ways.expire(now);
         self.ask(now);
         if let Some((relays, ends)) = self.ways.any(&mut self.rng)
@@ -174,7 +177,7 @@ impl Routes {
             .filter(|peer| *peer != self.me && !self.silent.contains(peer));
         let neighbours: Vec<_> = neighbours.collect();
         if let Some(peer) = gate.or_else(|| neighbours.choose(&mut self.rng).copied()) {
-            self.search.awaited.insert(peer, now);
+            self.search.awaited.insert(peer, (now, gate.is_none()));
             let (missed, trail) = (self.silent.iter().copied().collect(), self.any_trail());
             let route = self.choose(peer, now);
             self.errands.push(Errand::Say(peer, route, Control::Ask { missed, trail }));

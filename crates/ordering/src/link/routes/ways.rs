@@ -17,6 +17,9 @@ pub struct Way {
     refuted: Signers,
     /// The last check of it, for whichever end, was answered.
     pub is_proven: bool,
+    /// This node came upon it by asking at random. Other ways spread from node to node, so the first
+    /// few to be found would carry the second copies of all.
+    pub is_own_find: bool,
     mentioned: Instant,
 }
 
@@ -32,7 +35,14 @@ impl Ways {
                 self.0.swap_remove((0..MAX_WAYS).min_by_key(worth).expect("it is full"));
             }
             let (relays, (ends, refuted)) = (relays.to_vec(), Default::default());
-            self.0.push(Way { relays, ends, refuted, is_proven: false, mentioned: now });
+            self.0.push(Way {
+                relays,
+                ends,
+                refuted,
+                is_proven: false,
+                is_own_find: false,
+                mentioned: now,
+            });
             self.0.len() - 1
         });
         let way = &mut self.0[index];
@@ -65,6 +75,11 @@ impl Ways {
 
     pub fn to(&self, end: ValidatorId) -> impl Iterator<Item = &Way> {
         self.0.iter().filter(move |way| way.ends.contains(end))
+    }
+
+    /// One of the ways that work and that this node has found by itself.
+    pub fn own_find(&self, rng: &mut impl Rng) -> Option<&Way> {
+        self.0.iter().filter(|way| way.is_proven && way.is_own_find).choose(rng)
     }
 
     /// Any way that was ever said to lead to `end`.

@@ -185,6 +185,45 @@ fn a_wide_cut_takes_no_checks_between_all_pairs() {
     assert!(rate < 60.0 && slowest < SECOND);
 }
 
+/// Sites of four, three and two ninths, of which the smallest joins the others, under 40 s of heights
+/// with proposals of 10 KB. Returns how many times its fair share the busiest bridge relays.
+fn crowding(seed: u64) -> f64 {
+    let size = 900;
+    let mut mesh = cut(size, seed, |_, a, b| (a % 9 < 4) == (b % 9 < 4) || a % 9 > 6 || b % 9 > 6);
+    let proposal = Bytes::from(vec![0; 10_000]);
+    for _term in 0..16 {
+        let leader = mesh.rng.random_range(0..size);
+        let mut others: Vec<_> = (0..size).filter(|&node| node != leader).collect();
+        for _height in 0..4 {
+            others.shuffle(&mut mesh.rng);
+            for share in others.chunks(size.isqrt().into()) {
+                mesh.send(leader, &share[..1], proposal.clone());
+                mesh.send(share[0], &share[1..], proposal.clone());
+            }
+            mesh.idle(SECOND / 5);
+            others.iter().for_each(|&voter| mesh.send(voter, &[leader], "a vote"));
+            mesh.idle(SECOND / 5);
+            mesh.send(leader, &others, "a certificate");
+            mesh.idle(SECOND / 5);
+        }
+    }
+    let bridges = mesh.links.iter().enumerate().filter(|(node, _)| node % 9 > 6);
+    let loads: Vec<_> = bridges.map(|(_, link)| link.traffic().datagrams_relayed).collect();
+    let all = mesh.total(|traffic| traffic.datagrams_relayed);
+    let crowding = (loads.iter().max().unwrap() * loads.len() as u64) as f64 / all as f64;
+    println!("{size} validators, seed {seed}: {crowding:.1} times its share of {all} relayed");
+    crowding
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn traffic_across_a_wide_cut_among_900_is_spread_over_its_bridges() {
+    let runs = std::thread::scope(|scope| {
+        [4, 5, 6].map(|seed| scope.spawn(move || crowding(seed))).map(|run| run.join().unwrap())
+    });
+    assert!(runs.iter().all(|&crowding| crowding < 8.0));
+}
+
 #[test]
 fn one_validator_behind_one_relay_draws_no_copies_of_the_others_messages() {
     const BYTES: usize = 20_000;
