@@ -3,9 +3,14 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// A block has its verdict at the latest this long after it was logged, whatever the rules. That
-/// leaves P5 ten seconds for ordering.
+/// What the rules may let a block take after it was logged. That leaves P5 ten seconds for ordering.
 pub const BLOCK_LIFE_US: u64 = 50_000_000;
+/// The longest height at which the promises hold beside faults.
+const SLOW_HEIGHT_US: u64 = 2_000_000;
+/// Below it, simulated noisy machines are slashed.
+const LEAST_SLASH_FACTOR: Factor = Factor(1600);
+/// A tick of the coarsest scheduler.
+const LEAST_FLOOR_US: u64 = 10_000;
 
 /// A multiplier held in thousandths, so that no rule needs floating point. A decimal in files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -130,12 +135,15 @@ impl Rules {
         estimate_us.saturating_mul(self.slash_factor.0.into()) / 1000 + 1
     }
 
-    /// Whether a new network can run on these rules.
+    /// Whether the promises can hold under these rules, as a new network's and a motion's must
+    /// (`journal/safe-rules.md`).
     pub fn validate(&self) -> Result<(), RulesError> {
         self.validate_v1()?;
         // A slow machine takes twice the median's time, and each of the three steps is then logged.
         let slow_way_us =
             2 * (self.back_limit_us + self.check_depth_us() + self.depth_us) + 3_000_000;
+        // The slowest machine hears of a dispute, runs the block, and gets its report logged.
+        let slowest_report_us = self.depth_us * 9 / 4 + 2 * SLOW_HEIGHT_US;
         first_unmet(&[
             (
                 self.back_limit_us + self.check_limit_us <= BLOCK_LIFE_US,
@@ -145,11 +153,31 @@ impl Rules {
                 slow_way_us <= BLOCK_LIFE_US,
                 "back_limit + overrun + depth must not exceed 23.5 s, or slow machines cannot finish a dispute within 60 s",
             ),
+            (
+                self.window_us >= slowest_report_us,
+                "window must be at least 2.25 × depth + 4 s, or slow machines cannot report in time and any objection rejects a good block",
+            ),
+            (
+                self.slash_factor >= LEAST_SLASH_FACTOR,
+                "slash_factor must be at least 1.6, or the scatter of honest machines gets them slashed",
+            ),
+            (
+                self.check_depth_us() + 1 >= self.refuting_us(),
+                "overrun must be at least slash_factor × back_limit, or a false objection goes unslashed and rejects a good block",
+            ),
+            (
+                self.floor_us >= LEAST_FLOOR_US,
+                "floor must be at least 10 ms, or the error in timing a short block gets honest machines slashed",
+            ),
+            (
+                usize::from(self.backers) <= self.quorum(),
+                "backers must not exceed two-thirds of the validators, or no block is backed while a third is down",
+            ),
         ])
     }
 
     /// All that protocol 1 required. Its genesis files must stay valid, so this list never grows.
-    pub(crate) fn validate_v1(&self) -> Result<(), RulesError> {
+    pub fn validate_v1(&self) -> Result<(), RulesError> {
         let seats = u32::from(self.backers) + u32::from(self.checkers);
         first_unmet(&[
             ((4..=2000).contains(&self.validators), "validators must be from 4 to 2000"),

@@ -254,7 +254,7 @@ async fn a_node_that_has_lost_only_its_handovers_waits_for_them() {
 #[tokio::test(start_paused = true)]
 async fn a_replaced_producer_logs_nothing_more_and_new_rules_reach_every_ledger() {
     let cluster = Cluster::started(2);
-    let rules = Rules { window_us: 9_000_000, ..cluster.committee.rules().clone() };
+    let rules = Rules { window_us: 10_000_000, ..cluster.committee.rules().clone() };
     let producer = Change::Producer { shard: 1, key: newcomer(0).signing_key() };
     cluster.pass_motion(vec![producer, Change::Rules(rules.clone())]).await;
     cluster.await_changes().await;

@@ -1,5 +1,5 @@
 use crate::{committee, genesis, secret, single_changes};
-use lattice_protocol::{Committee, Factor, Genesis, GenesisError, Rules, Secret};
+use lattice_protocol::{Change, Committee, Factor, Genesis, GenesisError, Motion, Rules, Secret};
 
 fn refusal(change: impl FnOnce(&mut Genesis)) -> GenesisError {
     let mut genesis = genesis(4);
@@ -83,5 +83,33 @@ fn rules_too_slow_for_a_verdict_in_a_minute_are_refused_unless_the_network_exist
         let mut old = Genesis { version: 1, ..genesis(4) };
         change(&mut old.rules);
         assert!(Committee::new(old).is_ok());
+    }
+}
+
+#[test]
+fn rules_that_break_a_promise_are_refused_in_a_new_genesis_and_a_motion_but_old_networks_open() {
+    type Edit = fn(&mut Rules, u32);
+    let factor: Edit = |rules, thousandths| {
+        (rules.slash_factor, rules.depth_us) = (Factor::from_thousandths(thousandths), 11_000_000);
+    };
+    // Each with the last value that is taken, and the first that is not.
+    let limits: [(Edit, u32, u32, &str); 5] = [
+        (|rules, us| rules.window_us = us.into(), 9_625_000, 9_624_999, "window must"),
+        (factor, 1600, 1599, "slash_factor must"),
+        (factor, 3000, 3001, "overrun must"),
+        (|rules, us| rules.floor_us = us.into(), 10_000, 9_999, "floor must"),
+        (|rules, count| rules.backers = count as u16, 6, 7, "backers must"),
+    ];
+    for (edit, taken, refused, cause) in limits {
+        for (value, is_taken) in [(taken, true), (refused, false)] {
+            let mut new = genesis(9);
+            edit(&mut new.rules, value);
+            let changes = vec![Change::Rules(new.rules.clone())];
+            let motion = committee(9).check_motion(&Motion { validator: 0, serial: 0, changes });
+            assert_eq!(motion.is_ok(), is_taken, "{cause} {value}");
+            assert!(motion.err().is_none_or(|why| why.to_string().contains(cause)));
+            assert!(Committee::new(Genesis { version: 2, ..new.clone() }).is_ok());
+            assert_eq!(Committee::new(new).is_ok(), is_taken, "{cause} {value}");
+        }
     }
 }

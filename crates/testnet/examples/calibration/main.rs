@@ -55,6 +55,7 @@ fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
         let growth = factor / f64::from(rules.slash_factor);
         rules.slash_factor = Factor::try_from(factor).map_err(anyhow::Error::msg)?;
         rules.depth_us = (rules.depth_us as f64 * growth) as u64;
+        rules.overrun_us = rules.overrun_us.max(rules.refuting_us());
         rules.check_limit_us = (rules.check_limit_us as f64 * growth * growth) as u64;
         rules.validate()?;
     }

@@ -136,7 +136,7 @@ pub fn read_scenario(folder: &Path) -> Result<Scenario> {
     let ScenarioFile::<serde_json::Value> { format, scenario } = read_json(&path)?;
     ensure!(format == FORMAT, "the records have format {format}, and this build reads {FORMAT}");
     let scenario = Scenario::deserialize(scenario).with_context(|| path.display().to_string())?;
-    scenario.rules.validate().with_context(|| path.display().to_string())?;
+    scenario.rules.validate_v1().with_context(|| path.display().to_string())?;
     Ok(scenario)
 }
 

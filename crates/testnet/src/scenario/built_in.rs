@@ -59,7 +59,6 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "objectors-2000",
     "one-checker",
     "realistic",
-    "ruinous-factor",
     "shaded-outage",
     "slow-heights",
     "two-checkers",

@@ -57,6 +57,8 @@ fn errors_name_the_line_and_the_cause() {
         ("network.validators = 20".into(), 1, "backers is 3, checkers is 30"),
         ("rules.slash_factor = 3".into(), 1, "back_limit is 1s, depth is 2.5s"),
         ("\n\n[rules]\ndepth = \"1s\"".into(), 3, "depth must exceed"),
+        ("rules.window = '35ms'".into(), 1, "window must be at least"),
+        (event("kind = 'change-rules'\nrules = { slash_factor = 1.1 }"), 3, "at least 1.6"),
         ("[hardware]\njitter = nan".into(), 2, "not from 0 to 2"),
         ("[groups]\na = { count = 600 }\nb = { count = 301 }".into(), 3, "901 of 900"),
         ("[groups]\nall = { count = 1 }".into(), 2, "built in"),
