@@ -56,6 +56,8 @@ impl Cluster {
                 self.key(validator).sign(self.committee.id(), Approval { validator, motion });
             assert_eq!(soon(self.node(1).petition(Petition::Approval(approval))).await, Ok(Ok(())));
         }
+        // Node 0 may put off checking that the last approval is final.
+        pass(5).await;
     }
 
     async fn rotate_all(&self, first_key: u16) {
@@ -222,11 +224,18 @@ async fn a_last_batch_that_misses_its_finalization_is_proposed_again_and_nothing
     let mut cluster = Cluster::with_spare_keys(|| Some(Box::new(NoFirstFinalization::default())));
     cluster.produce(6).await;
     let mut applied = cluster.node(0).subscribe();
+    let reading = tokio::spawn(async move {
+        let mut headers: Vec<Header> = Vec::new();
+        while headers.last().is_none_or(|last| era_of(last.view) == 0) {
+            headers.push(applied.recv().await.unwrap().header);
+        }
+        headers
+    });
     cluster.rotate_all(0).await;
     let handover = crate::cluster::handovers(cluster.node(0), 1).remove(0);
     assert!(handover.view > handover.header.view);
 
-    let headers: Vec<_> = std::iter::from_fn(|| Some(applied.try_recv().ok()?.header)).collect();
+    let headers = soon(reading).await.unwrap();
     assert!(headers.windows(2).all(|pair| pair[1].parent == pair[0].digest()));
     let next = headers.iter().find(|header| header.parent == handover.header.digest()).unwrap();
     assert_eq!(era_of(next.view), 1);
@@ -286,7 +295,7 @@ impl Usurper {
         let parent = self.batches.iter().find(|batch| batch.is(&certified.header))?;
         (proposal.leader() == self.me && parent.header.height == self.above).then_some(())?;
         let view = proposal.ballot().view;
-        let no_entries = (secret.beacon(&self.network, view), 0u8, 0u8);
+        let no_entries = (secret.beacon(&self.network, view), [0u8; 4]);
         let body: bytes::Bytes = postcard::to_stdvec(&no_entries).unwrap().into();
         let header = Header {
             height: self.above + 1,
