@@ -11,15 +11,15 @@ pub struct LaneFigures {
     pub lanes: u64,
     /// Blocks on which the lane began work.
     pub executions: u64,
-    /// Executions begun again because the measurement was in doubt.
+    /// Tries that followed an error of the executor.
     pub repeated: u64,
-    /// Blocks on which the lane gave up and stayed silent.
+    /// Blocks that the lane could not run, or that were decided while it doubted its reading.
     pub withheld: u64,
-    /// Readings that were checked before they were signed or withheld.
+    /// Blocks that were run more than once.
     pub checked: u64,
     /// Blocks that gave two different results on this machine.
     pub misexecuted: u64,
-    /// Lane time spent on blocks and anchors, and the part of it that went to checks.
+    /// Lane time spent on blocks, and the part of it that went to repeats and self-tests.
     pub busy_us: u64,
     pub check_us: u64,
     /// Why the lane is silent. It is cleared by the next report.
@@ -43,8 +43,8 @@ pub struct LaneFigures {
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
     #[error(
-        "this machine cannot reproduce blocks that the network has accepted: it runs another \
-         executor than the network's, or its hardware is faulty"
+        "this machine cannot reproduce blocks that the network has accepted, or its test block: \
+         it runs another executor than the network's, or its hardware is faulty"
     )]
     Unreproduced,
     #[error("one block gave another result at each run: this machine's hardware may be faulty")]
@@ -57,7 +57,7 @@ pub enum Fault {
     #[error("this machine's ratio is outside 0.1 to 10")]
     Ratio,
     #[error(
-        "this machine's speed swings too widely to time a block: give the lane a core of its own"
+        "this machine's times are far from most validators': give the lane a core of its own"
     )]
     Unsteady,
     #[error("the executor kept returning errors: the log has them")]

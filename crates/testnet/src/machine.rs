@@ -3,16 +3,19 @@
 mod hardware;
 mod load;
 
-pub use hardware::{Corruption, Hardware};
+pub use hardware::{Corruption, Hardware, TEST_SHARD};
 pub use load::Load;
 
-use lattice_execution::{CHUNKS, Executor, LocalError};
+use lattice_execution::{CHUNKS, CpuShare, Executor, LocalError};
 use lattice_protocol::{Block, HexBytes};
 use std::time::Duration;
 
 /// The median machine takes this many steps for each one that a block needs, which leaves room for
 /// machines that are this many times faster.
 const MEDIAN_STEPS: u32 = 32;
+/// The median machine's time for the test block, and about its time for a probe.
+pub const TEST_BLOCK: Duration = Duration::from_millis(15);
+const PROBE: Duration = Duration::from_micros(600);
 
 /// Tells the time since the scenario's start.
 pub trait Clock: Fn() -> Duration + Clone + Send + 'static {}
@@ -24,6 +27,7 @@ pub struct Machine<L: Load, C> {
     hardware: Hardware<C>,
     /// Takes the extra steps.
     ballast: L::Run,
+    test_block: Block,
     probe_calls: usize,
     probe_slowness: f64,
 }
@@ -35,9 +39,15 @@ pub struct Run<R> {
 }
 
 impl<L: Load, C: Clock> Machine<L, C> {
-    pub fn new(hardware: Hardware<C>) -> Self {
+    pub fn new(hardware: Hardware<C>, share: CpuShare) -> Self {
         let (load, ballast) = Default::default();
-        Self { load, hardware, ballast, probe_calls: 0, probe_slowness: 1.0 }
+        // The workload's own test block would take a slowed machine at a low share far too long.
+        let probes = share.cpu_time(TEST_BLOCK / MEDIAN_STEPS).div_duration_f64(PROBE);
+        let (steps, salt) = (probes * CHUNKS as f64 * L::PROBE_STEPS as f64, HexBytes([0; 32]));
+        let units = L::units_for(steps as u64, &salt).max(1);
+        let block = Block { shard: TEST_SHARD, slot: 0, units, salt, result: salt };
+        let test_block = Block { result: load::result::<L>(&block), ..block };
+        Self { load, hardware, ballast, test_block, probe_calls: 0, probe_slowness: 1.0 }
     }
 }
 
@@ -67,6 +77,10 @@ impl<L: Load, C: Clock> Executor for Machine<L, C> {
         run.corruption.of(self.load.result(&run.run))
     }
 
+    fn test_block(&mut self) -> Option<Block> {
+        Some(self.test_block)
+    }
+
     fn probe(&mut self) {
         // Jitter belongs to a whole probe: between its chunks it would be filtered out as noise.
         if self.probe_calls.is_multiple_of(CHUNKS) {
@@ -93,7 +107,7 @@ mod tests {
         let block = Block { shard: 1, slot: 0, units: 500, salt, result: salt };
         for validator in 0..40 {
             let hardware = Hardware::new(&plan, validator, || Duration::ZERO);
-            let mut machine = Machine::<L, _>::new(hardware);
+            let mut machine = Machine::<L, _>::new(hardware, CpuShare::FULL);
             let mut run = machine.begin(&block).unwrap();
             machine.advance(&mut run, 200).unwrap();
             machine.probe();

@@ -1,7 +1,7 @@
 //! A lane on a machine that does what a test tells it.
 
-use lattice_execution::{Lane, LocalError, Meter, Output, Place, Runner, Slice};
-use lattice_planner::{Agenda, Anchor, Anchors, Duty, DutyKind, Peers, Priority};
+use lattice_execution::{Cause, Fatal, Lane, LocalError, Meter, Output, Place, RunLost, Runner, Slice};
+use lattice_planner::{Agenda, Duty, DutyKind, Lengths, Peers, Priority};
 use lattice_protocol::{Block, HexBytes, Reading, Rules};
 use lattice_rules::{Calibration, Log2, calibration::Profile};
 use std::{
@@ -12,6 +12,8 @@ use std::{
 
 pub const SECOND: u64 = 1_000_000;
 const PROBE_NS: u32 = 1_000_000;
+pub const TEST_US: u64 = 10_000;
+const TEST_SHARD: u16 = u16::MAX;
 
 /// A duty on a valid block that takes `units` microseconds, run as deep as the rules allow.
 pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
@@ -30,12 +32,6 @@ pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
         logged_us: 0,
         peers: Peers::default(),
     }
-}
-
-/// An accepted block that took `units` microseconds.
-pub fn anchor(slot: u32, units: u64) -> Anchor {
-    let length = Some(Log2::of(units) - Log2::of(PROBE_NS.into()));
-    Anchor { block: duty(DutyKind::Check, 1000 + slot, units).block, length }
 }
 
 #[derive(Default)]
@@ -63,6 +59,18 @@ pub struct Script {
     pub wild_probes: u32,
     /// Added to the next slice, and owned up to by those after it.
     pub burst_us: u64,
+    /// Its executor has no test block.
+    pub is_untestable: bool,
+    /// It is another version of the executor, which gets only its own test block right.
+    pub is_outdated: bool,
+    /// The slots whose blocks crash it.
+    pub fatal: Vec<u32>,
+    /// How many of the next slices find their worker gone.
+    pub restarts: u32,
+    pub probes: u32,
+    pub tests: u32,
+    /// Its time on other blocks than the test block.
+    ran_us: u64,
 }
 
 pub struct Scripted(Rc<RefCell<Script>>);
@@ -85,21 +93,35 @@ impl Meter for Scripted {
 
     fn probe(&mut self) -> u32 {
         let mut script = self.0.borrow_mut();
+        script.probes += 1;
         let noise = if take_one(&mut script.wild_probes) { 3.0 } else { 1.0 };
         script.probe_swing = script.probe_swing.map(f64::recip);
         (f64::from(PROBE_NS) * script.slowness * noise * script.probe_swing.unwrap_or(1.0)) as u32
     }
 
+    fn test_block(&mut self) -> Option<Block> {
+        let block = Block { shard: TEST_SHARD, ..duty(DutyKind::Check, 0, TEST_US).block };
+        (!self.0.borrow().is_untestable).then_some(block)
+    }
+
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         let mut script = self.0.borrow_mut();
+        if block.shard == TEST_SHARD {
+            script.tests += 1;
+            let result = HexBytes([if script.is_wrong { 99 } else { 0 }; 32]);
+            return Ok(Run { block: *block, units_done: 0, noisy: false, noise_us: 0, factor: 1.0, result });
+        }
         script.begun.push(block.slot);
+        if script.fatal.contains(&block.slot) {
+            return Err(Fatal(Cause::Panic).into());
+        }
         if script.missing.contains(&block.slot) {
             return Err("its data has not come".into());
         }
         let noisy = take_one(&mut script.noisy_runs);
         let factor = if script.run_factors.is_empty() { 1.0 } else { script.run_factors.remove(0) };
         let flip = if take_one(&mut script.flips) { 100 + script.begun.len() as u8 } else { 0 };
-        let result = HexBytes([if script.is_wrong { 99 } else { flip }; 32]);
+        let result = HexBytes([if script.is_wrong || script.is_outdated { 99 } else { flip }; 32]);
         Ok(Run { block: *block, units_done: 0, noisy, noise_us: 0, factor, result })
     }
 
@@ -108,6 +130,9 @@ impl Meter for Scripted {
         if take_one(&mut script.errors) {
             return Err("the disk failed".into());
         }
+        if take_one(&mut script.restarts) {
+            return Err(RunLost.into());
+        }
         let slowness = script.slowness * script.hidden * run.factor;
         let units = (budget_us as f64 / slowness).ceil() as u64;
         let units = units.min(run.block.units - run.units_done);
@@ -115,6 +140,7 @@ impl Meter for Scripted {
         let (noise_us, burst_us) = (run.noise_us, std::mem::take(&mut script.burst_us));
         run.noise_us += burst_us;
         let time_us = (units as f64 * slowness) as u64 + burst_us;
+        script.ran_us += if run.block.shard == TEST_SHARD { 0 } else { time_us };
         let ended = run.units_done == run.block.units;
         Ok(Slice {
             time_us,
@@ -128,30 +154,45 @@ impl Meter for Scripted {
 
 pub struct Bench {
     pub lane: Lane<Scripted>,
-    pub held_us: u64,
+    /// The time that blocks have taken, without probes and self-tests.
+    pub ran_us: u64,
     pub now_us: u64,
-    pub anchors: Anchors,
+    pub lengths: Lengths,
     script: Rc<RefCell<Script>>,
 }
 
 impl Bench {
-    /// In a network that has long accepted no block, so that there is nothing to check against.
+    /// A new machine in a network that has agreed on no length.
     pub fn with(duties: &[Duty]) -> Self {
-        Self::anchored(&[], duties)
+        Self::at(Place::alone(), duties)
     }
 
-    pub fn anchored(accepted: &[Anchor], duties: &[Duty]) -> Self {
-        Self::at(Place::alone(), accepted, duties)
-    }
-
-    pub fn at(place: Place, accepted: &[Anchor], duties: &[Duty]) -> Self {
+    pub fn at(place: Place, duties: &[Duty]) -> Self {
         let script = Rc::new(RefCell::new(Script { slowness: 1.0, hidden: 1.0, ..<_>::default() }));
         let lane = Lane::at(place, Scripted(script.clone()), Rules::default());
-        let mut anchors = Anchors::default();
-        accepted.iter().for_each(|&anchor| anchors.add(anchor));
-        let mut bench = Self { lane, held_us: 0, now_us: 60 * SECOND, anchors, script };
+        let lengths = Lengths::default();
+        let mut bench = Self { lane, ran_us: 0, now_us: 60 * SECOND, lengths, script };
         bench.assign(duties);
         bench
+    }
+
+    /// A machine that has checked many blocks, which then were accepted.
+    pub fn seasoned() -> Self {
+        let mut bench = Self::with(&[]);
+        bench.learn(1000..1040);
+        bench
+    }
+
+    /// Checks blocks that truly take 0.3 s, sees each accepted, and clears the script's counts.
+    pub fn learn(&mut self, slots: std::ops::Range<u32>) {
+        for slot in slots {
+            let duty = duty(DutyKind::Check, slot, 300_000);
+            self.assign(&[duty]);
+            self.drain();
+            self.lengths.add(duty.reference, Some(Log2::of(300_000) - Log2::of(PROBE_NS.into())));
+        }
+        let mut script = self.script.borrow_mut();
+        (script.begun, script.probes, script.tests, script.ran_us, self.ran_us) = <_>::default();
     }
 
     /// Lets log time pass in steps of a quarter second, with these duties on the agenda.
@@ -169,22 +210,22 @@ impl Bench {
     }
 
     pub fn assign(&mut self, duties: &[Duty]) {
-        let (duties, anchors) = (duties.to_vec(), Some(Arc::new(self.anchors.clone())));
+        let (duties, lengths) = (duties.to_vec(), Some(Arc::new(self.lengths.clone())));
         self.lane.observe(Agenda {
             duties,
             hello_due: false,
             now_us: self.now_us,
-            anchors,
+            lengths,
             rules: None,
         });
     }
 
     pub fn run_for(&mut self, time_us: u64) -> Vec<Output> {
-        let (until_us, mut outputs) = (self.held_us + time_us, Vec::new());
-        while self.held_us < until_us
+        let (until_us, mut outputs) = (self.ran_us + time_us, Vec::new());
+        while self.ran_us < until_us
             && let Some(turn) = self.lane.turn()
         {
-            self.held_us += turn.hold_us;
+            self.ran_us = self.script.borrow().ran_us;
             outputs.extend(turn.output);
         }
         outputs
@@ -195,6 +236,19 @@ impl Bench {
         let outputs = self.run_for(1000 * SECOND);
         assert_eq!(self.lane.turn(), None);
         outputs
+    }
+
+    /// The log time that passes until the lane answers this duty, and the answer.
+    pub fn answer(&mut self, duty: Duty) -> (u64, Output) {
+        let start_us = self.now_us;
+        self.assign(&[duty]);
+        let mut outputs = self.drain();
+        while outputs.is_empty() {
+            assert!(self.now_us < start_us + 100 * SECOND, "the lane is silent");
+            outputs = self.wait(SECOND / 4, &[duty]);
+        }
+        assert_eq!(outputs.len(), 1, "{outputs:?}");
+        (self.now_us - start_us, outputs[0])
     }
 
     pub fn only_reading(&mut self) -> Reading {

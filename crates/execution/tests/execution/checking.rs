@@ -1,37 +1,47 @@
-//! What a lane does before it signs a reading that it has reason to doubt.
+//! When a lane signs at once, and when it waits, looks again or gives up.
 
-use crate::bench::{Bench, SECOND, anchor, duty};
+use crate::bench::{Bench, SECOND, duty};
 use lattice_execution::{Fault, Output, Runner};
-use lattice_planner::{Anchor, Duty, DutyKind::*, Peers};
-use lattice_protocol::{Finding, HexBytes, Reading};
-use lattice_rules::Log2;
+use lattice_planner::{Duty, DutyKind::*, Peers};
+use lattice_protocol::{Factor, Finding, HexBytes, PassCause::*, Reading};
+use lattice_rules::Bounds;
 
-fn accepted() -> [Anchor; 4] {
-    [anchor(0, 400_000), anchor(1, 120_000), anchor(2, 200_000), anchor(3, 300_000)]
+const ENDLESS: u64 = u64::MAX;
+
+fn seat(slot: u32, units: u64) -> Duty {
+    Duty { depth_us: 3 * SECOND, reach_us: 3 * SECOND, ..duty(Check, slot, units) }
 }
 
-/// One of these took twice as long for each unit, so units foretell nothing.
-fn uneven() -> [Anchor; 4] {
-    let mut anchors = accepted();
-    anchors[0].length = anchors[0].length.map(|length| length + Log2::of(2));
-    anchors
+fn backing(slot: u32, units: u64) -> Duty {
+    Duty { reach_us: 1_400_000, ..duty(Back, slot, units) }
 }
 
-fn approved(duty: Duty, approvals: usize, terciles_us: [u64; 2]) -> Duty {
-    Duty { peers: Peers { approvals, terciles_us: Some(terciles_us), ..Peers::default() }, ..duty }
+fn invalid(mut duty: Duty) -> Duty {
+    duty.block.result = HexBytes([1; 32]);
+    duty
+}
+
+/// Credible backers have just claimed this time.
+fn vouched(bench: &Bench, duty: Duty, us: u64) -> Duty {
+    let (approvals, credible_us, backed_us) = (3, Some([us; 2]), bench.now_us);
+    Duty { peers: Peers { approvals, credible_us, backed_us, ..Peers::default() }, ..duty }
+}
+
+fn outvoted(duty: Duty, us: u64) -> Duty {
+    Duty { peers: Peers { majority_us: Some([us; 2]), ..duty.peers }, ..duty }
 }
 
 fn opposed(duty: Duty, open_ended: usize) -> Duty {
     Duty { peers: Peers { open_ended, ..duty.peers }, ..duty }
 }
 
-fn seat(slot: u32, units: u64) -> Duty {
-    Duty { depth_us: 3 * SECOND, reach_us: 3 * SECOND, ..duty(Check, slot, units) }
-}
-
-fn invalid(mut duty: Duty) -> Duty {
-    duty.block.result = HexBytes([1; 32]);
-    duty
+/// The seconds that the lane waits, and its report.
+#[track_caller]
+fn report(bench: &mut Bench, duty: Duty) -> (u64, Reading) {
+    match bench.answer(duty) {
+        (waited_us, Output::Report(_, reading)) => (waited_us.div_ceil(SECOND), reading),
+        other => panic!("{other:?}"),
+    }
 }
 
 #[track_caller]
@@ -40,315 +50,249 @@ fn assert_within(reading: Reading, factor: f64, true_us: u64) {
     assert!(reading.finding == Finding::Valid && error.max(1.0 / error) <= factor, "{reading:?}");
 }
 
+#[track_caller]
+fn assert_gives_up(bench: &mut Bench, duty: Duty, fault: Fault) {
+    assert_eq!(bench.answer(duty).1, Output::Pass(duty.reference, Unavailable));
+    assert_eq!(bench.lane.figures().fault, Some(fault));
+}
+
 #[test]
-fn a_reading_that_its_units_foretell_costs_nothing_more() {
-    for duty in [duty(Back, 0, 500_000), approved(seat(0, 500_000), 3, [450_000, 520_000])] {
-        let mut bench = Bench::anchored(&accepted(), &[duty]);
-        bench.script().hidden = 1.25;
-        assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (625_000, 625_000));
-        assert_eq!(bench.lane.figures().checked, 0);
+fn a_steady_machine_runs_a_block_once_and_signs_at_once_with_or_without_company() {
+    let mut bench = Bench::seasoned();
+    let accompanied = vouched(&bench, seat(0, 400_000), 300_000);
+    for duty in [accompanied, seat(1, 400_000), backing(2, 400_000)] {
+        let (waited_s, reading) = report(&mut bench, duty);
+        assert_within(reading, 1.001, 400_000);
+        assert_eq!(waited_s, 0);
+    }
+    assert_eq!(bench.script().begun, [0, 1, 2]);
+}
+
+#[test]
+fn accepted_blocks_correct_a_bias_that_the_probe_hides_and_none_is_run_again() {
+    for hidden in [0.7, 1.4] {
+        let mut bench = Bench::seasoned();
+        bench.script().hidden = hidden;
+        bench.script().missing = (1000..1040).collect();
+        bench.learn(0..3);
+        assert_within(report(&mut bench, seat(9, 500_000)).1, 1.05, 500_000);
+        assert_eq!(bench.script().begun, [9]);
     }
 }
 
 #[test]
-fn a_change_of_speed_that_the_probe_hides_is_corrected_in_every_role() {
-    let peers = |kind| approved(duty(kind, 0, 400_000), 3, [400_000; 2]);
-    for anchors in [accepted(), uneven()] {
-        for duty in [duty(Back, 0, 400_000), peers(Check), peers(Dispute)] {
-            for hidden in [0.25, 0.45, 0.6, 1.6, 2.4] {
-                let mut bench = Bench::anchored(&anchors, &[duty]);
-                bench.script().hidden = hidden;
-                assert_within(bench.only_reading(), 1.3, 400_000);
-            }
-        }
+fn false_lengths_move_an_estimate_by_less_than_half() {
+    let mut bench = Bench::seasoned();
+    for slot in 0..100 {
+        let forged = vouched(&bench, seat(slot, 500_000), 500_000);
+        assert_within(report(&mut bench, forged).1, 1.45, 500_000);
+        bench.lengths.add(forged.reference, Some(lattice_rules::Log2::of_fraction(1, 10)));
     }
 }
 
 #[test]
-fn one_disturbed_run_is_outvoted() {
-    for anchors in [accepted(), uneven()] {
-        for factor in [0.4, 2.2, 5.0, 9.0] {
-            let duty = approved(seat(0, 400_000), 25, [400_000; 2]);
-            let mut bench = Bench::anchored(&anchors, &[duty]);
-            bench.script().run_factors = vec![factor];
-            assert_within(bench.only_reading(), 1.3, 400_000);
-        }
+fn credible_liars_cost_a_wait_and_one_more_run_and_cannot_move_the_figure() {
+    for claim_us in [100_000, 1_000_000] {
+        let mut bench = Bench::seasoned();
+        let duty = vouched(&bench, seat(0, 400_000), claim_us);
+        let (waited_s, reading) = report(&mut bench, duty);
+        assert_within(reading, 1.001, 400_000);
+        assert_eq!((waited_s, &bench.script().begun[..]), (2, &[0, 0][..]));
     }
 }
 
 #[test]
-fn a_throttle_that_the_probe_hides_makes_no_objection() {
-    for anchors in [accepted(), uneven()] {
-        let mut bench = Bench::anchored(&anchors, &[seat(0, 800_000)]);
+fn liars_cannot_take_checks_to_a_tenth() {
+    let mut bench = Bench::seasoned();
+    for slot in 0..1000 {
+        let duty = vouched(&bench, seat(slot, 500_000), 100_000);
+        report(&mut bench, duty);
+    }
+    let figures = bench.lane.figures();
+    assert!((8..10).contains(&(100 * figures.check_us / figures.busy_us)), "{figures:?}");
+}
+
+#[test]
+fn a_lane_that_waits_signs_as_soon_as_company_comes_and_does_other_work_meanwhile() {
+    let mut bench = Bench::seasoned();
+    let (doubted, other) = (vouched(&bench, seat(0, 400_000), 100_000), seat(1, 400_000));
+    bench.assign(&[doubted, other]);
+    assert!(matches!(bench.drain()[..], [Output::Report(block, _)] if block.slot == 1));
+    let confirmed = vouched(&bench, doubted, 350_000);
+    assert_eq!(report(&mut bench, confirmed).0, 0);
+    assert_eq!(bench.script().begun, [0, 1]);
+}
+
+#[test]
+fn one_disturbed_run_is_outvoted_by_the_next() {
+    for factor in [0.4, 2.5, 5.0, 9.0] {
+        let mut bench = Bench::seasoned();
+        bench.script().run_factors = vec![factor];
+        let mut duty = vouched(&bench, seat(0, 400_000), 400_000);
+        duty.peers.approved_us = Some(400_000);
+        assert_within(report(&mut bench, duty).1, 1.01, 400_000);
+    }
+}
+
+#[test]
+fn a_first_backer_waits_for_company_if_its_probe_or_its_test_block_shows_a_change() {
+    for (slowness, hidden) in [(0.6, 1.0), (1.0, 0.6), (1.0, 1.7)] {
+        let mut bench = Bench::seasoned();
+        bench.script().slowness = slowness;
+        bench.script().hidden = hidden;
+        assert_eq!(report(&mut bench, backing(0, 400_000)).0, 2);
+    }
+}
+
+#[test]
+fn no_one_waits_where_no_one_can_know_better_or_the_block_is_far_under_the_floor() {
+    assert_eq!(report(&mut Bench::with(&[]), backing(0, 400_000)).0, 0);
+    let mut bench = Bench::seasoned();
+    bench.script().slowness = 0.6;
+    assert_eq!(report(&mut bench, backing(0, 20_000)).0, 0);
+}
+
+#[test]
+fn a_first_backer_on_a_noisy_machine_runs_until_two_runs_agree() {
+    let mut bench = Bench::with(&[]);
+    bench.script().run_factors = [1.2, 0.8].repeat(20);
+    bench.learn(1000..1040);
+    bench.script().run_factors = vec![2.0];
+    assert_within(report(&mut bench, backing(0, 400_000)).1, 1.15, 400_000);
+    assert_eq!(bench.script().begun, [0; 3]);
+}
+
+#[test]
+fn a_lane_that_a_majority_contradicts_passes_in_the_end_unless_its_report_is_safe() {
+    let mut bench = Bench::seasoned();
+    let dispute = |slot| outvoted(duty(Dispute, slot, 700_000), 400_000);
+    assert_gives_up(&mut bench, dispute(0), Fault::Unsteady);
+    assert_gives_up(&mut bench, invalid(dispute(1)), Fault::Contradicted);
+    let mut needed = dispute(2);
+    let factor = Factor::try_from(2.0).unwrap();
+    needed.peers.safe = Some(Bounds { low_us: 400_000, high_us: Some(400_000), factor });
+    assert_within(report(&mut bench, needed).1, 1.001, 700_000);
+}
+
+#[test]
+fn a_sound_machine_objects_to_a_runaway_block_at_once_after_one_run() {
+    let mut bench = Bench::seasoned();
+    let duty = vouched(&bench, seat(0, ENDLESS), 300_000);
+    let (waited_s, reading) = report(&mut bench, duty);
+    assert_eq!((waited_s, reading.finding), (0, Finding::Unfinished));
+    assert!(reading.estimate_us() >= 3 * SECOND);
+    assert_eq!((bench.script().begun.len(), bench.lane.figures().check_us < 20_000), (1, true));
+}
+
+#[test]
+fn a_machine_whose_speed_swings_still_objects_to_a_runaway_block() {
+    let mut bench = Bench::seasoned();
+    bench.script().probe_swing = Some(1.5);
+    bench.learn(0..20);
+    let duty = vouched(&bench, seat(30, ENDLESS), 300_000);
+    let (waited_s, reading) = report(&mut bench, duty);
+    assert!(waited_s <= 2 && reading.finding == Finding::Unfinished, "{waited_s} {reading:?}");
+}
+
+#[test]
+fn a_slowdown_that_the_probe_hides_makes_no_objection() {
+    for is_untestable in [false, true] {
+        let mut bench = Bench::seasoned();
         bench.script().hidden = 5.0;
-        assert_within(bench.only_reading(), 1.3, 800_000);
+        bench.script().is_untestable = is_untestable;
+        let duty = vouched(&bench, seat(0, 800_000), 800_000);
+        assert_eq!(bench.wait(SECOND, &[duty]), []);
+        assert_gives_up(&mut bench, outvoted(duty, 800_000), Fault::Unsteady);
     }
 }
 
 #[test]
-fn an_objection_to_a_runaway_block_costs_the_shortest_anchor_and_no_second_run() {
-    for anchors in [accepted(), uneven()] {
-        let mut bench = Bench::anchored(&anchors, &[seat(0, u64::MAX)]);
-        let reading = bench.only_reading();
-        assert!(reading.finding == Finding::Unfinished && reading.estimate_us() >= 3 * SECOND);
-        assert_eq!(bench.script().begun, [0, 1001]);
-    }
+fn an_executor_without_a_test_block_objects_once_the_checkers_have_had_their_time() {
+    let mut bench = Bench::seasoned();
+    bench.script().is_untestable = true;
+    let duty = vouched(&bench, seat(0, ENDLESS), 300_000);
+    assert_eq!(report(&mut bench, duty).0, 2);
 }
 
 #[test]
-fn a_witness_of_a_runaway_block_runs_nothing_more() {
-    let duty = Duty { depth_us: 2_500_000, ..duty(Dispute, 0, u64::MAX) };
-    let mut bench = Bench::anchored(&accepted(), &[approved(duty, 3, [500_000; 2])]);
-    assert_eq!((bench.only_reading().finding, bench.held_us), (Finding::Unfinished, 2_500_000));
+fn a_report_that_cannot_be_slashed_needs_no_check() {
+    let mut bench = Bench::with(&[]);
+    bench.script().tests = 0;
+    let duty = opposed(invalid(duty(Dispute, 0, 300_000)), 301);
+    let (waited_s, reading) = report(&mut bench, duty);
+    assert_eq!((waited_s, reading.finding, bench.script().tests), (0, Finding::Invalid, 0));
 }
 
 #[test]
-fn liars_can_cost_a_lane_one_run_and_one_anchor_and_cannot_move_its_figure() {
-    for anchors in [accepted(), uneven()] {
-        for claim_us in [100_000, 1_000_000] {
-            let duty = approved(seat(0, 400_000), 300, [claim_us; 2]);
-            let mut bench = Bench::anchored(&anchors, &[duty]);
-            assert_within(bench.only_reading(), 1.001, 400_000);
-            assert_eq!(bench.script().begun, [0, 1001, 0]);
-        }
-    }
-}
-
-#[test]
-fn liars_who_answer_first_cost_a_lane_that_meets_its_forecast_no_second_run() {
-    let mut duty = approved(seat(0, 400_000), 14, [100_000; 2]);
-    duty.peers.are_few = true;
-    let mut bench = Bench::anchored(&accepted(), &[duty]);
-    assert_within(bench.only_reading(), 1.001, 400_000);
-    assert_eq!(bench.script().begun, [0]);
-}
-
-#[test]
-fn liars_who_agree_with_an_outlier_do_not_spare_it_the_check() {
-    for (anchors, terciles_us) in [(accepted(), [200_000; 2]), (uneven(), [200_000, 400_000])] {
-        let mut bench = Bench::anchored(&anchors, &[approved(seat(0, 400_000), 3, terciles_us)]);
-        bench.script().hidden = 0.5;
-        assert_within(bench.only_reading(), 1.3, 400_000);
-    }
-}
-
-#[test]
-fn one_poisoned_anchor_is_outvoted() {
-    for error in [Log2::of(3), -Log2::of(3)] {
-        let mut anchors = [anchor(0, 400_000), anchor(1, 110_000), anchor(2, 400_000)];
-        anchors[1].length = anchors[1].length.map(|length| length + error);
-        let mut bench = Bench::anchored(&anchors, &[duty(Back, 0, 300_000)]);
-        assert_within(bench.only_reading(), 1.01, 300_000);
-    }
-}
-
-#[test]
-fn an_invalid_block_is_reported_after_an_anchor_and_a_second_run() {
-    let mut bench = Bench::anchored(&accepted(), &[invalid(seat(0, 300_000))]);
-    assert_eq!(bench.only_reading().finding, Finding::Invalid);
-    assert_eq!(bench.script().begun, [0, 1001, 0]);
-}
-
-#[test]
-fn one_bad_anchor_silences_no_one() {
-    let mut anchors = accepted();
-    anchors[1].block.result = HexBytes([1; 32]);
-    let mut bench = Bench::anchored(&anchors, &[invalid(seat(0, 300_000))]);
-    assert_eq!(bench.only_reading().finding, Finding::Invalid);
-}
-
-#[test]
-fn two_bad_anchors_silence_no_one_for_good() {
-    let mut anchors = accepted();
-    anchors[1..3].iter_mut().for_each(|anchor| anchor.block.result = HexBytes([1; 32]));
-    let mut bench = Bench::anchored(&anchors, &[invalid(seat(0, 300_000))]);
-    assert_eq!(bench.drain(), []);
-    bench.assign(&[1, 2, 3, 4].map(|slot| seat(slot, 300_000)));
-    assert!(!bench.drain().is_empty());
-    assert_eq!(bench.lane.figures().fault, None);
-}
-
-#[test]
-fn an_anchor_that_cannot_be_loaded_is_passed_over() {
-    let mut bench = Bench::anchored(&accepted(), &[invalid(seat(0, 300_000))]);
-    bench.script().missing = vec![1001];
-    assert_eq!(bench.only_reading().finding, Finding::Invalid);
-    assert_eq!(bench.script().begun, [0, 1001, 1002, 0]);
-}
-
-fn backing(units: u64) -> Duty {
-    Duty { reach_us: 1_400_000, ..duty(Back, 0, units) }
-}
-
-#[test]
-fn neither_a_noisy_run_nor_a_stale_ratio_makes_a_backer_pass_on_a_good_block() {
-    for anchors in [&accepted()[..], &uneven(), &[]] {
-        let mut bench = Bench::anchored(anchors, &[backing(800_000)]);
-        bench.script().run_factors = vec![1.6];
-        assert_within(bench.only_reading(), 1.01, 800_000);
-    }
-    let mut bench = Bench::anchored(&accepted(), &[backing(800_000)]);
-    bench.script().hidden = 1.35;
-    assert_within(bench.only_reading(), 1.2, 800_000);
-}
-
-#[test]
-fn a_pass_on_an_overlong_block_takes_a_second_run_only_if_narrow_and_not_foretold() {
-    for (anchors, units, runs) in
-        [(accepted(), 1_100_000, 1), (uneven(), 1_100_000, 2), (uneven(), 1_500_000, 1)]
-    {
-        let mut bench = Bench::anchored(&anchors, &[backing(units)]);
-        assert_eq!(bench.drain(), [Output::Pass(backing(units).reference)]);
-        assert_eq!(bench.script().begun.iter().filter(|&&slot| slot == 0).count(), runs);
-    }
-}
-
-#[test]
-fn a_flipped_bit_is_no_objection() {
-    for anchors in [&accepted()[..], &[]] {
-        let mut bench = Bench::anchored(anchors, &[opposed(seat(0, 300_000), 9)]);
-        bench.script().flips = 1;
-        assert_within(bench.only_reading(), 1.01, 300_000);
-        assert_eq!((bench.lane.figures().misexecuted, bench.lane.figures().fault), (1, None));
-    }
-}
-
-#[test]
-fn a_flipped_bit_is_mended_even_where_a_majority_has_approved() {
-    let mut bench = Bench::anchored(&accepted(), &[approved(seat(0, 300_000), 451, [300_000; 2])]);
-    bench.script().flips = 1;
-    assert_within(bench.only_reading(), 1.01, 300_000);
-}
-
-#[test]
-fn only_a_machine_that_has_never_erred_takes_ten_objections_for_a_check() {
-    for (flips, runs) in [(0, 1), (1, 2)] {
-        let mut bench = Bench::anchored(&accepted(), &[seat(0, 300_000)]);
+fn an_invalid_block_takes_two_runs_unless_ten_object_and_the_machine_has_never_erred() {
+    for (flips, objections, runs) in [(0, 9, 2), (0, 10, 1), (1, 10, 2)] {
+        let mut bench = Bench::seasoned();
         bench.script().flips = flips;
-        bench.drain();
-        bench.assign(&[opposed(invalid(duty(Dispute, 1, 300_000)), 10)]);
-        assert_eq!(bench.only_reading().finding, Finding::Invalid);
+        bench.answer(seat(0, 300_000));
+        let duty = opposed(invalid(duty(Dispute, 1, 300_000)), objections);
+        let (waited_s, reading) = report(&mut bench, duty);
+        assert_eq!((waited_s, reading.finding), (0, Finding::Invalid));
         assert_eq!(bench.script().begun.iter().filter(|&&slot| slot == 1).count(), runs);
     }
 }
 
 #[test]
-fn results_that_never_repeat_mean_silence() {
-    let mut bench = Bench::with(&[seat(0, 300_000)]);
-    bench.script().flips = u32::MAX;
-    assert_eq!((bench.drain(), bench.lane.figures().fault), (vec![], Some(Fault::Unrepeatable)));
-}
-
-#[test]
-fn a_wrong_executor_stays_silent_and_says_why_until_it_is_mended() {
-    let duties = [seat(0, 300_000), opposed(duty(Dispute, 1, 300_000), 50), duty(Back, 2, 300_000)];
-    let mut bench = Bench::anchored(&accepted(), &duties);
-    bench.script().is_wrong = true;
-    assert_eq!(bench.drain(), [Output::Pass(duties[2].reference)]);
-    let figures = bench.lane.figures();
-    assert_eq!((figures.withheld, figures.fault), (2, Some(Fault::Unreproduced)));
-    bench.script().is_wrong = false;
-    bench.assign(&[seat(3, 300_000)]);
-    assert_eq!((bench.only_reading().finding, bench.lane.figures().fault), (Finding::Valid, None));
-}
-
-#[test]
-fn an_executor_far_slower_than_its_probe_stays_silent() {
-    let mut bench = Bench::anchored(&accepted(), &[seat(0, 300_000)]);
-    bench.script().hidden = 100.0;
-    assert_eq!((bench.drain(), bench.lane.figures().fault), (vec![], Some(Fault::Unreproduced)));
-}
-
-#[test]
-fn an_untested_machine_holds_its_objection_until_a_block_is_accepted() {
-    let young = [Duty { logged_us: 60 * SECOND, ..seat(0, 300_000) }];
-    let mut bench = Bench::with(&young);
-    bench.script().is_wrong = true;
-    assert_eq!(bench.wait(5 * SECOND, &young), []);
-    bench.anchors.add(anchor(0, 10_000));
-    assert_eq!(bench.wait(30 * SECOND, &young), []);
-    assert_eq!(bench.lane.figures().fault, Some(Fault::Unreproduced));
-}
-
-#[test]
-fn a_wrong_executor_that_starts_in_an_old_dispute_waits_for_the_others() {
-    let dispute =
-        |approvals| [opposed(approved(duty(Dispute, 0, 300_000), approvals, [300_000; 2]), 1)];
-    let mut bench = Bench::with(&dispute(40));
-    bench.script().is_wrong = true;
-    assert_eq!(bench.wait(5 * SECOND, &dispute(40)), []);
-    assert_eq!(bench.wait(20 * SECOND, &dispute(500)), []);
-    assert_eq!(bench.lane.figures().fault, Some(Fault::Contradicted));
-}
-
-#[test]
-fn an_outlier_in_a_new_network_waits_for_an_anchor_and_is_then_corrected() {
-    let young = [Duty { logged_us: 60 * SECOND, ..approved(seat(0, 400_000), 3, [400_000; 2]) }];
-    let mut bench = Bench::with(&young);
-    bench.script().hidden = 0.5;
-    assert_eq!(bench.wait(SECOND, &young), []);
-    bench.anchors.add(anchor(0, 200_000));
-    bench.now_us += SECOND;
-    bench.assign(&young);
-    assert_within(bench.only_reading(), 1.3, 400_000);
-}
-
-#[test]
-fn where_no_block_is_ever_accepted_an_objection_is_only_delayed() {
-    let young = [Duty { logged_us: 60 * SECOND, ..invalid(seat(0, 300_000)) }];
-    let mut bench = Bench::with(&young);
-    assert_eq!(bench.wait(7 * SECOND, &young), []);
-    assert_eq!(bench.wait(SECOND, &young).len(), 1);
-}
-
-#[test]
-fn only_a_majority_can_talk_a_lane_out_of_an_objection() {
-    for (approvals, reports) in [(450, 1), (451, 0)] {
-        let duty = approved(invalid(duty(Dispute, 0, 300_000)), approvals, [300_000; 2]);
-        assert_eq!(Bench::anchored(&accepted(), &[duty]).drain().len(), reports);
+fn a_flipped_bit_is_no_objection_and_no_refusal() {
+    let dispute = outvoted(duty(Dispute, 0, 300_000), 300_000);
+    for duty in [opposed(seat(0, 300_000), 9), backing(0, 300_000), dispute] {
+        let mut bench = Bench::seasoned();
+        bench.script().flips = 1;
+        assert_within(report(&mut bench, duty).1, 1.01, 300_000);
+        assert_eq!((bench.lane.figures().misexecuted, bench.lane.figures().fault), (1, None));
     }
 }
 
-/// A lane that has seen its probes swing by this factor for a while.
-fn swinging(factor: f64) -> Bench {
-    let warm_up: Vec<Duty> = (10..50).map(|slot| seat(slot, 300_000)).collect();
-    let mut bench = Bench::anchored(&accepted(), &warm_up);
-    bench.script().probe_swing = Some(factor);
-    bench.drain();
-    bench
+#[test]
+fn results_that_never_repeat_are_no_objection() {
+    let mut bench = Bench::seasoned();
+    bench.script().flips = u32::MAX;
+    assert_gives_up(&mut bench, seat(0, 300_000), Fault::Unrepeatable);
 }
 
 #[test]
-fn probes_that_always_scatter_are_not_taken_for_new_hardware() {
-    let mut bench = swinging(1.2);
-    let repeated = bench.lane.figures().repeated;
-    bench.assign(&[seat(0, 300_000)]);
-    assert_within(bench.only_reading(), 1.3, 300_000);
-    assert_eq!(bench.lane.figures().repeated, repeated);
+fn a_wrong_executor_passes_in_every_role_and_says_why_until_it_is_mended() {
+    let mut bench = Bench::seasoned();
+    bench.script().is_wrong = true;
+    for duty in [opposed(duty(Dispute, 0, 300_000), 50), seat(1, 300_000), backing(2, 300_000)] {
+        assert_gives_up(&mut bench, duty, Fault::Unreproduced);
+    }
+    bench.script().is_wrong = false;
+    assert_within(report(&mut bench, seat(3, 300_000)).1, 1.01, 300_000);
+    assert_eq!(bench.lane.figures().fault, None);
 }
 
 #[test]
-fn on_a_noisy_machine_two_outliers_that_agree_are_not_enough() {
-    let mut bench = swinging(1.1);
-    bench.script().run_factors = vec![2.0, 1.0, 2.0];
-    bench.assign(&[seat(0, 300_000)]);
-    assert_within(bench.only_reading(), 1.3, 300_000);
+fn an_outdated_executor_holds_its_objections_until_accepted_blocks_show_it_up() {
+    let mut bench = Bench::with(&[]);
+    bench.script().is_outdated = true;
+    for duty in [seat(0, 300_000), seat(1, 300_000)] {
+        assert_eq!(bench.wait(7 * SECOND, &[duty]), []);
+        bench.lengths.add(duty.reference, None);
+    }
+    assert_gives_up(&mut bench, seat(2, 300_000), Fault::Unreproduced);
 }
 
 #[test]
-fn a_block_that_really_is_far_from_its_units_is_reported_on_a_noisy_machine_too() {
-    let mut bench = swinging(1.1);
-    bench.script().run_factors = [2.0, 1.0, 2.0].repeat(4);
-    bench.assign(&[seat(0, 300_000)]);
-    assert_within(bench.only_reading(), 1.1, 600_000);
+fn where_no_block_has_been_right_yet_an_objection_is_only_delayed() {
+    let (waited_s, reading) = report(&mut Bench::with(&[]), invalid(seat(0, 300_000)));
+    assert_eq!((waited_s, reading.finding), (8, Finding::Invalid));
 }
 
 #[test]
-fn a_machine_whose_speed_swings_wildly_is_silent_until_it_calms() {
-    let mut bench = swinging(1.5);
-    bench.assign(&[seat(0, 300_000)]);
-    assert_eq!((bench.drain(), bench.lane.figures().fault), (vec![], Some(Fault::Unsteady)));
-    bench.script().probe_swing = None;
-    bench.assign(&(1..10).map(|slot| seat(slot, 300_000)).collect::<Vec<_>>());
-    assert!(!bench.drain().is_empty() && bench.lane.figures().fault.is_none());
+fn one_noisy_run_makes_no_backer_refuse_a_good_block() {
+    let mut bench = Bench::seasoned();
+    bench.script().run_factors = vec![1.7];
+    assert_within(report(&mut bench, backing(0, 800_000)).1, 1.01, 800_000);
+}
+
+#[test]
+fn a_backer_refuses_a_runaway_block_after_one_run() {
+    let (mut bench, duty) = (Bench::seasoned(), backing(0, ENDLESS));
+    assert_eq!(bench.answer(duty), (0, Output::Pass(duty.reference, Refused)));
+    assert_eq!(bench.script().begun, [0]);
 }

@@ -5,13 +5,13 @@ use crate::{
     harness::{Net, pass, report},
 };
 use lattice_execution::{Fault, Output, Runner};
-use lattice_planner::DutyKind::*;
-use lattice_protocol::Decision;
+use lattice_planner::{Duty, DutyKind::*};
+use lattice_protocol::{Decision, PassCause::Unavailable};
 
 #[test]
 fn a_block_whose_data_comes_late_is_answered_in_every_role() {
     for kind in [Back, Check, Dispute] {
-        let duties = [duty(kind, 0, 300_000)];
+        let duties = [Duty { logged_us: 60 * SECOND, ..duty(kind, 0, 300_000) }];
         let mut bench = Bench::with(&duties);
         bench.script().missing = vec![0];
         assert_eq!(bench.wait(8 * SECOND, &duties), []);
@@ -37,7 +37,7 @@ fn a_network_accepts_a_block_whose_data_comes_late_to_everyone() {
                 bench.lane.observe(net.agenda(me));
                 entries.extend(bench.drain().into_iter().filter_map(|output| match output {
                     Output::Report(block, reading) => Some(report(me, block, reading)),
-                    Output::Pass(block) => Some(pass(me, block)),
+                    Output::Pass(block, _) => Some(pass(me, block)),
                     Output::Hello { .. } | Output::Lanes(_) => None,
                 }));
             }
@@ -58,11 +58,48 @@ fn other_blocks_run_while_one_waits() {
 }
 
 #[test]
-fn lasting_errors_mean_silence_until_the_answer_cannot_count_and_are_then_shown() {
-    let duties = [duty(Check, 0, u64::MAX)];
+fn a_lane_passes_in_every_role_once_the_data_is_overdue_but_not_before_it_has_tried() {
+    for kind in [Back, Check, Dispute] {
+        for (logged_s, waits_s) in [(60, 30..33), (0, 1..3)] {
+            let duty = Duty { logged_us: logged_s * SECOND, ..duty(kind, 0, 300_000) };
+            let mut bench = Bench::with(&[]);
+            bench.script().missing = vec![0];
+            let (waited_us, answer) = bench.answer(duty);
+            assert_eq!(answer, Output::Pass(duty.reference, Unavailable));
+            assert!(waits_s.contains(&(waited_us / SECOND)), "{waited_us}");
+            let figures = bench.lane.figures();
+            assert_eq!((figures.withheld, figures.fault), (1, Some(Fault::Executor)));
+        }
+    }
+}
+
+#[test]
+fn a_crash_is_a_pass_at_once_in_every_role() {
+    for duty in [Back, Check, Dispute].map(|kind| duty(kind, 0, 300_000)) {
+        let mut bench = Bench::with(&[]);
+        bench.script().fatal = vec![0];
+        assert_eq!(bench.answer(duty), (0, Output::Pass(duty.reference, Unavailable)));
+    }
+}
+
+#[test]
+fn a_run_goes_on_after_an_error_and_begins_again_after_a_restart() {
+    for (errors, restarts, begun) in [(1, 0, 1), (0, 1, 2)] {
+        let mut bench = Bench::with(&[duty(Check, 0, 500_000)]);
+        bench.run_for(1);
+        bench.script().errors = errors;
+        bench.script().restarts = restarts;
+        assert_eq!(bench.only_reading().estimate_us(), 500_000);
+        assert_eq!(bench.script().begun.len(), begun);
+    }
+}
+
+#[test]
+fn errors_on_a_block_that_others_decide_are_shown() {
+    let duties = [Duty { logged_us: 60 * SECOND, ..duty(Check, 0, 300_000) }];
     let mut bench = Bench::with(&duties);
     bench.script().errors = u32::MAX;
-    assert_eq!(bench.wait(50 * SECOND, &duties), []);
+    assert_eq!(bench.wait(5 * SECOND, &duties), []);
     bench.assign(&[]);
     let figures = bench.lane.figures();
     assert_eq!((figures.withheld, figures.fault), (1, Some(Fault::Executor)));

@@ -3,7 +3,7 @@
 use crate::bench::{Bench, SECOND, duty};
 use lattice_execution::{Output, Runner};
 use lattice_planner::{Agenda, Duty, DutyKind::*, Priority};
-use lattice_protocol::{Finding, HexBytes, Rules};
+use lattice_protocol::{Finding, HexBytes, PassCause::*, Rules};
 
 fn shallow(units: u64) -> Duty {
     Duty { depth_us: 2_500_000, reach_us: 3_750_000, ..duty(Dispute, 0, units) }
@@ -16,8 +16,8 @@ fn a_backer_vouches_only_for_a_quick_valid_block() {
     let duties = [duty(Back, 0, 300_000), duty(Back, 1, u64::MAX), invalid];
     let outputs = Bench::with(&duties).drain();
     assert!(matches!(outputs[0], Output::Report(_, reading) if reading.estimate_us() == 300_000));
-    assert!(outputs.contains(&Output::Pass(duties[1].reference)));
-    assert!(outputs.contains(&Output::Pass(duties[2].reference)));
+    assert!(outputs.contains(&Output::Pass(duties[1].reference, Refused)));
+    assert!(outputs.contains(&Output::Pass(duties[2].reference, Refused)));
 }
 
 #[test]
@@ -25,16 +25,9 @@ fn an_endless_block_times_out_at_the_limit() {
     let mut bench = Bench::with(&[duty(Check, 0, u64::MAX)]);
     let reading = bench.only_reading();
     assert_eq!((reading.finding, reading.estimate_us()), (Finding::Timeout, 12 * SECOND));
-    assert_eq!(bench.held_us, 12 * SECOND);
+    assert_eq!(bench.ran_us, 12 * SECOND);
 }
 
-#[test]
-fn a_lane_goes_by_the_rules_that_come_with_its_duties() {
-    let (mut bench, duties) = (Bench::with(&[]), vec![duty(Back, 0, 800_000)]);
-    let rules = Some(Rules { back_limit_us: 400_000, ..Rules::default() }.into());
-    bench.lane.observe(Agenda { duties: duties.clone(), rules, ..Agenda::default() });
-    assert_eq!(bench.drain(), [Output::Pass(duties[0].reference)]);
-}
 
 #[test]
 fn a_checker_keeps_its_progress_when_the_block_is_disputed() {
@@ -43,7 +36,7 @@ fn a_checker_keeps_its_progress_when_the_block_is_disputed() {
     bench.assign(&[shallow(u64::MAX)]);
     let reading = bench.only_reading();
     assert_eq!((reading.finding, reading.estimate_us()), (Finding::Unfinished, 2_500_000));
-    assert_eq!(bench.held_us, 2_500_000);
+    assert_eq!(bench.ran_us, 2_500_000);
 }
 
 #[test]
@@ -65,34 +58,18 @@ fn a_duty_that_comes_back_gets_the_same_reading_for_free() {
     bench.assign(&[]);
     bench.script().slowness = 1.1;
     bench.assign(&[duty(Dispute, 0, 300_000)]);
-    assert_eq!((bench.only_reading(), bench.held_us), (first, 300_000));
+    assert_eq!((bench.only_reading(), bench.ran_us), (first, 300_000));
 }
 
 #[test]
 fn a_backer_that_passed_still_reports_in_the_dispute() {
     let mut bench = Bench::with(&[duty(Back, 0, 1_500_000)]);
-    assert!(matches!(bench.drain()[..], [Output::Pass(_)]));
+    assert!(matches!(bench.drain()[..], [Output::Pass(_, Refused)]));
     bench.assign(&[duty(Dispute, 0, 1_500_000)]);
     assert_eq!(bench.only_reading().estimate_us(), 1_500_000);
 }
 
-#[test]
-fn a_local_error_or_a_noisy_clock_means_measuring_again() {
-    for (errors, noisy_runs) in [(1, 0), (0, 1)] {
-        let mut bench = Bench::with(&[duty(Check, 0, 300_000)]);
-        (bench.script().errors, bench.script().noisy_runs) = (errors, noisy_runs);
-        assert_eq!(bench.only_reading().finding, Finding::Valid);
-        assert_eq!((bench.lane.figures().repeated, bench.lane.figures().withheld), (1, 0));
-    }
-}
 
-#[test]
-fn lasting_noise_means_silence_and_never_an_objection() {
-    let mut bench = Bench::with(&[duty(Check, 0, u64::MAX)]);
-    bench.script().noisy_runs = u32::MAX;
-    assert_eq!(bench.drain(), []);
-    assert_eq!(bench.lane.figures().withheld, 1);
-}
 
 #[test]
 fn each_request_for_a_hello_gets_one() {
@@ -119,7 +96,7 @@ fn a_run_past_a_lowered_depth_is_reported_at_once() {
     let mut bench = Bench::with(&[duty(Dispute, 0, u64::MAX)]);
     bench.run_for(5 * SECOND);
     bench.assign(&[shallow(u64::MAX)]);
-    assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (5 * SECOND, 5 * SECOND));
+    assert_eq!((bench.only_reading().estimate_us(), bench.ran_us), (5 * SECOND, 5 * SECOND));
 }
 
 #[test]
@@ -145,7 +122,7 @@ fn hardware_that_changes_in_mid_execution_leaves_the_estimate_true() {
         bench.script().slowness = slowness;
         let reading = bench.only_reading();
         assert!(reading.estimate_us().abs_diff(800_000) < 1000, "{reading:?}");
-        assert_eq!(bench.lane.figures().repeated, u64::from(change_at_us > 0));
+        assert_eq!(bench.script().begun, [0]);
     }
 }
 
@@ -176,13 +153,6 @@ fn a_wild_probe_changes_nothing() {
     assert_eq!(bench.lane.figures().repeated, 0);
 }
 
-#[test]
-fn a_machine_too_slow_to_count_stays_silent() {
-    let mut bench = Bench::with(&[duty(Check, 0, 300_000)]);
-    bench.script().slowness = 11.0;
-    assert_eq!(bench.drain(), []);
-    assert_eq!(bench.lane.figures().withheld, 1);
-}
 
 fn early(units: u64) -> Duty {
     Duty { kind: HeadStart, priority: Priority::Early, ..shallow(units) }
@@ -209,7 +179,7 @@ fn a_head_start_goes_on_if_the_dispute_is_deeper() {
     let mut bench = Bench::with(&[early(u64::MAX)]);
     bench.drain();
     bench.assign(&[Duty { depth_us: 4 * SECOND, reach_us: 6 * SECOND, ..shallow(u64::MAX) }]);
-    assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (4 * SECOND, 4 * SECOND));
+    assert_eq!((bench.only_reading().estimate_us(), bench.ran_us), (4 * SECOND, 4 * SECOND));
 }
 
 #[test]
@@ -231,42 +201,58 @@ fn a_held_reading_stays_true_when_the_hardware_changes() {
     }
 }
 
-#[test]
-fn a_lane_that_is_drawn_after_its_head_start_begins_again() {
-    let mut bench = Bench::with(&[early(2 * SECOND)]);
-    bench.drain();
-    bench.assign(&[duty(Check, 0, 2 * SECOND)]);
-    assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (2 * SECOND, 4 * SECOND));
-}
 
-#[test]
-fn a_failed_head_start_does_not_cost_the_report() {
-    let mut bench = Bench::with(&[early(300_000)]);
-    bench.script().noisy_runs = 4;
-    assert_eq!(bench.drain(), []);
-    bench.assign(&[shallow(300_000)]);
-    assert_eq!((bench.only_reading().finding, bench.lane.figures().withheld), (Finding::Valid, 0));
-}
 
-#[test]
-fn a_head_start_uses_up_none_of_the_attempts_in_the_dispute() {
-    for early_failures in 1..4 {
-        let mut bench = Bench::with(&[early(300_000)]);
-        bench.script().noisy_runs = early_failures;
-        bench.run_for(u64::from(early_failures) * 300_000);
-        bench.script().noisy_runs = 3;
-        bench.assign(&[shallow(300_000)]);
-        assert_eq!(bench.only_reading().finding, Finding::Valid);
-    }
-}
 
 #[test]
 fn a_lane_that_is_not_asked_finishes_a_run_but_begins_none() {
     let unasked = Duty { priority: Priority::IfBegun, ..shallow(u64::MAX) };
     let mut bench = Bench::with(&[unasked]);
-    assert_eq!((bench.drain(), bench.held_us), (vec![], 0));
+    assert_eq!((bench.drain(), bench.ran_us), (vec![], 0));
     bench.assign(&[early(u64::MAX)]);
     bench.run_for(SECOND);
     bench.assign(&[unasked]);
-    assert_eq!((bench.only_reading().estimate_us(), bench.held_us), (2_500_000, 2_500_000));
+    assert_eq!((bench.only_reading().estimate_us(), bench.ran_us), (2_500_000, 2_500_000));
+}
+
+#[test]
+fn a_lane_goes_by_the_rules_that_come_with_its_duties() {
+    let (mut bench, duties) = (Bench::with(&[]), vec![duty(Dispute, 0, 5 * SECOND)]);
+    let rules = Some(Rules { check_limit_us: 4 * SECOND, ..Rules::default() }.into());
+    bench.lane.observe(Agenda { duties, rules, now_us: bench.now_us, ..Agenda::default() });
+    assert_eq!(bench.only_reading().finding, Finding::Timeout);
+}
+
+#[test]
+fn a_machine_too_slow_to_count_passes() {
+    let duty = duty(Check, 0, 300_000);
+    let mut bench = Bench::with(&[duty]);
+    bench.script().slowness = 11.0;
+    assert_eq!(bench.drain(), [Output::Pass(duty.reference, Unavailable)]);
+    assert_eq!(bench.lane.figures().fault, Some(lattice_execution::Fault::Ratio));
+}
+
+#[test]
+fn a_lane_that_is_drawn_after_its_head_start_keeps_its_run() {
+    let mut bench = Bench::with(&[early(2 * SECOND)]);
+    bench.drain();
+    bench.assign(&[duty(Check, 0, 2 * SECOND)]);
+    assert_eq!((bench.only_reading().estimate_us(), bench.ran_us), (2 * SECOND, 2 * SECOND));
+}
+
+#[test]
+fn a_failed_head_start_says_nothing_and_does_not_cost_the_report() {
+    let mut bench = Bench::with(&[early(300_000)]);
+    bench.script().fatal = vec![0];
+    assert_eq!(bench.drain(), []);
+    bench.script().fatal.clear();
+    bench.assign(&[shallow(300_000)]);
+    assert_eq!((bench.only_reading().finding, bench.lane.figures().withheld), (Finding::Valid, 0));
+}
+
+#[test]
+fn a_long_run_takes_few_probes() {
+    let mut bench = Bench::seasoned();
+    bench.answer(duty(Dispute, 0, 10 * SECOND));
+    assert!(bench.script().probes <= 15, "{}", bench.script().probes);
 }

@@ -7,8 +7,7 @@ use lattice_protocol::Reading;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 fn lanes(count: u64, duties: &[Duty]) -> Vec<Bench> {
-    let anchors = [anchor(0, 100_000), anchor(1, 100_000)];
-    Place::all(count.try_into().unwrap()).map(|place| Bench::at(place, &anchors, duties)).collect()
+    Place::all(count.try_into().unwrap()).map(|place| Bench::at(place, duties)).collect()
 }
 
 fn take_turns(lanes: &mut [Bench]) {
@@ -55,14 +54,11 @@ fn a_duty_that_comes_back_gets_the_same_reading_from_another_lane() {
 }
 
 #[test]
-fn a_fault_that_one_lane_finds_makes_the_others_check_their_approvals() {
+fn a_fault_that_one_lane_finds_shows_on_all() {
     let mut lanes = lanes(2, &[duty(DutyKind::Check, 0, 300_000)]);
     lanes[0].script().is_wrong = true;
-    assert_eq!(lanes[0].drain(), []);
+    assert!(matches!(lanes[0].drain()[..], [Output::Pass(..)]));
     assert_eq!(lanes[1].lane.figures().fault, Some(Fault::Unreproduced));
-    lanes[1].assign(&[duty(DutyKind::Check, 1, 300_000)]);
-    lanes[1].only_reading();
-    assert_eq!(lanes[1].lane.figures().checked, 1);
 }
 
 #[test]
@@ -81,14 +77,15 @@ fn however_late_lanes_see_the_agenda_each_block_is_run_and_answered_once() {
                 1 => agenda.retain(|duty: &Duty| !answered.contains(&duty.block.slot)),
                 2 => lanes[lane].assign(&agenda),
                 _ => match lanes[lane].lane.turn().and_then(|turn| turn.output) {
-                    Some(Output::Report(block, _) | Output::Pass(block)) => {
+                    Some(Output::Report(block, _) | Output::Pass(block, _)) => {
                         answered.push(block.slot)
                     }
                     other => assert_eq!(other, None),
                 },
             }
         }
-        for mut slots in [begun(&lanes).concat(), answered] {
+        let first_runs = |slots: Vec<u32>| std::collections::BTreeSet::from_iter(slots);
+        for mut slots in [begun(&lanes).into_iter().flat_map(first_runs).collect(), answered] {
             slots.sort_unstable();
             assert_eq!(slots, Vec::from_iter(0..20), "seed {seed}");
         }

@@ -1,4 +1,3 @@
-mod anchors;
 mod crews;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
 #[path = "../../../ledger/tests/ledger/harness.rs"]

@@ -43,7 +43,7 @@ fn speed<L: Load>() -> Speed {
     Speed::of(32 * L::PROBE_STEPS, |steps| L::take_steps(&mut run, steps))
 }
 
-fn result<L: Load>(block: &Block) -> HexBytes<32> {
+pub(super) fn result<L: Load>(block: &Block) -> HexBytes<32> {
     let mut load = L::default();
     let mut run = load.begin(block).expect("test workloads cannot fail");
     load.advance(&mut run, block.units).expect("test workloads cannot fail");

@@ -1,0 +1,113 @@
+//! How far a machine's lengths are from the agreed ones, and how they scatter: a Kalman filter over
+//! natural logarithms (L2).
+
+use crate::level::SURPRISE;
+
+/// The variance of a new machine's bias, and of its runs until they have shown their own.
+const PRIOR: f64 = 0.15 * 0.15;
+/// Averages forget over about this many lessons.
+const MEMORY: f64 = 32.0;
+/// 1.45×: inside what C6 allows between a report's ratio and the ledger's.
+const CORRECTION_MAX: f64 = 0.37;
+
+/// A mean that counts its first values most.
+#[derive(Clone, Copy, Default)]
+struct Average {
+    value: f64,
+    count: f64,
+}
+
+impl Average {
+    fn move_by(&mut self, gap: f64) {
+        self.count += 1.0;
+        self.value += gap / (self.count + 2.0).min(MEMORY);
+    }
+}
+
+pub(crate) struct Bias {
+    /// `None` until the ledger has given a trim to start from.
+    machine: Option<f64>,
+    /// The variance of that.
+    pub doubt: f64,
+    trim: f64,
+    /// What each shard adds.
+    shards: Vec<Average>,
+    scatter: Average,
+}
+
+impl Bias {
+    pub fn new() -> Self {
+        let scatter = Average { value: PRIOR, count: 0.0 };
+        Self { machine: None, doubt: PRIOR, trim: 0.0, shards: Vec::new(), scatter }
+    }
+
+    pub fn follow_trim(&mut self, trim: f64) {
+        self.trim = trim;
+        self.machine.get_or_insert(trim);
+    }
+
+    pub fn on(&self, shard: u16) -> f64 {
+        let further = self.shards.get(usize::from(shard)).map_or(0.0, |shard| shard.value);
+        self.allowed(self.machine.unwrap_or(0.0) + further)
+    }
+
+    /// The variance of one run.
+    pub fn scatter(&self) -> f64 {
+        self.scatter.value
+    }
+
+    /// It has had a lesson since the last surprise, and could take it in.
+    pub fn is_known(&self) -> bool {
+        self.doubt < PRIOR
+    }
+
+    pub fn start_afresh(&mut self) {
+        (self.machine, self.doubt) = (Some(0.0), PRIOR);
+        self.shards.clear();
+    }
+
+    /// A surprise moves nothing, but lets the next lesson count in full.
+    pub fn be_surprised(&mut self, by: f64) {
+        self.doubt = self.doubt.max(by * by);
+    }
+
+    /// Two runs of one block show the scatter even where no length is ever agreed.
+    pub fn learn_from_repeat(&mut self, gap: f64) {
+        let seen = (gap * gap / 2.0).min(SURPRISE * SURPRISE * self.scatter());
+        self.scatter.move_by(seen - self.scatter());
+    }
+
+    /// A run that the verdict cut short shows only that the bias is at least `shown`.
+    pub fn learn_least(&mut self, shard: u16, shown: f64) {
+        let residual = shown - self.on(shard);
+        if residual > self.expected() {
+            self.be_surprised(residual);
+        }
+    }
+
+    pub fn learn(&mut self, shard: u16, shown: f64) {
+        let (residual, expected) = (shown - self.on(shard), self.expected());
+        let gain = self.doubt / (self.doubt + self.scatter());
+        self.scatter.move_by(residual.abs().min(expected).powi(2) * (1.0 - gain) - self.scatter());
+        if residual.abs() > expected {
+            return self.be_surprised(residual);
+        }
+        let wanted = self.machine.unwrap_or(0.0) + gain * residual;
+        let allowed = self.allowed(wanted);
+        self.machine = Some(allowed);
+        let least_doubt = self.scatter() / MEMORY;
+        self.doubt = (self.doubt * (1.0 - gain)).max(least_doubt) + (wanted - allowed).powi(2);
+        let shard = usize::from(shard);
+        self.shards.resize(self.shards.len().max(shard + 1), Average::default());
+        self.shards[shard].move_by((1.0 - gain) * residual);
+    }
+
+    /// The largest residual that is no surprise.
+    fn expected(&self) -> f64 {
+        SURPRISE * (self.doubt + self.scatter()).sqrt()
+    }
+
+    fn allowed(&self, bias: f64) -> f64 {
+        bias.clamp(self.trim - CORRECTION_MAX, self.trim + CORRECTION_MAX)
+    }
+}

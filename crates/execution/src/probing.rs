@@ -1,0 +1,59 @@
+//! A lane's probes: as few as show how fast its machine is now.
+
+use crate::Meter;
+
+/// A probe this near the one before needs no second opinion.
+const STEADY: f64 = 1.05;
+
+/// A [`Meter`], its latest probe, and the lane time that has gone into both.
+pub(crate) struct Prober<M> {
+    pub meter: M,
+    latest_ns: f64,
+    /// The work since that probe. `None` after a rest, in which anything may have changed.
+    age_us: Option<u64>,
+    spent_us: u64,
+}
+
+impl<M: Meter> Prober<M> {
+    pub fn new(meter: M) -> Self {
+        Self { meter, latest_ns: 0.0, age_us: None, spent_us: 0 }
+    }
+
+    pub fn rest(&mut self) {
+        self.age_us = None;
+    }
+
+    pub fn note_work(&mut self, time_us: u64) {
+        self.spent_us += time_us;
+        self.age_us = self.age_us.map(|age_us| age_us + time_us);
+    }
+
+    /// The lane time since the last call.
+    pub fn take_spent_us(&mut self) -> u64 {
+        std::mem::take(&mut self.spent_us)
+    }
+
+    /// A probe with less than this much work behind it.
+    pub fn newer_than(&mut self, age_us: u64) -> f64 {
+        if self.age_us.is_some_and(|own_us| own_us < age_us) { self.latest_ns } else { self.fresh() }
+    }
+
+    /// One probe on a quiet machine, and otherwise the median of three.
+    pub fn fresh(&mut self) -> f64 {
+        let first = self.one();
+        self.latest_ns = if first.max(self.latest_ns) <= STEADY * first.min(self.latest_ns) {
+            first
+        } else {
+            let (second, third) = (self.one(), self.one());
+            first.clamp(second.min(third), second.max(third))
+        };
+        self.age_us = Some(0);
+        self.latest_ns
+    }
+
+    fn one(&mut self) -> f64 {
+        let probe_ns = self.meter.probe().max(1);
+        self.spent_us += u64::from(probe_ns / 1000);
+        probe_ns.into()
+    }
+}
