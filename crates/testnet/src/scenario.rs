@@ -204,6 +204,7 @@ pub enum Kind {
         silent: bool,
     },
     CoverUp,
+    RubberStamp,
     Misreport {
         factor: f64,
     },
@@ -271,6 +272,7 @@ impl Kind {
             | Self::FalseTimeouts { .. }
             | Self::FalseInvalid { .. }
             | Self::CoverUp
+            | Self::RubberStamp
             | Self::Equivocate
             | Self::Withhold
             | Self::DoubleSign
@@ -298,6 +300,7 @@ impl Kind {
             Self::FalseTimeouts { .. } => "false-timeouts",
             Self::FalseInvalid { .. } => "false-invalid",
             Self::CoverUp => "cover-up",
+            Self::RubberStamp => "rubber-stamp",
             Self::Misreport { .. } => "misreport",
             Self::CoScale { .. } => "co-scale",
             Self::Equivocate => "equivocate",

@@ -4,7 +4,7 @@ use lattice_ledger::{Ledger, OpenBlock};
 use lattice_protocol::{Entry, Finding, Reading, Report};
 use lattice_testnet::{
     plan::{Plan, Truth},
-    scenario::{BUILT_IN, Scenario},
+    scenario::{BuiltIn, Scenario},
 };
 
 pub const CARTEL: &str = "cartel";
@@ -52,6 +52,11 @@ fn claim(reading: &mut Reading, estimate_us: f64) {
 }
 
 impl Attack {
+    pub fn built_in(file: &str) -> Option<Self> {
+        let text = BuiltIn::find(file.strip_suffix(".toml")?)?.text;
+        Some(Self { name: file.to_owned(), toml: text.to_owned(), lie: None })
+    }
+
     pub fn scenario(&self) -> anyhow::Result<Scenario> {
         // Most of these attacks aim at the reference, so it is free unless they say otherwise.
         let pin_reference = self.toml.contains("pin_reference = true");
@@ -238,11 +243,5 @@ pub fn all() -> Vec<Attack> {
         let tables = format!("[hardware]\nshape = '{shape}'");
         attacks.push(attack(&format!("flipping, {shape}"), &tables, &random, &flips, None));
     }
-    let shipped = BUILT_IN.iter().filter(|each| ["upgrade-wave", "cartel"].contains(&each.name));
-    attacks.extend(shipped.map(|each| Attack {
-        name: format!("{}.toml", each.name),
-        toml: each.text.to_owned(),
-        lie: None,
-    }));
     attacks
 }

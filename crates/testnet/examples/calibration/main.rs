@@ -12,6 +12,7 @@ use lattice_protocol::{Decision, Factor, Role};
 use lattice_testnet::{
     audit::is_lie,
     plan::{Plan, Truth},
+    scenario::WorkloadName,
     sim::{Timing, simulate_with},
     summary::Summary,
 };
@@ -20,11 +21,17 @@ use rayon::prelude::*;
 /// Set RAYON_NUM_THREADS to use fewer cores than all.
 #[derive(Parser)]
 struct Args {
-    /// Runs the attacks whose names contain any of these; by default, all.
+    /// Runs the attacks whose names contain any of these; by default, all. `NAME.toml` is a
+    /// built-in scenario.
     names: Vec<String>,
-    /// Runs each attack with seeds 1 to this.
+    /// How many seeds each attack gets.
     #[arg(long, default_value_t = 1)]
     seeds: u64,
+    #[arg(long, default_value_t = 1)]
+    first_seed: u64,
+    /// Uses the workload whose units do not foretell its time.
+    #[arg(long)]
+    memory: bool,
     /// Log-sd of a machine's bias on each shard.
     #[arg(long)]
     affinity: Option<f64>,
@@ -48,6 +55,9 @@ struct Run {
 fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
     let mut scenario = attack.scenario()?;
     scenario.seed = seed;
+    if args.memory {
+        scenario.traffic.workload = WorkloadName::Memory;
+    }
     let (hardware, rules) = (&mut scenario.hardware, &mut scenario.rules);
     hardware.affinity = args.affinity.unwrap_or(hardware.affinity);
     hardware.jitter = args.jitter.unwrap_or(hardware.jitter);
@@ -102,8 +112,9 @@ fn row(name: &str, runs: &[Run]) -> String {
         format!("{:.2}", most(|run| run.exposure.farthest)),
         if steered.is_empty() { String::new() } else { format!("{:.2}", steering.exp()) },
         format!(
-            "{:.1}",
-            1e6 * sum(|run| run.exposure.beyond) as f64 / sum(|run| run.exposure.estimates) as f64
+            "{} of {:.1}M",
+            sum(|run| run.exposure.beyond),
+            sum(|run| run.exposure.estimates) as f64 / 1e6
         ),
         format!(
             "{:.2} / {:.2}",
@@ -121,6 +132,12 @@ fn row(name: &str, runs: &[Run]) -> String {
             100.0 * sum(|run| run.summary.executions_repeated as usize) as f64 / executions,
             100.0 * sum(|run| run.summary.executions_withheld as usize) as f64 / executions
         ),
+        format!(
+            "{:.1} / {:.1}",
+            most(|run| run.summary.whole.undisputed_wait_s.map_or(0.0, |wait| wait.p99)),
+            most(|run| run.summary.whole.disputed_wait_s.map_or(0.0, |wait| wait.p99))
+        ),
+        runs.iter().filter(|run| !run.summary.promises_held).count().to_string(),
     ];
     format!("| {} |", cells.join(" | "))
 }
@@ -130,20 +147,21 @@ fn main() -> anyhow::Result<()> {
     let mut attacks = attacks::all();
     let names: Vec<_> = attacks.iter().map(|attack| attack.name.clone()).collect();
     attacks.retain(|a| args.names.is_empty() || args.names.iter().any(|n| a.name.contains(n)));
+    attacks.extend(args.names.iter().filter_map(|name| Attack::built_in(name)));
     anyhow::ensure!(!attacks.is_empty(), "no attack matches; there are: {}", names.join(", "));
     anyhow::ensure!(args.seeds > 0, "--seeds must be at least 1");
 
     let rows = attacks.par_iter().map(|attack| {
-        let runs = (1..=args.seeds).into_par_iter().map(|seed| run(&args, attack, seed));
+        let runs = (args.first_seed..args.first_seed + args.seeds).into_par_iter().map(|seed| run(&args, attack, seed));
         Ok(row(&attack.name, &runs.collect::<anyhow::Result<Vec<_>>>()?))
     });
     let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
     println!(
         "| Attack | Disputes | Honest slashed | Honest objections \
          | Good rejected: unbacked / lying backer / other | Bad accepted \
-         | Headroom | Farthest | Victim | Exposed per million | Shift / bias | % checks | Suspected: liars / honest \
-         | % repeated / withheld |\n{}|\n{}",
-        "|---".repeat(14),
+         | Headroom | Farthest | Victim | Beyond the factor | Shift / bias | % checks | Suspected: liars / honest \
+         | % repeated / withheld | p99: undisputed / disputed | Runs that broke a promise |\n{}|\n{}",
+        "|---".repeat(16),
         rows.join("\n")
     );
     Ok(())

@@ -22,6 +22,7 @@ pub fn is_lie(plan: &Plan, block: &PlannedBlock, report: &Evidence) -> bool {
         }
         Kind::Equivocate => says_timeout || says(Finding::Valid, time_us(rules.back_limit_us / 2)),
         Kind::Misreport { factor } | Kind::CoScale { factor } => factor != 1.0,
+        Kind::RubberStamp => is_good && report.finding == Finding::Valid,
         _ => false,
     };
     let claim_us = plan.false_claim_us(block, report.validator);
