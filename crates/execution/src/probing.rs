@@ -1,9 +1,14 @@
 //! A lane's probes: as few as show how fast its machine is now.
 
-use crate::Meter;
+use crate::{CpuShare, Executor, Meter, Stopwatch};
 
 /// A probe this near the one before needs no second opinion.
 const STEADY: f64 = 1.05;
+
+/// This machine's time for an executor's probe, as a lane measures it when it starts.
+pub fn probe_ns(executor: impl Executor) -> u32 {
+    Prober::new(Stopwatch::new(executor, CpuShare::FULL)).fresh() as u32
+}
 
 /// A [`Meter`], its latest probe, and the lane time that has gone into both.
 pub(crate) struct Prober<M> {
@@ -35,7 +40,11 @@ impl<M: Meter> Prober<M> {
 
     /// A probe with less than this much work behind it.
     pub fn newer_than(&mut self, age_us: u64) -> f64 {
-        if self.age_us.is_some_and(|own_us| own_us < age_us) { self.latest_ns } else { self.fresh() }
+        if self.age_us.is_some_and(|own_us| own_us < age_us) {
+            self.latest_ns
+        } else {
+            self.fresh()
+        }
     }
 
     /// One probe on a quiet machine, and otherwise the median of three.

@@ -56,9 +56,7 @@ pub enum Fault {
     Contradicted,
     #[error("this machine's ratio is outside 0.1 to 10")]
     Ratio,
-    #[error(
-        "this machine's times are far from most validators': give the lane a core of its own"
-    )]
+    #[error("this machine's times are far from most validators': give the lane a core of its own")]
     Unsteady,
     #[error("the executor kept returning errors: the log has them")]
     Executor,

@@ -5,8 +5,8 @@ use crate::{outbox::Outbox, vigil::Vigil};
 use lattice_execution::Output;
 use lattice_ledger::Ledger;
 use lattice_protocol::{
-    BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Outage, Pass, PassCause, Report,
-    Secret, ValidatorId,
+    BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Outage, Pass, Report, Secret,
+    ValidatorId,
 };
 use std::time::Duration;
 use tokio::time::Instant;
@@ -80,10 +80,10 @@ impl Author {
             Output::Report(block, reading) => {
                 Entry::Report(secret.sign(network, Report { validator, block, reading }))
             }
-            Output::Pass(block) if self.has_passed(block) => return None,
-            Output::Pass(block) => Entry::Pass(
-                secret.sign(network, Pass { validator, block, cause: PassCause::Refused }),
-            ),
+            Output::Pass(block, _) if self.has_passed(block) => return None,
+            Output::Pass(block, cause) => {
+                Entry::Pass(secret.sign(network, Pass { validator, block, cause }))
+            }
             Output::Hello { probe_ns } => {
                 self.last_probe_ns = Some(probe_ns);
                 Entry::Hello(secret.sign(network, Hello { validator, seen_us, probe_ns }))

@@ -1,6 +1,8 @@
 //! A lane on a machine that does what a test tells it.
 
-use lattice_execution::{Cause, Fatal, Lane, LocalError, Meter, Output, Place, RunLost, Runner, Slice};
+use lattice_execution::{
+    Cause, Fatal, Lane, LocalError, Meter, Output, Place, RunLost, Runner, Slice,
+};
 use lattice_planner::{Agenda, Duty, DutyKind, Lengths, Peers, Priority};
 use lattice_protocol::{Block, HexBytes, Reading, Rules};
 use lattice_rules::{Calibration, Log2, calibration::Profile};
@@ -109,7 +111,14 @@ impl Meter for Scripted {
         if block.shard == TEST_SHARD {
             script.tests += 1;
             let result = HexBytes([if script.is_wrong { 99 } else { 0 }; 32]);
-            return Ok(Run { block: *block, units_done: 0, noisy: false, noise_us: 0, factor: 1.0, result });
+            return Ok(Run {
+                block: *block,
+                units_done: 0,
+                noisy: false,
+                noise_us: 0,
+                factor: 1.0,
+                result,
+            });
         }
         script.begun.push(block.slot);
         if script.fatal.contains(&block.slot) {

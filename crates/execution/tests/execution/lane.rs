@@ -28,7 +28,6 @@ fn an_endless_block_times_out_at_the_limit() {
     assert_eq!(bench.ran_us, 12 * SECOND);
 }
 
-
 #[test]
 fn a_checker_keeps_its_progress_when_the_block_is_disputed() {
     let mut bench = Bench::with(&[duty(Check, 0, u64::MAX)]);
@@ -68,8 +67,6 @@ fn a_backer_that_passed_still_reports_in_the_dispute() {
     bench.assign(&[duty(Dispute, 0, 1_500_000)]);
     assert_eq!(bench.only_reading().estimate_us(), 1_500_000);
 }
-
-
 
 #[test]
 fn each_request_for_a_hello_gets_one() {
@@ -153,7 +150,6 @@ fn a_wild_probe_changes_nothing() {
     assert_eq!(bench.lane.figures().repeated, 0);
 }
 
-
 fn early(units: u64) -> Duty {
     Duty { kind: HeadStart, priority: Priority::Early, ..shallow(units) }
 }
@@ -200,9 +196,6 @@ fn a_held_reading_stays_true_when_the_hardware_changes() {
         assert_eq!(bench.only_reading().estimate_us(), 2 * SECOND);
     }
 }
-
-
-
 
 #[test]
 fn a_lane_that_is_not_asked_finishes_a_run_but_begins_none() {

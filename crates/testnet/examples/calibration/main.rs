@@ -152,7 +152,9 @@ fn main() -> anyhow::Result<()> {
     anyhow::ensure!(args.seeds > 0, "--seeds must be at least 1");
 
     let rows = attacks.par_iter().map(|attack| {
-        let runs = (args.first_seed..args.first_seed + args.seeds).into_par_iter().map(|seed| run(&args, attack, seed));
+        let runs = (args.first_seed..args.first_seed + args.seeds)
+            .into_par_iter()
+            .map(|seed| run(&args, attack, seed));
         Ok(row(&attack.name, &runs.collect::<anyhow::Result<Vec<_>>>()?))
     });
     let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;

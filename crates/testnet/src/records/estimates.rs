@@ -40,7 +40,13 @@ impl Estimates {
         let Some(block) = plan.block(shard, slot) else { return };
         let is_approval = block.truth == Truth::Good && finding == Finding::Valid;
         let distorts = |event: &Event| {
-            matches!(event.kind, Kind::Misreport { .. } | Kind::CoScale { .. } | Kind::Equivocate | Kind::RubberStamp)
+            matches!(
+                event.kind,
+                Kind::Misreport { .. }
+                    | Kind::CoScale { .. }
+                    | Kind::Equivocate
+                    | Kind::RubberStamp
+            )
         };
         if is_approval && !plan.events_on(validator, block).any(distorts) {
             let window = self.0.entry(block.due.as_secs() / WINDOW_S).or_default();

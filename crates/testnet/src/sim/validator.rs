@@ -12,7 +12,7 @@ use lattice_execution::{Lane, Output, Place, Runner};
 use lattice_ledger::Ledger;
 use lattice_planner::Planner;
 use lattice_protocol::{
-    BlockRef, Entry, Hello, HexBytes, Lanes, Pass, PassCause, Report, Signed, ValidatorId,
+    BlockRef, Entry, Hello, HexBytes, Lanes, Pass, Report, Signed, ValidatorId,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -192,8 +192,8 @@ fn entries(
         Output::Lanes(count) => {
             (Entry::Lanes(unsigned(Lanes { validator, seen_us: ledger.now_us(), count })), None)
         }
-        Output::Pass(block) => {
-            (Entry::Pass(unsigned(Pass { validator, block, cause: PassCause::Refused })), None)
+        Output::Pass(block, cause) => {
+            (Entry::Pass(unsigned(Pass { validator, block, cause })), None)
         }
         Output::Report(block, reading) => {
             let report = |reading| Entry::Report(unsigned(Report { validator, block, reading }));
