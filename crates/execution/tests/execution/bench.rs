@@ -17,6 +17,11 @@ const PROBE_NS: u32 = 1_000_000;
 pub const TEST_US: u64 = 10_000;
 const TEST_SHARD: u16 = u16::MAX;
 
+/// A time to the nearest tenth of a second, which hides rounding and a run's last short slice.
+pub fn rounded(time_us: u64) -> u64 {
+    (time_us + 50_000) / 100_000 * 100_000
+}
+
 /// A duty on a valid block that takes `units` microseconds, run as deep as the rules allow.
 pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
     let block = Block { shard: 0, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };

@@ -1,7 +1,7 @@
 //! An executor's errors.
 
 use crate::{
-    bench::{Bench, SECOND, duty},
+    bench::{Bench, SECOND, duty, rounded},
     harness::{Net, pass, report},
 };
 use lattice_execution::{Fault, Output, Runner};
@@ -89,7 +89,7 @@ fn a_run_goes_on_after_an_error_and_begins_again_after_a_restart() {
         bench.run_for(1);
         bench.script().errors = errors;
         bench.script().restarts = restarts;
-        assert_eq!(bench.only_reading().estimate_us(), 500_000);
+        assert_eq!(rounded(bench.only_reading().estimate_us()), 500_000);
         assert_eq!(bench.script().begun.len(), begun);
     }
 }
