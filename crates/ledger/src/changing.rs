@@ -29,15 +29,13 @@ impl Ledger {
         match *change {
             Change::Seat { validator, .. } => {
                 self.legacy.keep_leaver(validator, self.roster.get(validator).stake, &self.blocks);
-                self.roster.reseat(validator, self.now_us);
+                self.roster.reseat(validator);
                 self.ratios.forget(validator);
                 Arc::make_mut(&mut self.offences).forget(validator);
-                self.blocks.lapse_seats(&[validator]);
             }
             Change::Rules(ref rules) => {
                 self.legacy
                     .keep_rules(std::mem::replace(&mut self.rules, rules.clone()), self.now_us);
-                self.roster.follow(rules);
             }
             Change::Keys { .. } | Change::Address { .. } | Change::Producer { .. } => {}
         }

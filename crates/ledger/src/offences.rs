@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
-/// Longer than any block stays open, so that the same evidence is never logged twice.
+/// So that one offender cannot fill the log.
 const RENEWAL_US: u64 = 60 * SECOND_US;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

@@ -1,79 +1,157 @@
-//! Drawing validators, and the margin by which checkers accept a block (S1 to S3).
+//! A block's public order of validators, and margins in it (O1 to O3).
 
 use crate::Log2;
-use lattice_protocol::{Digest, Role, Rules, ValidatorId};
+use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
-/// S1: an endless, seeded sequence of validators. Skipping repeats makes it a random order.
+/// What a position that is for a block weighs. Any other weighs at least as much, the other way.
+pub const APPROVAL_WEIGHT: u32 = 16;
+
+/// At most `n − q` validators, whom one walk skips. Any list is safe, since it pays for its length.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkipList {
+    /// A bit for each validator.
+    bits: Arc<[u8]>,
+    len: u16,
+    /// `n − q`
+    most: u16,
+    silence_weight: u32,
+}
+
+impl SkipList {
+    /// Unknown names, and those beyond the first `n − q`, are ignored.
+    pub fn new(rules: &Rules, names: impl IntoIterator<Item = ValidatorId>) -> Self {
+        let most = rules.validators - rules.quorum() as u16;
+        let mut bits = vec![0u8; rules.validators.div_ceil(8).into()];
+        for id in names.into_iter().filter(|&id| id < rules.validators).take(most.into()) {
+            bits[usize::from(id / 8)] |= 1 << (id % 8);
+        }
+        let len = bits.iter().map(|byte| byte.count_ones() as u16).sum();
+        let silence_weight = silence_weight(most.into(), (rules.validators - len).into(), len > 0);
+        Self { bits: bits.into(), len, most, silence_weight }
+    }
+
+    pub fn skips(&self, validator: ValidatorId) -> bool {
+        self.bits[usize::from(validator / 8)] & (1 << (validator % 8)) != 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.len.into()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// What a position that is not for the block weighs in this walk.
+    pub fn silence_weight(&self) -> u32 {
+        self.silence_weight
+    }
+
+    /// The lead in weight that this walk needs. With a full list liars may be half of those who
+    /// are left, and no weight on silence makes their unbroken run rare enough.
+    pub fn lead_for(&self, margin: u16) -> u32 {
+        let sixfold = 6 * u32::from(self.most);
+        u32::from(margin) * APPROVAL_WEIGHT * (sixfold + u32::from(self.len)) / sixfold
+    }
+}
+
+/// With liars a share `p` of the `pool`, the least `w` for which `p z + (1 - p) z^-w <= 1` at
+/// `z` = 15/8, so that they reach a lead `m` with probability at most `z^-m`. A list adds a
+/// sixteenth, which makes its walk no likelier than the one that skips no one.
+fn silence_weight(liars: u64, pool: u64, has_list: bool) -> u32 {
+    let needed = Log2::of_fraction(8 * (pool - liars), 8 * pool - 15 * liars);
+    let weight = needed.0 * APPROVAL_WEIGHT as i32 / Log2::of_fraction(15, 8).0 + 1;
+    (weight as u32).max(APPROVAL_WEIGHT) + u32::from(has_list)
+}
+
+/// All that an [`Order`] follows from, and all of it that is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draw {
+    pub seed: Digest,
+    pub validators: u16,
+    /// Those who come after all others, where no margin can need them.
+    pub last: SkipList,
+    /// The first skips no one.
+    pub walks: [SkipList; 3],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Draw", into = "Draw")]
+pub struct Order {
+    /// All of them, first position first.
+    pub validators: Arc<[ValidatorId]>,
+    /// The first skips no one.
+    pub walks: [SkipList; 3],
     seed: Digest,
-    position: u32,
+    last: SkipList,
 }
 
-impl Draw {
-    /// The `nth` draw that this shard begins in this role under this beacon, from 0. The block's
-    /// slot and digest are left out, since its producer could grind them.
-    pub fn new(role: Role, shard: u16, nth: u16, beacon: &Digest) -> Self {
-        let (shard, nth) = (shard.to_be_bytes(), nth.to_be_bytes());
-        let seed = Digest::of(&[b"lattice-draw", &[role as u8], &shard, &nth, &beacon.0]);
-        Self { seed, position: 0 }
+impl From<Draw> for Order {
+    fn from(Draw { seed, validators, last, walks }: Draw) -> Self {
+        let mut order: Vec<ValidatorId> = (0..validators).collect();
+        let mut stream = vec![0; 8 * order.len()];
+        blake3::Hasher::new_keyed(&seed.0).finalize_xof().fill(&mut stream);
+        for (place, word) in stream.as_chunks().0.iter().enumerate() {
+            let further = u64::from_be_bytes(*word) % (order.len() - place) as u64;
+            order.swap(place, place + further as usize);
+        }
+        order.sort_by_key(|&id| last.skips(id));
+        Self { validators: order.into(), walks, seed, last }
+    }
+}
+
+impl From<Order> for Draw {
+    fn from(Order { validators, walks, seed, last }: Order) -> Self {
+        Self { seed, validators: validators.len() as u16, last, walks }
+    }
+}
+
+impl Order {
+    pub fn first(&self, count: usize) -> &[ValidatorId] {
+        &self.validators[..count.min(self.validators.len())]
     }
 
-    /// Takes the next `count` validators that are `eligible` (one flag per validator), or all of
-    /// them if there are fewer.
-    pub fn take(&mut self, count: usize, mut eligible: Vec<bool>) -> Vec<ValidatorId> {
-        let count = count.min(eligible.iter().filter(|&&flag| flag).count());
-        let mut drawn = Vec::with_capacity(count);
-        while drawn.len() < count {
-            let digest = Digest::of(&[&self.seed.0, &self.position.to_be_bytes()]);
-            self.position = self.position.wrapping_add(1);
-            let word = u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
-            let candidate = (word % eligible.len() as u64) as usize;
-            if std::mem::take(&mut eligible[candidate]) {
-                drawn.push(candidate as ValidatorId);
+    /// The lengths of the prefixes in which those who are for have `margin` in one walk, or are
+    /// over half of all validators. Shortest first.
+    pub fn prefixes(
+        &self,
+        walk: usize,
+        margin: u16,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> impl Iterator<Item = usize> {
+        let list = &self.walks[walk];
+        let (mut short, mut in_favour) = (i64::from(list.lead_for(margin)), 0);
+        (1..).zip(self.validators.iter()).filter_map(move |(len, &validator)| {
+            let is_for = is_for(validator);
+            in_favour += usize::from(is_for);
+            match (list.skips(validator), is_for) {
+                (true, _) => {}
+                (false, true) => short -= i64::from(APPROVAL_WEIGHT),
+                (false, false) => short += i64::from(list.silence_weight),
             }
-        }
-        drawn
+            (short <= 0 || 2 * in_favour > self.validators.len()).then_some(len)
+        })
     }
-}
 
-/// What an approval weighs. A silent checker weighs at least as much, the other way.
-pub const APPROVAL_WEIGHT: u8 = 16;
-
-/// S3: the weight of a silent checker drawn while `absent` validators are left out.
-///
-/// With colluders a share `p` of the pool, it is the least `w` (in approvals) for which
-/// `p z + (1 - p) z^-w <= 1` at `z` = 15/8. They then reach a margin `m` with probability at most
-/// `z^-m`.
-pub fn silence_weight(rules: &Rules, absent: usize) -> u8 {
-    let validators = usize::from(rules.validators);
-    let colluders = validators - rules.quorum();
-    let pool = (validators - absent.min(colluders)) as u64;
-    let colluders = colluders as u64;
-    let needed = Log2::of_fraction(8 * (pool - colluders), 8 * pool - 15 * colluders);
-    let weight = needed.0 * i32::from(APPROVAL_WEIGHT) / Log2::of_fraction(15, 8).0 + 1;
-    (weight as u8).max(APPROVAL_WEIGHT)
-}
-
-/// How far a block's seats are from their margin, in the units of [`APPROVAL_WEIGHT`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Margin {
-    Reached,
-    /// No prefix has the margin, and the whole list is short of it by this much.
-    ShortBy(u32),
-}
-
-/// S2: looks for a prefix of `seats` whose approvals outweigh the rest by `needed`. A seat
-/// is `None` if it has approved, and otherwise its silence weight.
-pub fn margin(needed: u16, seats: impl IntoIterator<Item = Option<u8>>) -> Margin {
-    let mut short = u32::from(needed) * u32::from(APPROVAL_WEIGHT);
-    for silence in seats {
-        match silence {
-            Some(weight) => short += u32::from(weight),
-            None if short <= APPROVAL_WEIGHT.into() => return Margin::Reached,
-            None => short -= u32::from(APPROVAL_WEIGHT),
-        }
+    /// The shortest of [`Self::prefixes`].
+    pub fn prefix(
+        &self,
+        walk: usize,
+        margin: u16,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> Option<usize> {
+        self.prefixes(walk, margin, is_for).next()
     }
-    Margin::ShortBy(short)
+
+    /// The shortest prefix that has the margin in any walk.
+    pub fn with_margin(
+        &self,
+        margin: u16,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> Option<&[ValidatorId]> {
+        let lens = (0..self.walks.len()).filter_map(|walk| self.prefix(walk, margin, &is_for));
+        lens.min().map(|len| self.first(len))
+    }
 }

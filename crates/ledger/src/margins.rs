@@ -1,0 +1,90 @@
+//! What a block's answers amount to, short of a dispute's verdict (B2 to B7).
+
+use crate::{Answer, OpenBlock, PATIENCE_US, Phase, SECOND_US, accepting_margin, roster::Roster};
+use lattice_protocol::{Reason, Rules, ValidatorId};
+
+/// What it takes to reject a block without a dispute.
+pub const REJECTING_MARGIN: u16 = 30;
+/// The last resort for a block that no one answers.
+const ABANDONED_AFTER_US: u64 = 300 * SECOND_US;
+
+/// B2: the shortest prefix that would back the block with these answers. Liars could otherwise let
+/// the drawn among them merely support it, and choose who risks a stake.
+pub(crate) fn backing_prefix<'a>(
+    rules: &Rules,
+    roster: &Roster,
+    open: &'a OpenBlock,
+    answer: impl Fn(ValidatorId) -> Answer,
+) -> Option<&'a [ValidatorId]> {
+    let order = &open.order;
+    let places = (1..).zip(order.validators.iter());
+    let mut vouchers = places.filter(|&(_, &id)| may_vouch(roster, id, answer(id)));
+    let (least, _) = vouchers.nth(usize::from(rules.backers) - 1)?;
+    let shortest = |walk| {
+        let mut lens = order.prefixes(walk, open.backing_margin, |id| answer(id).supports());
+        lens.find(|&len| len >= least)
+    };
+    (0..order.walks.len()).filter_map(shortest).min().map(|len| order.first(len))
+}
+
+fn may_vouch(roster: &Roster, validator: ValidatorId, answer: Answer) -> bool {
+    answer == Answer::Within && roster.get(validator).benched.is_none()
+}
+
+/// B2 and B4: its backers, if it is backed now.
+pub(crate) fn backers(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    now_us: u64,
+) -> Option<Vec<ValidatorId>> {
+    let vouchers = |prefix: &[ValidatorId]| -> Vec<ValidatorId> {
+        prefix.iter().copied().filter(|&id| may_vouch(roster, id, open.answer(id))).collect()
+    };
+    match backing_prefix(rules, roster, open, |id| open.answer(id)) {
+        Some(prefix) => Some(vouchers(prefix)),
+        None if is_split(rules, open, now_us) => {
+            vouchers(&open.order.validators).get(..rules.backers.into()).map(Vec::from)
+        }
+        None => None,
+    }
+}
+
+/// B4. Liars answer first, so a quorum's answers alone are not enough.
+fn is_split(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
+    now_us >= open.answered_us + PATIENCE_US
+        && open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+}
+
+/// B5. An objection would have opened a dispute, so every report approves.
+pub(crate) fn is_accepted(rules: &Rules, open: &OpenBlock) -> bool {
+    let margin = accepting_margin(rules);
+    open.phase == Phase::Checking
+        && open.evidence.len() >= rules.majority().min(margin.into())
+        && open.order.with_margin(margin, |id| open.has_reported(id)).is_some()
+}
+
+/// B6: more than can be faulty are unable to run it, for certain or by the margin.
+pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
+    let is_unable = |answer| answer == Answer::Unable;
+    open.count_answers(is_unable) > usize::from(rules.validators) - rules.quorum()
+        || has_rejecting_margin(rules, open, is_unable)
+}
+
+/// B3, B4, B6 and B7, for an undisputed block that has had its chance to be backed and accepted.
+pub(crate) fn rejection(rules: &Rules, open: &OpenBlock, now_us: u64) -> Option<Reason> {
+    let is_refused =
+        || has_rejecting_margin(rules, open, Answer::opposes) || is_split(rules, open, now_us);
+    if is_unavailable(rules, open) {
+        Some(Reason::Unavailable)
+    } else if open.phase == Phase::Backing && is_refused() {
+        Some(Reason::Refused)
+    } else {
+        (now_us >= open.answered_us + ABANDONED_AFTER_US).then_some(Reason::Unchecked)
+    }
+}
+
+fn has_rejecting_margin(rules: &Rules, open: &OpenBlock, is_for: impl Fn(Answer) -> bool) -> bool {
+    open.count_answers(&is_for) >= rules.majority().min(REJECTING_MARGIN.into())
+        && open.order.prefix(0, REJECTING_MARGIN, |id| is_for(open.answer(id))).is_some()
+}

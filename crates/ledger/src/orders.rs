@@ -1,0 +1,41 @@
+//! The randomness and the skip lists from which blocks get their orders (O1, O2).
+
+use lattice_protocol::{Digest, Rules, ValidatorId};
+use lattice_rules::sampling::{Draw, Order, SkipList};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// An order uses the lists of so many heights before it, which are of two different terms. To know
+/// a seed when they name a list, liars must lead 20 terms in a row.
+pub const LIST_AGES: [usize; 2] = [80, 84];
+/// A lying leader sees a height's orders before it fills them, so each is a free try.
+pub const ORDERS_PER_HEIGHT: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    /// Every beacon so far, hashed together. A leader knows its own long in advance, but not this.
+    pub beacon: Digest,
+    /// Newest first.
+    lists: VecDeque<SkipList>,
+}
+
+impl Orders {
+    pub fn begin_height(&mut self, rules: &Rules, beacon: &Digest, skipped: &[ValidatorId]) {
+        self.beacon = Digest::of(&[&self.beacon.0, &beacon.0]);
+        self.lists.push_front(SkipList::new(rules, skipped.iter().copied()));
+        self.lists.truncate(LIST_AGES[1] + 1);
+    }
+
+    /// That of the `nth` block of this height, from 0. Nothing that a producer chooses goes into it.
+    pub fn draw(&self, rules: &Rules, nth: usize, last: SkipList) -> Order {
+        let nth = (nth % ORDERS_PER_HEIGHT) as u8;
+        let seed = Digest::of(&[b"lattice-order", &[nth], &self.beacon.0]);
+        let none = SkipList::new(rules, []);
+        let [newer, older] = LIST_AGES.map(|age| self.lists.get(age).unwrap_or(&none).clone());
+        Draw { seed, validators: rules.validators, last, walks: [none, newer, older] }.into()
+    }
+
+    pub fn lists(&self) -> impl Iterator<Item = &SkipList> {
+        self.lists.iter()
+    }
+}
