@@ -1,44 +1,36 @@
 //! The state that this protocol takes over from an earlier one.
 
 use crate::{
-    AlarmRecord, Answer, Dispute, Effects, Ledger, OpenBlock, Phase, Seat, Validator,
-    alarms::Alarms, blocks::Blocks, offences::Offences, roster::Roster,
+    AlarmRecord, Answer, Bench, Dispute, Effects, Ledger, OpenBlock, Phase, Validator,
+    alarms::Alarms, roster::Roster,
 };
 use lattice_frozen::{Inheritance, Replayed, inheritance as old};
-use lattice_protocol::{BLOCK_LIFE_US, Role, Rules, ValidatorId};
-use lattice_rules::sampling::APPROVAL_WEIGHT;
+use lattice_protocol::{Evidence, Role, ValidatorId};
+use lattice_rules::Claim;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 
 impl From<Inheritance> for Ledger {
     fn from(old: Inheritance) -> Self {
-        let Inheritance { rules, now_us, beacon, verdict_count, dispute_count, .. } = old;
-        let open = old.open_blocks.iter().map(|open| {
-            ((open.block.shard, open.block.slot), Arc::new(block(&rules, open, now_us)))
-        });
-        let mut offences = Offences::default();
-        old.offences.iter().for_each(|offence| offences.keep(recode(offence)));
-        Self {
-            now_us,
-            beacon,
-            verdict_count,
-            dispute_count,
-            blocks: Blocks {
-                shards: recode(&old.shards),
-                open: open.collect(),
-                ..Blocks::new(&rules)
-            },
-            roster: Roster::of(&rules, old.validators.iter().map(validator).collect()),
+        let mut ledger = Self {
+            now_us: old.now_us,
+            verdict_count: old.verdict_count,
+            dispute_count: old.dispute_count,
+            roster: Roster { validators: old.validators.iter().map(validator).collect() },
             ratios: recode(&old.ratios),
-            offences: Arc::new(offences),
-            alarms: Arc::new(Alarms {
-                recent: recode(&old.alarms),
-                raised_us: recode(&old.alarms_raised_us),
-            }),
+            alarms: Arc::new(Alarms { recent: recode(&old.alarms), ..Alarms::default() }),
             governance: recode(&old.governance),
             legacy: recode(&old.legacy),
-            ..Self::new(&rules)
+            ..Self::new(&old.rules)
+        };
+        ledger.orders.beacon = old.beacon;
+        ledger.blocks.shards = recode(&old.shards);
+        old.offences.iter().for_each(|it| Arc::make_mut(&mut ledger.offences).keep(recode(it)));
+        for (nth, old) in old.open_blocks.iter().enumerate() {
+            let open = Arc::new(block(&ledger, old, nth));
+            ledger.blocks.open.insert((old.block.shard, old.block.slot), open);
         }
+        ledger
     }
 }
 
@@ -50,54 +42,50 @@ impl From<Replayed> for Effects {
 }
 
 fn validator(old: &old::Validator) -> Validator {
+    let bench = |bench: old::Bench| Bench {
+        cause: recode(&bench.cause),
+        since_us: bench.since_us,
+        is_for_slash: old.slashes > 0,
+    };
     Validator {
         stake: old.stake,
         slashes: old.slashes,
-        benched: recode(&old.benched),
+        benched: old.benched.map(bench),
         benchings: old.benchings,
-        absent: recode(&old.absent),
-        greeted_us: old.greeted_us,
-        answered_us: old.answered_us,
-        heights_out: 0,
-        is_quiet: false,
-        punctuality: Default::default(),
-        misses: 0,
-        back_off_us: 0,
+        heard_us: old.greeted_us.map(|greeted_us| greeted_us.max(old.answered_us)),
         lanes: recode(&old.lanes),
     }
 }
 
-/// Its counted reports stand. The rest of its draws begin anew.
-fn block(rules: &Rules, old: &old::OpenBlock, now_us: u64) -> OpenBlock {
-    let mut open = OpenBlock::new(old.block, old.logged_us);
-    (open.expires_us, open.reference_probe) = (now_us + BLOCK_LIFE_US, old.reference_probe);
-    old.evidence.iter().for_each(|report| open.count(*report));
-    let seats = |role| open.reports_as(role).map(|report| seat(report.validator, now_us)).collect();
-    (open.backers, open.checkers) = (seats(Role::Backer), seats(Role::Checker));
-    open.phase = match old.dispute {
-        Some(old::Dispute { number, opener, opened_us }) => {
-            let deadline_us = now_us + rules.window_us;
-            Phase::Disputed(Dispute { number, opener, opened_us, deadline_us, decided_us: None })
-        }
-        None if old.is_backed => Phase::Checking,
-        None if old.evidence.is_empty() => Phase::Queued,
-        None => Phase::Backing,
-    };
-    open
-}
-
-fn seat(validator: ValidatorId, now_us: u64) -> Seat {
-    Seat {
-        validator,
-        drawn_us: now_us,
-        due_us: now_us,
-        silence_weight: APPROVAL_WEIGHT,
-        unsuspected_weight: Some(APPROVAL_WEIGHT),
-        was_absent: false,
-        was_doubted: false,
-        is_late: false,
-        answer: Answer::Reported,
+/// Its answers stand, in a new order. A dispute gets a whole window, since the upgrade has cost the
+/// lanes their work on it.
+fn block(ledger: &Ledger, old: &old::OpenBlock, nth: usize) -> OpenBlock {
+    let mut open = OpenBlock { logged_us: old.logged_us, ..ledger.open(old.block, nth) };
+    let (rules, now_us) = (ledger.rules_of(&open), ledger.now_us);
+    open.reference_probe = old.reference_probe.or(open.reference_probe);
+    old.passed.iter().for_each(|&validator| open.note(validator, Answer::Refuses, now_us));
+    // Protocol 1 let in an approval above `overrun`, which must not help a block now.
+    let stands = |it: &&Evidence| old.dispute.is_some() || Claim::from(*it).is_in_time(rules);
+    for &report in old.evidence.iter().filter(stands) {
+        let role = if old.is_backed { report.role } else { Role::Checker };
+        open.count(rules, Evidence { role, ..report }, now_us);
     }
+    if old.is_backed {
+        let backers: Vec<ValidatorId> =
+            open.reports_as(Role::Backer).map(|it| it.validator).collect();
+        open.back(&backers, now_us);
+    }
+    if let Some(old::Dispute { number, opener, opened_us }) = old.dispute {
+        open.phase = Phase::Disputed(Dispute {
+            number,
+            opener,
+            opened_us,
+            deadline_us: now_us + rules.window_us,
+            quorum_us: (open.evidence.len() >= rules.quorum()).then_some(now_us),
+            decided_us: None,
+        });
+    }
+    open
 }
 
 /// For the parts whose encoding has not changed.

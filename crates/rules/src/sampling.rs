@@ -27,7 +27,7 @@ impl SkipList {
         for id in names.into_iter().filter(|&id| id < rules.validators).take(most.into()) {
             bits[usize::from(id / 8)] |= 1 << (id % 8);
         }
-        let len = bits.iter().map(|byte| byte.count_ones() as u16).sum();
+        let len: u16 = bits.iter().map(|byte| byte.count_ones() as u16).sum();
         let silence_weight = silence_weight(most.into(), (rules.validators - len).into(), len > 0);
         Self { bits: bits.into(), len, most, silence_weight }
     }
