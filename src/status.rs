@@ -65,7 +65,7 @@ impl Overview {
 fn flag_warnings(own: &ValidatorEntry) -> impl Iterator<Item = &'static str> + use<> {
     let conditions = [
         (own.benched, "this validator is benched: it was slashed or contradicted"),
-        (own.absent, "this validator counts as absent: it missed its seats"),
+        (own.absent, "this validator counts as absent: its answers are not reaching the log"),
         (own.refused_ratio, "a report of this validator had a ratio out of range"),
         (
             own.double_report,

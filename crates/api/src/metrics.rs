@@ -81,7 +81,7 @@ impl Default for Totals {
             AlarmKind::ReferenceAdrift,
             AlarmKind::BenchFull,
             AlarmKind::Overloaded,
-            AlarmKind::BadBlockFlood,
+            AlarmKind::Unchecked,
             AlarmKind::BadProducer,
         ] {
             totals.alarms.with_label_values(&[word(&kind)]);

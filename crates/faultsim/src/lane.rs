@@ -63,7 +63,8 @@ impl Worker for CarelessBacker {
         for duty in &mut agenda.duties {
             let block = &mut duty.block;
             let open = ledger.open_block(block.shard, block.slot);
-            let first_checker = open.and_then(|open| Some(open.checkers.first()?.validator));
+            let backers = usize::from(ledger.rules().backers);
+            let first_checker = open.map(|open| open.order.validators[backers]);
             if duty.kind == DutyKind::Back && block.salt != Kind::Bad.salt() {
                 (block.units, block.result) = (block.units.min(VOUCHED_US), RIGHT_RESULT);
             } else if duty.kind == DutyKind::Check

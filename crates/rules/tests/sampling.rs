@@ -1,13 +1,13 @@
-use lattice_protocol::{Digest, Role, Rules};
-use lattice_rules::sampling::{APPROVAL_WEIGHT, Draw, Margin, margin, silence_weight};
+use lattice_protocol::{Digest, Rules};
+use lattice_rules::sampling::{APPROVAL_WEIGHT, Draw, Order, SkipList};
 
-/// The exact chance that some prefix of a random order reaches the margin, if every colluder
-/// approves and every honest checker is silent.
-fn chance_of_passing(rules: &Rules, absent: usize) -> f64 {
+/// The exact chance that some prefix of a random order has `margin`, if every colluder approves,
+/// every honest validator is silent, and all who are skipped are honest.
+fn chance_of_passing(rules: &Rules, skipped: u16, margin: u16) -> f64 {
     let colluders = usize::from(rules.validators) - rules.quorum();
-    let honest = rules.quorum() - absent;
-    let (approval, silence) = (usize::from(APPROVAL_WEIGHT), silence_weight(rules, absent));
-    let needed = |silent| usize::from(rules.checkers) * approval + silent * usize::from(silence);
+    let (honest, list) = (rules.quorum() - usize::from(skipped), SkipList::new(rules, 0..skipped));
+    let approval = APPROVAL_WEIGHT as usize;
+    let needed = |silent| list.lead_for(margin) as usize + silent * list.silence_weight() as usize;
     // `reach[a]` is the chance of a prefix with `a` approvals and `silent` silent seats.
     let mut reach = vec![0.0; colluders + 2];
     reach[0] = 1.0;
@@ -27,51 +27,54 @@ fn chance_of_passing(rules: &Rules, absent: usize) -> f64 {
     passed
 }
 
+/// `docs/protocol.md` builds its chance a day on these figures.
 #[test]
 fn a_third_passes_a_bad_block_too_rarely_to_matter() {
-    for validators in [100, 900, 2000] {
+    for (validators, bound) in [(100, 1e-20), (900, 2.3e-11), (2000, 1.1e-10)] {
         let rules = Rules { validators, ..Rules::default() };
-        let counting_everyone = chance_of_passing(&rules, 0);
-        assert!(counting_everyone <= 0.5f64.powi(30));
-        for out in (0..=usize::from(validators / 3)).step_by(3) {
-            let second = chance_of_passing(&rules, out);
-            assert!(counting_everyone + second < 6.5e-9, "{out} of {validators} suspects");
-            // With openers left out of both walks, the sum is at most twice the worse.
-            assert!(validators > 900 || 2.0 * second < 6.5e-9, "{out} of {validators} left out");
-        }
-    }
-    let rules = Rules::default();
-    for suspects in [0, 45, 150, 225, 300] {
-        let weight = f64::from(silence_weight(&rules, suspects)) / f64::from(APPROVAL_WEIGHT);
-        let chance = chance_of_passing(&rules, suspects);
-        let either = chance + if suspects > 0 { chance_of_passing(&rules, 0) } else { 0.0 };
+        let chance = |skipped| chance_of_passing(&rules, skipped, rules.backers + rules.checkers);
+        let worst_list = (1..=validators / 3).map(chance).fold(0.0, f64::max);
+        let by_any_walk = chance(0) + 2.0 * worst_list;
         println!(
-            "{suspects} suspects: weight {weight}, their walk {chance:.1e}, either {either:.1e}"
+            "{validators}: {:.1e} and twice {worst_list:.1e} make {by_any_walk:.1e}",
+            chance(0)
         );
+        assert!(by_any_walk < bound);
     }
 }
 
-#[test]
-fn any_prefix_may_hold_the_margin() {
-    let rules = Rules { checkers: 2, ..Rules::default() };
-    let (yes, silent) = (None, Some(APPROVAL_WEIGHT));
-    assert_eq!(margin(rules.checkers, [yes, yes, silent, silent]), Margin::Reached);
-    assert_eq!(margin(rules.checkers, [silent, yes, yes, yes]), Margin::Reached);
-    assert_eq!(margin(rules.checkers, [silent, yes, yes]), Margin::ShortBy(APPROVAL_WEIGHT.into()));
-    assert_ne!(margin(rules.checkers, [Some(APPROVAL_WEIGHT + 1), yes, yes, yes]), Margin::Reached);
+fn order(validators: u16, seed: u16, last: &[u16], skipped: &[u16]) -> Order {
+    let rules = Rules { validators, ..Rules::default() };
+    let list = |names: &[u16]| SkipList::new(&rules, names.iter().copied());
+    let (seed, walks) = (Digest::of(&[&seed.to_be_bytes()]), [list(&[]), list(skipped), list(&[])]);
+    Draw { seed, validators, last: list(last), walks }.into()
 }
 
 #[test]
-fn draws_are_even() {
-    let take = |nth, count| {
-        let eligible = (0..10).map(|validator| validator != 7).collect();
-        Draw::new(Role::Checker, 0, nth, &Digest::default()).take(count, eligible)
+fn any_prefix_may_hold_the_margin_and_a_majority_holds_all() {
+    let order = order(30, 0, &[], &[]);
+    let prefix = |margin, places: &[usize]| {
+        order.prefix(0, margin, |id| places.iter().any(|&place| order.validators[place] == id))
     };
-    let mut everyone = take(0, 99);
-    everyone.sort();
-    assert_eq!(everyone, [0, 1, 2, 3, 4, 5, 6, 8, 9]);
+    assert_eq!(prefix(2, &[0, 1]), Some(2));
+    assert_eq!(prefix(2, &[1, 2, 3]), Some(4));
+    assert_eq!(prefix(2, &[1, 2]), None);
+    assert_eq!(prefix(30, &Vec::from_iter(14..30)), Some(30));
+    assert_eq!(prefix(30, &Vec::from_iter(0..15)), None);
+}
 
-    let mut seats = [0; 10];
-    (0..3000).flat_map(|nth| take(nth, 3)).for_each(|drawn| seats[usize::from(drawn)] += 1);
-    assert!(everyone.iter().all(|&v| (900..1100).contains(&seats[usize::from(v)])), "{seats:?}");
+#[test]
+fn a_list_holds_a_third_at_most() {
+    let walks = order(30, 0, &[], &[[999, 30].as_slice(), &Vec::from_iter(0..20)].concat()).walks;
+    assert!((0..30).filter(|&id| walks[1].skips(id)).eq(0..10));
+}
+
+#[test]
+fn orders_are_even() {
+    let mut firsts = [0; 10];
+    for order in (0..3000).map(|seed| order(10, seed, &[7], &[])) {
+        assert_eq!(order.validators[9], 7);
+        order.first(3).iter().for_each(|&id| firsts[usize::from(id)] += 1);
+    }
+    assert!((0..10).all(|id| id == 7 || (900..1100).contains(&firsts[id])), "{firsts:?}");
 }

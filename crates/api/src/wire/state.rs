@@ -18,11 +18,11 @@ pub struct ValidatorEntry {
     pub lanes: LaneCount,
     /// The machine's slowness against the reference machine, in millionths. Null until it is known.
     pub ratio_ppm: Option<u32>,
-    /// Left out of draws for being slashed or contradicted.
+    /// May neither back a block nor open a dispute, for being slashed or contradicted.
     pub benched: bool,
     /// The log time at which it leaves the bench. Null if it is not on it, or has no stake left.
     pub benched_until_us: Option<u64>,
-    /// Left out of draws for missing its seats.
+    /// It has never said hello, or has gone unheard and leaders name it to be skipped.
     pub absent: bool,
     /// The log holds a report of its whose ratio was out of range.
     pub refused_ratio: bool,
@@ -149,7 +149,7 @@ impl ValidatorEntry {
             ratio_ppm: ledger.ratio_ppm(validator),
             benched: state.benched.is_some(),
             benched_until_us: state.benched_until_us(),
-            absent: state.absent.is_some(),
+            absent: ledger.is_absent(validator),
             refused_ratio: false,
             double_report: false,
             suspected_co_scaler: ledger.is_suspected_co_scaler(validator),
@@ -189,7 +189,7 @@ impl From<&lattice_ledger::OpenBlock> for OpenBlock {
             slot: open.reference.slot,
             digest: open.reference.digest,
             phase: match open.phase {
-                lattice_ledger::Phase::Queued | lattice_ledger::Phase::Backing => Phase::Backing,
+                lattice_ledger::Phase::Backing => Phase::Backing,
                 lattice_ledger::Phase::Checking => Phase::Checking,
                 lattice_ledger::Phase::Disputed(_) => Phase::Disputed,
             },

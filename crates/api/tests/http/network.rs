@@ -5,7 +5,7 @@ use lattice_api::{
     wire::{Health, Outcome, ProvedVerdict},
 };
 use lattice_execution::{Output, Worker};
-use lattice_ledger::{Ledger, OpenBlock, Seat};
+use lattice_ledger::Ledger;
 use lattice_node::{Handle, Setup};
 use lattice_ordering::UdpSocket;
 use lattice_protocol::{
@@ -169,19 +169,15 @@ impl Network {
         assert_ne!(status.await, Outcome::Late);
     }
 
-    async fn first(&self, block: BlockRef, seats: fn(&OpenBlock) -> &[Seat]) -> ValidatorId {
-        eventually(async || {
-            let settled = self.members[0].handle.settled();
-            Some(seats(settled.ledger.open_block(block.shard, block.slot)?).first()?.validator)
-        })
-        .await
-    }
-
-    /// Has the first backer vouch. Returns it and the first checker.
+    /// Has the first in the block's order vouch. Returns it and the second.
     pub async fn back(&self, block: BlockRef, time_ms: u64) -> [ValidatorId; 2] {
-        let backer = self.first(block, |open| &open.backers).await;
-        self.count(backer, block, reading(Finding::Valid, time_ms)).await;
-        [backer, self.first(block, |open| &open.checkers).await]
+        let first_two: [ValidatorId; 2] = eventually(async || {
+            let settled = self.members[0].handle.settled();
+            settled.ledger.open_block(block.shard, block.slot)?.order.first(2).try_into().ok()
+        })
+        .await;
+        self.count(first_two[0], block, reading(Finding::Valid, time_ms)).await;
+        first_two
     }
 
     /// Backs a new block and has its checker object. Returns the backer, the objector and the rest.

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{OffenceKind, Refusal, Standing};
+use lattice_ledger::{AlarmKind, Answer, OffenceKind, Refusal, Standing};
 use lattice_protocol::*;
 
 #[test]
@@ -11,10 +11,11 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
     assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Refusal::OtherBlock.into()]);
     assert_eq!(net.log_one(report(0, rival.reference(), valid(1))), Refusal::OtherBlock.into());
 
-    net.wait(50);
+    net.wait(300);
     assert_eq!(net.log_one(entry(0)), Standing::Repeat);
     for slot in 1..200 {
-        assert_eq!(net.after(50 * SECOND, &[entry(slot)]).standings, [Standing::Admissible]);
+        assert_eq!(net.log_one(entry(slot)), Standing::Admissible);
+        net.wait(300);
     }
     assert_eq!(net.log_one(entry(0)), Refusal::SlotTooOld.into());
     assert_eq!(net.log_one(report(0, block(0, 0).reference(), valid(1))), Standing::Late);
@@ -24,30 +25,85 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
 #[test]
 fn a_flooding_shard_waits_and_others_do_not() {
     let mut net = Net::new(30, 1, 2);
-    let flood: Vec<_> = (0..70).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
-    assert_eq!(net.log(&flood).standings[64..], [Refusal::ShardBusy.into(); 6]);
-    assert_eq!(net.ledger.open_blocks().filter(|open| !open.backers.is_empty()).count(), 10);
+    let flood: Vec<_> = (0..10).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
+    let effects = net.log(&flood);
+    assert_eq!(effects.standings[8..], [Refusal::ShardBusy.into(); 2]);
+    assert_eq!(effects.alarms[0].kind, AlarmKind::Overloaded);
     assert_eq!(net.log_one(Entry::Block(signed(block(1, 0)))), Standing::Admissible);
-    assert_eq!(net.backers(block(1, 0).reference()).len(), 1);
-    net.wait(40);
-    assert!(net.ledger.wants(&flood[64]));
+    assert_eq!(net.wait(290).verdicts, []);
+    net.report_all(&net.checkers(effects.logged[0]), effects.logged[0], valid(400));
+    assert_eq!(net.log(&flood[8..]).standings, [Standing::Admissible, Refusal::ShardBusy.into()]);
 }
 
 #[test]
-fn only_a_drawn_backer_counts_and_only_with_a_vouch() {
+fn refused_blocks_give_their_places_back_one_in_five_seconds() {
     let mut net = Net::new(9, 1, 2);
-    let block = net.submit();
-    let backer = net.backers(block)[0];
+    let flood: Vec<_> = (0..10).map(|slot| Entry::Block(signed(block(3, slot)))).collect();
+    let logged = net.log(&flood).logged;
+    let passes: Vec<_> = logged.iter().flat_map(|&it| (0..5).map(move |v| pass(v, it))).collect();
+    let alarms = net.log(&passes).alarms;
+    assert!(alarms.iter().map(|it| (it.kind, it.shard)).eq([(AlarmKind::BadProducer, Some(3))]));
+    assert_eq!(net.log_one(flood[8]), Refusal::ShardInDebt.into());
+    assert_eq!(
+        [5, 5, 30].map(|seconds| (net.wait(seconds), net.ledger.free_places(3)).1),
+        [1, 2, 8]
+    );
+}
+
+#[test]
+fn outside_a_dispute_a_report_approves_or_objects() {
+    let mut net = Net::new(9, 1, 4);
+    let (block, _) = net.backed();
+    let checker = net.checkers(block)[0];
     for (validator, reading, refusal) in [
-        ((backer + 1) % 9, valid(400), Refusal::NoSeat),
         (9, valid(400), Refusal::UnknownValidator),
-        (backer, valid(1001), Refusal::NotAVouch),
-        (backer, timeout(), Refusal::NotAVouch),
-        (backer, reading(Finding::Unfinished, 2500), Refusal::NotAVouch),
+        (checker, valid(3001), Refusal::NotDisputed),
+        (checker, reading(Finding::Unfinished, 2999), Refusal::NotDisputed),
     ] {
         assert_eq!(net.log_one(report(validator, block, reading)), refusal.into());
     }
-    assert_eq!(net.log_one(report(backer, block, valid(1000))), Standing::Admissible);
+    assert_eq!(net.log_one(report(checker, block, valid(3000))), Standing::Admissible);
+}
+
+#[test]
+fn an_objection_before_the_backing_stands_for_a_pass_and_counts_after_it() {
+    let mut net = Net::new(30, 3, 5);
+    let block = net.submit();
+    let objector = net.order(block)[5];
+    let objection = report(objector, block, timeout());
+    assert!(net.ledger.wants(&objection));
+    assert_eq!(net.log_one(objection), Refusal::MayNotOpen.into());
+    assert_eq!(net.open(block).answer(objector), Answer::Refuses);
+    assert!(!net.ledger.wants(&objection));
+
+    // It comes first in the batch, and all the approvals that would accept the block after it.
+    let others = (0..30).filter(|&v| v != objector).map(|v| report(v, block, valid(400)));
+    let effects = net.log(&[objection].into_iter().chain(others).collect::<Vec<_>>());
+    assert_eq!((effects.opened, &effects.verdicts[0].slashed), (vec![block], &vec![objector]));
+}
+
+#[test]
+fn a_pass_is_no_report() {
+    let mut net = Net::new(30, 3, 5);
+    let block = net.submit();
+    let first = net.order(block)[0];
+    let entries = [pass(first, block), unable(first, block), report(first, block, valid(400))];
+    for entry in entries {
+        assert_eq!([entry; 2].map(|it| net.log_one(it)), [Standing::Admissible, Standing::Repeat]);
+    }
+    assert_eq!(net.log_one(unable(first, block)), Standing::Late);
+}
+
+#[test]
+fn a_further_hello_counts_after_a_silence_and_cannot_be_replayed() {
+    let mut net = Net::new(9, 1, 2);
+    net.wait(11);
+    assert_eq!(net.log_one(net.hello(0, PROBE_NS)), Standing::Repeat);
+    net.wait(1);
+    let hello = net.hello(0, PROBE_NS);
+    assert_eq!(net.log_one(hello), Standing::Admissible);
+    net.wait(60);
+    assert_eq!(net.log_one(hello), Standing::Repeat);
 }
 
 #[test]

@@ -66,10 +66,10 @@ fn one_bad_probe_costs_no_trim() {
 }
 
 #[test]
-fn nothing_is_learned_while_many_are_absent() {
-    let mut net = Net::cold(rules(VALIDATORS, 3, 10));
-    net.greet(0..24);
-    run(&mut net, 50, |v| (v < 24).then_some((if v == 0 { 1.25 } else { 1.0 }, 1.0)));
+fn nothing_is_learned_from_a_block_whose_length_lacks_a_margin() {
+    let mut net = network();
+    let on_blocks = |v| if v == 0 { 1.25 } else { [1.0, 1.0, 2.0, 0.5][usize::from(v % 4)] };
+    run(&mut net, 50, |v| Some((on_blocks(v), 1.0)));
     assert_near(ratio(&net, 0, PROBE_NS), 1.0);
 }
 
@@ -93,12 +93,13 @@ fn late_hellos_correct_the_reference_but_not_under_an_open_block() {
     let mut net = Net::cold(rules(6, 1, 2));
     net.log(&[0, 1, 2, 3].map(|v| net.hello(v, PROBE_NS * if v < 2 { 1 } else { 4 })));
     let (block, _) = net.backed();
-    let checker = net.checkers(block)[0];
-    let before = net.agenda(checker);
+    let checker = 0;
+    let used = |net: &Net| net.ledger.calibration_for(net.open(block), checker).unwrap().reference;
+    let before = used(&net);
     net.greet([4, 5]);
     assert_near(reference(&net), 1.0);
-    assert_eq!(net.agenda(checker).duties, before.duties);
-    assert_near(before.duties[0].calibration.reference.scale(1) as f64, 2e6);
+    assert_eq!(used(&net), before);
+    assert_near(before.scale(1) as f64, 2e6);
 }
 
 #[test]
@@ -178,7 +179,7 @@ fn liars_cannot_move_the_reference_by_refuting_their_true_probes() {
 }
 
 /// Runs 450 ms blocks. The hasty report at once, with `factor` times the time that their `slowness`
-/// gives, and the others a second after they are drawn.
+/// gives, and the others a second later.
 fn run_in_haste(
     net: &mut Net,
     blocks: usize,
@@ -189,8 +190,9 @@ fn run_in_haste(
     for _ in 0..blocks {
         let block = net.submit();
         while net.ledger.open_block(block.shard, block.slot).is_some() {
-            let is_backed = !net.open(block).checkers.is_empty();
-            let asked = if is_backed { net.checkers(block) } else { net.backers(block) };
+            let mut asked = net.order(block);
+            asked.retain(|&validator| !net.open(block).has_reported(validator));
+            asked.truncate(13);
             let report_by = |v| {
                 let probe_ns = (f64::from(PROBE_NS) * slowness(v)) as u32;
                 let ratio_ppm = net.ledger.calibration(v).unwrap().ratio_ppm(probe_ns).unwrap();

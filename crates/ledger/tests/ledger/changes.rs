@@ -181,12 +181,12 @@ fn a_new_operator_starts_afresh_and_a_rotation_launders_nothing() {
     net.ledger.govern(64, &[]);
     assert_eq!((*net.ledger.validator(liars[1]), before.stake), (before, 0));
 
-    assert!(net.ledger.awaits_hello(liars[0]) && !net.ledger.validator(liars[0]).can_be_drawn());
+    assert!(net.ledger.awaits_hello(liars[0]));
     assert_eq!(net.ledger.ratio_ppm(liars[0]), None);
     net.greet([liars[0]]);
     let newcomer = net.ledger.validator(liars[0]);
     assert_eq!((newcomer.stake, newcomer.slashes), (INITIAL_STAKE, 0));
-    assert!(newcomer.can_be_drawn());
+    assert_eq!(newcomer.benched, None);
 }
 
 #[test]
@@ -224,17 +224,15 @@ fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
     let old = net.submit();
     net.ledger.govern(64, &[]);
     let young = net.submit();
-    let agenda = net.agenda(net.backers(old)[0]);
-    let limit_us =
-        |block| agenda.rules.as_ref().unwrap().at(net.open(block).logged_us).back_limit_us;
+    let rulebook = net.ledger.rulebook();
+    let limit_us = |block| rulebook.at(net.open(block).logged_us).back_limit_us;
     assert_eq!([old, young].map(limit_us), [SECOND, 300_000]);
-    assert_eq!(agenda.duties.iter().find(|duty| duty.reference == old).unwrap().depth_us, SECOND);
-    let vouch =
-        |net: &Net, block| net.ledger.standing(&report(net.backers(block)[0], block, valid(400)));
-    assert_eq!(vouch(&net, old), Standing::Admissible);
-    assert_ne!(vouch(&net, young), Standing::Admissible);
+    let backed_by = |block| {
+        net.report_all(&net.backers(block), block, valid(400));
+        net.open(block).reports_as(Role::Backer).count()
+    };
+    assert_eq!([old, young].map(backed_by), [3, 0]);
 
-    net.report_all(&net.backers(old)[..3], old, valid(400));
     net.log(&[report(net.checkers(old)[0], old, timeout())]);
     net.wait(10);
     net.ledger.govern(65, &[]);

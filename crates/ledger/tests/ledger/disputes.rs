@@ -1,6 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, BenchCause, INITIAL_STAKE};
-use lattice_planner::{DutyKind, Priority};
+use lattice_ledger::{AlarmKind, Awaited, BenchCause, INITIAL_STAKE};
 use lattice_protocol::*;
 
 #[test]
@@ -26,17 +25,6 @@ fn a_false_objector_loses_a_tenth() {
     assert_eq!(net.ledger.validators()[usize::from(objector)].stake, INITIAL_STAKE / 10 * 9);
     let penalty = Penalty { validator: objector, side: Side::TooHigh, lost: INITIAL_STAKE / 10 };
     assert_eq!(verdict.penalties, Some(vec![penalty]));
-}
-
-#[test]
-fn everyone_who_has_not_reported_is_asked_to() {
-    let mut net = Net::new(30, 3, 5);
-    let (block, ..) = net.disputed();
-    let is_asked = |&v: &ValidatorId| {
-        let duties = net.agenda(v).duties;
-        duties.iter().any(|duty| duty.kind == DutyKind::Dispute && duty.priority <= Priority::Spare)
-    };
-    assert_eq!((0..30).filter(is_asked).collect::<Vec<_>>(), net.unreported(block));
 }
 
 #[test]
@@ -102,8 +90,7 @@ fn validators_that_seem_gone_are_waited_for_while_they_could_save_the_block() {
     let rest = net.unreported(block);
     net.report_all(&rest[..16], block, valid(400));
     assert!((0..33).all(|_| net.wait(1).verdicts.is_empty()));
-    net.log_one(report(rest[16], block, valid(400)));
-    let verdict = net.wait(1).verdicts.remove(0);
+    let verdict = net.report_all(&rest[16..17], block, valid(400)).verdicts.remove(0);
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
 }
 
@@ -166,79 +153,64 @@ fn liars_who_answer_first_cannot_close_a_dispute_before_it_costs_a_party() {
 }
 
 #[test]
-fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_40_s_old() {
-    let mut net = Net::new(30, 3, 5);
-    let (block, _) = net.backed();
-    let logged_us = net.open(block).logged_us;
-    net.wait(15);
-    net.log_one(report(net.checkers(block)[0], block, timeout()));
-    net.report_all(&net.unreported(block)[..16], block, valid(400));
-    let verdict = (0..35).find_map(|_| net.wait(1).verdicts.pop()).unwrap();
-    // The stragglers' second comes on top.
-    assert_eq!((verdict.closed_us - logged_us) / SECOND, 41);
-}
-
-#[test]
-fn liars_who_look_alive_hold_a_settled_dispute_only_until_its_block_is_40_s_old() {
-    let mut net = Net::new(30, 3, 5);
-    let (block, _) = net.backed();
-    (0..15).for_each(|_| _ = net.wait(1));
-    let objector = net.checkers(block)[0];
-    net.log_one(report(objector, block, timeout()));
-    // Two more like these would slash the backers.
-    net.report_all(&net.unreported(block)[..18], block, valid(900));
-    let mute = net.unreported(block);
-    (0..10).for_each(|_| _ = net.wait(1));
-    let (other, ..) = net.disputed();
-    net.report_all(&mute, other, valid(400));
-    let verdict = (0..25).find_map(|_| net.wait(1).verdicts.pop()).unwrap();
-    assert_eq!((verdict.decision, &verdict.slashed), (Decision::Accept, &vec![objector]));
-    assert!((40..=41).contains(&((verdict.closed_us - verdict.logged_us) / SECOND)));
-}
-
-#[test]
-fn slow_heights_leave_room_for_the_way_to_the_log_and_to_the_client() {
-    for (height_s, reports) in (1..=6).flat_map(|height_s| [(height_s, 15), (height_s, 16)]) {
+fn a_window_ends_by_an_age_of_55_s_unless_the_block_is_older() {
+    for (opened_s, closed_s) in [(10, 45), (40, 55), (70, 105)] {
         let mut net = Net::new(30, 3, 5);
-        (0..10).for_each(|_| _ = net.wait(height_s));
-        let block = block(0, 0);
-        net.after(height_s * SECOND, &[Entry::Block(signed(block))]);
-        let block = block.reference();
-        let mut step = |by: &dyn Fn(&Net) -> Vec<ValidatorId>, reading| {
-            let entries: Vec<_> = by(&net).into_iter().map(|v| report(v, block, reading)).collect();
-            net.after(height_s * SECOND, &entries);
-        };
-        step(&|net| net.backers(block)[..3].to_vec(), valid(400));
-        step(&|net| net.checkers(block)[..1].to_vec(), timeout());
-        step(&|net| net.unreported(block)[..reports].to_vec(), valid(400));
-        let verdict = (0..50).find_map(|_| net.wait(height_s).verdicts.pop()).unwrap();
-        let age_us = verdict.closed_us - verdict.logged_us;
-        assert!(age_us + 4 * height_s * SECOND <= 60 * SECOND, "{height_s} s: {age_us}");
-        assert!(age_us >= 24 * SECOND, "{height_s} s: {age_us}");
+        let (block, _) = net.backed();
+        net.wait(opened_s);
+        net.log_one(report(net.checkers(block)[0], block, timeout()));
+        let verdict = net.verdict_within(36);
+        assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
+        assert_eq!(verdict.reason, Some(Reason::Disputed));
+    }
+}
+
+/// A dispute with exactly a quorum, all but the backers against the block, and those who are missing.
+fn short_of_a_slash(net: &mut Net) -> (BlockRef, Vec<ValidatorId>) {
+    net.wait(60);
+    let (block, ..) = net.disputed();
+    net.report_all(&net.unreported(block)[..16], block, timeout());
+    assert_eq!(net.ledger.awaited(net.open(block)), Some(Awaited::Sanction));
+    (block, net.unreported(block))
+}
+
+#[test]
+fn the_unheard_are_given_up_once_a_slow_machine_could_have_reported() {
+    let mut net = Net::new(30, 3, 5);
+    short_of_a_slash(&mut net);
+    assert!((0..7).all(|_| net.wait(1).verdicts.is_empty()));
+    assert_eq!(net.verdict_within(1).alarm, Some(Alarm::Inconclusive));
+    assert_eq!((0..30).filter_map(|validator| net.benched(validator)).count(), 3);
+}
+
+#[test]
+fn those_who_look_alive_are_awaited_for_a_slash_until_12_s_after_the_quorum() {
+    for do_report in [false, true] {
+        let mut net = Net::new(30, 3, 5);
+        let (block, missing) = short_of_a_slash(&mut net);
+        net.wait(5);
+        net.greet(missing.clone());
+        assert!((0..6).all(|_| net.wait(1).verdicts.is_empty()));
+        if do_report {
+            assert_eq!(
+                net.report_all(&missing[..3], block, timeout()).verdicts[0].slashed.len(),
+                3
+            );
+        } else {
+            assert_eq!(net.verdict_within(1).slashed, [0; 0]);
+        }
     }
 }
 
 #[test]
-fn the_dead_are_given_up_at_28_s_unless_they_are_seen_to_return() {
-    for returns in [false, true] {
-        let mut net = Net::cold(rules(30, 3, 5));
-        net.greet(0..20);
-        (0..30).for_each(|_| _ = net.wait(1));
-        let block = net.submit();
-        let is_up = |validator: &ValidatorId| *validator < 20;
-        let backers = net.backers(block);
-        net.report_all(&backers, block, valid(400));
-        net.log_one(report(net.checkers(block).into_iter().find(is_up).unwrap(), block, timeout()));
-        let rest: Vec<_> = net.unreported(block).into_iter().filter(is_up).collect();
-        net.report_all(&rest, block, timeout());
-        assert!((0..26).all(|_| net.wait(1).verdicts.is_empty()));
-        let verdict = if returns {
-            net.greet(20..30);
-            assert!((0..6).all(|_| net.wait(1).verdicts.is_empty()));
-            net.report_all(&[20, 21, 22, 23, 24], block, timeout()).verdicts.remove(0)
-        } else {
-            (0..3).find_map(|_| net.wait(1).verdicts.pop()).unwrap()
-        };
-        assert_eq!(verdict.slashed.len(), if returns { backers.len() } else { 0 });
+fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
+    for (reading, others, waits) in
+        [(valid(400), 0, true), (valid(400), 1, false), (timeout(), 0, false)]
+    {
+        let mut net = Net::new(30, 3, 5);
+        (0..others).for_each(|_| _ = net.disputed());
+        let (block, ..) = net.disputed();
+        let verdicts = net.report_all(&net.unreported(block)[..22], block, reading).verdicts;
+        assert_eq!((verdicts.is_empty(), !net.wait(1).verdicts.is_empty()), (waits, waits));
     }
 }

@@ -7,7 +7,7 @@ use crate::{
     changes::{approvals, seat},
     harness::*,
 };
-use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
+use lattice_ledger::{Ledger, OpenBlock, Phase};
 use lattice_protocol::*;
 use std::{collections::BTreeSet, fmt::Write};
 
@@ -33,6 +33,10 @@ enum Truth {
     Invalid,
     /// Only the cartel vouches for it.
     Flood,
+    /// Only the cartel has its data.
+    Withheld,
+    /// No one answers.
+    Abandoned,
 }
 
 /// A number below `bound` that depends only on `parts`. No generator's version can change it.
@@ -47,6 +51,8 @@ fn truth(Block { shard, slot, .. }: Block) -> Truth {
     match lot(&[shard.into(), slot], 40) {
         _ if slot == 10 => Truth::Ignored,
         _ if slot == 11 => Truth::Borderline,
+        _ if slot == 12 => Truth::Withheld,
+        _ if slot == 13 => Truth::Abandoned,
         0..20 if (60..70).contains(&slot) => Truth::Flood,
         0 => Truth::Accused,
         1 if slot > 325 => Truth::Overlong,
@@ -71,7 +77,7 @@ fn probe_ns(validator: ValidatorId, height: u32) -> u32 {
 }
 
 fn accuser(open: &OpenBlock) -> Option<ValidatorId> {
-    open.checkers.iter().map(|seat| seat.validator).find(|v| v % 3 == 1)
+    open.order.validators[12..].iter().copied().find(|v| v % 3 == 1)
 }
 
 fn answer(open: &OpenBlock, validator: ValidatorId, height: u32) -> Entry {
@@ -84,6 +90,7 @@ fn answer(open: &OpenBlock, validator: ValidatorId, height: u32) -> Entry {
         Truth::Accused | Truth::Ignored if accuser == Some(validator) => timeout(),
         Truth::Borderline if accuser == Some(validator) => overrun(),
         Truth::Borderline => valid(if backs { 1000 } else { 1700 }),
+        Truth::Withheld if !is_cartel => return unable(validator, block),
         Truth::Flood if backs && !is_cartel => return pass(validator, block),
         Truth::Overlong | Truth::Flood if !backs && !is_cartel => overrun(),
         Truth::Invalid if !backs => reading(Finding::Invalid, honest_ms),
@@ -109,24 +116,16 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
         let count = u64::from(1 + height % 64).try_into().unwrap();
         entries.push(Entry::Lanes(signed(Lanes { validator, seen_us, count })));
     }
-
-    if height == 200 {
-        let seen_us = ledger.now_us();
-        let told = (0..500).map(|validator| Outage { validator, seen_us });
-        entries.extend(told.map(|outage| Entry::Outage(signed(outage))));
-    }
     for open in ledger.open_blocks() {
-        let seats = if open.phase == Phase::Backing { &open.backers } else { &open.checkers };
-        let asked: Vec<ValidatorId> = match open.dispute() {
-            Some(_) if truth(open.block) == Truth::Ignored => Vec::new(),
-            None if truth(open.block) == Truth::Borderline && open.phase == Phase::Checking => {
-                accuser(open).into_iter().collect()
-            }
-            Some(_) => (0..VALIDATORS).filter(|&v| !open.has_reported(v)).collect(),
-            None => {
-                seats.iter().filter(|s| s.answer == Answer::Awaited).map(|s| s.validator).collect()
-            }
+        let age_s = ((ledger.now_us() - open.logged_us) / SECOND) as usize;
+        let mut asked: Vec<ValidatorId> = match (open.phase, truth(open.block)) {
+            (Phase::Disputed(_), Truth::Ignored) | (_, Truth::Abandoned) => Vec::new(),
+            (Phase::Checking, Truth::Borderline | Truth::Ignored) => Vec::from_iter(accuser(open)),
+            (Phase::Backing, _) => open.order.first(6 + 4 * age_s).to_vec(),
+            (Phase::Checking, _) => open.order.first(33 + 8 * age_s).to_vec(),
+            (Phase::Disputed(_), _) => (0..VALIDATORS).collect(),
         };
+        asked.retain(|&validator| !open.has_reported(validator));
         let answers_now = |&v: &ValidatorId| is_up(v, height) && lot(&[v.into(), height], 2) == 0;
         entries.extend(asked.into_iter().filter(answers_now).map(|v| answer(open, v, height)));
         // One second version and one wild ratio, for the evidence that the ledger keeps.
@@ -159,7 +158,8 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
     for height in 1..=HEIGHTS {
         let step_us = if height == LEAP { 3600 * SECOND } else { 650_000 };
         let (beacon, entries) = (Digest::of(&[&height.to_be_bytes()]), entries(&ledger, height));
-        let effects = ledger.apply(ledger.now_us() + step_us, &beacon, &entries);
+        let skipped: Vec<_> = (0..VALIDATORS).filter(|&v| !is_up(v, height + 80)).collect();
+        let effects = ledger.apply(ledger.now_us() + step_us, &beacon, &entries, &skipped);
         ledger.govern(height.into(), &petitions(height));
         effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
         seen.extend(effects.alarms.iter().map(|alarm| format!("{:?}", alarm.kind)));
@@ -168,10 +168,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         seen.extend(
             ledger.validators().iter().flat_map(|v| v.benched).map(|b| format!("{:?}", b.cause)),
         );
-        seen.extend(
-            ledger.open_blocks().any(|o| o.phase == Phase::Queued).then(|| "Queued".into()),
-        );
-        seen.extend(ledger.open_blocks().any(|open| open.is_held_up).then(|| "HeldUp".into()));
+        seen.extend(effects.verdicts.iter().flat_map(|v| v.reason).map(|it| format!("{it:?}")));
         if height.is_multiple_of(HEIGHTS_PER_LINE) {
             let snapshot = postcard::to_stdvec(&(&ledger, &verdicts)).unwrap();
             let (size, digest) = (snapshot.len(), Digest::of(&[&snapshot]));
@@ -179,8 +176,9 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
                 .unwrap();
         }
     }
-    let covered = "NoQuorum Inconclusive ReferenceAdrift BenchFull Overloaded BadBlockFlood \
-        BadProducer DoubleReport RefusedRatio Backer Witness Unconfirmed Objector Queued HeldUp Refused(Lapsed)";
+    let covered = "NoQuorum Inconclusive ReferenceAdrift BenchFull Overloaded Unchecked \
+        BadProducer DoubleReport RefusedRatio Backer Witness Unconfirmed Objector Refused Unavailable \
+        Disputed Refused(MayNotOpen)";
     let missed: Vec<_> = covered.split(' ').filter(|&case| !seen.contains(case)).collect();
     assert_eq!(missed, [""; 0], "the log no longer meets these cases");
     if std::env::var_os("UPDATE_GOLDEN").is_some() {

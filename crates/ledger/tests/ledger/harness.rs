@@ -1,7 +1,6 @@
 //! A ledger with shorthand for feeding it. Signatures are blank, since it does not check them.
 
-use lattice_ledger::{Answer, BenchCause, Effects, Ledger, OpenBlock, Seat, Standing};
-use lattice_planner::{Agenda, Planner};
+use lattice_ledger::{BenchCause, Effects, Ledger, OpenBlock, Standing};
 use lattice_protocol::*;
 
 pub const SECOND: u64 = 1_000_000;
@@ -39,21 +38,25 @@ pub fn pass(validator: ValidatorId, block: BlockRef) -> Entry {
     Entry::Pass(signed(Pass { validator, block, cause: PassCause::Refused }))
 }
 
+pub fn unable(validator: ValidatorId, block: BlockRef) -> Entry {
+    Entry::Pass(signed(Pass { validator, block, cause: PassCause::Unavailable }))
+}
+
 pub fn rules(validators: u16, backers: u16, checkers: u16) -> Rules {
     Rules { validators, backers, checkers, ..Rules::default() }
 }
 
 pub struct Net {
     pub ledger: Ledger,
-    planner: Planner,
+    /// The list that every leader names.
+    pub skipped: Vec<ValidatorId>,
     next_slot: u32,
 }
 
 impl Net {
     /// No one has said hello.
     pub fn cold(rules: Rules) -> Self {
-        rules.validate().unwrap();
-        Self { ledger: Ledger::new(&rules), planner: Planner::default(), next_slot: 0 }
+        Self { ledger: Ledger::new(&rules), skipped: Vec::new(), next_slot: 0 }
     }
 
     pub fn new(validators: u16, backers: u16, checkers: u16) -> Self {
@@ -71,11 +74,6 @@ impl Net {
         Entry::Lanes(signed(Lanes { validator, seen_us, count }))
     }
 
-    pub fn claim_lanes(&mut self, validators: impl IntoIterator<Item = ValidatorId>, count: u64) {
-        let claims: Vec<_> = validators.into_iter().map(|v| self.lanes(v, count)).collect();
-        self.log(&claims);
-    }
-
     pub fn greet(&mut self, validators: impl IntoIterator<Item = ValidatorId>) -> Effects {
         let hellos: Vec<_> = validators.into_iter().map(|v| self.hello(v, PROBE_NS)).collect();
         self.log(&hellos)
@@ -83,13 +81,7 @@ impl Net {
 
     pub fn after(&mut self, step_us: u64, entries: &[Entry]) -> Effects {
         let now_us = self.ledger.now_us() + step_us;
-        let effects = self.ledger.apply(now_us, &Digest::of(&[&now_us.to_be_bytes()]), entries);
-        self.planner.follow(&self.ledger, &effects);
-        effects
-    }
-
-    pub fn agenda(&self, validator: ValidatorId) -> Agenda {
-        self.planner.agenda(&self.ledger, validator)
+        self.ledger.apply(now_us, &Digest::of(&[&now_us.to_be_bytes()]), entries, &self.skipped)
     }
 
     pub fn log(&mut self, entries: &[Entry]) -> Effects {
@@ -115,29 +107,40 @@ impl Net {
         self.ledger.open_block(block.shard, block.slot).unwrap()
     }
 
-    pub fn backers(&self, block: BlockRef) -> Vec<ValidatorId> {
-        awaited(&self.open(block).backers)
+    pub fn order(&self, block: BlockRef) -> Vec<ValidatorId> {
+        self.open(block).order.validators.to_vec()
     }
 
+    /// The first in its order who may vouch.
+    pub fn backers(&self, block: BlockRef) -> Vec<ValidatorId> {
+        let open = self.open(block);
+        let mut backers = self.order(block);
+        backers.retain(|&validator| self.benched(validator).is_none());
+        let last = backers[usize::from(open.backing_margin) - 1];
+        let place = self.order(block).iter().position(|&validator| validator == last).unwrap();
+        open.order.first(place + 1).to_vec()
+    }
+
+    /// Those of its sample who have yet to report.
     pub fn checkers(&self, block: BlockRef) -> Vec<ValidatorId> {
-        awaited(&self.open(block).checkers)
+        let open = self.open(block);
+        let sample = open.sample(self.ledger.rules_of(open)).iter().copied();
+        sample.filter(|&validator| !open.has_reported(validator)).collect()
     }
 
     pub fn benched(&self, validator: ValidatorId) -> Option<BenchCause> {
         self.ledger.validator(validator).benched.map(|bench| bench.cause)
     }
 
-    /// A backed block on which `checker` has a seat. Those passed over on the way are accepted.
-    pub fn seat(&mut self, checker: ValidatorId) -> BlockRef {
-        for _ in 0..500 {
+    /// A backed block on which `checker` has yet to report. Those passed over on the way are accepted.
+    pub fn backed_without(&mut self, checker: ValidatorId) -> BlockRef {
+        loop {
             let (block, _) = self.backed();
-            let checkers = self.checkers(block);
-            if checkers.contains(&checker) && !self.backers(block).contains(&checker) {
+            if !self.open(block).has_reported(checker) {
                 return block;
             }
-            self.report_all(&checkers, block, valid(400));
+            self.report_all(&self.unreported(block), block, valid(400));
         }
-        panic!("validator {checker} was never drawn");
     }
 
     pub fn unreported(&self, block: BlockRef) -> Vec<ValidatorId> {
@@ -151,39 +154,47 @@ impl Net {
     /// A block that its backers claim takes 400 ms, and those backers, sorted.
     pub fn backed(&mut self) -> (BlockRef, Vec<ValidatorId>) {
         let block = self.submit();
-        let mut backers = self.backers(block);
-        backers.truncate(self.ledger.rules().backers.into());
+        self.report_all(&self.backers(block), block, valid(400));
+        let mut backers: Vec<_> =
+            self.open(block).reports_as(Role::Backer).map(|report| report.validator).collect();
         backers.sort();
-        self.report_all(&backers, block, valid(400));
         (block, backers)
     }
 
     /// A backed block to which a checker has objected, its backers and that checker.
     pub fn disputed(&mut self) -> (BlockRef, Vec<ValidatorId>, ValidatorId) {
         let (block, backers) = self.backed();
-        let objector = self.checkers(block)[0];
+        let is_free =
+            |&v: &ValidatorId| !self.open(block).has_reported(v) && self.ledger.may_open(v);
+        let objector = self.order(block).into_iter().find(is_free).unwrap();
         assert_eq!(self.log(&[report(objector, block, timeout())]).opened, [block]);
         (block, backers, objector)
     }
 
-    /// Runs one block to its verdict. `answer` gives a validator's reading, or `None` for silence.
-    pub fn run_block(&mut self, answer: impl Fn(ValidatorId) -> Option<Reading>) -> Verdict {
+    /// Runs one block to its verdict, asking further along its order in each second. `answer` gives
+    /// a validator's reading, or `None` for silence.
+    pub fn run_block(&mut self, answer: impl Fn(ValidatorId) -> Option<Reading>) -> Effects {
         let block = self.submit();
-        loop {
+        let sample = self.checkers(block).len();
+        for round in 1.. {
             let open = self.open(block);
-            let asked = match (open.dispute(), open.checkers.is_empty()) {
-                (Some(_), _) => self.unreported(block),
-                (None, true) => self.backers(block),
-                (None, false) => self.checkers(block),
-            };
-            let reports = asked.into_iter().filter_map(|v| Some(report(v, block, answer(v)?)));
-            if let Some(verdict) = self.after(SECOND, &reports.collect::<Vec<_>>()).verdicts.pop() {
-                return verdict;
+            let asked = open.order.first(round * sample).iter().filter(|&&v| !open.has_reported(v));
+            let reports = asked.filter_map(|&v| Some(report(v, block, answer(v)?)));
+            let effects = self.after(2 * SECOND, &reports.collect::<Vec<_>>());
+            if !effects.verdicts.is_empty() {
+                return effects;
             }
         }
+        unreachable!("a block that no one answers is rejected in the end")
     }
-}
 
-fn awaited(seats: &[Seat]) -> Vec<ValidatorId> {
-    seats.iter().filter(|seat| seat.answer == Answer::Awaited).map(|seat| seat.validator).collect()
+    /// Lets the present list grow old enough for both walks.
+    pub fn skip(&mut self, skipped: impl IntoIterator<Item = ValidatorId>) {
+        self.skipped = skipped.into_iter().collect();
+        (0..85).for_each(|_| _ = self.log(&[]));
+    }
+
+    pub fn verdict_within(&mut self, seconds: u64) -> Verdict {
+        (0..seconds).find_map(|_| self.wait(1).verdicts.pop()).expect("a verdict in that time")
+    }
 }

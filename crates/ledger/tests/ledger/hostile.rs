@@ -27,6 +27,7 @@ fn entry() -> impl Strategy<Value = Entry> {
     prop_oneof![
         1 => block().prop_map(|block| Entry::Block(signed(block))),
         1 => (validator(), block()).prop_map(|(v, block)| pass(v, block.reference())),
+        1 => (validator(), block()).prop_map(|(v, block)| unable(v, block.reference())),
         2 => (validator(), prop_oneof![Just(0), 0..60 * SECOND], extreme()).prop_map(
             |(validator, seen_us, probe_ns)| Entry::Hello(signed(Hello { validator, seen_us, probe_ns }))
         ),
@@ -45,13 +46,16 @@ proptest! {
     #[test]
     fn any_log_keeps_the_promises(
         heights in prop::collection::vec((1..2 * SECOND, prop::collection::vec(entry(), 0..40)), 60),
+        skipped in prop::collection::vec(any::<u16>().prop_map(|id| id % 9), 0..9),
     ) {
         let rules = Rules { shards: 2, ..rules(VALIDATORS, 1, 2) };
         let mut net = Net::cold(rules.clone());
+        net.skip(skipped.clone());
         let mut counted: BTreeMap<BlockRef, Vec<Evidence>> = BTreeMap::new();
         let mut verdicts = Vec::new();
-        for (step_us, entries) in heights.into_iter().chain([(50 * SECOND, vec![]), (1, vec![])]) {
+        for (step_us, entries) in heights.into_iter().chain([(300 * SECOND, vec![]), (1, vec![])]) {
             let mut restored = Net::cold(rules.clone());
+            restored.skipped = skipped.clone();
             let snapshot = postcard::to_stdvec(&net.ledger).unwrap();
             restored.ledger = postcard::from_bytes::<Ledger>(&snapshot).unwrap();
             let effects = net.after(step_us, &entries);
@@ -74,9 +78,12 @@ proptest! {
             let reports = counted.remove(&verdict.block()).unwrap_or_default();
             let reporters: BTreeSet<_> = reports.iter().map(|report| report.validator).collect();
             prop_assert_eq!(reporters.len(), reports.len());
+            prop_assert_eq!(verdict.reason.is_some(), verdict.decision == Decision::Reject);
             if verdict.disputed {
-                let judgement = judge(&rules, &reports);
-                prop_assert_eq!(verdict.reports, reports);
+                let judgement = judge(&rules, &verdict.reports);
+                let signed = |report: &Evidence| report.report(verdict.block());
+                prop_assert!(verdict.reports.iter().map(signed).eq(reports.iter().map(signed)));
+                prop_assert_eq!(verdict.alarm, judgement.alarm);
                 prop_assert_eq!(verdict.decision, judgement.decision);
                 prop_assert_eq!(verdict.slashed, judgement.slashed);
             } else {

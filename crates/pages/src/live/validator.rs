@@ -70,8 +70,11 @@ fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Mark
                 "." @if entry.stake == 0 { " It has no stake to return with." }
             }
         }
-        @if let Some(absence) = ledger.validator(validator).absent {
-            p { "It was marked absent " (ago(ledger, absence.since_us)) ", and returns to the draws when it says hello." }
+        @if entry.absent {
+            @match ledger.validator(validator).heard_us {
+                Some(heard_us) => p { "It is absent, and was last heard " (ago(ledger, heard_us)) "." },
+                None => p { "It is absent: it has yet to say hello." },
+            }
         }
         @for offence in offences {
             @let block = offence.report.message.block;

@@ -1,0 +1,141 @@
+//! From the logging to an undisputed verdict.
+
+use crate::harness::*;
+use lattice_ledger::{AlarmKind, Phase};
+use lattice_protocol::*;
+
+fn passes(by: &[ValidatorId], block: BlockRef, pass: fn(u16, BlockRef) -> Entry) -> Vec<Entry> {
+    by.iter().map(|&validator| pass(validator, block)).collect()
+}
+
+#[test]
+fn a_block_is_accepted_at_its_margin_and_each_silence_costs_an_approval() {
+    for silent in [0, 1, 7] {
+        let mut net = Net::new(900, 3, 30);
+        let (block, _) = net.backed();
+        let order = net.order(block);
+        let needed = &order[3 + silent..33 + 2 * silent];
+        assert_eq!(net.report_all(&needed[1..], block, valid(400)).verdicts, []);
+        let verdict = net.report_all(&needed[..1], block, valid(400)).verdicts.remove(0);
+        assert_eq!((verdict.decision, verdict.reason), (Decision::Accept, None));
+    }
+}
+
+#[test]
+fn one_height_can_back_and_accept_but_approvals_alone_do_neither() {
+    let mut net = Net::new(900, 3, 30);
+    let [good, long] = [net.submit(), net.submit()];
+    let verdicts = net.report_all(&net.checkers(good), good, valid(1000)).verdicts;
+    assert_eq!(verdicts[0].decision, Decision::Accept);
+    let verdicts = net.report_all(&net.checkers(long), long, valid(1001)).verdicts;
+    assert_eq!(verdicts[0].reason, Some(Reason::Refused));
+}
+
+#[test]
+fn the_backers_are_the_vouchers_in_the_prefix_that_has_the_margin() {
+    let mut net = Net::new(900, 3, 30);
+    let block = net.submit();
+    let order = net.order(block);
+    net.report_all(&order[..3], block, valid(1395));
+    net.report_all(&order[20..24], block, valid(400));
+    assert_eq!(net.open(block).phase, Phase::Backing);
+    net.report_all(&order[4..8], block, valid(400));
+    let backers = net.open(block).reports_as(Role::Backer).map(|report| report.validator);
+    assert!(backers.eq(order[4..7].iter().copied()));
+}
+
+#[test]
+fn thirty_passes_reject_a_block_with_their_cause() {
+    let causes: [(fn(_, _) -> _, _); 2] = [(pass, Reason::Refused), (unable, Reason::Unavailable)];
+    for (pass, reason) in causes {
+        let mut net = Net::new(900, 3, 30);
+        let block = net.submit();
+        let order = net.order(block);
+        assert_eq!(net.log(&passes(&order[..29], block, pass)).verdicts, []);
+        let verdict = net.log(&passes(&order[29..30], block, pass)).verdicts.remove(0);
+        assert_eq!((verdict.reason, verdict.disputed, verdict.alarm), (Some(reason), false, None));
+    }
+}
+
+#[test]
+fn withheld_data_rejects_a_backed_or_disputed_block_and_costs_no_validator() {
+    for is_disputed in [false, true] {
+        let mut net = Net::new(900, 3, 30);
+        let block = if is_disputed { net.disputed().0 } else { net.backed().0 };
+        let rest = &net.order(block)[4..];
+        assert_eq!(net.log(&passes(&rest[..80], block, pass)).verdicts, []);
+        let verdict = net.log(&passes(&rest[..34], block, unable)).verdicts.remove(0);
+        assert_eq!((verdict.reason, verdict.disputed), (Some(Reason::Unavailable), is_disputed));
+        assert_eq!(verdict.alarm, is_disputed.then_some(Alarm::NoQuorum));
+        assert!((0..900).all(|validator| net.benched(validator).is_none()));
+    }
+}
+
+#[test]
+fn a_split_quorum_decides_the_backing_once_no_one_else_answers() {
+    for vouches in [2, 3] {
+        let mut net = Net::new(30, 3, 5);
+        let block = net.submit();
+        let order = net.order(block);
+        net.log(&passes(&order[..15], block, pass));
+        net.report_all(&order[15..15 + vouches], block, valid(900));
+        net.wait(60);
+        assert_eq!(net.open(block).phase, Phase::Backing, "no quorum has answered");
+        if vouches == 3 {
+            net.report_all(&order[18..20], block, valid(900));
+            net.wait(11);
+            assert_eq!(net.open(block).phase, Phase::Backing);
+            net.wait(1);
+            assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
+        } else {
+            let verdicts = net.report_all(&order[18..20], block, valid(1200)).verdicts;
+            assert_eq!(verdicts[0].reason, Some(Reason::Refused));
+        }
+    }
+}
+
+#[test]
+fn no_clock_rejects_a_block_that_makes_progress() {
+    let mut net = Net::new(30, 3, 5);
+    let [block, abandoned] = [net.submit(), net.submit()];
+    let mut verdicts = Vec::new();
+    for validator in net.checkers(block) {
+        verdicts.extend(net.after(299 * SECOND, &[report(validator, block, valid(400))]).verdicts);
+    }
+    let ends = verdicts.iter().map(|verdict| (verdict.block(), verdict.reason, verdict.alarm));
+    let unchecked = (abandoned, Some(Reason::Unchecked), Some(Alarm::Unchecked));
+    assert!(ends.eq([unchecked, (block, None, None)]));
+    let is_raised = |kind| net.ledger.alarms().iter().any(|alarm| alarm.kind == kind);
+    assert!(is_raised(AlarmKind::Unchecked) && is_raised(AlarmKind::Overloaded));
+}
+
+#[test]
+fn a_rejection_or_a_long_block_puts_its_shard_in_doubt_for_eight_blocks() {
+    for time_ms in [1500, 0] {
+        let mut net = Net::new(90, 3, 20);
+        let mut margins = Vec::new();
+        for slot in 0..10 {
+            let block = net.log(&[Entry::Block(signed(block(0, slot)))]).logged[0];
+            margins.push(net.open(block).backing_margin);
+            if slot == 0 && time_ms == 0 {
+                net.log(&passes(&net.order(block), block, pass));
+                continue;
+            }
+            net.report_all(&net.backers(block), block, valid(1000));
+            net.report_all(
+                &net.unreported(block),
+                block,
+                valid(if slot == 0 { time_ms } else { 900 }),
+            );
+        }
+        assert_eq!(margins, [3, 6, 6, 6, 6, 6, 6, 6, 6, 3]);
+    }
+}
+
+#[test]
+fn a_block_that_is_logged_before_the_start_gets_the_first_reference() {
+    let mut net = Net::cold(rules(9, 1, 2));
+    let block = net.submit();
+    net.greet(0..9);
+    assert!(net.ledger.calibration_for(net.open(block), 0).is_some());
+}

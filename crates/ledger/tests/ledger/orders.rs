@@ -1,0 +1,61 @@
+use crate::harness::*;
+use lattice_ledger::ORDERS_PER_HEIGHT;
+use lattice_protocol::*;
+use std::collections::BTreeSet;
+
+#[test]
+fn a_producer_cannot_choose_its_order_and_a_leader_has_few_to_choose_from() {
+    let orders = |blocks: Vec<Block>| {
+        let mut net = Net::new(900, 3, 30);
+        let entries: Vec<_> = blocks.into_iter().map(|it| Entry::Block(signed(it))).collect();
+        net.log(&entries).logged.into_iter().map(|it| net.order(it)).collect::<BTreeSet<_>>()
+    };
+    let all = orders((0..320).map(|nth| block(nth % 40, nth.into())).collect());
+    assert_eq!(all.len(), ORDERS_PER_HEIGHT);
+    for other in [block(7, u32::MAX), Block { units: 9, ..block(0, 0) }] {
+        assert_eq!(orders(vec![other]), orders(vec![block(0, 0)]));
+    }
+}
+
+#[test]
+fn a_list_counts_only_for_orders_of_eighty_heights_later() {
+    let mut net = Net::new(30, 3, 5);
+    net.skipped = (0..30).collect();
+    net.log(&[]);
+    net.skipped.clear();
+    let mut used = Vec::new();
+    for age in 1..90 {
+        let block = net.submit();
+        let lens = net.open(block).order.walks.each_ref().map(|list| list.len());
+        used.extend((lens != [0; 3]).then_some((age, lens)));
+    }
+    assert_eq!(used, [(80, [0, 10, 0]), (84, [0, 0, 10])]);
+}
+
+#[test]
+fn a_list_of_the_dead_spares_the_living_and_one_of_the_living_costs_nothing() {
+    let runs = |skipped: std::ops::Range<u16>| {
+        let mut net = Net::new(900, 3, 30);
+        net.skip(skipped);
+        let block = net.submit();
+        let alive = net.order(block).into_iter().filter(|&validator| validator >= 300);
+        let is_last = |v| !net.report_all(&[v], block, valid(400)).verdicts.is_empty();
+        alive.map(is_last).position(|is_last| is_last).unwrap() + 1
+    };
+    assert_eq!(runs(0..300), 39);
+    assert!(runs(0..0) > 45 && runs(600..900) == runs(0..0));
+}
+
+#[test]
+fn the_slashed_come_last_while_they_are_benched() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, _, liar) = net.disputed();
+    net.report_all(&net.unreported(block), block, valid(400));
+    let places = |net: &mut Net| -> BTreeSet<usize> {
+        let blocks: Vec<_> = (0..9).map(|_| net.submit()).collect();
+        blocks.iter().flat_map(|&it| net.order(it).iter().position(|&v| v == liar)).collect()
+    };
+    assert_eq!(places(&mut net), [29].into());
+    net.wait(3600);
+    assert!(places(&mut net).len() > 4);
+}
