@@ -6,7 +6,9 @@ use crate::{
 };
 use lattice_api::wire::word;
 use lattice_ledger::{BenchCause, Sanction, sanctions};
-use lattice_protocol::{Alarm, Decision, Evidence, Finding, Role, Rules, ValidatorId, Verdict};
+use lattice_protocol::{
+    Alarm, Decision, Evidence, Finding, Reason, Role, Rules, ValidatorId, Verdict,
+};
 use lattice_rules::{Bounds, Claim, Side, judge, refutes};
 use maud::{Markup, Render, html};
 
@@ -68,7 +70,9 @@ impl<'a> Dispute<'a> {
     fn benched(&self) -> Vec<Sanction> {
         let opener = opener(self.rules, &self.verdict.reports).map(|report| report.validator);
         let mut all = sanctions(self.rules, &self.claims, self.bounds, opener);
-        all.retain(|sanction| sanction.slash.is_none() && self.verdict.version() > 1);
+        let is_judged =
+            self.verdict.version() > 1 && self.verdict.reason != Some(Reason::Unavailable);
+        all.retain(|sanction| sanction.slash.is_none() && is_judged);
         all
     }
 
@@ -102,6 +106,9 @@ impl<'a> Dispute<'a> {
         match verdict.decision {
             Decision::Accept => {
                 "It was accepted, since no backer was refuted and no objection stood.".into()
+            }
+            _ if verdict.reason == Some(Reason::Unavailable) => {
+                "It was rejected, since too many validators could not run it.".into()
             }
             _ if verdict.alarm == Some(Alarm::NoQuorum) => {
                 format!("It was rejected, since fewer than {} reported in time.", rules.quorum())
@@ -177,10 +184,10 @@ impl Render for Dispute<'_> {
     }
 }
 
-/// Only seats report before a dispute, so an objection after a witness's report did not open it.
+/// An earlier protocol could open a dispute with no objection, and a witness then object first.
 fn opener<'a>(rules: &Rules, reports: &'a [Evidence]) -> Option<&'a Evidence> {
-    let mut early = reports.iter().take_while(|report| report.role != Role::Escalation);
-    early.find(|report| report.role == Role::Checker && Claim::from(*report).is_objection(rules))
+    let first = reports.iter().find(|report| Claim::from(*report).is_objection(rules));
+    first.filter(|report| report.role == Role::Checker)
 }
 
 /// Why a dispute with these reports opened.

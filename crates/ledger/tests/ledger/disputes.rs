@@ -214,3 +214,14 @@ fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
         assert_eq!((verdicts.is_empty(), !net.wait(1).verdicts.is_empty()), (waits, waits));
     }
 }
+
+#[test]
+fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_40_s_old() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, _) = net.backed();
+    net.wait(15);
+    net.log_one(report(net.checkers(block)[0], block, timeout()));
+    net.report_all(&net.unreported(block)[..16], block, valid(400));
+    let verdict = net.verdict_within(35);
+    assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, 40);
+}
