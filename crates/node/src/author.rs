@@ -1,11 +1,12 @@
 //! This validator as the author of entries: it signs what its lane finds, never twice, and keeps
 //! each entry in the outbox until it is final.
 
-use crate::{outbox::Outbox, vigil::Vigil};
+use crate::outbox::Outbox;
 use lattice_execution::Output;
 use lattice_ledger::Ledger;
+use lattice_planner::Planner;
 use lattice_protocol::{
-    BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Outage, Pass, Report, Secret,
+    BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Pass, PassCause, Report, Secret,
     ValidatorId,
 };
 use std::time::Duration;
@@ -13,8 +14,6 @@ use tokio::time::Instant;
 
 /// How often the outbox is looked at while nothing changes, for the sake of retries.
 const TENDED_AT_LEAST_EVERY: Duration = Duration::from_millis(350);
-/// How long the lane gets to say a hello that is due. Its probe is fresher than the last one.
-const HELLO_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The ledgers that decide what becomes of an entry.
 #[derive(Clone, Copy)]
@@ -22,6 +21,8 @@ pub struct Ledgers<'a> {
     pub settled: &'a Ledger,
     /// The newest that the node has executed.
     pub tip: &'a Ledger,
+    /// The plan for `tip`.
+    pub planner: &'a Planner,
     /// The one that the next proposal will build on.
     pub parent: &'a Ledger,
 }
@@ -31,11 +32,6 @@ pub struct Author {
     secret: Secret,
     network: Digest,
     pub outbox: Outbox,
-    /// From the lane's last hello.
-    last_probe_ns: Option<u32>,
-    /// Since when the ledger has awaited a hello that is not in the outbox.
-    hello_missed: Option<Instant>,
-    vigil: Vigil,
     /// What the outbox was last tended for, and when.
     tended: Option<(Situation, Instant)>,
 }
@@ -51,8 +47,7 @@ struct Situation {
 
 impl Author {
     pub fn new(me: ValidatorId, secret: Secret, network: Digest) -> Self {
-        let (outbox, last_probe_ns, hello_missed, vigil, tended) = <_>::default();
-        Self { me, secret, network, outbox, last_probe_ns, hello_missed, vigil, tended }
+        Self { me, secret, network, outbox: Outbox::default(), tended: None }
     }
 
     /// What it has said and not seen logged, it says again in the same words under the era's key.
@@ -63,7 +58,6 @@ impl Author {
             Entry::Report(old) => Entry::Report(secret.sign(network, old.message)),
             Entry::Pass(old) => Entry::Pass(secret.sign(network, old.message)),
             Entry::Hello(old) => Entry::Hello(secret.sign(network, old.message)),
-            Entry::Outage(old) => Entry::Outage(secret.sign(network, old.message)),
             Entry::Lanes(old) => Entry::Lanes(secret.sign(network, old.message)),
         };
         self.outbox.renew(sign_again, |entry| committee.verify_entry(entry).is_ok());
@@ -80,12 +74,11 @@ impl Author {
             Output::Report(block, reading) => {
                 Entry::Report(secret.sign(network, Report { validator, block, reading }))
             }
-            Output::Pass(block, _) if self.has_passed(block) => return None,
+            Output::Pass(block, cause) if self.has_passed(block, cause) => return None,
             Output::Pass(block, cause) => {
                 Entry::Pass(secret.sign(network, Pass { validator, block, cause }))
             }
             Output::Hello { probe_ns } => {
-                self.last_probe_ns = Some(probe_ns);
                 Entry::Hello(secret.sign(network, Hello { validator, seen_us, probe_ns }))
             }
             Output::Lanes(count) => {
@@ -107,17 +100,9 @@ impl Author {
         self.outbox.own().any(is_it) || is_counted(ledgers.settled) || is_counted(ledgers.tip)
     }
 
-    fn has_passed(&self, block: BlockRef) -> bool {
-        self.outbox.own().any(|own| matches!(own, Entry::Pass(own) if own.message.block == block))
-    }
-
-    /// The lane says hello only when it sees one become due. That hello can grow too old while the
-    /// node is cut off, and a node that jumps ahead can show the lane no gap between two absences.
-    pub fn overdue_hello(&mut self, tip: &Ledger, now: Instant) -> Option<Output> {
-        let is_missing = tip.awaits_hello(self.me) && !self.outbox.has_own_hello();
-        self.hello_missed = is_missing.then(|| self.hello_missed.unwrap_or(now));
-        let is_overdue = self.hello_missed.is_some_and(|since| now - since >= HELLO_PATIENCE);
-        self.last_probe_ns.filter(|_| is_overdue).map(|probe_ns| Output::Hello { probe_ns })
+    fn has_passed(&self, block: BlockRef, cause: PassCause) -> bool {
+        let pass = Pass { validator: self.me, block, cause };
+        self.outbox.own().any(|own| matches!(own, Entry::Pass(own) if own.message == pass))
     }
 
     /// The count of lanes, if the ledger has another and none is on its way.
@@ -125,22 +110,6 @@ impl Author {
         let is_needed = tip.validator(self.me).lanes.needs(count, tip.now_us());
         let is_sent = || self.outbox.own().any(|own| matches!(own, Entry::Lanes(_)));
         (is_needed && !is_sent()).then_some(Output::Lanes(count))
-    }
-
-    /// Signs that this validator has been without the log, if it has and the ledger has yet to hear
-    /// of it. Two such entries do not conflict, so it need not be on disk. Call it once caught up.
-    pub fn tell_of_outage(&mut self, settled: &Ledger, now: Instant) {
-        let is_waiting = self.outbox.own().any(|own| matches!(own, Entry::Outage(_)));
-        let outage = Outage { validator: self.me, seen_us: settled.now_us() };
-        if !self.vigil.has_news(settled, now) || is_waiting {
-            return;
-        }
-        let entry = Entry::Outage(self.secret.sign(&self.network, outage));
-        if settled.wants(&entry) {
-            self.outbox.add_own(entry, outage.seen_us);
-        } else {
-            self.vigil.rest();
-        }
     }
 
     /// Returns what to send `leader` now. It looks up every pending entry in the ledgers, which in
@@ -151,7 +120,7 @@ impl Author {
         leader: Option<ValidatorId>,
         now: Instant,
     ) -> Vec<Entry> {
-        let Ledgers { settled, tip, parent } = ledgers;
+        let Ledgers { settled, tip, parent, .. } = ledgers;
         let ledgers_us = [settled, tip, parent].map(Ledger::now_us);
         let situation = |outbox: &Outbox| Situation { ledgers_us, leader, pending: outbox.len() };
         let is_current =
@@ -159,7 +128,7 @@ impl Author {
         if self.tended.is_some_and(is_current) {
             return Vec::new();
         }
-        self.outbox.review(settled, tip);
+        self.outbox.review(ledgers);
         self.tended = Some((situation(&self.outbox), now));
         leader.map_or_else(Vec::new, |leader| self.outbox.due(leader, parent, now))
     }

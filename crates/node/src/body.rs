@@ -2,7 +2,7 @@
 
 use crate::petitions::fit_a_batch;
 use bytes::Bytes;
-use lattice_ledger::MAX_ENTRIES;
+use lattice_ledger::max_entries;
 use lattice_protocol::{
     Beacon, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Rules, Secret,
     Signature, Signed, Signers, ValidatorId,
@@ -10,7 +10,8 @@ use lattice_protocol::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-pub const MAX_BODY_BYTES: usize = 256 << 10;
+/// With its header it fits one message of the link.
+pub const MAX_BODY_BYTES: usize = 496 << 10;
 
 pub struct Body {
     beacon: Beacon,
@@ -71,17 +72,13 @@ impl Body {
                 Entry::Report(Signed { message: Report { validator, block, reading }, signature })
             }));
         }
-        (entries.len() <= MAX_ENTRIES).then_some(Self {
-            beacon,
-            entries,
-            petitions,
-            skipped: skipped.iter().collect(),
-        })
+        Some(Self { beacon, entries, petitions, skipped: skipped.iter().collect() })
     }
 
     pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {
         let draw_key = &committee.genesis().validators[usize::from(leader)].identity.draw_key;
         self.beacon.is_of(draw_key, committee.id(), view)
+            && self.entries.len() <= max_entries(committee.rules().validators)
             && self.skips_few_enough(committee.rules())
             && committee.verify_entries(&self.entries)
             && fit_a_batch(&self.petitions)

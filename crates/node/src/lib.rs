@@ -27,7 +27,6 @@ mod slack;
 #[cfg(test)]
 mod tests;
 mod upkeep;
-mod vigil;
 mod wait;
 
 pub use error::NodeError;

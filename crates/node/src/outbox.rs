@@ -1,14 +1,18 @@
 //! Entries, our own and our clients', that are offered to leader after leader until they are final.
 
-use lattice_ledger::{Ledger, Standing};
+use crate::author::Ledgers;
+use lattice_ledger::{Ledger, Refusal, Standing};
 use lattice_protocol::{Entry, ValidatorId};
 use std::time::Duration;
 use tokio::{sync::oneshot, time::Instant};
 
 const MAX_FROM_CLIENTS: usize = 1024;
 const FIRST_RETRY: Duration = Duration::from_millis(700);
-/// In log time, so that an outage does not count. Longer than any block stays open.
+/// In log time, so that an outage does not count. Our own answers to open blocks are kept longer.
 const KEPT_US: u64 = 60_000_000;
+/// A block waits this long for the lanes and the log to have room, and then its client is told to
+/// send it again. Leaders can give turns only to the blocks that they hold.
+const DOOR_WAIT_US: u64 = 2_000_000;
 
 struct Pending {
     entry: Entry,
@@ -32,10 +36,6 @@ impl Outbox {
 
     pub fn own(&self) -> impl Iterator<Item = &Entry> {
         self.pending.iter().filter(|pending| pending.is_own).map(|pending| &pending.entry)
-    }
-
-    pub fn has_own_hello(&self) -> bool {
-        self.own().any(|entry| matches!(entry, Entry::Hello(_)))
     }
 
     pub fn add_own(&mut self, entry: Entry, now_us: u64) {
@@ -95,9 +95,17 @@ impl Outbox {
     }
 
     /// Answers and drops what the log will not take. `tip` is ahead of `settled` but not final.
-    pub fn review(&mut self, settled: &Ledger, tip: &Ledger) {
+    pub fn review(&mut self, Ledgers { settled, tip, planner, .. }: Ledgers) {
         self.pending.retain_mut(|pending| {
             let standing = settled.standing(&pending.entry);
+            if let Entry::Block(block) = &pending.entry
+                && tip.now_us() >= pending.added_us + DOOR_WAIT_US
+                && tip.wants(&pending.entry)
+                && !planner.has_room_for(tip, &block.message)
+            {
+                pending.reply.take().map(|reply| reply.send(Refusal::ShardBusy.into()));
+                return false;
+            }
             let is_over =
                 matches!(standing, Standing::Repeat | Standing::Conflicting | Standing::Late);
             let is_refused =
@@ -105,10 +113,11 @@ impl Outbox {
             if let Some(reply) = pending.reply.take_if(|_| is_over || is_refused) {
                 _ = reply.send(standing);
             }
-            // Our own report may be refused for lack of a seat now, and wanted in a dispute later.
+            // Our own report may be refused now, and wanted once its block is backed or disputed.
             let may_count = pending.reply.is_some() || (pending.is_own && !is_over);
             let is_young = settled.now_us() < pending.added_us + KEPT_US;
-            is_young && (may_count || settled.wants(&pending.entry))
+            (pending.is_own && standing.may_count())
+                || (is_young && (may_count || settled.wants(&pending.entry)))
         });
     }
 

@@ -1,203 +1,178 @@
-//! How far each lane has got, when it will be free, and which lanes can be counted on (W4, W5).
+//! How far each lane has got, and when it will be free (W2). There is one forecast for seats,
+//! disputes, head starts and hedges alike.
 
-use crate::Settings;
-use lattice_ledger::Ledger;
+use crate::{
+    DutyKind, Priority, Settings,
+    lateness::Lateness,
+    plan::{Plan, may_answer},
+};
+use lattice_ledger::{Answer, Ledger, OpenBlock};
 use lattice_protocol::ValidatorId;
 use lattice_rules::RATIO_RANGE_PPM;
 
 const ONE_PPM: u64 = 1_000_000;
 
-/// What the planner remembers of a validator's lanes from one height to the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct LaneState {
-    /// The lane time that its seats will still take.
-    seats_us: u64,
-    /// One missed a forecast, and none has reported in a dispute since.
-    pub has_stalled: bool,
-    /// It has missed one by twice as much since the last calm. It may lack the lanes that it claims,
-    /// and counts as one from then on.
-    is_doubted: bool,
-}
-
-/// One validator's run of one block.
-#[derive(Clone, Copy)]
-pub(crate) struct Task {
-    pub validator: ValidatorId,
-    /// The whole run, on the median machine.
-    pub work_us: u64,
-    /// The lane time that it has had.
-    pub spent_us: u64,
-}
-
-/// Built anew in each height. First the time since the last height is shared out, and then tasks
-/// are booked. Both go in the order in which lanes serve them.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Forecast {
-    elapsed_us: u64,
-    lanes: Vec<Outlook>,
+    /// By validator.
+    lanes: Vec<Lane>,
+    /// Every task, in the order in which lanes serve them.
+    pub tasks: Vec<Task>,
+    /// The log time of this plan.
+    planned_us: Option<u64>,
+    /// From the height before to the last, and a moving average of that.
+    pub last_step_us: u64,
+    pub step_us: u64,
+    /// A moving average of the share of a median lane that seats take.
+    seats_ppm: u64,
 }
 
-/// One validator's. Its times count from now.
-struct Outlook {
-    state: LaneState,
-    is_present: bool,
-    lanes: usize,
-    /// Its bookings were made for more lanes than it now counts for.
-    is_overbooked: bool,
+/// All of one validator's lanes.
+#[derive(Clone, Copy, Debug)]
+struct Lane {
     ratio_ppm: u64,
-    /// The share of a lane that seats yet to be drawn will leave.
-    left_ppm: u64,
-    /// Lane time since the last height that is not yet shared out.
-    unspent_us: u64,
-    /// When the first of its lanes is free.
-    free_us: u64,
-    /// The same for its other lanes, as far as they have bookings.
-    others_free_us: Vec<u64>,
-    has_booking: bool,
+    count: u64,
+    /// The lane time that its tasks will still take.
+    queued_us: u64,
 }
 
-impl Outlook {
-    fn is_reliable(&self) -> bool {
-        self.is_present && !self.state.has_stalled
-    }
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Task {
+    /// The index of its block's plan.
+    pub plan: u32,
+    pub validator: ValidatorId,
+    pub kind: DutyKind,
+    pub priority: Priority,
+}
 
-    fn cost_us(&self, work_us: u64) -> u64 {
-        work_us * self.ratio_ppm / ONE_PPM
+impl Task {
+    /// Its block, if the task still lacks its answer.
+    pub fn unanswered<'a>(&self, blocks: &[Option<&'a OpenBlock>]) -> Option<&'a OpenBlock> {
+        blocks[self.plan as usize].filter(|open| may_answer(open, self.validator))
     }
+}
 
-    fn finish_us(&self, task: Task) -> u64 {
-        let left_us = self.cost_us(task.work_us).saturating_sub(task.spent_us);
-        self.free_us + left_us * ONE_PPM / self.left_ppm
-    }
-
-    fn occupy_until(&mut self, finish_us: u64) {
-        self.free_us = finish_us;
-        if self.others_free_us.len() + 1 < self.lanes {
-            self.others_free_us.push(0);
-        }
-        if let Some(other_us) = self.others_free_us.iter_mut().min().filter(|us| **us < finish_us) {
-            std::mem::swap(other_us, &mut self.free_us);
-        }
-    }
+/// The blocks of the last height's plans, as far as they are still open.
+pub(crate) fn blocks_of<'a>(ledger: &'a Ledger, plans: &[Plan]) -> Vec<Option<&'a OpenBlock>> {
+    plans.iter().map(|plan| ledger.open_block(plan.block.shard, plan.block.slot)).collect()
 }
 
 impl Forecast {
-    pub fn new(
-        settings: &Settings,
-        ledger: &Ledger,
-        states: Vec<LaneState>,
-        elapsed_us: u64,
-    ) -> Self {
-        let outlook = |(id, mut state): (ValidatorId, LaneState)| {
-            let (ratio, validator) = (ledger.ratio_ppm(id), ledger.validator(id));
-            let ratio_ppm = ratio.map_or(ONE_PPM, |ppm| ppm.min(*RATIO_RANGE_PPM.end()).into());
-            let lanes = if state.is_doubted { 1 } else { validator.lanes.count.get() };
-            // Routine duties take more of a slower lane, and less of each of several.
-            let routine_ppm = if validator.can_be_drawn() {
-                settings.routine_load.of(ratio_ppm) / lanes as u64
-            } else {
-                0
+    /// Credits the time since the last height to each lane's tasks, in their order.
+    pub fn pass_time(&mut self, settings: &Settings, ledger: &Ledger, plans: &mut [Plan]) {
+        let now_us = ledger.now_us();
+        let step_us = self.planned_us.replace(now_us).map_or(0, |then_us| now_us - then_us);
+        (self.last_step_us, self.step_us) = (step_us, (2 * self.step_us + step_us) / 3);
+        let mut unspent_us: Vec<u64> = self.lanes.iter().map(|it| it.count * step_us).collect();
+        let (blocks, mut seats_us) = (blocks_of(ledger, plans), 0);
+        for task in &self.tasks {
+            let (plan, id) = (&mut plans[task.plan as usize], usize::from(task.validator));
+            let (lane, unspent_us) = (&self.lanes[id], &mut unspent_us[id]);
+            let cost_us = lane.cost_us(plan.work_us);
+            let (share, open) = (&mut plan.shares[id], task.unanswered(&blocks));
+            let spent_us = u64::from(share.spent_us);
+            let run_us = cost_us.saturating_sub(spent_us).min(*unspent_us).min(step_us);
+            *unspent_us -= run_us;
+            let waited_us = match task.kind {
+                // It has no answer to give until a dispute opens.
+                DutyKind::HeadStart => 0,
+                _ if spent_us >= cost_us => step_us,
+                _ if spent_us + run_us < cost_us => 0,
+                _ => (*unspent_us / lane.count).min(step_us - run_us),
             };
-            let seated_us = state.seats_us.min(elapsed_us);
-            state.seats_us -= seated_us;
-            Outlook {
-                state,
-                is_present: ratio.is_some() && validator.absent.is_none(),
-                lanes,
-                is_overbooked: false,
-                ratio_ppm,
-                left_ppm: ONE_PPM - routine_ppm.min(ONE_PPM / 2),
-                unspent_us: lanes as u64 * elapsed_us - seated_us,
-                free_us: 0,
-                others_free_us: Vec::new(),
-                has_booking: false,
+            share.spent_us = (spent_us + run_us + waited_us).try_into().unwrap_or(u32::MAX);
+            // Without this, a forecast that is slightly too fast would drift away in a long storm.
+            let is_still_running = spent_us > cost_us + settings.lag_us + self.step_us;
+            if is_still_running && plan.is_answerable && open.is_some() {
+                *unspent_us -= waited_us.min(*unspent_us);
             }
+            match task.kind {
+                // A backer that has passed begins again if it is asked to check.
+                DutyKind::Back if is_refused(&blocks, task) => share.spent_us = 0,
+                DutyKind::Back | DutyKind::Check if task.priority == Priority::Seated => {
+                    seats_us += run_us * ONE_PPM / lane.ratio_ppm;
+                }
+                _ => {}
+            }
+        }
+        let (memory_us, lanes) = (settings.load_memory_us, self.lanes.len().max(1) as u64);
+        self.seats_ppm =
+            (self.seats_ppm * memory_us + seats_us * ONE_PPM / lanes) / (memory_us + step_us);
+    }
+
+    /// Frees every lane for the next plan.
+    pub fn clear(&mut self, ledger: &Ledger, lateness: &Lateness) {
+        let (&least_ppm, &most_ppm) = (RATIO_RANGE_PPM.start(), RATIO_RANGE_PPM.end());
+        let lane = |id| Lane {
+            ratio_ppm: ledger
+                .ratio_ppm(id)
+                .map_or(ONE_PPM, |it| it.clamp(least_ppm, most_ppm).into()),
+            count: match lateness.is_doubted(id) {
+                true => 1,
+                false => ledger.validator(id).lanes.count.get() as u64,
+            },
+            queued_us: 0,
         };
-        Self { elapsed_us, lanes: (0..).zip(states).map(outlook).collect() }
+        self.lanes = (0..ledger.rules().validators).map(lane).collect();
+        self.tasks.clear();
     }
 
-    pub fn into_states(self) -> Vec<LaneState> {
-        self.lanes.into_iter().map(|lane| lane.state).collect()
-    }
-
-    fn lane(&self, validator: ValidatorId) -> &Outlook {
+    fn lane(&self, validator: ValidatorId) -> &Lane {
         &self.lanes[usize::from(validator)]
     }
 
-    pub fn cost_us(&self, validator: ValidatorId, work_us: u64) -> u64 {
-        self.lane(validator).cost_us(work_us)
+    /// The time of one of its lanes that this much work takes from the validator.
+    pub fn load_us(&self, validator: ValidatorId, work_us: u64) -> u64 {
+        self.lane(validator).cost_us(work_us) / self.lane(validator).count
     }
 
-    /// Takes up to `wanted_us` of the validator's time since the last height, on one lane.
-    pub fn spend(&mut self, validator: ValidatorId, wanted_us: u64) -> u64 {
-        let lane = &mut self.lanes[usize::from(validator)];
-        let spent_us = wanted_us.min(lane.unspent_us).min(self.elapsed_us);
-        lane.unspent_us -= spent_us;
-        spent_us
+    fn left_us(&self, plan: &Plan, validator: ValidatorId) -> u64 {
+        let cost_us = self.lane(validator).cost_us(plan.work_us);
+        cost_us.saturating_sub(plan.share(validator).spent_us.into())
     }
 
-    /// W5. A report takes a height or two to show, however slow they are.
-    pub fn note_progress(&mut self, settings: &Settings, task: Task) {
-        let lane = &mut self.lanes[usize::from(task.validator)];
-        let grace_us = settings.stall_grace_us.max(2 * self.elapsed_us);
-        let patience_us = settings.stall_after.of(lane.cost_us(task.work_us)) + grace_us;
-        lane.state.has_stalled |= task.spent_us > patience_us;
-        if task.spent_us > 2 * patience_us {
-            lane.is_overbooked |= std::mem::replace(&mut lane.lanes, 1) > 1;
-            lane.state.is_doubted = true;
-        }
-    }
-
-    /// Whether the validator's further runs were credited to lanes that it no longer counts for.
-    pub fn is_overbooked(&self, validator: ValidatorId) -> bool {
-        self.lane(validator).is_overbooked && self.lane(validator).has_booking
-    }
-
-    /// Notes a seat, which goes before all bookings.
-    pub fn seat(&mut self, Task { validator, work_us, spent_us }: Task) {
-        let lane = &mut self.lanes[usize::from(validator)];
-        lane.state.seats_us += lane.cost_us(work_us).saturating_sub(spent_us);
-    }
-
-    /// Call it after the last seat, and before the first booking.
-    pub fn begin_booking(&mut self) {
-        for lane in self.lanes.iter_mut().filter(|lane| lane.state.seats_us > 0) {
-            lane.occupy_until(lane.state.seats_us);
-        }
-    }
-
-    pub fn has_bookings(&self) -> bool {
-        self.lanes.iter().any(|lane| lane.has_booking)
+    pub fn overdue_us(&self, plan: &Plan, validator: ValidatorId) -> u64 {
+        let cost_us = self.lane(validator).cost_us(plan.work_us);
+        u64::from(plan.share(validator).spent_us).saturating_sub(cost_us)
     }
 
     /// How soon the validator could begin another task.
     pub fn free_us(&self, validator: ValidatorId) -> u64 {
-        self.lane(validator).free_us
+        self.lane(validator).queued_us / self.lane(validator).count
     }
 
-    /// Gives the task to the validator's first free lane, and says whether its report can be counted on.
-    pub fn book(&mut self, task: Task) -> bool {
-        let lane = &mut self.lanes[usize::from(task.validator)];
-        lane.occupy_until(lane.finish_us(task));
-        lane.has_booking = true;
-        lane.is_reliable()
-    }
-
-    /// The `count` of these tasks that reliable lanes would finish first, and how soon that many
-    /// would be done. Unreliable lanes come on top: the idle ones, so that they can prove
-    /// themselves, or all if the reliable are too few.
-    pub fn soonest(&self, count: usize, mut tasks: Vec<Task>) -> (Vec<Task>, u64) {
-        let lane = |task: &Task| self.lane(task.validator);
-        let order =
-            |task: &Task| (!lane(task).is_reliable(), lane(task).finish_us(*task), task.validator);
-        let mut rest = Vec::new();
-        if tasks.len() > count {
-            tasks.select_nth_unstable_by_key(count, order);
-            rest = tasks.split_off(count);
+    /// How soon it would have run the block, if it were asked now.
+    pub fn finish_us(&self, plan: &Plan, validator: ValidatorId) -> u64 {
+        match self.left_us(plan, validator) {
+            0 => 0,
+            left_us => self.free_us(validator) + left_us,
         }
-        let last_us = tasks.iter().map(|task| lane(task).finish_us(*task)).max().unwrap_or(0);
-        let are_too_few = tasks.iter().any(|task| !lane(task).is_reliable());
-        rest.retain(|task| !lane(task).is_reliable() && (are_too_few || !lane(task).has_booking));
-        tasks.append(&mut rest);
-        (tasks, last_us)
+    }
+
+    /// The same for a task that gives way to the seats that are yet to come. Those take more of a
+    /// slower lane.
+    pub fn finish_behind_seats_us(&self, plan: &Plan, validator: ValidatorId) -> u64 {
+        let taken_ppm = self.load_us(validator, self.seats_ppm).min(ONE_PPM * 3 / 4);
+        self.finish_us(plan, validator) * ONE_PPM / (ONE_PPM - taken_ppm)
+    }
+
+    /// Tasks must come in the order of their priorities.
+    pub fn push(&mut self, plan: &mut Plan, task: Task) {
+        let (id, finish_us) = (usize::from(task.validator), self.finish_us(plan, task.validator));
+        self.lanes[id].queued_us += self.left_us(plan, task.validator);
+        let share = &mut plan.shares[id];
+        (share.task, share.rank) = (Some((task.kind, task.priority)), self.tasks.len() as u32);
+        share.finish_us = finish_us.try_into().unwrap_or(u32::MAX);
+        self.tasks.push(task);
+    }
+}
+
+fn is_refused(blocks: &[Option<&OpenBlock>], task: &Task) -> bool {
+    blocks[task.plan as usize].is_some_and(|open| open.answer(task.validator) == Answer::Refuses)
+}
+
+impl Lane {
+    fn cost_us(&self, work_us: u64) -> u64 {
+        work_us * self.ratio_ppm / ONE_PPM
     }
 }

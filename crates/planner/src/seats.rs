@@ -1,49 +1,121 @@
-//! Which seats on an undisputed block can wait behind others (W9), and when they call for haste.
+//! Who runs an undisputed block: the cheapest prefix that would settle it, and hedges (W1, W4).
 
-use crate::Settings;
-use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, Seat, has_margin};
+use crate::{
+    DutyKind, Priority,
+    margins::{Goal, Way},
+    plan::may_answer,
+    round::Round,
+};
+use lattice_ledger::{Answer, Phase};
 use lattice_protocol::ValidatorId;
 
-/// Most backers who have had time to answer have passed. Among the others, liars would be first.
-pub(crate) fn is_backing_doubted(settings: &Settings, ledger: &Ledger, open: &OpenBlock) -> bool {
-    let due = || open.backers.iter().filter(|seat| is_due(settings, ledger, seat));
-    2 * due().filter(|seat| seat.answer == Answer::Passed).count() > due().count()
+/// The positions that are asked on one way to a verdict.
+#[derive(Clone, Copy)]
+pub(crate) struct Call {
+    way: Way,
+    length: usize,
 }
 
-fn is_due(settings: &Settings, ledger: &Ledger, seat: &Seat) -> bool {
-    ledger.now_us() > seat.drawn_us + settings.seat_late_after.of(ledger.rules().back_limit_us)
-}
+impl Round<'_> {
+    /// Books the seats that the block needs, and says which way they were chosen for.
+    pub fn seat(&mut self, block: usize) -> Call {
+        let open = self.blocks[block];
+        if open.phase == Phase::Backing {
+            let call = self.cheapest(block, &[Goal::Back, Goal::Refuse]);
+            self.seat_call(block, self.with_stand_ins(block, call), DutyKind::Back);
+            if call.way.goal == Goal::Refuse {
+                self.keep_owed(block, DutyKind::Back);
+                return call;
+            }
+        }
+        // Checkers do not wait for the backing. If it fails, their runs are those that refuse the block.
+        let call = self.cheapest(block, &[Goal::Accept]);
+        self.seat_call(block, call, DutyKind::Check);
+        let unable = open.count_answers(|answer| answer == Answer::Unable);
+        if unable > open.evidence.len() {
+            self.seat_call(block, self.cheapest(block, &[Goal::Unavailable]), DutyKind::Check);
+        }
+        self.keep_owed(block, DutyKind::Check);
+        call
+    }
 
-/// The seats before this checker's would give the margin, with some to spare, if all those that
-/// are not yet late approve. The ledger draws for the worst case, and the lanes need not run it.
-pub(crate) fn is_surplus(
-    settings: &Settings,
-    ledger: &Ledger,
-    open: &OpenBlock,
-    me: ValidatorId,
-) -> bool {
-    let rules = ledger.rules_of(open);
-    let is_late = |seat: &Seat| {
-        let forecast_us = seat.due_us + settings.forecast_grace.of(rules.back_limit_us);
-        ledger.validator(seat.validator).is_quiet
-            || (is_due(settings, ledger, seat) && ledger.now_us() > forecast_us)
-    };
-    let will_approve =
-        |seat: &Seat| seat.answer == Answer::Reported || (seat.is_expected() && !is_late(seat));
-    let earlier = open.checkers.iter().take_while(|seat| seat.validator != me).count();
-    let needed = rules.checkers + settings.surplus_margin.of(rules.checkers.into()) as u16;
-    has_margin(needed, &open.checkers[..earlier], will_approve)
-}
+    /// Whether the validator's answer is counted on.
+    fn is_hoped(&self, block: usize, validator: ValidatorId) -> bool {
+        let patience_us = self.settings.lost_after_us + 4 * self.forecast.step_us;
+        let is_lost = self.lateness.is_log_fair
+            && self.forecast.overdue_us(&self.plans[block], validator) > patience_us;
+        !self.lateness.is_written_off(validator) && !is_lost
+    }
 
-/// Blocks are queued, and many seats are held by suspects whom no walk skips yet (S5). Until one
-/// does, the others have twice the work.
-pub(crate) fn is_waiting_to_skip(settings: &Settings, ledger: &Ledger) -> bool {
-    let is_waiting =
-        |open: &OpenBlock| open.phase == Phase::Queued && open.logged_us < ledger.now_us();
-    let checking = ledger.open_blocks().filter(|open| open.phase == Phase::Checking);
-    let seats = checking.flat_map(|open| &open.checkers);
-    let unskipped =
-        seats.clone().filter(|seat| seat.was_doubted && seat.unsuspected_weight.is_some());
-    ledger.open_blocks().any(is_waiting)
-        && unskipped.count() as u64 > settings.notice_seats.of(seats.count() as u64)
+    fn is_on_time(&self, block: usize, validator: ValidatorId) -> bool {
+        self.is_hoped(block, validator)
+            && self.forecast.overdue_us(&self.plans[block], validator)
+                <= self.settings.hedge_after_us
+    }
+
+    /// The call that takes the fewest runs, if all answer who are hoped for.
+    fn cheapest(&self, block: usize, goals: &[Goal]) -> Call {
+        let (open, is_hoped) = (self.blocks[block], |id| self.is_hoped(block, id));
+        let runs = |Call { way, length }: Call| {
+            let is_run = move |&(_, id): &_| may_answer(open, id) && is_hoped(id);
+            way.positions(open, length).filter(is_run)
+        };
+        let ways = || goals.iter().flat_map(|goal| goal.ways());
+        let call = |way: Way| Some(Call { way, length: way.prefix(self.ledger, open, is_hoped)? });
+        let cheapest = ways().filter_map(call).min_by_key(|&call| runs(call).count());
+        let way = ways().last().expect("every goal has the walk that skips no one");
+        let call = cheapest.unwrap_or(Call { way, length: open.answers.len() });
+        // A walk that hardly gains is staffed a stretch at a time.
+        let rules = self.ledger.rules_of(open);
+        let beyond = runs(call).nth(3 * usize::from(rules.backers + rules.checkers));
+        Call { length: beyond.map_or(call.length, |(position, _)| position), ..call }
+    }
+
+    /// A few checkers become backers in place of those who are overdue.
+    fn with_stand_ins(&self, block: usize, call: Call) -> Call {
+        let open = self.blocks[block];
+        let most = call.length + 2 * usize::from(self.ledger.rules_of(open).backers);
+        let prompt = call.way.prefix(self.ledger, open, |id| self.is_on_time(block, id));
+        Call { length: prompt.unwrap_or(most).clamp(call.length, most), ..call }
+    }
+
+    fn seat_call(&mut self, block: usize, Call { way, length }: Call, kind: DutyKind) {
+        for (_, validator) in way.positions(self.blocks[block], length) {
+            self.plans[block].shares[usize::from(validator)].was_seated = true;
+            self.ask(block, validator, kind, Priority::Seated);
+        }
+    }
+
+    /// An answer that is due stays owed, or a staller could make the choice of walk flap for ever.
+    fn keep_owed(&mut self, block: usize, kind: DutyKind) {
+        for validator in self.everyone() {
+            let plan = &self.plans[block];
+            if plan.share(validator).was_seated && self.forecast.overdue_us(plan, validator) > 0 {
+                self.ask(block, validator, kind, Priority::Seated);
+            }
+        }
+    }
+
+    /// W4: idle lanes further down the order stand in for seats that are slow or overdue. Those whom
+    /// the walk skips are asked too, so that they can clear their names.
+    pub fn hedge(&mut self, block: usize, Call { way, length }: Call) {
+        let (open, plan) = (self.blocks[block], &self.plans[block]);
+        let age_us = self.ledger.now_us() - open.logged_us;
+        let rules = self.ledger.rules_of(open);
+        let horizon_us = (self.settings.prompt.of(rules.back_limit_us).saturating_sub(age_us))
+            .max(self.settings.horizon.of(plan.work_us));
+        let is_soon = |id| {
+            let finish_us = match plan.share(id).task {
+                Some(_) => plan.share(id).finish_us.into(),
+                None => self.forecast.finish_us(plan, id),
+            };
+            self.is_on_time(block, id) && finish_us <= horizon_us
+        };
+        let most = length + usize::from(rules.checkers);
+        let hedged = way.prefix(self.ledger, open, is_soon).unwrap_or(most).min(most);
+        let stand_ins = way.positions(open, hedged).map(|(_, id)| id).filter(|&id| is_soon(id));
+        let asked: Vec<_> = stand_ins.chain(open.order.first(length).iter().copied()).collect();
+        let kind = if way.goal == Goal::Refuse { DutyKind::Back } else { DutyKind::Check };
+        asked.into_iter().for_each(|validator| self.ask(block, validator, kind, Priority::Spare));
+    }
 }

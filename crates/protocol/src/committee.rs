@@ -310,7 +310,6 @@ impl Committee {
             Entry::Pass(signed) => self.validator_claim(signed.message.validator, signed),
             Entry::Hello(signed) => self.validator_claim(signed.message.validator, signed),
             Entry::Lanes(signed) => self.validator_claim(signed.message.validator, signed),
-            Entry::Outage(signed) => self.validator_claim(signed.message.validator, signed),
         }
     }
 

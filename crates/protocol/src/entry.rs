@@ -178,22 +178,6 @@ impl Statement for Hello {
     }
 }
 
-/// A validator says that it has lately been without the log: down, cut off, or short of a quorum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outage {
-    pub validator: ValidatorId,
-    /// The log time that the validator had seen, so that this cannot be replayed.
-    pub seen_us: u64,
-}
-
-impl Statement for Outage {
-    const NAMESPACE: &'static [u8] = b"lattice-outage";
-
-    fn to_bytes(&self) -> Vec<u8> {
-        [&self.validator.to_be_bytes()[..], &self.seen_us.to_be_bytes()].concat()
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Block(Signed<Block>),
@@ -201,7 +185,6 @@ pub enum Entry {
     Pass(Signed<Pass>),
     Hello(Signed<Hello>),
     Lanes(Signed<Lanes>),
-    Outage(Signed<Outage>),
 }
 
 impl Entry {
@@ -212,7 +195,6 @@ impl Entry {
             Self::Pass(signed) => &signed.signature,
             Self::Hello(signed) => &signed.signature,
             Self::Lanes(signed) => &signed.signature,
-            Self::Outage(signed) => &signed.signature,
         }
     }
 
@@ -224,7 +206,6 @@ impl Entry {
             Self::Pass(signed) => Some(signed.message.validator),
             Self::Hello(signed) => Some(signed.message.validator),
             Self::Lanes(signed) => Some(signed.message.validator),
-            Self::Outage(signed) => Some(signed.message.validator),
         }
     }
 }

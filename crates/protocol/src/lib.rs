@@ -27,8 +27,7 @@ pub use change::{Approval, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Peti
 pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
 pub use committee::{Committee, KeyRegister, KeyUse, PetitionError, Seating, SignatureError};
 pub use entry::{
-    Block, BlockRef, Entry, Finding, Hello, Outage, Pass, PassCause, Reading, Report, Signed,
-    Statement,
+    Block, BlockRef, Entry, Finding, Hello, Pass, PassCause, Reading, Report, Signed, Statement,
 };
 pub use genesis::{Genesis, GenesisError, Member};
 pub use header::Header;

@@ -97,11 +97,21 @@ fn main() -> anyhow::Result<()> {
     }
     let sum = |figure: fn(&Run) -> f64| runs.iter().map(figure).sum::<f64>();
     let seconds = args.seeds as f64 * scenario.duration.as_secs_f64();
+    let by_seed = |p99: fn(&Run) -> Option<f64>| {
+        let mut all: Vec<f64> = runs.iter().filter_map(p99).collect();
+        all.sort_by(f64::total_cmp);
+        all.last().map_or("-".into(), |worst| format!("{:.1}/{worst:.1}", all[all.len() / 2]))
+    };
+    println!(
+        "{}: p99 of the median/worst seed: disputed={} undisputed={}",
+        scenario.name,
+        by_seed(|run| Some(run.summary.whole.disputed_wait_s?.p99)),
+        by_seed(|run| Some(run.summary.whole.undisputed_wait_s?.p99)),
+    );
     let opened = |(block, _): &&(BlockRecord, Trace)| Some(block.final_s? - block.disputed_s?);
     println!(
-        "{}: p50/p90/p99/max disputed={} opened={} undisputed={} punished={}/{} slashes={} \
+        "  pooled p50/p90/p99/max: disputed={} opened={} undisputed={} punished={}/{} slashes={} \
          rejected={} broken={} busy_lanes={:.0} reports/dispute={:.0} reports/s={:.0} heights/s={:.2}",
-        scenario.name,
         percentiles(disputes.iter().map(|(block, _)| wait_s(block))),
         percentiles(disputes.iter().filter_map(opened)),
         percentiles(runs.iter().flat_map(|run| run.undisputed_s.iter().copied())),

@@ -32,7 +32,7 @@ fn a_flood_of_bad_blocks_names_its_shard_and_slows_no_other() {
             |ledger, effects| {
                 alarms.extend(effects.alarms.iter().map(|alarm| (alarm.kind, alarm.shard)));
                 let mut others = ledger.open_blocks().filter(|open| open.block.shard != FLOODER);
-                others_needed_margin |= others.any(|open| open.needs_margin);
+                others_needed_margin |= others.any(|open| open.backing_margin > 3);
             },
         );
         assert_eq!(

@@ -28,13 +28,14 @@ fn a_network_accepts_a_block_whose_data_comes_late_to_everyone() {
     {
         let mut net = Net::new(validators, backers, checkers);
         let mut benches: Vec<Bench> = (0..validators).map(|_| Bench::with(&[])).collect();
-        let block = net.submit();
+        let (block, mut planner) = (net.submit(), lattice_planner::Planner::default());
         let verdict = std::iter::repeat(()).find_map(|()| {
             let mut entries = Vec::new();
+            planner.follow(&net.ledger, &<_>::default());
             for (me, bench) in (0..).zip(&mut benches) {
                 let is_late = net.ledger.now_us() < late_s * SECOND;
                 bench.script().missing = if is_late { vec![block.slot] } else { vec![] };
-                bench.lane.observe(net.agenda(me));
+                bench.lane.observe(planner.agenda(&net.ledger, me));
                 entries.extend(bench.drain().into_iter().filter_map(|output| match output {
                     Output::Report(block, reading) => Some(report(me, block, reading)),
                     Output::Pass(block, _) => Some(pass(me, block)),

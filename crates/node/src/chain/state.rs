@@ -4,7 +4,7 @@ use super::{SNAPSHOT_HEIGHTS, stakes_in};
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
 use lattice_frozen::FrozenLedger;
-use lattice_ledger::{Effects, Ledger, MAX_ENTRIES};
+use lattice_ledger::{Effects, Ledger, max_entries};
 use lattice_ordering::term_of;
 use lattice_planner::Planner;
 use lattice_protocol::{
@@ -94,13 +94,13 @@ impl State {
         Self {
             header,
             digest: header.digest(),
+            entry_limit: max_entries(ledger.rules().validators),
             ledger,
             frozen,
             planner: Planner::default(),
             entries: Vec::new(),
             effects: Arc::default(),
             drift: if header.height == 0 { Drift::none(now) } else { Drift::unknown(now) },
-            entry_limit: MAX_ENTRIES,
             term_began_us: header.time_us,
             verdicts,
             encoded: None,
@@ -131,7 +131,7 @@ impl State {
         drift: Drift,
     ) -> Self {
         let mut ledger = Ledger::clone(&self.ledger);
-        let effects = ledger.apply(time_us, &body.seed(), &body.entries);
+        let effects = ledger.apply(time_us, &body.seed(), &body.entries, &body.skipped);
         ledger.govern(self.header.height + 1, &body.petitions);
         let header =
             Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };
@@ -187,9 +187,11 @@ impl State {
         let mut planner = self.planner.clone();
         planner.follow(&state.ledger, &effects);
         let effects = Arc::new(effects);
-        let entry_limit = planner
-            .settings
-            .next_entry_limit(self.entry_limit, time_us.saturating_sub(self.header.time_us));
+        let entry_limit = planner.settings.next_entry_limit(
+            state.ledger.rules(),
+            self.entry_limit,
+            time_us.saturating_sub(self.header.time_us),
+        );
         Self {
             entries,
             effects,

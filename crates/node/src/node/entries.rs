@@ -15,7 +15,8 @@ pub(super) fn ledgers<'a>(chain: &'a Chain, overlay: &Overlay) -> Ledgers<'a> {
     let notarized = overlay.notarization().and_then(|quorum| chain.state(&quorum.ballot.header));
     let is_built_on = tip.header.view + 1 == overlay.next_proposal() && !overlay.has_given_up();
     let parent = if is_built_on { tip } else { notarized.unwrap_or(settled) };
-    Ledgers { settled: &settled.ledger, tip: &tip.ledger, parent: &parent.ledger }
+    let planner = &tip.planner;
+    Ledgers { settled: &settled.ledger, tip: &tip.ledger, planner, parent: &parent.ledger }
 }
 
 impl Node {
@@ -64,15 +65,10 @@ impl Node {
         if !self.is_ready() {
             return Ok(());
         }
-        if let Some(hello) = self.author.overdue_hello(&self.chain.tip().ledger, now) {
-            self.on_output(hello);
-            self.sign_outputs()?;
-        }
         if let Some(lanes) = self.author.due_lanes(&self.chain.tip().ledger, self.worker.lanes()) {
             self.on_output(lanes);
             self.sign_outputs()?;
         }
-        self.author.tell_of_outage(&self.chain.settled().ledger, now);
         let leader = self.overlay.leader(self.overlay.next_proposal());
         let entries = self.author.tend(ledgers(&self.chain, &self.overlay), leader, now);
         if !entries.is_empty() {

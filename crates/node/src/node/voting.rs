@@ -94,7 +94,7 @@ impl Node {
         let is_term_spent =
             parent.ends_term_before(self.overlay.progress().view - 1, self.overlay.longest_term());
         let Some(view) = self.overlay.view_to_propose(is_term_spent, now) else { return };
-        let due = parent.drift.seen + parent.planner.settings.pace_with(&self.pool, &parent.ledger);
+        let due = parent.drift.seen + parent.planner.pace_with(&self.pool, &parent.ledger);
         let due = due.max(self.overlay.view_began() + self.slack.for_stragglers);
         if parent.ends_term_before(view, self.overlay.longest_term()) {
             self.overlay.resign(now);
@@ -111,16 +111,20 @@ impl Node {
             return self.chain.batch(&parent.digest).expect("an executed batch is held").clone();
         }
         let petitions = self.select_petitions(view, parent, now);
-        let Selection { entries, forgers } = self.pool.select(
-            &parent.ledger,
-            &parent.planner.settings,
-            parent.entry_limit,
-            |entries| self.committee.verify_entries(entries),
-        );
+        let Selection { mut entries, forgers } =
+            self.pool.select(&parent.ledger, &parent.planner, parent.entry_limit, |entries| {
+                self.committee.verify_entries(entries)
+            });
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
-        let bytes =
-            Body::encode(self.committee.id(), view, &self.secret, &entries, &petitions, &[]);
-        let body = Body::decode(&bytes).expect("the most entries fit the largest body");
+        let (network, skipped) = (self.committee.id(), parent.planner.skipped());
+        let (body, bytes) = loop {
+            let bytes = Body::encode(network, view, &self.secret, &entries, &petitions, skipped);
+            match Body::decode(&bytes) {
+                Some(body) => break (body, bytes),
+                // The largest network's fullest batch fits only if most of it is reports.
+                None => entries.truncate(entries.len() * 7 / 8),
+            }
+        };
         let up = self.time_up_since(&parent.drift, now);
         let step_us = parent.drift.step_us(up, now);
         let (time_us, drift) =

@@ -6,7 +6,7 @@ use crate::{
     body::{Body, MAX_BODY_BYTES},
     record::Record,
 };
-use lattice_ledger::MAX_ENTRIES;
+use lattice_ledger::max_entries;
 use lattice_ordering::{self as ordering, Ballot, Progress, Proposal, Quorum, Ticket};
 use lattice_protocol::{
     BlockRef, Certificate, Entry, Finality, Finding, Hello, HexBytes, Pass, PassCause, Proof,
@@ -142,15 +142,22 @@ fn the_ledger_takes_whatever_a_damaged_body_decodes_to() {
 }
 
 #[test]
-fn the_most_entries_of_any_kind_fit_a_body_and_no_more_are_read() {
-    let all: Vec<_> = (0..=MAX_ENTRIES as u32).map(|n| longest_entries(u32::MAX - n)).collect();
-    for kind in 0..4 {
-        let entries: Vec<_> = all.iter().map(|entries| entries[kind]).collect();
-        let fullest = body(1, &entries[1..]);
-        assert_eq!(Body::decode(&fullest).unwrap().entries.len(), MAX_ENTRIES);
-        assert!(Body::decode(&body(1, &entries)).is_none());
-        assert!(Body::decode(&[&fullest[..], &vec![0; MAX_BODY_BYTES]].concat()).is_none());
-    }
+fn the_largest_networks_most_reports_fit_a_body_and_no_longer_body_is_read() {
+    let [.., Entry::Report(mut report)] = longest_entries(u32::MAX) else { unreachable!() };
+    report.message.reading =
+        Reading { time_us: 12_000_000, ratio_ppm: 10_000_000, ..report.message.reading };
+    let fullest = body(1, &vec![Entry::Report(report); max_entries(2000)]);
+    assert_eq!(Body::decode(&fullest).unwrap().entries.len(), max_entries(2000));
+    assert!(Body::decode(&[&fullest[..], &vec![0; MAX_BODY_BYTES]].concat()).is_none());
+}
+
+#[test]
+fn a_body_with_more_than_the_most_entries_gets_no_vote() {
+    let is_approved = |count| {
+        let body = Body::decode(&body(1, &vec![block(0, 1, 1); count])).unwrap();
+        body.is_rightly_signed(&COMMITTEE, 1, 0)
+    };
+    assert!(is_approved(max_entries(4)) && !is_approved(max_entries(4) + 1));
 }
 
 #[test]

@@ -14,7 +14,9 @@ use crate::{
 };
 use lattice_ledger::Ledger;
 use lattice_ordering::Batch;
-use lattice_protocol::{Block, Committee, Digest, Entry, Genesis, HexBytes, Rules, Secret};
+use lattice_protocol::{
+    Block, Committee, Digest, Entry, Genesis, HexBytes, Pass, PassCause, Rules, Secret, Signed,
+};
 use std::{sync::LazyLock, time::Duration};
 use tokio::time::Instant;
 
@@ -34,7 +36,7 @@ fn block(shard: u16, slot: u32, units: u64) -> Entry {
 
 fn ledger(now_us: u64, entries: &[Entry]) -> Ledger {
     let mut ledger = Ledger::new(COMMITTEE.rules());
-    ledger.apply(now_us, &Digest::default(), entries);
+    ledger.apply(now_us, &Digest::default(), entries, &[]);
     ledger
 }
 
@@ -46,11 +48,19 @@ fn empty_chain() -> Chain {
     Chain::new(State::genesis(&COMMITTEE, Instant::now()))
 }
 
-/// Settles a height three seconds on, with a block that no one will back.
+/// Settles a height three seconds on, with a block that no one can run.
 fn grow(chain: &mut Chain) -> Batch {
     let parent = chain.settled().clone();
     let view = parent.header.view + 1;
-    let body = body(view, &[block(view as u16 % SHARDS, view as u32, 1)]);
+    let entry @ Entry::Block(Signed { message, .. }) = block(view as u16 % SHARDS, view as u32, 1)
+    else {
+        unreachable!()
+    };
+    let pass = |validator| {
+        let pass = Pass { validator, block: message.reference(), cause: PassCause::Unavailable };
+        Entry::Pass(Secret::test_validator(0, validator).sign(COMMITTEE.id(), pass))
+    };
+    let body = body(view, &[entry, pass(0), pass(1)]);
     let (digest, decoded) = (Digest::of(&[&body]), Body::decode(&body).unwrap());
     let state = chain.insert(parent.child(view, view * 3_000_000, digest, decoded, parent.drift));
     let batch = Batch { header: state.header, body };

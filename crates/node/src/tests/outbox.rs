@@ -1,6 +1,7 @@
 use super::{SECOND, block, ledger};
-use crate::outbox::Outbox;
-use lattice_ledger::{Refusal, Standing};
+use crate::{author::Ledgers, outbox::Outbox};
+use lattice_ledger::{Ledger, Refusal, Standing};
+use lattice_planner::Planner;
 use lattice_protocol::Entry;
 use tokio::{
     sync::oneshot::{self, Receiver, error::TryRecvError},
@@ -11,6 +12,23 @@ fn submit(outbox: &mut Outbox, entry: Entry) -> Receiver<Standing> {
     let (reply, standing) = oneshot::channel();
     outbox.add_from_client(entry, reply, 0);
     standing
+}
+
+/// By a planner that has yet to find any room.
+fn review(outbox: &mut Outbox, settled: &Ledger, tip: &Ledger) {
+    outbox.review(Ledgers { settled, tip, parent: tip, planner: &Planner::default() });
+}
+
+#[test]
+fn a_block_for_which_there_is_no_room_is_turned_away_after_two_seconds() {
+    let (mut outbox, open) = (Outbox::default(), [block(0, 1, 1), block(0, 2, 1)]);
+    let mut clients = [0, 1].map(|shard| submit(&mut outbox, block(shard, 3, 1)));
+    for (now_us, left) in [(1_900_000, 2), (2_000_000, 1)] {
+        review(&mut outbox, &ledger(now_us, &open), &ledger(now_us, &open));
+        assert_eq!(outbox.len(), left);
+    }
+    let answers = clients.each_mut().map(|client| client.try_recv());
+    assert_eq!(answers, [Ok(Refusal::ShardBusy.into()), Err(TryRecvError::Empty)]);
 }
 
 #[test]
@@ -30,11 +48,11 @@ fn clients_are_answered_only_from_final_state_and_one_copy_counts() {
     let mut clients = [entry, entry, block(0, 1, 2)].map(|entry| submit(&mut outbox, entry));
     let (empty, logged) = (ledger(1, &[]), ledger(2, &[entry]));
     outbox.due(1, &empty, Instant::now());
-    outbox.review(&empty, &logged);
+    review(&mut outbox, &empty, &logged);
     assert!(clients.iter_mut().all(|client| client.try_recv() == Err(TryRecvError::Empty)));
 
     outbox.note_final(&[entry], &[Standing::Admissible]);
-    outbox.review(&logged, &logged);
+    review(&mut outbox, &logged, &logged);
     let standings = clients.map(|mut client| client.try_recv().unwrap());
     assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Refusal::OtherBlock.into()]);
     assert_eq!(outbox.len(), 0);
@@ -46,7 +64,7 @@ fn a_copy_that_comes_between_its_logging_and_its_finality_is_a_repeat() {
     let (mut client, logged) = (submit(&mut outbox, entry), ledger(1, &[entry]));
     assert_eq!(outbox.due(1, &logged, Instant::now()), []);
     outbox.note_final(&[entry], &[Standing::Admissible]);
-    outbox.review(&logged, &logged);
+    review(&mut outbox, &logged, &logged);
     assert_eq!(client.try_recv(), Ok(Standing::Repeat));
 }
 
@@ -60,12 +78,12 @@ fn a_full_outbox_turns_clients_away_but_takes_our_own() {
 }
 
 #[test]
-fn nothing_waits_for_more_than_a_minute_of_log_time() {
+fn only_our_own_entries_wait_for_more_than_a_minute_of_log_time() {
     let mut outbox = Outbox::default();
     outbox.add_own(block(0, 1, 1), 0);
     let mut client = submit(&mut outbox, block(1, 1, 1));
-    for (now_us, left) in [(59_000_000, 2), (60_000_000, 0)] {
-        outbox.review(&ledger(now_us, &[]), &ledger(now_us, &[]));
+    for (now_us, left) in [(59_000_000, 2), (60_000_000, 1)] {
+        review(&mut outbox, &ledger(now_us, &[]), &ledger(now_us, &[]));
         assert_eq!(outbox.len(), left);
     }
     assert_eq!(client.try_recv(), Err(TryRecvError::Closed));

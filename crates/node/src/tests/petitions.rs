@@ -1,7 +1,7 @@
 use super::{COMMITTEE, decoding::longest_entries};
 use crate::body::Body;
 use crate::petitions::{Offers, fit_a_batch};
-use lattice_ledger::{Ledger, MAX_ENTRIES};
+use lattice_ledger::{Ledger, max_entries};
 use lattice_protocol::*;
 
 fn motion(validator: ValidatorId, serial: u32, changes: usize) -> Petition {
@@ -57,7 +57,7 @@ fn the_most_petitions_fit_beside_the_most_entries() {
     petitions.extend(vec![longest(vec![seat]); MAX_MOTION_CHANGES]);
     assert!(fit_a_batch(&petitions) && !fit_a_batch(&[&petitions[..], &petitions[..1]].concat()));
     for kind in 0..longest_entries(0).len() {
-        let entries = (0..MAX_ENTRIES).map(|nth| longest_entries(nth as _)[kind]);
+        let entries = (0..max_entries(500)).map(|nth| longest_entries(nth as _)[kind]);
         let bytes = Body::encode(
             COMMITTEE.id(),
             1,

@@ -1,4 +1,4 @@
-//! Four nodes with perfect links and idle lanes, so each block gets its verdict by expiring.
+//! Four nodes with perfect links and lanes that lack all data, so each block is soon rejected.
 
 use lattice_execution::{Output, Worker};
 use lattice_ledger::Ledger;
@@ -6,7 +6,7 @@ use lattice_node::{Handle, NodeError, Setup, Tap};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    Block, Committee, Entry, Genesis, Handover, HexBytes, Proof, Rules, Secret, ValidatorId,
+    Block, Committee, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret, ValidatorId,
     Verdict, era_of,
 };
 use lattice_store::{MemoryDisk, MemorySigningDisk};
@@ -57,12 +57,14 @@ impl Socket for Wired {
     }
 }
 
-struct IdleLane {
-    _outputs: mpsc::Sender<Output>,
-}
+struct EmptyHanded(mpsc::Sender<Output>);
 
-impl Worker for IdleLane {
-    fn observe(&mut self, _: &Ledger, _: &Planner) {}
+impl Worker for EmptyHanded {
+    fn observe(&mut self, ledger: &Ledger, _: &Planner) {
+        for open in ledger.open_blocks() {
+            _ = self.0.try_send(Output::Pass(open.reference, PassCause::Unavailable));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -129,7 +131,7 @@ impl Cluster {
     }
 
     pub fn start(&mut self, node: usize, tap: Option<Box<dyn Tap>>) {
-        let (socket, (_outputs, outputs)) = (Box::new(self.plug_in(node)), mpsc::channel(1));
+        let (socket, (lane, outputs)) = (Box::new(self.plug_in(node)), mpsc::channel(256));
         self.starts += 1;
         let machine = &mut self.machines[node];
         let (handle, running) = lattice_node::start(Setup {
@@ -143,7 +145,7 @@ impl Cluster {
             signing: machine.signing.clone(),
             socket,
             tap,
-            worker: Box::new(IdleLane { _outputs }),
+            worker: Box::new(EmptyHanded(lane)),
             outputs,
             seed: [self.starts; 32],
         })

@@ -2,4 +2,6 @@ mod crews;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
 #[path = "../../../ledger/tests/ledger/harness.rs"]
 mod harness;
+mod planned;
 mod pool;
+mod seats;

@@ -1,7 +1,7 @@
 use crate::{block, committee, report, secret, single_changes};
-use lattice_protocol::{Entry, Finding, Hello, Outage, Pass, PassCause, Reading, SignatureError};
+use lattice_protocol::{Entry, Finding, Hello, Pass, PassCause, Reading, SignatureError};
 
-fn entries(validators: u16) -> [Entry; 5] {
+fn entries(validators: u16) -> [Entry; 4] {
     let network = *committee(validators).id();
     let pass = Pass {
         validator: 1,
@@ -13,7 +13,6 @@ fn entries(validators: u16) -> [Entry; 5] {
         Entry::Report(report(&network, 1, Finding::Valid)),
         Entry::Pass(secret(1).sign(&network, pass)),
         Entry::Hello(secret(1).sign(&network, Hello { validator: 1, seen_us: 5, probe_ns: 6 })),
-        Entry::Outage(secret(1).sign(&network, Outage { validator: 1, seen_us: 5 })),
     ]
 }
 

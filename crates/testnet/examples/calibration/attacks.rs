@@ -79,7 +79,7 @@ impl Attack {
             Lie::TimeAndRatio(factor) => (factor, factor, 1.0),
             Lie::Steer(_) if open.dispute().is_some() => (0.65, 1.0, 1.0),
             Lie::Steer((factor, _))
-                if open.checkers.iter().any(|seat| is_victim(seat.validator)) =>
+                if open.sample(plan.rules()).iter().any(|&seated| is_victim(seated)) =>
             {
                 (factor, factor, 1.0)
             }
@@ -95,9 +95,7 @@ impl Attack {
                 let share = farthest_approval(plan, open, work_us);
                 if open.dispute().is_some() {
                     claim(reading, work_us * if share < 1.0 { 1.6 } else { 0.65 });
-                } else if open.awaits_checker(*validator)
-                    && share.max(1.0 / share) > WORTH_AN_AMBUSH
-                {
+                } else if ledger.may_open(*validator) && share.max(1.0 / share) > WORTH_AN_AMBUSH {
                     reading.finding = Finding::Timeout;
                     claim(reading, plan.rules().check_limit_us as f64);
                 }

@@ -46,7 +46,7 @@ impl<'a> Survey<'a> {
         self.suspects.extend(authors.filter(|&author| ledger.is_suspected_co_scaler(author)));
 
         for accepted in &effects.accepted {
-            let mut estimates: Vec<(u64, ValidatorId)> = (accepted.evidence.iter())
+            let mut estimates: Vec<(u64, ValidatorId)> = (accepted.open.evidence.iter())
                 .filter(|report| report.finding == Finding::Valid)
                 .filter(|report| !is_in(plan, CARTEL, report.validator))
                 .map(|report| (report.estimate_us.max(rules.floor_us), report.validator))

@@ -1,6 +1,6 @@
 //! One simulated validator: the real lanes and conduct, on a virtual machine.
 
-use super::{faults::Condition, log::OFFERED_US, machine::VirtualMachine};
+use super::{faults::Condition, machine::VirtualMachine};
 use crate::{
     conduct::{Conduct, Objections, false_version},
     machine::{Clock, Hardware},
@@ -15,6 +15,10 @@ use lattice_protocol::{
     BlockRef, Entry, Hello, HexBytes, Lanes, Pass, Report, Signed, ValidatorId,
 };
 use std::{collections::VecDeque, sync::Arc};
+
+/// For how much log time a validator remembers what it has sent. No block stays open for longer
+/// without being answered.
+const REMEMBERED_US: u64 = 300_000_000;
 
 pub(super) struct Validator<C: Clock> {
     id: ValidatorId,
@@ -129,7 +133,7 @@ impl<C: Clock> Validator<C> {
     fn note_lanes_due(&mut self, ledger: &Ledger) {
         let (count, now_us) = (self.plan.claimed_lanes(self.id), ledger.now_us());
         if ledger.validator(self.id).lanes.needs(count, now_us)
-            && self.lanes_sent_us.is_none_or(|sent_us| sent_us + OFFERED_US <= now_us)
+            && self.lanes_sent_us.is_none_or(|sent_us| sent_us + REMEMBERED_US <= now_us)
         {
             (self.lanes_sent_us, self.due_lanes) = (Some(now_us), Some(Output::Lanes(count)));
         }
@@ -172,7 +176,7 @@ impl<C: Clock> Validator<C> {
 /// False for a report on a block that has one already.
 fn note_report(reported: &mut VecDeque<(u64, BlockRef)>, output: &Output, now_us: u64) -> bool {
     let Output::Report(block, _) = *output else { return true };
-    while reported.pop_front_if(|(signed_us, _)| *signed_us + OFFERED_US <= now_us).is_some() {}
+    while reported.pop_front_if(|(signed_us, _)| *signed_us + REMEMBERED_US <= now_us).is_some() {}
     let is_first = reported.iter().all(|(_, earlier)| *earlier != block);
     reported.extend(is_first.then_some((now_us, block)));
     is_first

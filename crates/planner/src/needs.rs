@@ -1,0 +1,154 @@
+//! How much each entry that a leader holds is needed (W11).
+
+use crate::{Planner, Priority, demand::reports_lacking, margins::Goal};
+use lattice_ledger::{Ledger, OpenBlock, Standing};
+use lattice_protocol::{Entry, Finding, ValidatorId};
+use std::collections::BTreeMap;
+
+/// What goes first when a batch cannot take everything.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    /// Blocks, hellos and objections.
+    First,
+    /// What a margin or one of few disputes needs, by its block's turn.
+    Turn(u64),
+    /// One of many, by its number, since half a quorum on each of two disputes decides neither.
+    Dispute(u64),
+    /// It may spare a block the wait for a slower lane.
+    Hedge(u64),
+    /// No outcome is known to depend on it. It may show up a lying witness, or a wrong plan.
+    Optional,
+}
+
+pub(crate) struct Candidate<'a> {
+    pub need: Need,
+    pub peer: ValidatorId,
+    pub entry: &'a Entry,
+}
+
+/// The open block that the entry answers, and its author.
+fn answer_to<'a>(ledger: &'a Ledger, entry: &Entry) -> Option<(&'a OpenBlock, ValidatorId)> {
+    let (block, validator) = match entry {
+        Entry::Report(report) => (report.message.block, report.message.validator),
+        Entry::Pass(pass) => (pass.message.block, pass.message.validator),
+        _ => return None,
+    };
+    Some((ledger.open_block(block.shard, block.slot)?, validator))
+}
+
+fn finding(entry: &Entry) -> Option<Finding> {
+    if let Entry::Report(report) = entry { Some(report.message.reading.finding) } else { None }
+}
+
+impl Planner {
+    /// Going by the entry alone, which `ledger` wants.
+    pub(crate) fn need(&self, ledger: &Ledger, entry: &Entry) -> Need {
+        let Some((open, validator)) = answer_to(ledger, entry) else { return Need::First };
+        let standing = ledger.standing(entry);
+        let Some(plan) = self.plan(open) else { return Need::Optional };
+        match (open.dispute(), plan.share(validator)) {
+            _ if !standing.may_count() => Need::Optional,
+            (Some(dispute), _) if dispute.decided_us.is_some() => Need::Optional,
+            (Some(dispute), _) => Need::Dispute(dispute.number),
+            _ if standing == Standing::Admissible
+                && finding(entry).is_some_and(|finding| finding != Finding::Valid) =>
+            {
+                Need::First
+            }
+            (_, share) if share.task.is_some_and(|it| it.1 <= Priority::Seated) => {
+                Need::Turn(plan.turn_us)
+            }
+            (_, share) if share.was_asked => Need::Hedge(plan.turn_us),
+            _ => Need::Optional,
+        }
+    }
+
+    /// Goes by all that the leader holds, drops the blocks that must wait, and sorts the rest.
+    pub(crate) fn weigh(&self, ledger: &Ledger, candidates: &mut Vec<Candidate>, limit: usize) {
+        let place = |candidate: &Candidate| match candidate.entry {
+            Entry::Block(block) => Some((block.message.shard, block.message.slot)),
+            _ => None,
+        };
+        let admitted = self.admit(ledger, &candidates.iter().filter_map(place).collect());
+        candidates.retain(|it| place(it).is_none_or(|place| admitted.contains(&place)));
+        let is_tight = candidates.len() > limit;
+        self.complete_margins(ledger, candidates, is_tight);
+        // Enough reports decide a dispute, unless some lie. Then the next batch takes all the rest.
+        let mut lacking = self.lacking_by_dispute(ledger);
+        let are_few = ledger.disputes().count() <= self.settings.few_disputes_max;
+        for Candidate { need, entry, .. } in candidates.iter_mut() {
+            let Need::Dispute(number) = need else { continue };
+            match lacking.get_mut(number) {
+                Some(0) => *need = Need::Optional,
+                lacking => {
+                    lacking.into_iter().for_each(|lacking| *lacking -= 1);
+                    if let Some((open, _)) = answer_to(ledger, entry).filter(|_| are_few) {
+                        *need = Need::Turn(open.logged_us);
+                    }
+                }
+            }
+        }
+        candidates.sort_by_key(|candidate| candidate.need);
+    }
+
+    /// Approvals that complete a margin are needed, whether or not this leader's plan asked for
+    /// them. When room is tight, the block's others are not.
+    fn complete_margins(&self, ledger: &Ledger, candidates: &mut [Candidate], is_tight: bool) {
+        let mut by_block = BTreeMap::<_, (&OpenBlock, BTreeMap<ValidatorId, usize>)>::new();
+        for (index, Candidate { entry, .. }) in candidates.iter().enumerate() {
+            if let Some((open, validator)) = answer_to(ledger, entry)
+                && open.dispute().is_none()
+                && finding(entry) == Some(Finding::Valid)
+            {
+                by_block
+                    .entry(open.reference)
+                    .or_insert((open, <_>::default()))
+                    .1
+                    .insert(validator, index);
+            }
+        }
+        for (open, held) in by_block.into_values() {
+            let needed = Goal::Accept.ways().filter_map(|way| {
+                let length = way.prefix(ledger, open, |id| held.contains_key(&id))?;
+                let positions = way.positions(open, length);
+                Some(positions.filter_map(|(_, id)| held.get(&id).copied()).collect::<Vec<_>>())
+            });
+            let Some(needed) = needed.min_by_key(Vec::len).filter(|it| !it.is_empty()) else {
+                continue;
+            };
+            if is_tight {
+                held.values().for_each(|&index| candidates[index].need = Need::Optional);
+            }
+            let turn_us = self.plan(open).map_or(open.logged_us, |plan| plan.turn_us);
+            needed.into_iter().for_each(|index| candidates[index].need = Need::Turn(turn_us));
+        }
+    }
+
+    /// How many more reports each dispute needs, by its number, if it needs any.
+    fn lacking_by_dispute(&self, ledger: &Ledger) -> BTreeMap<u64, usize> {
+        let count = ledger.disputes().count();
+        let lacking = |open| reports_lacking(&self.settings, ledger, open, count);
+        let lacking = ledger.disputes().map(|(open, dispute)| (dispute.number, lacking(open)));
+        lacking.filter(|&(_, lacking)| lacking > 0).collect()
+    }
+
+    /// Whether these entries would open a dispute, or bring one a quorum of like reports.
+    pub(crate) fn move_a_dispute<'a>(
+        &self,
+        ledger: &Ledger,
+        mut entries: impl Iterator<Item = &'a Entry>,
+    ) -> bool {
+        let mut lacking = self.lacking_by_dispute(ledger);
+        let spares = self.settings.spare_reports(ledger.rules(), ledger.disputes().count());
+        entries.any(|entry| match finding(entry).map(|_| self.need(ledger, entry)) {
+            Some(Need::First) => ledger.wants(entry),
+            Some(Need::Dispute(number)) if ledger.wants(entry) => {
+                lacking.get_mut(&number).is_some_and(|lacking| {
+                    *lacking = lacking.saturating_sub(1);
+                    *lacking == spares
+                })
+            }
+            _ => false,
+        })
+    }
+}

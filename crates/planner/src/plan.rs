@@ -1,0 +1,152 @@
+//! What the planner keeps of an open block, and how a height changes it.
+
+use crate::{
+    DutyKind, Peers, Planner, Priority, Settings,
+    demand::{self, Depth},
+    forecast::Forecast,
+    lateness::Lateness,
+};
+use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
+use lattice_protocol::{BlockRef, ValidatorId};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub block: BlockRef,
+    /// Lanes and leaders serve blocks in the order of these log times.
+    pub turn_us: u64,
+    /// A median machine's time for one answer.
+    pub work_us: u64,
+    /// From its head start or its dispute on.
+    pub crew: Option<Crew>,
+    /// W3: most of the answers that are due have come, so the rest are to blame for their silence.
+    pub is_answerable: bool,
+    pub peers: Peers,
+    /// By validator.
+    pub shares: Vec<Share>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Crew {
+    pub depth: Depth,
+    pub is_hurried: bool,
+    /// W7: it is never shed from now on.
+    pub is_admitted: bool,
+    /// It is a dispute's, or a head start's that is still called for.
+    pub is_wanted: bool,
+}
+
+/// One validator's part in a block.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Share {
+    /// What this height's plan asks of it.
+    pub task: Option<(DutyKind, Priority)>,
+    /// The task's place in its lane's order, and how soon it would be done.
+    pub rank: u32,
+    pub finish_us: u32,
+    /// The lane time that it is thought to have given the block, and all the time since that was enough.
+    pub spent_us: u32,
+    /// Other than for a head start.
+    pub was_asked: bool,
+    /// A margin has counted on it.
+    pub was_seated: bool,
+}
+
+/// Whether the validator has yet to answer at the block's present stage.
+pub(crate) fn may_answer(open: &OpenBlock, validator: ValidatorId) -> bool {
+    match open.answer(validator) {
+        Answer::Silent => true,
+        Answer::Refuses => open.phase != Phase::Backing,
+        _ => false,
+    }
+}
+
+impl Plan {
+    fn new(open: &OpenBlock, turn_us: u64, validators: u16) -> Self {
+        Self {
+            block: open.reference,
+            turn_us,
+            work_us: 0,
+            crew: None,
+            is_answerable: false,
+            peers: Peers::default(),
+            shares: vec![Share::default(); validators.into()],
+        }
+    }
+
+    pub fn share(&self, validator: ValidatorId) -> &Share {
+        &self.shares[usize::from(validator)]
+    }
+
+    /// Of those who were asked: how many they are, how many have answered, and how many of the rest
+    /// are overdue without being written off.
+    fn count(
+        &self,
+        open: &OpenBlock,
+        forecast: &Forecast,
+        lateness: &Lateness,
+        lag_us: u64,
+    ) -> [usize; 3] {
+        let [mut asked, mut answered, mut overdue] = [0; 3];
+        for (id, _) in (0..).zip(&self.shares).filter(|(_, share)| share.was_asked) {
+            asked += 1;
+            if !may_answer(open, id) {
+                answered += 1;
+            } else if !lateness.is_written_off(id) {
+                overdue += usize::from(forecast.overdue_us(self, id) > lag_us);
+            }
+        }
+        [asked, answered, overdue]
+    }
+
+    fn review_crew(&mut self, settings: &Settings, ledger: &Ledger, open: &OpenBlock, doubt: bool) {
+        let is_wanted = doubt || open.dispute().is_some();
+        if self.crew.is_none() && !is_wanted {
+            return;
+        }
+        // W6
+        let is_hurried = self.crew.is_some_and(|crew| crew.is_hurried)
+            || open.dispute().is_some_and(|dispute| {
+                ledger.disputes().nth(1).is_some()
+                    || ledger.now_us() + settings.hurry_us >= dispute.deadline_us
+            });
+        let depth = Depth::of(settings, ledger, open, is_hurried);
+        let is_admitted = self.crew.is_some_and(|crew| crew.is_admitted);
+        self.crew = Some(Crew { depth, is_hurried, is_admitted, is_wanted });
+    }
+}
+
+impl Planner {
+    /// Brings all but the bookings up to date.
+    pub(crate) fn review(&mut self, ledger: &Ledger) {
+        let Self { settings, forecast, lateness, door, .. } = self;
+        let mut old = std::mem::take(&mut self.plans).into_iter().peekable();
+        for open in ledger.open_blocks() {
+            let (rules, BlockRef { shard, slot, .. }) = (ledger.rules_of(open), open.reference);
+            while old.next_if(|it| (it.block.shard, it.block.slot) < (shard, slot)).is_some() {}
+            let mut plan = old.next_if(|it| it.block == open.reference).unwrap_or_else(|| {
+                Plan::new(open, door.take_turn(settings, open), rules.validators)
+            });
+            let seat_work_us = demand::seat_work_us(rules, open, &plan, self.usual_us);
+            let had_crew = plan.crew.is_some_and(|crew| crew.is_wanted);
+            if !had_crew {
+                plan.work_us = seat_work_us;
+            }
+            let [asked, answered, overdue] = plan.count(open, forecast, lateness, settings.lag_us);
+            plan.is_answerable = answered > overdue;
+            // W8
+            let is_silent = open.phase == Phase::Checking
+                && ledger.now_us() < open.backed_us.unwrap_or(0) + settings.head_start_for_us
+                && (had_crew || overdue > answered.saturating_sub(open.backing_margin.into()))
+                && 5 * answered < 2 * asked + 5 * usize::from(open.backing_margin);
+            plan.review_crew(settings, ledger, open, is_silent);
+            plan.work_us = match plan.crew.filter(|crew| crew.is_wanted) {
+                Some(crew) => demand::crew_work_us(open, crew.depth),
+                None => seat_work_us,
+            };
+            let was_asked = |id| plan.share(id).was_asked;
+            plan.peers = plan.peers.follow(ledger, open, &self.lengths, asked, was_asked);
+            plan.shares.iter_mut().for_each(|share| share.task = None);
+            self.plans.push(plan);
+        }
+    }
+}

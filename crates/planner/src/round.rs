@@ -1,0 +1,100 @@
+//! The booking of one height: what goes before what.
+
+use crate::{
+    DutyKind, Planner, Priority, Settings,
+    forecast::{Forecast, Task},
+    lateness::Lateness,
+    plan::{Plan, may_answer},
+};
+use lattice_ledger::{Ledger, OpenBlock, Phase};
+use lattice_protocol::ValidatorId;
+
+/// Blocks go by their index in `blocks` and `plans`.
+pub(crate) struct Round<'a> {
+    pub settings: &'a Settings,
+    pub ledger: &'a Ledger,
+    pub lateness: &'a Lateness,
+    pub blocks: Vec<&'a OpenBlock>,
+    pub plans: &'a mut [Plan],
+    pub forecast: &'a mut Forecast,
+    pub disputes: usize,
+}
+
+impl Planner {
+    pub(crate) fn book(&mut self, ledger: &Ledger) {
+        self.choose_rescue(ledger);
+        let mut round = Round {
+            settings: &self.settings,
+            ledger,
+            lateness: &self.lateness,
+            blocks: ledger.open_blocks().collect(),
+            plans: &mut self.plans,
+            forecast: &mut self.forecast,
+            disputes: ledger.disputes().count(),
+        };
+        let mut by_turn: Vec<usize> = (0..round.blocks.len()).collect();
+        by_turn.sort_by_key(|&block| round.plans[block].turn_us);
+        if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {
+            round.ask_everyone(block, Priority::Seated);
+        }
+        let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());
+        for block in by_turn {
+            if round.blocks[block].dispute().is_none() {
+                calls.push((block, round.seat(block)));
+            } else if round.is_overdue(block) {
+                round.staff(block, Priority::Seated);
+            } else {
+                round.seat_sample(block);
+            }
+        }
+        self.door.measure(&round, self.usual_us);
+        crews.retain(|&block| round.is_overdue(block) || round.staff_behind_seats(block));
+        calls.into_iter().for_each(|(block, call)| round.hedge(block, call));
+        round.invite_idle_lanes(&crews);
+    }
+
+    /// W9. It goes by the ledger alone, so nodes whose plans differ agree on it.
+    fn choose_rescue(&mut self, ledger: &Ledger) {
+        let period = ledger.now_us() / self.settings.rescue_every_us;
+        if self.rescue.0 != period {
+            let is_old = |open: &&OpenBlock| {
+                open.dispute().is_none()
+                    && ledger.now_us() >= open.logged_us + self.settings.rescue_from_us
+            };
+            let oldest = ledger.open_blocks().filter(is_old).min_by_key(|open| open.logged_us);
+            // A period is used up only by a block.
+            self.rescue = oldest.map_or((self.rescue.0, None), |it| (period, Some(it.reference)));
+        }
+    }
+}
+
+impl Round<'_> {
+    /// Does nothing if the validator has answered, or has been asked in this round.
+    pub fn ask(
+        &mut self,
+        block: usize,
+        validator: ValidatorId,
+        kind: DutyKind,
+        priority: Priority,
+    ) {
+        let plan = &mut self.plans[block];
+        let share = &mut plan.shares[usize::from(validator)];
+        if share.task.is_none() && may_answer(self.blocks[block], validator) {
+            share.was_asked |= kind != DutyKind::HeadStart;
+            self.forecast.push(plan, Task { plan: block as u32, validator, kind, priority });
+        }
+    }
+
+    fn ask_everyone(&mut self, block: usize, priority: Priority) {
+        let kind = match self.blocks[block].phase {
+            Phase::Backing => DutyKind::Back,
+            Phase::Checking => DutyKind::Check,
+            Phase::Disputed(_) => DutyKind::Dispute,
+        };
+        self.everyone().for_each(|validator| self.ask(block, validator, kind, priority));
+    }
+
+    pub fn everyone(&self) -> std::ops::Range<ValidatorId> {
+        0..self.ledger.rules().validators
+    }
+}

@@ -1,0 +1,87 @@
+use crate::{harness::*, planned::Planned};
+use lattice_planner::{DutyKind, Planner, Priority::*};
+use lattice_protocol::*;
+
+fn net() -> Planned {
+    Planned::new(90, 3, 12)
+}
+
+#[test]
+fn backers_and_checkers_start_at_the_logging_whatever_the_units() {
+    for units in [1, u64::MAX] {
+        let (mut net, block) = (net(), Block { units, ..block(0, 1) });
+        net.act(|net| net.log_one(Entry::Block(signed(block))));
+        let (block, order) = (block.reference(), net.net.order(block.reference()));
+        assert_eq!(net.called(block, Seated), order[..15]);
+        let kinds = [2, 3].map(|position| net.duty(order[position], block).unwrap().kind);
+        assert_eq!((kinds, net.duty(order[15], block)), ([DutyKind::Back, DutyKind::Check], None));
+    }
+}
+
+#[test]
+fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
+    let mut net = net();
+    let block = net.act(Net::submit);
+    let mut seated = net.called(block, Seated);
+    let silent = seated.remove(5);
+    net.report(&seated, block, valid(400));
+    net.wait(1);
+    assert_eq!(net.called(block, Spare), net.net.order(block)[15..17]);
+    net.wait(1);
+    assert_eq!(net.called(block, Seated).len(), 3);
+    net.report(&net.net.order(block)[15..17], block, valid(400));
+    net.wait(3);
+    assert_eq!((net.net.ledger.verdict_count(), net.planner.skipped()), (1, &[silent][..]));
+
+    let later = std::iter::repeat_with(|| net.act(Net::submit)).take(30).collect::<Vec<_>>();
+    for block in later {
+        let holds_a_seat = net.net.order(block)[..15].contains(&silent);
+        assert_eq!(net.called(block, Seated).len(), if holds_a_seat { 17 } else { 15 });
+    }
+}
+
+#[test]
+fn no_one_is_blamed_for_a_block_that_most_do_not_answer() {
+    let mut net = net();
+    let block = net.act(Net::submit);
+    net.report(&net.called(block, Seated)[..5], block, valid(400));
+    net.wait(9);
+    assert_eq!((net.called(block, Seated).len(), net.planner.skipped()), (10, &[][..]));
+}
+
+#[test]
+fn no_more_than_a_third_are_named_however_many_are_late() {
+    let mut net = net();
+    // Each block's last five seats are silent, and in the end nearly everyone has held one.
+    let most = (0..80).map(|_| {
+        let block = net.act(Net::submit);
+        net.report(&net.net.order(block)[..10], block, valid(100));
+        net.planner.skipped().len()
+    });
+    assert_eq!(most.max(), Some(30));
+}
+
+#[test]
+fn one_old_block_in_20_s_is_run_by_everyone_also_by_those_who_have_restarted() {
+    let mut net = net();
+    let blocks = [(); 2].map(|()| net.act(Net::submit));
+    net.wait(20);
+    net.planner = Planner::default();
+    net.wait(6);
+    assert_eq!(blocks.map(|block| net.called(block, Seated).len() == 90), [true, false]);
+    net.report(&net.net.order(blocks[0]), blocks[0], valid(400));
+    net.wait(1);
+    assert!(net.called(blocks[1], Seated).len() < 90);
+    net.wait(14);
+    assert_eq!(net.called(blocks[1], Seated).len(), 90);
+}
+
+#[test]
+fn a_shard_that_floods_waits_behind_the_others() {
+    let mut net = Planned::new(4, 1, 3);
+    let blocks = [block(0, 1), block(0, 2), block(1, 1)];
+    blocks.iter().for_each(|&it| _ = net.act(|net| net.log_one(Entry::Block(signed(it)))));
+    let duties =
+        net.planner.agenda(&net.net.ledger, net.net.order(blocks[2].reference())[0]).duties;
+    assert_eq!(duties.last().unwrap().block, blocks[1]);
+}
