@@ -171,17 +171,22 @@ impl Cluster {
         self.node(node).stats().height
     }
 
-    /// Submits a new block of every shard to node 0, and lets ten seconds pass, `rounds` times.
+    /// A new block of every shard, to node 0.
+    pub fn submit_round(&mut self) {
+        self.slot += 1;
+        for shard in 0..self.committee.rules().shards {
+            let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
+            let block = Block { shard, slot: self.slot, units: 1, salt, result };
+            let block = Secret::test_producer(0, shard).sign(self.committee.id(), block);
+            let node = self.node(0).clone();
+            tokio::spawn(async move { node.submit(Entry::Block(block)).await });
+        }
+    }
+
+    /// Submits a round and lets ten seconds pass, `rounds` times.
     pub async fn produce(&mut self, rounds: u32) {
         for _ in 0..rounds {
-            self.slot += 1;
-            for shard in 0..self.committee.rules().shards {
-                let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
-                let block = Block { shard, slot: self.slot, units: 1, salt, result };
-                let block = Secret::test_producer(0, shard).sign(self.committee.id(), block);
-                let node = self.node(0).clone();
-                tokio::spawn(async move { node.submit(Entry::Block(block)).await });
-            }
+            self.submit_round();
             pass(10).await;
         }
     }

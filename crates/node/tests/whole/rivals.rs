@@ -8,6 +8,7 @@ async fn meet(old_rounds: u32, new_rounds: u32) {
     cluster.produce(old_rounds).await;
     // It is killed in the very moment in which it shows a new verdict.
     let mut heights = cluster.node(3).subscribe();
+    cluster.submit_round();
     while heights.recv().await.unwrap().effects.verdicts.is_empty() {}
     let served = cluster.served(3);
     (0..4).for_each(|node| cluster.kill(node));
