@@ -6,8 +6,8 @@ use lattice_node::{Handle, NodeError, Setup, Tap};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    Block, Committee, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret, ValidatorId,
-    Verdict, era_of,
+    Block, Committee, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret,
+    ValidatorId, Verdict, era_of,
 };
 use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{
