@@ -36,8 +36,9 @@ pub(crate) struct Bias {
 }
 
 impl Bias {
-    pub fn new() -> Self {
-        let scatter = Average { value: PRIOR, count: 0.0 };
+    /// `probe_scatter` is all that a new machine has shown of its noise.
+    pub fn new(probe_scatter: f64) -> Self {
+        let scatter = Average { value: PRIOR.max(probe_scatter), count: 0.0 };
         Self { machine: None, doubt: PRIOR, trim: 0.0, shards: Vec::new(), scatter }
     }
 

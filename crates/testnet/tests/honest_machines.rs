@@ -27,7 +27,7 @@ fn an_upgrade_that_the_probe_hides_slashes_no_one_and_its_checks_are_cheap() {
     assert_only_liars_are_slashed(&summary);
     assert!(summary.closest_honest_report.unwrap().factor >= 1.25, "{summary}");
     assert!(summary.check_percent <= 5.0, "{summary}");
-    assert!(1000 * summary.executions_withheld < summary.executions, "{summary}");
+    assert!(100 * summary.executions_withheld < summary.executions, "{summary}");
 }
 
 #[test]

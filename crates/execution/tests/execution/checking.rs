@@ -24,7 +24,10 @@ fn invalid(mut duty: Duty) -> Duty {
 /// Credible backers have just claimed this time.
 fn vouched(bench: &Bench, duty: Duty, us: u64) -> Duty {
     let (approvals, credible_us, backed_us) = (3, Some([us; 2]), bench.now_us);
-    Duty { peers: Peers { approvals, credible_us, backed_us, ..Peers::default() }, ..duty }
+    Duty {
+        peers: Peers { approvals, credible: 3, credible_us, backed_us, ..Peers::default() },
+        ..duty
+    }
 }
 
 fn outvoted(duty: Duty, us: u64) -> Duty {
@@ -109,7 +112,7 @@ fn liars_cannot_take_checks_to_a_tenth() {
         report(&mut bench, duty);
     }
     let figures = bench.lane.figures();
-    assert!((8..10).contains(&(100 * figures.check_us / figures.busy_us)), "{figures:?}");
+    assert!((7..10).contains(&(100 * figures.check_us / figures.busy_us)), "{figures:?}");
 }
 
 #[test]

@@ -134,7 +134,9 @@ fn a_passing_throttle_is_no_timeout() {
     bench.script().slowness = 8.0;
     bench.run_for(10 * SECOND);
     bench.script().slowness = 1.0;
-    let reading = bench.only_reading();
+    let (_, Output::Report(_, reading)) = bench.answer(duty(Check, 0, 5 * SECOND)) else {
+        panic!("no report")
+    };
     assert_eq!(reading.finding, Finding::Valid);
     assert!(reading.estimate_us().abs_diff(5 * SECOND) < SECOND, "{reading:?}");
 }
