@@ -27,10 +27,6 @@ def say(what: str, **figures: object) -> None:
     print(what, json.dumps(rounded), flush=True)
 
 
-def mebibytes(status: Json) -> float:
-    return float(status["process"]["peak_rss_bytes"]) / 2**20
-
-
 def timed_start(
     network: Network, lattice: Path, seat: int, is_met: Callable[[Json], bool]
 ) -> tuple[float, Json]:
@@ -87,9 +83,9 @@ def empty(args: argparse.Namespace) -> None:
         start_all(network, args.lattice)
         for round_ in range(args.rounds):
             network.kill(0)
-            seconds, status = timed_start(network, args.lattice, 0, lambda _: True)
-            say("start", seconds=seconds, mebibytes=mebibytes(status))
+            seconds, _ = timed_start(network, args.lattice, 0, lambda _: True)
             network.until(0, is_voting)
+            say("start", seconds=seconds, mebibytes=network.mebibytes(0))
             network.kill(EMPTY)
             network.wipe(EMPTY)
             seconds, status = timed_start(network, args.lattice, EMPTY, is_voting)
@@ -102,7 +98,7 @@ def empty(args: argparse.Namespace) -> None:
 
         status = network.until(EMPTY, is_over)
         seconds, left = time.monotonic() - began, status.get("missing_verdicts", 0)
-        say("fetched", verdicts=missing - left, seconds=seconds, mebibytes=mebibytes(status))
+        say("fetched", verdicts=missing - left, seconds=seconds, mebibytes=network.mebibytes(EMPTY))
         say("served", **{f"by {seat}": sample(network, seat, args.days) for seat in (0, EMPTY)})
         whole = 0 if left else EMPTY
         network.kill(whole)
@@ -122,7 +118,7 @@ def start(args: argparse.Namespace) -> None:
             status = network.until(0, lambda _: True)
             if status["era"] != int(args.days * ERAS_A_DAY):
                 raise BrokenError(f"it is in era {status['era']}")
-            say(what, seconds=seconds, mebibytes=mebibytes(status))
+            say(what, seconds=seconds, mebibytes=network.mebibytes(0))
             network.kill(0)
         say("files", **{f.name: f.stat().st_blocks * 512 for f in network.folder.glob("data0/h*")})
 
@@ -132,13 +128,15 @@ def proofs(args: argparse.Namespace) -> None:
     with aged(args.generator, args.folder, f"--turnover-days {args.days}") as network:
         began = time.monotonic()
         start_all(network, args.lattice)
-        status = network.until(EMPTY, is_voting)
-        say("a newcomer votes", seconds=time.monotonic() - began, mebibytes=mebibytes(status))
+        network.until(EMPTY, is_voting)
+        say(
+            "a newcomer votes", seconds=time.monotonic() - began, mebibytes=network.mebibytes(EMPTY)
+        )
         first, again = (run_example(network, EMPTY, slot) for slot in (1, 2))
         say("the example", first_s=first, again_s=again)
         plain = ["/v1/verdicts/0/1", "/v1/verdicts?proofs=true", "/v1/stakes", "/v1/validators/3"]
         codes = {path: network.get(EMPTY, path)[0] for path in plain}
-        say("plain reads", **codes, mebibytes=mebibytes(network.until(EMPTY, is_voting)))
+        say("plain reads", **codes, mebibytes=network.mebibytes(EMPTY))
         if set(codes.values()) != {200}:
             raise BrokenError("a plain read failed")
 

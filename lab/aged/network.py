@@ -46,6 +46,11 @@ class Network:
     def wipe(self, seat: int) -> None:
         shutil.rmtree(self.folder / f"data{seat}")
 
+    def mebibytes(self, seat: int) -> float:
+        """The node's peak memory. Its own figure would begin at that of this process."""
+        status = Path(f"/proc/{self.processes[seat].pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) / 1024
+
     def get(self, seat: int, path: str) -> tuple[int, Json]:
         """The status is 0 if nothing answers."""
         try:
