@@ -125,6 +125,9 @@ impl Courier {
         let is_settled = self.expecting.is_none_or(|until| now >= until);
         let era = self.era();
         self.repairs += u64::from(self.succession.repair()?);
+        if self.succession.should_save() {
+            tracing::info!(era, "fetching handovers");
+        }
         if is_settled || self.succession.should_save() {
             self.succession.save()?;
         }

@@ -64,7 +64,7 @@ impl fmt::Display for Wait {
             Self::Handovers { known, reached } => write!(
                 f,
                 "this validator has reached era {reached}, but its data folder knows only era \
-                 {known}, and no peer has given the handovers between"
+                 {known}, and is waiting for peers to give the handovers between"
             ),
             Self::History { view, is_folder_old } => {
                 if is_folder_old {

@@ -5,6 +5,7 @@ mod damage;
 mod flushed;
 mod holes;
 mod index;
+mod packing;
 mod repair;
 mod tree;
 mod verdicts;
@@ -257,6 +258,6 @@ impl Archive {
     /// A verdict that matches its leaf, and the size of its encoding.
     fn read(&self, sequence: u64) -> Result<(Verdict, usize), StoreError> {
         let Some(row) = self.unflushed(sequence) else { return self.0.flushed.read(sequence) };
-        Ok((postcard::from_bytes(&row.encoded).expect("it was encoded here"), row.encoded.len()))
+        Ok((packing::unpack(&row.encoded).expect("it was packed here").0, row.encoded.len()))
     }
 }

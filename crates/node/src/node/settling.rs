@@ -150,7 +150,12 @@ impl Node {
         let wait =
             self.dormancy().or(self.overlay.answers().map(joining)).or(self.standstill.wait(now));
         let wait = wait.filter(|_| !self.forks.is_outrun());
-        let is_news = |new: &Wait| !matches!(new, Wait::Quorum { .. }) && published.wait != wait;
+        let is_news = |new: &Wait| match (new, published.wait) {
+            (Wait::Quorum { .. }, _) | (Wait::Handovers { .. }, Some(Wait::Handovers { .. })) => {
+                false
+            }
+            (_, old) => old != wait,
+        };
         if let Some(wait) = wait.filter(is_news) {
             tracing::warn!("{wait}");
         }

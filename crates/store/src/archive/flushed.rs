@@ -4,6 +4,7 @@
 use super::{
     damage::{Damage, Part},
     index::{Checkpoint, Index},
+    packing::{pack, unpack},
     tree::{Listing, ShardSlot, Tree, last_leaf},
     verdicts::{Verdicts, next_page},
 };
@@ -24,7 +25,7 @@ pub struct Row {
 impl Row {
     /// Adds the verdict to `frontier`.
     pub fn new(verdict: &Verdict, frontier: &mut Frontier) -> Self {
-        let encoded = postcard::to_stdvec(verdict).expect("a verdict always encodes");
+        let encoded = pack(verdict);
         let listing = Listing::new(verdict, 0..encoded.len() as u64, frontier);
         Self { listing, encoded: encoded.into() }
     }
@@ -152,7 +153,7 @@ impl Flushed {
     pub fn read(&self, sequence: u64) -> Result<(Verdict, usize), StoreError> {
         let Listing { place, hashes, .. } = self.listing(sequence)?;
         let read = self.verdicts.bytes(&place).and_then(|encoded| {
-            let verdict: Verdict = postcard::from_bytes(&encoded).ok()?;
+            let (verdict, _) = unpack(&encoded).ok()?;
             (verdict.leaf() == hashes[0]).then_some((verdict, encoded.len()))
         });
         read.ok_or_else(|| self.damage.note(Part::Verdict(sequence)))

@@ -5,6 +5,7 @@ use super::{
     damage::Part,
     flushed::{Flushed, Row},
     index::Checkpoint,
+    packing::plain,
     tree::{Listing, root_mark},
     verdicts::next_page,
 };
@@ -194,9 +195,14 @@ impl Flushed {
         let (len, mut end) = (self.verdicts.len()?, next_page(checkpoint.end));
         let (mut after, mut listings, mut has_mended) = (self.end_before(start), Vec::new(), false);
         for verdict in verdicts.iter().take(self.len().saturating_sub(start) as usize) {
-            let Row { mut listing, encoded } = Row::new(verdict, &mut tree);
+            let Row { mut listing, mut encoded } = Row::new(verdict, &mut tree);
             let found = || self.verdicts.search(listing.sequence, after?, len).map(|found| found.1);
             let place = self.tree.listing(listing.sequence).map(|sound| sound.place).or_else(found);
+            if place.as_ref().is_some_and(|place| place.end - place.start != encoded.len() as u64) {
+                // An earlier release may have filled the place.
+                encoded = plain(verdict).into();
+                listing.place = 0..encoded.len() as u64;
+            }
             match place.filter(|place| place.end - place.start == encoded.len() as u64) {
                 Some(place) => listing.move_to(place.start),
                 // Its old place is lost, and a guess could overwrite a sound verdict.

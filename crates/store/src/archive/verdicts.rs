@@ -1,5 +1,6 @@
 //! The verdicts' encodings, end to end. Each flush starts on a new page.
 
+use super::packing::unpack;
 use crate::{DataFile, Disk, StoreError, page::PAGE};
 use lattice_protocol::Verdict;
 use std::{ops::Range, sync::Arc};
@@ -8,8 +9,8 @@ const FILE: DataFile = DataFile::Verdicts;
 const WRITE_BYTES: usize = 256 << 10;
 /// A search reads this much of a verdict, and more only if it goes on. The last fits any dispute.
 const SEARCHED_BYTES: [u64; 3] = [128, 96 << 10, 8 << 20];
-/// Only the version comes before the sequence.
-const SEQUENCE_WITHIN: usize = 16;
+/// Only the mark of packing and the version come before the sequence.
+const SEQUENCE_WITHIN: usize = 18;
 
 pub fn next_page(offset: u64) -> u64 {
     offset.next_multiple_of(PAGE as u64)
@@ -41,7 +42,7 @@ impl Verdicts {
             let bytes = self.bytes(&(start..len.min(start + size).max(start)))?;
             // Other bytes can seem to begin a very long verdict, and are slow to rule out.
             bytes.windows(number.len()).take(SEQUENCE_WITHIN).find(|&part| part == number)?;
-            match postcard::take_from_bytes::<Verdict>(&bytes) {
+            match unpack(&bytes) {
                 Ok((verdict, rest)) => {
                     let end = start + (bytes.len() - rest.len()) as u64;
                     let is_it = verdict.sequence == sequence && is_plausible(&verdict);

@@ -113,7 +113,7 @@ fn a_lost_journal_is_named_and_the_verdicts_are_kept() {
 fn a_damaged_verdict_is_never_served() {
     let disk = used_disk();
     let (file, offset) = place_of(&disk, &verdict(9).digest.0);
-    for offset in (offset..offset + 7_000).step_by(97) {
+    for offset in (offset..offset + 100 * 64).step_by(97) {
         let archive = open(&flipped(&disk, file, offset)).unwrap().archive;
         assert!(matches!(archive.get(9), Err(StoreError::Corrupt { .. })), "at {offset}");
         assert!(matches!(archive.find(1, 2), Err(StoreError::Corrupt { .. })));
