@@ -2,17 +2,19 @@
 
 pub use crate::v2::{
     alarms::{AlarmKind, AlarmRecord},
-    calibration::Profile,
     governance::{Authorship, Governance, OpenMotion, Scheduled},
     lanes::LaneClaim,
     legacy::{Leaver, Legacy},
-    offences::{Offence, OffenceKind},
     ratios::{FirstProbe, Ratios, Reference},
     roster::{Absence, Bench, BenchCause},
     shard::Shard,
     suspicion::Suspicion,
 };
-pub use crate::wire::Motion;
+pub use crate::{
+    calibration::Profile,
+    offences::{Offence, OffenceKind},
+    wire::Motion,
+};
 
 use crate::v2::{self, Answer, Phase};
 use lattice_protocol::{Block, Digest, Evidence, Rules, ValidatorId};

@@ -5,7 +5,10 @@
 //! [`Inheritance`] to today's ledger. From other crates this one takes only what clients' proofs fix
 //! for good, and `Log2`. The numbers in comments (B1, D2, ...) are those of each release's docs.
 
+mod calibration;
 pub mod inheritance;
+mod offences;
+mod sampling;
 #[cfg(test)]
 mod tests;
 mod v1;
@@ -21,6 +24,8 @@ use lattice_protocol::{
     BlockRef, Change, Checkpoint, Evidence, Genesis, Header, Verdict, merkle::Frontier,
 };
 use wire::Body;
+
+const SECOND_US: u64 = 1_000_000;
 
 /// The ledger after a height of an earlier protocol.
 #[derive(Clone, Debug)]

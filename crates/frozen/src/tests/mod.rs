@@ -1,6 +1,7 @@
 //! Holds the frozen ledgers to what the releases computed. The digests come from these same logs,
 //! run on each release's own ledger. If one differs, mend the code and never the digest.
 
+mod conversion;
 mod v1;
 mod v2;
 

@@ -7,7 +7,7 @@ use lattice_protocol::*;
 use std::fmt::Write;
 
 const SECOND: u64 = 1_000_000;
-const PROBE_NS: u32 = 1_000_000;
+pub const PROBE_NS: u32 = 1_000_000;
 const VALIDATORS: ValidatorId = 900;
 const HEIGHTS: u32 = 448;
 const HEIGHTS_PER_LINE: u32 = 32;
@@ -178,11 +178,11 @@ fn a_log_of_900_validators_reaches_the_released_digests() {
     assert_eq!(lines, include_str!("v2.txt"));
 }
 
-fn rules(backers: u16, checkers: u16) -> Rules {
+pub fn rules(backers: u16, checkers: u16) -> Rules {
     Rules { backers, checkers, ..super::v1::rules(VALIDATORS, 40, 3, 30) }
 }
 
-fn block(shard: u16, slot: u32) -> Block {
+pub fn block(shard: u16, slot: u32) -> Block {
     Block { shard, slot, units: 1, salt: Digest::default(), result: Digest::default() }
 }
 
@@ -190,11 +190,11 @@ fn reading(finding: Finding, time_ms: u64) -> Reading {
     Reading { finding, time_us: time_ms * 1000, ratio_ppm: 1_000_000, probe_ns: PROBE_NS }
 }
 
-fn valid(time_ms: u64) -> Reading {
+pub fn valid(time_ms: u64) -> Reading {
     reading(Finding::Valid, time_ms)
 }
 
-fn timeout() -> Reading {
+pub fn timeout() -> Reading {
     reading(Finding::Timeout, 12_000)
 }
 
@@ -202,6 +202,6 @@ fn overrun() -> Reading {
     reading(Finding::Unfinished, 3000)
 }
 
-fn report(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
+pub fn report(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
     Entry::Report(signed(Report { validator, block, reading }))
 }

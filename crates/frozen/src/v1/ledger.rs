@@ -22,7 +22,7 @@ pub struct Ledger {
     pub roster: Roster,
     pub ratios: Ratios,
     pub(crate) workplan: Arc<Workplan>,
-    pub offences: Arc<Offences>,
+    pub(crate) offences: Arc<Offences>,
     pub alarms: Arc<Vec<AlarmRecord>>,
 }
 

@@ -92,7 +92,7 @@ impl Ledger {
         let silence =
             |seat: &Seat| (seat.answer != Answer::Reported).then_some(seat.silence_weight);
         let Margin::ShortBy(short) =
-            sampling::margin(&self.rules, open.checkers.iter().map(silence))
+            sampling::margin(self.rules.checkers, open.checkers.iter().map(silence))
         else {
             return Step::Close(Decision::Accept);
         };
@@ -132,7 +132,7 @@ impl Ledger {
         let reference_probe = self.ratios.reference();
         let open = self.open_mut(block);
         open.reference_probe = open.reference_probe.or(reference_probe);
-        let draw = open.draw.get_or_insert_with(|| Draw::new(role, block, beacon));
+        let draw = open.draw.get_or_insert_with(|| Draw::of_block(role, block, beacon));
         let drawn = draw.take(count, eligible).into_iter();
         let seats = if role == Role::Backer { &mut open.backers } else { &mut open.checkers };
         seats.extend(drawn.map(|validator| Seat { validator, drawn_us, silence_weight, answer }));

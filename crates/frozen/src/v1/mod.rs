@@ -3,23 +3,21 @@
 mod admission;
 mod alarms;
 mod block;
-mod calibration;
 mod closing;
 mod demand;
 mod draw_sizes;
 mod forecast;
 mod ledger;
 mod lifecycle;
-mod offences;
 mod ratios;
 mod roster;
-mod sampling;
 mod settlement;
 mod shard;
 mod sharing;
 mod suspicion;
 mod verdict;
 
+use crate::{SECOND_US, calibration, offences, sampling};
 pub(crate) use alarms::{AlarmKind, AlarmRecord};
 pub(crate) use block::{Answer, Dispute, OpenBlock, Phase, Seat};
 pub(crate) use ledger::{Effects, Ledger};
@@ -27,5 +25,3 @@ use offences::{Offence, OffenceKind};
 pub(crate) use ratios::Ratios;
 pub(crate) use roster::{BenchCause, Validator};
 pub use verdict::follows_from_reports;
-
-const SECOND_US: u64 = 1_000_000;

@@ -124,7 +124,7 @@ impl Ledger {
         }
         let probes = self.ratios.probes();
         let median = Log2::median(probes.clone()).unwrap_or(reference.probe);
-        let step = reference_step(reference.probe, median, &probes, elapsed_us);
+        let step = reference_step(reference.probe, median, &probes, probes.len(), elapsed_us);
         reference.probe = if resets { median } else { reference.probe + step };
         reference.reviewed_us = self.now_us;
 

@@ -37,7 +37,7 @@ impl From<&v1::Ledger> for Ledger {
             blocks,
             roster,
             ratios: ratios(&old.ratios),
-            offences: recode(&old.offences),
+            offences: old.offences.clone(),
             alarms: Arc::new(Alarms {
                 recent: old.alarms.iter().map(AlarmRecord::from).collect(),
                 ..Alarms::default()
@@ -92,7 +92,7 @@ fn block(rules: &Rules, old: &v1::OpenBlock, now_us: u64) -> OpenBlock {
     open.expires_us = now_us + BLOCK_LIFE_US;
     old.evidence.iter().for_each(|report| open.count(*report));
     (open.backers, open.checkers) = (seats(&old.backers), seats(&old.checkers));
-    (open.draw, open.reference_probe) = (recode(&old.draw), old.reference_probe);
+    (open.draw, open.reference_probe) = (old.draw.clone(), old.reference_probe);
     // Protocol 1 counted an approval above `overrun`. It stays counted, and approves nothing.
     for report in old.evidence.iter().filter(|report| !Claim::from(*report).is_in_time(rules)) {
         let is_its_seat = |seat: &&mut Seat| seat.validator == report.validator;

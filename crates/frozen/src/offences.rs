@@ -1,6 +1,6 @@
 //! Signed evidence of misconduct that P1 forbids slashing for.
 
-use super::SECOND_US;
+use crate::SECOND_US;
 use lattice_protocol::{Report, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

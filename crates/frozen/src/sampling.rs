@@ -1,6 +1,6 @@
 //! Drawing validators, and the margin by which checkers accept a block (S1 to S3).
 
-use lattice_protocol::{Digest, Role, Rules, ValidatorId};
+use lattice_protocol::{BlockRef, Digest, Role, Rules, ValidatorId};
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,13 @@ impl Draw {
     pub(crate) fn new(role: Role, shard: u16, nth: u16, beacon: &Digest) -> Self {
         let (shard, nth) = (shard.to_be_bytes(), nth.to_be_bytes());
         let seed = Digest::of(&[b"lattice-draw", &[role as u8], &shard, &nth, &beacon.0]);
+        Self { seed, position: 0 }
+    }
+
+    /// As protocol 1 seeded it.
+    pub(crate) fn of_block(role: Role, block: &BlockRef, beacon: &Digest) -> Self {
+        let (shard, slot) = (block.shard.to_be_bytes(), block.slot.to_be_bytes());
+        let seed = Digest::of(&[b"lattice-draw", &[role as u8], &shard, &slot, &beacon.0]);
         Self { seed, position: 0 }
     }
 
