@@ -38,6 +38,8 @@ class Nodes:
     def __init__(self, lattice: str, folder: Path, count: int, shards: int = SHARDS) -> None:
         self.lattice, self.folder, self.count = lattice, folder, count
         self.host = f"127.{random.randint(1, 254)}.{random.randint(0, 254)}.1"
+        self.newcomers: set[int] = set()
+        """Seats whose key is not in the genesis."""
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         for validator in range(count):
             self.run(f"keygen v{validator} --address {self.peer_address(validator)}")
@@ -66,7 +68,8 @@ class Nodes:
         return f"--key v{validator}.key --data data{validator} --api {self.address(validator)}"
 
     def node_command(self, validator: int) -> list[str]:
-        return [self.lattice, "node", *self.flags(validator).split()]
+        joining = ["--join"] if validator in self.newcomers else []
+        return [self.lattice, "node", *self.flags(validator).split(), *joining]
 
     def start(self, validator: int) -> None:
         with (self.folder / f"log{validator}").open("a") as log:

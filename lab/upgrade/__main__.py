@@ -10,7 +10,8 @@ from pathlib import Path
 
 from checker import formats
 from checker.formats import Json
-from lab.nodes import BrokenError, Nodes, eventually
+from lab.nodes import SHARDS, BrokenError, Nodes, eventually
+from lab.upgrade import motions
 from lab.upgrade.traffic import Traffic
 
 INITIAL_STAKE = 1_000_000_000
@@ -43,13 +44,14 @@ def write_lines(path: Path, verdicts: list[Json]) -> None:
 
 
 def without_proofs(verdicts: list[Json]) -> list[Json]:
-    return [verdict | {"proof": None} for verdict in verdicts]
+    return [{"reason": None} | verdict | {"proof": None} for verdict in verdicts]
 
 
 def kill_in_a_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random) -> list[Json]:
     """Returns the verdicts that the old build had served."""
     open_blocks = traffic.lie_until_disputed()
     time.sleep(rng.uniform(0, 0.5) ** 2 * 4)
+    (nodes.folder / "motions.json").write_text(json.dumps(nodes.ask(0, "/v1/motions")))
     served, gap_s = nodes.history(0), rng.choice([0, 0, 0.01, 1]) / nodes.count
     for validator in rng.sample(range(nodes.count), nodes.count):
         nodes.kill(validator)
@@ -82,14 +84,19 @@ def restart(nodes: Nodes, rng: random.Random) -> float:
     return time.monotonic()
 
 
+def is_old_rejection(verdict: Json) -> bool:
+    """The releases rejected good blocks when they fell behind, and gave no reason."""
+    return verdict["decision"] == "reject" and verdict.get("reason") is None
+
+
 def check_verdicts(verdicts: list[Json], traffic: Traffic) -> None:
     for verdict in verdicts:
         place, slashed = formats.place(verdict), verdict["slashed"]
         is_right = (verdict["decision"] == "accept") == traffic.is_good[place]
-        require(is_right or "penalties" not in verdict, f"the wrong decision on {place}")
+        require(is_right or is_old_rejection(verdict), f"the wrong decision on {place}")
         require(set(slashed) <= set(traffic.liars), f"{place} slashes the honest: {slashed}")
-    are_new = ["penalties" in verdict for verdict in verdicts]
-    require(are_new == sorted(are_new) and are_new[-1], "the protocols are out of order")
+    are_new = [not is_old_rejection(own) for own in verdicts if own["decision"] == "reject"]
+    require(are_new == sorted(are_new), "the protocols are out of order")
 
 
 def check_stakes(nodes: Nodes, verdicts: list[Json], liars: range) -> None:
@@ -128,8 +135,13 @@ def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Js
     for validator in everyone:
         nodes.start(validator)
     nodes.get(0, "/health")
+    has_motions = nodes.ask(0, "/v1/motions") is not None
+    if has_motions and rng.random() < 0.5:
+        motions.give_a_seat_away(nodes)
     traffic.producer.start()
     time.sleep(arguments.calm or rng.uniform(2, 60))
+    if has_motions:
+        motions.leave_pending(nodes)
     if rng.random() < 0.3:
         upgrade_one_too_early(nodes, new)
     served = kill_in_a_dispute(nodes, traffic, rng)
@@ -147,6 +159,9 @@ def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Js
     require(without_proofs(verdicts[: len(served)]) == without_proofs(served), "a verdict changed")
     check_verdicts(verdicts, traffic)
     check_stakes(nodes, verdicts, traffic.liars)
+    if has_motions:
+        rules = motions.finish_pending(nodes)
+        require(rules["floor_us"] == motions.FLOOR_US, "a motion that had passed was lost")
     emptied = rng.choice(everyone)
     nodes.kill(emptied)
     shutil.rmtree(nodes.folder / f"data{emptied}")
@@ -155,9 +170,9 @@ def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Js
         check_history(nodes, validator, verdicts)
 
     stopped_us = json.loads((nodes.folder / "blocks.json").read_text())["time_us"]
-    carried = [own for own in verdicts if "penalties" in own and own["logged_us"] <= stopped_us]
+    carried = [own for own in verdicts[len(served) :] if own["logged_us"] <= stopped_us]
     return {
-        "old_verdicts": sum("penalties" not in verdict for verdict in verdicts),
+        "old_verdicts": len(served),
         "blocks_carried": len(carried),
         "disputes_carried": sum(verdict["disputed"] for verdict in carried),
         "ready_s": round(ready_s, 1),
@@ -171,7 +186,7 @@ def main() -> int:
         command_line.error(f"{arguments.folder} exists")
     (arguments.folder / "live").mkdir(parents=True)
     count = arguments.validators
-    nodes = Nodes(str(arguments.old.absolute()), arguments.folder / "live", count)
+    nodes = Nodes(str(arguments.old.absolute()), arguments.folder / "live", count, SHARDS + 1)
     liars = range(count - (count - 1) // 3, count)
     traffic = Traffic(nodes, liars, random.Random(arguments.seed))
     try:
