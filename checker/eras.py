@@ -20,6 +20,8 @@ def era_of(view: int) -> int:
 
 def change_bytes(change: Json) -> bytes:
     [(kind, body)] = change.items()
+    if kind == "extension":
+        return struct.pack(">BH", 5, 0) + bytes.fromhex(body)
     parts = [struct.pack(">BH", KINDS.index(kind), body.get("validator", body.get("shard", 0)))]
     if identity := body.get("identity"):
         parts += [formats.public_keys(identity), bytes.fromhex(identity["possession"])]
@@ -46,7 +48,8 @@ def snapshot(height: int, stakes: bytes, changes: bytes, state: str) -> str:
 def new_identities(handover: Json) -> list[tuple[str, int, Json]]:
     """Each with its kind of change, and its seat."""
     changes = (item for change in handover["changes"] for item in change.items())
-    return [(kind, it["validator"], it["identity"]) for kind, it in changes if "identity" in it]
+    rekeyings = ((kind, body) for kind, body in changes if kind in ("keys", "seat"))
+    return [(kind, body["validator"], body["identity"]) for kind, body in rekeyings]
 
 
 def applied(committee: Json, handover: Json) -> Json:

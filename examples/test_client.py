@@ -11,7 +11,6 @@ import client
 
 DOCS = Path(__file__).parent.parent / "docs"
 VECTORS = json.loads((DOCS / "vectors.json").read_bytes())
-VECTORS_V1 = json.loads((DOCS / "vectors-v1.json").read_bytes())
 
 
 class VectorTest(unittest.TestCase):
@@ -34,8 +33,19 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify(VECTORS["genesis"], forged)
 
-    def test_a_proof_of_protocol_1_still_verifies(self) -> None:
-        client.verify(VECTORS_V1["genesis"], VECTORS_V1["verdict"])
+    def test_proofs_of_earlier_protocols_still_verify(self) -> None:
+        for version in (1, 2):
+            old = json.loads((DOCS / f"vectors-v{version}.json").read_bytes())
+            client.verify(old["genesis"], old["verdict"])
+            with self.assertRaises(client.ProofError):
+                client.verify(old["genesis"], old["verdict"] | {"reason": "disputed"})
+
+    def test_a_later_protocol_needs_no_new_verifier(self) -> None:
+        verdict = VECTORS["verdict_of_a_later_protocol"]
+        client.verify(VECTORS["genesis"], verdict)
+        for edit in ({"extension": ""}, {"reason": None}, {"reason": "refused"}):
+            with self.assertRaises(client.ProofError):
+                client.verify(VECTORS["genesis"], verdict | edit)
 
     def test_a_later_era_needs_every_handover_as_it_was(self) -> None:
         verdict = VECTORS["verdict_of_era_2"]

@@ -3,7 +3,7 @@
 use crate::{exit::Unavailable, files, genesis, remote::Remote};
 use anyhow::{Context, ensure};
 use lattice_api::wire::{ProvedVerdict, VerdictPage};
-use lattice_protocol::{Reason, Rules, SignatureError, StakeProof, Succession, Verdict};
+use lattice_protocol::{Rules, SignatureError, StakeProof, Succession, Verdict};
 use lattice_rules::Claim;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::path::{Path, PathBuf};
@@ -77,7 +77,11 @@ pub fn check(succession: &mut Succession, proved: &ProvedVerdict) -> anyhow::Res
         let is_derived = report.estimate_us == report.reading().estimate_us();
         ensure!(is_derived, "validator {validator}'s estimate is not its time ÷ ratio");
     }
-    if verdict.disputed && matches!(verdict.reason, None | Some(Reason::Disputed)) {
+    // A protocol that judges by another rule says so there. The quorum's word must then do.
+    if !verdict.extension.is_empty() {
+        return Ok(());
+    }
+    if verdict.is_judged() {
         ensure!(
             follows_from_reports(succession.rules_at(verdict.logged_us), verdict),
             "the verdict does not follow from its reports"

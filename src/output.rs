@@ -1,7 +1,7 @@
 //! Results for people, or with `--json` for programs.
 
 use lattice_api::wire::{VerdictSummary, word};
-use lattice_protocol::Decision;
+use lattice_protocol::{Decision, Reason};
 use serde::Serialize;
 use std::{
     fmt::Display,
@@ -34,10 +34,15 @@ pub fn seconds(micros: u64) -> String {
 /// A verdict in a line, such as "shard 3, slot 20: reject, disputed with 612 reports, slashed [17]".
 pub fn describe(verdict: &VerdictSummary) -> String {
     let mut parts = vec![word(&verdict.decision)];
-    match (verdict.disputed, verdict.decision) {
-        (true, _) => parts.push(format!("disputed with {} reports", verdict.report_count)),
-        (false, Decision::Reject) => parts.push("unbacked".into()),
-        (false, Decision::Accept) => {}
+    match verdict.reason {
+        Some(reason @ (Reason::Unavailable | Reason::Unchecked)) => parts.push(word(&reason)),
+        _ if verdict.decision == Decision::Reject && !verdict.disputed => {
+            parts.push("unbacked".into())
+        }
+        _ => {}
+    }
+    if verdict.disputed {
+        parts.push(format!("disputed with {} reports", verdict.report_count));
     }
     if !verdict.slashed.is_empty() {
         parts.push(format!("slashed {:?}", verdict.slashed));

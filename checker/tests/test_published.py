@@ -42,6 +42,10 @@ class VectorsOfProtocol1(Vectors):
     file = "vectors-v1.json"
 
 
+class VectorsOfProtocol2(Vectors):
+    file = "vectors-v2.json"
+
+
 class VectorsOfLaterEras(unittest.TestCase):
     def test_handovers_lead_to_the_verdict_and_the_stakes(self) -> None:
         vectors = json.loads((ROOT / "docs/vectors.json").read_text())
@@ -50,6 +54,15 @@ class VectorsOfLaterEras(unittest.TestCase):
         self.assertEqual([*map(lineage.handover_flaw, proof["handovers"])], [None, None])
         self.assertIsNone(lineage.finality_flaw(proof["finality"], 2))
         self.assertIsNone(lineage.stakes_flaw(vectors["stakes_of_era_2"]))
+
+    def test_a_later_protocol_needs_no_new_verifier(self) -> None:
+        vectors = json.loads((ROOT / "docs/vectors.json").read_text())
+        verdict = vectors["verdict_of_a_later_protocol"]
+        proof = verdict["proof"]
+        lineage = proofs.Lineage(eras.Eras(vectors["genesis"], proof["handovers"]))
+        self.assertEqual([*map(lineage.handover_flaw, proof["handovers"])], [None])
+        self.assertIsNone(lineage.finality_flaw(proof["finality"], 1))
+        self.assertTrue(proofs.is_under_root(verdict))
 
 
 class Cases(unittest.TestCase):

@@ -85,6 +85,21 @@ pub(crate) enum Petition {
     Approval(Signed<Approval>),
 }
 
+impl Petition {
+    /// Whether it has only the kinds of change that protocol 2 knew.
+    fn was_readable(&self) -> bool {
+        use Change::*;
+        let Self::Motion(signed) = self else { return true };
+        let was_known = |change: &Change| {
+            matches!(
+                change,
+                Keys { .. } | Address { .. } | Seat { .. } | Producer { .. } | Rules(_)
+            )
+        };
+        signed.message.changes.iter().all(was_known)
+    }
+}
+
 impl Motion {
     pub(crate) fn id(&self) -> Digest {
         let (validator, serial) = (self.validator.to_be_bytes(), self.serial.to_be_bytes());
@@ -121,7 +136,9 @@ impl Body {
         let (Packed { beacon: (output, _), others: mut entries, reports }, rest) =
             postcard::take_from_bytes(bytes).ok()?;
         // What follows the entries was ignored unless it read as petitions.
-        let petitions = postcard::from_bytes(rest).unwrap_or_default();
+        let petitions = postcard::from_bytes::<Vec<Petition>>(rest).ok();
+        let petitions =
+            petitions.filter(|all| all.iter().all(Petition::was_readable)).unwrap_or_default();
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
                 Entry::Report(Signed { message: Report { validator, block, reading }, signature })

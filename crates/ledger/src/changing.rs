@@ -37,7 +37,10 @@ impl Ledger {
                 self.legacy
                     .keep_rules(std::mem::replace(&mut self.rules, rules.clone()), self.now_us);
             }
-            Change::Keys { .. } | Change::Address { .. } | Change::Producer { .. } => {}
+            Change::Keys { .. }
+            | Change::Address { .. }
+            | Change::Producer { .. }
+            | Change::Extension(_) => {}
         }
     }
 

@@ -1,8 +1,8 @@
 //! Changes to a network's keys, addresses and rules, and the signed statements that ask for them.
 
 use crate::{
-    Digest, HexBytes, Identity, IdentityError, Rules, RulesError, Signed, Statement, ValidatorId,
-    points,
+    Digest, Extension, HexBytes, Identity, IdentityError, Rules, RulesError, Signed, Statement,
+    ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -27,6 +27,9 @@ pub enum Change {
     },
     /// All the rules, as they are to be.
     Rules(Rules),
+    /// Whatever else a later protocol can change. It leaves the keys and these rules as they are, so
+    /// a client need only hash it.
+    Extension(Extension),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -51,6 +54,8 @@ pub enum ChangeError {
     Address(ValidatorId),
     #[error("the numbers of validators and shards never change")]
     FixedRule,
+    #[error("this protocol has no such change")]
+    Extension,
     #[error("the new rules are refused: {0}")]
     Rules(RulesError),
 }
@@ -70,7 +75,7 @@ impl Change {
             Self::Keys { validator, .. }
             | Self::Address { validator, .. }
             | Self::Seat { validator, .. } => Some(*validator),
-            Self::Producer { .. } | Self::Rules(_) => None,
+            Self::Producer { .. } | Self::Rules(_) | Self::Extension(_) => None,
         }
     }
 
@@ -80,7 +85,9 @@ impl Change {
             Self::Keys { validator, identity } | Self::Seat { validator, identity, .. } => {
                 Some((*validator, identity))
             }
-            Self::Address { .. } | Self::Producer { .. } | Self::Rules(_) => None,
+            Self::Address { .. } | Self::Producer { .. } | Self::Rules(_) | Self::Extension(_) => {
+                None
+            }
         }
     }
 
@@ -89,7 +96,7 @@ impl Change {
             Self::Address { validator, address } | Self::Seat { validator, address, .. } => {
                 Some((*validator, address))
             }
-            Self::Keys { .. } | Self::Producer { .. } | Self::Rules(_) => None,
+            Self::Keys { .. } | Self::Producer { .. } | Self::Rules(_) | Self::Extension(_) => None,
         }
     }
 
@@ -129,6 +136,7 @@ impl Change {
                 Err(ChangeError::ProducerKey(*shard))
             }
             (Self::Rules(new), _) => new.validate().map_err(ChangeError::Rules),
+            (Self::Extension(_), _) => Err(ChangeError::Extension),
             _ => Ok(()),
         }
     }
@@ -144,6 +152,7 @@ impl Change {
             }
             Self::Producer { shard, key } => (3, *shard, key.0.to_vec()),
             Self::Rules(rules) => (4, 0, rules.to_bytes()),
+            Self::Extension(extension) => (5, 0, extension.0.clone()),
         };
         [&[kind][..], &subject.to_be_bytes(), &content].concat()
     }

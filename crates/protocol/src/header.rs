@@ -1,5 +1,6 @@
-//! The header of one height. Its layout is the same in every protocol from 2 on, so that a node can
-//! tell when a quorum has moved to a protocol that it does not know.
+//! The header of one height. Its layout is the same in every protocol from 2 on, so that a client can
+//! check any later one, and a node can tell when a quorum has moved to a protocol that it does not
+//! know. What a protocol adds goes under `body` or `snapshot`, which a client takes as given.
 
 use crate::{
     Digest, PROTOCOL_VERSION,

@@ -1,8 +1,7 @@
 //! What validators sign at each height, and how it proves a verdict to a client.
 
 use crate::{
-    Certificate, Committee, Digest, Handover, Header, PROTOCOL_VERSION, Succession, Verdict,
-    era_of, merkle,
+    Certificate, Committee, Digest, Handover, Header, Succession, Verdict, era_of, merkle,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -51,8 +50,6 @@ pub enum ProofError {
     Signature,
     #[error("the verdict is not in the tree that the header commits to")]
     NotIncluded,
-    #[error("the header is of protocol {0}, and this build knows none after {PROTOCOL_VERSION}")]
-    Version(u16),
     #[error("it is of era {found}, and the handovers at hand lead to era {known}")]
     Era { found: u64, known: u64 },
     #[error("the header is later than the handover that ended era {0}")]
@@ -97,7 +94,7 @@ impl Finality {
     }
 }
 
-/// Proves a verdict to a client that has only the genesis file.
+/// Proves a verdict to a client that has only the genesis file, whatever protocol made its header.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Proof {
     pub finality: Finality,
@@ -115,14 +112,8 @@ impl Proof {
         if !self.handovers.is_empty() {
             return Succession::new(Arc::new(genesis.clone())).verify(self, verdict);
         }
-        self.check_version()?;
         self.finality.verify(genesis)?;
         self.check_path(verdict)
-    }
-
-    pub(crate) fn check_version(&self) -> Result<(), ProofError> {
-        let version = self.finality.header.version;
-        (version <= PROTOCOL_VERSION).then_some(()).ok_or(ProofError::Version(version))
     }
 
     pub(crate) fn check_path(&self, verdict: &Verdict) -> Result<(), ProofError> {

@@ -193,7 +193,6 @@ impl Succession {
 
     /// Checks the proof, and keeps the handovers in it. So a later proof may leave those out.
     pub fn verify(&mut self, proof: &Proof, verdict: &Verdict) -> Result<(), ProofError> {
-        proof.check_version()?;
         self.extend(&proof.handovers)?;
         self.verify_finality(&proof.finality)?;
         proof.check_path(verdict)

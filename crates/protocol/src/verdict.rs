@@ -44,7 +44,7 @@ pub enum Reason {
     Disputed = 4,
 }
 
-/// Whatever a later protocol adds to a verdict, in a layout of its own. A verifier hashes it
+/// Whatever a later protocol adds to a verdict or a handover, in a layout of its own. A verifier hashes it
 /// without reading it. Hexadecimal in JSON.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[schema(value_type = String)]
@@ -161,6 +161,11 @@ impl Verdict {
             Some(_) => 2,
             None => 1,
         }
+    }
+
+    /// Whether the verdict rule reached it, from a dispute's reports.
+    pub fn is_judged(&self) -> bool {
+        self.disputed && matches!(self.reason, None | Some(Reason::Disputed))
     }
 
     pub fn block(&self) -> BlockRef {

@@ -181,6 +181,7 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
             identity.signing_key
         ),
         Change::Producer { shard, key } => format!("shard {shard}'s producer gets the key {key}"),
+        Change::Extension(_) => "a change that only a later protocol knows".into(),
         Change::Rules(after) => {
             let pairs = rule_values(before).into_iter().zip(rule_values(after));
             let differences: Vec<_> = pairs

@@ -1,7 +1,7 @@
 use super::*;
 use lattice_protocol::{
-    Approval, Change, ChangeError, Checkpoint, ERA_VIEWS, Handover, IdentityError, Motion,
-    Petition, PetitionError, ProofError, SignatureError, StakeProof, Succession,
+    Approval, Change, ChangeError, Checkpoint, ERA_VIEWS, Extension, Handover, IdentityError,
+    Motion, Petition, PetitionError, ProofError, SignatureError, StakeProof, Succession,
 };
 
 fn newcomer(nth: u16) -> Secret {
@@ -48,6 +48,34 @@ fn handovers() -> Vec<Handover> {
         end_of(0, vec![rotation, moving]),
         end_of(1, vec![grant, producer, Change::Rules(new_rules())]),
     ]
+}
+
+/// As protocol 9 might serve it, with additions of its own to a handover and to the verdict.
+pub fn of_a_later_protocol() -> (Verdict, Proof) {
+    let network = *committee(4).id();
+    let verdict = Verdict { extension: Extension(b"news".into()), ..dispute(&network) };
+    let mut proof = prove(&network, &verdict, VoteKind::Finalize, &[0]);
+    let header = Header { version: 9, view: ERA_VIEWS + 12, height: 70, ..proof.finality.header };
+    let certificate = certify(&header, header.view, &quorum_in(1));
+    proof.finality = Finality { header, parent_view: 11, certificate };
+    let rotation = Change::Keys { validator: 0, identity: newcomer(0).identity() };
+    proof.handovers = vec![end_of(0, vec![Change::Extension(Extension(b"rule".into())), rotation])];
+    (verdict, proof)
+}
+
+#[test]
+fn a_later_protocols_proof_holds_and_covers_what_this_build_cannot_read() {
+    let (genesis, (verdict, proof)) = (committee(4), of_a_later_protocol());
+    assert_eq!(proof.verify(&genesis, &verdict), Ok(()));
+    let stored = postcard::to_stdvec(&(&verdict, &proof)).unwrap();
+    assert_eq!(postcard::from_bytes(&stored), Ok((verdict.clone(), proof.clone())));
+    for extension in [&b""[..], b"new", b"news\0"] {
+        let other = Verdict { extension: Extension(extension.into()), ..verdict.clone() };
+        assert_eq!(proof.verify(&genesis, &other), Err(ProofError::NotIncluded));
+        let mut proof = proof.clone();
+        proof.handovers[0].changes[0] = Change::Extension(other.extension);
+        assert_eq!(proof.verify(&genesis, &verdict), Err(ProofError::Changes(0)));
+    }
 }
 
 fn succession(handovers: &[Handover]) -> Succession {
@@ -187,6 +215,7 @@ fn a_motion_is_refused_for_any_change_that_could_harm_the_network() {
             ChangeError::Identity(2, IdentityError::Possession),
         ),
         (vec![seat(0), seat(3)], ChangeError::TooManySeats(1)),
+        (vec![Change::Extension(Extension::default())], ChangeError::Extension),
         (vec![seat(4)], ChangeError::UnknownValidator(4)),
         (vec![moved("a:1"); 17], ChangeError::TooMany),
         (vec![moved("no-port")], ChangeError::Address(2)),

@@ -2,7 +2,7 @@
 
 use crate::{
     SEED, block, committee, dispute, prove, report, secret,
-    succession::{proof_in, stake_proof},
+    succession::{of_a_later_protocol, proof_in, stake_proof},
 };
 use lattice_protocol::{
     Approval, Change, Digest, Finding, Hello, Motion, Pass, PassCause, Secret, Signed, Statement,
@@ -36,6 +36,9 @@ fn vectors() -> Value {
     let (later_verdict, later_proof) = proof_in(2, 200, 2);
     let mut later = json!(later_verdict);
     later["proof"] = json!(later_proof);
+    let (newest_verdict, newest_proof) = of_a_later_protocol();
+    let mut newest = json!(newest_verdict);
+    newest["proof"] = json!(newest_proof);
     let motion =
         Motion { validator: 2, serial: 1, changes: later_proof.handovers[1].changes.clone() };
     let approval = Approval { validator: 3, motion: motion.id() };
@@ -44,6 +47,7 @@ fn vectors() -> Value {
         "motion": statement(network, secret(2).sign(network, motion)),
         "approval": statement(network, secret(3).sign(network, approval)),
         "verdict_of_era_2": later,
+        "verdict_of_a_later_protocol": newest,
         "stakes_of_era_2": stake_proof(),
         "seed": SEED,
         "validator_0_secret": secret(0).seed(),
