@@ -68,7 +68,8 @@ class Nodes:
         return f"--key v{validator}.key --data data{validator} --api {self.address(validator)}"
 
     def node_command(self, validator: int) -> list[str]:
-        joining = ["--join"] if validator in self.newcomers else []
+        is_new = validator in self.newcomers
+        joining = ["--join", "--listen", self.peer_address(validator)] if is_new else []
         return [self.lattice, "node", *self.flags(validator).split(), *joining]
 
     def start(self, validator: int) -> None:
