@@ -4,6 +4,7 @@ mod calibration;
 mod changes;
 mod disputes;
 mod golden;
+mod handover;
 mod harness;
 mod hostile;
 mod lanes;
