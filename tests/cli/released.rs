@@ -3,7 +3,7 @@
 use crate::{Folder, LATTICE, repository};
 use lattice_api::{
     client::Client,
-    wire::{OpenBlock, OpenBlockList, ProvedVerdict},
+    wire::{MotionPage, OpenBlock, OpenBlockList, ProvedVerdict},
 };
 use lattice_ordering::SigningRecord;
 use lattice_protocol::{
@@ -86,14 +86,14 @@ pub fn unpack(archive: &str) -> Folder {
 }
 
 /// A release's folders, with today's nodes started on them.
-struct Upgraded {
-    nodes: [Node; 4],
+struct Upgraded<const UP: usize = 4> {
+    nodes: [Node; UP],
     folder: Folder,
     /// What the release had served.
     old: Vec<Verdict>,
 }
 
-impl Upgraded {
+impl<const UP: usize> Upgraded<UP> {
     fn start(archive: &str) -> Self {
         let folder = unpack(archive);
         let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
@@ -144,6 +144,21 @@ impl Upgraded {
         left.blocks.iter().map(outcome).collect()
     }
 
+    /// The release left one motion passed, and one open for a last approval.
+    async fn finish_motions(&mut self) {
+        let Self { nodes, folder, .. } = self;
+        let left: MotionPage = serde_json::from_str(&folder.read("motions.json")).unwrap();
+        let [passed, open] = &left.motions[..] else { panic!("{left:?}") };
+        assert!(passed.has_passed() && !open.has_passed());
+        let node = format!("--node {}", nodes[0].client.url());
+        folder.run(&format!("approve {} --key v2.key {node}", open.id), 0);
+        folder.run(&format!("pending --wait {node}"), 0);
+        folder.run(&format!("submit --key successor.key --slot 0 --units 9 {node}"), 0);
+        let proof = nodes[0].client.verdict(3, 0).await.unwrap().unwrap().proof;
+        let changes = Vec::from_iter(proof.handovers.into_iter().flat_map(|it| it.changes));
+        assert!(changes.ends_with(&[passed, open].map(|it| it.motion.changes[0].clone())));
+    }
+
     async fn assert_stakes(&mut self, expected: [u64; 4]) {
         for node in &mut self.nodes {
             let list = node.eventually(&self.folder, async |api| api.validators().await.ok()).await;
@@ -161,7 +176,7 @@ fn penalties(verdicts: &[Verdict]) -> Vec<(ValidatorId, Side, u64)> {
 
 #[tokio::test]
 async fn a_network_stopped_by_the_first_release_keeps_its_verdicts_and_goes_on() {
-    let mut network = Upgraded::start("0.1.0.tar.gz");
+    let mut network = <Upgraded>::start("0.1.0.tar.gz");
     assert_eq!(network.old.len(), 25);
     network.folder.says("explain 2 verdicts.jsonl", 0, "was slashed 100% of its stake");
     network.folder.says("explain 3 verdicts.jsonl", 0, "was slashed 10% of its stake");
@@ -176,7 +191,7 @@ async fn a_network_stopped_by_the_first_release_keeps_its_verdicts_and_goes_on()
 
 #[tokio::test]
 async fn a_false_backer_is_slashed_although_the_old_build_was_killed_in_the_dispute() {
-    let mut network = Upgraded::start("0.1.0-killed-early.tar.gz");
+    let mut network = <Upgraded>::start("0.1.0-killed-early.tar.gz");
     let new = network.carry_on().await;
     let (punished, accepted) = ((Reject, vec![3]), (Accept, vec![]));
     assert_eq!(network.outcomes(&new), [punished.clone(), punished, accepted.clone(), accepted]);
@@ -186,12 +201,43 @@ async fn a_false_backer_is_slashed_although_the_old_build_was_killed_in_the_disp
 
 #[tokio::test]
 async fn open_blocks_in_an_old_snapshot_and_journal_get_the_right_verdicts() {
-    let mut network = Upgraded::start("0.1.0-killed-after-snapshot.tar.gz");
+    let mut network = <Upgraded>::start("0.1.0-killed-after-snapshot.tar.gz");
     let new = network.carry_on().await;
     let (decisions, slashed): (Vec<_>, Vec<_>) = network.outcomes(&new).into_iter().unzip();
     assert_eq!(decisions, [Accept, Accept, Accept, Accept, Reject]);
     assert_eq!(slashed.concat(), [3]);
     assert_eq!(penalties(&new), [(3, Side::TooHigh, WHOLE / 10)]);
+    network.assert_stakes([WHOLE, WHOLE, WHOLE, WHOLE / 10 * 9]).await;
+}
+
+#[tokio::test]
+async fn a_dispute_and_motions_that_the_second_release_left_open_are_finished() {
+    let mut network = <Upgraded>::start("0.2.0-killed-early.tar.gz");
+    let new = network.carry_on().await;
+    assert_eq!(network.outcomes(&new), [(Reject, vec![3]), (Accept, vec![]), (Accept, vec![])]);
+    network.assert_stakes([WHOLE, WHOLE, WHOLE, 0]).await;
+    network.finish_motions().await;
+}
+
+/// Seat 3 has changed hands. Its new operator has objected falsely, and stays down.
+#[tokio::test]
+async fn a_snapshot_and_a_handover_of_the_second_release_carry_on() {
+    let mut network = Upgraded::<3>::start("0.2.0-killed-after-handover.tar.gz");
+    let new = network.carry_on().await;
+    let (decisions, _): (Vec<_>, Vec<_>) = network.outcomes(&new).into_iter().unzip();
+    assert_eq!(decisions, [Accept, Reject, Reject, Reject, Accept, Accept, Accept, Reject]);
+    assert_eq!(penalties(&new), [(3, Side::TooHigh, WHOLE / 10)]);
+    network.assert_stakes([WHOLE, WHOLE, WHOLE, WHOLE / 10 * 9]).await;
+    network.finish_motions().await;
+}
+
+/// Validator 3 has no folder, and must fetch heights of both old protocols or a snapshot.
+#[tokio::test]
+async fn a_journal_with_heights_of_both_releases_is_replayed() {
+    let mut network = <Upgraded>::start("0.1.0-then-0.2.0.tar.gz");
+    let new = network.carry_on().await;
+    assert_eq!(network.outcomes(&new).len(), 2);
+    assert_eq!(penalties(&new), []);
     network.assert_stakes([WHOLE, WHOLE, WHOLE, WHOLE / 10 * 9]).await;
 }
 

@@ -56,8 +56,6 @@ pub struct Validator {
     pub absent: Option<Absence>,
     /// The log time of its last hello.
     pub greeted_us: Option<u64>,
-    /// The log time of its last report or pass.
-    pub answered_us: u64,
     pub lanes: LaneClaim,
 }
 
@@ -108,8 +106,8 @@ impl From<v2::Ledger> for Inheritance {
 
 fn validator(old: &v2::Validator) -> Validator {
     let v2::Validator { stake, slashes, benched, benchings, absent, .. } = *old;
-    let v2::Validator { greeted_us, answered_us, lanes, .. } = *old;
-    Validator { stake, slashes, benched, benchings, absent, greeted_us, answered_us, lanes }
+    let v2::Validator { greeted_us, lanes, .. } = *old;
+    Validator { stake, slashes, benched, benchings, absent, greeted_us, lanes }
 }
 
 fn open_block(old: &v2::OpenBlock) -> OpenBlock {

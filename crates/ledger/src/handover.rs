@@ -16,7 +16,9 @@ impl From<Inheritance> for Ledger {
             now_us: old.now_us,
             verdict_count: old.verdict_count,
             dispute_count: old.dispute_count,
-            roster: Roster { validators: old.validators.iter().map(validator).collect() },
+            roster: Roster {
+                validators: old.validators.iter().map(|it| validator(it, old.now_us)).collect(),
+            },
             ratios: recode(&old.ratios),
             alarms: Arc::new(Alarms { recent: recode(&old.alarms), ..Alarms::default() }),
             governance: recode(&old.governance),
@@ -41,7 +43,9 @@ impl From<Replayed> for Effects {
     }
 }
 
-fn validator(old: &old::Validator) -> Validator {
+/// Earlier protocols heard nothing from an idle validator, and nodes return one by one after an
+/// upgrade. So all but the absent count as just heard, and open disputes wait for them.
+fn validator(old: &old::Validator, now_us: u64) -> Validator {
     let bench = |bench: old::Bench| Bench {
         cause: recode(&bench.cause),
         since_us: bench.since_us,
@@ -52,7 +56,7 @@ fn validator(old: &old::Validator) -> Validator {
         slashes: old.slashes,
         benched: old.benched.map(bench),
         benchings: old.benchings,
-        heard_us: old.greeted_us.map(|greeted_us| greeted_us.max(old.answered_us)),
+        heard_us: old.greeted_us.map(|_| old.absent.map_or(now_us, |absence| absence.since_us)),
         lanes: recode(&old.lanes),
     }
 }

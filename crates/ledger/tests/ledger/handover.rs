@@ -49,7 +49,7 @@ fn inherit(rules: &Rules, age_s: u64, evidence: Vec<Evidence>) -> Inheritance {
     });
     old.ratios.reference =
         Some(old::Reference { probe, started_us: 0, reviewed_us: 0, adrift: false });
-    old.validators.iter_mut().for_each(|it| (it.greeted_us, it.answered_us) = (Some(0), logged_us));
+    old.validators.iter_mut().for_each(|it| it.greeted_us = Some(0));
     Inheritance { now_us: UPGRADE_US, beacon: Digest::of(&[&age_s.to_be_bytes()]), ..old }
 }
 
