@@ -81,7 +81,7 @@ pub fn check(succession: &mut Succession, proved: &ProvedVerdict) -> anyhow::Res
     if !verdict.extension.is_empty() {
         return Ok(());
     }
-    if verdict.is_judged() {
+    if verdict.disputed {
         ensure!(
             follows_from_reports(succession.rules_at(verdict.logged_us), verdict),
             "the verdict does not follow from its reports"

@@ -93,7 +93,7 @@ impl Explanation {
         let span = report.map(|report| Claim::from(report).span(rules));
         let bounds = lattice_rules::judge(rules, &verdict.reports).bounds;
         let (reason, penalty_percent) = match (span, bounds) {
-            _ if !verdict.is_judged() => (Reason::Undisputed, 0),
+            _ if !verdict.disputed => (Reason::Undisputed, 0),
             (None, _) => (Reason::NoReport, 0),
             (_, None) => (Reason::NoQuorum, 0),
             (Some(span), Some(bounds)) => match bounds.excludes(span) {
@@ -120,7 +120,7 @@ impl Explanation {
 
     fn why(&self) -> &'static str {
         match self.reason {
-            Reason::Undisputed => "no dispute decided the block, and only a dispute slashes",
+            Reason::Undisputed => "the block was not disputed, and only a dispute slashes",
             Reason::NoReport => "no report of it was counted, and silence is not slashed",
             Reason::NoQuorum => "fewer than a quorum reported, so no one is slashed (R1)",
             Reason::WithinBounds => "its report is within the bounds (R3)",

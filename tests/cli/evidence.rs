@@ -49,6 +49,20 @@ fn a_verdict_verifies_until_it_or_the_genesis_is_changed() {
 }
 
 #[test]
+fn a_verdict_of_a_later_protocol_verifies_but_not_with_another_reason_or_extension() {
+    let (folder, later) = (folder(), vectors()["verdict_of_a_later_protocol"].take());
+    folder.write("verdict.json", later.to_string());
+    assert_eq!(folder.json("verify verdict.json", 0)["reason"], "disputed");
+    for (key, value) in
+        [("reason", json!("refused")), ("reason", Value::Null), ("extension", json!(""))]
+    {
+        folder.write("verdict.json", later.to_string());
+        folder.edit_json("verdict.json", |verdict| verdict[key] = value);
+        folder.says("verify verdict.json", 1, "not in the tree");
+    }
+}
+
+#[test]
 fn one_bad_verdict_among_many_fails_the_file_and_none_is_no_proof() {
     let (folder, good) = (folder(), vectors()["verdict"].to_string());
     let bad = good.replace("reject", "accept");

@@ -163,11 +163,6 @@ impl Verdict {
         }
     }
 
-    /// Whether the verdict rule reached it, from a dispute's reports.
-    pub fn is_judged(&self) -> bool {
-        self.disputed && matches!(self.reason, None | Some(Reason::Disputed))
-    }
-
     pub fn block(&self) -> BlockRef {
         BlockRef { shard: self.shard, slot: self.slot, digest: self.digest }
     }
