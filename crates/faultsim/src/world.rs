@@ -143,6 +143,7 @@ impl<'a> World<'a> {
             // The last copy of a verdict can rot too.
             let holds = |&machine: &usize| {
                 !self.machines[machine].verdicts_have_rotted
+                    && !self.readers[machine].has_holes
                     && self.conduct.holds_history(self.plan, machine as ValidatorId)
             };
             let is_held = self.healed.iter().any(holds);
@@ -438,7 +439,8 @@ impl<'a> World<'a> {
             (self.era, self.upset_at) = (era, self.now);
         }
         reader.excuses_damage = machine.has_rotted;
-        if process.handle.is_ready() {
+        reader.has_holes = process.handle.archive().missing() > 0;
+        if process.handle.is_ready() && !reader.has_holes {
             self.losses.caught_up(index);
         }
         for (entry, standing) in process.receipts.try_iter() {

@@ -13,7 +13,10 @@ mod uploads;
 pub use item::{MAX_SNAPSHOT_BYTES, PIECE_BYTES, check_batches, check_page};
 pub use uploads::Uploads;
 
-use crate::{Fetch, Fetched, Item, chain::Chain};
+use crate::{
+    Fetch, Fetched, Item,
+    chain::{Chain, Lineage},
+};
 use bytes::Bytes;
 use downloads::Downloads;
 use history::History;
@@ -40,6 +43,9 @@ pub struct Anchor {
     linked: u64,
     /// A tree that is proved to begin the header's.
     pub continues: Frontier,
+    /// The node may have signed for so many verdicts. It has promised to keep those (P2), so it
+    /// fetches them before it drops the batches that they follow from.
+    owed: u64,
 }
 
 /// Something whole and checked.
@@ -48,8 +54,8 @@ pub enum Arrival {
     Batches(Vec<Batch>),
     /// See [`CatchUp::take_pages`].
     History,
-    /// See [`Anchor::continues`].
-    Continuation,
+    /// The first verdicts that the node lacks. They end [`Anchor::continues`].
+    Continuation(Page),
     /// The anchor's.
     Snapshot(Bytes),
     Repair(Page),
@@ -62,7 +68,7 @@ pub struct CatchUp {
     goal: Option<Quorum>,
     batches: Option<Item>,
     anchor: Option<Anchor>,
-    /// The first verdict that the node lacks, whose proof ties its own to the anchor's.
+    /// The first verdicts that the node lacks, whose proof ties its own to the anchor's.
     continuation: Option<Item>,
     history: History,
     /// Verdicts that the archive has lost, and the root that they must lead to.
@@ -100,7 +106,7 @@ impl CatchUp {
     pub fn plan(&mut self, gap: Option<Gap>, chain: &Chain, verdicts_held: u64, now: Instant) {
         let Some(gap) = gap else { return self.abandon() };
         let settled = chain.settled().header.height;
-        self.choose_anchor(gap, settled, now);
+        self.choose_anchor(gap, chain, now);
 
         let mut wanted = Some(Item::Batches { newest: gap.missing, above: settled });
         if let Some(Anchor { header, linked, .. }) = &mut self.anchor {
@@ -128,7 +134,8 @@ impl CatchUp {
 
     /// A newer anchor replaces the old one unless that one's snapshot is arriving, and the batches
     /// after it can still be had.
-    fn choose_anchor(&mut self, gap: Gap, settled: u64, now: Instant) {
+    fn choose_anchor(&mut self, gap: Gap, chain: &Chain, now: Instant) {
+        let settled = chain.settled().header.height;
         self.anchor.take_if(|anchor| anchor.header.height <= settled);
         let (Some(header), Some(goal)) = (gap.anchor, &self.goal) else { return };
         let is_pruned = self.batches.is_some_and(|item| self.downloads.seems_gone(&item, now));
@@ -142,16 +149,22 @@ impl CatchUp {
         };
         if is_better {
             let (proof, continues) = (goal.clone(), Frontier::default());
-            self.anchor = Some(Anchor { header, proof, linked: header.height, continues });
+            let is_rooted =
+                |at: &&Batch| matches!(chain.lineage(at.header.digest()), Lineage::Whole(_));
+            let counts =
+                chain.batches_since_snapshot().filter(is_rooted).map(|at| at.header.verdict_count);
+            let owed = counts.chain(self.anchor.as_ref().map(|old| old.owed)).max().unwrap_or(0);
+            self.anchor = Some(Anchor { header, proof, linked: header.height, continues, owed });
         }
     }
 
     fn plan_snapshot(&mut self, held: u64, now: Instant) {
         self.continuation = None;
-        let Some(Anchor { header, continues, .. }) = &self.anchor else { return };
+        let Some(Anchor { header, continues, owed, .. }) = &self.anchor else { return };
         let (size, mut item) = (header.verdict_count, Item::Snapshot { digest: header.snapshot });
-        if held < size && held != continues.size() {
-            item = *self.continuation.insert(Item::Verdicts { from: held, to: held + 1, size });
+        if held < size && (held != continues.size() || held < *owed) {
+            let to = (*owed).clamp(held + 1, size);
+            item = *self.continuation.insert(Item::Verdicts { from: held, to, size });
         }
         self.downloads.want(item, self.downloads.fastest_source(), now);
     }
@@ -212,7 +225,11 @@ impl CatchUp {
             (Item::Verdicts { from, to, size }, _) if self.continuation == Some(item) => {
                 let anchor = self.anchor.as_mut()?;
                 let page = item::check_page(&bytes, from, to, size, anchor.header.verdict_root);
-                page.map(|page| anchor.continues = page.before).map(|()| Arrival::Continuation)
+                page.map(|page| {
+                    anchor.continues = page.before.clone();
+                    page.verdicts.iter().for_each(|it| anchor.continues.push(it.leaf(), |_, _| {}));
+                    Arrival::Continuation(page)
+                })
             }
             (Item::Verdicts { .. }, _) => {
                 self.history.add(item, &bytes).then_some(Arrival::History)

@@ -39,6 +39,8 @@ pub struct Reader {
     pub verdicts: u64,
     /// Its drive has rotted, so it may say that it cannot read a verdict, until it is repaired.
     pub excuses_damage: bool,
+    /// It has skipped verdicts that it has yet to fetch.
+    pub has_holes: bool,
     pub snapshots_installed: u64,
 }
 

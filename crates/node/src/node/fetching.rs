@@ -8,7 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_ordering::Batch;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{ValidatorId, merkle::Frontier};
 use lattice_store::Page;
 use tokio::time::Instant;
 
@@ -61,7 +61,7 @@ impl Node {
                 return Ok(());
             }
             Some(Arrival::Batches(batches)) => self.take_batches(batches, now)?,
-            Some(Arrival::Continuation) => self.check_continuation()?,
+            Some(Arrival::Continuation(page)) => self.continue_archive(page)?,
             Some(Arrival::Snapshot(bytes)) => self.install(bytes, now)?,
             Some(Arrival::Repair(Page { before, verdicts, .. })) => {
                 self.archive.restore(before, &verdicts)?;
@@ -82,13 +82,15 @@ impl Node {
         Ok(())
     }
 
-    /// If the archive has grown by replay meanwhile, the proof is fetched again.
-    fn check_continuation(&mut self) -> Result<(), NodeError> {
-        let own = self.archive.frontier();
-        match self.catch_up.anchor().map(|anchor| &anchor.continues) {
-            Some(tree) if tree.size() == own.size() && *tree != own => self.refuse_anchor(),
-            _ => Ok(()),
+    /// If the archive has grown by replay meanwhile, another page is fetched.
+    fn continue_archive(&mut self, Page { before, verdicts, .. }: Page) -> Result<(), NodeError> {
+        if before == self.archive.frontier() {
+            self.archive.append(&verdicts)?;
         }
+        let own = self.archive.frontier();
+        let is_rival = |tree: &Frontier| tree.size() == own.size() && *tree != own;
+        let after = self.catch_up.anchor().map(|anchor| &anchor.continues);
+        if is_rival(&before) || after.is_some_and(is_rival) { self.refuse_anchor() } else { Ok(()) }
     }
 
     fn install(&mut self, bytes: Bytes, now: Instant) -> Result<(), NodeError> {

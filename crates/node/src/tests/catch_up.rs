@@ -1,11 +1,11 @@
 use super::{SECOND, empty_chain, grow};
 use crate::{
     Fetch, Fetched, Item, Message, Piece,
-    catch_up::{PIECE_BYTES, Uploads, check_batches, check_page},
+    catch_up::{CatchUp, Gap, PIECE_BYTES, Uploads, check_batches, check_page},
     chain::{Lineage, SNAPSHOT_HEIGHTS, Snapshot},
 };
-use lattice_ordering::DATAGRAM_BYTES;
-use lattice_protocol::{Digest, Header, HexBytes, Verdict};
+use lattice_ordering::{Ballot, DATAGRAM_BYTES, Quorum};
+use lattice_protocol::{Certificate, Digest, Header, HexBytes, Verdict};
 use lattice_store::{Archive, MemoryDisk};
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -30,6 +30,30 @@ fn batches_are_taken_only_if_they_continue_the_chain() {
         behind.hold(batch, Instant::now());
     }
     assert!(matches!(behind.lineage(newest), Lineage::Whole(way) if way.len() == 5));
+}
+
+#[test]
+fn a_snapshot_waits_only_for_verdicts_that_the_node_may_have_signed() {
+    let (mut ahead, now) = (empty_chain(), Instant::now());
+    let batches: Vec<_> = (0..SNAPSHOT_HEIGHTS).map(|_| grow(&mut ahead)).collect();
+    let anchor = ahead.settled().header;
+    let first_asked = |unsettled: usize, held| {
+        let (mut behind, mut laggard) = (empty_chain(), CatchUp::new(0, 4, [0; 32], now));
+        batches[..unsettled].iter().for_each(|batch| _ = behind.hold(batch.clone(), now));
+        let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
+        laggard.set_goal(Some(Quorum { ballot: Ballot::notarize(&anchor, 0), certificate }));
+        laggard.plan(
+            Some(Gap { missing: anchor.parent, anchor: Some(anchor) }),
+            &behind,
+            held,
+            now,
+        );
+        laggard.requests(None, now)[0].1.item
+    };
+    let (signed, size) = (batches[9].header.verdict_count, anchor.verdict_count);
+    assert_eq!(first_asked(0, 0), Item::Snapshot { digest: anchor.snapshot });
+    assert_eq!(first_asked(0, 2), Item::Verdicts { from: 2, to: 3, size });
+    assert_eq!(first_asked(10, 0), Item::Verdicts { from: 0, to: signed, size });
 }
 
 #[test]
