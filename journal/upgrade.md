@@ -74,3 +74,37 @@ it. `a_block_that_all_pass_on_does_not_wait_for_the_benched` fails on `f5dbcfd`.
 Runs of 64 and 100 validators on `349c0c8` both rejected good blocks, at a load average of about 240. There the load was
 to blame: the old build was already taking up to 35 s a block, and rejecting, before the upgrade. The run of 64 passed
 unchanged on `3d9512a` at a load of about 50, carrying over 8 blocks and 4 disputes. No larger network has been upgraded live.
+
+## Protocol 3
+
+### Two frozen ledgers
+
+Protocol 2's ledger is 4,100 lines, nearly all of which feed the hashed state, so a replay needs them. Standings, refusal
+texts, readers and the checks that a quorum has already made of a motion went; protocol 1 now shares the calibration, draws and
+offences that were the same. The frozen crate has its own entries and motions, since protocol 3 changes
+passes and governance. 0.2.0's golden log, and its digest of the conversion from protocol 1, hold unchanged.
+
+Protocol 1 reaches protocol 3 through protocol 2's conversion. That had to stay anyway, for a journal with heights of both.
+
+The new ledger gets plain data and no seats: its orders are drawn anew, and reports keep their roles. My test of old blocks
+found one fault in that. Protocol 3 does not wait for a validator that has been silent for 12 s, and earlier protocols heard
+nothing from an idle one. So an inherited dispute closed at its first quorum, while the honest were still restarting, and its
+lying backer went free. All who were not absent now count as heard at the upgrade.
+
+### A reason under the proof
+
+0.2.0's verifiers hash a fixed list of fields, so anything new in a leaf breaks them.
+
+| Option | A verifier written from 0.2.0's docs | Why not |
+|---|---|---|
+| A version and a new layout for every leaf | Refuses everything | |
+| Derive `refused` and `disputed` from fields that are hashed already | Passes nearly all | A node could label an old rejection for overload `refused`, the very confusion that the reason is to end |
+| A second tree for reasons, under the header's `body` | Passes nearly all | A second archive and a second path in every proof, for one byte |
+| **A tail that is left out when empty** | Passes all but new rejections | Chosen |
+
+I ran 0.2.0's `examples/client.py` on an upgraded network. It passed old verdicts and new acceptances, disputed or not, across
+handovers, and refused a new rejection. 0.2.0's Rust verifier refuses any later header, whatever the layout. Today's does not.
+
+The tail ends in an opaque `extension`. Rules also reach clients inside handovers, where a new parameter would break them just
+as well, so changes got an opaque kind too. Headers needed nothing: `body` and `snapshot` are already taken as given. The
+vectors hold a proof of an invented protocol 9, which all three verifiers pass.
