@@ -4,6 +4,7 @@ mod amendment;
 mod built_in;
 mod file;
 mod rules;
+mod setting;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -13,8 +14,9 @@ pub use amendment::Amendment;
 pub use built_in::{BUILT_IN, BuiltIn};
 pub use file::{RulesTable, ScenarioError};
 pub use rules::check_rules;
+pub use setting::Setting;
 pub use source::ScenarioArgs;
-pub use values::parse_period;
+pub use values::{parse_period, parse_time};
 
 use lattice_protocol::{LaneCount, Rules};
 use serde::{Deserialize, Serialize};

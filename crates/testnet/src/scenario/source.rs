@@ -1,6 +1,6 @@
 //! Chooses a scenario on the command line, and adjusts it.
 
-use super::{BUILT_IN, BuiltIn, Scenario, values::parse_period};
+use super::{BUILT_IN, BuiltIn, Scenario, Setting, setting::rewrite, values::parse_period};
 use crate::{plan::Plan, tell};
 use anyhow::{Context, anyhow};
 use std::{path::PathBuf, time::Duration};
@@ -23,15 +23,24 @@ pub struct ScenarioArgs {
 
 impl ScenarioArgs {
     pub fn plan(&self) -> anyhow::Result<Plan> {
-        let plan = Plan::new(self.load()?);
+        let plan = Plan::new(self.load(&[])?);
         if let Some(shortfall) = plan.shortfall() {
             tell!("note: {shortfall}");
         }
         Ok(plan)
     }
 
-    fn load(&self) -> anyhow::Result<Scenario> {
-        let mut scenario = self.read()?;
+    /// `settings` change the file, and the options then adjust what it gives.
+    pub fn load(&self, settings: &[Setting]) -> anyhow::Result<Scenario> {
+        let text = self.read()?;
+        let mut scenario =
+            Scenario::parse(&text).with_context(|| self.scenario.display().to_string())?;
+        if !settings.is_empty() {
+            let changed =
+                || Scenario::parse(&rewrite(&text, settings)?).map_err(|it| anyhow!(it.cause));
+            let names: Vec<String> = settings.iter().map(Setting::to_string).collect();
+            scenario = changed().with_context(|| names.join(" "))?;
+        }
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         if let Some(validators) = self.validators {
             scenario.resize(validators).with_context(|| format!("--validators {validators}"))?;
@@ -43,16 +52,15 @@ impl ScenarioArgs {
         Ok(scenario)
     }
 
-    fn read(&self) -> anyhow::Result<Scenario> {
+    fn read(&self) -> anyhow::Result<String> {
         let path = &self.scenario;
         if let Some(built_in) = path.to_str().and_then(BuiltIn::find).filter(|_| !path.is_file()) {
-            return Ok(built_in.scenario());
+            return Ok(built_in.text.into());
         }
-        let text = crate::records::files::read_text(path).with_context(|| {
+        crate::records::files::read_text(path).with_context(|| {
             let names = BUILT_IN.iter().map(|built_in| built_in.name).collect::<Vec<_>>();
             format!("a scenario is a file or one of {}", names.join(", "))
-        })?;
-        Scenario::parse(&text).with_context(|| path.display().to_string())
+        })
     }
 }
 

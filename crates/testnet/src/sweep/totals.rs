@@ -82,6 +82,16 @@ impl From<&Summary> for Totals {
     }
 }
 
+impl Totals {
+    /// P5 excuses a wait for more work than the lanes can carry, and a search for the highest load must not.
+    pub fn is_sustained(&self) -> bool {
+        let is_late = |(key, figure): &(&str, Figure)| {
+            *key == "longest_wait_s" && matches!(figure, Figure::Most(Some(wait)) if *wait > 60.0)
+        };
+        self.broken.is_empty() && !self.figures.iter().any(is_late)
+    }
+}
+
 impl Add for Totals {
     type Output = Self;
 
