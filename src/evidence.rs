@@ -16,7 +16,7 @@ pub struct Source {
     #[arg(long, value_name = "FILE", default_value = genesis::DEFAULT_FILE)]
     genesis: PathBuf,
     #[command(flatten)]
-    remote: Remote,
+    pub remote: Remote,
 }
 
 impl Source {
@@ -35,9 +35,7 @@ impl Source {
 
     /// At least one.
     pub fn verdicts(&self, named: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
-        let numbers = named.split_once('/');
-        let block = numbers.and_then(|(shard, slot)| shard.parse().ok().zip(slot.parse().ok()));
-        let Some((shard, slot)) = block else { return read(Path::new(named)) };
+        let Some((shard, slot)) = shard_and_slot(named) else { return read(Path::new(named)) };
         self.remote.ask(async |client| {
             let missing = Unavailable(format!("shard {shard}, slot {slot} has no final verdict"));
             let proved = client.verdict(shard, slot).await?.ok_or(missing)?;
@@ -46,6 +44,11 @@ impl Source {
             Ok(vec![proved])
         })
     }
+}
+
+pub fn shard_and_slot(named: &str) -> Option<(u16, u32)> {
+    let (shard, slot) = named.split_once('/')?;
+    shard.parse().ok().zip(slot.parse().ok())
 }
 
 fn read(path: &Path) -> anyhow::Result<Vec<ProvedVerdict>> {

@@ -1,9 +1,11 @@
+mod block;
+
 use crate::{
     evidence::{self, Source},
     output::{Output, describe, seconds},
     verify::Checked,
 };
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use lattice_api::wire::{Holder, ProvedVerdict, VerdictSummary, word};
 use lattice_protocol::{Evidence, Succession, Tenure, ValidatorId, Verdict};
 use lattice_rules::{Bounds, Claim, Side, Span};
@@ -13,16 +15,19 @@ use std::{fmt, process::ExitCode};
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  lattice explain 17 3/20                    Fetch the verdict from the local node
+  lattice explain 3/20                       What this block waits or waited for
+  lattice explain 17 3/20                    Why its verdict slashed or spared validator 17
   lattice explain 17 out/verdicts.jsonl --genesis out/genesis.json
 
 Of many verdicts it explains those that slash the validator, or if none does, every dispute.
-It checks each proof and every report's signature first, and exits 1 if one is wrong.")]
+It checks each proof and every report's signature first, and exits 1 if one is wrong.
+A block's own account is the node's word, with no proof.")]
 pub struct Args {
-    /// The validator's number: its seat's position in the genesis file, from 0
-    validator: ValidatorId,
+    /// A block as SHARD/SLOT, or a validator's number: its position in the genesis file, from 0
+    #[arg(value_name = "BLOCK|VALIDATOR")]
+    subject: String,
     #[arg(help = evidence::VERDICTS_HELP)]
-    verdict: String,
+    verdict: Option<String>,
     #[command(flatten)]
     source: Source,
     #[command(flatten)]
@@ -58,10 +63,20 @@ enum Reason {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (mut succession, validator) = (args.source.genesis()?, args.validator);
+    let (subject, Some(named)) = (&args.subject, &args.verdict) else {
+        let (shard, slot) = evidence::shard_and_slot(&args.subject)
+            .context("give a block as SHARD/SLOT, or a validator's number and a verdict")?;
+        let progress =
+            args.source.remote.ask(async |client| Ok(client.progress(shard, slot).await?))?;
+        args.output.print(&block::Account(progress))?;
+        return Ok(ExitCode::SUCCESS);
+    };
+    let validator: ValidatorId =
+        subject.parse().with_context(|| format!("{subject:?} is not a validator's number"))?;
+    let mut succession = args.source.genesis()?;
     let last = succession.first().rules().validators - 1;
     ensure!(validator <= last, "there is no validator {validator}: they are 0 to {last}");
-    let verdicts = args.source.verdicts(&args.verdict)?;
+    let verdicts = args.source.verdicts(named)?;
     // A page may bring handovers with a verdict that is of no interest. Wrong ones show below.
     verdicts.iter().for_each(|proved| _ = succession.extend(&proved.proof.handovers));
     for proved in relevant(verdicts, validator) {

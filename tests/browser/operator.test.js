@@ -46,7 +46,7 @@ test("the Validators page follows a slash, and its legend has the API's counts",
     /** @type {{validators: {benched: boolean, absent: boolean}[]}} */
     const { validators } = await getJson(`${node}/v1/validators`);
     const counts = [
-      `${validators.filter((entry) => !entry.benched && !entry.absent).length} in the draws`,
+      `${validators.filter((entry) => !entry.benched && !entry.absent).length} in good standing`,
       `${validators.filter((entry) => entry.benched).length} benched`,
       `${slashed.length} slashed`,
     ];
@@ -152,6 +152,10 @@ test("a page says that it is stale, and after a restart all history can be found
     await search(page, text);
     assert.equal(page.url(), `${node}/blocks/${shard}/${slot}`);
   }
+  await search(page, `slot ${slot} shard ${shard}`);
+  assert.equal(page.url(), `${node}/blocks/${shard}/${slot}`);
+  await search(page, "#22");
+  assert.equal(page.url(), `${node}/validators/22`);
   await search(page, "7");
   assert.deepEqual(await page.locator("main a").allInnerTexts(), ["Validator 7", "Verdict 7"]);
   assert.deepEqual(problems, []);

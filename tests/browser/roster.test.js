@@ -17,7 +17,7 @@ test("900 validators fit a phone, and the legend counts what the table flags", a
   /** @param {RegExp} flags */
   const count = (flags) => rows.filter((row) => flags.test(row)).length;
   assert.deepEqual(legend.slice(0, 4), [
-    `${900 - count(/absent|benched/)} in the draws`,
+    `${900 - count(/absent|benched/)} in good standing`,
     ...["absent", "benched", "slashed"].map((flag) => `${count(new RegExp(flag))} ${flag}`),
   ]);
   assert.deepEqual([count(/never/), count(/in 50 min/)], [50, 16]);

@@ -2,8 +2,8 @@
 
 use crate::wire::{
     AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
-    PetitionReceipt, ProvedVerdict, Receipt, ReportPage, Status, ValidatorDetail, ValidatorList,
-    VerdictPage, VerdictSummary,
+    PetitionReceipt, Progress, ProvedVerdict, Receipt, ReportPage, Status, ValidatorDetail,
+    ValidatorList, VerdictPage, VerdictSummary,
 };
 use eventsource_stream::{EventStreamError, Eventsource};
 use futures::{StreamExt, stream::BoxStream};
@@ -195,6 +195,10 @@ impl Client {
 
     pub async fn validator(&self, validator: ValidatorId) -> Result<ValidatorDetail, ClientError> {
         json(self.get(&format!("/v1/validators/{validator}"))).await
+    }
+
+    pub async fn progress(&self, shard: u16, slot: u32) -> Result<Progress, ClientError> {
+        json(self.get(&format!("/v1/blocks/{shard}/{slot}"))).await
     }
 
     pub async fn alarms(&self) -> Result<AlarmList, ClientError> {

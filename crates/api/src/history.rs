@@ -86,6 +86,16 @@ impl History {
         Ok(found)
     }
 
+    /// For a block that is not open, and so has a verdict if it was ever logged.
+    pub fn verdict_of_logged(&self, shard: u16, slot: u32) -> Result<Verdict, ErrorBody> {
+        self.find(shard, slot)?.ok_or_else(|| {
+            ErrorCode::NotFound.because(format!(
+                "the log has no block for shard {shard}, slot {slot}; one that was sent and got no 200 \
+                 is still waiting for a leader, or for room"
+            ))
+        })
+    }
+
     /// `verdict` came from this history, and `handovers` from [`Self::carried`].
     pub fn proof(&self, verdict: &Verdict, handovers: Vec<Handover>) -> Result<Proof, ErrorBody> {
         let path = self.archive.path(verdict.sequence, self.verdict_count())?;

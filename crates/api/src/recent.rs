@@ -2,6 +2,7 @@
 
 use crate::{
     limits::PAGE_REPORTS,
+    progress::Trace,
     wire::{CountedReport, ReportPage, VerdictSummary},
 };
 use lattice_protocol::{BlockRef, Evidence, Verdict};
@@ -9,6 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// 512 KiB: about a minute of 40 shards, or 18 disputes among 900 validators.
 const REPORTS: usize = 16_384;
+/// Five minutes of 40 shards.
+const TRACES: usize = 2048;
 pub const VERDICTS_PER_SHARD: usize = 12;
 
 #[derive(Clone, Default)]
@@ -18,6 +21,7 @@ pub struct Recent {
     complete_after: u64,
     reports: VecDeque<CountedReport>,
     by_shard: BTreeMap<u16, VecDeque<VerdictSummary>>,
+    traces: VecDeque<(BlockRef, Trace)>,
 }
 
 /// Returns what fell off the front to make room.
@@ -53,6 +57,14 @@ impl Recent {
             let shard = self.by_shard.entry(verdict.shard).or_default();
             push_bounded(shard, verdict.into(), VERDICTS_PER_SHARD);
         }
+    }
+
+    pub(crate) fn keep_trace(&mut self, block: BlockRef, trace: Trace) {
+        push_bounded(&mut self.traces, (block, trace), TRACES);
+    }
+
+    pub(crate) fn trace(&self, block: BlockRef) -> Option<Trace> {
+        self.traces.iter().find(|(traced, _)| *traced == block).map(|(_, trace)| trace.clone())
     }
 
     /// Oldest first, as are the others.

@@ -6,12 +6,17 @@ use crate::{
     limits,
     margin::margin,
     metrics::Totals,
+    overload,
+    pauses::Pauses,
+    progress::{self, Trace},
     recent::Recent,
     server::{Admission, Leases},
-    wire::{ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Status, word},
+    wire::{
+        ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Progress, Status, word,
+    },
 };
 use lattice_execution::LaneStats;
-use lattice_ledger::Effects;
+use lattice_ledger::{Effects, OpenBlock};
 use lattice_node::{Applied, Handle};
 use lattice_protocol::{Rules, Verdict};
 use nix::sys::{
@@ -20,7 +25,7 @@ use nix::sys::{
 };
 use std::{
     sync::{Arc, Mutex, MutexGuard},
-    time::Instant,
+    time::{Instant, SystemTime, UNIX_EPOCH},
 };
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 
@@ -35,16 +40,22 @@ pub struct Shared {
     dropped_log_lines: fn() -> u64,
     started: Instant,
     last_final: Mutex<Option<Instant>>,
+    turned_away: Mutex<Option<Instant>>,
     /// The node's thread writes here, so readers copy what they need and let go.
     recent: Mutex<Recent>,
     disputes: Mutex<DisputeIndex>,
+    pauses: Mutex<Pauses>,
 }
 
 /// Starts following the node on the current runtime. That is the node's own, so a height wakes no
 /// other thread.
 pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64) -> Api {
     let heights = node.subscribe();
+    let stored = node.archive().pauses().read();
+    let pauses = stored.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
+    let shown_us = node.settled().ledger.now_us();
     let api = Arc::new(Shared {
+        pauses: Mutex::new(pauses),
         node,
         admission: Arc::new(Admission::new()),
         totals: Totals::default(),
@@ -53,10 +64,11 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         dropped_log_lines,
         started: Instant::now(),
         last_final: Mutex::default(),
+        turned_away: Mutex::default(),
         recent: Mutex::default(),
         disputes: Mutex::default(),
     });
-    tokio::spawn(api.clone().record(heights));
+    tokio::spawn(api.clone().record(heights, shown_us));
     api
 }
 
@@ -112,6 +124,25 @@ impl Shared {
         Ok(Found { disputes, unsearched })
     }
 
+    /// The real time between two log times, as far as this node has seen the outages between.
+    pub fn real_time_us(&self, from_us: u64, to_us: u64) -> u64 {
+        lock(&self.pauses).between(from_us, to_us)
+    }
+
+    pub fn progress_of_open(&self, history: &History, open: &OpenBlock) -> Progress {
+        let stale = lock(&self.last_final).map(|at| at.elapsed()).unwrap_or_default();
+        progress::of_open(history.ledger(), open, &lock(&self.pauses), stale.as_micros() as u64)
+    }
+
+    pub fn progress_of_verdict(&self, verdict: &Verdict) -> Progress {
+        let trace = self.recent().trace(verdict.block());
+        progress::of_verdict(verdict, trace, &lock(&self.pauses))
+    }
+
+    pub(crate) fn note_turned_away(&self) {
+        *lock(&self.turned_away) = Some(Instant::now());
+    }
+
     pub fn health(&self) -> HealthReport {
         let status = self.status_without_margin();
         HealthReport { health: status.health(), warnings: status.warnings }
@@ -140,6 +171,10 @@ impl Shared {
             wait: self.node.wait(),
             mismatch: self.node.refusal(),
             damage: self.node.archive().damage(),
+            overload: overload::describe(
+                history.ledger(),
+                lock(&self.turned_away).map(|at| at.elapsed()),
+            ),
             fork: self.node.fork(),
             outdated: self.node.outdated(),
             height: header.height,
@@ -169,7 +204,7 @@ impl Shared {
         }
     }
 
-    async fn record(self: Arc<Self>, mut heights: Receiver<Arc<Applied>>) {
+    async fn record(self: Arc<Self>, mut heights: Receiver<Arc<Applied>>, mut last_us: u64) {
         loop {
             let applied = match heights.recv().await {
                 Ok(applied) => applied,
@@ -179,8 +214,28 @@ impl Shared {
             let (height, effects) = (applied.header.height, &applied.effects);
             *lock(&self.last_final) = Some(Instant::now());
             self.recent().record(height, &effects.counted, &effects.verdicts);
+            for open in &effects.closed {
+                self.recent().keep_trace(open.reference, Trace::of(&self.rules(), open));
+            }
+            let time_us = applied.header.time_us;
+            self.note_pause((std::mem::replace(&mut last_us, time_us), time_us));
             self.totals.record(self.node.validator(), effects);
             self.log(height, effects);
+        }
+    }
+
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "only the wall clock outlasts a reboot, and this is only shown"
+    )]
+    fn note_pause(&self, step: (u64, u64)) {
+        let wall =
+            SystemTime::now().duration_since(UNIX_EPOCH).ok().filter(|_| self.node.is_ready());
+        let mut pauses = lock(&self.pauses);
+        if pauses.note(step, wall.map(|wall| wall.as_micros() as u64)) {
+            let bytes = postcard::to_stdvec(&*pauses).expect("they are plain data");
+            // Only what people are told depends on it, and a failing disk shows elsewhere.
+            _ = self.node.archive().pauses().write(&bytes);
         }
     }
 

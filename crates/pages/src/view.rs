@@ -1,6 +1,6 @@
 //! Wording and HTML shared by the live page and the run report. `maud` escapes all text.
 
-use lattice_api::wire::{PenaltyEntry, word};
+use lattice_api::wire::{PenaltyEntry, alarm_cause, word};
 use lattice_ledger::INITIAL_STAKE;
 use lattice_protocol::{Alarm, Decision, Evidence, Finding, ValidatorId, Verdict};
 use maud::{DOCTYPE, Markup, html};
@@ -88,7 +88,7 @@ pub fn decision_badge(decision: Decision) -> Markup {
 }
 
 pub fn alarm_badge(alarm: Option<Alarm>) -> Markup {
-    html! { @if let Some(alarm) = alarm { span.badge.warn { (word(&alarm)) } } }
+    html! { @if let Some(alarm) = alarm { span.badge.warn title=(alarm_cause(alarm.into())) { (word(&alarm)) } } }
 }
 
 pub fn headings(names: &[&str]) -> Markup {

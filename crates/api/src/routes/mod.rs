@@ -47,6 +47,7 @@ fn documented() -> OpenApiRouter<Api> {
     OpenApiRouter::with_openapi(Preamble::openapi())
         .routes(routes!(submit::submit_block, state::list_open_blocks))
         .routes(routes!(submit::submit_report, state::list_reports))
+        .routes(routes!(state::get_progress))
         .routes(routes!(verdicts::list_verdicts))
         .routes(routes!(verdicts::get_verdict))
         .routes(routes!(events::stream_events))

@@ -6,8 +6,8 @@ use crate::{
     limits::LATEST_PENALTIES,
     state::Api,
     wire::{
-        AlarmList, ErrorBody, ErrorCode, OpenBlock, OpenBlockList, PenaltyEntry, ReportPage,
-        ValidatorDetail, ValidatorEntry, ValidatorList,
+        AlarmList, ErrorBody, ErrorCode, OpenBlock, OpenBlockList, PenaltyEntry, Progress,
+        ReportPage, ValidatorDetail, ValidatorEntry, ValidatorList,
     },
 };
 use axum::{Json, extract::State};
@@ -75,6 +75,25 @@ pub async fn list_open_blocks(State(api): State<Api>) -> Result<Json<OpenBlockLi
     let history = api.history()?;
     let blocks = history.ledger().open_blocks().map(OpenBlock::from).collect();
     Ok(Json(OpenBlockList { time_us: history.ledger().now_us(), blocks }))
+}
+
+/// What a block waits for, or how long each of its steps took
+#[utoipa::path(get, path = "/v1/blocks/{shard}/{slot}", tag = "ledger",
+    params(("shard" = u16, Path), ("slot" = u32, Path)),
+    responses(
+        (status = 200, description = "Open or final", body = Progress),
+        (status = 404, description = "`not-found`: it is not in the log", body = ErrorBody),
+    ),
+)]
+pub async fn get_progress(
+    State(api): State<Api>,
+    Path((shard, slot)): Path<(u16, u32)>,
+) -> Result<Json<Progress>, ErrorBody> {
+    let history = api.history()?;
+    Ok(Json(match history.ledger().open_block(shard, slot) {
+        Some(open) => api.progress_of_open(&history, open),
+        None => api.progress_of_verdict(&history.verdict_of_logged(shard, slot)?),
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -35,11 +35,15 @@ pub async fn submit_block(
     let history = authenticate(&api, &entry)?;
     // The ledger forgets old slots, and the archive does not.
     let standing = match history.find(block.shard, block.slot)? {
-        Some(verdict) if verdict.block() == block => Some(Standing::Repeat),
-        Some(_) => Some(Refusal::OtherBlock.into()),
-        None => settle(&api, history, entry).await?,
+        Some(verdict) if verdict.block() == block => Ok(Some(Standing::Repeat)),
+        Some(_) => Ok(Some(Refusal::OtherBlock.into())),
+        None => settle(&api, history, entry).await,
     };
-    receipt(block, standing)
+    let answer = standing.and_then(|standing| receipt(block, standing));
+    if answer.as_ref().is_err_and(|error| error.code == ErrorCode::Busy) {
+        api.note_turned_away();
+    }
+    answer
 }
 
 /// Submit a report, signed by its validator

@@ -1,18 +1,22 @@
 //! The JSON that nodes and clients exchange.
 
+mod causes;
 mod changes;
 mod event;
+mod progress;
 mod receipt;
 mod state;
 mod status;
 mod verdict;
 mod warnings;
 
+pub use causes::{alarm_cause, verdict_cause};
 pub use changes::{
     HandoverPage, Holder, MotionEntry, MotionPage, PetitionReceipt, Stage, describe_change,
     rule_values,
 };
 pub use event::{AlarmRaised, DisputeOpened, Event};
+pub use progress::{Milestone, Moment, Progress, Step};
 pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt};
 pub use state::{
     AlarmList, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase, ReportPage,

@@ -62,6 +62,9 @@ pub struct Status {
     pub mismatch: Option<String>,
     /// What is damaged in the data folder, until the node has repaired it.
     pub damage: Option<String>,
+    /// Set while blocks come faster than they get their verdicts, with the signs of that.
+    #[serde(default)]
+    pub overload: Option<String>,
     /// The conflicting certificates, if the node has ever seen a rival history.
     pub fork: Option<Fork>,
     /// Set once a quorum has moved to a protocol that this build does not know.

@@ -52,6 +52,7 @@ impl Status {
             self.standstill(),
             self.mismatch.clone(),
             self.slow_disk(),
+            self.overload.clone(),
             self.missing_history(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
             self.lane.last_crash.map(|crash| {

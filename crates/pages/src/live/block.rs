@@ -2,6 +2,7 @@
 
 use super::{
     Content, block_path, frame,
+    progress::timeline,
     search::{missing, no_page},
     validator_link,
 };
@@ -17,10 +18,10 @@ use axum::{
 };
 use lattice_api::{
     Api, History, Path,
-    wire::{self, ErrorBody, ErrorCode, word},
+    wire::{ErrorBody, ErrorCode, Milestone, Progress, alarm_cause, word},
 };
 use lattice_ledger::{Ledger, OpenBlock};
-use lattice_protocol::{Decision, Evidence, Verdict};
+use lattice_protocol::{Alarm, Evidence, Verdict};
 use maud::{Markup, html};
 
 pub async fn page(
@@ -33,7 +34,7 @@ pub async fn page(
         return missing(&api, &format!("There is no shard {shard}."));
     }
     let title = format!("Shard {shard}, slot {slot}");
-    let content = api.history().and_then(|history| content(&history, &title, shard, slot));
+    let content = api.history().and_then(|history| content(&api, &history, &title, shard, slot));
     frame(&api, &title, content)
 }
 
@@ -51,33 +52,44 @@ pub async fn picture(
     Ok(([(CONTENT_TYPE, "image/svg+xml")], svg).into_response())
 }
 
-fn content(history: &History, title: &str, shard: u16, slot: u32) -> Result<Content, ErrorBody> {
+fn content(
+    api: &Api,
+    history: &History,
+    title: &str,
+    shard: u16,
+    slot: u32,
+) -> Result<Content, ErrorBody> {
     let ledger = history.ledger();
     if let Some(block) = ledger.open_block(shard, slot) {
-        return Ok(Content::live(open(ledger, title, block)));
+        return Ok(Content::live(open(
+            ledger,
+            title,
+            block,
+            &api.progress_of_open(history, block),
+        )));
     }
-    let verdict = history.find(shard, slot)?.ok_or_else(|| {
-        ErrorCode::NotFound.because(format!("the log has no block for shard {shard}, slot {slot}"))
-    })?;
-    Ok(Content::fixed(closed(history, title, &verdict)))
+    let verdict = history.verdict_of_logged(shard, slot)?;
+    let progress = api.progress_of_verdict(&verdict);
+    Ok(Content::fixed(closed(history, title, &verdict, &progress)))
 }
 
-fn open(ledger: &Ledger, title: &str, block: &OpenBlock) -> Markup {
-    let phase = wire::OpenBlock::from(block).phase;
+fn open(ledger: &Ledger, title: &str, block: &OpenBlock, progress: &Progress) -> Markup {
     html! {
         section {
-            h2 { (title) " " span.badge.warn { (word(&phase)) } }
+            h2 { (title) " " span.badge.warn { (word(&progress.step)) } }
+            p #summary { (progress.summary) }
             (figures(&[
                 ("Reports so far", block.evidence.len().to_string()),
-                ("In the log for", duration(ledger.now_us() - block.logged_us)),
+                ("In the log for", duration(progress.age_us)),
             ]))
         }
-        section {
+        (timeline(progress))
+        @if block.dispute().is_some() { section {
             h2 { "Estimates so far" }
-            @if block.dispute().is_some() { p.story { (opening(ledger.rules_of(block), &block.evidence, validator_link)) } }
+            p.story { (opening(ledger.rules_of(block), &block.evidence, validator_link)) }
             p.muted { "Nothing here is final: the bounds move as reports come in." }
             (plot::dispute(ledger.rules_of(block), &block.evidence))
-        }
+        } }
     }
 }
 
@@ -97,16 +109,16 @@ fn successors(history: &History, verdict: &Verdict) -> Markup {
     }
 }
 
-fn closed(history: &History, title: &str, verdict: &Verdict) -> Markup {
+fn closed(history: &History, title: &str, verdict: &Verdict, progress: &Progress) -> Markup {
     let rules = history.succession().rules_at(verdict.logged_us);
-    let Verdict { shard, slot, closed_us, .. } = *verdict;
+    let Verdict { shard, slot, .. } = *verdict;
     let mut facts = vec![
         ("Verdict number", verdict.sequence.to_string()),
-        ("From logging to verdict", duration(closed_us - verdict.logged_us)),
+        ("From logging to verdict", duration(progress.age_us)),
     ];
-    if let Some(opened_us) = verdict.disputed_us {
+    if let Some(opened) = progress.timeline.iter().find(|it| it.milestone == Milestone::Disputed) {
         facts.extend([
-            ("In dispute for", duration(closed_us - opened_us)),
+            ("In dispute for", duration(progress.age_us - opened.after_us)),
             ("Reports", format!("{} of {}", verdict.reports.len(), rules.validators)),
             ("Slashed", verdict.slashed.len().to_string()),
         ]);
@@ -114,6 +126,10 @@ fn closed(history: &History, title: &str, verdict: &Verdict) -> Markup {
     html! {
         section {
             h2 { (title) " " (decision_badge(verdict.decision)) " " (alarm_badge(verdict.alarm)) }
+            p #summary {
+                (progress.summary)
+                @if let Some(alarm @ Alarm::Inconclusive) = verdict.alarm { " " (alarm_cause(alarm.into())) }
+            }
             (figures(&facts))
             p.muted {
                 "Block " code { (verdict.digest) } " · "
@@ -123,12 +139,9 @@ fn closed(history: &History, title: &str, verdict: &Verdict) -> Markup {
                 }
             }
         }
-        section {
-            @match verdict.decision {
-                _ if verdict.disputed => { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link)) (successors(history, verdict)) },
-                Decision::Accept => p { "Its checkers approved it, and no one objected." },
-                Decision::Reject => p { "Too few validators would back it, or its backers and checkers could not get to it in time. No one is slashed." },
-            }
+        @if verdict.disputed {
+            section { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link)) (successors(history, verdict)) }
         }
+        (timeline(progress))
     }
 }

@@ -45,6 +45,7 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
             span.muted { (name) ", as validator " (validator) " sees it" }
             nav {
                 a href="/" { "Overview" }
+                a href="/blocks" { "Open blocks" }
                 a href="/validators" { "Validators" }
                 a href="/disputes" { "Disputes" }
                 a href="/history" { "History" }
@@ -70,8 +71,8 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
 fn condition(api: &Api) -> Markup {
     html! {
         div #condition {
-            (status_line(&api.rules(), api.node.attendance().as_ref()))
             @for warning in api.health().warnings { p.notice { (sentence(&warning)) } }
+            (status_line(&api.rules(), api.node.attendance().as_ref()))
         }
     }
 }

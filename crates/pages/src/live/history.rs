@@ -7,7 +7,10 @@ use axum::{
     http::Uri,
     response::{IntoResponse, Redirect, Response},
 };
-use lattice_api::{Api, DisputeQuery, Found, History, Query, wire::ErrorBody};
+use lattice_api::{
+    Api, DisputeQuery, Found, History, Query,
+    wire::{ErrorBody, verdict_cause},
+};
 use lattice_ledger::Ledger;
 use lattice_protocol::{ValidatorId, Verdict};
 use maud::{Markup, html};
@@ -33,12 +36,16 @@ pub async fn verdicts(
             return Redirect::to(&format!("/history?before={}", history.verdict_count()))
                 .into_response();
         }
-        (history, _) => history.and_then(|history| page_of_verdicts(&history, before)),
+        (history, _) => history.and_then(|history| page_of_verdicts(&api, &history, before)),
     };
     frame(&api, "History", content)
 }
 
-fn page_of_verdicts(history: &History, before: Option<u64>) -> Result<Content, ErrorBody> {
+fn page_of_verdicts(
+    api: &Api,
+    history: &History,
+    before: Option<u64>,
+) -> Result<Content, ErrorBody> {
     let total = history.verdict_count();
     let end = before.map_or(total, |before| before.min(total));
     let start = end.saturating_sub(ROWS as u64);
@@ -47,7 +54,7 @@ fn page_of_verdicts(history: &History, before: Option<u64>) -> Result<Content, E
     Ok(Content::live(html! {
         section #history {
             h2 { "Verdicts, " (total) " in all" }
-            @if verdicts.is_empty() { p.muted { "None." } } @else { (table(history.ledger(), &verdicts)) }
+            @if verdicts.is_empty() { p.muted { "None." } } @else { (table(api, history.ledger(), &verdicts)) }
             nav.pager {
                 @if end < total {
                     a href="/history" { "Newest" }
@@ -66,7 +73,7 @@ pub async fn disputes(
 ) -> Response {
     let Ok(Query(Paging { before })) = paging else { return no_page(&api, &uri) };
     let content = api.history().and_then(|history| {
-        let list = |verdicts: &[Verdict]| table(history.ledger(), verdicts);
+        let list = |verdicts: &[Verdict]| table(&api, history.ledger(), verdicts);
         let list = paged_disputes(&api, &history, before, None, list)?;
         Ok(Content::live(html! { section #disputes { h2 { "Closed disputes" } (list) } }))
     });
@@ -103,16 +110,16 @@ pub fn findings(found: &Found<Verdict>, list: impl Fn(&[Verdict]) -> Markup) -> 
     }
 }
 
-pub fn table(ledger: &Ledger, verdicts: &[Verdict]) -> Markup {
+pub fn table(api: &Api, ledger: &Ledger, verdicts: &[Verdict]) -> Markup {
     html! {
         table {
             (headings(&["Block", "Verdict", "Slashed", "Took", "Closed"]))
             tbody { @for verdict in verdicts {
                 tr data-key=(verdict.sequence) {
-                    td { (block_link(verdict.shard, verdict.slot)) " " span.muted.wide { "#" (verdict.sequence) } }
-                    td { (decision_badge(verdict.decision)) " " (alarm_badge(verdict.alarm)) }
+                    td { (block_link(verdict.shard, verdict.slot)) " " span.muted.wide { "verdict " (verdict.sequence) } }
+                    td title=(verdict_cause(verdict)) { (decision_badge(verdict.decision)) " " (alarm_badge(verdict.alarm)) }
                     td { @if verdict.disputed { (verdict.slashed.len()) } @else { span.muted { "no dispute" } } }
-                    td.brief { (duration(verdict.closed_us - verdict.logged_us)) }
+                    td.brief { (duration(api.real_time_us(verdict.logged_us, verdict.closed_us))) }
                     td.brief { (ago(ledger, verdict.closed_us)) }
                 }
             } }

@@ -6,6 +6,7 @@ mod changes;
 mod frame;
 mod history;
 mod overview;
+mod progress;
 mod search;
 mod validator;
 pub mod validators;
@@ -28,6 +29,7 @@ pub fn routes() -> Router<Api> {
         .route("/", get(overview::page))
         .route("/validators", get(validators::page))
         .route("/validators/{validator}", get(validator::page))
+        .route("/blocks", get(progress::page))
         .route("/history", get(history::verdicts))
         .route("/disputes", get(history::disputes))
         .route("/changes", get(changes::page))

@@ -1,6 +1,8 @@
 //! The front page: progress, disputes, alarms, shards and ratios.
 
-use super::{Content, ago, block_link, block_path, changes, frame, history, validator_link};
+use super::{
+    Content, ago, block_link, block_path, changes, frame, history, progress::oldest, validator_link,
+};
 use crate::{
     plot::{self, colour},
     view::{duration, figures, headings, ratio},
@@ -8,7 +10,7 @@ use crate::{
 use axum::{extract::State, response::Response};
 use lattice_api::{
     Api, DisputeQuery, History, Recent, VERDICTS_PER_SHARD,
-    wire::{Status, ValidatorEntry, word},
+    wire::{Status, ValidatorEntry, alarm_cause, word},
 };
 use lattice_ledger::Ledger;
 use lattice_protocol::{Decision, Rules};
@@ -23,7 +25,12 @@ pub async fn page(State(api): State<Api>) -> Response {
         let body = html! {
             section #progress { (progress(&status, &validators[usize::from(status.validator)])) }
             (changes::notice(ledger))
-            section #open { h2 { "Open disputes" } (open_disputes(ledger)) }
+            section #open { h2 { "Open disputes" } (open_disputes(&api, &history)) }
+            section #waiting {
+                h2 { "Oldest open blocks" }
+                (oldest(&api, &history, ROWS / 2))
+                nav.pager { a href="/blocks" { "All open blocks" } }
+            }
             div.columns {
                 section #closed { h2 { "Recent disputes" } (closed_disputes(&api, &history)) }
                 section #alarms { h2 { "Alarms" } (alarms(ledger)) }
@@ -64,7 +71,8 @@ fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
     }
 }
 
-fn open_disputes(ledger: &Ledger) -> Markup {
+fn open_disputes(api: &Api, history: &History) -> Markup {
+    let ledger = history.ledger();
     let mut disputes: Vec<_> =
         ledger.open_blocks().filter_map(|open| Some((open, open.dispute()?))).collect();
     disputes.sort_by_key(|(_, dispute)| dispute.number);
@@ -77,8 +85,13 @@ fn open_disputes(ledger: &Ledger) -> Markup {
                     tr data-key=(dispute.number) {
                         td { (block_link(open.reference.shard, open.reference.slot)) }
                         td { (quorum_bar(ledger.rules(), open.evidence.len())) }
-                        td { (open.evidence.len()) " in, " (ledger.rules().quorum()) " needed" }
-                        td { (duration(now_us - dispute.opened_us)) }
+                        td {
+                            (open.evidence.len()) " in, " (ledger.rules().quorum()) " needed"
+                            @if open.evidence.len() >= ledger.rules().quorum() {
+                                br; span.muted { (api.progress_of_open(history, open).summary) }
+                            }
+                        }
+                        td { (duration(api.real_time_us(dispute.opened_us, now_us))) }
                         td { (duration(dispute.deadline_us.saturating_sub(now_us))) }
                     }
                 } }
@@ -105,7 +118,7 @@ fn closed_disputes(api: &Api, history: &History) -> Markup {
     let query = DisputeQuery { before: u64::MAX, slashing: None, limit: ROWS };
     html! {
         @match api.disputes(history, query) {
-            Ok(found) => (history::findings(&found, |list| history::table(history.ledger(), list))),
+            Ok(found) => (history::findings(&found, |list| history::table(api, history.ledger(), list))),
             Err(error) => p.muted { "They cannot be listed: " (error) "." },
         }
         nav.pager { a href="/disputes" { "All disputes" } }
@@ -119,7 +132,7 @@ fn alarms(ledger: &Ledger) -> Markup {
                 (headings(&["Alarm", "Block", "Raised"]))
                 tbody { @for alarm in ledger.alarms().iter().rev().take(ROWS) {
                     tr data-key=(alarm.sequence) {
-                        td { span.badge.warn { (word(&alarm.kind)) } }
+                        td { span.badge.warn { (word(&alarm.kind)) } " " (alarm_cause(alarm.kind)) }
                         td {
                             @if let Some(at) = alarm.block { (block_link(at.shard, at.slot)) }
                             @if let Some(shard) = alarm.shard { "Shard " (shard) }

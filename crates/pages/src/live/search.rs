@@ -25,14 +25,19 @@ enum Wanted {
 }
 
 fn parse(text: &str) -> Option<Wanted> {
-    let text = text.to_lowercase().replace('#', "verdict ");
+    let text = text.to_lowercase().replace('#', " # ");
     let words = text.split(|c: char| c.is_whitespace() || "/,".contains(c));
-    let words: Vec<_> =
-        words.filter(|word| !["", "block", "shard", "slot"].contains(word)).collect();
+    let words: Vec<_> = words.filter(|word| !["", "block"].contains(word)).collect();
     Some(match words[..] {
-        ["validator", .., number] => Wanted::Validator(number.parse().ok()?),
+        // Plots mark validators with a hash.
+        ["validator", .., number] | ["#", number] => Wanted::Validator(number.parse().ok()?),
         ["verdict", .., number] => Wanted::Verdict(number.parse().ok()?),
-        [shard, slot] => Wanted::Block(shard.parse().ok()?, slot.parse().ok()?),
+        ["shard", shard, "slot", slot]
+        | ["slot", slot, "of" | "in", "shard", shard]
+        | ["slot", slot, "shard", shard]
+        | ["shard", shard, slot]
+        | [shard, "slot", slot]
+        | [shard, slot] => Wanted::Block(shard.parse().ok()?, slot.parse().ok()?),
         [number] => Wanted::Number(number.parse().ok()?),
         _ => return None,
     })
@@ -116,11 +121,13 @@ mod tests {
 
     #[test]
     fn what_the_pages_print_can_be_pasted_into_the_box() {
-        for text in ["3/17", " 3 17 ", "Shard 3, slot 17", "block 3/17"] {
+        for text in ["3/17", " 3 17 ", "Shard 3, slot 17", "block 3/17", "slot 17 shard 3"] {
             assert_eq!(parse(text), Some(Wanted::Block(3, 17)), "{text}");
         }
-        assert_eq!(parse("Validator #5"), Some(Wanted::Validator(5)));
-        for text in ["#80", "Verdict number 80"] {
+        for text in ["Validator #5", "#5"] {
+            assert_eq!(parse(text), Some(Wanted::Validator(5)));
+        }
+        for text in ["verdict #80", "Verdict number 80"] {
             assert_eq!(parse(text), Some(Wanted::Verdict(80)));
         }
         assert_eq!(parse("7"), Some(Wanted::Number(7)));

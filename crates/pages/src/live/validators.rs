@@ -12,17 +12,11 @@ use maud::{Markup, html};
 use std::collections::BTreeSet;
 
 pub async fn page(State(api): State<Api>) -> Response {
-    let content = api.history().map(|history| {
-        let (ledger, down) =
-            (history.ledger(), api.node.attendance().unwrap_or_default().unreached);
-        Content::live(roster(
-            &ValidatorEntry::all(ledger),
-            api.node.validator(),
-            &down,
-            ledger.now_us(),
-        ))
-    });
-    frame(&api, "Validators", content)
+    // Who is down matters most when the node lacks a quorum, and so is not ready.
+    let (settled, down) = (api.node.settled(), api.node.attendance().unwrap_or_default().unreached);
+    let ledger = &settled.ledger;
+    let body = roster(&ValidatorEntry::all(ledger), api.node.validator(), &down, ledger.now_us());
+    frame(&api, "Validators", Ok(Content::live(body)))
 }
 
 /// Every validator, as a plot and a table.

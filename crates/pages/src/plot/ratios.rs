@@ -13,7 +13,7 @@ type Test = fn(&ValidatorEntry) -> bool;
 
 /// A validator has every mark that fits it, so each count is the API's.
 const KINDS: [(Mark, &str, &str, Test); 5] = [
-    (Mark::Dot, colour::BLUE, "in the draws", |entry| !entry.benched && !entry.absent),
+    (Mark::Dot, colour::BLUE, "in good standing", |entry| !entry.benched && !entry.absent),
     (Mark::Dot, colour::AMBER, "absent", |entry| entry.absent),
     (Mark::Cross, colour::RED, "benched", |entry| entry.benched),
     (Mark::Ring, colour::RED, "slashed", |entry| entry.slashes > 0),

@@ -1,0 +1,58 @@
+//! Where a block stands, and what it waits or waited for.
+
+use lattice_protocol::{Digest, ValidatorId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Step {
+    Backing,
+    Checking,
+    Disputed,
+    Final,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Milestone {
+    Logged,
+    Backed,
+    Disputed,
+    Quorum,
+    Verdict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Moment {
+    pub milestone: Milestone,
+    /// Its log time.
+    pub time_us: u64,
+    /// The real time since the block was logged, with the outages that this node has seen.
+    pub after_us: u64,
+}
+
+/// One node's account of a block. It comes with no proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    pub shard: u16,
+    pub slot: u32,
+    #[schema(value_type = String)]
+    pub digest: Digest,
+    pub step: Step,
+    /// What it waits for, or how it ended, in sentences for people.
+    pub summary: String,
+    /// The real time from its logging until now, or until its verdict.
+    pub age_us: u64,
+    /// The reports that help this step. Null for an undisputed block that ended long ago.
+    pub has: Option<usize>,
+    /// How many more it needs at least.
+    pub needs: usize,
+    /// Those whose answers would end this step soonest. For a block that ended lately, those of its
+    /// sample who never answered.
+    pub awaits: Vec<ValidatorId>,
+    /// The log time at which a dispute ends at the latest.
+    pub deadline_us: Option<u64>,
+    /// Oldest first. `backed` and `quorum` are forgotten after about 2,000 further verdicts.
+    pub timeline: Vec<Moment>,
+}

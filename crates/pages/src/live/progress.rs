@@ -1,0 +1,65 @@
+//! What open blocks wait for, and how long each step took.
+
+use super::{Content, block_link, frame, validator_link};
+use crate::view::{duration, headings};
+use axum::{extract::State, response::Response};
+use lattice_api::{
+    Api, History,
+    wire::{Progress, Step, word},
+};
+use maud::{Markup, html};
+
+/// Of the validators that a block awaits, so many are named.
+const NAMED: usize = 60;
+
+pub async fn page(State(api): State<Api>) -> Response {
+    let content = api.history().map(|history| {
+        Content::live(html! {
+            section #waiting { h2 { "Open blocks, oldest first" } (oldest(&api, &history, usize::MAX)) }
+        })
+    });
+    frame(&api, "Open blocks", content)
+}
+
+pub fn oldest(api: &Api, history: &History, count: usize) -> Markup {
+    let mut open: Vec<_> = history.ledger().open_blocks().collect();
+    open.sort_by_key(|open| open.logged_us);
+    html! {
+        @if open.is_empty() { p.muted { "None." } } @else {
+            table {
+                (headings(&["Block", "Step", "Has", "Needs", "Open for"]))
+                tbody { @for it in open.iter().take(count).map(|it| api.progress_of_open(history, it)) {
+                    tr data-key={(it.shard) "/" (it.slot)} {
+                        td { (block_link(it.shard, it.slot)) }
+                        td title=(it.summary) { (word(&it.step)) }
+                        td { (it.has.unwrap_or(0)) }
+                        td { (it.needs) " more" }
+                        td.brief { (duration(it.age_us)) }
+                    }
+                } }
+            }
+        }
+    }
+}
+
+pub fn timeline(progress: &Progress) -> Markup {
+    let (named, rest) = progress.awaits.split_at(progress.awaits.len().min(NAMED));
+    html! {
+        section #timeline {
+            h2 { "Timeline" }
+            table {
+                (headings(&["Step", "After"]))
+                tbody { @for moment in &progress.timeline {
+                    tr { td { (word(&moment.milestone)) } td { (duration(moment.after_us)) } }
+                } }
+            }
+            @if !named.is_empty() {
+                p #awaited {
+                    @if progress.step == Step::Final { "Its sample had no answer from" } @else { "It awaits" }
+                    " validators" @for &validator in named { " " (validator_link(validator)) }
+                    @if !rest.is_empty() { " and " (rest.len()) " more" } "."
+                }
+            }
+        }
+    }
+}
