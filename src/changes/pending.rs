@@ -20,7 +20,7 @@ pub struct Args {
     /// Save it as a new file, for `lattice approve`
     #[arg(long, value_name = "FILE", requires = "motion")]
     out: Option<PathBuf>,
-    /// First wait until the motions that have passed are in force
+    /// First wait until the motions that have their approvals are in force
     #[arg(long, conflicts_with = "motion")]
     wait: bool,
     #[command(flatten)]
@@ -32,7 +32,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let shown: Vec<_> = args.access.run(async |network| {
         if args.wait {
-            let passed = network.pending.motions.iter().filter(|entry| entry.has_passed());
+            let passed = network.pending.motions.iter().filter(|entry| entry.is_approved());
             let awaited: Vec<_> = passed.map(|entry| entry.id).collect();
             let is_done = |network: &Network| awaited.iter().all(|id| network.motion(id).is_err());
             network.refresh_until(is_done).await?;

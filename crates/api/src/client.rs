@@ -98,6 +98,7 @@ impl Client {
         match petition {
             Petition::Motion(signed) => json(self.post("/v1/motions").json(signed)).await,
             Petition::Approval(signed) => json(self.post("/v1/approvals").json(signed)).await,
+            Petition::Arrival(signed) => json(self.post("/v1/arrivals").json(signed)).await,
         }
     }
 

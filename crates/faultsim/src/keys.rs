@@ -1,5 +1,6 @@
 //! The committee of a run, with every secret.
 
+use crate::{Millis, plan::Reform};
 use lattice_protocol::{Committee, Digest, Entry, Genesis, Rules, Secret, Signed, ValidatorId};
 use std::sync::Arc;
 
@@ -10,6 +11,8 @@ pub struct Keys {
     pub committee: Arc<Committee>,
     validators: Vec<Secret>,
     pub producers: Vec<Secret>,
+    /// The seats that rotate, and to which of their spare keys.
+    rotations: Vec<(ValidatorId, u16)>,
 }
 
 /// Worked out here, so that the checks do not take the nodes' word for it.
@@ -33,7 +36,22 @@ impl Keys {
             committee,
             validators: (0..validators).map(|id| Secret::test_validator(seed, id)).collect(),
             producers: (0..SHARDS).map(|shard| Secret::test_producer(seed, shard)).collect(),
+            rotations: Vec::new(),
         }
+    }
+
+    pub fn for_reforms(self, reforms: &[(Millis, Reform)]) -> Self {
+        let rotations = reforms.iter().filter_map(|(_, reform)| match *reform {
+            Reform::Rotate(seat, nth) => Some((seat, nth)),
+            _ => None,
+        });
+        Self { rotations: rotations.collect(), ..self }
+    }
+
+    /// Those that the seat's first operator rotates to.
+    pub fn keyring(&self, validator: ValidatorId) -> Vec<Secret> {
+        let own = self.rotations.iter().filter(|(seat, _)| *seat == validator);
+        own.map(|&(seat, nth)| self.spare(seat, nth)).collect()
     }
 
     pub fn network(&self) -> &Digest {
@@ -52,7 +70,7 @@ impl Keys {
         &self.validators[usize::from(validator)]
     }
 
-    /// The first or the second that the seat's first operator may rotate to.
+    /// One that the seat's first operator may rotate to. Those from the fourth on are other seats' too.
     pub fn spare(&self, validator: ValidatorId, nth: u16) -> Secret {
         Secret::test_newcomer(self.seed, SHARDS + 3 * validator + nth)
     }
@@ -69,7 +87,7 @@ impl Keys {
     pub fn holder(&self, committee: &Committee, seat: ValidatorId) -> Secret {
         let key = committee.genesis().validators[usize::from(seat)].identity.signing_key;
         let mut all =
-            [self.secret(seat).clone()].into_iter().chain((0..3).map(|nth| self.spare(seat, nth)));
+            [self.secret(seat).clone(), self.newcomer(seat)].into_iter().chain(self.keyring(seat));
         all.find(|secret| secret.signing_key() == key).expect("reforms bring in no other key")
     }
 

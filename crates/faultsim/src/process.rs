@@ -115,7 +115,7 @@ impl Process {
         let (handle, node) = lattice_node::start(Setup {
             committee: keys.committee.clone(),
             secret,
-            keyring: Some(Box::new(vec![keys.spare(me, 0), keys.spare(me, 1)])),
+            keyring: Some(Box::new(keys.keyring(me))),
             disk: Arc::new(drive.clone()),
             signing: Arc::new(drive.clone()),
             socket: Box::new(socket),

@@ -106,7 +106,7 @@ impl<'a> World<'a> {
     fn new(plan: &'a Plan) -> Self {
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let mut fork = || Rng::from_rng(&mut rng);
-        let keys = Arc::new(Keys::new(plan.seed, plan.validators));
+        let keys = Arc::new(Keys::new(plan.seed, plan.validators).for_reforms(&plan.reforms));
         Self {
             plan,
             keys: keys.clone(),

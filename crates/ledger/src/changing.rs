@@ -1,7 +1,7 @@
 //! The part of a height that follows [`Ledger::apply`]: petitions, and the changes that are due.
 
 use crate::{Denial, Ledger, OpenBlock, OpenMotion, Rulebook, Scheduled, rulebook::former_at};
-use lattice_protocol::{BlockRef, Change, Petition, Rules, ValidatorId};
+use lattice_protocol::{Arrival, BlockRef, Change, Digest, Petition, Rules, ValidatorId};
 use std::sync::Arc;
 
 impl Ledger {
@@ -18,7 +18,8 @@ impl Ledger {
             }
         }
         if self.governance.is_due(height, self.now_us) {
-            Arc::make_mut(&mut self.governance).end_height(height, self.now_us);
+            let beacon = self.orders.beacon;
+            Arc::make_mut(&mut self.governance).end_height(height, self.now_us, beacon);
             self.governance.clone().enacted.iter().for_each(|change| self.enact(change));
         }
         self.legacy.prune(&self.blocks);
@@ -58,6 +59,17 @@ impl Ledger {
     /// Those that wait for approvals, by author.
     pub fn open_motions(&self) -> impl Iterator<Item = &OpenMotion> {
         self.governance.open.values()
+    }
+
+    /// The new operators for whom approved motions wait, with their addresses.
+    pub fn awaited_operators(&self) -> impl Iterator<Item = (Arrival, &str)> {
+        self.open_motions().flat_map(|open| open.awaited(&self.rules))
+    }
+
+    /// What leaders' tickets depend on in the next height, if an era has ended. No key was chosen
+    /// in the knowledge of it.
+    pub fn ticket_seed(&self) -> Option<Digest> {
+        self.governance.ticket_seed
     }
 
     /// Those that have passed and are not in force yet, soonest first.

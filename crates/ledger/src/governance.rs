@@ -2,8 +2,8 @@
 
 use crate::SECOND_US;
 use lattice_protocol::{
-    Approval, Change, ChangeError, Digest, Identity, Motion, Petition, Rules, SNAPSHOT_HEIGHTS,
-    Signers, ValidatorId,
+    Approval, Arrival, Change, ChangeError, Digest, Identity, Motion, Petition, Rules,
+    SNAPSHOT_HEIGHTS, Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -16,6 +16,9 @@ const OWN_MOTIONS_AT_ONCE: u64 = 4;
 const OWN_MOTION_EVERY_US: u64 = 7 * DAY_US;
 /// So that its height is final, and can be read, before it takes effect.
 const NOTICE_HEIGHTS: u64 = 16;
+/// Leaders who hold every term from a new key's logging to the era's end know the next era's seed,
+/// and can choose a key that wins its terms. This makes that 12 terms, which stall the log anyway.
+const KEY_NOTICE_HEIGHTS: u64 = 48;
 
 /// Why a motion or an approval does not count.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +31,8 @@ pub enum Denial {
     Serial(u32),
     #[error("there is no such open motion: it was never logged, or is withdrawn, expired or done")]
     UnknownMotion,
+    #[error("the motion lacks approvals, or does not give seat {0} to this key")]
+    Unexpected(ValidatorId),
     #[error("a new key of validator {0} is in another motion already; make new keys")]
     KeyInMotion(ValidatorId),
     #[error("this seat's keys change after height {0}; until then it cannot change itself")]
@@ -45,6 +50,17 @@ pub struct OpenMotion {
     /// With its author's.
     pub approvals: Signers,
     pub expires_us: u64,
+    /// The seats whose new operators have answered at their addresses.
+    pub arrived: Signers,
+}
+
+impl OpenMotion {
+    /// The new operators for whom alone it waits, with their addresses. They are asked only now,
+    /// since one that answered weeks ago may be gone.
+    pub fn awaited(&self, rules: &Rules) -> impl Iterator<Item = (Arrival, &str)> {
+        let approved = (self.approvals.count() >= rules.quorum()).then(|| self.motion.arrivals());
+        approved.into_iter().flatten().filter(|(it, _)| !self.arrived.contains(it.validator))
+    }
 }
 
 /// A motion that has passed.
@@ -58,7 +74,7 @@ pub struct Scheduled {
 
 /// What the log has taken from one seat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Authorship {
+pub(crate) struct Authorship {
     next_serial: u32,
     last_motion: Digest,
     /// The log time by which it has earned back all the motions that it made alone.
@@ -74,7 +90,17 @@ pub(crate) struct Governance {
     pub scheduled: Vec<Scheduled>,
     /// The changes with which the last height ended its era.
     pub enacted: Vec<Change>,
+    /// The beacons up to the end of the last era. `None` until an era has ended under this protocol.
+    pub ticket_seed: Option<Digest>,
 }
+
+/// Its authors, open motions, scheduled ones and last changes.
+pub(crate) type GovernanceOfProtocol2 = (
+    BTreeMap<ValidatorId, Authorship>,
+    BTreeMap<ValidatorId, (Digest, Arc<Motion>, Signers, u64)>,
+    Vec<Scheduled>,
+    Vec<Change>,
+);
 
 fn identities(motion: &Motion) -> impl Iterator<Item = (ValidatorId, &Identity)> {
     motion.changes.iter().filter_map(Change::new_identity)
@@ -89,6 +115,13 @@ fn seats_given(motion: &Motion) -> usize {
 }
 
 impl Governance {
+    pub fn of_protocol_2((authors, open, scheduled, enacted): GovernanceOfProtocol2) -> Self {
+        let open = open.into_iter().map(|(author, (id, motion, approvals, expires_us))| {
+            (author, OpenMotion { id, motion, approvals, expires_us, arrived: Signers::default() })
+        });
+        Self { authors, open: open.collect(), scheduled, enacted, ticket_seed: None }
+    }
+
     pub fn next_serial(&self, validator: ValidatorId) -> u32 {
         self.authorship(validator).next_serial
     }
@@ -105,6 +138,7 @@ impl Governance {
         match petition {
             Petition::Motion(signed) => self.wants_motion(&signed.message, rules, now_us),
             Petition::Approval(signed) => self.wants_approval(&signed.message),
+            Petition::Arrival(signed) => self.wants_arrival(&signed.message, rules),
         }
     }
 
@@ -147,11 +181,28 @@ impl Governance {
         }
     }
 
+    /// `None` if it has passed.
+    fn find_open(&self, id: &Digest) -> Result<Option<&OpenMotion>, Denial> {
+        match self.open.values().find(|open| open.id == *id) {
+            None if self.scheduled.iter().all(|it| it.id != *id) => Err(Denial::UnknownMotion),
+            open => Ok(open),
+        }
+    }
+
     fn wants_approval(&self, approval: &Approval) -> Result<bool, Denial> {
-        match self.open.values().find(|open| open.id == approval.motion) {
-            Some(open) => Ok(!open.approvals.contains(approval.validator)),
-            None if self.scheduled.iter().any(|passed| passed.id == approval.motion) => Ok(false),
-            None => Err(Denial::UnknownMotion),
+        let Some(open) = self.find_open(&approval.motion)? else { return Ok(false) };
+        // It may have been logged under an earlier protocol, which asked less.
+        let mut new_rules = open.motion.changes.iter().filter_map(Change::new_rules);
+        new_rules.try_for_each(Rules::validate).map_err(ChangeError::Rules)?;
+        Ok(!open.approvals.contains(approval.validator))
+    }
+
+    fn wants_arrival(&self, arrival: &Arrival, rules: &Rules) -> Result<bool, Denial> {
+        let open = self.find_open(&arrival.motion)?;
+        match open.filter(|open| !open.arrived.contains(arrival.validator)) {
+            Some(open) if open.awaited(rules).any(|(awaited, _)| awaited == *arrival) => Ok(true),
+            Some(_) => Err(Denial::Unexpected(arrival.validator)),
+            None => Ok(false),
         }
     }
 
@@ -159,7 +210,14 @@ impl Governance {
     pub fn take(&mut self, petition: &Petition, rules: &Rules, (height, now_us): (u64, u64)) {
         let passed = match petition {
             Petition::Motion(signed) => self.take_motion(&signed.message, now_us),
-            Petition::Approval(signed) => self.take_approval(&signed.message, rules),
+            Petition::Approval(signed) => {
+                let Approval { validator, motion } = signed.message;
+                self.advance(&motion, rules, |open| open.approvals.insert(validator))
+            }
+            Petition::Arrival(signed) => {
+                let Arrival { validator, motion, .. } = signed.message;
+                self.advance(&motion, rules, |open| open.arrived.insert(validator))
+            }
         };
         passed.into_iter().for_each(|motion| self.schedule(motion, rules, height));
     }
@@ -177,22 +235,31 @@ impl Governance {
         if !motion.changes.is_empty() {
             let (approvals, expires_us) =
                 (Signers::from_iter([motion.validator]), now_us + OPEN_FOR_US);
-            self.open.insert(motion.validator, OpenMotion { id, motion, approvals, expires_us });
+            let open = OpenMotion { id, motion, approvals, expires_us, arrived: <_>::default() };
+            self.open.insert(open.motion.validator, open);
         }
         None
     }
 
-    /// G3. Returns the motion if this completes its quorum.
-    fn take_approval(&mut self, approval: &Approval, rules: &Rules) -> Option<Arc<Motion>> {
-        let (&author, open) = self.open.iter_mut().find(|(_, open)| open.id == approval.motion)?;
-        open.approvals.insert(approval.validator);
-        let has_passed = open.approvals.count() >= rules.quorum();
+    /// G3. Returns the motion if it passes by this step.
+    fn advance<T>(
+        &mut self,
+        id: &Digest,
+        rules: &Rules,
+        step: impl FnOnce(&mut OpenMotion) -> T,
+    ) -> Option<Arc<Motion>> {
+        let (&author, open) = self.open.iter_mut().find(|(_, open)| open.id == *id)?;
+        step(open);
+        let has_passed =
+            open.approvals.count() >= rules.quorum() && open.awaited(rules).next().is_none();
         has_passed.then(|| self.open.remove(&author))?.map(|open| open.motion)
     }
 
     /// G4
     fn schedule(&mut self, motion: Arc<Motion>, rules: &Rules, now: u64) {
-        let soonest = (now + NOTICE_HEIGHTS).next_multiple_of(SNAPSHOT_HEIGHTS);
+        let has_keys = identities(&motion).next().is_some();
+        let notice = if has_keys { KEY_NOTICE_HEIGHTS } else { NOTICE_HEIGHTS };
+        let soonest = (now + notice).next_multiple_of(SNAPSHOT_HEIGHTS);
         let mut height = soonest.max(self.scheduled.last().map_or(0, |last| last.height));
         let together = self.scheduled.iter().filter(|passed| passed.height == height);
         let given: usize = together.map(|passed| seats_given(&passed.motion)).sum();
@@ -214,10 +281,13 @@ impl Governance {
     }
 
     /// G5
-    pub fn end_height(&mut self, height: u64, now_us: u64) {
+    pub fn end_height(&mut self, height: u64, now_us: u64, beacon: Digest) {
         self.open.retain(|_, open| now_us < open.expires_us);
         let due = self.scheduled.extract_if(.., |passed| passed.height <= height);
         self.enacted = due.flat_map(|passed| passed.motion.changes.clone()).collect();
+        if !self.enacted.is_empty() {
+            self.ticket_seed = Some(beacon);
+        }
         for change in &self.enacted {
             let Some((validator, _)) = change.new_identity() else { continue };
             self.open.remove(&validator);

@@ -2,7 +2,7 @@
 
 use crate::{
     AlarmRecord, Answer, Bench, Dispute, Effects, Ledger, OpenBlock, Phase, Validator,
-    alarms::Alarms, roster::Roster,
+    alarms::Alarms, governance::Governance, roster::Roster,
 };
 use lattice_frozen::{Inheritance, Replayed, inheritance as old};
 use lattice_protocol::{Evidence, Role, ValidatorId};
@@ -21,7 +21,7 @@ impl From<Inheritance> for Ledger {
             },
             ratios: recode(&old.ratios),
             alarms: Arc::new(Alarms { recent: recode(&old.alarms), ..Alarms::default() }),
-            governance: recode(&old.governance),
+            governance: Arc::new(Governance::of_protocol_2(recode(&old.governance))),
             legacy: recode(&old.legacy),
             ..Self::new(&old.rules)
         };

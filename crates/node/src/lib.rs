@@ -20,6 +20,7 @@ mod node;
 mod outbox;
 mod outdated;
 mod petitions;
+mod reception;
 mod record;
 mod released_votes;
 mod seat;

@@ -53,7 +53,7 @@ pub fn check(committee: &Committee, petition: &Petition) -> Result<(), Denial> {
 /// Those that clients wait for. They are offered to leader after leader.
 #[derive(Default)]
 pub struct Waiting {
-    petitions: Vec<(Petition, Reply)>,
+    petitions: Vec<(Petition, Option<Reply>)>,
     /// To whom they last went, and when.
     sent: Option<(ValidatorId, Instant)>,
 }
@@ -62,7 +62,15 @@ impl Waiting {
     /// When full, it drops `reply`, which tells the client that the node is busy.
     pub fn add(&mut self, petition: Petition, reply: Reply) {
         if self.petitions.len() < MAX_WAITING {
-            self.petitions.push((petition, reply));
+            self.petitions.push((petition, Some(reply)));
+        }
+    }
+
+    /// One that no client waits for. It is kept until the ledger has no more use for it.
+    pub fn add_unasked(&mut self, petition: Petition, committee: &Committee) {
+        let is_new = self.petitions.iter().all(|(held, _)| *held != petition);
+        if is_new && self.petitions.len() < MAX_WAITING && check(committee, &petition).is_ok() {
+            self.petitions.push((petition, None));
         }
     }
 
@@ -70,8 +78,8 @@ impl Waiting {
     fn answer(&mut self, outcome: impl Fn(&Petition) -> Option<Result<(), Denial>>) {
         for (petition, reply) in std::mem::take(&mut self.petitions) {
             match outcome(&petition) {
-                Some(outcome) => _ = reply.send(outcome),
-                None if reply.is_closed() => {}
+                Some(outcome) => _ = reply.map(|reply| reply.send(outcome)),
+                None if reply.as_ref().is_some_and(Reply::is_closed) => {}
                 None => self.petitions.push((petition, reply)),
             }
         }
@@ -137,7 +145,7 @@ impl Offers {
                 let offer = Offer { peer, petition, place: (turn, lot) };
                 match petition {
                     Petition::Motion(motion) => motions.push((motion.message.serial, offer)),
-                    Petition::Approval(_) => approvals.push(offer),
+                    Petition::Approval(_) | Petition::Arrival(_) => approvals.push(offer),
                 }
             }
         }

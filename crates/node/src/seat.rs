@@ -3,6 +3,7 @@
 use crate::{
     NodeError,
     courier::{Caller, Courier},
+    reception::Newcomer,
 };
 use lattice_ordering::Socket;
 use lattice_protocol::{Committee, Identity, Secret};
@@ -44,6 +45,7 @@ pub async fn find_seat(
     // No one else can work this out, and a simulation repeats.
     let seed = secret.beacon(genesis.id(), 0).seed().0;
     let mut courier = Courier::new(Caller::Key(key), succession, seed, Instant::now());
+    let mut newcomer = Newcomer::new(secret, *genesis.id(), genesis.rules().validators, &seed);
     let mut next_call = Instant::now();
     loop {
         let now = Instant::now();
@@ -53,12 +55,16 @@ pub async fn find_seat(
         if now >= next_call {
             next_call = now + CALL_EVERY;
             courier.call_anyone(now, socket);
+            newcomer.call_next(socket);
         }
         let mut datagrams = Vec::new();
         let read = poll_fn(|context| {
             socket.poll_receive(context, &mut |one| datagrams.push(one.to_vec()))
         });
         timeout_at(next_call, read).await.unwrap_or(Ok(()))?;
-        datagrams.iter().for_each(|datagram| courier.receive(datagram, Instant::now(), socket));
+        for datagram in &datagrams {
+            courier.receive(datagram, Instant::now(), socket);
+            newcomer.receive(datagram, socket);
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! A validator's lot for leading one term. The lowest that is shown wins.
 //!
-//! It is a verifiable random function of the term, so no one can choose their lot or foresee
-//! another's, and a validator that is down shows none.
+//! It is a verifiable random function of the term and the era's *seed*, which is drawn after the
+//! era's keys are fixed. So no one can choose their lot or foresee another's, and a validator that
+//! is down shows none.
 
 use lattice_protocol::{Beacon, Committee, Digest, Secret, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -18,19 +19,20 @@ pub struct Ticket {
 }
 
 /// Tickets are shown a term ahead, so they must not give away the beacons that seed draws.
-fn domain(committee: &Committee) -> Digest {
-    Digest::of(&[b"lattice-leader", &committee.id().0])
+fn domain(seed: &Digest) -> Digest {
+    Digest::of(&[b"lattice-leader", &seed.0])
 }
 
 impl Ticket {
     /// `None` if this validator is no candidate in that term.
     pub fn draw(
         committee: &Committee,
+        seed: &Digest,
         holder: ValidatorId,
         secret: &Secret,
         term: u64,
     ) -> Option<Self> {
-        let ticket = Self { term, holder, beacon: secret.beacon(&domain(committee), term) };
+        let ticket = Self { term, holder, beacon: secret.beacon(&domain(seed), term) };
         (ticket.rank(committee) < CANDIDATES).then_some(ticket)
     }
 
@@ -44,11 +46,11 @@ impl Ticket {
         (u32::from(u16::from_be_bytes([high, low])) * u32::from(committee.rules().validators)) >> 16
     }
 
-    pub(crate) fn is_valid(&self, committee: &Committee) -> bool {
+    pub(crate) fn is_valid(&self, committee: &Committee, seed: &Digest) -> bool {
         let member = committee.genesis().validators.get(usize::from(self.holder));
         self.rank(committee) < CANDIDATES
             && member.is_some_and(|member| {
-                self.beacon.is_of(&member.identity.draw_key, &domain(committee), self.term)
+                self.beacon.is_of(&member.identity.draw_key, &domain(seed), self.term)
             })
     }
 }

@@ -193,6 +193,15 @@ impl Motion {
         !self.changes.is_empty() && self.changes.iter().all(is_own)
     }
 
+    /// What each of its new operators must sign, with the address at which it is expected.
+    pub fn arrivals(&self) -> impl Iterator<Item = (Arrival, &str)> {
+        self.changes.iter().filter_map(|change| {
+            let Change::Seat { validator, identity, address } = change else { return None };
+            let (validator, signing_key) = (*validator, identity.signing_key);
+            Some((Arrival { validator, motion: self.id(), signing_key }, address.as_str()))
+        })
+    }
+
     /// As [`Change::fits`], and whether it is small enough.
     pub fn fits(&self, rules: &Rules) -> Result<(), ChangeError> {
         let most_seats = rules.seats_given_at_once();
@@ -236,12 +245,35 @@ impl Statement for Approval {
     }
 }
 
+/// A new operator's word that the validators reach it at the address that a motion gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Arrival {
+    /// The seat that is to be its own.
+    pub validator: ValidatorId,
+    /// The motion's id.
+    #[schema(value_type = String)]
+    pub motion: Digest,
+    /// Its signer, whom no committee knows yet.
+    #[schema(value_type = String)]
+    pub signing_key: HexBytes<32>,
+}
+
+impl Statement for Arrival {
+    const NAMESPACE: &'static [u8] = b"lattice-arrival";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        [&self.validator.to_be_bytes()[..], &self.motion.0, &self.signing_key.0].concat()
+    }
+}
+
 /// What a height logs about changes. These are rare and large, so they travel apart from entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Petition {
     Motion(Signed<Motion>),
     Approval(Signed<Approval>),
+    Arrival(Signed<Arrival>),
 }
 
 impl Petition {
@@ -250,13 +282,14 @@ impl Petition {
         match self {
             Self::Motion(signed) => signed.message.validator,
             Self::Approval(signed) => signed.message.validator,
+            Self::Arrival(signed) => signed.message.validator,
         }
     }
 
     pub fn changes(&self) -> &[Change] {
         match self {
             Self::Motion(signed) => &signed.message.changes,
-            Self::Approval(_) => &[],
+            Self::Approval(_) | Self::Arrival(_) => &[],
         }
     }
 }

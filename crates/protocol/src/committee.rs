@@ -325,15 +325,23 @@ impl Committee {
         self.entry_claim(entry)?.verify()
     }
 
-    /// Checks the signature, and of a motion all that does not depend on the ledger.
-    pub fn verify_petition(&self, petition: &Petition) -> Result<(), PetitionError> {
+    pub fn verify_petitioner(&self, petition: &Petition) -> Result<(), SignatureError> {
+        let validator = petition.validator();
         match petition {
-            Petition::Approval(signed) => Ok(self.verify_statement(petition.validator(), signed)?),
-            Petition::Motion(signed) => {
-                self.verify_statement(petition.validator(), signed)?;
-                Ok(self.check_motion(&signed.message)?)
+            Petition::Motion(signed) => self.verify_statement(validator, signed),
+            Petition::Approval(signed) => self.verify_statement(validator, signed),
+            Petition::Arrival(signed) => {
+                let is_signed = is_signed_by(&signed.message.signing_key, &self.id, signed);
+                is_signed.then_some(()).ok_or(SignatureError::NotValidator(validator))
             }
         }
+    }
+
+    /// Checks the signature, and of a motion all that does not depend on the ledger.
+    pub fn verify_petition(&self, petition: &Petition) -> Result<(), PetitionError> {
+        self.verify_petitioner(petition)?;
+        let Petition::Motion(signed) = petition else { return Ok(()) };
+        Ok(self.check_motion(&signed.message)?)
     }
 
     pub fn check_motion(&self, motion: &Motion) -> Result<(), ChangeError> {

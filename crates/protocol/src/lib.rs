@@ -23,7 +23,7 @@ mod versioned;
 
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
-pub use change::{Approval, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Petition};
+pub use change::{Approval, Arrival, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Petition};
 pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
 pub use committee::{Committee, KeyRegister, KeyUse, PetitionError, Seating, SignatureError};
 pub use entry::{

@@ -3,7 +3,7 @@
 
 use crate::{plan::Plan, scenario::Kind};
 use lattice_api::wire::{MotionEntry, Stage};
-use lattice_protocol::{Approval, Change, MAX_MOTION_CHANGES, Rules, Secret, ValidatorId};
+use lattice_protocol::{Approval, Arrival, Change, MAX_MOTION_CHANGES, Rules, Secret, ValidatorId};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// A seat's keys after this many changes of them.
@@ -72,6 +72,18 @@ impl Steward {
             let others = (0..rules.validators).filter(|id| approvals.binary_search(id).is_err());
             let others = others.take(rules.quorum().saturating_sub(approvals.len()));
             wanted.extend(others.map(|validator| Approval { validator, motion: *id }));
+        }
+        wanted
+    }
+
+    /// Those that motions wait for, each with its key. A seat's process plays its next operator too,
+    /// so that one is in reach.
+    pub fn arrivals(&self, motions: &[MotionEntry]) -> Vec<(Arrival, Secret)> {
+        let mut wanted = Vec::new();
+        for MotionEntry { motion, stage, .. } in motions {
+            let Stage::Open { awaited, .. } = stage else { continue };
+            let due = motion.arrivals().filter(|(it, _)| awaited.contains(&it.validator));
+            wanted.extend(due.map(|(arrival, _)| (arrival, self.key(arrival.validator, 1))));
         }
         wanted
     }

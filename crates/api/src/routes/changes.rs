@@ -11,7 +11,7 @@ use crate::{
 };
 use axum::{Json, extract::State, http::StatusCode};
 use lattice_ledger::Denial;
-use lattice_protocol::{Approval, Digest, Motion, Petition, Signed, StakeProof};
+use lattice_protocol::{Approval, Arrival, Digest, Motion, Petition, Signed, StakeProof};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
@@ -52,16 +52,28 @@ pub async fn submit_approval(
     settle(&api, signed.message.motion, Petition::Approval(signed)).await
 }
 
+/// Submit a new operator's word that it is in reach; its node does that over UDP by itself
+#[utoipa::path(post, path = "/v1/arrivals", tag = "changes", request_body = Signed<Arrival>,
+    responses(
+        (status = 200, description = "`counted`, or `repeat` if it is not needed", body = PetitionReceipt),
+        (status = 202, description = "`pending`: send it again", body = PetitionReceipt),
+        (status = 403, description = "`bad-signature`", body = ErrorBody),
+        (status = 422, description = "`refused` by the ledger", body = ErrorBody),
+    ),
+)]
+pub async fn submit_arrival(
+    State(api): State<Api>,
+    Submission(signed): Submission<Signed<Arrival>>,
+) -> Answer {
+    settle(&api, signed.message.motion, Petition::Arrival(signed)).await
+}
+
 async fn settle(api: &Api, motion: Digest, petition: Petition) -> Answer {
     let answer = |code, status| Ok((code, Json(PetitionReceipt { status, motion })));
     {
         let history = api.history()?;
         history.ensure_growing()?;
-        let committee = history.succession().current();
-        let signature = match &petition {
-            Petition::Motion(signed) => committee.verify_statement(petition.validator(), signed),
-            Petition::Approval(signed) => committee.verify_statement(petition.validator(), signed),
-        };
+        let signature = history.succession().current().verify_petitioner(&petition);
         signature.map_err(|cause| ErrorCode::BadSignature.because(cause))?;
         // Anyone can replay one, so what is settled never reaches the node's thread.
         match history.ledger().wants_petition(&petition) {

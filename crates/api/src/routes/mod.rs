@@ -56,6 +56,7 @@ fn documented() -> OpenApiRouter<Api> {
         .routes(routes!(state::list_alarms))
         .routes(routes!(changes::submit_motion, changes::list_motions))
         .routes(routes!(changes::submit_approval))
+        .routes(routes!(changes::submit_arrival))
         .routes(routes!(changes::list_handovers))
         .routes(routes!(changes::get_stakes))
         .routes(routes!(node::get_status))

@@ -24,6 +24,9 @@ pub enum Stage {
         /// With its author's.
         approvals: Vec<ValidatorId>,
         expires_us: u64,
+        /// Once it has its approvals, the seats whose new operators have yet to answer.
+        #[serde(default)]
+        awaited: Vec<ValidatorId>,
     },
     Passed {
         /// The last height before it is in force.
@@ -114,12 +117,18 @@ impl MotionEntry {
             stage: Stage::Open {
                 approvals: open.approvals.iter().collect(),
                 expires_us: open.expires_us,
+                awaited: open.awaited(ledger.rules()).map(|(it, _)| it.validator).collect(),
             },
         }))
     }
 
     pub fn count(ledger: &Ledger) -> usize {
         ledger.scheduled().len() + ledger.open_motions().count()
+    }
+
+    /// Whether it needs no more approvals.
+    pub fn is_approved(&self) -> bool {
+        !matches!(&self.stage, Stage::Open { awaited, .. } if awaited.is_empty())
     }
 
     pub fn has_passed(&self) -> bool {
@@ -132,7 +141,10 @@ impl Stage {
     pub fn describe(&self, quorum: usize, now_us: u64) -> String {
         match self {
             Self::Passed { height } => format!("passed, and in force after height {height}"),
-            Self::Open { approvals, expires_us } => {
+            Self::Open { awaited, .. } if !awaited.is_empty() => format!(
+                "approved; it waits until `lattice node --join` answers at the new address of seats {awaited:?}"
+            ),
+            Self::Open { approvals, expires_us, .. } => {
                 let hours = expires_us.saturating_sub(now_us).div_ceil(3_600_000_000);
                 let left = match hours {
                     ..=48 => format!("{hours} h"),

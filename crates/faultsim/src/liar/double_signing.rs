@@ -116,7 +116,9 @@ mod tests {
         let mut liar = Liar::new(keys.clone(), me, lies, Rng::seed_from_u64(0));
         let header = Header { view: 1, time_us: u64::MAX, ..Header::default() };
         let ballot = keys.secret(me).sign(keys.network(), Ballot::notarize(&header, 0));
-        let ticket = ordering::Ticket::draw(&keys.committee, me, keys.secret(me), 1).unwrap();
+        let ticket =
+            ordering::Ticket::draw(&keys.committee, keys.committee.id(), me, keys.secret(me), 1)
+                .unwrap();
         let batch = Batch { header, body: <_>::default() };
         let proposal = Box::new(Proposal { ticket, ballot, parent: None, batch });
         let message = Message::Ordering(ordering::Message::Proposal { proposal, relay_to: vec![] });

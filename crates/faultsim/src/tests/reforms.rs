@@ -1,5 +1,7 @@
 use super::*;
 use crate::plan::{FOR_GOOD, Reform};
+use lattice_ordering::{Ticket, term_of};
+use lattice_protocol::{ERA_VIEWS, Secret};
 
 #[test]
 fn seeds_with_reforms_keep_every_promise() {
@@ -48,5 +50,41 @@ fn a_handover_reaches_machines_that_hear_of_it_only_through_others() {
 fn double_signers_that_have_lost_their_seats_no_longer_count() {
     let mut plan = with_two_liars(plan(10, 120_000, Vec::new()), Trick::DoubleSign);
     plan.reforms = vec![(2000, Reform::Reseat(1)), (2000, Reform::Reseat(2))];
+    assert!(run(&plan).unwrap().handovers > 0);
+}
+
+/// The liars rotate to keys that would win the next era's first terms, were the seed of the tickets
+/// still the one that is known beforehand. They would then censor for over a minute.
+#[test]
+fn liars_cannot_choose_keys_that_win_a_run_of_terms() {
+    const KEYS_TRIED: u16 = 2000;
+    let (validators, gang) = (22, Vec::from_iter(0..7));
+    let mut plan = plan(validators, 35_000, Vec::new());
+    plan.healed = (gang.len()..validators.into()).collect();
+    let keys = Keys::new(plan.seed, validators);
+    let draw = |seat, secret: &Secret, term| {
+        Ticket::draw(&keys.committee, keys.network(), seat, secret, term)
+    };
+    let best_honest = |term| {
+        let honest = (7..validators).filter_map(|seat| draw(seat, keys.secret(seat), term));
+        honest.reduce(|best, other| if other.beats(&best) { other } else { best }).unwrap()
+    };
+    let rivals: Vec<_> = (term_of(ERA_VIEWS + 1)..).take(30).map(best_honest).collect();
+    let mut won = 0;
+    for &liar in &gang {
+        let lies = Lies { tricks: vec![Trick::Dawdle], gang: gang.clone() };
+        plan.hosts[usize::from(liar)].lies = Some(lies);
+        let run_of = |nth| {
+            let key = keys.spare(liar, nth);
+            let wins =
+                |best: &&Ticket| draw(liar, &key, best.term).is_some_and(|it| it.beats(best));
+            (rivals[won..].iter().take_while(wins).count(), nth)
+        };
+        let spares = ((liar + 1) * KEYS_TRIED..).take(KEYS_TRIED.into());
+        let (terms, nth) = spares.map(run_of).max().unwrap();
+        plan.reforms.push((0, Reform::Rotate(liar, nth)));
+        won += terms;
+    }
+    assert!(won >= 15, "{won}");
     assert!(run(&plan).unwrap().handovers > 0);
 }

@@ -26,6 +26,11 @@ pub fn approvals(motion: &Petition, by: impl Iterator<Item = ValidatorId>) -> Ve
     by.map(|validator| Petition::Approval(signed(Approval { validator, motion }))).collect()
 }
 
+pub fn arrivals(motion: &Petition) -> Vec<Petition> {
+    let Petition::Motion(Signed { message, .. }) = motion else { panic!("not a motion") };
+    message.arrivals().map(|(arrival, _)| Petition::Arrival(signed(arrival))).collect()
+}
+
 fn motion(net: &Net, validator: ValidatorId, changes: &[Change]) -> Petition {
     let (serial, changes) = (net.ledger.next_serial(validator), changes.to_vec());
     Petition::Motion(signed(Motion { validator, serial, changes }))
@@ -42,6 +47,7 @@ fn propose(net: &mut Net, by: ValidatorId, changes: &[Change]) -> Result<Petitio
 fn pass_motion(net: &mut Net, changes: &[Change]) {
     let motion = propose(net, 0, changes).unwrap();
     net.ledger.govern(1, &approvals(&motion, 1..net.ledger.rules().quorum() as u16));
+    net.ledger.govern(1, &arrivals(&motion));
 }
 
 fn heights(net: &Net) -> Vec<u64> {
@@ -67,6 +73,41 @@ fn a_motion_passes_with_a_quorum_of_seats_and_takes_effect_at_its_height() {
     assert_eq!((net.ledger.handover(), net.ledger.rules()), (Some(&changes[..]), &rules));
     net.ledger.govern(129, &[]);
     assert_eq!((net.ledger.handover(), heights(&net)), (None, vec![]));
+}
+
+#[test]
+fn seats_change_hands_only_once_every_newcomer_has_answered_after_the_approvals() {
+    let mut net = Net::new(7, 1, 2);
+    let motion = propose(&mut net, 0, &[seat(5, 0), seat(6, 1)]).unwrap();
+    let arrivals = arrivals(&motion);
+    assert_eq!(net.ledger.wants_petition(&arrivals[0]), Err(Denial::Unexpected(5)));
+    net.ledger.govern(2, &approvals(&motion, 1..7));
+    let Petition::Arrival(Signed { message, .. }) = arrivals[1] else { unreachable!() };
+    let stranger = Arrival { signing_key: identity(2).signing_key, ..message };
+    net.ledger.govern(3, &[arrivals[0].clone(), Petition::Arrival(signed(stranger))]);
+    assert_eq!(net.ledger.awaited_operators().collect::<Vec<_>>(), [(message, "new:1")]);
+    assert_eq!((heights(&net), net.ledger.wants_petition(&arrivals[0])), (vec![], Ok(false)));
+    net.ledger.govern(4, &arrivals);
+    assert_eq!((heights(&net), net.ledger.awaited_operators().count()), (vec![64], 0));
+}
+
+#[test]
+fn the_tickets_seed_depends_on_48_heights_after_a_new_key_and_holds_for_its_era() {
+    let mut net = Net::new(4, 1, 1);
+    net.ledger.govern(17, &[motion(&net, 0, &[keys(0, 0)])]);
+    assert_eq!(heights(&net), [128]);
+    let [one, other] = [b"one", b"two"].map(|beacon| {
+        let mut ledger = net.ledger.clone();
+        for height in 18..140 {
+            let beacon = if height == 100 { Digest::of(&[beacon]) } else { Digest::default() };
+            ledger.apply(ledger.now_us() + SECOND, &beacon, &[]);
+            let before = ledger.ticket_seed();
+            ledger.govern(height, &[]);
+            assert_eq!(ledger.ticket_seed() != before, height == 128);
+        }
+        ledger.ticket_seed()
+    });
+    assert_ne!(one, other);
 }
 
 #[test]
@@ -216,7 +257,7 @@ fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
     let new = Rules {
         backers: 5,
         back_limit_us: 300_000,
-        window_us: 5 * SECOND,
+        window_us: 10 * SECOND,
         high_penalty_percent: 50,
         ..net.ledger.rules().clone()
     };

@@ -4,7 +4,7 @@
 //! `UPDATE_GOLDEN=1 cargo test -p lattice-ledger golden` writes the digests anew.
 
 use crate::{
-    changes::{approvals, seat},
+    changes::{approvals, arrivals, seat},
     harness::*,
 };
 use lattice_ledger::{Ledger, OpenBlock, Phase};
@@ -148,7 +148,7 @@ fn petitions(height: u32) -> Vec<Petition> {
     let passing = motion(1, seats.chain([Change::Rules(rules(VALIDATORS, 4, 20))]).collect());
     let own = motion(2, vec![Change::Address { validator: 2, address: "moved:1".into() }]);
     let open = motion(3, vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
-    [vec![passing.clone(), own, open], approvals(&passing, 0..600)].concat()
+    [vec![passing.clone(), own, open], approvals(&passing, 0..600), arrivals(&passing)].concat()
 }
 
 #[test]

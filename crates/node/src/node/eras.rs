@@ -72,6 +72,14 @@ impl Node {
         self.ending.clone().map_or(Ok(()), |ending| self.settle_if_held(&ending))
     }
 
+    /// Every final state of an era holds its seed, and so does the last of the era before.
+    pub(super) fn seed_tickets(&mut self) {
+        let settled = self.chain.settled();
+        let era = era_of(settled.header.view) + u64::from(settled.ledger.handover().is_some());
+        self.overlay
+            .seed_tickets(era, settled.ledger.ticket_seed().unwrap_or(*self.committee.id()));
+    }
+
     fn era_entered(&self) -> u64 {
         self.ending.as_ref().map_or(0, |ending| era_of(ending.ballot.view) + 1)
     }
@@ -90,6 +98,7 @@ impl Node {
         self.pool.clear();
         self.offers.clear();
         (self.secret, self.may_advance) = (secret, true);
+        self.seed_tickets();
     }
 
     /// Why the node may take no part for now, if that is so.

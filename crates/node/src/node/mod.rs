@@ -268,6 +268,7 @@ impl Node {
 
     fn advance(&mut self) -> Result<(), NodeError> {
         let final_gap = self.settle()?;
+        self.seed_tickets();
         let vote_gap = self.vote()?;
         self.perform_actions()?;
         let (now, gap) = (Instant::now(), final_gap.or(vote_gap));

@@ -1,8 +1,13 @@
 //! Typed messages over the link, the node's own to itself included.
 
-use crate::{Message, Tap, courier::Courier};
+use crate::{
+    Message, Tap,
+    courier::Courier,
+    reception::{MOST_NOTES, Note},
+};
+use lattice_ledger::Ledger;
 use lattice_ordering::{Link, Socket};
-use lattice_protocol::{Committee, Secret, ValidatorId};
+use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
 use std::{
     collections::VecDeque,
     future::poll_fn,
@@ -24,6 +29,8 @@ pub struct Network {
     tap: Option<Box<dyn Tap>>,
     /// Emptied after each read of the socket.
     inbox: VecDeque<(ValidatorId, Message)>,
+    /// From new operators.
+    notes: Vec<Note>,
     pub peers_shunned: u64,
 }
 
@@ -35,7 +42,16 @@ impl Network {
         socket: Box<dyn Socket>,
         tap: Option<Box<dyn Tap>>,
     ) -> Self {
-        Self { me, link, courier, socket, tap, inbox: VecDeque::new(), peers_shunned: 0 }
+        Self {
+            me,
+            link,
+            courier,
+            socket,
+            tap,
+            inbox: VecDeque::new(),
+            notes: Vec::new(),
+            peers_shunned: 0,
+        }
     }
 
     pub fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
@@ -82,6 +98,12 @@ impl Network {
         strangers.into_iter().for_each(|peer| self.courier.call(peer, now, self.socket.as_mut()));
     }
 
+    /// Answers new operators, and returns their arrivals, unchecked.
+    pub fn welcome(&mut self, ledger: &Ledger) -> Vec<Petition> {
+        let notes = self.notes.drain(..);
+        notes.filter_map(|note| note.answer(self.me, ledger, self.socket.as_mut())).collect()
+    }
+
     pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {
         self.link.enter(committee, secret);
         self.inbox.clear();
@@ -118,6 +140,8 @@ impl Network {
         for datagram in datagrams {
             if Courier::is_letter(&datagram) {
                 self.courier.receive(&datagram, now, self.socket.as_mut());
+            } else if let Some(note) = Note::read(&datagram) {
+                self.notes.extend((self.notes.len() < MOST_NOTES).then_some(note));
             } else if let Some((from, bytes)) =
                 self.link.receive(&datagram, now, self.socket.as_mut())
             {

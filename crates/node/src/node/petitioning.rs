@@ -25,6 +25,9 @@ impl Node {
             self.offers.clear();
         }
         let ledgers = ledgers(&self.chain, &self.overlay);
+        for arrival in self.network.welcome(ledgers.settled) {
+            self.petitions.add_unasked(arrival, &self.committee);
+        }
         self.petitions.review(ledgers.settled, ledgers.tip);
         let Some(leader) = self.overlay.leader(self.overlay.next_proposal()) else { return };
         let due = self.petitions.due(leader, ledgers.parent, now);

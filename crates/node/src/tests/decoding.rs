@@ -83,7 +83,7 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
     let (quorum, batch) = (proved_verdict().2, grow(&mut empty_chain()));
     let (secret, digest) = (Secret::test_validator(0, 0), quorum.ballot.header);
     let vote = quorum.ballot.sign(COMMITTEE.id(), &secret);
-    let ticket = Ticket::draw(&COMMITTEE, 0, &secret, 1).unwrap();
+    let ticket = Ticket::draw(&COMMITTEE, COMMITTEE.id(), 0, &secret, 1).unwrap();
     let (ballot, parent) = (secret.sign(COMMITTEE.id(), vote.ballot), Some(quorum.clone()));
     let proposal = Proposal { ticket, ballot, parent, batch: batch.clone() };
     let progress = Progress { view: u64::MAX, notarized: u64::MAX, finalized: u64::MAX };

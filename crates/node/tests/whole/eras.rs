@@ -113,18 +113,28 @@ async fn a_wiped_node_follows_the_genesis_through_eras_in_which_every_key_has_ch
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_operator_finds_its_seat_and_the_old_one_stands_down() {
+async fn a_seat_changes_hands_only_once_the_newcomer_is_reached_and_the_old_one_stands_down() {
     let mut cluster = Cluster::started(2);
     cluster.produce(6).await;
     let (identity, address) = (newcomer(0).identity(), "new:1".into());
     cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
-    cluster.await_changes().await;
-    assert_eq!(cluster.node(3).wait(), Some(Wait::Key { era: 1 }));
-    assert!(!cluster.node(3).is_ready());
-
-    cluster.kill(3);
+    // While the newcomer listens elsewhere, the old operator is needed for the quorum, and stays.
     cluster.kill(2);
-    assert_eq!(soon(cluster.seek(3, newcomer(0), "new:1")).await.unwrap(), Some(3));
+    let mut old = std::mem::take(&mut cluster.machines[3]);
+    let astray = cluster.seek(3, newcomer(0), "typo:1");
+    std::mem::swap(&mut old, &mut cluster.machines[3]);
+    cluster.produce(10).await;
+    cluster.assert_grows(&[0, 1, 3]).await;
+    assert_eq!(cluster.era(0), 0);
+    astray.abort();
+
+    let old = cluster.node(3).clone();
+    let found = cluster.seek(3, newcomer(0), "new:1");
+    pass(5).await;
+    cluster.await_changes().await;
+    assert_eq!(old.wait(), Some(Wait::Key { era: 1 }));
+    assert!(!old.is_ready());
+    assert_eq!(soon(found).await.unwrap(), Some(3));
     cluster.start(3, None);
     pass(10).await;
     cluster.assert_grows(&[0, 1, 3]).await;

@@ -3,7 +3,7 @@
 
 use super::Overlay;
 use crate::{Quorum, SigningRecord};
-use lattice_protocol::{Committee, Secret, era_of};
+use lattice_protocol::{Committee, Digest, Secret, era_of};
 use rand::RngExt;
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -31,6 +31,13 @@ impl Overlay {
         self.timeouts.begin_term(now);
         if old.rejoin.joined().is_some() {
             self.rejoin = old.rejoin;
+        }
+    }
+
+    /// Until it has the seed of its era, it knows no leader, and only follows certificates.
+    pub fn seed_tickets(&mut self, era: u64, seed: Digest) {
+        if era == self.committee.era() {
+            self.lottery.set_seed(seed);
         }
     }
 

@@ -165,7 +165,7 @@ impl Overlay {
                 self.send(vec![from], Message::Ticket(best));
             }
             Standing::Best(best) if from == best.holder => self.lottery.note_shown(best, now),
-            Standing::Best(_) | Standing::Beaten(_) => {}
+            Standing::Best(_) | Standing::Beaten(_) | Standing::Unknown => {}
             Standing::Forged => self.blame(from, "forged a ticket"),
         }
     }

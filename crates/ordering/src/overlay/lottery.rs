@@ -4,7 +4,7 @@
 //! which the holder had won and could have wasted anyway.
 
 use crate::Ticket;
-use lattice_protocol::{Committee, Secret, ValidatorId};
+use lattice_protocol::{Committee, Digest, Secret, ValidatorId};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
@@ -33,14 +33,25 @@ pub enum Standing {
     Best(Ticket),
     Beaten(Ticket),
     Forged,
+    /// The era's seed is not known yet.
+    Unknown,
 }
 
-#[derive(Default)]
 pub struct Lottery {
+    seed: Option<Digest>,
     terms: BTreeMap<u64, Draw>,
 }
 
 impl Lottery {
+    /// The first era's seed is the network's id, which covers all its keys.
+    pub fn new(committee: &Committee) -> Self {
+        Self { seed: (committee.era() == 0).then(|| *committee.id()), terms: BTreeMap::new() }
+    }
+
+    pub fn set_seed(&mut self, seed: Digest) {
+        self.seed.get_or_insert(seed);
+    }
+
     pub fn best(&self, term: u64) -> Option<Ticket> {
         self.terms.get(&term)?.best
     }
@@ -69,12 +80,13 @@ impl Lottery {
     }
 
     pub fn offer(&mut self, ticket: Ticket, committee: &Committee) -> Standing {
+        let Some(seed) = self.seed else { return Standing::Unknown };
         let best = &mut self.terms.entry(ticket.term).or_default().best;
         match *best {
             // A holder has one lot, but any number of proofs for it, each dear to check.
             Some(best) if best.holder == ticket.holder => Standing::Best(best),
             Some(best) if best.beats(&ticket) => Standing::Beaten(best),
-            _ if !ticket.is_valid(committee) => Standing::Forged,
+            _ if !ticket.is_valid(committee, &seed) => Standing::Forged,
             _ => {
                 *best = Some(ticket);
                 Standing::Best(ticket)
@@ -90,9 +102,9 @@ impl Lottery {
         committee: &Committee,
         now: Instant,
     ) -> Option<Ticket> {
-        let draw = self.terms.entry(term).or_default();
+        let (seed, draw) = (self.seed?, self.terms.entry(term).or_default());
         if !std::mem::replace(&mut draw.is_drawn, true) {
-            draw.own = Ticket::draw(committee, me, secret, term).map(|ticket| {
+            draw.own = Ticket::draw(committee, &seed, me, secret, term).map(|ticket| {
                 let show_at = now + WAIT_PER_RANK * ticket.rank(committee);
                 Candidacy { ticket, show_at, first_shown: None }
             });

@@ -119,6 +119,7 @@ impl Overlay {
             .filter(is_of_era)
             .for_each(|quorum| certificates.add(quorum));
         Self {
+            lottery: Lottery::new(&committee),
             me,
             secret,
             committee,
@@ -130,7 +131,6 @@ impl Overlay {
             rng,
             certificates,
             deferred: Deferred::default(),
-            lottery: Lottery::default(),
             timeouts: Timeouts::new(now),
             proposals: BTreeMap::new(),
             own_votes: BTreeMap::new(),

@@ -99,6 +99,7 @@ impl Overlay {
                 }
                 return false;
             }
+            Standing::Unknown => return false,
             Standing::Forged => {
                 self.blame(from, "forged a ticket");
                 return false;

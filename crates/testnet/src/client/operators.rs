@@ -5,7 +5,7 @@ use crate::steward::{Outlook, Steward};
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream};
 use lattice_api::client::{Client, ClientError};
-use lattice_protocol::{Committee, Motion, Petition, Succession};
+use lattice_protocol::{Committee, Motion, Petition, Secret, Succession};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -59,6 +59,10 @@ impl Operators {
             node.petition(&Petition::Motion(signed)).await
         };
         join_all(steward.motions(now, &outlook).into_iter().map(propose)).await;
+        let arrive = async |(arrival, secret): (_, Secret)| {
+            node.petition(&Petition::Arrival(secret.sign(network, arrival))).await
+        };
+        join_all(steward.arrivals(&pending.motions).into_iter().map(arrive)).await;
         let approvals = stream::iter(steward.approvals(&pending.motions));
         approvals
             .for_each_concurrent(4 * CONCURRENCY, |approval| async move {

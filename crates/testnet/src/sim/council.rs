@@ -38,7 +38,9 @@ impl Council {
         let approvals = self.steward.approvals(&motions).into_iter().take(APPROVALS_PER_HEIGHT);
         let approvals = approvals.map(|approval| Petition::Approval(unsigned(approval)));
         let proposals = self.steward.motions(now, &outlook).into_iter().map(propose);
-        let petitions: Vec<_> = approvals.chain(proposals).collect();
+        let arrivals = self.steward.arrivals(&motions).into_iter();
+        let arrivals = arrivals.map(|(arrival, _)| Petition::Arrival(unsigned(arrival)));
+        let petitions: Vec<_> = approvals.chain(arrivals).chain(proposals).collect();
         ledger.govern(self.height, &petitions);
         if let Some(changes) = ledger.handover() {
             self.steward.note(changes);

@@ -113,7 +113,8 @@ fn an_equivocator_sends_two_rightly_signed_versions_to_different_peers() {
     let plan = plan(3, "kind = \"equivocate\"");
     let committee = committee(&plan);
     let mut liar = ScriptedLiar::new(plan, &committee, 0, DURING).unwrap();
-    let next_leader = Ticket::draw(&committee, 2, &Secret::test_validator(1, 2), 2).unwrap();
+    let next_leader =
+        Ticket::draw(&committee, committee.id(), 2, &Secret::test_validator(1, 2), 2).unwrap();
     liar.inbound(2, Message::Ordering(ordering::Message::Ticket(next_leader)));
     let sends = liar.outbound(vec![4], Message::Entries(vec![report(&committee, 0)]));
     let [(to, Message::Entries(first)), (other, Message::Entries(second))] = &sends[..] else {
@@ -132,7 +133,7 @@ fn a_double_signer_proposes_and_votes_for_two_headers_in_one_view() {
     let header = Header { view: 1, ..Header::default() };
     let ballot = Ballot::notarize(&header, 0);
     let (vote, batch) = (ballot.sign(network, &secret), Batch { header, body: <_>::default() });
-    let ticket = Ticket::draw(&committee, leader, &secret, 1).unwrap();
+    let ticket = Ticket::draw(&committee, committee.id(), leader, &secret, 1).unwrap();
     let ballot = secret.sign(network, ballot);
     let proposal = Box::new(Proposal { ticket, ballot, parent: None, batch });
     let mut liar = ScriptedLiar::new(plan, &committee, leader, DURING).unwrap();

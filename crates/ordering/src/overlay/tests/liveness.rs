@@ -96,7 +96,8 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
     const FIRST_LIAR: ValidatorId = 67;
     let mut network = Network::joined_among(VALIDATORS, <_>::default());
     let committee = network.committee.clone();
-    let term = (2..).find(|&term| Ticket::draw(&committee, ME, &secret(ME), term).is_some());
+    let term = (2..)
+        .find(|&term| Ticket::draw(&committee, committee.id(), ME, &secret(ME), term).is_some());
     let view = (term.unwrap() - 1) * TERM_VIEWS + 1;
     let mut opening = certify(&committee, 1, Ballot::nullify(view - 1));
     let sign = |voter| (voter, vote(&committee, voter, opening.ballot).signature);

@@ -72,7 +72,9 @@ impl Network {
 
     /// The best first.
     pub fn tickets(&self, view: u64) -> [Ticket; 3] {
-        let draw = |peer| Ticket::draw(&self.committee, peer, &secret(peer), term_of(view));
+        let draw = |peer| {
+            Ticket::draw(&self.committee, self.committee.id(), peer, &secret(peer), term_of(view))
+        };
         let all = PEERS.map(|peer| draw(peer).unwrap());
         let mut ranked = all;
         ranked.sort_by_key(|ticket| all.iter().filter(|other| other.beats(ticket)).count());
