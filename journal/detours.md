@@ -129,3 +129,23 @@ each, and that one relay received 5.7 MB: a copy of everything. A liar can fake 
 The wide-cut test then failed with a round of 1.0 s. That was not the sample: without it, 5 of 8 other seeds had such a round. A
 neighbour offered a peer that it had reached just before the cut, and messages took only that way. With a second copy beside any
 detour that has not answered, 1 seed of 8 has one. On 24 seeds each, the first round's mean in seven shapes at 9 and 64 moved by 4% at most.
+
+## Second copies crowded onto a few relays
+
+With 900 validators on 225 machines, two sites reached each other only through a third. The busiest node sent 6.2 MiB/s, and the median
+75 KiB/s. A node learns most of its ways from the way back of a leader's messages, and passes them on when it leads, so the first
+relays to be found served everyone.
+
+The simulated mesh shows it only at full size, where a node's budget lets it find few ways of its own. At 225 validators the busiest
+bridge relayed 2 to 3 times its share. The table is for 900, with 200 bridges, over 40 s from the cut, on one seed.
+
+| A second copy goes by | The busiest bridge's load ÷ its share |
+|---|---|
+| The detour of a random peer, as before | 16.5 |
+| A random one of the distinct detours | 16.4 |
+| **A relay that the node found by asking at random** | 7.0 |
+| That, and so do replies and messages to silent peers | 6.2 |
+
+In the variants whose loads were listed, only the busiest relay or two stood out, and the sixth carried twice the median.
+Using a node's own finds also for ways that go on beyond the cut made one leader of a chain of five groups take 21 s, for 5 s before, so that was left out.
+CROWD

@@ -1,0 +1,21 @@
+# Keys chosen to win terms
+
+A leader's ticket was a verifiable random function of the network's id and the term. An era's first terms are known in advance, and
+a validator may rotate its key at will, so liars could try keys until theirs won a run of terms. About 15 of 900 could then censor
+for over a minute. In the fault simulation, 7 of 22 liars who try 2,000 keys each win at least 15 terms in a row, and blocks miss P5.
+
+A ticket now depends on a seed for each era.
+
+| Seed | Result |
+|---|---|
+| The digest of the last header of the era before | Not built. Every node has it from the handover, but that header's leader chooses its time freely. By arithmetic a third needs 3^10 tries, about 700 CPU seconds, for a run of ten terms |
+| The ledger's hash of all beacons, carried in the handover | Not built. A leader can only withhold a beacon, but every client's verifier would have to change |
+| **That hash, read from the ledger** | Chosen. No format changes |
+
+The price is that a node knows no leader until it holds a state of its era. It could neither lead nor judge a proposal before then
+anyway, and it still follows certificates, which is how it finds the state.
+
+Leaders who hold every term from a key's logging to the era's end know the seed in time. The old notice of 16 heights is four terms,
+which a third holds at one in 81 chances. So new keys now wait 48 heights: whoever holds those 12 terms has stalled the log already.
+
+The first era's seed is the network's id, which covers every key. A network that upgrades keeps that seed until its next handover.
