@@ -148,4 +148,4 @@ bridge relayed 2 to 3 times its share. The table is for 900, with 200 bridges, o
 
 In the variants whose loads were listed, only the busiest relay or two stood out, and the sixth carried twice the median.
 Using a node's own finds also for ways that go on beyond the cut made one leader of a chain of five groups take 21 s, for 5 s before, so that was left out.
-CROWD
+On three seeds the chosen rule gives 6.9, 2.3 and 6.3. It has not been run on real machines.

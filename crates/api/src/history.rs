@@ -146,7 +146,10 @@ impl History {
         let standing = self.ledger().standing(&Entry::Block(Signed { message, signature }));
         let is_used = matches!(
             standing,
-            Standing::Repeat | Standing::Refused(Refusal::OtherBlock | Refusal::SlotTooOld)
+            Standing::Repeat
+                | Standing::Refused(
+                    Refusal::OtherBlock | Refusal::SlotTooOld(_) | Refusal::SlotsUsedUp
+                )
         );
         !is_used || self.ledger().open_block(shard, slot).is_some()
     }

@@ -38,10 +38,10 @@ impl Ledger {
                 self.legacy
                     .keep_rules(std::mem::replace(&mut self.rules, rules.clone()), self.now_us);
             }
-            Change::Keys { .. }
-            | Change::Address { .. }
-            | Change::Producer { .. }
-            | Change::Extension(_) => {}
+            Change::Producer { shard, .. } => {
+                Arc::make_mut(&mut self.blocks.shards[usize::from(shard)]).change_key();
+            }
+            Change::Keys { .. } | Change::Address { .. } | Change::Extension(_) => {}
         }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     AlarmRecord, Answer, Bench, Dispute, Effects, Ledger, OpenBlock, Phase, Validator,
-    alarms::Alarms, governance::Governance, roster::Roster,
+    alarms::Alarms, governance::Governance, roster::Roster, shard::Shard,
 };
 use lattice_frozen::{Inheritance, Replayed, inheritance as old};
 use lattice_protocol::{Evidence, Role, ValidatorId};
@@ -26,7 +26,8 @@ impl From<Inheritance> for Ledger {
             ..Self::new(&old.rules)
         };
         ledger.orders.beacon = old.beacon;
-        ledger.blocks.shards = recode(&old.shards);
+        ledger.blocks.shards =
+            old.shards.iter().map(|old| Arc::new(Shard::of_protocol_2(recode(old)))).collect();
         old.offences.iter().for_each(|it| Arc::make_mut(&mut ledger.offences).keep(recode(it)));
         for (nth, old) in old.open_blocks.iter().enumerate() {
             let open = Arc::new(block(&ledger, old, nth));

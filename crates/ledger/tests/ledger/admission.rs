@@ -17,7 +17,7 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
         assert_eq!(net.log_one(entry(slot)), Standing::Admissible);
         net.wait(300);
     }
-    assert_eq!(net.log_one(entry(0)), Refusal::SlotTooOld.into());
+    assert_eq!(net.log_one(entry(0)), Refusal::SlotTooOld(200).into());
     assert_eq!(net.log_one(report(0, block(0, 0).reference(), valid(1))), Standing::Late);
     assert_eq!(net.log_one(report(0, block(0, 200).reference(), valid(1))), Standing::UnknownBlock);
 }

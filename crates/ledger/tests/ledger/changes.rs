@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{Denial, INITIAL_STAKE, Standing};
+use lattice_ledger::{Denial, INITIAL_STAKE, Refusal, Standing};
 use lattice_protocol::*;
 
 const DAY: u64 = 24 * 3600;
@@ -100,7 +100,7 @@ fn the_tickets_seed_depends_on_48_heights_after_a_new_key_and_holds_for_its_era(
         let mut ledger = net.ledger.clone();
         for height in 18..140 {
             let beacon = if height == 100 { Digest::of(&[beacon]) } else { Digest::default() };
-            ledger.apply(ledger.now_us() + SECOND, &beacon, &[]);
+            ledger.apply(ledger.now_us() + SECOND, &beacon, &[], &[]);
             let before = ledger.ticket_seed();
             ledger.govern(height, &[]);
             assert_eq!(ledger.ticket_seed() != before, height == 128);
@@ -281,4 +281,26 @@ fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
     let verdict = verdicts.iter().find(|verdict| verdict.block() == old).unwrap();
     assert_eq!(verdict.decision, Decision::Accept);
     assert_eq!(verdict.penalties.as_ref().unwrap()[0].lost, INITIAL_STAKE / 10);
+}
+
+#[test]
+fn a_key_that_scatters_blocks_runs_out_of_slots_and_the_next_is_told_of_free_ones() {
+    let mut net = Net::new(4, 1, 1);
+    let log = |net: &mut Net, slot| {
+        let standing = net.log_one(Entry::Block(signed(block(0, slot))));
+        // The block is given up as unchecked, which frees its place.
+        net.ledger.apply(net.ledger.now_us() + 3600 * SECOND, &Digest::default(), &[], &[]);
+        standing
+    };
+    let mut slots = (0..).map(u32::reverse_bits);
+    let mut scatter = |net: &mut Net| {
+        slots.by_ref().take(2048).filter(|&slot| log(net, slot) == Standing::Admissible).count()
+    };
+    assert!((0..32).any(|_| scatter(&mut net) == 0));
+
+    pass_motion(&mut net, &[Change::Producer { shard: 0, key: identity(0).signing_key }]);
+    net.ledger.govern(64, &[]);
+    let Standing::Refused(Refusal::SlotTooOld(free)) = log(&mut net, 0) else { panic!() };
+    assert!((free..free + 200).all(|slot| log(&mut net, slot) == Standing::Admissible));
+    assert!(scatter(&mut net) > 0);
 }
