@@ -37,3 +37,6 @@ loss allows. The old link is `90c135a`, stopped after 70 s.
 
 A message that the layer above sends again is a new message, and costs its full size. Giving it the old id would fill
 the old gaps, but the receiver could not tell a wanted repeat from a late copy.
+
+With the chosen rule, 128 KiB reaches three peers at 30% loss in 2.8 s over links of 20 ms, or 17.7 s over links of 1.2 s, and in 27.1 s if the
+uplink is also 512 kbit/s. Traffic is at most 1.15 times the least that the loss allows. Each is the worst of ten simulated seeds.

@@ -22,6 +22,9 @@ Each row is 20 simulated seeds of 3 minutes: 120 validators with `jitter` 0.12 a
 | 1.5 | 2 | 1 |
 | 1.6, 1.75, 2 | 0 | 0 |
 
+Under protocol 3, with 39 liars and 12 new seeds each, no promise broke at the limits: `slash_factor` 1.6, also with liars who shade
+their reports by 0.7 or 1.4; `slash_factor` 3; and a `window` of 9.625 s.
+
 The first guess was 1.5, the factor at which the bench begins. The limit is where the promise is seen to fail, and is no margin of safety: that is what the default of 2 is for.
 
 A small `checkers` stays allowed. P7 holds "up to the sampling bound", and a network of four can have no better one.

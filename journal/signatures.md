@@ -66,3 +66,15 @@ On such a host an aggregate would win by more: from about 60 like reports in a b
   must stop 301 of 601 honest voters, so each would still check about two-thirds. Not worth a weaker promise.
 - `blst`'s `verify` runs its two Miller loops apart. Running them as one product is kept, though we never timed it
   alone: it went in together with the VRF.
+
+## One binary for every CPU
+
+By default blst uses the instructions of the machine that builds it, and the binary died with SIGILL under emulated Haswell and `qemu64`.
+Its `portable` feature chooses ADX at run time. The best of five alternating runs of the example `signatures` on a busy host, for one aggregate:
+
+| Signers | Built for this CPU | Chosen at run time |
+|---|---|---|
+| 30 | 878 µs | 879 µs |
+| 600 | 1,071 µs | 996 µs |
+
+Single runs differed by up to 90%, so the second row shows no gain.
