@@ -134,10 +134,12 @@ impl Planner {
             let [asked, answered, overdue] = plan.count(open, forecast, lateness, settings.lag_us);
             plan.is_answerable = answered > overdue;
             // W8
-            let is_silent = open.phase == Phase::Checking
-                && ledger.now_us() < open.backed_us.unwrap_or(0) + settings.head_start_for_us
-                && (had_crew || overdue > answered.saturating_sub(open.backing_margin.into()))
-                && 5 * answered < 2 * asked + 5 * usize::from(open.backing_margin);
+            // A checker may be waiting for the backers' company.
+            let silence_us = settings.lag_us..settings.head_start_for_us;
+            let is_silent =
+                open.backed_us.is_some_and(|us| silence_us.contains(&(ledger.now_us() - us)))
+                    && (had_crew || overdue > answered.saturating_sub(open.backing_margin.into()))
+                    && 5 * answered < 2 * asked + 5 * usize::from(open.backing_margin);
             plan.review_crew(settings, ledger, open, is_silent);
             plan.work_us = match plan.crew.filter(|crew| crew.is_wanted) {
                 Some(crew) => demand::crew_work_us(open, crew.depth),

@@ -5,11 +5,12 @@
 
 use clap::Parser;
 use lattice_ledger::{Effects, Ledger};
+use lattice_planner::Planner;
 use lattice_testnet::{
     plan::{Plan, Truth},
     records::BlockRecord,
     scenario::{Scenario, ScenarioArgs},
-    sim::{Timing, simulate_with, since_start},
+    sim::{TimingArgs, simulate_against, since_start},
     summary::Summary,
 };
 use rayon::prelude::*;
@@ -25,6 +26,11 @@ struct Args {
     /// How many of the slowest disputes to trace.
     #[arg(long, default_value = "0")]
     slowest: usize,
+    /// Show what is open, and whom the planner has given up, every five seconds.
+    #[arg(long)]
+    timeline: bool,
+    #[command(flatten)]
+    timing: TimingArgs,
 }
 
 /// A block's count of reports at each height that changed it, by the scenario's time.
@@ -39,9 +45,27 @@ struct Run {
     lane_s: f64,
 }
 
-fn run(scenario: Scenario) -> Run {
+fn show(ledger: &Ledger, planner: &Planner) {
+    let oldest_us = ledger.open_blocks().map(|open| ledger.now_us() - open.logged_us).max();
+    println!(
+        "{:4} s: {} verdicts, {} open, {} disputed, the oldest for {} s; {} written off, {} named",
+        since_start(ledger.now_us()).as_secs(),
+        ledger.verdict_count(),
+        ledger.open_blocks().len(),
+        ledger.disputes().count(),
+        oldest_us.unwrap_or(0) / 1_000_000,
+        (0..ledger.rules().validators).filter(|&id| planner.is_written_off(id)).count(),
+        planner.skipped().len(),
+    );
+}
+
+fn run(args: &Args, scenario: Scenario) -> Run {
+    let mut shown = 0;
     let (mut traces, mut heights, mut reports) = (HashMap::<_, Trace>::new(), 0, 0);
-    let watch = |ledger: &Ledger, effects: &Effects| {
+    let watch = |ledger: &Ledger, planner: &Planner, effects: &Effects| {
+        if args.timeline && std::mem::replace(&mut shown, ledger.now_us() / 5_000_000) != shown {
+            show(ledger, planner);
+        }
         (heights, reports) = (heights + 1, reports + effects.counted.len());
         let now_s = since_start(ledger.now_us()).as_secs_f64();
         for (block, _) in &effects.counted {
@@ -50,8 +74,9 @@ fn run(scenario: Scenario) -> Run {
             trace.pop_if(|(at_s, _)| *at_s == now_s);
             trace.push((now_s, count + 1));
         }
+        Vec::new()
     };
-    let records = simulate_with(Plan::new(scenario), Timing::default(), |_, _| {}, watch);
+    let records = simulate_against(Plan::new(scenario), args.timing.timing(), |_, _| {}, watch);
     let (disputed, undisputed): (Vec<BlockRecord>, Vec<_>) =
         records.blocks.iter().partition(|block| block.disputed_s.is_some());
     let traced = |it: BlockRecord| (it, traces.remove(&(it.shard, it.slot)).unwrap_or_default());
@@ -80,7 +105,8 @@ fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let scenario = args.scenario.plan()?.scenario;
     let seeds = (scenario.seed..scenario.seed + args.seeds).into_par_iter();
-    let runs: Vec<Run> = seeds.map(|seed| run(Scenario { seed, ..scenario.clone() })).collect();
+    let runs: Vec<Run> =
+        seeds.map(|seed| run(&args, Scenario { seed, ..scenario.clone() })).collect();
     let mut disputes: Vec<_> = runs.iter().flat_map(|run| &run.disputes).collect();
     disputes.sort_by(|(a, _), (b, _)| wait_s(b).total_cmp(&wait_s(a)));
     for (block, trace) in disputes.iter().take(args.slowest) {

@@ -94,7 +94,8 @@ impl Node {
         let is_term_spent =
             parent.ends_term_before(self.overlay.progress().view - 1, self.overlay.longest_term());
         let Some(view) = self.overlay.view_to_propose(is_term_spent, now) else { return };
-        let due = parent.drift.seen + parent.planner.pace_with(&self.pool, &parent.ledger);
+        let round = self.overlay.view_began().saturating_duration_since(parent.drift.seen);
+        let due = parent.drift.seen + parent.planner.pace(&self.pool, &parent.ledger, round);
         let due = due.max(self.overlay.view_began() + self.slack.for_stragglers);
         if parent.ends_term_before(view, self.overlay.longest_term()) {
             self.overlay.resign(now);

@@ -2,6 +2,7 @@ use crate::{harness::*, planned::Planned};
 use lattice_ledger::OPEN_BLOCKS_MAX;
 use lattice_planner::{Pool, Selection};
 use lattice_protocol::*;
+use std::time::Duration;
 
 const ROOMY: usize = 1500;
 const FORGED: Signature = HexBytes([1; 64]);
@@ -107,12 +108,24 @@ fn copies_and_versions_of_one_report_push_no_honest_one_out() {
 }
 
 #[test]
+fn the_pace_follows_the_last_round_while_there_is_work() {
+    let mut net = Planned::new(900, 3, 30);
+    let paces_ms = |Planned { net, planner }: &Planned| {
+        let pace = |ms| planner.pace(&Pool::default(), &net.ledger, Duration::from_millis(ms));
+        [20, 200, 2000].map(|round_ms| pace(round_ms).as_millis())
+    };
+    assert_eq!(paces_ms(&net), [600; 3]);
+    net.act(Net::submit);
+    assert_eq!(paces_ms(&net), [250, 400, 600]);
+}
+
+#[test]
 fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
     let mut net = Planned::new(45, 1, 3);
     let is_hastened = |Planned { net, planner }: &Planned, entries: &[Entry]| {
         let mut pool = Pool::default();
         entries.iter().for_each(|entry| pool.add(entry.validator().unwrap(), vec![*entry]));
-        planner.pace_with(&pool, &net.ledger) < planner.pace(&net.ledger)
+        planner.pace(&pool, &net.ledger, Duration::ZERO) < Duration::from_millis(250)
     };
     let (block, _) = net.act(Net::backed);
     let checker = net.net.checkers(block)[0];

@@ -32,26 +32,38 @@ pub struct Args {
 }
 
 #[derive(Debug, clap::Args)]
-pub(crate) struct TimingArgs {
+pub struct TimingArgs {
     /// The time between the ideal log's heights, from 10ms to 5s [default: as nodes do]
     #[arg(long, value_name = "TIME", value_parser = parse_step)]
     height_interval: Option<Duration>,
     /// From a proposal until lanes see it, and again until it is final [default: 150ms]
     #[arg(long, value_name = "TIME", value_parser = parse_step)]
     vote_round: Option<Duration>,
+    /// What each entry adds to its height, up to 10ms. About 400us if 900 nodes share 32 cores [default: 20us]
+    #[arg(long, value_name = "TIME", value_parser = parse_entry_cost)]
+    entry_cost: Option<Duration>,
 }
 
 impl TimingArgs {
     pub fn timing(&self) -> Timing {
         let vote_round = self.vote_round.unwrap_or(Timing::default().vote_round);
-        Timing { height_interval: self.height_interval, vote_round }
+        let entry_cost = self.entry_cost.unwrap_or(Timing::default().entry_cost);
+        Timing { height_interval: self.height_interval, vote_round, entry_cost }
     }
 }
 
 fn parse_step(text: &str) -> Result<Duration, String> {
+    parse_within(text, Duration::from_millis(10), Duration::from_secs(5))
+}
+
+fn parse_entry_cost(text: &str) -> Result<Duration, String> {
+    parse_within(text, Duration::ZERO, Duration::from_millis(10))
+}
+
+fn parse_within(text: &str, least: Duration, most: Duration) -> Result<Duration, String> {
     let time = humantime::parse_duration(&text.to_lowercase()).map_err(|e| e.to_string())?;
-    let usable = (Duration::from_millis(10)..=Duration::from_secs(5)).contains(&time);
-    usable.then_some(time).ok_or_else(|| "it must be from 10ms to 5s".into())
+    let is_usable = (least..=most).contains(&time);
+    is_usable.then_some(time).ok_or_else(|| format!("it must be from {least:?} to {most:?}"))
 }
 
 pub(crate) fn note_events_without_effect(scenario: &Scenario) {
