@@ -60,6 +60,7 @@ impl Round<'_> {
         };
         let rank = |id| {
             let finish_us = match plan.share(id).task {
+                Some((_, Priority::Urgent)) => plan.share(id).finish_us.into(),
                 Some(_) => 0,
                 None => self.forecast.finish_behind_seats_us(plan, id),
             };
@@ -71,9 +72,12 @@ impl Round<'_> {
         if wanted < ranks.len() {
             ranks.select_nth_unstable(wanted);
         }
-        let (crew, rest) = ranks.split_at(wanted);
+        let (crew, rest) = ranks.split_at_mut(wanted);
         if !self.admit(block, crew.iter().map(|&(_, finish_us, _)| finish_us).max().unwrap_or(0)) {
             return false;
+        }
+        if rest.iter().all(|&(is_unreliable, ..)| is_unreliable) {
+            self.mark_the_urgent(block, crew);
         }
         let are_too_few = crew.iter().any(|&(is_unreliable, ..)| is_unreliable);
         let is_tried = |&&(is_unreliable, _, id): &&(bool, u64, ValidatorId)| {
@@ -84,6 +88,32 @@ impl Round<'_> {
             self.ask(block, validator, self.crew_kind(block), priority);
         }
         true
+    }
+
+    /// W5: with no lanes to spare, a dispute waits for the very slowest. They put it before their
+    /// seats from the next height on, and others stand in for them there.
+    fn mark_the_urgent(&mut self, block: usize, crew: &mut [(bool, u64, ValidatorId)]) {
+        let most = self.settings.urgent_lanes.of(self.everyone().len() as u64) as usize;
+        let reliable = crew.iter().filter(|&&(is_unreliable, ..)| !is_unreliable).count();
+        if self.blocks[block].dispute().is_none()
+            || self.disputes > self.settings.few_disputes_max
+            || reliable <= most
+        {
+            return;
+        }
+        let (_, &mut (_, usual_us, _), last) = crew.select_nth_unstable(reliable - most - 1);
+        for &mut (is_unreliable, finish_us, id) in last {
+            let is_last = !is_unreliable && finish_us > self.settings.urgent_beyond.of(usual_us);
+            self.plans[block].shares[usize::from(id)].is_urgent |= is_last;
+        }
+    }
+
+    pub fn ask_the_urgent(&mut self, block: usize) {
+        for validator in self.everyone() {
+            if self.plans[block].share(validator).is_urgent {
+                self.ask(block, validator, DutyKind::Dispute, Priority::Urgent);
+            }
+        }
     }
 
     /// W7: one of many long disputes gets a crew only if that would finish in time.

@@ -51,6 +51,12 @@ impl Lateness {
         self.records[usize::from(validator)].is_written_off
     }
 
+    /// It is late, and has long been.
+    pub fn is_silent(&self, validator: ValidatorId) -> bool {
+        let record = &self.records[usize::from(validator)];
+        record.is_late && record.habit > BAD_HABIT
+    }
+
     /// Whether a dispute can count on its report.
     pub fn is_reliable(&self, validator: ValidatorId) -> bool {
         let record = &self.records[usize::from(validator)];

@@ -49,6 +49,8 @@ pub(crate) struct Share {
     pub was_asked: bool,
     /// A margin has counted on it.
     pub was_seated: bool,
+    /// W5: a dispute would wait for it after nearly all others.
+    pub is_urgent: bool,
 }
 
 /// Whether the validator has yet to answer at the block's present stage.

@@ -18,6 +18,8 @@ pub(crate) struct Round<'a> {
     pub plans: &'a mut [Plan],
     pub forecast: &'a mut Forecast,
     pub disputes: usize,
+    /// By validator: urgent disputes will keep it from its seats for a while.
+    pub are_taken: Vec<bool>,
 }
 
 impl Planner {
@@ -31,13 +33,17 @@ impl Planner {
             plans: &mut self.plans,
             forecast: &mut self.forecast,
             disputes: ledger.disputes().count(),
+            are_taken: Vec::new(),
         };
         let mut by_turn: Vec<usize> = (0..round.blocks.len()).collect();
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
+        let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());
+        crews.iter().for_each(|&block| round.ask_the_urgent(block));
+        let is_taken = |id| round.forecast.free_us(id) > round.settings.taken_us;
+        round.are_taken = round.everyone().map(is_taken).collect();
         if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {
             round.ask_everyone(block, Priority::Seated);
         }
-        let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());
         for block in by_turn {
             if round.blocks[block].dispute().is_none() {
                 calls.push((block, round.seat(block)));

@@ -22,11 +22,13 @@ impl Round<'_> {
         let open = self.blocks[block];
         if open.phase == Phase::Backing {
             let call = self.cheapest(block, &[Goal::Back, Goal::Refuse]);
-            self.seat_call(block, self.with_stand_ins(block, call), DutyKind::Back);
             if call.way.goal == Goal::Refuse {
+                self.seat_call(block, call, DutyKind::Back);
                 self.keep_owed(block, DutyKind::Back);
                 return call;
             }
+            self.seat_call(block, self.backers(block, call), DutyKind::Back);
+            self.seat_call(block, call, DutyKind::Check);
         }
         // Checkers do not wait for the backing. If it fails, their runs are those that refuse the block.
         let call = self.cheapest(block, &[Goal::Accept]);
@@ -44,7 +46,9 @@ impl Round<'_> {
         let patience_us = self.settings.lost_after_us + 4 * self.forecast.step_us;
         let is_lost = self.lateness.is_log_fair
             && self.forecast.overdue_us(&self.plans[block], validator) > patience_us;
-        !self.lateness.is_written_off(validator) && !is_lost
+        !self.lateness.is_written_off(validator)
+            && !is_lost
+            && !self.are_taken[usize::from(validator)]
     }
 
     fn is_on_time(&self, block: usize, validator: ValidatorId) -> bool {
@@ -71,12 +75,19 @@ impl Round<'_> {
         Call { length: beyond.map_or(call.length, |(position, _)| position), ..call }
     }
 
-    /// A few checkers become backers in place of those who are overdue.
-    fn with_stand_ins(&self, block: usize, call: Call) -> Call {
-        let open = self.blocks[block];
+    /// Those who go first, with no company to wait for. They are as few as may do, since a lone run
+    /// is often repeated. A few checkers stand in for those who are overdue.
+    fn backers(&self, block: usize, call: Call) -> Call {
+        let (open, plan) = (self.blocks[block], &self.plans[block]);
         let most = call.length + 2 * usize::from(self.ledger.rules_of(open).backers);
-        let prompt = call.way.prefix(self.ledger, open, |id| self.is_on_time(block, id));
-        Call { length: prompt.unwrap_or(most).clamp(call.length, most), ..call }
+        let is_likely = |id| {
+            !self.lateness.is_silent(id)
+                && self.forecast.overdue_us(plan, id) <= self.settings.hedge_after_us
+        };
+        Call {
+            length: call.way.prefix(self.ledger, open, is_likely).unwrap_or(most).min(most),
+            ..call
+        }
     }
 
     fn seat_call(&mut self, block: usize, Call { way, length }: Call, kind: DutyKind) {

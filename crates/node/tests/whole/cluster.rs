@@ -1,4 +1,5 @@
-//! Four nodes with perfect links and lanes that lack all data, so each block is soon rejected.
+//! Four nodes with perfect links and lanes that lack all data, so the first four shards'
+//! blocks are soon rejected. Any others stay open, and make the state large.
 
 use lattice_execution::{Output, Worker};
 use lattice_ledger::Ledger;
@@ -61,7 +62,7 @@ struct EmptyHanded(mpsc::Sender<Output>);
 
 impl Worker for EmptyHanded {
     fn observe(&mut self, ledger: &Ledger, _: &Planner) {
-        for open in ledger.open_blocks() {
+        for open in ledger.open_blocks().filter(|open| open.block.shard < 4) {
             _ = self.0.try_send(Output::Pass(open.reference, PassCause::Unavailable));
         }
     }

@@ -107,6 +107,20 @@ fn others_are_booked_in_place_of_lanes_that_stall() {
     assert!(net.called(block, Spare).len() <= spares.len() - 10);
 }
 
+#[test]
+fn with_no_lanes_to_spare_the_slowest_put_a_dispute_before_their_seats() {
+    for (absent, urgent) in [(0, vec![]), (28, vec![89])] {
+        let mut net = Planned { net: Net::cold(rules(VALIDATORS, 1, 2)), planner: <_>::default() };
+        let probe_ns = |id| if id == 89 { 3 * PROBE_NS } else { PROBE_NS };
+        let hellos: Vec<_> = (0..VALIDATORS).map(|id| net.net.hello(id, probe_ns(id))).collect();
+        net.act(|net| net.log(&hellos));
+        let block = disputed(&mut net);
+        net.act(|net| net.log(&(0..absent).map(|id| unable(id, block)).collect::<Vec<_>>()));
+        net.wait(1);
+        assert_eq!(net.called(block, Urgent), urgent);
+    }
+}
+
 /// Which of so many disputes, all opened at once, have a crew.
 fn crews(rules: Rules, lanes: u64, disputes: usize) -> Vec<bool> {
     let mut net = Planned::under(rules);
