@@ -1,40 +1,22 @@
 //! Producers, which send each block to node after node until one says that it is logged.
 
 use crate::{
-    Millis, Rng,
-    keys::{Keys, SHARDS},
-    lane::RIGHT_RESULT,
+    Millis,
+    keys::Keys,
+    load::{Kind, LAST_SHARD},
 };
 use anyhow::{Result, ensure};
 use lattice_ledger::Standing;
-use lattice_protocol::{Block, BlockRef, Entry, HexBytes, Signed};
-use rand::RngExt;
+use lattice_protocol::{Block, BlockRef, Entry, Signed};
+use lattice_testnet::{
+    plan::{Plan as Script, PlannedBlock},
+    sim,
+};
+use std::sync::Arc;
 
-const BLOCK_EVERY: Millis = 3000;
 const RETRY_AFTER: Millis = 2000;
-/// This shard makes the last blocks, after the healing.
-const LAST_SHARD: u16 = SHARDS - 1;
-const LAST_UNITS: u64 = 300_000;
-
-/// What a block is, and what the lanes make of it. Its salt tells them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// Invalid, and its backers vouch for it all the same.
-    Covered,
-    Good,
-    /// Invalid, and its backers pass.
-    Bad,
-    /// Good, but its first checker objects.
-    Slandered,
-}
-
-impl Kind {
-    pub const ALL: [Self; 4] = [Self::Covered, Self::Good, Self::Bad, Self::Slandered];
-
-    pub fn salt(self) -> HexBytes<32> {
-        HexBytes([self as u8; 32])
-    }
-}
+/// A producer makes no block while it has one that is this old and not logged.
+const LONGEST_BACKLOG: Millis = 60_000;
 
 pub struct Made {
     pub block: BlockRef,
@@ -43,90 +25,65 @@ pub struct Made {
     pub kind: Option<Kind>,
 }
 
-#[derive(Default)]
-struct Producer {
-    slot: u32,
-    /// Each with the time at which it is next sent.
-    unlogged: Vec<(Signed<Block>, Millis)>,
-    next_at: Millis,
+struct Unlogged {
+    block: Signed<Block>,
+    made_at: Millis,
+    send_at: Millis,
 }
 
 pub struct Clients {
-    producers: [Producer; SHARDS as usize],
+    script: Arc<Script>,
+    /// Each with its time.
+    unmade: Vec<(Millis, PlannedBlock, Option<Kind>)>,
+    unlogged: Vec<Unlogged>,
     pub made: Vec<Made>,
-    /// After the healing, the blocks that are still to be made.
-    last: Option<Vec<(Millis, Kind)>>,
-    rng: Rng,
 }
 
 impl Clients {
-    pub fn new(rng: Rng) -> Self {
-        let (producers, made, last) = <_>::default();
-        Self { producers, made, last, rng }
+    pub fn new(script: Arc<Script>) -> Self {
+        let usual = script.blocks.iter().filter(|block| block.shard != LAST_SHARD);
+        let unmade = usual.map(|&block| (block.due.as_millis() as Millis, block, None)).collect();
+        Self { script, unmade, unlogged: Vec::new(), made: Vec::new() }
     }
 
-    /// From `now` on, makes only these blocks, each so much later.
-    pub fn finish(&mut self, blocks: &[(Millis, Kind)], now: Millis) {
-        self.last = Some(blocks.iter().map(|&(after, kind)| (now + after, kind)).collect());
+    /// The usual blocks go on for `lasts`. Each of the `last` comes so long after `now`.
+    pub fn finish(&mut self, lasts: Millis, last: &[(Millis, Kind)], now: Millis) {
+        self.unmade.retain(|&(at, ..)| at < now + lasts);
+        let blocks = self.script.blocks.iter().filter(|block| block.shard == LAST_SHARD);
+        let timed = |(&block, &(after, kind))| (now + after, block, Some(kind));
+        self.unmade.extend(blocks.zip(last).map(timed));
     }
 
     pub fn is_finished(&self) -> bool {
-        self.last.as_ref().is_some_and(Vec::is_empty)
+        self.unmade.is_empty()
     }
 
     /// What to submit now.
     pub fn due(&mut self, keys: &Keys, now: Millis) -> Vec<Entry> {
-        let last = self.last.iter_mut().flat_map(|last| last.extract_if(.., |(at, _)| *at <= now));
-        for (_, kind) in last.collect::<Vec<_>>() {
-            let is_valid = matches!(kind, Kind::Good | Kind::Slandered);
-            self.make(keys, LAST_SHARD, (LAST_UNITS, is_valid), Some(kind), now);
-        }
-        for shard in 0..LAST_SHARD {
-            let producer = &self.producers[usize::from(shard)];
-            if self.last.is_none() && producer.unlogged.is_empty() && now >= producer.next_at {
-                let (is_runaway, is_valid) =
-                    (self.rng.random_bool(0.02), self.rng.random_bool(0.85));
-                let units = if is_runaway { u64::MAX } else { self.rng.random_range(1..400_000) };
-                self.make(keys, shard, (units, is_valid), None, now);
+        for (_, planned, kind) in self.unmade.extract_if(.., |(at, ..)| *at <= now) {
+            let is_stuck = |it: &Unlogged| {
+                it.block.message.shard == planned.shard && now >= it.made_at + LONGEST_BACKLOG
+            };
+            if kind.is_some() || !self.unlogged.iter().any(is_stuck) {
+                let block = sim::block(&planned, &self.script);
+                self.made.push(Made { block: block.reference(), at: now, kind });
+                let block = keys.producers[usize::from(block.shard)].sign(keys.network(), block);
+                self.unlogged.push(Unlogged { block, made_at: now, send_at: now });
             }
         }
-        let unlogged = self.producers.iter_mut().flat_map(|producer| &mut producer.unlogged);
-        let send = |(block, at): &mut (Signed<Block>, Millis)| {
-            *at = now + RETRY_AFTER;
-            Entry::Block(*block)
+        let send = |unlogged: &mut Unlogged| {
+            unlogged.send_at = now + RETRY_AFTER;
+            Entry::Block(unlogged.block)
         };
-        unlogged.filter(|(_, at)| now >= *at).map(send).collect()
+        self.unlogged.iter_mut().filter(|unlogged| now >= unlogged.send_at).map(send).collect()
     }
 
-    fn make(
-        &mut self,
-        keys: &Keys,
-        shard: u16,
-        (units, is_valid): (u64, bool),
-        kind: Option<Kind>,
-        now: Millis,
-    ) {
-        let producer = &mut self.producers[usize::from(shard)];
-        producer.slot += 1;
-        let result = if is_valid { RIGHT_RESULT } else { HexBytes::default() };
-        let salt = kind.unwrap_or(Kind::Covered).salt();
-        let block = Block { shard, slot: producer.slot, units, salt, result };
-        let signed = keys.producers[usize::from(shard)].sign(keys.network(), block);
-        producer.unlogged.push((signed, now));
-        self.made.push(Made { block: block.reference(), at: now, kind });
-    }
-
-    pub fn hear(&mut self, entry: Entry, standing: Standing, now: Millis) -> Result<()> {
+    pub fn hear(&mut self, entry: Entry, standing: Standing) -> Result<()> {
         let Entry::Block(block) = entry else { return Ok(()) };
         let is_logged = matches!(standing, Standing::Admissible | Standing::Repeat);
         let is_busy = matches!(standing, Standing::Refused(refusal) if refusal.is_temporary());
         ensure!(is_logged || is_busy, "receipt: a proper block was told {standing:?}");
-        let producer = &mut self.producers[usize::from(block.message.shard)];
-        let place = producer.unlogged.iter().position(|(unlogged, _)| *unlogged == block);
-        if let Some(place) = place.filter(|_| is_logged) {
-            producer.unlogged.remove(place);
-            producer.next_at = now + self.rng.random_range(0..2 * BLOCK_EVERY);
-        }
+        self.unlogged.retain(|unlogged| is_busy || unlogged.block != block);
         Ok(())
     }
 }

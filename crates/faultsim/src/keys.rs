@@ -2,6 +2,7 @@
 
 use crate::{Millis, plan::Reform};
 use lattice_protocol::{Committee, Digest, Entry, Genesis, Rules, Secret, Signed, ValidatorId};
+use lattice_testnet::sim::MEDIAN_PROBE_NS;
 use std::sync::Arc;
 
 pub const SHARDS: u16 = 3;
@@ -29,7 +30,8 @@ impl Keys {
     pub fn new(seed: u64, validators: u16) -> Self {
         let (backers, checkers) = (1 + validators / 8, 1 + validators / 4);
         let rules = Rules { validators, shards: SHARDS, backers, checkers, ..Rules::default() };
-        let genesis = Genesis::for_test(seed, rules, |_| String::new());
+        let mut genesis = Genesis::for_test(seed, rules, |_| String::new());
+        genesis.reference_probe_ns = Some(MEDIAN_PROBE_NS as u32);
         let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));
         Self {
             seed,

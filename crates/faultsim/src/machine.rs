@@ -5,6 +5,7 @@ use crate::{
     drive::{Drive, Slowness},
     keys::Keys,
     liar::Liar,
+    load::Load,
     plan::{Aftermath, Crash, Host, Moment},
     process::{Cable, Process, Sent},
     seeker::Seeker,
@@ -24,6 +25,7 @@ const TERM_ENDS: Millis = 12_000;
 
 pub struct Machine {
     pub host: Host,
+    load: Load,
     pub drive: Drive,
     backup: Drive,
     pub process: Option<Process>,
@@ -57,10 +59,11 @@ pub struct Step {
 }
 
 impl Machine {
-    pub fn new(host: Host, rng: Rng) -> Self {
+    pub fn new(host: Host, load: Load, rng: Rng) -> Self {
         let (drive, backup, slow_syncs, missed) = <_>::default();
         Self {
             host,
+            load,
             drive,
             backup,
             process: None,
@@ -216,7 +219,14 @@ impl Machine {
             Box::new(Liar::new(keys.clone(), me, lies, Rng::from_rng(&mut self.rng)))
                 as Box<dyn Tap>
         });
-        Process::start(keys, (me, self.secret(keys)), self.drive.clone(), liar, self.rng.random())
+        Process::start(
+            keys,
+            &self.load,
+            (me, self.secret(keys)),
+            self.drive.clone(),
+            liar,
+            self.rng.random(),
+        )
     }
 
     /// Only a write that was made to fail may stop a node.

@@ -4,7 +4,7 @@ use crate::{
     Millis,
     drive::Drive,
     keys::Keys,
-    lane,
+    load::Load,
     witness::{Notebook, Witness},
 };
 use lattice_ledger::Standing;
@@ -101,6 +101,7 @@ pub fn paused_runtime() -> Runtime {
 impl Process {
     pub fn start(
         keys: &Keys,
+        load: &Load,
         (me, secret): (ValidatorId, Secret),
         drive: Drive,
         liar: Option<Box<dyn Tap>>,
@@ -120,12 +121,7 @@ impl Process {
             signing: Arc::new(drive.clone()),
             socket: Box::new(socket),
             tap: Some(Box::new(Witness { me, drive, notebook: notebook.clone(), liar })),
-            worker: Box::new(lane::spawn(
-                me,
-                keys.committee.rules().clone(),
-                seed[0].into(),
-                outputs_sender,
-            )),
+            worker: Box::new(load.spawn_lane(me, outputs_sender)),
             outputs,
             seed,
         })?;

@@ -3,21 +3,20 @@
 use crate::{
     Millis, Rng,
     ambush::Ambush,
-    checks::{Conduct, History, Losses, PROMISED, Reader, check_durable, patience},
-    clients::{Clients, Kind, Made},
+    checks::{Conduct, History, Losses, PROMISED, Reader, check_durable, check_verdicts},
+    clients::{Clients, Made},
     keys::Keys,
+    load::Load,
     machine::Machine,
     network::Network,
     operators::Operators,
-    plan::{Aftermath, Crash, FOR_GOOD, Fault, Moment, Plan, Style},
+    plan::{Aftermath, Crash, FOR_GOOD, Fault, Host, Moment, Plan, Style},
     process::{Process, Sent},
 };
 use anyhow::{Context, Result, ensure};
 use lattice_node::{Handle, Wait};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{
-    Alarm, Decision, Finality, Finding, Role, ValidatorId, Verdict, VoteKind, era_of,
-};
+use lattice_protocol::{Alarm, Finality, Role, ValidatorId, Verdict, VoteKind, era_of};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
@@ -64,13 +63,14 @@ pub struct Summary {
     pub longest_standstill_ms: u64,
     /// From when P5 applied until all healed machines served a verdict on every block.
     pub recovery_ms: u64,
-    /// The longest that one of the last blocks waited for that while P5 applied, by [`Kind`].
+    /// The longest that one of the last blocks waited for that while P5 applied, by its kind.
     pub longest_waits_ms: [u64; 4],
 }
 
 struct World<'a> {
     plan: &'a Plan,
     keys: Arc<Keys>,
+    load: Load,
     now: Millis,
     rng: Rng,
     machines: Vec<Machine>,
@@ -90,16 +90,14 @@ struct World<'a> {
     healed: Vec<usize>,
     /// A hunt, with the leaders that it has yet to strike.
     hunt: Option<Fault>,
-    /// When an honest machine last started, or was first seen in a new era.
-    upset_at: Millis,
-    era: u64,
     summary: Summary,
 }
 
 /// The error names the time, the machine and the check that failed.
 pub fn run(plan: &Plan) -> Result<Summary> {
     let mut world = World::new(plan);
-    world.play().with_context(|| format!("at {} ms", world.now))
+    let played = world.play().with_context(|| format!("at {} ms", world.now));
+    check_verdicts(plan, &world.load.script, &world.clients.made, &world.history).and(played)
 }
 
 impl<'a> World<'a> {
@@ -107,14 +105,17 @@ impl<'a> World<'a> {
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let mut fork = || Rng::from_rng(&mut rng);
         let keys = Arc::new(Keys::new(plan.seed, plan.validators).for_reforms(&plan.reforms));
+        let load = Load::new(plan, &keys);
+        let machine = |host: &Host| Machine::new(host.clone(), load.clone(), fork());
         Self {
             plan,
             keys: keys.clone(),
             now: 0,
-            machines: plan.hosts.iter().map(|host| Machine::new(host.clone(), fork())).collect(),
+            machines: plan.hosts.iter().map(machine).collect(),
             readers: plan.hosts.iter().map(|_| Reader::default()).collect(),
             network: Network::new(plan.hosts.len(), fork()),
-            clients: Clients::new(fork()),
+            clients: Clients::new(load.script.clone()),
+            load,
             rng,
             operators: Operators::new(&keys, &plan.reforms),
             ambush: Ambush::default(),
@@ -125,8 +126,6 @@ impl<'a> World<'a> {
             faults: &plan.faults,
             healed: plan.healed.clone(),
             hunt: None,
-            upset_at: 0,
-            era: 0,
             summary: Summary::default(),
         }
     }
@@ -137,7 +136,7 @@ impl<'a> World<'a> {
         }
         self.check_windows()?;
         self.heal()?;
-        self.clients.finish(&self.plan.last_blocks, self.now);
+        self.clients.finish(self.plan.traffic.lasts, &self.plan.last_blocks, self.now);
         if !self.await_recovery(false)? {
             self.recall();
             // The last copy of a verdict can rot too.
@@ -258,11 +257,7 @@ impl<'a> World<'a> {
             match owed_since {
                 Some(since) => {
                     let waited = self.longest_wait(since);
-                    ensure!(
-                        waited < patience(self.plan, self.is_upset()),
-                        "no progress: {}",
-                        self.describe()
-                    );
+                    ensure!(waited < PROMISED, "no progress: {}", self.describe());
                     let still_for = self.now - since.max(self.history.grew_at);
                     ensure!(still_for < PROMISED, "standstill: {}", self.describe());
                     let longest = &mut self.summary.longest_standstill_ms;
@@ -274,36 +269,7 @@ impl<'a> World<'a> {
             self.step()?;
         }
         self.summary.recovery_ms = self.now - owed_since.unwrap_or(start);
-        for made in self.clients.made.iter().filter(|made| made.kind == Some(Kind::Good)) {
-            let verdict = &self.history.verdicts[self.history.decided[&made.block] as usize];
-            // Among so few, the dead, the benched and openers can be all: more than P7 allows.
-            let may_lack_backers = self.plan.validators <= 6
-                && !verdict.disputed
-                && self.is_one_of_the_quorum_benched();
-            let is_forced = verdict.reports.iter().any(|report| {
-                self.plan.is_liar(report.validator)
-                    && report.finding != Finding::Valid
-                    && !verdict.slashed.contains(&report.validator)
-            });
-            ensure!(
-                verdict.decision == Decision::Accept || may_lack_backers || is_forced,
-                "wrong answer: a good block got {verdict:?}"
-            );
-        }
         Ok(true)
-    }
-
-    fn is_one_of_the_quorum_benched(&self) -> bool {
-        let mut healed = self.healed.iter().filter_map(|&index| self.machines[index].serving());
-        healed.any(|Process { handle, .. }| {
-            handle.settled().ledger.validator(handle.validator()).benched.is_some()
-        })
-    }
-
-    /// Whether liars are up, or a machine has started or an era begun since the healing.
-    fn is_upset(&self) -> bool {
-        let has_liars = self.plan.liars_stay && self.plan.liars() > 0;
-        has_liars || self.upset_at >= self.plan.heal_at
     }
 
     /// How long the oldest block that not all healed machines serve has waited, since P5 applied.
@@ -315,8 +281,7 @@ impl<'a> World<'a> {
             self.history
                 .decided
                 .get(&made.block)
-                .copied()
-                .is_none_or(|sequence| Some(sequence) >= served)
+                .is_none_or(|decided| Some(decided.sequence) >= served)
         };
         let mut longest = self.clients.made.last().map_or(0, waited);
         for made in self.clients.made.iter().filter(is_awaited) {
@@ -336,6 +301,7 @@ impl<'a> World<'a> {
             self.faults = later;
             self.inflict(fault);
         }
+        self.load.set_time(self.now);
         self.hunt();
         self.network.replay(self.now, STEP);
         while let Some((to, datagram)) = self.network.next_arrival(self.now) {
@@ -425,7 +391,6 @@ impl<'a> World<'a> {
         }
         if step.started {
             self.summary.starts += 1;
-            self.upset_at = now;
             self.readers[index] = self.history.new_reader();
         }
         self.read(index)
@@ -434,17 +399,13 @@ impl<'a> World<'a> {
     fn read(&mut self, index: usize) -> Result<()> {
         let (machine, reader) = (&mut self.machines[index], &mut self.readers[index]);
         let Some(process) = &mut machine.process else { return Ok(()) };
-        let era = era_of(process.handle.stats().view);
-        if era > self.era {
-            (self.era, self.upset_at) = (era, self.now);
-        }
         reader.excuses_damage = machine.has_rotted;
         reader.has_holes = process.handle.archive().missing() > 0;
         if process.handle.is_ready() && !reader.has_holes {
             self.losses.caught_up(index);
         }
         for (entry, standing) in process.receipts.try_iter() {
-            self.clients.hear(entry, standing, self.now)?;
+            self.clients.hear(entry, standing)?;
         }
         let installed = process.handle.stats().snapshots_installed;
         self.summary.snapshots_installed += installed - reader.snapshots_installed;
@@ -478,7 +439,14 @@ impl<'a> World<'a> {
             let committee = self.history.eras.succession.committee(era_of(ballot.view));
             let (committee, secret) =
                 (committee.expect("its proof was checked").clone(), machine.secret(&self.keys));
-            check_durable(&self.keys, (signer, secret), committee, drive, &finalization, verdicts)?;
+            check_durable(
+                (&self.keys, &self.load),
+                (signer, secret),
+                committee,
+                drive,
+                &finalization,
+                verdicts,
+            )?;
             self.summary.disks_tested += 1;
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! A finalize vote promises that its height is on the voter's disk.
 
-use crate::{drive::Drive, keys::Keys, process::MemorySocket, process::Process};
+use crate::{drive::Drive, keys::Keys, load::Load, process::MemorySocket, process::Process};
 use anyhow::{Context, Result, ensure};
 use lattice_node::Message;
 use lattice_ordering::{self as ordering, Link, Quorum};
@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 /// Starts `signer` alone on a disk that has lost power, and gives it nothing but the certificate.
 /// It must then serve all of `verdicts`, but may have skipped the first `final_before`.
 pub fn check_durable(
-    keys: &Keys,
+    (keys, load): (&Keys, &Load),
     (signer, secret): (ValidatorId, Secret),
     committee: Arc<Committee>,
     drive: Drive,
@@ -19,7 +19,7 @@ pub fn check_durable(
     (verdicts, final_before): (&[Verdict], u64),
 ) -> Result<()> {
     let mut process =
-        Process::start(keys, (signer, secret), drive, None, [0; 32]).context("durability")?;
+        Process::start(keys, load, (signer, secret), drive, None, [0; 32]).context("durability")?;
     let peer = (signer + 1) % keys.validators();
     let (mut socket, cable) = MemorySocket::new();
     let message = Message::Ordering(ordering::Message::Quorum(finalization.clone()));

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use lattice_node::{Applied, Handle};
 use lattice_ordering::TERM_VIEWS;
 use lattice_protocol::{
-    BlockRef, Finality, Header, SNAPSHOT_HEIGHTS, Succession, ValidatorId, Verdict, merkle,
+    BlockRef, Evidence, Finality, Header, SNAPSHOT_HEIGHTS, Succession, ValidatorId, Verdict,
+    merkle,
 };
 use lattice_store::StoreError;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,11 +23,17 @@ pub struct History {
     /// When the highest of them was first shown.
     pub grew_at: Millis,
     pub verdicts: Vec<Verdict>,
-    pub decided: BTreeMap<BlockRef, u64>,
+    pub decided: BTreeMap<BlockRef, Decided>,
     /// The height at which each report was counted.
     counted: BTreeMap<(BlockRef, ValidatorId), u64>,
     /// Proofs are costly to check, and most nodes show the same ones.
     checked: BTreeMap<u64, Finality>,
+}
+
+pub struct Decided {
+    pub sequence: u64,
+    /// About when a node first served it.
+    pub at: Millis,
 }
 
 /// What a client has read from one process.
@@ -182,10 +189,14 @@ impl History {
         self.eras.check_verdict(node, finality, path, &verdict)?;
         let reporters: BTreeSet<_> = verdict.reports.iter().map(|r| r.validator).collect();
         ensure!(reporters.len() == verdict.reports.len(), "counted twice: in {verdict:?}");
-        let earlier = self.decided.insert(verdict.block(), sequence);
+        let earlier = self.decided.insert(verdict.block(), Decided { sequence, at: self.grew_at });
         ensure!(earlier.is_none(), "fork: a second verdict on {:?}", verdict.block());
-        let Verdict { shard, slot, decision, alarm, logged_us, closed_us, .. } = verdict;
-        tracing::info!(shard, slot, ?decision, ?alarm, logged_us, closed_us, ?reporters, "verdict");
+        let Verdict { shard, slot, reason, alarm, logged_us, closed_us, ref slashed, .. } = verdict;
+        tracing::info!(shard, slot, ?reason, ?alarm, logged_us, closed_us, ?slashed, "verdict");
+        for report in &verdict.reports {
+            let Evidence { validator, role, finding, estimate_us, .. } = report;
+            tracing::info!(validator, ?role, ?finding, estimate_us, "report");
+        }
         self.verdicts.push(verdict);
         Ok(())
     }

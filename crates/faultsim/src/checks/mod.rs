@@ -5,9 +5,11 @@ mod durability;
 mod eras;
 mod history;
 mod progress;
+mod verdicts;
 
 pub use conduct::Conduct;
 pub use durability::check_durable;
 pub use eras::readable_handovers;
 pub use history::{History, Reader};
-pub use progress::{Losses, PROMISED, patience};
+pub use progress::{Losses, PROMISED};
+pub use verdicts::check_verdicts;

@@ -3,7 +3,8 @@
 use super::Liar;
 use lattice_node::{Fetch, Fetched, Item, Message, Piece};
 use lattice_ordering::{self as ordering, Ballot, Progress};
-use lattice_protocol::{Entry, Finding, HexBytes, Reading, Report, VoteKind};
+use lattice_protocol::{Entry, HexBytes, Report, VoteKind};
+use lattice_testnet::conduct::false_version;
 use rand::{RngExt, seq::IndexedRandom};
 
 impl Liar {
@@ -59,15 +60,14 @@ impl Liar {
 
     pub(super) fn double_report(&mut self, message: Message) -> Message {
         let Message::Entries(entries) = message else { return message };
-        let objects =
-            |report: &Report| Some(Reading { finding: Finding::Invalid, ..report.reading });
-        let versions = entries.into_iter().flat_map(|entry| {
-            match self.signer.second_report(&entry, objects) {
+        let rules = self.keys.committee.rules().clone();
+        let other = |report: &Report| Some(false_version(report.reading, &rules));
+        let versions =
+            entries.into_iter().flat_map(|entry| match self.signer.second_report(&entry, other) {
                 Some(other) if self.rng.random() => vec![entry, other],
                 Some(other) => vec![other, entry, entry],
                 None => vec![entry],
-            }
-        });
+            });
         Message::Entries(versions.collect())
     }
 

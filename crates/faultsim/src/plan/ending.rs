@@ -12,6 +12,9 @@ impl Draw<'_> {
     pub fn ending(&mut self, style: Style, heal_at: Millis, healed: &[usize]) {
         self.at = heal_at;
         self.add(Fault::Weather(MILD));
+        if style == Style::SlowLog {
+            return self.slow_log(healed);
+        }
         let spare = healed.len() - quorum_of(self.validators);
         if spare > 0 {
             let freezes = self.rng.random();
@@ -21,7 +24,9 @@ impl Draw<'_> {
             Style::Hardship => (1.0, 0.2),
             Style::Brink => (0.0, 1.0),
             Style::Chaos | Style::Amnesia => (0.3, 0.3),
-            Style::Calm | Style::Outage | Style::Rolling | Style::Hunt => (0.0, 0.0),
+            Style::Calm | Style::Outage | Style::Rolling | Style::Hunt | Style::SlowLog => {
+                (0.0, 0.0)
+            }
         };
         if style == Style::Brink {
             self.add(Fault::Weather(Weather { delay: self.fair.delay, ..MILD }));
@@ -38,6 +43,18 @@ impl Draw<'_> {
         }
         if self.rng.random_bool(restarts) {
             self.restarts(healed);
+        }
+    }
+
+    /// A height takes four one-way trips, or two syncs and the waits that save a third.
+    fn slow_log(&mut self, machines: &[usize]) {
+        if self.rng.random() {
+            let delay = self.rng.random_range(300..=1000);
+            return self.add(Fault::Weather(Weather { delay, jitter: 100, ..MILD }));
+        }
+        let each = self.rng.random_range(500..=2000);
+        for &machine in machines {
+            self.add(Fault::SlowSyncs { machine, each, lasts: FOR_GOOD });
         }
     }
 

@@ -39,7 +39,7 @@ impl<'a> Draw<'a> {
         }
         self.add(Fault::Weather(self.fair));
         match style {
-            Style::Calm | Style::Hunt | Style::Brink | Style::Hardship => {}
+            Style::Calm | Style::Hunt | Style::Brink | Style::Hardship | Style::SlowLog => {}
             Style::Outage => self.outage(),
             Style::Rolling => self.rolling(end),
             Style::Amnesia => {

@@ -5,14 +5,16 @@ mod faults;
 mod lost_records;
 mod reforms;
 mod shrinking;
+mod traffic;
 
 pub use reforms::Reform;
+pub use traffic::Traffic;
 
 use crate::{
     Millis, Rng,
-    clients::Kind,
     keys::{fault_budget, quorum_of},
     liar::{Lies, Trick},
+    load::Kind,
     network::{Cut, Line, Weather},
     witness::Fuse,
 };
@@ -40,10 +42,12 @@ pub struct Plan {
     pub(crate) faults: Vec<(Millis, Fault)>,
     /// When all earlier faults end.
     pub(crate) heal_at: Millis,
-    /// The honest machines that stay up then: exactly a quorum, unless leaders are still to die.
+    /// The honest machines that stay up then: exactly a quorum, unless leaders are still to die or
+    /// the log is to be slow.
     pub(crate) healed: Vec<usize>,
     /// Whether liars stay up after the healing. All other machines outside it go down.
     pub(crate) liars_stay: bool,
+    pub(crate) traffic: Traffic,
     /// Each is submitted so long after the last fault has struck.
     pub(crate) last_blocks: Vec<(Millis, Kind)>,
     /// Each with the time from which operators ask for it.
@@ -66,6 +70,8 @@ pub enum Style {
     Brink,
     /// Exactly a quorum is left, in conditions that stay bad.
     Hardship,
+    /// All are up, and blocks keep coming while heights take up to 4.5 s.
+    SlowLog,
     /// A random choice of faults and liars, which may end as the last two do.
     Chaos,
 }
@@ -182,19 +188,20 @@ impl Plan {
             _ if seed % 8 == 3 => Style::Amnesia,
             _ if seed % 8 == 4 => Style::Brink,
             _ if seed % 8 == 5 => Style::Hardship,
+            _ if seed % 16 == 7 => Style::SlowLog,
             _ => Style::Chaos,
         };
         let sizes = if style == Style::Hunt { &HUNTED_SIZES[..] } else { &SIZES };
         let validators = *sizes.choose(&mut rng).expect("sizes");
         let hosts = draw_hosts(style, validators, &mut rng);
         let heal_at = rng.random_range(match style {
-            Style::Hunt | Style::Brink | Style::Hardship => 8000..20_000,
+            Style::Hunt | Style::Brink | Style::Hardship | Style::SlowLog => 8000..20_000,
             _ => 70_000..180_000,
         });
         let honest: Vec<usize> = (0..hosts.len()).filter(|&i| hosts[i].lies.is_none()).collect();
         let quorum = quorum_of(validators);
         let is_hunt = style == Style::Hunt || (style == Style::Chaos && rng.random_bool(0.1));
-        let up = if is_hunt { honest.len() } else { quorum };
+        let up = if is_hunt || style == Style::SlowLog { honest.len() } else { quorum };
         let healed: Vec<usize> = honest.sample(&mut rng, up).copied().collect();
         let liars_stay = rng.random();
         let mut draw = Draw::new(&hosts, validators, &mut rng);
@@ -211,11 +218,13 @@ impl Plan {
             heal_at,
             healed,
             liars_stay,
+            traffic: Traffic::default(),
             last_blocks,
             reforms: Vec::new(),
         };
         let plan = if seed % 128 < 64 { plan } else { plan.with_reforms() };
-        if seed % 256 < 128 { plan } else { plan.with_lost_records() }
+        let plan = if seed % 256 < 128 { plan } else { plan.with_lost_records() };
+        plan.with_traffic()
     }
 
     pub fn style(&self) -> Style {
@@ -242,6 +251,7 @@ impl fmt::Display for Plan {
         }
         self.faults.iter().try_for_each(|(at, fault)| writeln!(f, "{at:>7} {fault:?}"))?;
         self.reforms.iter().try_for_each(|(at, reform)| writeln!(f, "{at:>7} {reform:?}"))?;
+        writeln!(f, "{}\nliars = {:?}", self.traffic.scenario, self.traffic.liars)?;
         write!(f, "healed at {heal_at}: {healed:?}, liars stay: {liars_stay}")
     }
 }
@@ -258,7 +268,7 @@ fn draw_hosts(style: Style, validators: u16, rng: &mut Rng) -> Vec<Host> {
     let has_faulty = match style {
         Style::Chaos => true,
         Style::Amnesia | Style::Brink | Style::Hardship => rng.random_bool(0.3),
-        Style::Calm | Style::Outage | Style::Rolling | Style::Hunt => false,
+        Style::Calm | Style::Outage | Style::Rolling | Style::Hunt | Style::SlowLog => false,
     };
     if !has_faulty {
         return hosts;

@@ -3,8 +3,8 @@
 use super::plan;
 use crate::{
     Millis, Outcome, Plan, Summary,
-    clients::Kind,
     keys::quorum_of,
+    load::Kind,
     network::{Line, Weather},
     plan::{FOR_GOOD, Fault},
     run,

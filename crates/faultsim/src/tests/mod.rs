@@ -9,10 +9,10 @@ mod regressions;
 
 use crate::{
     Millis, Plan,
-    clients::Kind,
     keys::{Keys, quorum_of},
     liar::{Lies, Trick},
-    plan::{Aftermath, Crash, Fault, Host, Moment, Style},
+    load::{Kind, Load},
+    plan::{Aftermath, Crash, Fault, Host, Moment, Style, Traffic},
     process::Process,
     run,
 };
@@ -33,6 +33,7 @@ fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan 
         heal_at,
         healed,
         liars_stay: true,
+        traffic: Traffic::default(),
         last_blocks,
         reforms: Vec::new(),
     }
@@ -115,7 +116,9 @@ fn one_double_signer_past_the_fault_budget_forks_the_log_and_the_checks_see_it()
 fn nodes_with_different_geneses_tell_their_operators_why() {
     let mut nodes = [0, 1].map(|me| {
         let keys = Keys::new(me.into(), 4);
-        Process::start(&keys, (me, keys.secret(me).clone()), <_>::default(), None, [0; 32]).unwrap()
+        let load = Load::new(&plan(4, 0, Vec::new()), &keys);
+        Process::start(&keys, &load, (me, keys.secret(me).clone()), <_>::default(), None, [0; 32])
+            .unwrap()
     });
     for turn in 0..100 {
         let (from, to) = (turn % 2, 1 - turn % 2);

@@ -1,0 +1,166 @@
+//! A run's blocks and lanes: those of `lattice sim`, with the same hardware and the same lies.
+
+use crate::{
+    Millis,
+    keys::{Keys, SHARDS},
+    plan::{FOR_GOOD, Plan},
+};
+use lattice_execution::{Lane, Output, Place, Runner, Worker};
+use lattice_ledger::Ledger;
+use lattice_planner::{Agenda, Planner};
+use lattice_protocol::ValidatorId;
+use lattice_testnet::{
+    conduct::{Conduct, Objections},
+    machine::Hardware,
+    plan::{Plan as Script, PlannedBlock, Truth},
+    scenario::{self, Event, Scenario},
+    sim::VirtualMachine,
+};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
+
+/// This shard makes only the last blocks, after the healing.
+pub const LAST_SHARD: u16 = SHARDS - 1;
+const LAST_WORK: Duration = Duration::from_millis(300);
+/// The last fault has struck so long after it was due.
+const STRIKING: Millis = 30_000;
+
+/// What one of the last blocks is, and what the lanes make of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Invalid, and its backers vouch for it all the same.
+    Covered,
+    Good,
+    /// Invalid, and its backers pass.
+    Bad,
+    /// Good, but a checker objects.
+    Slandered,
+}
+
+impl Kind {
+    pub const ALL: [Self; 4] = [Self::Covered, Self::Good, Self::Bad, Self::Slandered];
+}
+
+/// Clones are the same load.
+#[derive(Clone)]
+pub struct Load {
+    pub script: Arc<Script>,
+    objections: Objections,
+    now: Arc<AtomicU64>,
+}
+
+impl Load {
+    pub fn new(plan: &Plan, keys: &Keys) -> Self {
+        let last_fault = plan.faults.iter().map(|&(at, _)| at).fold(plan.heal_at, Millis::max);
+        let (seed, duration) = (plan.seed, last_fault + STRIKING + plan.traffic.lasts);
+        let text = format!(
+            "seed = {seed}\nduration = '{duration}ms'\ngroups.liars.count = 0\n\
+             network = {{ shards = {LAST_SHARD}, pin_reference = true }}\n{}",
+            plan.traffic.scenario
+        );
+        let mut scenario = Scenario::parse(&text).expect("plans hold proper scenarios");
+        scenario.rules = lattice_protocol::Rules { shards: LAST_SHARD, ..*keys.committee.rules() };
+        let mut script = Script::new(scenario);
+        script.scenario.rules.shards = SHARDS;
+        let healed = (0..plan.validators).filter(|&seat| plan.healed.contains(&seat.into()));
+        script.groups.extend([
+            ("liars".into(), plan.traffic.liars.clone()),
+            ("healed".into(), healed.collect()),
+            ("nobody".into(), Vec::new()),
+        ]);
+        (0..)
+            .zip(&plan.last_blocks)
+            .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind));
+        script.blocks.sort_by_key(|block| (block.slot, block.shard));
+        let script = Arc::new(script);
+        Self { objections: Objections::new(script.clone(), None), script, now: Arc::default() }
+    }
+
+    pub fn set_time(&self, now: Millis) {
+        self.now.store(now, Relaxed);
+    }
+
+    /// Call it inside the process's runtime.
+    pub fn spawn_lane(
+        &self,
+        me: ValidatorId,
+        outputs: mpsc::Sender<Output>,
+    ) -> impl Worker + use<> {
+        let Self { script, objections, now } = self.clone();
+        let clock = move || Duration::from_millis(now.load(Relaxed));
+        let machine = VirtualMachine(Hardware::new(&script, me, clock.clone()));
+        let lane = Lane::at(Place::alone(), machine, script.rules().clone());
+        let lane = Conduct::new(script, me, lane, clock, objections.clone());
+        let (agendas, news) = watch::channel((Agenda::default(), Instant::now()));
+        tokio::spawn(drive(lane, news, outputs));
+        Lookout { me, objections, agendas }
+    }
+}
+
+/// Nobody knows yet when it will be sent. So it is due past the run's end, at a moment of its own,
+/// which only the event that tells its lies covers.
+fn add_last(script: &mut Script, slot: u32, kind: Kind) {
+    let due = Duration::from_millis(FOR_GOOD) + Duration::from_secs(slot.into());
+    let invalid = scenario::Kind::InvalidBlocks { per_minute: 0.0 };
+    let slander = scenario::Kind::FalseInvalid { per_minute: 1.0, silent: false };
+    let (truth, lie) = match kind {
+        Kind::Covered => (Truth::Invalid, Some((invalid, None))),
+        Kind::Good => (Truth::Good, None),
+        Kind::Bad => (Truth::Invalid, Some((invalid, Some("nobody")))),
+        Kind::Slandered => (Truth::Good, Some((slander, Some("healed")))),
+    };
+    let events = &mut script.scenario.events;
+    let spoiled_by = (truth == Truth::Invalid).then_some(events.len());
+    events.extend(lie.map(|(kind, group)| {
+        let (until, group) = (Some(due + Duration::from_millis(1)), group.map(String::from));
+        Event { at: due, until, group, from: None, data_for: None, kind }
+    }));
+    let (shard, work) = (LAST_SHARD, LAST_WORK);
+    script.blocks.push(PlannedBlock { shard, slot, due, truth, work, spoiled_by });
+}
+
+async fn drive(
+    mut lane: impl Runner,
+    mut agendas: watch::Receiver<(Agenda, Instant)>,
+    outputs: mpsc::Sender<Output>,
+) -> Option<()> {
+    // A real lane has a thread of its own, so it loses no time while the node syncs.
+    let mut busy_until = Instant::now();
+    loop {
+        lane.observe(agendas.borrow_and_update().0.clone());
+        let Some(turn) = lane.turn() else {
+            agendas.changed().await.ok()?;
+            busy_until = busy_until.max(agendas.borrow().1);
+            continue;
+        };
+        busy_until += Duration::from_micros(turn.hold_us);
+        tokio::time::sleep_until(busy_until).await;
+        if let Some(output) = turn.output {
+            outputs.send(output).await.ok()?;
+        }
+    }
+}
+
+/// Shows each ledger to the false objectors, and then its agenda to the lane.
+struct Lookout {
+    me: ValidatorId,
+    objections: Objections,
+    /// Each with the time at which it was shown.
+    agendas: watch::Sender<(Agenda, Instant)>,
+}
+
+impl Worker for Lookout {
+    fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
+        self.objections.observe(ledger);
+        self.agendas.send_replace((planner.agenda(ledger, self.me), Instant::now()));
+    }
+}
