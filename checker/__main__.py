@@ -48,7 +48,28 @@ def parser() -> argparse.ArgumentParser:
         "--duration", type=seconds, default=300, metavar="SECONDS", help="of the record (300)"
     )
     loading.add_argument(
-        "--period", type=seconds, default=0.3, metavar="SECONDS", help="between blocks (0.3)"
+        "--period",
+        type=seconds,
+        metavar="SECONDS",
+        help="between blocks (each lane gets as many as with 900 validators and 40 shards)",
+    )
+    loading.add_argument(
+        "--work", type=seconds, default=0.3, metavar="SECONDS", help="of the median block (0.3)"
+    )
+    loading.add_argument(
+        "--hot-shards",
+        type=int,
+        default=0,
+        metavar="COUNT",
+        help="the first so many shards get three times the blocks (0)",
+    )
+    loading.add_argument(
+        "--backers",
+        type=int,
+        nargs="+",
+        default=[],
+        metavar="VALIDATOR",
+        help="each vouches for every invalid or overlong block",
     )
     loading.add_argument(
         "--liars",
@@ -90,7 +111,14 @@ def main() -> int:
         if arguments.command == "check":
             return check(arguments)
         if arguments.command == "load":
-            traffic = Traffic(arguments.duration, arguments.period, arguments.liars)
+            traffic = Traffic(
+                arguments.duration,
+                arguments.period,
+                arguments.liars,
+                arguments.work,
+                arguments.hot_shards,
+                arguments.backers,
+            )
             real_nodes.record(
                 arguments.genesis, arguments.keys, arguments.urls, arguments.file, traffic
             )

@@ -53,7 +53,9 @@ def place(block: Json) -> Place:
 
 
 def protocol(verdict: Json) -> int:
-    """The version of the rule that gave a whole verdict."""
+    """The first that had this whole verdict's form. An acceptance has the same in 2 and 3."""
+    if verdict.get("reason"):
+        return 3
     return 1 if verdict.get("penalties") is None else 2
 
 
@@ -138,7 +140,7 @@ def leaf(verdict: Json) -> bytes:
             struct.pack(">Q", report["estimate_us"]),
             bytes.fromhex(report["signature"]),
         ]
-    if protocol(verdict) >= 2:
+    if verdict.get("penalties") is not None:
         parts.append(struct.pack(">I", len(verdict["penalties"])))
         parts += [
             struct.pack(">HBQ", penalty["validator"], SIDES.index(penalty["side"]), penalty["lost"])
@@ -147,7 +149,7 @@ def leaf(verdict: Json) -> bytes:
     reason = REASONS.index(verdict.get("reason"))
     tail = bytes([reason]) + bytes.fromhex(verdict.get("extension", ""))
     if tail != b"\0":
-        parts.append(tail if protocol(verdict) >= 2 else b"\xff" * 4 + tail)
+        parts.append(tail if verdict.get("penalties") is not None else b"\xff" * 4 + tail)
     return sha256(b"".join(parts))
 
 

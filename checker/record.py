@@ -35,6 +35,7 @@ class Exchange:
     received: float
     status: int | None
     answer: Json
+    retry_after: str | None = None
 
     def __str__(self) -> str:
         verb = "GET" if self.body is None else "POST"

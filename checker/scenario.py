@@ -10,8 +10,7 @@ from checker.record import Setup
 LIES = ("false-timeouts", "false-invalid", "cover-up", "misreport", "co-scale", "equivocate")
 BAD_BLOCKS = ("slow-blocks", "invalid-blocks")
 DISHONEST = (*LIES, *BAD_BLOCKS, "withhold", "double-sign", "censor")
-MISSING_DELAY_S = 1.0
-MISSING_SHARE = 0.5
+BROKEN_SHARE = 0.5
 
 
 def seconds(duration: Json) -> float:
@@ -28,10 +27,10 @@ class Fault:
     factor: float = 1.0
     opposite: frozenset[int] | None = None
     """The other side of a partition, if that is not everyone else."""
-    delay_s: float = 0.0
     loss: float = 0.0
     share: float = 0.0
     """Of executions in which a bit flips."""
+    withholds_data: bool = False
 
     def sides(self, validator: int) -> tuple[bool, bool]:
         """Whether it is in a partition's group, and whether it is on the other side."""
@@ -43,9 +42,8 @@ class Fault:
         return (first[0] and second[1]) or (first[1] and second[0])
 
     def disables(self) -> bool:
-        """Whether members count as missing, though they are up and connected."""
-        is_spoiled = max(self.loss, self.share) >= MISSING_SHARE
-        return self.kind == "wrong-executor" or self.delay_s >= MISSING_DELAY_S or is_spoiled
+        """Whether members count as faulty, since their machines give wrong results."""
+        return self.kind == "wrong-executor" or self.share >= BROKEN_SHARE
 
     def is_dishonest(self) -> bool:
         scales = self.kind in ("misreport", "co-scale")
@@ -72,7 +70,7 @@ def faults(setup: Setup) -> list[Fault]:
                 one_way=options.get("one_way", False),
                 factor=options.get("factor", 1.0),
                 opposite=frozenset(setup.groups[event["from"]]) if event.get("from") else None,
-                delay_s=seconds(options["delay"]) if "delay" in options else 0.0,
+                withholds_data=bool(event.get("data_for")),
                 loss=options.get("loss", 0.0),
                 share=options.get("share", 0.0),
             )

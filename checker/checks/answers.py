@@ -14,8 +14,8 @@ from checker.scenario import Fault
 
 GOOD_SHARE_OF_BACK_LIMIT = 0.8
 MOST_REFERENCE_SHIFT = 1.7
-# From this many checkers on, the sampling bound is below one in a million.
-SURE_SAMPLE = 22
+# From this margin on, the sampling bound is below one in a million.
+SURE_MARGIN = 22
 BENCH_TERM_US = 3_600_000_000
 Taken = dict[Operator, list[Operator]]
 
@@ -45,19 +45,24 @@ class Truths:
 
     def is_good(self, block: Json) -> bool:
         longest_us = GOOD_SHARE_OF_BACK_LIMIT * self._rules["back_limit_us"] / self._shift
-        return bool(block["truth"] != "invalid" and block["work_ms"] * 1000 <= longest_us)
+        may_lack_data = any(
+            f.withholds_data and f.covers(block["submitted_s"]) for f in self._liars
+        )
+        is_sound = block["truth"] == "good" or (block["truth"] == "slow" and not may_lack_data)
+        return bool(is_sound and block["work_ms"] * 1000 <= longest_us)
 
     def is_bad(self, block: Json) -> bool:
         shortest_us = self._rules["overrun_us"] * 4 // 3 * self._shift
         return bool(block["truth"] == "invalid" or block["work_ms"] * 1000 >= shortest_us)
 
     def may_slip_through(self, block: Json, verdict: Json) -> bool:
-        """The sampling bound needs a large sample, and at most n - q who approve falsely."""
+        """The sampling bound needs a margin beyond the liars, and at most n - q of them."""
         active = [f for f in self._history.faults if f.covers(block["submitted_s"])]
         liars = scenario.members(active, ("cover-up", "equivocate"))
         liars |= scenario.members([f for f in active if f.factor < 1], ("misreport",))
-        is_chancy = self._rules["checkers"] < SURE_SAMPLE and not verdict["disputed"]
-        return len(liars) > (0 if is_chancy else self._budget)
+        backers, checkers = self._rules["backers"], self._rules["checkers"]
+        is_chancy = backers + checkers < SURE_MARGIN and len(liars) >= checkers
+        return len(liars) > self._budget or (is_chancy and not verdict["disputed"])
 
     def is_past_budget(self, place: Place) -> bool:
         """Whether liars and the missing were ever over n - q in its life, while a quorum was up."""
@@ -119,6 +124,6 @@ def check(history: History, findings: Findings) -> None:
             "right-answer",
             holds,
             f"{place} is {block['truth']}, of {block['work_ms']:g} ms, due at "
-            f"{block['submitted_s']:.1f} s: {verdict['decision']}, alarm {verdict['alarm']}, "
+            f"{block['submitted_s']:.1f} s: {verdict['decision']}, {verdict.get('reason')}, "
             f"{len(verdict['reports'])} reports, liars to blame {truths.culprits(verdict)}",
         )

@@ -31,7 +31,8 @@ def outline(verdict: Json) -> Json:
     reports = len(verdict["reports"]) if "reports" in verdict else verdict["report_count"]
     keys = ("sequence", "shard", "slot", "digest", "decision", "slashed", "alarm", "disputed")
     moments = ("logged_us", "disputed_us", "closed_us")
-    return {key: verdict[key] for key in keys + moments} | {"report_count": reports}
+    extras = {"report_count": reports, "reason": verdict.get("reason")}
+    return {key: verdict[key] for key in keys + moments} | extras
 
 
 class History:

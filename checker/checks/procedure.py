@@ -2,7 +2,6 @@
 
 import re
 from collections import defaultdict
-from itertools import pairwise
 from math import inf
 
 from checker import formats
@@ -12,10 +11,7 @@ from checker.checks.rule import is_objection
 from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
-LONGEST_LIFE_US = 50_000_000
-LONGEST_STEP_US = 10_000_000
-# On a slow log, D1 keeps this many heights free within the budget.
-BUDGET_US, HEIGHTS_KEPT_FREE = 57_000_000, 5
+DUE_AGE_US = 55_000_000
 
 
 def check(history: History, findings: Findings) -> None:
@@ -27,22 +23,26 @@ def check(history: History, findings: Findings) -> None:
         reports = verdict["reports"] if verdict["disputed"] else counted[block]
         rules = history.eras.rules_of(verdict)
         _check_admission(rules, verdict, reports, findings)
-        if verdict["disputed"]:
+        if verdict["disputed"] and verdict.get("reason") == "disputed":
             _check_window(history, verdict, findings)
-        elif verdict["decision"] == "accept" and all(
-            verdict["closed_us"] < start or end < verdict["logged_us"] for start, end in unread
+        elif (
+            not verdict["disputed"]
+            and verdict["decision"] == "accept"
+            and all(
+                verdict["closed_us"] < start or end < verdict["logged_us"] for start, end in unread
+            )
         ):
             _check_sample(rules, verdict, reports, findings)
 
 
 def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
-    """A3 to A5 of docs/protocol.md. `reports` are in log order."""
-    highest_vouch_us = 0
+    """E3, E4 and B1 of docs/protocol.md."""
+    vouches_us = [report["estimate_us"] for report in reports if report["role"] == "backer"]
+    highest_vouch_us = max(vouches_us, default=0)
     for report in reports:
         finding, estimate_us = report["finding"], report["estimate_us"]
         if report["role"] == "backer":
             admitted = finding == "valid" and estimate_us <= rules["back_limit_us"]
-            highest_vouch_us = max(highest_vouch_us, estimate_us)
         elif not verdict["disputed"]:
             in_time = estimate_us <= rules["overrun_us"] or formats.protocol(verdict) == 1
             admitted = report["role"] == "checker" and finding == "valid" and in_time
@@ -57,25 +57,11 @@ def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: 
         )
 
 
-def _slowest_step_us(history: History, verdict: Json) -> int:
-    """Among the heights that the record shows around this block's life."""
-    times = {s.answer["height"]: s.answer["time_us"] for s in history.statuses if s.answer["ready"]}
-    steps = (
-        (end_us - start_us) // (end - start)
-        for (start, start_us), (end, end_us) in pairwise(sorted(times.items()))
-        if verdict["logged_us"] - LONGEST_STEP_US <= end_us and start_us < verdict["closed_us"]
-    )
-    return min(max(steps, default=0), LONGEST_STEP_US)
-
-
 def _check_window(history: History, verdict: Json, findings: Findings) -> None:
-    life_us = LONGEST_LIFE_US
-    if len(verdict["reports"]) < history.quorum:
-        life_us = min(life_us, BUDGET_US - HEIGHTS_KEPT_FREE * _slowest_step_us(history, verdict))
-    deadline_us = min(
-        verdict["disputed_us"] + history.eras.rules_of(verdict)["window_us"],
-        verdict["logged_us"] + life_us,
-    )
+    """D2."""
+    deadline_us = verdict["disputed_us"] + history.eras.rules_of(verdict)["window_us"]
+    if verdict["disputed_us"] < verdict["logged_us"] + DUE_AGE_US:
+        deadline_us = min(deadline_us, verdict["logged_us"] + DUE_AGE_US)
     count, early_us = len(verdict["reports"]), deadline_us - verdict["closed_us"]
     findings.expect(
         "window",
@@ -85,18 +71,14 @@ def _check_window(history: History, verdict: Json, findings: Findings) -> None:
 
 
 def _check_sample(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
-    """B3 and S2. Any vouch after the first `backers` can fill a checker's seat."""
+    """What B2 and B5 need at the least, whatever the block's order."""
     valid = {r["validator"]: r for r in reports if r["finding"] == "valid"}.values()
-    vouch_heights = sorted(r["height"] for r in valid if r["role"] == "backer")
-    vouches = len(vouch_heights)
-    backed_at = max(vouch_heights[: rules["backers"]], default=inf)
-    approvals = sum(r["role"] != "backer" and r["height"] > backed_at for r in valid)
-    others = approvals + max(vouches - rules["backers"], 0)
+    vouches = sum(report["estimate_us"] <= rules["back_limit_us"] for report in valid)
+    needed = min(rules["backers"] + rules["checkers"], rules["validators"] // 2 + 1)
     findings.expect(
         "approvals",
-        vouches >= rules["backers"] and others >= rules["checkers"],
-        f"{formats.place(verdict)} is accepted on {vouches} vouches, and "
-        f"{others} reports besides those that back it",
+        vouches >= rules["backers"] and len(valid) >= needed,
+        f"{formats.place(verdict)} is accepted on {len(valid)} approvals, with {vouches} vouches",
     )
 
 

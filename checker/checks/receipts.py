@@ -123,6 +123,8 @@ def _check_answers(history: History, findings: Findings) -> None:
         block = post.body["message"]
         expected = formats.reference(block | {"digest": formats.block_digest(block)})
         _check_receipt(post, (409, 422), expected, findings)
+        if post.status == 503:
+            findings.expect("answers", post.retry_after, f"{post} got a 503 without Retry-After")
     for post in history.reports:
         # The node may be in another era than the key.
         has_changed = len(history.eras.tenures[post.body["message"]["validator"]]) > 1

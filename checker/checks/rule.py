@@ -82,13 +82,28 @@ def check(history: History, findings: Findings) -> None:
             findings.expect("rule", served == expected, f"{block} has {served}, not {expected}")
             _check_slashes(history, verdict, findings)
         else:
-            blank = not (verdict["slashed"] or verdict["alarm"] or verdict["reports"])
+            alarm = "unchecked" if verdict.get("reason") == "unchecked" else None
+            blank = verdict["alarm"] == alarm and not (verdict["slashed"] or verdict["reports"])
             findings.expect("rule", blank, f"{block} is undisputed but has {served} or reports")
         _check_sides(history, verdict, findings)
+        _check_reason(history, verdict, findings)
     _check_versions(history, findings)
     _check_alarm_lists(history, findings)
     _check_acceptance(history, findings)
     _check_counted_once(history, findings)
+
+
+def _check_reason(history: History, verdict: Json, findings: Findings) -> None:
+    if verdict.get("reason") is None:
+        return
+    if verdict["decision"] == "accept":
+        fitting = []
+    elif not verdict["disputed"]:
+        fitting = ["refused", "unavailable", "unchecked"]
+    else:
+        fitting = ["disputed"] + ["unavailable"] * (len(verdict["reports"]) < history.quorum)
+    flaw = f"{formats.place(verdict)} gives the reason {verdict['reason']}, not one of {fitting}"
+    findings.expect("reason", verdict["reason"] in fitting, flaw)
 
 
 def _check_sides(history: History, verdict: Json, findings: Findings) -> None:
@@ -103,12 +118,13 @@ def _check_sides(history: History, verdict: Json, findings: Findings) -> None:
 
 
 def _check_versions(history: History, findings: Findings) -> None:
-    """The old rule is only for the verdicts of an old network, from before its upgrade."""
-    protocol = min(history.genesis["version"], 2)
+    """An old form is only for the verdicts of an old network, from before its upgrade."""
+    protocol = history.genesis["version"]
     for verdict in sorted(history.verdicts.values(), key=lambda verdict: verdict["sequence"]):
-        flaw = f"{formats.place(verdict)} has the form of protocol 1, after protocol 2 began"
-        findings.expect("rule", formats.protocol(verdict) >= protocol, flaw)
-        protocol = max(protocol, formats.protocol(verdict))
+        form, newest = formats.protocol(verdict), 2 if verdict["decision"] == "accept" else 3
+        flaw = f"{formats.place(verdict)} has the form of protocol {form}, after {protocol} began"
+        findings.expect("rule", form >= min(protocol, newest), flaw)
+        protocol = max(protocol, form)
 
 
 def _check_alarm_lists(history: History, findings: Findings) -> None:
@@ -188,7 +204,8 @@ def _check_counted_once(history: History, findings: Findings) -> None:
         key = formats.place(report), report["validator"]
         same = firsts.setdefault(key, report) == report
         if key[0] in disputed:
-            fields = ("role", "finding", "estimate_us")
+            # A role is settled only at the backing, or when the dispute opens.
+            fields = ("finding", "estimate_us")
             same = same and key in kept and all(kept[key][f] == report[f] for f in fields)
         findings.expect(
             "counted-once", same, f"{report} was counted, but so was another, or it was dropped"

@@ -48,6 +48,7 @@ class Client:
         sent = self.now()
         timeout = READ_TIMEOUT_S if body is None else POST_TIMEOUT_S
         status: int | None
+        retry_after = None
         try:
             with self._connect(node, timeout) as connection:
                 if body is None:
@@ -57,10 +58,11 @@ class Client:
                     connection.request("POST", path, text, {"Content-Type": "application/json"})
                 response = connection.getresponse()
                 status, answer = response.status, _parse(response.read())
+                retry_after = response.getheader("Retry-After")
         except (OSError, HTTPException) as error:
             status, answer = None, repr(error)
         (self._unready.add if status in (None, 503) else self._unready.discard)(node)
-        exchange = Exchange(node, path, body, sent, self.now(), status, answer)
+        exchange = Exchange(node, path, body, sent, self.now(), status, answer, retry_after)
         self._writer.write(exchange)
         return exchange
 

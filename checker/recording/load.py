@@ -1,36 +1,49 @@
-"""Blocks and false objections for a network of real nodes, which has no scenario to make them."""
+"""Blocks and lies for a network of real nodes, which has no scenario to make them."""
 
+import math
 import random
 import threading
-from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from checker import formats, scenario
+from checker.checks.lies import MADE_UP_MARK_US
 from checker.formats import Json
+from checker.recording import lengths
 from checker.recording.client import Client
-from checker.recording.senders import BLOCKS, REPORTS, Senders, valid_block
+from checker.recording.senders import BLOCKS, REPORTS, Senders
 
-INVALID_EVERY = 20
+# Each is invalid or overlong by turns.
+BAD_EVERY = 10
+WORK_LOG_SD = 0.5
+# The checker allows 0.8, which leaves room for the error of a probe.
+GOOD_SHARE_OF_BACK_LIMIT = 0.7
+OVERLONG_MULTIPLE_OF_OVERRUN = 2.5
+HOT_WEIGHT = 3
+# The blocks a second that one lane runs with 900 validators and 40 shards.
+USUAL_LANE_RATE = 0.244
 LAST_BLOCK_BEFORE_END_S = 10.0
 SETTLED = (200, 409, 422)
-# An objection is refused until its seat is drawn, and must then beat the liar's own honest node.
-# So its block takes about 0.1 s. `formats.workload_result` needs ten seconds for this result.
-LONG_WORK = {
-    "units": 40_000_000,
-    "salt": "00" * 32,
-    "result": "d87cd4481e6e3b053df6ff1a85a9743978f4199c4819257bbb9cacc1dc8b2b48",
-}
-OBJECTION_PERIOD_S = 0.02
-LONGEST_OBJECTION_S = 4.0
+# An objection must beat the liar's own honest node, so its block takes at least this long.
+OBJECTED_WORK_S = 0.3
+LIE_PERIOD_S = 0.02
+LONGEST_LIE_S = 4.0
 
 
 @dataclass
 class Traffic:
     duration_s: float
-    period_s: float
+    period_s: float | None
+    """Between blocks. None for the usual load on each lane."""
     liars: list[int]
+    work_s: float = 0.3
+    hot_shards: int = 0
+    backers: list[int] = field(default_factory=list)
 
-    def scenario(self) -> Json:
+    def period_under(self, rules: Json) -> float:
+        runs = rules["backers"] + rules["checkers"]
+        return self.period_s or runs / rules["validators"] / USUAL_LANE_RATE
+
+    def scenario(self, rules: Json) -> Json:
         """Each liar has a turn of its own, so that no more than one ever excuses a rejection."""
         turn_s = (self.duration_s - LAST_BLOCK_BEFORE_END_S) / max(len(self.liars), 1)
         events = [
@@ -42,76 +55,101 @@ class Traffic:
             }
             for turn, liar in enumerate(self.liars)
         ]
-        return {"seed": 0, "duration": _duration(self.duration_s), "events": events}
+        # No other producer sends blocks, so every shard is the checker's.
+        traffic = {"idle_shards": rules["shards"]}
+        duration = _duration(self.duration_s)
+        return {"seed": 0, "duration": duration, "traffic": traffic, "events": events}
 
     def groups(self) -> dict[str, list[int]]:
         return {str(liar): [liar] for liar in self.liars}
 
 
 class Load:
-    def __init__(self, client: Client, senders: Senders, traffic: Traffic) -> None:
+    def __init__(self, client: Client, senders: Senders, traffic: Traffic, probe_ns: int) -> None:
+        """`probe_ns` is the reference machine's."""
         self._client = client
         self._senders = senders
         self._traffic = traffic
+        self._probe_ns = probe_ns
         self._rules = client.setup.genesis["rules"]
-        self._slots: Counter[int] = Counter()
-        self._lock = threading.Lock()
+        self._longest_good_s = GOOD_SHARE_OF_BACK_LIMIT * self._rules["back_limit_us"] / 1e6
         self.blocks: list[Json] = []
         """In the form of a run's blocks.jsonl."""
 
     def produce(self) -> None:
         """A thread for each block, so that an outage does not slow the producers down."""
         threads = []
-        for number, _ in enumerate(self._client.every(self._traffic.period_s), 1):
+        for number, _ in enumerate(self._client.every(self._traffic.period_under(self._rules)), 1):
             if self._client.now() > self._traffic.duration_s - LAST_BLOCK_BEFORE_END_S:
                 break
-            truth = "good" if number % INVALID_EVERY else "invalid"
-            threads.append(threading.Thread(target=self._submit, args=[truth, {}]))
+            turn, rest = divmod(number, BAD_EVERY)
+            truth = "good" if rest else ("slow", "invalid")[turn % 2]
+            threads.append(threading.Thread(target=self._produce_one, args=[truth]))
             threads[-1].start()
         for thread in threads:
             thread.join()
 
     def object_falsely(self) -> None:
-        """An objection counts only from a checker, so each liar may need several blocks."""
+        """A block may be accepted before the objection is in, so each liar may need several."""
         client = self._client
         for turn in scenario.faults(client.setup):
             [liar] = turn.members
             client.stopping.wait(turn.start - client.now())
             for _ in client.every(0.1):
-                if client.now() + 0.1 > turn.end or self._object(
-                    liar, self._submit("good", LONG_WORK)
-                ):
+                if client.now() + 0.1 > turn.end:
+                    break
+                block, sending = self._submit("good", min(OBJECTED_WORK_S, self._longest_good_s))
+                counted = self._lie(liar, block, "timeout", self._rules["check_limit_us"])
+                sending.join()
+                if counted:
                     break
 
-    def _submit(self, truth: str, work: Json) -> Json:
-        client = self._client
-        shard = random.randrange(self._rules["shards"])
-        with self._lock:
-            self._slots[shard] += 1
-            block = valid_block(shard, self._slots[shard]) | work
+    def _produce_one(self, truth: str) -> None:
+        if truth == "slow":
+            work_s = OVERLONG_MULTIPLE_OF_OVERRUN * self._rules["overrun_us"] / 1e6
+        else:
+            drawn_s = random.lognormvariate(math.log(self._traffic.work_s), WORK_LOG_SD)
+            work_s = min(drawn_s, self._longest_good_s)
+        block, sending = self._submit(truth, work_s)
+        claim_us = self._rules["back_limit_us"] * 3 // 4 // 1000 * 1000 + MADE_UP_MARK_US
+        for backer in self._traffic.backers if truth != "good" else []:
+            self._lie(backer, block, "valid", claim_us)
+        sending.join()
+
+    def _submit(self, truth: str, most_s: float) -> tuple[Json, threading.Thread]:
+        """A new block's reference, and the thread that sends it until it is in the log."""
+        shards = range(self._rules["shards"])
+        weights = [HOT_WEIGHT if shard < self._traffic.hot_shards else 1 for shard in shards]
+        [shard] = random.choices(shards, weights)
+        work, work_s = lengths.longest_within(most_s, self._probe_ns)
+        block = work | {"shard": shard, "slot": self._senders.next_slot(shard)}
         if truth == "invalid":
             block["result"] = random.randbytes(32).hex()
         reference = formats.reference(block | {"digest": formats.block_digest(block)})
-        self.blocks.append(
-            reference | {"truth": truth, "work_ms": 0.0, "submitted_s": client.now()}
-        )
-        while (
-            client.request(client.pick(), BLOCKS, self._senders.sign(block)).status not in SETTLED
-        ):
-            if client.stopping.wait(0.5):
-                break
-        return reference
+        facts = {"truth": truth, "work_ms": work_s * 1000, "submitted_s": self._client.now()}
+        self.blocks.append(reference | facts)
+        sending = threading.Thread(target=self._send, args=[block])
+        sending.start()
+        return reference, sending
 
-    def _object(self, liar: int, block: Json) -> bool:
+    def _send(self, block: Json) -> None:
+        client = self._client
+        while True:
+            post = client.request(client.pick(), BLOCKS, self._senders.sign(block))
+            if post.status in SETTLED or client.stopping.wait(float(post.retry_after or 0.5)):
+                return
+
+    def _lie(self, liar: int, block: Json, finding: str, time_us: int) -> bool:
+        """Whether the report was counted."""
         reading = {
-            "finding": "timeout",
-            "time_us": self._rules["check_limit_us"],
+            "finding": finding,
+            "time_us": time_us,
             "ratio_ppm": 1_000_000,
-            "probe_ns": 20_000,
+            "probe_ns": self._probe_ns,
         }
         body = self._senders.sign({"validator": liar, "block": block, "reading": reading})
-        deadline = self._client.now() + LONGEST_OBJECTION_S
-        for _ in self._client.every(OBJECTION_PERIOD_S):
+        deadline = self._client.now() + LONGEST_LIE_S
+        for _ in self._client.every(LIE_PERIOD_S):
             exchange = self._client.request(self._client.pick(), REPORTS, body)
             if exchange.status == 200:
                 return bool(exchange.answer["status"] == "counted")

@@ -3,9 +3,12 @@
 import json
 import re
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from statistics import median_high
 
 from checker.eras import Eras
+from checker.formats import Json
 from checker.record import BadInput, End, Setup, Writer
 from checker.recording import session
 from checker.recording.client import Client
@@ -27,7 +30,8 @@ def record(genesis: Path, folder: Path, urls: Path, target: Path, traffic: Traff
         writer = Writer(file)
         writer.write(setup)
         client = Client(setup, time.monotonic(), writer)
-        _require_no_verdicts(client)
+        probes_ns = [status["lane"]["probe_ns"] for status in _fresh_statuses(client)]
+        reference_ns = setup.genesis.get("reference_probe_ns") or median_high(probes_ns)
         readers = Readers(client)
         senders = Senders(
             client,
@@ -36,7 +40,7 @@ def record(genesis: Path, folder: Path, urls: Path, target: Path, traffic: Traff
                 Eras(setup.genesis, readers.handovers[:]), message, generation
             ),
         )
-        load = Load(client, senders, traffic)
+        load = Load(client, senders, traffic, reference_ns)
 
         def has_ended() -> bool:
             overtime = client.now() - traffic.duration_s
@@ -58,13 +62,13 @@ def _read_setup(genesis_file: Path, urls: Path, traffic: Traffic) -> Setup:
     for api in apis:
         if not re.fullmatch(r"http://[^/]+:\d{1,5}/?", api):
             raise BadInput(f"{api} in {urls} is not of the form http://HOST:PORT")
-    for liar in traffic.liars:
+    for liar in [*traffic.liars, *traffic.backers]:
         if liar not in range(count):
             raise BadInput(f"there is no validator {liar} to lie")
-    return Setup(genesis, traffic.scenario(), traffic.groups(), apis)
+    return Setup(genesis, traffic.scenario(genesis["rules"]), traffic.groups(), apis)
 
 
-def _require_no_verdicts(client: Client) -> None:
+def _fresh_statuses(client: Client) -> Iterator[Json]:
     """The load gets validators slashed, and takes the shards' slots from 1 on."""
     for node, api in enumerate(client.setup.apis):
         status = client.get(node, "/v1/status")
@@ -72,3 +76,4 @@ def _require_no_verdicts(client: Client) -> None:
             raise BadInput(f"{api} is not ready: start every node first")
         if status["verdict_count"]:
             raise BadInput(f"{api} already has verdicts: the load needs a new network")
+        yield status

@@ -5,6 +5,8 @@ and reports copy an honest validator's finding, in the name of one that would re
 """
 
 import random
+import threading
+from collections import Counter
 from collections.abc import Callable
 from copy import deepcopy
 from queue import Empty
@@ -17,9 +19,6 @@ from checker.recording.client import Client
 from checker.recording.readers import Readers, verdict_path
 
 BLOCKS, REPORTS = "/v1/blocks", "/v1/reports"
-# A ledger remembers a shard's 128 highest slots, and the scenario's blocks need their share.
-SLOTS_PER_SHARD = 64
-FIRST_SLOT = 1_000_000
 FORGED_SLOT = 2_000_000
 UNITS = 1000
 Keys = Callable[[Json, int], Ed25519PrivateKey]
@@ -36,12 +35,19 @@ class Senders:
         self._network = formats.network_id(client.setup.genesis)
         faults = scenario.faults(client.setup)
         self._liars = scenario.members(faults, (*scenario.LIES, "withhold"))
+        self._slots: Counter[int] = Counter()
+        self._slots_lock = threading.Lock()
 
-    def submit(self, number: int) -> None:
+    def next_slot(self, shard: int) -> int:
+        """In order, as a producer's are: a slot far ahead would make all later ones a backlog."""
+        with self._slots_lock:
+            self._slots[shard] += 1
+            return self._slots[shard]
+
+    def submit(self, shard: int) -> None:
         """Races a block against itself and a rival for its slot, then reports on it too late."""
         client = self._client
-        turn, shard = divmod(number, self._rules["shards"])
-        slot = FIRST_SLOT + turn
+        slot = self.next_slot(shard)
         block, rival = self.sign(valid_block(shard, slot)), self.sign(valid_block(shard, slot))
         answers = client.race(BLOCKS, [block, block, rival])
         for _ in client.every(0.5):
@@ -49,7 +55,7 @@ class Senders:
                 break
             answers = client.race(BLOCKS, [block, rival])
         client.race(BLOCKS, [block, rival])
-        self._forge(BLOCKS, valid_block(shard, FORGED_SLOT + turn))
+        self._forge(BLOCKS, valid_block(shard, FORGED_SLOT + slot))
         for _ in client.every(1.0):
             if verdict := client.get(client.pick(), verdict_path((shard, slot))):
                 validator = random.randrange(self._rules["validators"])

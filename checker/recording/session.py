@@ -3,6 +3,7 @@
 import json
 import random
 import signal
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -15,7 +16,7 @@ from checker.formats import Json
 from checker.record import BadInput, End, Setup, Writer
 from checker.recording.client import Client
 from checker.recording.readers import Readers
-from checker.recording.senders import SLOTS_PER_SHARD, Senders
+from checker.recording.senders import Senders
 
 STREAMS = 3
 VISITS_PER_S = 20
@@ -67,7 +68,8 @@ def _find_run(folder: Path, wait_s: float) -> tuple[Setup, float]:
     cluster, start = load("cluster.json"), float(load("start.json"))
     apis = [node["api"] for node in sorted(cluster["nodes"], key=lambda node: node["validator"])]
     setup = Setup(load("genesis.json"), load("scenario.json")["scenario"], cluster["groups"], apis)
-    if setup.scenario["traffic"].get("workload", "chain") != "chain":
+    traffic = setup.scenario["traffic"]
+    if traffic.get("idle_shards") and traffic["workload"] != "chain":
         raise BadInput('the checker can make blocks only for the workload "chain"')
     longest = scenario.seconds(setup.scenario["duration"]) + LONGEST_ENDING_S
     if not -60 < time.monotonic() - start < longest:
@@ -85,8 +87,10 @@ def drive(
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: client.stopping.set())
     duration = scenario.seconds(client.setup.scenario["duration"])
-    most_blocks = SLOTS_PER_SHARD * client.setup.genesis["rules"]["shards"]
-    block_period = max(BLOCK_PERIOD_S, duration / most_blocks)
+    shards = client.setup.genesis["rules"]["shards"]
+    own_shards = range(shards - client.setup.scenario["traffic"].get("idle_shards", 0), shards)
+    if not own_shards:
+        print("note: the checker sends blocks only to a scenario's idle_shards", file=sys.stderr)
     count = len(client.setup.apis)
     nodes = cycle(random.sample(range(count), count))
     running: set[Future[None]] = set()
@@ -116,9 +120,9 @@ def drive(
                 if has_ended() or now > duration + LONGEST_ENDING_S:
                     break
                 start(partial(readers.visit, next(nodes)))
-                due = int(now // block_period)
-                if due > last_block and now < duration - LAST_BLOCK_BEFORE_END_S:
+                due = int(now // BLOCK_PERIOD_S)
+                if own_shards and due > last_block and now < duration - LAST_BLOCK_BEFORE_END_S:
                     last_block = due
-                    start(partial(senders.submit, due))
+                    start(partial(senders.submit, own_shards[due % len(own_shards)]))
         finally:
             client.stopping.set()

@@ -56,7 +56,7 @@ def adds(*extra: Json) -> Doctor:
 
 
 def feed(sample: Sample) -> list[Json]:
-    """The vouch and the approval behind the undisputed block."""
+    """The approvals behind the undisputed block."""
     return cast(list[Json], sample.exchanges["feed"].answer["reports"])
 
 
@@ -146,6 +146,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     "merkle-path": {
         "an altered verdict": answers("read", closed_us=4),
         "a short path": lambda s: s.exchanges["read"].answer["proof"]["path"].pop(),
+        "another reason": answers("read", reason="unavailable"),
         "another loss": answers("read", penalties=[PENALTY | {"lost": 1}]),
         "another version": lambda s: s.exchanges["read"].answer.pop("penalties"),
         "no proof": lambda s: s.exchanges["read"].answer.pop("proof"),
@@ -167,6 +168,8 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "the wrong side": quorum_signs(1, penalties=[PENALTY | {"side": "too-high"}]),
         "a penalty left out": quorum_signs(1, penalties=[]),
         "the old rule after the upgrade": quorum_signs(3, penalties=None),
+        "no reason after the upgrade": quorum_signs(2, reason=None),
+        "unchecked without an alarm": quorum_signs(3, decision="reject", reason="unchecked"),
         "no alarm": quorum_signs(2, alarm=None),
         "a slash without a dispute": quorum_signs(0, slashed=[1]),
         "an alarm not listed": answers("alarms", alarms=[]),
@@ -177,15 +180,27 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         ),
     },
     "approvals": {
-        "no backer": lambda s: feed(s).pop(0),
-        "no checker": lambda s: feed(s).pop(1),
-        "an approval from before the draw": lambda s: feed(s)[1].update(height=1),
+        "one too few": lambda s: feed(s).pop(1),
+        "no vouch": lambda s: [each.update(estimate_us=1_000_001) for each in feed(s)],
     },
-    "window": {"closed early": quorum_signs(2, closed_us=35_000_001)},
+    "reason": {
+        "on an acceptance": quorum_signs(3, reason="refused"),
+        "a dispute refused": quorum_signs(2, reason="refused"),
+        "unavailable with a quorum": quorum_signs(1, reason="unavailable"),
+    },
+    "window": {
+        "closed early": quorum_signs(2, closed_us=35_000_001),
+        "cut short too soon": quorum_signs(2, disputed_us=30_000_000, closed_us=55_000_000),
+        "cut short when late already": quorum_signs(
+            2, disputed_us=56_000_000, closed_us=90_000_000
+        ),
+    },
     "admission": {
         "an escalation without a dispute": lambda s: feed(s)[1].update(role="escalation"),
         "unfinished without a dispute": lambda s: feed(s)[1].update(finding="unfinished"),
-        "a vouch over the limit": lambda s: feed(s)[0].update(estimate_us=1_000_001),
+        "a vouch over the limit": quorum_signs(
+            1, reports=[evidence("backer", report(0, "valid", 1_000_001)), *REPORTS[1:]]
+        ),
         "a wild ratio": lambda s: feed(s)[1].update(ratio_ppm=99_999),
         "stopped too soon": quorum_signs(
             1, reports=[*REPORTS[:3], evidence("escalation", report(3, "unfinished", 2 * VOUCH_US))]
@@ -219,6 +234,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     "deadline": {
         "late": becomes("last read", sent=160.0, received=160.1),
         "never": lambda s: s.blocks.append(s.blocks[0] | {"slot": 8, "submitted_s": -40}),
+        "kept at the door": adds(post(-45, block(3), 503)),
         "no outage to excuse it": lambda s: s.setup.groups["down"].pop(),
     },
     "needs-quorum": {
@@ -255,6 +271,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "kept as evidence": answers("offences", offences=[{"report": FORGED_REPORT}]),
     },
     "answers": {
+        "a door that names no time": adds(post(3, block(0), 503)),
         "an internal error": becomes("offences", status=500),
         "a good signature refused": adds(post(3, block(5), 403)),
         "another block's verdict": adds(get(0, 15, "/v1/verdicts/0/2", proved(FINAL[:3], 1))),

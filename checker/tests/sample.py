@@ -85,12 +85,13 @@ def evidence(role: str, signed: Json) -> Json:
 def verdicts() -> list[Json]:
     """An undisputed block, a lying backer, a dispute without a quorum, and one after an outage.
 
-    The first is from before the network's upgrade to protocol 2.
+    The first is from before the network's upgrade from protocol 1.
     """
     old: Json = {"decision": "accept", "slashed": [], "alarm": None, "reports": []}
     old |= {"disputed": False, "logged_us": 1, "disputed_us": None, "closed_us": 3}
     plain = old | {"penalties": []}
     rejected = plain | {"decision": "reject", "disputed": True, "disputed_us": 2}
+    rejected |= {"reason": "disputed"}
     reports = [
         evidence("backer", report(0, "valid", VOUCH_US)),
         evidence("checker", report(1, "invalid")),
@@ -130,8 +131,8 @@ def proved(all_verdicts: list[Json], index: int, signers: tuple[int, ...] = (0, 
     count = len(all_verdicts)
     header: Json = dict.fromkeys(("height", "view", "time_us", "verdict_count"), count)
     header |= dict.fromkeys(("parent", "body", "snapshot", "verdict_root"), root.hex())
-    if formats.protocol(all_verdicts[-1]) == 2:
-        header["version"] = 2
+    if formats.protocol(all_verdicts[-1]) > 1:
+        header["version"] = 3
     finality = finalized(header, signers)
     return deepcopy(all_verdicts[index]) | {"proof": {"path": path, "finality": finality}}
 
@@ -194,8 +195,8 @@ def exchanges(final: list[Json]) -> dict[str, Exchange]:
     page = {"verdicts": [proved(final[:3], index) for index in range(3)], "total": 3}
     counted = [
         {"height": 1 + validator, "shard": 0, "slot": 0}
-        | evidence(role, report(validator, "valid", slot=0))
-        for validator, role in enumerate(("backer", "checker"))
+        | evidence("checker", report(validator, "valid", slot=0))
+        for validator in range(2)
     ]
     alarm = {"kind": "no-quorum", "block": formats.reference(final[2])}
     return {

@@ -32,7 +32,7 @@ def reports_of(told: list[Told], slot: int = 1) -> list[Json]:
 
 def old_network(disputes: dict[int, list[Told]], truth: str, work_ms: float) -> Sample:
     """A network of protocol 1, which has judged these slots rightly by its own rule."""
-    final = [verdict | {"penalties": None} for verdict in verdicts()]
+    final = [verdict | {"penalties": None, "reason": None} for verdict in verdicts()]
     for slot, told in disputes.items():
         reports = reports_of(told, slot)
         final[slot] |= judge(RULES, reports, 1) | {"reports": reports}
@@ -97,6 +97,11 @@ class OldBehaviour(unittest.TestCase):
 class Excuses(unittest.TestCase):
     def test_an_honest_objection_forces_nothing(self) -> None:
         self.assertEqual(wrong_answers(old_network({1: OBJECTED}, "good", 300)), 1)
+
+    def test_slow_or_lossy_links_excuse_no_rejection(self) -> None:
+        sample = old_network({1: OBJECTED[:1]}, "good", 300)
+        add_event(sample, {"lag": {"delay": {"secs": 2, "nanos": 0}, "loss": 0.6}}, [0, 1, 2, 3])
+        self.assertEqual(wrong_answers(sample), 1)
 
     def test_liars_and_the_missing_count_together_and_once(self) -> None:
         for paused, at_s, wrong in ((2, 1, 0), (3, 1, 1), (2, 15, 1)):

@@ -3,7 +3,7 @@ from itertools import product
 
 from checker.checks.findings import CHECKS
 from checker.checks.suite import check_record
-from checker.checks.timing import draining_backlog, outages
+from checker.checks.timing import outages
 from checker.formats import Json
 from checker.record import BadInput
 from checker.scenario import Fault
@@ -16,7 +16,6 @@ from checker.tests.sample import (
     get,
     post,
     report,
-    status,
     verdicts,
 )
 
@@ -50,11 +49,6 @@ class Checks(unittest.TestCase):
             sample.exchanges["report again"].node = node
             broken = check_record(sample.record(), []).broken()
             self.assertEqual("one-version" not in broken, excused)
-
-    def test_a_vouch_after_the_backing_may_fill_a_checkers_seat(self) -> None:
-        sample = Sample()
-        sample.exchanges["feed"].answer["reports"][1]["role"] = "backer"
-        self.assertEqual(check_record(sample.record(), []).broken(), [])
 
     def test_approvals_are_owed_only_where_every_report_was_read(self) -> None:
         for change in ({"complete": False}, {"next": 0}):
@@ -143,21 +137,16 @@ class Outages(unittest.TestCase):
         self.assertEqual(check_record(sample.record(), [(20, 100)]).broken(), [])
         self.assertEqual(check_record(sample.record(), [(20, 110)]).broken(), ["needs-quorum"])
 
-    def test_only_an_outages_backlog_may_be_late_and_only_while_it_drains(self) -> None:
-        def excused(submitted: float, *finals: float) -> list[int]:
-            lives = {(0, slot): (submitted, final) for slot, final in enumerate(finals)}
-            return [slot for _, slot in draining_backlog([(80, 90), (100, 110)], lives)]
+    def test_silent_nodes_count_as_down_only_on_many_machines_and_between_silences(self) -> None:
+        def broken(times: list[int], last_host: str) -> list[str]:
+            sample = Sample()
+            sample.setup.scenario["events"] = []
+            sample.setup.apis[3] = f"http://{last_host}:7801"
+            for node, at in product((2, 3), times):
+                sample.exchanges[f"{node} {at}"] = get(node, at, "/v1/status", "lost", status=None)
+            return check_record(sample.record(), []).broken()
 
-        self.assertEqual(excused(105, 160, 210, 260, 271), [0, 1, 2])
-        self.assertEqual(excused(105, 160, 221), [0])
-        self.assertEqual(excused(99, 160, 210) + excused(111, 160, 210), [])
-
-    def test_silent_nodes_count_as_down_only_on_many_machines(self) -> None:
-        sample = Sample()
-        sample.setup.scenario["events"] = []
-        for node in (2, 3):
-            sample.exchanges[f"before {node}"] = status(node, 19, 3, uptime_s=30)
-            sample.exchanges[f"silent {node}"] = get(node, 50, "/v1/status", "lost", status=None)
-        self.assertEqual(check_record(sample.record(), []).broken(), ["deadline"])
-        sample.setup.apis[3] = "http://beta:7801"
-        self.assertEqual(check_record(sample.record(), []).broken(), [])
+        self.assertEqual(broken([20, 99], "beta"), [])
+        self.assertEqual(broken([20, 99], "127.0.0.1"), ["deadline"])
+        self.assertEqual(broken([50], "beta"), ["deadline"])
+        self.assertEqual(broken([50, 55], "beta"), ["deadline"])

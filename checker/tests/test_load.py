@@ -7,7 +7,7 @@ from checker import formats, scenario
 from checker.eras import Eras
 from checker.formats import Json
 from checker.record import BadInput, Setup
-from checker.recording import real_nodes
+from checker.recording import lengths, real_nodes
 from checker.recording.key_files import KeyFiles
 from checker.recording.load import Traffic
 
@@ -18,7 +18,7 @@ class RealNodes(unittest.TestCase):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(TemporaryDirectory()))
         self.genesis = {
-            "rules": {},
+            "rules": {"shards": 1},
             "validators": [{"identity": {"signing_key": self.keygen("alice")}}],
             "producers": [self.keygen("shard")],
         }
@@ -48,9 +48,14 @@ class RealNodes(unittest.TestCase):
 
     def test_liars_take_turns(self) -> None:
         traffic = Traffic(40, 0.3, [5, 2])
-        faults = scenario.faults(Setup({}, traffic.scenario(), traffic.groups(), []))
+        faults = scenario.faults(Setup({}, traffic.scenario({"shards": 1}), traffic.groups(), []))
         turns = [(fault.start, fault.end, set(fault.members)) for fault in faults]
         self.assertEqual(turns, [(0, 15, {5}), (15, 30, {2})])
+
+    def test_a_block_of_a_real_length_is_valid_and_no_longer_than_asked(self) -> None:
+        work, seconds = lengths.longest_within(0.001, probe_ns=600_000)
+        self.assertEqual(work["result"], formats.workload_result(work["units"], lengths.SALT).hex())
+        self.assertTrue(0.0007 < seconds <= 0.001)
 
     def assert_refused(self, cause: str, urls: str, liar: int = 0) -> None:
         genesis, listed = self.folder / "genesis.json", self.folder / "urls"

@@ -64,13 +64,12 @@ impl Load {
         let (seed, duration) = (plan.seed, last_fault + STRIKING + plan.traffic.lasts);
         let text = format!(
             "seed = {seed}\nduration = '{duration}ms'\ngroups.liars.count = 0\n\
-             network = {{ shards = {LAST_SHARD}, pin_reference = true }}\n{}",
+             network = {{ shards = {SHARDS}, pin_reference = true }}\n{}",
             plan.traffic.scenario
         );
         let mut scenario = Scenario::parse(&text).expect("plans hold proper scenarios");
-        scenario.rules = lattice_protocol::Rules { shards: LAST_SHARD, ..*keys.committee.rules() };
+        (scenario.rules, scenario.traffic.idle_shards) = (keys.committee.rules().clone(), 1);
         let mut script = Script::new(scenario);
-        script.scenario.rules.shards = SHARDS;
         let healed = (0..plan.validators).filter(|&seat| plan.healed.contains(&seat.into()));
         script.groups.extend([
             ("liars".into(), plan.traffic.liars.clone()),

@@ -106,6 +106,8 @@ pub struct Traffic {
     pub hot_shards: u16,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hot_slot: Option<values::Period>,
+    /// The last so many shards make no blocks, and are left to another client.
+    pub idle_shards: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,7 +122,7 @@ pub enum WorkloadName {
 impl Default for Traffic {
     fn default() -> Self {
         let (work, workload) = (Duration::from_millis(300), WorkloadName::Chain);
-        Self { work, skew: 1.1, workload, hot_shards: 0, hot_slot: None }
+        Self { work, skew: 1.1, workload, hot_shards: 0, hot_slot: None, idle_shards: 0 }
     }
 }
 

@@ -52,13 +52,13 @@ fn uneven_units_and_bad_machines_slash_no_one() {
 }
 
 #[test]
-fn a_third_that_only_claims_to_be_slow_rejects_few_blocks_and_none_under_a_pinned_reference() {
+fn a_third_that_only_claims_to_be_slow_rejects_no_block_and_moves_only_a_free_reference() {
     let cartel = |pin_reference| {
         run("cold-start-cartel", |scenario| {
             (scenario.pin_reference, scenario.duration) = (pin_reference, Duration::from_secs(180));
         })
     };
     let (free, pinned) = (cartel(false), cartel(true));
-    assert!(free.whole.good_rejected <= 14 && free.estimate_bias.unwrap() > 1.1, "{free}");
+    assert!(free.whole.good_rejected == 0 && free.estimate_bias.unwrap() > 1.1, "{free}");
     assert!(pinned.whole.good_rejected == 0 && pinned.estimate_bias.unwrap() < 1.05, "{pinned}");
 }

@@ -10,9 +10,8 @@ use crate::{
 use lattice_protocol::ValidatorId;
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-const MISSING_DELAY: Duration = Duration::from_secs(1);
-/// Of datagrams lost, or of executions gone wrong.
-const MISSING_SHARE: f64 = 0.5;
+/// Of executions gone wrong.
+const BROKEN_SHARE: f64 = 0.5;
 
 pub struct Faulty {
     validators: usize,
@@ -30,11 +29,10 @@ fn during<'a>(
     spans.iter().filter(move |(span, _)| overlaps(span)).map(|(_, validators)| validators)
 }
 
-/// Whether members count as missing, though they are up and connected.
+/// Whether members count as faulty, since their machines give wrong results.
 fn disables(event: &Event) -> bool {
     match event.kind {
-        Kind::Lag { delay, loss } => delay >= MISSING_DELAY || loss >= MISSING_SHARE,
-        Kind::BitFlips { share } => share >= MISSING_SHARE,
+        Kind::BitFlips { share } => share >= BROKEN_SHARE,
         kind => kind == Kind::WrongExecutor,
     }
 }

@@ -2,7 +2,9 @@
 
 use super::{about, is_lie};
 use crate::records::{Records, Seen};
-use lattice_protocol::{Alarm, Decision, Evidence, Finding, Role, Rules, ValidatorId, Verdict};
+use lattice_protocol::{
+    Alarm, Decision, Evidence, Finding, Reason, Role, Rules, ValidatorId, Verdict,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 fn report_of(verdict: &Verdict, validator: ValidatorId) -> Option<&Evidence> {
@@ -61,6 +63,10 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
         _ => None,
     };
     let first_objectors: BTreeMap<_, _> = records.seen().filter_map(objector).collect();
+    let gives_reasons = match &records.served {
+        Some(served) => served.genesis.version >= 3,
+        None => records.verdicts.iter().any(|verdict| verdict.reason.is_some()),
+    };
     let flaw = |verdict: &Verdict| {
         let rules = records.rules_at(verdict.logged_us);
         let is_slashed = |report: &&Evidence| verdict.slashed.contains(&report.validator);
@@ -80,12 +86,26 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
             Some("it slashes on the reports of less than a quorum")
         } else if lacks_quorum && verdict.alarm != Some(Alarm::NoQuorum) {
             Some("less than a quorum reported, and no alarm says so")
+        } else if !has_fitting_reason(verdict, lacks_quorum, gives_reasons) {
+            Some("its reason does not fit it")
         } else {
             None
         }
     };
     let breach = |verdict: &Verdict| Some(about(verdict.shard, verdict.slot, flaw(verdict)?));
     records.verdicts.iter().filter_map(breach).collect()
+}
+
+/// The records of earlier protocols give no reasons.
+fn has_fitting_reason(verdict: &Verdict, lacks_quorum: bool, gives_reasons: bool) -> bool {
+    match (verdict.decision, verdict.reason) {
+        (Decision::Accept, reason) => reason.is_none(),
+        (Decision::Reject, None) => !gives_reasons,
+        (_, Some(Reason::Refused)) => !verdict.disputed,
+        (_, Some(Reason::Unavailable)) => !verdict.disputed || lacks_quorum,
+        (_, Some(Reason::Unchecked)) => verdict.alarm == Some(Alarm::Unchecked),
+        (_, Some(Reason::Disputed)) => verdict.disputed,
+    }
 }
 
 /// P4.

@@ -15,7 +15,7 @@ use crate::{
 use lattice_api::wire::CountedReport;
 use lattice_protocol::{
     Alarm, Certificate, Decision, Digest, Evidence, Finality, Finding, Genesis, Header, Proof,
-    Reading, Role, Secret, Verdict, VoteKind, merkle,
+    Reading, Reason, Role, Secret, Verdict, VoteKind, merkle,
 };
 use std::{collections::BTreeMap, convert::Infallible, sync::LazyLock, time::Duration};
 
@@ -301,7 +301,7 @@ fn p5_a_verdict_is_late_unless_there_was_no_quorum() {
 }
 
 #[test]
-fn p5_lets_only_an_outages_backlog_be_late_and_only_while_it_drains() {
+fn p5_gives_an_outages_backlog_a_minute_from_the_heal() {
     let is_late = |submitted_s: f64, finals_s: &[f64]| {
         let mut records = SMALL.clone();
         stop_everyone(&mut records, 80, 90);
@@ -312,10 +312,19 @@ fn p5_lets_only_an_outages_backlog_be_late_and_only_while_it_drains() {
         records.measurements.end_s = 400.0;
         Audit::of(&records).broken().contains(&P5)
     };
-    assert!(!is_late(105.0, &[160.0, 210.0, 260.0]));
-    assert!(is_late(105.0, &[160.0, 221.0]), "it stalled for over a minute");
-    assert!(is_late(105.0, &[160.0, 210.0, 260.0, 271.0]), "it took over ten times the outage");
-    assert!(is_late(111.0, &[160.0, 210.0]) && is_late(99.0, &[160.0, 210.0]));
+    assert!(!is_late(105.0, &[160.0, 170.0]));
+    assert!(is_late(105.0, &[160.0, 170.1]));
+}
+
+#[test]
+fn p3_a_reason_does_not_fit_its_verdict() {
+    let blames = |truth, reason| {
+        broken_by_network(|records| dispute(records, truth).reason = Some(reason)) == [P3]
+    };
+    assert!(blames(Truth::Good, Reason::Disputed), "an acceptance has none");
+    assert!(blames(Truth::Slow, Reason::Refused) && blames(Truth::Slow, Reason::Unavailable));
+    assert!(!blames(Truth::Slow, Reason::Disputed));
+    assert_eq!(broken_by_network(|records| dispute(records, Truth::Slow).reason = None), [P3]);
 }
 
 #[test]

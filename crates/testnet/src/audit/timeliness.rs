@@ -10,8 +10,6 @@ use std::ops::Range;
 
 /// How far the start of a fault, on any machine, may be from the client's idea of it.
 const FAULT_SLACK_S: f64 = 0.5;
-/// A backlog may take this many times its outage to drain. Lanes with a tenth to spare need that.
-const DRAIN_FACTOR: f64 = 10.0;
 
 /// The longest time with a quorum from a block's submission to its verdict: what P5 limits.
 pub fn longest_wait_s(records: &Records) -> Option<f64> {
@@ -32,23 +30,6 @@ pub fn longest_wait_after_heal_s(records: &Records) -> Option<f64> {
     records.blocks.iter().filter_map(wait_s).reduce(f64::max)
 }
 
-/// P5 lets a block that was submitted in an outage be delayed, while that backlog keeps draining.
-fn is_in_draining_backlog(records: &Records, outages: &[Range<f64>], block: &BlockRecord) -> bool {
-    let is_held_up =
-        |block: &BlockRecord| outages.iter().any(|outage| outage.contains(&block.submitted_s));
-    let Some(final_s) = block.final_s.filter(|_| is_held_up(block)) else { return false };
-    let (limit_s, wait_s) = (VERDICT_LIMIT.as_secs_f64(), |span| time_with_quorum(outages, span));
-    let backlog = || records.blocks.iter().filter(|other| is_held_up(other));
-    let earlier = backlog().filter_map(|other| other.final_s).filter(|&at_s| at_s < final_s);
-    // An earlier outage counts only if its backlog was still there.
-    let is_open = |other: &&BlockRecord| other.final_s.is_none_or(|at_s| at_s > block.submitted_s);
-    let oldest_s = backlog().filter(is_open).map(|open| open.submitted_s).fold(final_s, f64::min);
-    let counted = outages.iter().filter(|outage| outage.end > oldest_s);
-    let lost_s: f64 = counted.map(|outage| (outage.end.min(final_s) - outage.start).max(0.0)).sum();
-    wait_s(earlier.fold(block.submitted_s, f64::max)..final_s) <= limit_s
-        && wait_s(block.submitted_s..final_s) <= limit_s + DRAIN_FACTOR * lost_s
-}
-
 pub fn late_or_guessed(records: &Records) -> Vec<String> {
     let (plan, end_s, excused) = (&records.plan, records.measurements.end_s, records.outages());
     let impossible = Availability::possible(plan).outages(end_s);
@@ -58,9 +39,7 @@ pub fn late_or_guessed(records: &Records) -> Vec<String> {
             outage.start + FAULT_SLACK_S < block.submitted_s
                 && block.final_s.is_some_and(|final_s| final_s < outage.end - FAULT_SLACK_S)
         };
-        if waited_s > VERDICT_LIMIT.as_secs_f64()
-            && !is_in_draining_backlog(records, &excused, block)
-        {
+        if waited_s > VERDICT_LIMIT.as_secs_f64() {
             let state = if block.final_s.is_some() { "final only" } else { "not final" };
             Some(format!("{state} after {waited_s:.1} s with a quorum"))
         } else if impossible.iter().any(holds_whole_life) {

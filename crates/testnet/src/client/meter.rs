@@ -26,13 +26,14 @@ pub struct Tally {
     /// The counters of the node's current process, and its uptime.
     latest: (Usage, u64),
     total: Usage,
-    heard_s: f64,
-    is_silent: bool,
+    /// From the first to the last of the requests that it has left unanswered since. One alone shows
+    /// no more than a lost packet or a busy moment.
+    unanswered: Option<Range<f64>>,
     silences: Vec<Range<f64>>,
 }
 
-/// The tallies that this run's client saved before it died. Without them, a node that is silent
-/// when the client returns would count as silent since the start.
+/// The tallies that this run's client saved before it died. Without them, its usage and
+/// the nodes' earlier silences would be lost.
 pub fn recall(file: &Path) -> impl Iterator<Item = Tally> + use<> {
     files::read_json::<Vec<Tally>>(file).unwrap_or_default().into_iter()
 }
@@ -54,7 +55,7 @@ fn counters(status: &Status) -> Usage {
 }
 
 impl Tally {
-    fn hear(&mut self, now_s: f64, new: Usage, uptime_ms: u64) {
+    fn hear(&mut self, new: Usage, uptime_ms: u64) {
         let has_restarted = uptime_ms < self.latest.1 || new.cpu_us < self.latest.0.cpu_us;
         let (old, total) =
             (if has_restarted { Usage::default() } else { self.latest.0 }, self.total);
@@ -72,10 +73,12 @@ impl Tally {
             received_bytes: sum(|usage| usage.received_bytes),
             peak_rss_bytes: total.peak_rss_bytes.max(new.peak_rss_bytes),
         };
-        if std::mem::take(&mut self.is_silent) {
-            self.silences.push(self.heard_s..now_s);
-        }
-        (self.latest, self.heard_s) = ((new, uptime_ms), now_s.max(0.0));
+        self.silences.extend(self.unanswered.take().filter(|span| !span.is_empty()));
+        self.latest = (new, uptime_ms);
+    }
+
+    fn miss(&mut self, asked_s: f64) {
+        self.unanswered.get_or_insert(asked_s..asked_s).end = asked_s;
     }
 
     /// Leaves out what was used before the scenario's start.
@@ -88,8 +91,8 @@ impl Tally {
     }
 
     pub fn silences(&self, validator: ValidatorId, end_s: f64) -> Vec<Silence> {
-        let spans =
-            self.silences.iter().cloned().chain(self.is_silent.then_some(self.heard_s..end_s));
+        let lasting = self.unanswered.iter().filter(|span| !span.is_empty());
+        let spans = self.silences.iter().cloned().chain(lasting.map(|span| span.start..end_s));
         spans.map(|span| Silence { validator, from_s: span.start, until_s: span.end }).collect()
     }
 }
@@ -136,8 +139,9 @@ impl Observer {
         node.is_healthy.store(status.as_ref().is_some_and(|s| s.ready && is_current(s)), Relaxed);
         let (mut tally, now_s) = (locked(&node.tally), self.now_s());
         match status {
-            Some(status) => tally.hear(now_s, counters(&status), status.process.uptime_ms),
-            None => tally.is_silent |= !self.was_stopped(node.id, asked_s..now_s),
+            Some(status) => tally.hear(counters(&status), status.process.uptime_ms),
+            None if self.was_stopped(node.id, asked_s..now_s) => {}
+            None => tally.miss(asked_s),
         }
     }
 
@@ -158,10 +162,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let file = folder.path().join(files::TALLIES);
         assert_eq!(recall(&file).count(), 0);
-        let tally =
-            Tally { heard_s: 290.0, silences: vec![10.0..30.0, 50.0..60.0], ..Tally::default() };
+        let tally = Tally { silences: vec![10.0..30.0, 50.0..60.0], ..Tally::default() };
         files::write_json(&file, &[tally]).unwrap();
-        let recalled = Tally { is_silent: true, ..recall(&file).next().unwrap() };
+        let mut recalled = recall(&file).next().unwrap();
+        recalled.miss(290.0);
+        recalled.miss(294.0);
         let spans: Vec<_> =
             recalled.silences(0, 310.0).iter().map(|s| s.from_s..s.until_s).collect();
         assert_eq!(spans, [10.0..30.0, 50.0..60.0, 290.0..310.0]);
@@ -171,12 +176,24 @@ mod tests {
     fn usage_adds_up_over_a_restart_and_leaves_out_the_start_up() {
         let cpu = |cpu_us| Usage { cpu_us, ..Usage::default() };
         let mut tally = Tally::default();
-        tally.hear(-1.0, cpu(100), 1000);
+        tally.hear(cpu(100), 1000);
         tally.restart_count();
-        tally.hear(4.0, cpu(130), 6000);
-        tally.is_silent = true;
-        tally.hear(12.0, cpu(140), 2000);
+        tally.hear(cpu(130), 6000);
+        tally.hear(cpu(140), 2000);
         assert_eq!(tally.usage(), cpu(170));
-        assert_eq!(tally.silences(7, 20.0), [Silence { validator: 7, from_s: 4.0, until_s: 12.0 }]);
+    }
+
+    #[test]
+    fn a_node_is_down_only_between_requests_that_it_left_unanswered() {
+        let mut tally = Tally::default();
+        for missed in [&[4.0][..], &[12.0, 16.0, 20.0]] {
+            missed.iter().for_each(|&asked_s| tally.miss(asked_s));
+            tally.hear(Usage::default(), 0);
+        }
+        tally.miss(28.0);
+        assert_eq!(
+            tally.silences(7, 30.0),
+            [Silence { validator: 7, from_s: 12.0, until_s: 20.0 }]
+        );
     }
 }

@@ -66,7 +66,10 @@ pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
     let shortest_slot = scenario.slot_of(0).min(scenario.slot);
     let slots = (0..).take_while(|&slot| shortest_slot * slot < scenario.duration);
     let blocks = slots.flat_map(|slot| good_blocks(scenario, &weights, slot));
-    let mut blocks: Vec<_> = blocks.filter(|block| block.due < scenario.duration).collect();
+    // A network that was resized may have fewer shards than were to be idle.
+    let busy_shards = scenario.rules.shards.saturating_sub(scenario.traffic.idle_shards).max(1);
+    let is_sent = |block: &PlannedBlock| block.due < scenario.duration && block.shard < busy_shards;
+    let mut blocks: Vec<_> = blocks.filter(is_sent).collect();
     let shards = WeightedIndex::new(&weights).expect("weights are positive");
     for (spoiler, event) in scenario.events.iter().enumerate() {
         let Some(Order { count, truth, work, span }) = Order::of(scenario, event) else { continue };

@@ -89,3 +89,10 @@ fn a_producer_may_understate_a_block_or_withhold_its_data() {
         assert_eq!(holders, if block.truth == Truth::Good { 900 } else { 329 });
     }
 }
+
+#[test]
+fn idle_shards_make_no_blocks() {
+    let plan = Plan::new(Scenario::parse("traffic.idle_shards = 2").unwrap());
+    assert_eq!(plan.blocks.iter().map(|block| block.shard).max(), Some(37));
+    assert_eq!(plan.blocks.len(), 380);
+}

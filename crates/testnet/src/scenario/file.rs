@@ -193,6 +193,7 @@ fn check_traffic(traffic: &Traffic, shards: u16) -> Result<(), String> {
     match (traffic.hot_shards, traffic.hot_slot) {
         (1.., None) => Err("`hot_shards` needs `hot_slot`".into()),
         (hot, _) if hot > shards => Err(format!("{hot} shards are hot, and there are {shards}")),
+        _ if traffic.idle_shards >= shards => Err("every shard is idle".into()),
         _ => Ok(()),
     }
 }

@@ -43,6 +43,7 @@ fn errors_name_the_line_and_the_cause() {
         (event("kind = \"change-rules\"\nrules = { overrun = \"4s\" }"), 4, "cannot change those"),
         (event("kind = \"rotate-keys\"\nuntil = \"2s\""), 4, "happens once"),
         ("\n[traffic]\nhot_shards = 2".into(), 2, "needs `hot_slot`"),
+        ("traffic.idle_shards = 40".into(), 1, "every shard is idle"),
         ("traffic = { hot_shards = 41, hot_slot = '1s' }".into(), 1, "there are 40"),
         ("duration = '1h'\ntraffic = { hot_shards = 1, hot_slot = '1ms' }".into(), 1, "blocks"),
         (event("kind = 'invalid-blocks'\nper_minute = 1\ndata_for = 'x'"), 5, "no such group"),

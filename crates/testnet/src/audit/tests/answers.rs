@@ -69,7 +69,7 @@ fn a_bad_block_may_slip_only_through_a_small_sample_or_past_a_third_that_covers_
         };
         tally(doctor).0
     };
-    assert_eq!([breaches(8, 0), breaches(8, 1), breaches(22, 13), breaches(22, 14)], [1, 0, 1, 0]);
+    assert_eq!([breaches(8, 7), breaches(8, 8), breaches(22, 13), breaches(22, 14)], [1, 0, 1, 0]);
 }
 
 #[test]
@@ -86,6 +86,15 @@ fn a_rejection_is_excused_once_liars_and_the_missing_together_pass_a_third() {
     assert_eq!(with(6, 6..14, 0), (0, 0, 1));
     assert_eq!(with(7, 6..13, 0), (1, 0, 0), "one that is both counts once");
     assert_eq!(with(6, 6..14, 20), (1, 0, 0), "later liars excuse nothing");
+}
+
+#[test]
+fn slow_or_lossy_links_excuse_no_rejection() {
+    let found = tally(|records| {
+        recast_first(records, Truth::Good, 300, Decision::Reject);
+        add_event(records, 0..40, 0, Kind::Lag { delay: Duration::from_secs(2), loss: 0.6 });
+    });
+    assert_eq!(found, (1, 0, 0));
 }
 
 #[test]
