@@ -135,9 +135,12 @@ async fn drive(
     // A real lane has a thread of its own, so it loses no time while the node syncs.
     let mut busy_until = Instant::now();
     loop {
-        lane.observe(agendas.borrow_and_update().0.clone());
+        if agendas.has_changed().ok()? {
+            lane.observe(agendas.borrow_and_update().0.clone());
+        }
         let Some(turn) = lane.turn() else {
             agendas.changed().await.ok()?;
+            agendas.mark_changed();
             busy_until = busy_until.max(agendas.borrow().1);
             continue;
         };
