@@ -54,7 +54,6 @@ impl Kind {
 #[derive(Clone)]
 pub struct Load {
     pub script: Arc<Script>,
-    objections: Objections,
     now: Arc<AtomicU64>,
 }
 
@@ -80,8 +79,7 @@ impl Load {
             .zip(&plan.last_blocks)
             .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind));
         script.blocks.sort_by_key(|block| (block.slot, block.shard));
-        let script = Arc::new(script);
-        Self { objections: Objections::new(script.clone(), None), script, now: Arc::default() }
+        Self { script: Arc::new(script), now: Arc::default() }
     }
 
     pub fn set_time(&self, now: Millis) {
@@ -94,7 +92,8 @@ impl Load {
         me: ValidatorId,
         outputs: mpsc::Sender<Output>,
     ) -> impl Worker + use<> {
-        let Self { script, objections, now } = self.clone();
+        let Self { script, now } = self.clone();
+        let objections = Objections::new(script.clone(), Some(me));
         let clock = move || Duration::from_millis(now.load(Relaxed));
         let machine = VirtualMachine(Hardware::new(&script, me, clock.clone()));
         let lane = Lane::at(Place::alone(), machine, script.rules().clone());
