@@ -132,6 +132,11 @@ impl Plan {
             || self.groups.get(name).is_some_and(|group| group.contains(&validator))
     }
 
+    /// Whether it is a bad block for which whoever is drawn to back it lies.
+    pub(crate) fn finds_backers(&self, block: &PlannedBlock) -> bool {
+        self.spoiler(block).is_some_and(|event| event.group.is_none())
+    }
+
     /// Whether `validator`, if it is drawn to back this block, vouches for it falsely.
     pub(crate) fn backs_falsely(&self, block: &PlannedBlock, validator: ValidatorId) -> bool {
         let event = self.spoiler(block);
