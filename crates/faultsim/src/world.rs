@@ -14,6 +14,7 @@ use crate::{
     process::{Process, Sent},
 };
 use anyhow::{Context, Result, ensure};
+use lattice_ledger::OpenBlock;
 use lattice_node::{Handle, Wait};
 use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{Alarm, Finality, Role, ValidatorId, Verdict, VoteKind, era_of};
@@ -499,6 +500,20 @@ impl<'a> World<'a> {
             ))
         });
         let (behind, nodes) = (self.losses.behind(), nodes.collect::<String>());
-        format!("undecided shards and slots {undecided:?}; data lost on {behind:?}{nodes}")
+        let witness = self.healed.iter().find_map(|&index| self.machines[index].serving());
+        let open = witness.map(|process| describe_open(&process.handle)).unwrap_or_default();
+        format!("undecided shards and slots {undecided:?}; data lost on {behind:?}{nodes}{open}")
     }
+}
+
+fn describe_open(node: &Handle) -> String {
+    let ledger = node.settled().ledger.clone();
+    let describe = |open: &OpenBlock| {
+        let (place, age_ms) =
+            ((open.block.shard, open.block.slot), (ledger.now_us() - open.logged_us) / 1000);
+        let answers: Vec<_> =
+            open.order.validators.iter().map(|&id| (id, open.answer(id))).collect();
+        format!("\n  {place:?} is {age_ms} ms old, {:?}: {answers:?}", open.phase)
+    };
+    ledger.open_blocks().map(describe).collect()
 }
