@@ -7,8 +7,8 @@ use crate::{
 };
 use lattice_execution::{Lane, Output, Place, Runner, Worker};
 use lattice_ledger::Ledger;
-use lattice_planner::{Agenda, Planner};
-use lattice_protocol::ValidatorId;
+use lattice_planner::{Agenda, Duty, Planner};
+use lattice_protocol::{BlockRef, ValidatorId};
 use lattice_testnet::{
     conduct::{Conduct, Objections},
     machine::Hardware,
@@ -162,6 +162,10 @@ struct Lookout {
 impl Worker for Lookout {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         self.objections.observe(ledger);
-        self.agendas.send_replace((planner.agenda(ledger, self.me), Instant::now()));
+        let agenda = planner.agenda(ledger, self.me);
+        for Duty { reference: BlockRef { shard, slot, .. }, kind, priority, .. } in &agenda.duties {
+            tracing::debug!(shard, slot, ?kind, ?priority, "duty");
+        }
+        self.agendas.send_replace((agenda, Instant::now()));
     }
 }

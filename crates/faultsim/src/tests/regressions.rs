@@ -7,7 +7,7 @@ use crate::{
     plan::{
         Aftermath::{EmptyFolder, PowerCut, RestoredFolder},
         Crash, FOR_GOOD, Fault, Moment,
-        Reform::{Move, Reseat, Rotate, Rules},
+        Reform::{Move, Producer, Reseat, Rotate, Rules},
         Style,
     },
     run,
@@ -164,4 +164,20 @@ fn eleven_slower_ones_do() {
         &[990, 1009, 996, 1001, 995, 1005, 993, 1010, 991, 1003, 1009, 991, 1008, 994, 993, 1003],
         plan,
     );
+}
+
+#[test]
+fn a_dispute_that_waits_for_the_dead_ends_in_time_on_slow_disks() {
+    let faults = [(0, weather(0.0, 32, 10)), (20558, weather(0.01, 20, 20))];
+    let faults = faults.into_iter().chain(slow_disks(5, 20558, 2000)).collect();
+    #[rustfmt::skip]
+    let reforms = vec![
+        (9506, Reseat(4)), (6854, Rotate(1, 0)), (7135, Rotate(1, 1)), (2622, Move(1)),
+        (6318, Rotate(3, 0)), (3957, Move(3)), (6198, Rotate(2, 0)), (3374, Rotate(2, 1)),
+        (3102, Move(2)), (9436, Rotate(0, 0)), (9208, Rotate(0, 1)), (1134, Move(0)),
+        (3365, Producer(2)), (8133, Rules),
+    ];
+    let (seed, healed) = (307813, vec![4, 0, 2, 3]);
+    let plan = Plan { seed, healed, reforms, ..plan(5, 20558, faults) };
+    assert_recovers(&[1008, 1009, 990, 1006, 997], plan);
 }

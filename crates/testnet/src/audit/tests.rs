@@ -151,7 +151,10 @@ fn p2_one_signer_too_few() {
 
 #[test]
 fn p2_a_verdict_changes_disappears_or_lacks_its_proof() {
-    assert_eq!(broken_afterwards(|verdicts, _| verdicts[0].decision = Decision::Reject), [P2, P7]);
+    assert_eq!(
+        broken_afterwards(|verdicts, _| verdicts[0].decision = Decision::Reject),
+        [P2, P3, P7]
+    );
     assert_eq!(broken_afterwards(|verdicts, _| _ = verdicts.pop()), [P2]);
     assert_eq!(broken_afterwards(|_, served| _ = served.proofs.pop()), [P2]);
     assert_eq!(broken_by_network(|records| _ = records.verdicts.pop()), [P2]);
