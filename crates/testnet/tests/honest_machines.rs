@@ -52,13 +52,22 @@ fn uneven_units_and_bad_machines_slash_no_one() {
 }
 
 #[test]
-fn a_third_that_only_claims_to_be_slow_rejects_no_block_and_moves_only_a_free_reference() {
-    let cartel = |pin_reference| {
-        run("cold-start-cartel", |scenario| {
-            (scenario.pin_reference, scenario.duration) = (pin_reference, Duration::from_secs(180));
-        })
-    };
-    let (free, pinned) = (cartel(false), cartel(true));
-    assert!(free.whole.good_rejected == 0 && free.estimate_bias.unwrap() > 1.1, "{free}");
-    assert!(pinned.whole.good_rejected == 0 && pinned.estimate_bias.unwrap() < 1.05, "{pinned}");
+fn a_third_that_only_claims_to_be_slow_gets_no_block_rejected() {
+    let summary = run("cold-start-cartel", |scenario| scenario.duration = Duration::from_secs(180));
+    assert!(summary.promises_held && summary.whole.good_rejected == 0, "{summary}");
+    assert!(summary.estimate_bias.unwrap() < 1.05, "{summary}");
+}
+
+#[test]
+fn it_moves_a_free_reference_and_only_blocks_that_are_too_long_by_that_are_rejected() {
+    let mut scenario = BuiltIn::find("cold-start-cartel").unwrap().scenario();
+    (scenario.pin_reference, scenario.duration) = (false, Duration::from_secs(180));
+    let records = simulate(Plan::new(scenario), Timing::default());
+    let summary = Summary::of(&records);
+    let bias = summary.estimate_bias.unwrap();
+    assert!(summary.promises_held && bias > 1.1, "{summary}");
+    for (block, verdict) in records.planned_verdicts() {
+        let is_too_long = block.work.as_secs_f64() * bias > 1.0;
+        assert!(verdict.reason.is_none() || is_too_long, "{block:?} at a bias of {bias}");
+    }
 }
