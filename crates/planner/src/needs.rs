@@ -41,13 +41,14 @@ fn finding(entry: &Entry) -> Option<Finding> {
 }
 
 impl Planner {
-    /// Going by the entry alone, which `ledger` wants.
+    /// Going by the entry alone, which may be hostile.
     pub(crate) fn need(&self, ledger: &Ledger, entry: &Entry) -> Need {
         let Some((open, validator)) = answer_to(ledger, entry) else { return Need::First };
         let standing = ledger.standing(entry);
-        let Some(plan) = self.plan(open) else { return Need::Optional };
+        let Some(plan) = self.plan(open).filter(|_| standing.may_count()) else {
+            return Need::Optional;
+        };
         match (open.dispute(), plan.share(validator)) {
-            _ if !standing.may_count() => Need::Optional,
             (Some(dispute), _) if dispute.decided_us.is_some() => Need::Optional,
             (Some(dispute), _) => Need::Dispute(dispute.number),
             _ if standing == Standing::Admissible

@@ -130,6 +130,7 @@ fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
     let (block, _) = net.act(Net::backed);
     let checker = net.net.checkers(block)[0];
     assert!(!is_hastened(&net, &[report(checker, block, valid(300))]));
+    assert!(!is_hastened(&net, &[report(u16::MAX, block, timeout())]));
     assert!(is_hastened(&net, &[report(checker, block, timeout())]));
 
     net.report(&[checker], block, timeout());
