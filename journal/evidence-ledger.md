@@ -49,7 +49,9 @@ The last won, and it is also the one that deletes. What failed in its prototype:
 - **More than `f` who cannot run a block reject it, like their margin.** Such a dispute cannot reach a quorum, so the separate rule that spares its opener was not needed.
 - **The unheard are awaited for 3 × `depth`, not 12 s from the opening.** An idle validator is unheard too, so silence alone cannot mean death: at 900 validators 2% have had no
   duty in 12 s, and in a quiet network all. But a slow idle machine reports within 2.24 × `depth` and two heights.
-- **The dead can save a block until it is 40 s old.** The first version waited to the window's end. On 4.5 s heights that verdict was final 11 s after the deadline, and missed P5 (fault seed 307813).
+- **The dead can save a block until it is 28 s old.** The first version waited to the window's end. On 4.5 s heights that verdict was final 11 s after the deadline, and missed P5 (fault seed 307813).
+  So did 40 s, where a failed term made the logging take 14 s. Not waiting at all would let three censoring terms in a row pass honest validators off as dead.
+- **Under 60 validators, an approval just over `back_limit` does not help to refuse.** In 2 of 64 fault seeds, three of four honest machines put a 0.8 s block at 1.002 to 1.07 s, and their majority refused it before the fourth could vouch.
 - **In a small network a length needs margin `f + 1` at most.** With the margin equal to the accepting one, a machine that is over 1.5× off spoiled every length that it took part in, and so never learned its trim.
 - **A refused block holds its place for 5 s.** That one clock replaces debts, credit, hasty and modest shards.
 

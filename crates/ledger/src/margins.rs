@@ -52,8 +52,15 @@ pub(crate) fn backers(
 
 /// B4. Liars answer first, so a quorum's answers alone are not enough.
 fn is_split(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
-    now_us >= open.answered_us + PATIENCE_US
-        && open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+    let is_quiet = now_us >= open.answered_us + PATIENCE_US;
+    let needed = if is_quiet { rules.quorum() } else { rules.validators.into() };
+    open.count_answers(|answer| answer != Answer::Silent) >= needed
+}
+
+/// B3. Where a bare majority has the margin, a few machines that read high could refuse a good
+/// block that the rest would vouch for. So there an answer that supports it is not held against it.
+pub fn helps_refuse(rules: &Rules, answer: Answer) -> bool {
+    answer.opposes() && !(answer.supports() && rules.majority() <= REJECTING_MARGIN.into())
 }
 
 /// B5. An objection would have opened a dispute, so every report approves.
@@ -73,8 +80,10 @@ pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
 
 /// B3, B4, B6 and B7, for an undisputed block that has had its chance to be backed and accepted.
 pub(crate) fn rejection(rules: &Rules, open: &OpenBlock, now_us: u64) -> Option<Reason> {
-    let is_refused =
-        || has_rejecting_margin(rules, open, Answer::opposes) || is_split(rules, open, now_us);
+    let is_refused = || {
+        has_rejecting_margin(rules, open, |it| helps_refuse(rules, it))
+            || is_split(rules, open, now_us)
+    };
     if is_unavailable(rules, open) {
         Some(Reason::Unavailable)
     } else if open.phase == Phase::Backing && is_refused() {

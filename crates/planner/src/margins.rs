@@ -1,7 +1,7 @@
 //! Which positions would settle an undisputed block, if some who have yet to answer did.
 
 use crate::plan::may_answer;
-use lattice_ledger::{Answer, Ledger, OpenBlock, REJECTING_MARGIN, accepting_margin};
+use lattice_ledger::{Answer, Ledger, OpenBlock, REJECTING_MARGIN, accepting_margin, helps_refuse};
 use lattice_protocol::ValidatorId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,9 +44,9 @@ impl Way {
             Goal::Back => {
                 ledger.backing_prefix(open, |id| or_else(id, Answer::Within)).map(<[_]>::len)
             }
-            Goal::Refuse => {
-                order.prefix(walk, REJECTING_MARGIN, |id| or_else(id, Answer::Refuses).opposes())
-            }
+            Goal::Refuse => order.prefix(walk, REJECTING_MARGIN, |id| {
+                helps_refuse(ledger.rules(), or_else(id, Answer::Refuses))
+            }),
             Goal::Unavailable => order
                 .prefix(walk, REJECTING_MARGIN, |id| or_else(id, Answer::Unable) == Answer::Unable),
             // Who refuses to vouch is asked to check once the block is backed, and not replaced before.

@@ -89,7 +89,7 @@ fn validators_that_seem_gone_are_waited_for_while_they_could_save_the_block() {
     let (block, _, objector) = net.disputed();
     let rest = net.unreported(block);
     net.report_all(&rest[..16], block, valid(400));
-    assert!((0..33).all(|_| net.wait(1).verdicts.is_empty()));
+    assert!((0..27).all(|_| net.wait(1).verdicts.is_empty()));
     let verdict = net.report_all(&rest[16..17], block, valid(400)).verdicts.remove(0);
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
 }
@@ -216,12 +216,12 @@ fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
 }
 
 #[test]
-fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_40_s_old() {
+fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_28_s_old() {
     let mut net = Net::new(30, 3, 5);
     let (block, _) = net.backed();
     net.wait(15);
     net.log_one(report(net.checkers(block)[0], block, timeout()));
     net.report_all(&net.unreported(block)[..16], block, valid(400));
     let verdict = net.verdict_within(35);
-    assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, 40);
+    assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, 28);
 }

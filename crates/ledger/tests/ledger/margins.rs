@@ -88,9 +88,20 @@ fn a_split_quorum_decides_the_backing_once_no_one_else_answers() {
             net.wait(1);
             assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
         } else {
-            let verdicts = net.report_all(&order[18..20], block, valid(1200)).verdicts;
-            assert_eq!(verdicts[0].reason, Some(Reason::Refused));
+            net.report_all(&order[17..20], block, valid(1200));
+            assert_eq!(net.verdict_within(12).reason, Some(Reason::Refused));
         }
+    }
+}
+
+#[test]
+fn a_few_that_read_just_over_the_limit_leave_a_small_network_its_last_word() {
+    for (last_ms, reason) in [(900, None), (1010, Some(Reason::Refused))] {
+        let mut net = Net::new(4, 1, 1);
+        let block = net.submit();
+        let order = net.order(block);
+        assert_eq!(net.report_all(&order[..3], block, valid(1010)).verdicts, []);
+        assert_eq!(net.report_all(&order[3..], block, valid(last_ms)).verdicts[0].reason, reason);
     }
 }
 
