@@ -1,7 +1,13 @@
 //! Runs the shell blocks of `docs/operating.md`.
 
 use crate::{Folder, LATTICE, repository};
-use std::{env, fs, net::Ipv4Addr, os::unix::fs::PermissionsExt, path::Path, process::Command};
+use std::{
+    env, fs,
+    net::Ipv4Addr,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::Path,
+    process::Command,
+};
 
 pub fn shell_blocks(page: &str) -> Vec<String> {
     let page = fs::read_to_string(repository(page)).unwrap();
@@ -217,4 +223,35 @@ fn the_network_learns_the_lanes_of_a_node_that_restarts_with_more() {
         "#,
     );
     assert!(printed.contains("slot 2: accept") && printed.contains("on 3 lanes"), "{printed}");
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn blocks_that_break_a_chains_own_executor_are_rejected_and_hurt_no_node() {
+    let bin = Folder::new();
+    symlink(Path::new(LATTICE).with_file_name("examples/faulty_chain"), bin.path("lattice"))
+        .unwrap();
+    let steps = r#"
+        submit="lattice submit --key producer/shard0.key"
+        for bug in 1 2 3; do
+            salt=$(printf %064d 0 | tr 0 $bug)
+            $submit --slot 1$bug --salt $salt --result $salt --json || true
+            lattice status || true
+            $submit --slot 2$bug
+        done
+        for node in $(jobs -p); do cat /proc/$node/task/*/children; done > workers
+        echo "$(jobs -pr | wc -l) nodes, $(wc -w < workers) workers"
+    "#;
+    let folder = Folder::new();
+    let printed = follow_the_manual_with(bin.0.path(), &folder, steps);
+    assert_eq!(printed.matches(r#""reason":"unavailable""#).count(), 3, "{printed}");
+    assert_eq!(printed.matches(r#""slashed":[]"#).count(), 3, "{printed}");
+    for (bug, cause) in [(1, "panicked"), (2, "hung"), (3, "crashed")] {
+        assert!(printed.contains(&format!("slot 2{bug}: accept")), "{printed}");
+        let logs = ["alice", "bob", "carol"].map(|name| folder.read(&format!("{name}/log")));
+        let named = format!("the executor {cause}; giving up on the block shard=0 slot=1{bug}");
+        assert!(logs.concat().contains(&named), "{logs:?}");
+    }
+    assert!(printed.contains(" on shard 0, slot 1"), "{printed}");
+    assert!(printed.contains("4 nodes, 4 workers"), "{printed}");
 }
