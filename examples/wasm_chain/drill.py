@@ -86,7 +86,8 @@ def get(api: str, path: str) -> Json:
         return body
 
 
-def is_up(api: str) -> bool:
+def is_up(api: str, after_s: float) -> bool:
+    time.sleep(after_s)
     try:
         return bool(get(api, "/v1/status")["ready"])
     except OSError:
@@ -105,7 +106,7 @@ def steps_per_second(programs: Path, program: str) -> float:
     return steps / seconds
 
 
-def plan_blocks(programs: Path, rounds: int, lies: int) -> list[Json]:
+def plan_blocks(programs: Path, rounds: int, good: int, lies: int) -> list[Json]:
     """Each round has every case. Cheap lies follow, since a liar must be drawn to back one. Good
     blocks come last again, when the data of all earlier ones is gone."""
     measured = ("arithmetic", "memory", "underpriced")
@@ -119,7 +120,7 @@ def plan_blocks(programs: Path, rounds: int, lies: int) -> list[Json]:
         place = {"shard": number % SHARDS, "slot": 1 + number // SHARDS}
         return made | place | {"case": name, "units": int(made["units"] * case.gas)}
 
-    names = [*CASES] * rounds + ["trapping"] * lies + GOOD
+    names = [*CASES, *GOOD[:2] * (good // 2)] * rounds + ["trapping"] * lies + GOOD
     with ThreadPoolExecutor(os.cpu_count()) as pool:
         return list(pool.map(block, range(len(names)), names))
 
@@ -134,7 +135,7 @@ def setup(args: argparse.Namespace) -> None:
     members = ["--validators", *validators, "--producers", *["producer.pub"] * SHARDS]
     reference = ["--reference-probe-ns", run(chain, "probe").strip()]
     run(chain, "genesis", "--name", "wasm", *members, *reference, cwd=folder)
-    blocks = plan_blocks(args.bin, args.rounds, args.lies if args.liars else 0)
+    blocks = plan_blocks(args.bin, args.rounds, args.good, args.lies if args.liars else 0)
     plan = {"hosts": args.hosts, "liars": args.liars, "blocks": blocks}
     (folder / "plan.json").write_text(json.dumps(plan))
 
@@ -182,8 +183,7 @@ def serve(args: argparse.Namespace) -> None:
         running(*follow, cwd=home, output=home / "verdicts.jsonl") as follower,
     ):
         while validator.poll() is None and follower.poll() is None:
-            time.sleep(0.25)
-            for seen in get(api, "/v1/blocks")["blocks"] if is_up(api) else []:
+            for seen in get(api, "/v1/blocks")["blocks"] if is_up(api, after_s=0.25) else []:
                 place = seen["shard"], seen["slot"]
                 waited = time.monotonic() - first_seen.setdefault(place, time.monotonic())
                 block = blocks.get(place)
@@ -212,7 +212,8 @@ def produce(args: argparse.Namespace) -> None:
     plan, chain = read_plan(args.dir), args.bin / "wasm-chain"
     index = len(plan["hosts"]) - 1 if args.index is None else args.index
     api, liars = api_of(plan["hosts"][index]), set(range(plan["liars"]))
-    run(chain, "status", "--node", api, "--wait", f"{PATIENCE_S}s")
+    if not any(is_up(api, after_s=1) for _ in range(PATIENCE_S)):
+        sys.exit(f"validator {index} is not ready")
     faults, slashed = list[str](), Counter[int]()
 
     def decide(block: Json) -> None:
@@ -269,6 +270,7 @@ def main() -> None:
     parser.add_argument("--validators", type=int, default=7, help="how many, for local")
     parser.add_argument("--liars", type=int, default=2, help="the first so many validators lie")
     parser.add_argument("--rounds", type=int, default=1, help="how often to send every case")
+    parser.add_argument("--good", type=int, default=0, help="further good blocks in each round")
     parser.add_argument("--lies", type=int, default=30, help="further traps that liars vouch for")
     parser.add_argument("--at-once", type=int, default=2, help="blocks that are open at a time")
     args = parser.parse_args()

@@ -1,8 +1,8 @@
 //! The lanes' threads.
 
 use crate::{
-    CpuShare, Executor, Fault, Isolated, Lane, LaneFigures, LaneStats, Output, Place, Runner,
-    Stopwatch, Turn, check_cpu_clocks,
+    CpuShare, Executor, Isolated, Lane, LaneFigures, LaneStats, Output, Place, Runner, Stopwatch,
+    Turn, Untimed, check_cpu_clocks,
 };
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
@@ -96,22 +96,6 @@ impl Runner for Supervised {
 
     fn figures(&self) -> LaneFigures {
         self.meter.complete(self.lane.figures())
-    }
-}
-
-/// Stands in for the lanes of a machine whose CPU clock is too coarse.
-#[derive(Default)]
-struct Untimed;
-
-impl Runner for Untimed {
-    fn observe(&mut self, _: Agenda) {}
-
-    fn turn(&mut self) -> Option<Turn> {
-        None
-    }
-
-    fn figures(&self) -> LaneFigures {
-        LaneFigures { lanes: 1, fault: Some(Fault::Clock), ..LaneFigures::default() }
     }
 }
 

@@ -8,3 +8,4 @@ mod lane;
 mod stopwatch;
 mod team;
 mod thread;
+mod untimed;
