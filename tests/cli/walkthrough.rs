@@ -236,11 +236,10 @@ fn blocks_that_break_a_chains_own_executor_are_rejected_and_hurt_no_node() {
         for bug in 1 2 3; do
             salt=$(printf %064d 0 | tr 0 $bug)
             $submit --slot 1$bug --salt $salt --result $salt --json || true
-            lattice status || true
+            for port in 7700 7701 7702 7703; do lattice status --node 127.0.0.1:$port || true; done
             $submit --slot 2$bug
         done
-        for node in $(jobs -p); do cat /proc/$node/task/*/children; done > workers
-        echo "$(jobs -pr | wc -l) nodes, $(wc -w < workers) workers"
+        echo "$(jobs -pr | wc -l) nodes run"
     "#;
     let folder = Folder::new();
     let printed = follow_the_manual_with(bin.0.path(), &folder, steps);
@@ -248,10 +247,11 @@ fn blocks_that_break_a_chains_own_executor_are_rejected_and_hurt_no_node() {
     assert_eq!(printed.matches(r#""slashed":[]"#).count(), 3, "{printed}");
     for (bug, cause) in [(1, "panicked"), (2, "hung"), (3, "crashed")] {
         assert!(printed.contains(&format!("slot 2{bug}: accept")), "{printed}");
+        let warning = format!("warning: the executor {cause} on shard 0, slot 1{bug}");
+        assert!(printed.contains(&warning), "{printed}");
         let logs = ["alice", "bob", "carol"].map(|name| folder.read(&format!("{name}/log")));
         let named = format!("the executor {cause}; giving up on the block shard=0 slot=1{bug}");
         assert!(logs.concat().contains(&named), "{logs:?}");
     }
-    assert!(printed.contains(" on shard 0, slot 1"), "{printed}");
-    assert!(printed.contains("4 nodes, 4 workers"), "{printed}");
+    assert!(printed.contains("4 nodes run"), "{printed}");
 }

@@ -56,7 +56,7 @@ impl Status {
             self.missing_history(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
             self.lane.last_crash.map(|crash| {
-                format!("{crash}; the lane has restarted its worker, and the log says more")
+                format!("{crash}; its worker is replaced, and the log says more")
             }),
         ];
         findings.into_iter().flatten().collect()
