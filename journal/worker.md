@@ -76,3 +76,14 @@ but the scatter of 2% says that the host is steady.
 
 A clock with ticks over 25 µs cannot time a 50 µs chunk. The wall clock is no substitute for a validator, since a pause would become an
 objection. Such a node still votes, runs no block, and names the clock. A producer risks nothing, so `submit` uses the wall clock.
+
+## On real nodes
+
+| Input | 0.2.0 | Now |
+|---|---|---|
+| A block panics the executor, 7 nodes | Over 100 crashes; another shard waits 80 s | No crash; another shard's block takes 1 s |
+| A call never returns, 4 nodes | Every lane stops for good | Rejected in 5 s; the next block takes 1 s |
+| The wasmi drill, with data deleted after each verdict | With 0.2.0's lane, 6 of 8 good blocks rejected | 8 of 8 accepted, both liars slashed and no one else, in three runs: optimized, unoptimized, and on 2 cores |
+
+In those drills checks took 27 to 37% of one validator's lane. 33 of their 43 blocks are invalid, and a lane runs an invalid block twice
+before it says so; `--good` adds ordinary blocks. A block whose data never comes takes 32 s, since lanes wait 30 s for it.

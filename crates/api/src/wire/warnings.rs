@@ -55,9 +55,9 @@ impl Status {
             self.overload.clone(),
             self.missing_history(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
-            self.lane.last_crash.map(|crash| {
-                format!("{crash}; its worker is replaced, and the log says more")
-            }),
+            self.lane
+                .last_crash
+                .map(|crash| format!("{crash}; its worker is replaced, and the log says more")),
         ];
         findings.into_iter().flatten().collect()
     }
