@@ -199,6 +199,12 @@ mod tests {
     }
 
     #[test]
+    fn a_mount_point_is_not_replaceable() {
+        let refusal = KeyFiles::beside("/proc".as_ref()).check_replaceable().unwrap_err();
+        assert!(refusal.to_string().contains("mounted from elsewhere"), "{refusal}");
+    }
+
+    #[test]
     fn two_rotations_of_one_key_cannot_overlap() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let keys = KeyFiles::beside(file.path());

@@ -4,6 +4,7 @@ use crate::{Folder, LATTICE, setup::network};
 use std::{
     fs,
     io::{BufRead, BufReader},
+    os::unix::fs::PermissionsExt,
     process::{Child, Command, Stdio},
 };
 
@@ -73,4 +74,23 @@ fn a_reset_needs_a_stopped_node_and_a_confirmation() {
     folder.says("reset --key v0.key --forget-history", 0, "has forgotten the history");
     assert!(records(&folder, ".").is_empty() && !folder.path("data/journal-1").exists());
     start(&folder, "--key v0.key");
+}
+
+#[test]
+fn a_data_folder_opens_under_a_parent_that_cannot_be_listed() {
+    let folder = Folder::new();
+    let (parent, data) = (folder.path(""), folder.path("data"));
+    let set_mode = |path, mode| fs::set_permissions(path, PermissionsExt::from_mode(mode)).unwrap();
+    fs::create_dir(&data).unwrap();
+    set_mode(&data, 0o777);
+    set_mode(&parent, 0o311);
+    let open = || {
+        // Root may list anything. Anyone else stays who they are.
+        _ = rustix::thread::set_thread_uid(rustix::thread::Uid::from_raw(65534));
+        assert!(fs::read_dir(&parent).is_err());
+        lattice_store::FolderDisk::open(&data).map(drop)
+    };
+    let opened = std::thread::scope(|scope| scope.spawn(open).join());
+    set_mode(&parent, 0o700);
+    opened.unwrap().unwrap();
 }
