@@ -86,4 +86,5 @@ objection. Such a node still votes, runs no block, and names the clock. A produc
 | The wasmi drill, with data deleted after each verdict | With 0.2.0's lane, 6 of 8 good blocks rejected | 8 of 8 accepted, both liars slashed and no one else, in three runs: optimized, unoptimized, and on 2 cores |
 
 In those drills checks took 27 to 37% of one validator's lane. 33 of their 43 blocks are invalid, and a lane runs an invalid block twice
-before it says so; `--good` adds ordinary blocks. A block whose data never comes takes 32 s, since lanes wait 30 s for it.
+before it says so; with 60 more good blocks and 20 fewer traps (`--good 60 --lies 10`) it was 12%, on a host whose probe scattered by 15%.
+A block whose data never comes takes 32 s, since lanes wait 30 s for it.

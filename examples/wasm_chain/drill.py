@@ -227,11 +227,8 @@ def produce(args: argparse.Namespace) -> None:
         faults.extend(f"{block['case']} {place}: {it}" for it in faults_of(block, verdict, liars))
         slashed.update(verdict["slashed"])
         outcome = [verdict["decision"], verdict["reason"], verdict["slashed"]]
-        print(
-            f"{block['case']:13} {time.monotonic() - began:5.1f} s",
-            *filter(None, outcome),
-            flush=True,
-        )
+        said = " ".join(str(part) for part in outcome if part)
+        print(f"{block['case']:13} {time.monotonic() - began:5.1f} s {said}\n", end="", flush=True)
 
     with ThreadPoolExecutor(args.at_once) as pool:
         list(pool.map(decide, plan["blocks"]))
