@@ -23,10 +23,12 @@ pub fn rounded(time_us: u64) -> u64 {
 }
 
 /// A duty on a valid block that takes `units` microseconds, run as deep as the rules allow.
+/// Unless it is a backer's, others have found the same.
 pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
     let block = Block { shard: 0, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
     let (rules, probe) = (Rules::default(), Log2::of(PROBE_NS.into()));
     let depth_us = if kind == DutyKind::Back { rules.back_limit_us } else { rules.check_limit_us };
+    let company = Peers { credible: 30, credible_us: Some([units; 2]), ..Peers::default() };
     Duty {
         block,
         reference: block.reference(),
@@ -37,7 +39,7 @@ pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
         rank: slot.into(),
         calibration: Calibration { reference: probe, profile: Profile::new(probe) },
         logged_us: 0,
-        peers: Peers::default(),
+        peers: if kind == DutyKind::Back { Peers::default() } else { company },
     }
 }
 
@@ -203,6 +205,7 @@ impl Bench {
             let duty = duty(DutyKind::Check, slot, 300_000);
             self.assign(&[duty]);
             self.drain();
+            self.assign(&[]);
             self.lengths.add(duty.reference, Some(Log2::of(300_000) - Log2::of(PROBE_NS.into())));
         }
         let mut script = self.script.borrow_mut();

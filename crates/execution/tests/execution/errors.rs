@@ -69,7 +69,7 @@ fn a_lane_passes_in_every_role_once_the_data_is_overdue_but_not_before_it_has_tr
             assert_eq!(answer, Output::Pass(duty.reference, Unavailable));
             assert!(waits_s.contains(&(waited_us / SECOND)), "{waited_us}");
             let figures = bench.lane.figures();
-            assert_eq!((figures.withheld, figures.fault), (1, Some(Fault::Executor)));
+            assert_eq!((figures.withheld, figures.fault), (1, None));
         }
     }
 }
@@ -96,12 +96,14 @@ fn a_run_goes_on_after_an_error_and_begins_again_after_a_restart() {
 }
 
 #[test]
-fn errors_on_a_block_that_others_decide_are_shown() {
-    let duties = [Duty { logged_us: 60 * SECOND, ..duty(Check, 0, 300_000) }];
-    let mut bench = Bench::with(&duties);
+fn errors_are_shown_as_a_fault_once_they_have_cost_five_blocks_in_a_row() {
+    let mut bench = Bench::with(&[]);
     bench.script().errors = u32::MAX;
-    assert_eq!(bench.wait(5 * SECOND, &duties), []);
-    bench.assign(&[]);
-    let figures = bench.lane.figures();
-    assert_eq!((figures.withheld, figures.fault), (1, Some(Fault::Executor)));
+    let faults = [0, 1, 2, 3, 4].map(|slot| {
+        let duties = [Duty { logged_us: bench.now_us, ..duty(Check, slot, 300_000) }];
+        assert_eq!(bench.wait(5 * SECOND, &duties), []);
+        bench.assign(&[]);
+        bench.lane.figures().fault
+    });
+    assert_eq!(faults, [None, None, None, None, Some(Fault::Executor)]);
 }

@@ -2,7 +2,7 @@
 
 use crate::bench::*;
 use lattice_execution::{Fault, LaneFigures, Output, Place, Runner};
-use lattice_planner::{Duty, DutyKind, Peers};
+use lattice_planner::{Duty, DutyKind};
 use lattice_protocol::Reading;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -98,8 +98,6 @@ fn crowded_reading(slowdown: f64, is_crowded: impl Fn(u32) -> bool) -> (Reading,
     let (seat, other) =
         (duty(DutyKind::Check, 0, 900_000), duty(DutyKind::Dispute, 1, 99 * SECOND));
     let mut lanes = lanes(2, &[]);
-    let peers = Peers { credible: 30, credible_us: Some([900_000; 2]), ..Peers::default() };
-    let seat = Duty { peers, ..seat };
     lanes[0].assign(&[seat]);
     for turn in 0..100 {
         lanes[1].assign(&Vec::from_iter(is_crowded(turn).then_some(other)));

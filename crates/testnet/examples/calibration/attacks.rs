@@ -34,6 +34,9 @@ enum Lie {
     Claim([f64; 3]),
     /// Objects wherever an honest approval is far from the truth, and then sides against it.
     Ambush,
+    /// Approves at once with this share of the work, to forge the agreed length, and ambushes
+    /// whoever has learned from that. It begins at this second.
+    Forge(f64, u64),
 }
 
 /// How far from the truth an honest approval must be for an ambush.
@@ -91,13 +94,19 @@ impl Attack {
                 let most_us = 0.99 * plan.rules().back_limit_us as f64;
                 return claim(reading, most_us.min(work_us * factors[block.slot as usize % 2]));
             }
-            Lie::Ambush => {
+            Lie::Forge(_, from_s) if planned.due.as_secs() < from_s => return,
+            Lie::Ambush | Lie::Forge(..) => {
                 let share = farthest_approval(plan, open, work_us);
                 if open.dispute().is_some() {
                     claim(reading, work_us * if share < 1.0 { 1.6 } else { 0.65 });
                 } else if ledger.may_open(*validator) && share.max(1.0 / share) > WORTH_AN_AMBUSH {
                     reading.finding = Finding::Timeout;
                     claim(reading, plan.rules().check_limit_us as f64);
+                } else if let Lie::Forge(factor, _) = lie {
+                    claim(
+                        reading,
+                        (work_us * factor).min(0.99 * plan.rules().back_limit_us as f64),
+                    );
                 }
                 return;
             }
@@ -128,13 +137,13 @@ fn attack(name: &str, tables: &str, groups: &str, events: &str, lie: Option<Lie>
     let marker = lie.map(|_| event("misreport", CARTEL, 0, "factor = 1.000000000001"));
     let toml = format!(
         "duration = '{DURATION_S}s'\n{tables}\n[groups]\n{groups}\n{events}{objections}{}\
-         [[event]]\nkind = 'slow-blocks'\nat = '0s'\nper_minute = 1\nwork = '30s'\n",
+         [[event]]\nkind = 'slow-blocks'\ngroup = '{CARTEL}'\nat = '0s'\nper_minute = 1\nwork = '30s'\n",
         marker.unwrap_or_default()
     );
     Attack { name: name.to_owned(), toml, lie }
 }
 
-/// Lies tuned to the check before signing, told while 270 honest machines are upgraded.
+/// Lies tuned to a lane's doubts, told while 270 honest machines are upgraded.
 fn on_the_check(cartel: &str) -> Vec<Attack> {
     let groups = format!("{cartel}\nmovers = {{ count = 270 }}");
     let upgrade = event("hardware-change", "movers", ONSET_S, "until = '900s'\nfactor = 0.6");
@@ -156,7 +165,22 @@ fn on_the_check(cartel: &str) -> Vec<Attack> {
         ("ambush, noisy", noisy, Lie::Ambush),
         ("ambush, uneven and noisy", &both, Lie::Ambush),
     ];
-    lies.map(|(name, tables, lie)| attack(name, tables, &groups, &upgrade, Some(lie))).into()
+    let mut attacks: Vec<Attack> =
+        lies.map(|(name, tables, lie)| attack(name, tables, &groups, &upgrade, Some(lie))).into();
+    let instant = |from_s| upgrade.clone() + &event("rubber-stamp", CARTEL, from_s, "");
+    let forge = |name, tables, factor, from_s| {
+        let events = instant(from_s) + &event("censor", CARTEL, from_s, "");
+        attack(name, tables, &groups, &events, Some(Lie::Forge(factor, from_s)))
+    };
+    attacks.extend([
+        attack("instant approvals", "", &groups, &instant(0), None),
+        attack("instant approvals, uneven and noisy", &both, &groups, &instant(0), None),
+        forge("forge ×0.4", "", 0.4, 20),
+        forge("forge ×0.4, uneven and noisy", &both, 0.4, 20),
+        forge("forge ×0.68, uneven and noisy", &both, 0.68, 20),
+        forge("forge ×0.68 from the first block, uneven and noisy", &both, 0.68, 0),
+    ]);
+    attacks
 }
 
 pub fn all() -> Vec<Attack> {

@@ -4,8 +4,11 @@
 
 use crate::attacks::{CARTEL, VICTIMS};
 use lattice_ledger::{Effects, Ledger};
-use lattice_protocol::{Finding, ValidatorId};
-use lattice_testnet::plan::Plan;
+use lattice_protocol::{BlockRef, Finding, ValidatorId};
+use lattice_testnet::{
+    audit::is_lie,
+    plan::{Plan, Truth},
+};
 use std::collections::BTreeSet;
 
 /// The median of fewer is too uncertain to measure against.
@@ -46,9 +49,15 @@ impl<'a> Survey<'a> {
         self.suspects.extend(authors.filter(|&author| ledger.is_suspected_co_scaler(author)));
 
         for accepted in &effects.accepted {
+            let BlockRef { shard, slot, .. } = accepted.open.reference;
+            let Some(block) = plan.block(shard, slot).filter(|it| it.truth == Truth::Good) else {
+                continue;
+            };
             let mut estimates: Vec<(u64, ValidatorId)> = (accepted.open.evidence.iter())
                 .filter(|report| report.finding == Finding::Valid)
-                .filter(|report| !is_in(plan, CARTEL, report.validator))
+                .filter(|report| {
+                    !is_in(plan, CARTEL, report.validator) && !is_lie(plan, block, report)
+                })
                 .map(|report| (report.estimate_us.max(rules.floor_us), report.validator))
                 .collect();
             if estimates.len() < FEWEST_APPROVALS {

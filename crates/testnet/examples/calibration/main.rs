@@ -17,6 +17,7 @@ use lattice_testnet::{
     summary::Summary,
 };
 use rayon::prelude::*;
+use std::time::Duration;
 
 /// Set RAYON_NUM_THREADS to use fewer cores than all.
 #[derive(Parser)]
@@ -29,6 +30,9 @@ struct Args {
     seeds: u64,
     #[arg(long, default_value_t = 1)]
     first_seed: u64,
+    /// Cuts each run to this length.
+    #[arg(long)]
+    minutes: Option<u64>,
     /// Uses the workload whose units do not foretell its time.
     #[arg(long)]
     memory: bool,
@@ -55,6 +59,9 @@ struct Run {
 fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
     let mut scenario = attack.scenario()?;
     scenario.seed = seed;
+    scenario.duration = args
+        .minutes
+        .map_or(scenario.duration, |count| Duration::from_mins(count).min(scenario.duration));
     if args.memory {
         scenario.traffic.workload = WorkloadName::Memory;
     }
@@ -86,7 +93,11 @@ fn run(args: &Args, attack: &Attack, seed: u64) -> anyhow::Result<Run> {
             betrayed += usize::from(liars.any(|liar| verdict.slashed.contains(&liar.validator)));
         }
     }
-    Ok(Run { summary: Summary::of(&records), exposure: survey.finish(), unbacked, betrayed })
+    let summary = Summary::of(&records);
+    if !summary.promises_held {
+        eprintln!("{}: {summary}", attack.name);
+    }
+    Ok(Run { summary, exposure: survey.finish(), unbacked, betrayed })
 }
 
 fn row(name: &str, runs: &[Run]) -> String {
