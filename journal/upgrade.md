@@ -108,3 +108,13 @@ handovers, and refused a new rejection. 0.2.0's Rust verifier refuses any later 
 The tail ends in an opaque `extension`. Rules also reach clients inside handovers, where a new parameter would break them just
 as well, so changes got an opaque kind too. Headers needed nothing: `body` and `snapshot` are already taken as given. The
 vectors hold a proof of an invented protocol 9, which all three verifiers pass.
+
+### Live upgrades to protocol 3
+
+`python -m lab.upgrade` with 4 to 10 validators, on a host with a load average of about 45. Under 0.2.0 each run is killed with
+one motion passed and one open, and some after a seat has changed hands. No larger network has been upgraded live.
+
+| Commit | Runs from 0.2.0 | From 0.1.0 | Old verdicts | Blocks carried over | Disputes among them | Slowest return | Failed |
+|---|---|---|---|---|---|---|---|
+| `3a31946` | 8 | 4 | 563 | 54 | 14 | 5.3 s | none |
+| `25609b6`, with the new governance | 6 | 2 | 316 | 23 | 9 | 4.3 s | none |
