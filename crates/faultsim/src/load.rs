@@ -10,7 +10,7 @@ use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Duty, Planner};
 use lattice_protocol::{BlockRef, ValidatorId};
 use lattice_testnet::{
-    conduct::{Conduct, Objections},
+    conduct::{Backers, Conduct, Objections},
     machine::Hardware,
     plan::{Plan as Script, PlannedBlock, Truth},
     scenario::{self, Event, Scenario},
@@ -54,6 +54,7 @@ impl Kind {
 #[derive(Clone)]
 pub struct Load {
     pub script: Arc<Script>,
+    backers: Backers,
     now: Arc<AtomicU64>,
 }
 
@@ -79,7 +80,7 @@ impl Load {
             .zip(&plan.last_blocks)
             .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind));
         script.blocks.sort_by_key(|block| (block.slot, block.shard));
-        Self { script: Arc::new(script), now: Arc::default() }
+        Self { script: Arc::new(script), backers: Backers::default(), now: Arc::default() }
     }
 
     pub fn set_time(&self, now: Millis) {
@@ -92,8 +93,9 @@ impl Load {
         me: ValidatorId,
         outputs: mpsc::Sender<Output>,
     ) -> impl Worker + use<> {
-        let Self { script, now } = self.clone();
-        let objections = Objections::new(script.clone(), Some(me));
+        let Self { script, backers, now } = self.clone();
+        let mut objections = Objections::new(script.clone(), Some(me));
+        objections.backers = backers;
         let clock = move || Duration::from_millis(now.load(Relaxed));
         let machine = VirtualMachine(Hardware::new(&script, me, clock.clone()));
         let lane = Lane::at(Place::alone(), machine, script.rules().clone());

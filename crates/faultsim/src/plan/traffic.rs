@@ -1,6 +1,6 @@
 //! Draws the blocks of a run and the lies about them, as a scenario (`docs/scenarios.md`).
 
-use super::{Plan, Style};
+use super::{Fault, Plan, Style};
 use crate::{Millis, Rng, keys::quorum_of};
 use lattice_protocol::ValidatorId;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -60,7 +60,11 @@ impl Plan {
         ];
         if is_gang {
             let objection = pick(rng, &["false-timeouts", "false-invalid"]);
-            let silent = pick(rng, &["true", "false"]);
+            // With a third hunted down besides, fewer than a quorum would be left to answer.
+            let is_hunt = |(at, fault): &(Millis, Fault)| {
+                *at >= self.heal_at && matches!(fault, Fault::Hunt { .. })
+            };
+            let silent = rng.random() && !self.faults.iter().any(is_hunt);
             scenario.push(event(objection, 2.0, &format!("{backers}silent = {silent}")));
             scenario
                 .push(invalid(rng.random_range(0.0..1.0), &format!("{backers}data_for = 'liars'")));

@@ -1,0 +1,45 @@
+//! Who is willing to back a bad block that has no gang of its own.
+//!
+//! The planner may ask everyone to back a block. If all then lied, they would accept it alone.
+
+use crate::plan::Plan;
+use lattice_ledger::{Ledger, OpenBlock, accepting_margin};
+use lattice_protocol::{BlockRef, Rules, ValidatorId};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+/// At most one list for each of the plan's blocks. Clones share them.
+#[derive(Clone, Default)]
+pub struct Backers(Arc<Mutex<BTreeMap<BlockRef, Vec<ValidatorId>>>>);
+
+impl Backers {
+    /// A block whose height is abandoned gets another order, which must not bring more liars.
+    pub(super) fn observe(&self, plan: &Plan, ledger: &Ledger) {
+        for open in ledger.open_blocks() {
+            if plan
+                .block(open.block.shard, open.block.slot)
+                .is_some_and(|it| plan.finds_backers(it))
+            {
+                self.lock().entry(open.reference).or_insert_with(|| willing(plan.rules(), open));
+            }
+        }
+    }
+
+    pub(super) fn allow(&self, validator: ValidatorId, block: &BlockRef) -> bool {
+        self.lock().get(block).is_none_or(|willing| willing.contains(&validator))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<BlockRef, Vec<ValidatorId>>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// No more than may be faulty, and too few for the margin. Those whom a walk skips are likely down.
+fn willing(rules: &Rules, OpenBlock { order, .. }: &OpenBlock) -> Vec<ValidatorId> {
+    let spare = usize::from(rules.validators) - rules.quorum();
+    let most = spare.min(rules.quorum() - spare - 1).min(usize::from(accepting_margin(rules)) - 1);
+    let is_up = |&id: &ValidatorId| !order.walks.iter().any(|walk| walk.skips(id));
+    order.validators.iter().copied().filter(is_up).take(most).collect()
+}
