@@ -22,7 +22,7 @@ The last won, and it is also the one that deletes. What failed in its prototype:
 
 - **Writing off all who are late.** Lateness fed itself until 600 honest validators were written off. So a list holds `f` at most.
 - **Backing at `q` answers**, also with an age of 30 s. Liars answer first, so 100 validators got ten times the disputes. B4 waits for 12 s of silence instead.
-- **A rejecting margin of 22.** One good block drew 41 liars in its first 60 positions and was refused. It is 30.
+- **A rejecting margin of 22.** One good block drew 41 liars in its first 60 positions and was refused. It is 33 (`one-order.md`).
 - **A lateness score in the ledger** in place of named lists. It works if scored at the 30th approval (median wait 10 s against 8 s), but hashes a heuristic. With no lists at all, waits reach 134 s.
 
 ## What a review of the prototype found, and what was built
@@ -46,12 +46,15 @@ The last won, and it is also the one that deletes. What failed in its prototype:
   unslashed objection on an accepted block, against P3.
 - **Approvals from outside the sample become witnesses' when a dispute opens.** Anyone may approve, so 300 liars could otherwise be the opener's "fellow checkers" and bench it.
   The prototype passed the sample to `sanctions`; with the role in the verdict, a page can retell the benching from the verdict alone.
-- **More than `f` who cannot run a block reject it, like their margin.** Such a dispute cannot reach a quorum, so the separate rule that spares its opener was not needed.
+- **More than `f` who cannot run a block reject it, like their margin.** Such a dispute cannot reach a quorum. It first benched no one, but 297 liars' passes and 4 honest validators without the data then freed
+  backers whom 596 reports contradicted. Now only the opener is spared, also where the window ends and passes made up the missing quorum.
+- **Not mended: a valid block whose data between `n`/6 and `f` honest validators lack, while a third is silent,** has neither margin, and waits for B7 (which liars can put off by answering one by one). I tried "a quorum has answered and then 12 s of silence",
+  as in B4. But the ledger cannot tell that state from lying passes beside slow honest lanes, and among four validators one slow lane would get a good block rejected. Only that producer's shard loses a place.
 - **The unheard are awaited for 3 × `depth`, not 12 s from the opening.** An idle validator is unheard too, so silence alone cannot mean death: at 900 validators 2% have had no
   duty in 12 s, and in a quiet network all. But a slow idle machine reports within 2.24 × `depth` and two heights.
 - **The dead can save a block until it is 28 s old.** The first version waited to the window's end. On 4.5 s heights that verdict was final 11 s after the deadline, and missed P5 (fault seed 307813).
   So did 40 s, where a failed term made the logging take 14 s. Not waiting at all would let three censoring terms in a row pass honest validators off as dead.
-- **Under 60 validators, an approval just over `back_limit` does not help to refuse.** In 2 of 64 fault seeds, three of four honest machines put a 0.8 s block at 1.002 to 1.07 s, and their majority refused it before the fourth could vouch.
+- **Under 66 validators, an approval just over `back_limit` does not help to refuse.** In 2 of 64 fault seeds, three of four honest machines put a 0.8 s block at 1.002 to 1.07 s, and their majority refused it before the fourth could vouch.
 - **In a small network a length needs margin `f + 1` at most.** With the margin equal to the accepting one, a machine that is over 1.5× off spoiled every length that it took part in, and so never learned its trim.
 - **A refused block holds its place for 5 s.** That one clock replaces debts, credit, hasty and modest shards.
 

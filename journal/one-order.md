@@ -45,3 +45,19 @@ The count of tries: honest heights of 0.3 s and liars' of 0.1 s make 92,000 term
 
 At 48 heights, liars who lead 12 terms in a row know an order when they name its list: once in three weeks. At 80 and 84 they need 20 terms, one in 3.5 × 10^9. The price is that a third which falls silent is skipped
 only 80 heights later, and until then each block takes about twice the runs.
+
+## The count was wrong: tries multiply
+
+A reviewer who wrote none of this showed that the 8 × 10^−5 above was really 0.01 to 0.24 a day. Every height's beacon went into the running hash. A leader can end its term after 0 to 4 heights,
+and the cartel chooses which of its `k` winning tickets to show, so a lying term has 1 + 4`k` continuations. Liars know all their own beacons, and can search that tree ahead of time. With a mean of 7 ways
+at a chance of a third the expectation diverges: a run of ten lying terms comes about daily, and offers 2 × 10^10 orders. I had added up what each leader could see, and had not asked what it could pass on.
+Protocol 2 had the same flaw.
+
+| Mend | Chance a day, by 200 simulated days |
+|---|---|
+| Only a term's first beacon goes into the running hash: 1 + `k` ways, which converges | 2.4 × 10^−4 |
+| That, and 4 orders a height | Under 10^−4, but 256 shards would put three or more blocks on every order |
+| That, and orders in proportion to the usual step | The same, at any pace, and with the same flaw |
+| **That, and a sixteenth more margin: 35** | **5 × 10^−5**, at a height every 0.25 s. It costs 6% more runs, and nothing where the margin is under 16 |
+
+The rejecting margin went from 30 to 33 for the same reason: the same tries would have refused a good block about once in two years.

@@ -25,7 +25,7 @@ impl From<Inheritance> for Ledger {
             legacy: recode(&old.legacy),
             ..Self::new(&old.rules)
         };
-        ledger.orders.beacon = old.beacon;
+        (ledger.orders.beacon, ledger.orders.seed) = (old.beacon, old.beacon);
         ledger.blocks.shards =
             old.shards.iter().map(|old| Arc::new(Shard::of_protocol_2(recode(old)))).collect();
         old.offences.iter().for_each(|it| Arc::make_mut(&mut ledger.offences).keep(recode(it)));

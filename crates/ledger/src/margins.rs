@@ -4,7 +4,7 @@ use crate::{Answer, OpenBlock, PATIENCE_US, Phase, SECOND_US, accepting_margin, 
 use lattice_protocol::{Reason, Rules, ValidatorId};
 
 /// What it takes to reject a block without a dispute.
-pub const REJECTING_MARGIN: u16 = 30;
+pub const REJECTING_MARGIN: u16 = 33;
 /// The last resort for a block that no one answers.
 const ABANDONED_AFTER_US: u64 = 300 * SECOND_US;
 

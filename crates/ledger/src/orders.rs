@@ -11,17 +11,32 @@ pub const LIST_AGES: [usize; 2] = [80, 84];
 /// A lying leader sees a height's orders before it fills them, so each is a free try.
 pub const ORDERS_PER_HEIGHT: usize = 16;
 
+/// A height's randomness, which only its leader knew before.
+#[derive(Clone, Copy, Debug)]
+pub struct Chance {
+    pub beacon: Digest,
+    /// The height is of the first view of its leader's term.
+    pub starts_term: bool,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Orders {
-    /// Every beacon so far, hashed together. A leader knows its own long in advance, but not this.
+    /// The first beacon of every term so far, hashed together. A leader knows its own beacons long
+    /// in advance, but not this. With all of them in it, a leader could vary it by ending its term
+    /// early, and the tries would multiply over a run of lying terms.
     pub beacon: Digest,
+    /// That and this height's beacon.
+    pub seed: Digest,
     /// Newest first.
     lists: VecDeque<SkipList>,
 }
 
 impl Orders {
-    pub fn begin_height(&mut self, rules: &Rules, beacon: &Digest, skipped: &[ValidatorId]) {
-        self.beacon = Digest::of(&[&self.beacon.0, &beacon.0]);
+    pub fn begin_height(&mut self, rules: &Rules, chance: Chance, skipped: &[ValidatorId]) {
+        self.seed = Digest::of(&[&self.beacon.0, &chance.beacon.0]);
+        if chance.starts_term {
+            self.beacon = self.seed;
+        }
         self.lists.push_front(SkipList::new(rules, skipped.iter().copied()));
         self.lists.truncate(LIST_AGES[1] + 1);
     }
@@ -29,7 +44,7 @@ impl Orders {
     /// That of the `nth` block of this height, from 0. Nothing that a producer chooses goes into it.
     pub fn draw(&self, rules: &Rules, nth: usize, last: SkipList) -> Order {
         let nth = (nth % ORDERS_PER_HEIGHT) as u8;
-        let seed = Digest::of(&[b"lattice-order", &[nth], &self.beacon.0]);
+        let seed = Digest::of(&[b"lattice-order", &[nth], &self.seed.0]);
         let none = SkipList::new(rules, []);
         let [newer, older] = LIST_AGES.map(|age| self.lists.get(age).unwrap_or(&none).clone());
         Draw { seed, validators: rules.validators, last, walks: [none, newer, older] }.into()

@@ -1,5 +1,5 @@
 //! What bad blocks cost their shard (E1, B2). A producer has no stake, and each refused block takes
-//! thirty lanes. Liars cannot get a good block refused, so an honest shard loses no place.
+//! over thirty lanes. Liars cannot get a good block refused, so an honest shard loses no place.
 
 use crate::SECOND_US;
 use serde::{Deserialize, Serialize};

@@ -17,6 +17,6 @@ pub(crate) fn last_view_of_term(view: u64) -> u64 {
     term_of(view).saturating_mul(TERM_VIEWS)
 }
 
-pub(crate) fn starts_term(view: u64) -> bool {
+pub fn starts_term(view: u64) -> bool {
     view % TERM_VIEWS == 1
 }

@@ -68,11 +68,11 @@ impl<'a> Dispute<'a> {
 
     /// Those benched without a slash. Protocol 1 had other grounds, which are not retold.
     fn benched(&self) -> Vec<Sanction> {
-        let opener = opener(self.rules, &self.verdict.reports).map(|report| report.validator);
+        let is_spared = self.verdict.reason == Some(Reason::Unavailable);
+        let opener = opener(self.rules, &self.verdict.reports).filter(|_| !is_spared);
+        let opener = opener.map(|report| report.validator);
         let mut all = sanctions(self.rules, &self.claims, self.bounds, opener);
-        let is_judged =
-            self.verdict.version() > 1 && self.verdict.reason != Some(Reason::Unavailable);
-        all.retain(|sanction| sanction.slash.is_none() && is_judged);
+        all.retain(|sanction| sanction.slash.is_none() && self.verdict.version() > 1);
         all
     }
 

@@ -30,9 +30,9 @@ fn chance_of_passing(rules: &Rules, skipped: u16, margin: u16) -> f64 {
 /// `docs/protocol.md` builds its chance a day on these figures.
 #[test]
 fn a_third_passes_a_bad_block_too_rarely_to_matter() {
-    for (validators, bound) in [(100, 1e-20), (900, 2.3e-11), (2000, 1.1e-10)] {
+    for (validators, bound) in [(100, 1e-20), (900, 3.8e-12), (2000, 2.2e-11)] {
         let rules = Rules { validators, ..Rules::default() };
-        let chance = |skipped| chance_of_passing(&rules, skipped, rules.backers + rules.checkers);
+        let chance = |skipped| chance_of_passing(&rules, skipped, 35);
         let worst_list = (1..=validators / 3).map(chance).fold(0.0, f64::max);
         let by_any_walk = chance(0) + 2.0 * worst_list;
         println!(

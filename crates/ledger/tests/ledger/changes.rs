@@ -100,7 +100,7 @@ fn the_tickets_seed_depends_on_48_heights_after_a_new_key_and_holds_for_its_era(
         let mut ledger = net.ledger.clone();
         for height in 18..140 {
             let beacon = if height == 100 { Digest::of(&[beacon]) } else { Digest::default() };
-            ledger.apply(ledger.now_us() + SECOND, &beacon, &[], &[]);
+            ledger.apply(ledger.now_us() + SECOND, first(beacon), &[], &[]);
             let before = ledger.ticket_seed();
             ledger.govern(height, &[]);
             assert_eq!(ledger.ticket_seed() != before, height == 128);
@@ -289,7 +289,7 @@ fn a_key_that_scatters_blocks_runs_out_of_slots_and_the_next_is_told_of_free_one
     let log = |net: &mut Net, slot| {
         let standing = net.log_one(Entry::Block(signed(block(0, slot))));
         // The block is given up as unchecked, which frees its place.
-        net.ledger.apply(net.ledger.now_us() + 3600 * SECOND, &Digest::default(), &[], &[]);
+        net.ledger.apply(net.ledger.now_us() + 3600 * SECOND, first(Digest::default()), &[], &[]);
         standing
     };
     let mut slots = (0..).map(u32::reverse_bits);

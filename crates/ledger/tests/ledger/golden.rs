@@ -7,7 +7,7 @@ use crate::{
     changes::{approvals, arrivals, seat},
     harness::*,
 };
-use lattice_ledger::{Ledger, OpenBlock, Phase};
+use lattice_ledger::{Chance, Ledger, OpenBlock, Phase};
 use lattice_protocol::*;
 use std::{collections::BTreeSet, fmt::Write};
 
@@ -159,7 +159,12 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         let step_us = if height == LEAP { 3600 * SECOND } else { 650_000 };
         let (beacon, entries) = (Digest::of(&[&height.to_be_bytes()]), entries(&ledger, height));
         let skipped: Vec<_> = (0..VALIDATORS).filter(|&v| !is_up(v, height + 80)).collect();
-        let effects = ledger.apply(ledger.now_us() + step_us, &beacon, &entries, &skipped);
+        let effects = ledger.apply(
+            ledger.now_us() + step_us,
+            Chance { beacon, starts_term: height % 4 == 1 },
+            &entries,
+            &skipped,
+        );
         ledger.govern(height.into(), &petitions(height));
         effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
         seen.extend(effects.alarms.iter().map(|alarm| format!("{:?}", alarm.kind)));

@@ -1,6 +1,6 @@
 //! A ledger with shorthand for feeding it. Signatures are blank, since it does not check them.
 
-use lattice_ledger::{BenchCause, Effects, Ledger, OpenBlock, Standing};
+use lattice_ledger::{BenchCause, Chance, Effects, Ledger, OpenBlock, Standing};
 use lattice_protocol::*;
 
 pub const SECOND: u64 = 1_000_000;
@@ -42,6 +42,11 @@ pub fn unable(validator: ValidatorId, block: BlockRef) -> Entry {
     Entry::Pass(signed(Pass { validator, block, cause: PassCause::Unavailable }))
 }
 
+/// For the first height of a term.
+pub fn first(beacon: Digest) -> Chance {
+    Chance { beacon, starts_term: true }
+}
+
 pub fn rules(validators: u16, backers: u16, checkers: u16) -> Rules {
     Rules { validators, backers, checkers, ..Rules::default() }
 }
@@ -81,7 +86,12 @@ impl Net {
 
     pub fn after(&mut self, step_us: u64, entries: &[Entry]) -> Effects {
         let now_us = self.ledger.now_us() + step_us;
-        self.ledger.apply(now_us, &Digest::of(&[&now_us.to_be_bytes()]), entries, &self.skipped)
+        self.ledger.apply(
+            now_us,
+            first(Digest::of(&[&now_us.to_be_bytes()])),
+            entries,
+            &self.skipped,
+        )
     }
 
     pub fn log(&mut self, entries: &[Entry]) -> Effects {

@@ -14,7 +14,7 @@ fn a_block_is_accepted_at_its_margin_and_each_silence_costs_an_approval() {
         let mut net = Net::new(900, 3, 30);
         let (block, _) = net.backed();
         let order = net.order(block);
-        let needed = &order[3 + silent..33 + 2 * silent];
+        let needed = &order[3 + silent..35 + 2 * silent];
         assert_eq!(net.report_all(&needed[1..], block, valid(400)).verdicts, []);
         let verdict = net.report_all(&needed[..1], block, valid(400)).verdicts.remove(0);
         assert_eq!((verdict.decision, verdict.reason), (Decision::Accept, None));
@@ -45,14 +45,14 @@ fn the_backers_are_the_vouchers_in_the_prefix_that_has_the_margin() {
 }
 
 #[test]
-fn thirty_passes_reject_a_block_with_their_cause() {
+fn a_margin_of_passes_reject_a_block_with_their_cause() {
     let causes: [(fn(_, _) -> _, _); 2] = [(pass, Reason::Refused), (unable, Reason::Unavailable)];
     for (pass, reason) in causes {
         let mut net = Net::new(900, 3, 30);
         let block = net.submit();
         let order = net.order(block);
-        assert_eq!(net.log(&passes(&order[..29], block, pass)).verdicts, []);
-        let verdict = net.log(&passes(&order[29..30], block, pass)).verdicts.remove(0);
+        assert_eq!(net.log(&passes(&order[..32], block, pass)).verdicts, []);
+        let verdict = net.log(&passes(&order[32..33], block, pass)).verdicts.remove(0);
         assert_eq!((verdict.reason, verdict.disputed, verdict.alarm), (Some(reason), false, None));
     }
 }
@@ -64,10 +64,24 @@ fn withheld_data_rejects_a_backed_or_disputed_block_and_costs_no_validator() {
         let block = if is_disputed { net.disputed().0 } else { net.backed().0 };
         let rest = &net.order(block)[4..];
         assert_eq!(net.log(&passes(&rest[..80], block, pass)).verdicts, []);
-        let verdict = net.log(&passes(&rest[..34], block, unable)).verdicts.remove(0);
+        let verdict = net.log(&passes(&rest[..37], block, unable)).verdicts.remove(0);
         assert_eq!((verdict.reason, verdict.disputed), (Some(Reason::Unavailable), is_disputed));
         assert_eq!(verdict.alarm, is_disputed.then_some(Alarm::NoQuorum));
         assert!((0..900).all(|validator| net.benched(validator).is_none()));
+    }
+}
+
+#[test]
+fn passes_that_cost_a_dispute_its_quorum_spare_the_opener_but_not_contradicted_backers() {
+    for (reports, passers, is_benched) in [(550, 301, true), (296, 300, false)] {
+        let mut net = Net::new(900, 3, 30);
+        let (block, backers, opener) = net.disputed();
+        let rest = net.unreported(block);
+        net.report_all(&rest[40..][..reports], block, timeout());
+        let mut verdicts = net.log(&passes(&rest[rest.len() - passers..], block, unable)).verdicts;
+        let verdict = verdicts.pop().unwrap_or_else(|| net.verdict_within(35));
+        assert_eq!((verdict.reason, net.benched(opener)), (Some(Reason::Unavailable), None));
+        assert!(backers.iter().all(|&backer| net.benched(backer).is_some() == is_benched));
     }
 }
 

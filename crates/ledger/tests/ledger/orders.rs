@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::ORDERS_PER_HEIGHT;
+use lattice_ledger::{Chance, ORDERS_PER_HEIGHT};
 use lattice_protocol::*;
 use std::collections::BTreeSet;
 
@@ -15,6 +15,25 @@ fn a_producer_cannot_choose_its_order_and_a_leader_has_few_to_choose_from() {
     for other in [block(7, u32::MAX), Block { units: 9, ..block(0, 0) }] {
         assert_eq!(orders(vec![other]), orders(vec![block(0, 0)]));
     }
+}
+
+#[test]
+fn a_leader_cannot_vary_the_next_term_by_the_length_of_its_own() {
+    let next_order = |heights: u8| {
+        let mut ledger = Net::new(30, 3, 5).ledger;
+        for nth in 0..heights {
+            ledger.apply(
+                SECOND,
+                Chance { beacon: HexBytes([nth; 32]), starts_term: nth == 0 },
+                &[],
+                &[],
+            );
+        }
+        ledger.apply(SECOND, first(Digest::default()), &[Entry::Block(signed(block(0, 0)))], &[]);
+        ledger.open_block(0, 0).unwrap().order.validators.clone()
+    };
+    assert!((2..=4).all(|heights| next_order(heights) == next_order(1)));
+    assert_ne!(next_order(0), next_order(1));
 }
 
 #[test]
@@ -42,7 +61,7 @@ fn a_list_of_the_dead_spares_the_living_and_one_of_the_living_costs_nothing() {
         let is_last = |v| !net.report_all(&[v], block, valid(400)).verdicts.is_empty();
         alive.map(is_last).position(|is_last| is_last).unwrap() + 1
     };
-    assert_eq!(runs(0..300), 39);
+    assert_eq!(runs(0..300), 41);
     assert!(runs(0..0) > 45 && runs(600..900) == runs(0..0));
 }
 

@@ -4,8 +4,8 @@ use super::{SNAPSHOT_HEIGHTS, stakes_in};
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
 use lattice_frozen::FrozenLedger;
-use lattice_ledger::{Effects, Ledger, max_entries};
-use lattice_ordering::term_of;
+use lattice_ledger::{Chance, Effects, Ledger, max_entries};
+use lattice_ordering::{starts_term, term_of};
 use lattice_planner::Planner;
 use lattice_protocol::{
     Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier,
@@ -131,7 +131,8 @@ impl State {
         drift: Drift,
     ) -> Self {
         let mut ledger = Ledger::clone(&self.ledger);
-        let effects = ledger.apply(time_us, &body.seed(), &body.entries, &body.skipped);
+        let chance = Chance { beacon: body.seed(), starts_term: starts_term(view) };
+        let effects = ledger.apply(time_us, chance, &body.entries, &body.skipped);
         ledger.govern(self.header.height + 1, &body.petitions);
         let header =
             Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };

@@ -12,7 +12,7 @@ use crate::{
     body::Body,
     chain::{Chain, State},
 };
-use lattice_ledger::Ledger;
+use lattice_ledger::{Chance, Ledger};
 use lattice_ordering::Batch;
 use lattice_protocol::{
     Block, Committee, Digest, Entry, Genesis, HexBytes, Pass, PassCause, Rules, Secret, Signed,
@@ -36,7 +36,7 @@ fn block(shard: u16, slot: u32, units: u64) -> Entry {
 
 fn ledger(now_us: u64, entries: &[Entry]) -> Ledger {
     let mut ledger = Ledger::new(COMMITTEE.rules());
-    ledger.apply(now_us, &Digest::default(), entries, &[]);
+    ledger.apply(now_us, Chance { beacon: Digest::default(), starts_term: true }, entries, &[]);
     ledger
 }
 
