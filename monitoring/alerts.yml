@@ -128,7 +128,7 @@ groups:
   - name: lattice-network
     rules:
       - alert: LatticeAlarm
-        expr: max by (job, kind) (increase(lattice_alarms_total{kind!~"bench-full|overloaded"}[10m])) > 0
+        expr: max by (job, kind) (increase(lattice_alarms_total{kind!~"bench-full|overloaded|unchecked"}[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "The ledger raised {{ $labels.kind }}"
@@ -137,13 +137,19 @@ groups:
         expr: max by (job) (increase(lattice_alarms_total{kind="bench-full"}[10m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "More than a third deserve the bench, so some are back in the draws"
+          summary: "More than a third deserve the bench, so some were let off it"
 
       - alert: LatticeOverloaded
         expr: max by (job) (increase(lattice_alarms_total{kind="overloaded"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Blocks are coming faster than they get their verdicts"
+
+      - alert: LatticeUnchecked
+        expr: max by (job) (increase(lattice_alarms_total{kind="unchecked"}[10m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Blocks are being rejected because no lane gets to them in time"
+          summary: "A block was rejected because no validator answered on it"
 
       - alert: LatticeQuorumAtRisk
         expr: >-

@@ -184,6 +184,8 @@ tests:
         values: '0x10 1x10'
       - series: 'lattice_alarms_total{job="lattice", instance="a", kind="overloaded"}'
         values: '0x10 1x10'
+      - series: 'lattice_alarms_total{job="lattice", instance="a", kind="unchecked"}'
+        values: '0x10 1x10'
       - series: 'lattice_validators{job="lattice", instance="a"}'
         values: '900x20'
       - series: 'lattice_quorum{job="lattice", instance="a"}'
@@ -198,14 +200,21 @@ tests:
         exp_alerts:
           - exp_labels: {job: lattice, severity: critical}
             exp_annotations:
-              summary: More than a third deserve the bench, so some are back in the draws
+              summary: More than a third deserve the bench, so some were let off it
       - {alertname: LatticeOverloaded, eval_time: 10m}
       - alertname: LatticeOverloaded
         eval_time: 15m
         exp_alerts:
+          - exp_labels: {job: lattice, severity: warning}
+            exp_annotations:
+              summary: Blocks are coming faster than they get their verdicts
+      - {alertname: LatticeUnchecked, eval_time: 10m}
+      - alertname: LatticeUnchecked
+        eval_time: 15m
+        exp_alerts:
           - exp_labels: {job: lattice, severity: critical}
             exp_annotations:
-              summary: Blocks are being rejected because no lane gets to them in time
+              summary: A block was rejected because no validator answered on it
       - {alertname: LatticeFewPeers, eval_time: 10m}
       - alertname: LatticeFewPeers
         eval_time: 15m
