@@ -1,4 +1,4 @@
-//! Lattice's rules as pure integer functions. The numbers in comments (R1, S2, ...) are those of
+//! Lattice's rules as pure integer functions. The numbers in comments (R1, O3, ...) are those of
 //! `docs/protocol.md`, and C1 to C6 those of `docs/calibration.md`.
 
 pub mod calibration;
