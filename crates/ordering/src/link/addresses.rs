@@ -1,13 +1,13 @@
 //! Where each validator is. Names are looked up in the background, so that one operator's lapsed
 //! or slow name cannot keep the others from starting.
 
+use crate::timers::{FAILED_NAME_KEPT_FOR, NAME_KEPT_FOR, SLOW_LOOK_UP};
 use std::{
     collections::{HashMap, VecDeque},
     io,
     net::SocketAddr,
     pin::{Pin, pin},
     sync::Arc,
-    time::Duration,
 };
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -15,12 +15,8 @@ use tokio::{
     time::timeout,
 };
 
-const RETRY: Duration = Duration::from_secs(10);
-const REFRESH: Duration = Duration::from_secs(300);
-/// A look-up takes a thread, so only this many run at once. One that takes longer than `SLOW` gives
-/// up its place, or a few hung names would hold up all others.
+/// A look-up takes a thread, so only this many run at once.
 const AT_ONCE: usize = 4;
-const SLOW: Duration = Duration::from_millis(100);
 /// Enough for all that a seat has had, and for a newcomer's.
 const OTHER_HOSTS: usize = 8;
 
@@ -128,10 +124,10 @@ impl Addresses {
     }
 }
 
-/// Runs `work` once a place is free, and holds the place for at most [`SLOW`].
+/// Runs `work` once a place is free, and holds the place for at most [`SLOW_LOOK_UP`].
 async fn in_turn<T>(places: &Semaphore, work: impl Future<Output = T>) -> T {
     let (place, mut work) = (places.acquire().await, pin!(work));
-    let quick = timeout(SLOW, &mut work).await;
+    let quick = timeout(SLOW_LOOK_UP, &mut work).await;
     drop(place);
     match quick {
         Ok(done) => done,
@@ -167,7 +163,8 @@ async fn follow(
             Err(cause) => tracing::warn!(peer, %cause, "cannot resolve a peer; trying again"),
         }
         is_failing = found.is_err();
-        _ = timeout(if is_failing { RETRY } else { REFRESH }, doubt.notified()).await;
+        let kept_for = if is_failing { FAILED_NAME_KEPT_FOR } else { NAME_KEPT_FOR };
+        _ = timeout(kept_for, doubt.notified()).await;
     }
 }
 
@@ -175,6 +172,7 @@ async fn follow(
 mod tests {
     use super::*;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::time::Duration;
     use tokio::time::sleep;
 
     fn at(host: u8) -> SocketAddr {
@@ -199,8 +197,11 @@ mod tests {
         sleep(Duration::from_secs(1)).await;
         assert_eq!([0, 1, 2, 3].map(|v| addresses.of(v)), [None, None, Some(at(3)), Some(at(4))]);
 
-        for (entry, wait, host) in [(Some(1), RETRY, 1), (Some(2), REFRESH, 2), (None, REFRESH, 2)]
-        {
+        for (entry, wait, host) in [
+            (Some(1), FAILED_NAME_KEPT_FOR, 1),
+            (Some(2), NAME_KEPT_FOR, 2),
+            (None, NAME_KEPT_FOR, 2),
+        ] {
             directory.send_replace(entry);
             sleep(wait).await;
             assert_eq!(addresses.of(1), Some(at(host)));
@@ -209,7 +210,7 @@ mod tests {
         for host in [5, 6] {
             directory.send_replace(Some(host));
             addresses.doubt(1);
-            sleep(SLOW).await;
+            sleep(SLOW_LOOK_UP).await;
             assert_eq!(addresses.of(1), Some(at(host)), "a doubted name is looked up at once");
         }
     }
@@ -222,13 +223,14 @@ mod tests {
             let counter = counter.clone();
             async move {
                 counter.fetch_add(1, Relaxed);
-                sleep(if name.starts_with("host0") { REFRESH } else { SLOW / 2 }).await;
+                sleep(if name.starts_with("host0") { NAME_KEPT_FOR } else { SLOW_LOOK_UP / 2 })
+                    .await;
                 Ok(vec![at(7)])
             }
         };
         let peers = (0..900).map(|v| format!("host{:02}:{}", v % 60, 1000 + v));
         let addresses = Addresses::new(at(9), peers, look_up).unwrap();
-        sleep(SLOW / 4).await;
+        sleep(SLOW_LOOK_UP / 4).await;
         assert_eq!(begun.load(Relaxed), AT_ONCE);
         sleep(Duration::from_secs(2)).await;
         assert_eq!(begun.load(Relaxed), 60, "ten hung names hold up no other");
@@ -243,7 +245,7 @@ mod tests {
         addresses.set(0, "127.0.0.2:1".into()).unwrap();
         addresses.set(1, "newer:1".into()).unwrap();
         assert!(addresses.set(0, "[::1]:1".into()).is_err());
-        sleep(SLOW).await;
+        sleep(SLOW_LOOK_UP).await;
         assert_eq!([0, 1].map(|peer| addresses.of(peer)), [Some(at(2)), Some(at(7))]);
         assert_eq!(addresses.hosts.len(), 2);
     }

@@ -4,18 +4,14 @@
 //! echo of something that we sent proves a run current. Until then a datagram may be a replay, so it
 //! is paid for from a small stock of trust, and never from the peer's allowance.
 
-use super::{
-    SECOND,
-    allowance::{Meter, PEER_ALLOWANCE, RELAY_ALLOWANCE},
-};
-use std::time::Duration;
+use super::allowance::{Meter, PEER_ALLOWANCE, RELAY_ALLOWANCE};
+use crate::timers::{PROVEN_RUN_IS_OVER_AFTER, SECOND};
 use tokio::time::Instant;
 
 /// Doubted datagrams taken between two proofs: more than the largest message has.
 pub const TRUST: u32 = 1024;
 /// Those taken in a second after that, if no proven run speaks: our echoes may have no way back.
 pub const TRUST_REGAINED: u32 = 100;
-const PROVEN_RUN_IS_OVER_AFTER: Duration = Duration::from_secs(5);
 /// How far datagrams may overtake each other.
 pub const WINDOW: u64 = 1024;
 

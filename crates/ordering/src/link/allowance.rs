@@ -1,6 +1,6 @@
 //! How many datagrams a peer may cost in a second, and how this node keeps within that at relays.
 
-use super::SECOND;
+use crate::timers::SECOND;
 use tokio::time::Instant;
 
 /// What one peer may send, or have sent again.

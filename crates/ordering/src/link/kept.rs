@@ -1,16 +1,13 @@
 //! Recent fragmented messages, kept so that lost fragments can be sent again.
 
+use crate::timers::MESSAGE_KEPT_FOR;
 use bytes::Bytes;
 use lattice_protocol::ValidatorId;
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 use tokio::time::Instant;
 
 /// A full proposal for each of a leader's relays at 900 validators.
 pub const KEPT_BYTES: usize = 8 << 20;
-const KEPT_FOR: Duration = Duration::from_secs(30);
 
 /// How a message went to one peer.
 #[derive(Clone, Copy)]
@@ -52,7 +49,7 @@ impl Kept {
 
     pub fn expire(&mut self, now: Instant) {
         while let Some(oldest) = self.messages.front()
-            && (self.bytes > KEPT_BYTES || now - oldest.wanted > KEPT_FOR)
+            && (self.bytes > KEPT_BYTES || now - oldest.wanted > MESSAGE_KEPT_FOR)
         {
             self.bytes -= oldest.bytes.len();
             self.messages.pop_front();

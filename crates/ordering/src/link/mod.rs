@@ -20,6 +20,7 @@ pub use frame::DATAGRAM_BYTES;
 pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 
+use crate::timers::{REFUSALS_APART, SHUNNED_FOR};
 use admission::{Admission, Age};
 use allowance::{ECHO_ALLOWANCE, Meter, may_detour};
 use bytes::Bytes;
@@ -38,8 +39,6 @@ const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS))
 /// How many of a peer's runs are answered in one tick before they are known to be current.
 const DOUBTED_RUNS_ECHOED: usize = 64;
 const MOST_UNREADABLE: usize = 16;
-const SHUNNED_FOR: Duration = Duration::from_secs(600);
-const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
@@ -228,7 +227,7 @@ impl Link {
         self.routes.usual_round_trip()
     }
 
-    /// Checks routes, and asks again for overdue fragments. Call it about ten times a second.
+    /// Checks routes, and asks again for overdue fragments. Call it on every tick.
     pub fn tick(&mut self, now: Instant, socket: &mut dyn Socket) {
         self.now = now;
         self.echoed.clear();
@@ -333,11 +332,11 @@ impl Link {
     /// A stranger cannot be authenticated, so it is only told, at most once a second, at the
     /// address that our genesis gives for it.
     fn refuse(&mut self, origin: Origin, is_refusal: bool, now: Instant, socket: &mut dyn Socket) {
-        if self.stranger.is_some_and(|(_, at)| now - at < SECOND) {
+        if self.stranger.is_some_and(|(_, at)| now - at < REFUSALS_APART) {
             return;
         }
         self.stranger = Some((origin, now));
-        tracing::warn!("refused: {}", self.refusal(SECOND, now).unwrap_or_default());
+        tracing::warn!("refused: {}", self.refusal(REFUSALS_APART, now).unwrap_or_default());
         if !is_refusal {
             let mut refusal = Vec::new();
             self.origin.write(&mut refusal);

@@ -1,6 +1,7 @@
 //! Puts fragmented messages together, and says which fragments to ask for again.
 
 use super::{MAX_MESSAGE_BYTES, frame::Place};
+use crate::timers::REPAIR_RETRY;
 use bytes::Bytes;
 use lattice_protocol::{Signers, ValidatorId};
 use std::{
@@ -16,8 +17,6 @@ const BOOKKEEPING_BYTES: usize = 64;
 const MAX_PARTIALS_PER_PEER: usize = 48;
 /// Requests in a row that bring nothing. At 30% loss, all fail once in 50,000.
 const MAX_FRUITLESS: u32 = 16;
-const LEAST_WAIT: Duration = Duration::from_millis(90);
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 struct Partial {
     count: u16,
@@ -30,9 +29,8 @@ struct Partial {
 impl Partial {
     /// A request that comes too early costs one fragment, so it need not wait a whole round trip.
     fn wait(&self, round_trip: Duration) -> Duration {
-        let backed_off = LEAST_WAIT * (1 << (self.fruitless / 3));
         let share = if self.fruitless == 0 { 8 } else { 3 };
-        backed_off.max(round_trip / share).min(LONGEST_WAIT)
+        REPAIR_RETRY.after(self.fruitless).max(REPAIR_RETRY.bound(round_trip / share))
     }
 
     fn room(&self) -> usize {

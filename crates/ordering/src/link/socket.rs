@@ -1,6 +1,7 @@
 //! Datagrams to and from validators.
 
 use super::{DATAGRAM_BYTES, MAX_MESSAGE_BYTES, addresses::Addresses};
+use crate::timers::SEND_ERRORS_LOGGED_EVERY;
 use lattice_protocol::{Genesis, ValidatorId};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use std::{
@@ -8,7 +9,6 @@ use std::{
     io::{self, IoSliceMut},
     net::SocketAddr,
     task::{Context, Poll, ready},
-    time::Duration,
 };
 use tokio::{io::Interest, net::lookup_host, time::Instant};
 
@@ -16,7 +16,6 @@ const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
 /// The kernel takes at most 64 KiB in one call, headers included.
 const MAX_BURST_DATAGRAMS: usize = 44;
-const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Whether a receive buffer cannot hold what comes at once: a largest message, which Linux books at
 /// about twice its size, and a datagram from every validator.
@@ -119,7 +118,7 @@ impl UdpSocket {
 
     fn report(&mut self, peer: ValidatorId, address: Option<SocketAddr>, cause: &str) {
         self.send_errors += 1;
-        if self.warned.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+        if self.warned.is_none_or(|at| at.elapsed() >= SEND_ERRORS_LOGGED_EVERY) {
             self.warned = Some(Instant::now());
             let address = address.map(tracing::field::display);
             let failures = self.send_errors;

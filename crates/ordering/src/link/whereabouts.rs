@@ -4,10 +4,11 @@
 //! link keeps to the address in use until the peer has answered a *knock* at another.
 
 use super::{
-    Link, SECOND, Socket,
+    Link, Socket,
     allowance::ECHO_ALLOWANCE,
     frame::{self, Body, Control},
 };
+use crate::timers::TURNS_APART;
 use lattice_protocol::{Committee, ValidatorId};
 use std::collections::BTreeSet;
 use tokio::time::Instant;
@@ -57,7 +58,7 @@ impl Whereabouts {
 
     fn next_turn(&mut self, now: Instant) -> Option<ValidatorId> {
         let after = match self.last_turn {
-            Some((_, at)) if now - at < SECOND => return None,
+            Some((_, at)) if now - at < TURNS_APART => return None,
             last => last.map_or(0, |(peer, _)| peer + 1),
         };
         let peer =

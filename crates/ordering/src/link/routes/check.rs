@@ -1,14 +1,8 @@
 //! Whether one path to one peer works. Only an echo from that peer says so.
 
+use crate::timers::{CHECK_EVERY, GRACE, LEAST_PING_GAP, LONGEST_ROUND_TRIP};
 use std::time::Duration;
 use tokio::time::Instant;
-
-/// How often a path in use is checked.
-pub const CHECK_EVERY: Duration = Duration::from_secs(2);
-/// For a busy peer to get round to its echo.
-pub const GRACE: Duration = Duration::from_millis(200);
-const LEAST_GAP: Duration = Duration::from_millis(90);
-const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Check {
@@ -55,7 +49,7 @@ impl Check {
 
     pub fn note_echo(&mut self, round_trip: Duration, now: Instant) {
         // A peer that wakes answers all its old pings at once, which is one sample and not many.
-        let in_burst = self.round_trip.filter(|_| is_within(self.answered, LEAST_GAP, now));
+        let in_burst = self.round_trip.filter(|_| is_within(self.answered, LEAST_PING_GAP, now));
         let sample = in_burst.map_or(round_trip, |estimate| estimate.min(round_trip));
         (self.is_wanted, self.tries, self.answered) = (false, 0, Some(now));
         self.round_trip = Some(smooth(self.round_trip, sample));
@@ -71,7 +65,7 @@ impl Check {
         let wait = if self.tries == 1 || is_last {
             round_trip * 5 / 4 + GRACE
         } else {
-            LEAST_GAP.max(round_trip / 8)
+            LEAST_PING_GAP.max(round_trip / 8)
         };
         match self.tries {
             0 if self.is_wanted => Step::Ping,

@@ -6,8 +6,11 @@
 //! A sample tells whether the cut is wide. Otherwise one validator that answers only through some
 //! relay, or pretends to, would draw a copy of the whole network's traffic to that relay.
 
-use super::{CHECK_EVERY, Errand, FRESH_FOR, Path, Route, Routes, is_within};
-use crate::link::frame::Control;
+use super::{Errand, Path, Route, Routes, is_within};
+use crate::{
+    link::frame::Control,
+    timers::{CHECK_EVERY, FRESH_FOR},
+};
 use lattice_protocol::ValidatorId;
 use rand::{RngExt, seq::IteratorRandom};
 use tokio::time::Instant;

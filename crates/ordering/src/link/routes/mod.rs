@@ -15,12 +15,10 @@ mod ways;
 
 pub use roll_call::Attendance;
 
-use super::{
-    SECOND,
-    frame::{Control, MAX_RELAYS, Path},
-};
+use super::frame::{Control, MAX_RELAYS, Path};
+use crate::timers::{AVERAGED_EVERY, CHECK_EVERY, GRACE, SILENT_PINGED_EVERY};
 use budget::{Budget, DETOUR_CHECK, Need};
-use check::{CHECK_EVERY, Check, GRACE, is_within};
+use check::{Check, is_within};
 use hedge::Sample;
 use lattice_protocol::ValidatorId;
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -32,8 +30,6 @@ use ways::Ways;
 /// Messages are spread over this many, so a relay that passes only echoes cannot keep a peer cut off.
 const DETOURS_IN_USE: usize = 3;
 const DETOURS_ON_TRIAL: usize = 2;
-/// For how long an echo says that a path works.
-const FRESH_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Route {
@@ -235,7 +231,7 @@ impl Routes {
             }
             state.direct.note_echo(round_trip, now);
             (state.detours, self.silent_in_a_row) = (Vec::new(), 0);
-            if !is_within(self.averaged, SECOND, now) {
+            if !is_within(self.averaged, AVERAGED_EVERY, now) {
                 self.averaged = Some(now);
                 self.usual_round_trip = self.median_round_trip(now);
             }
@@ -342,7 +338,7 @@ impl Routes {
             let index = self.detour_index(peer, relays);
             self.peers[usize::from(peer)].detours[index].check.is_wanted = true;
             self.checking.insert(peer);
-            self.ping_directly(peer, SECOND, now);
+            self.ping_directly(peer, SILENT_PINGED_EVERY, now);
         }
     }
 }

@@ -1,11 +1,16 @@
 //! Starting checks, repeating their pings, and taking a peer for silent when they fail.
 
 use super::{
-    Errand, FRESH_FOR, Path, Route, Routes, SECOND,
+    Errand, Path, Route, Routes,
     budget::{CALL, DIRECT_CHECK, Need},
-    check::{CHECK_EVERY, Check, Step, is_within},
+    check::{Check, Step, is_within},
 };
-use crate::link::frame::Control;
+use crate::{
+    link::frame::Control,
+    timers::{
+        CHECK_EVERY, FRESH_FOR, GREETED_EVERY, LOOK_UP_EVERY, SILENT_PINGED_EVERY, TURNS_APART,
+    },
+};
 use lattice_protocol::ValidatorId;
 use rand::seq::IndexedRandom;
 use std::time::Duration;
@@ -18,7 +23,6 @@ const FEW_SILENT: usize = 32;
 const LONELY_AFTER: usize = 20;
 /// It then checks this many others for each, until one answers.
 const CHECKED_FOR_EACH_SILENT: usize = 4;
-const LOOK_UP_EVERY: Duration = Duration::from_secs(5);
 
 impl Routes {
     /// Whether it has not answered within `span`, and is not known to be silent.
@@ -55,12 +59,12 @@ impl Routes {
     pub(super) fn greet(&mut self, peer: ValidatorId, now: Instant) {
         if self.silent.contains(&peer) {
             self.look_up(peer, CHECK_EVERY, now);
-            self.ping_directly(peer, SECOND / 4, now);
+            self.ping_directly(peer, GREETED_EVERY, now);
             if let Some(relays) = self.ways.guess(peer, &mut self.rng) {
                 self.try_detour(peer, &relays, Need::Own, now);
             }
         } else {
-            self.check_if_stale(peer, SECOND / 4, Need::Others, now);
+            self.check_if_stale(peer, GREETED_EVERY, Need::Others, now);
         }
     }
 
@@ -151,9 +155,9 @@ impl Routes {
         let [Some(to_ping), Some(to_look_up)] = self.turns.map(after) else { return };
         if self.budget.spend(CALL, Need::Idle, now) {
             self.turns[0] = to_ping;
-            self.ping_directly(to_ping, SECOND, now);
+            self.ping_directly(to_ping, SILENT_PINGED_EVERY, now);
         }
-        if !is_within(self.looked_up, SECOND, now) {
+        if !is_within(self.looked_up, TURNS_APART, now) {
             (self.turns[1], self.looked_up) = (to_look_up, Some(now));
             self.look_up(to_look_up, LOOK_UP_EVERY, now);
         }

@@ -1,7 +1,8 @@
 //! Who is up. A certificate holds only the first quorum of votes, and a node sends to few but the
 //! leader, so it knows of the rest only by asking.
 
-use super::{CHECK_EVERY, FRESH_FOR, Routes};
+use super::Routes;
+use crate::timers::{CHECK_EVERY, FRESH_FOR};
 use lattice_protocol::ValidatorId;
 use std::collections::BTreeSet;
 use tokio::time::Instant;

@@ -7,18 +7,22 @@
 //! then passes a *trail* on: who reaches whom, up to itself. Whoever reaches a trail's start has a
 //! way to the rest of it.
 
-use super::{CHECK_EVERY, Errand, FRESH_FOR, Need, Path, Routes, SECOND, check::GRACE, is_within};
-use crate::link::frame::{Control, MAX_RELAYS, payload_bytes};
+use super::{Errand, Need, Path, Routes, is_within};
+use crate::{
+    link::frame::{Control, MAX_RELAYS, payload_bytes},
+    timers::{
+        CHECK_EVERY, DETOURS_LOGGED_EVERY, FRESH_FOR, GRACE, OFFER_AWAITED_FOR, SEARCH_RETRY,
+        SECOND,
+    },
+};
 use lattice_protocol::{Signers, ValidatorId};
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 use tokio::time::Instant;
 
-const LEAST_PAUSE: Duration = Duration::from_millis(190);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const WAYS_IN_AN_OFFER: usize = 8;
 /// Detours tried for one way that is not known to work, or for the sake of one asker.
 const TRIALS: usize = 2;
@@ -26,11 +30,11 @@ const PINGS_FOR_ASKERS: u32 = 100;
 /// Of the peers that one ask names. A way to a few of them is tried for the rest.
 const CHECKED_FOR_AN_ASK: usize = 12;
 const MAX_TRAILS: usize = 16;
-const LOGGED_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Search {
     next_ask: Instant,
-    pause: Duration,
+    /// Since something last changed.
+    asks: u32,
     /// Each asker's wish, and when the checks for it will have been answered.
     asked: BTreeMap<ValidatorId, (Signers, Instant)>,
     /// Our own asks that are still to be answered, and whether each went to a random neighbour.
@@ -43,13 +47,13 @@ pub struct Search {
 impl Search {
     pub fn new(now: Instant) -> Self {
         let (asked, awaited, trails) = Default::default();
-        Self { next_ask: now, pause: LEAST_PAUSE, asked, awaited, trails, logged: None }
+        Self { next_ask: now, asks: 0, asked, awaited, trails, logged: None }
     }
 
     /// Something has changed.
     pub fn hurry(&mut self, now: Instant) {
-        self.pause = LEAST_PAUSE;
-        self.next_ask = self.next_ask.min(now + LEAST_PAUSE / 2);
+        self.asks = 0;
+        self.next_ask = self.next_ask.min(now + SEARCH_RETRY.first / 2);
     }
 }
 
@@ -141,9 +145,9 @@ impl Routes {
         if self.silent.is_empty() || now < self.search.next_ask {
             return;
         }
-        self.search.next_ask = now + self.search.pause;
-        self.search.pause = LONGEST_PAUSE.min(self.search.pause * 5 / 4);
-        self.search.awaited.retain(|_, (at, _)| now - *at < 3 * FRESH_FOR);
+        self.search.next_ask = now + SEARCH_RETRY.after(self.search.asks);
+        self.search.asks += 1;
+        self.search.awaited.retain(|_, (at, _)| now - *at < OFFER_AWAITED_FOR);
         self.ways.expire(now);
         self.ask(now);
         if let Some((relays, ends)) = self.ways.any(&mut self.rng)
@@ -151,7 +155,7 @@ impl Routes {
         {
             self.try_detour(end, &relays, self.need_of(end), now);
         }
-        if !self.detoured.is_empty() && !is_within(self.search.logged, LOGGED_EVERY, now) {
+        if !self.detoured.is_empty() && !is_within(self.search.logged, DETOURS_LOGGED_EVERY, now) {
             self.search.logged = Some(now);
             let (peers, example) = (self.detoured.len(), self.detoured.first());
             tracing::info!(peers, example, "some validators answer only through others");

@@ -1,13 +1,12 @@
 //! What others say about where relays lead. It is all hearsay until an echo comes back.
 
 use super::Path;
+use crate::timers::WAY_KEPT_FOR;
 use lattice_protocol::{Signers, ValidatorId};
 use rand::{Rng, seq::IteratorRandom};
-use std::time::Duration;
 use tokio::time::Instant;
 
 const MAX_WAYS: usize = 48;
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Way {
     pub relays: Path,
@@ -70,7 +69,7 @@ impl Ways {
     }
 
     pub fn expire(&mut self, now: Instant) {
-        self.0.retain(|way| now - way.mentioned < FORGOTTEN_AFTER);
+        self.0.retain(|way| now - way.mentioned < WAY_KEPT_FOR);
     }
 
     pub fn to(&self, end: ValidatorId) -> impl Iterator<Item = &Way> {

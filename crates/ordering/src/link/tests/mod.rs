@@ -10,7 +10,10 @@ use super::{
     kept::KEPT_BYTES,
     *,
 };
-use crate::fixtures::{committee, secret};
+use crate::{
+    fixtures::{committee, secret},
+    timers::SECOND,
+};
 use lattice_protocol::PROTOCOL_VERSION;
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use std::{

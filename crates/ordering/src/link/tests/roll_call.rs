@@ -1,8 +1,7 @@
 //! `--nocapture` prints the figures in `docs/network.md`.
 
 use super::{mesh::Mesh, *};
-
-const TICK: Duration = Duration::from_millis(100);
+use crate::timers::TICK;
 
 /// How long validator 0 takes to know exactly who is dead.
 fn count(mesh: &mut Mesh) -> Duration {
