@@ -19,8 +19,9 @@ pub mod timers;
 
 pub use link::{Attendance, DATAGRAM_BYTES, Link, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
-pub use overlay::{Action, Answers, Delays, LONGEST_TERM_US, Overlay, TERM_TIMEOUT, VIEW_TIMEOUT};
+pub use overlay::{Action, Answers, Delays, Overlay};
 pub use retry::Retry;
 pub use signing_record::SigningRecord;
 pub use term::{TERM_VIEWS, next_term_start, starts_term, term_of};
 pub use ticket::Ticket;
+pub use timers::{LONGEST_TERM_US, TERM_TIMEOUT, VIEW_TIMEOUT};

@@ -21,6 +21,59 @@ pub const fn ticks(count: u32) -> Duration {
     TICK.saturating_mul(count).saturating_sub(ms(10))
 }
 
+// The overlay: giving up on a leader. `overlay/timeouts.rs` adds what the node measures.
+
+/// While a leader waits for votes. Three showings fit in a silence, so two may be lost.
+pub const LIFE_SHOWN_EVERY: Duration = ms(450);
+/// From entering a view, or from the last word of its leader.
+pub const SILENCE: Duration = ms(1500);
+/// From entering a view to its notarization. It is less than a height may add to log time, so a
+/// leader that stalls does not stop the clock on which blocks' deadlines run.
+pub const VIEW_TIMEOUT: Duration = ms(2500);
+/// A leader resigns after this much log time, rather than have a view cut short by the timeout of
+/// its term. Honest heights of 1.4 s fit.
+pub const LONGEST_TERM_US: u64 = 2_900_000;
+/// The longest that a term may last, however busy its leader keeps it. An honest one takes
+/// 1.8 to 2.6 s, and what is allowed beyond that adds to censors' share of the time.
+pub const TERM_TIMEOUT: Duration = ms(3300);
+/// What a failed term adds to the timeouts. A leader that was late, and not dead, shows that they
+/// were too short.
+pub const STRETCH_IF_SILENT: Duration = ms(50);
+pub const STRETCH_IF_LATE: Duration = ms(200);
+pub const MAX_STRETCH: Duration = secs(30);
+/// A view that takes no longer than this needs no stretch.
+pub const BRISK_VIEW: Duration = secs(1);
+/// From here on, saving a height is worth traffic and waiting.
+pub const SLOW_VIEW: Duration = secs(2);
+/// A view that takes longer than this held an outage, and says nothing about the next.
+pub const LONGEST_LED_VIEW: Duration = secs(10);
+
+// The overlay: becoming the leader.
+
+/// Candidates speak in the order of their ranks, so that most hear a better one and keep quiet.
+pub const WAIT_PER_RANK: Duration = ms(50);
+/// How long a candidate listens for a better ticket before it leads.
+pub const CONTEST: Duration = ms(300);
+/// While its holder waits for its term. Its silence counts from the showing that it misses.
+pub const TICKET_SHOWN_EVERY: Duration = ms(900);
+/// How long, beyond a round trip, a leader waits for locks after a failed term.
+pub const POLL: Duration = ticks(1);
+
+// The overlay: lost votes and certificates.
+
+/// Between asks for a missing vote, unless half a round trip is longer.
+pub const PROD_EVERY: Duration = ticks(2);
+/// How long after it was asked for that prodding goes on. It outlasts 30% loss among 600 voters.
+pub const PRODDING_LASTS: Duration = secs(6);
+/// Between copies of a nullify vote: an eighth of the time since the node gave up.
+pub const NULLIFY_RETRY: Retry = Retry::between(ms(200), secs(2));
+/// A view that is no longer brisk may be one whose certificate we have missed.
+pub const STILL_AFTER: Duration = BRISK_VIEW;
+/// Between asks for peers' certificates. After ten rounds at start-up, most are taken to be down.
+pub const ASK_RETRY: Retry = Retry::between(ticks(3), ticks(3).saturating_mul(4)).growing(400, 10);
+/// A finalization's check. Until then the node keeps each height's ledger, and its logs and metrics lag.
+pub const DEFERRED_FOR: Duration = secs(2);
+
 // The link: whether a path works.
 
 /// How often a path in use is checked.

@@ -2,14 +2,14 @@
 //! so a collector asks the silent again and again.
 
 use super::{Overlay, Topic, tally::Tally};
-use crate::{Ballot, Message, TERM_VIEWS, Vote};
+use crate::{
+    Ballot, Message, TERM_VIEWS, Vote,
+    timers::{PROD_EVERY, PRODDING_LASTS},
+};
 use lattice_protocol::{ValidatorId, VoteKind};
 use std::time::Duration;
 use tokio::time::Instant;
 
-const PROD_EVERY: Duration = Duration::from_millis(190);
-/// How long after it was asked for that prodding goes on. It outlasts 30% loss among 600 voters.
-const PRODDING_LASTS: Duration = Duration::from_secs(6);
 /// At 30% loss each way one prod brings a vote half of the time, and three nearly always do.
 pub const MOST_COPIES: usize = 3;
 

@@ -4,13 +4,9 @@
 //! looks, a node spares itself most of these pairing checks.
 
 use super::Overlay;
-use crate::Quorum;
+use crate::{Quorum, timers::DEFERRED_FOR};
 use lattice_protocol::{ValidatorId, VoteKind};
-use std::time::Duration;
 use tokio::time::Instant;
-
-/// Until then the node keeps each height's ledger, and its logs and metrics lag.
-pub const DEFERRED_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Deferred {

@@ -3,14 +3,10 @@
 //! A nullify vote promises nothing, so it needs no disk, and its signer goes on voting in the term.
 
 use super::Overlay;
-use crate::{Ballot, Message, term_of};
+use crate::{Ballot, Message, term_of, timers::NULLIFY_RETRY};
 use lattice_protocol::{ValidatorId, VoteKind};
 use rand::RngExt;
-use std::time::Duration;
 use tokio::time::Instant;
-
-const FIRST_RETRY: Duration = Duration::from_millis(200);
-const SLOWEST_RETRY: Duration = Duration::from_secs(2);
 
 pub struct GivenUp {
     /// The view in which we last did. The term may recover, and move on from it.
@@ -65,8 +61,7 @@ impl Overlay {
         }
         let is_due = |given_up: &&mut GivenUp| given_up.view == view && now >= given_up.retry_at;
         if let Some(given_up) = self.given_up.as_mut().filter(is_due) {
-            given_up.retry_at =
-                now + ((now - given_up.since) / 8).clamp(FIRST_RETRY, SLOWEST_RETRY);
+            given_up.retry_at = now + NULLIFY_RETRY.bound((now - given_up.since) / 8);
             let is_resignation = given_up.is_resignation;
             // The next leader may be down too, and any fixed list of stand-ins could be.
             let volunteers = self.rng.random_ratio(1, self.committee.rules().validators.into());
@@ -83,8 +78,8 @@ impl Overlay {
         if self.has_given_up() {
             return;
         }
-        self.given_up =
-            Some(GivenUp { view, since: now, retry_at: now + FIRST_RETRY, is_resignation: false });
+        let retry_at = now + NULLIFY_RETRY.first;
+        self.given_up = Some(GivenUp { view, since: now, retry_at, is_resignation: false });
         let ballot = Ballot::nullify(view);
         let sign = || ballot.sign(self.committee.id(), &self.secret);
         self.own_votes.entry((ballot.view, ballot.kind)).or_insert_with(sign);

@@ -2,18 +2,15 @@
 
 use super::{Overlay, collecting::MOST_COPIES, lottery::Standing, proposals::Held};
 use crate::{
-    Ballot, Batch, Message, Progress, Proposal, Quorum, TERM_VIEWS, Ticket, term::starts_term,
+    Ballot, Batch, Message, Progress, Proposal, Quorum, TERM_VIEWS, Ticket,
+    term::starts_term,
     term_of,
+    timers::{CONTEST, POLL},
 };
 use lattice_protocol::{Signers, ValidatorId, VoteKind};
 use rand::seq::{IteratorRandom, SliceRandom};
-use std::time::Duration;
 use tokio::time::Instant;
 
-/// How long a candidate listens for a better ticket before it leads.
-const CONTEST: Duration = Duration::from_millis(300);
-/// How long, beyond a round trip, a leader waits for locks after a failed term.
-const POLL: Duration = Duration::from_millis(90);
 /// Such a proposal is a datagram or two. It is cheap to send again directly, and often lost whole,
 /// which the link cannot repair.
 const SMALL_BODY_BYTES: usize = 1024;

@@ -3,14 +3,13 @@
 //! Nodes may disagree, if a faulty holder shows its ticket to only some. That costs the term,
 //! which the holder had won and could have wasted anyway.
 
-use crate::Ticket;
+use crate::{
+    Ticket,
+    timers::{TICKET_SHOWN_EVERY, WAIT_PER_RANK},
+};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId};
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 use tokio::time::Instant;
-
-/// Candidates speak in the order of their ranks, so that most hear a better one and keep quiet.
-const WAIT_PER_RANK: Duration = Duration::from_millis(50);
-const SHOWN_EVERY: Duration = Duration::from_millis(900);
 
 #[derive(Default)]
 struct Draw {
@@ -72,7 +71,7 @@ impl Lottery {
     pub fn next_showing(&self, term: u64) -> Option<Instant> {
         let Draw { best, shown, .. } = self.terms.get(&term)?;
         let (holder, at) = (*shown)?;
-        (holder == best.as_ref()?.holder).then_some(at + SHOWN_EVERY)
+        (holder == best.as_ref()?.holder).then_some(at + TICKET_SHOWN_EVERY)
     }
 
     pub fn forget_before(&mut self, term: u64) {
@@ -113,7 +112,7 @@ impl Lottery {
         if draw.best.is_some_and(|best| best.beats(&own.ticket)) {
             return None;
         }
-        own.show_at = now + SHOWN_EVERY;
+        own.show_at = now + TICKET_SHOWN_EVERY;
         own.first_shown.get_or_insert(now);
         draw.best = Some(own.ticket);
         draw.best

@@ -39,8 +39,8 @@ pub use rejoin::Answers;
 use rejoin::Rejoin;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use sync::Asking;
+pub use timeouts::Delays;
 use timeouts::Timeouts;
-pub use timeouts::{Delays, LONGEST_TERM_US, TERM_TIMEOUT, VIEW_TIMEOUT};
 use tokio::time::Instant;
 
 /// What the node must do, in order.
@@ -232,7 +232,7 @@ impl Overlay {
         }
     }
 
-    /// Call it about ten times a second.
+    /// Call it on every tick.
     pub fn tick(&mut self, now: Instant) {
         self.check_deferred_if_due(now);
         self.ask_if_due(now);

@@ -2,18 +2,16 @@
 //! the view stands still, which spreads a certificate that its collector gave to only a few.
 
 use super::{Action, Overlay};
-use crate::{Message, Progress, Quorum};
+use crate::{
+    Message, Progress, Quorum,
+    timers::{ASK_RETRY, STILL_AFTER},
+};
 use lattice_protocol::ValidatorId;
 use rand::{Rng, seq::IteratorRandom};
-use std::time::Duration;
 use tokio::time::Instant;
 
-const STILL_AFTER: Duration = Duration::from_millis(1000);
-const ASK_EVERY: Duration = Duration::from_millis(290);
 /// Peers asked at once during start-up. Their answers must fit the socket's buffer.
 const ASKED_AT_ONCE: usize = 200;
-/// After this many rounds most peers are taken to be down, and are asked four times more slowly.
-const EAGER_ROUNDS: u32 = 10;
 /// One of each kind.
 const MOST_CERTIFICATES: usize = 3;
 
@@ -48,12 +46,11 @@ impl Overlay {
             let peers = awaited.sample(&mut self.rng, ASKED_AT_ONCE);
             self.ask(peers);
             self.asking.rounds += 1;
-            let slowdown = if self.asking.rounds < EAGER_ROUNDS { 1 } else { 4 };
-            self.asking.next = now + ASK_EVERY * slowdown;
+            self.asking.next = now + ASK_RETRY.after(self.asking.rounds);
         } else if self.is_still(now) {
             let peer = self.others().sample(&mut self.rng, 1);
             self.ask(peer);
-            self.asking.next = now + ASK_EVERY;
+            self.asking.next = now + ASK_RETRY.first;
         }
     }
 

@@ -4,38 +4,23 @@
 //! can inflate. Failed terms stretch them only a little: doubling after each would let a run of
 //! bad leaders hold up the log for minutes.
 
-use crate::{TERM_VIEWS, term_of};
+use crate::{
+    TERM_VIEWS, term_of,
+    timers::{
+        BRISK_VIEW, LIFE_SHOWN_EVERY, LONGEST_LED_VIEW, LONGEST_TERM_US, MAX_STRETCH, SILENCE,
+        SLOW_VIEW, STRETCH_IF_LATE, STRETCH_IF_SILENT, TERM_TIMEOUT, VIEW_TIMEOUT,
+    },
+};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// From entering a view, or from the last word of its leader.
-const SILENCE: Duration = Duration::from_millis(1500);
-const LIFE_SHOWN_EVERY: Duration = Duration::from_millis(450);
 /// After this many leaders in a row have fallen silent for good, someone may be hunting them. Each
 /// next one must then show life so much sooner, until a view is notarized or one proves to be late.
 const HUNT_FROM_LEADERS: u32 = 2;
 const HASTE_IN_A_HUNT: u32 = 5;
 /// Haste ends here, in case it is itself what makes leaders seem dead.
 const HUNT_UNTIL_LEADERS: u32 = 64;
-/// From entering a view to its notarization. It is less than a height may add to log time, so a
-/// leader that stalls does not stop the clock on which blocks' deadlines run.
-pub const VIEW_TIMEOUT: Duration = Duration::from_millis(2500);
-/// The longest that a term may last, however busy its leader keeps it. An honest one takes
-/// 1.8 to 2.6 s, and what is allowed beyond that adds to censors' share of the time.
-pub const TERM_TIMEOUT: Duration = Duration::from_millis(3300);
 
-/// A leader resigns after this much log time, rather than have a view cut short by the timeout of
-/// its term. Honest heights of 1.4 s fit.
-pub const LONGEST_TERM_US: u64 = 2_900_000;
-
-const STRETCH_IF_SILENT: Duration = Duration::from_millis(50);
-const STRETCH_IF_LATE: Duration = Duration::from_millis(200);
-const MAX_STRETCH: Duration = Duration::from_secs(30);
-/// A view that takes no longer than this needs no stretch.
-const BRISK_VIEW: Duration = Duration::from_secs(1);
-const SLOW_VIEW: Duration = Duration::from_secs(2);
-/// A view that takes longer than this held an outage, and says nothing about the next.
-const LONGEST_LED_VIEW: Duration = Duration::from_secs(10);
 /// What a view can wait for in a row: two syncs at a voter and one at the leader, and four hops.
 const SYNCS_IN_A_VIEW: u32 = 3;
 const ROUND_TRIPS_IN_A_VIEW: u32 = 2;

@@ -1,7 +1,7 @@
 //! Checking finalizations late.
 
 use super::network::{Network, finalize};
-use crate::{Action, Ballot, Message, Quorum, fixtures::certify, overlay::deferred::DEFERRED_FOR};
+use crate::{Action, Ballot, Message, Quorum, fixtures::certify, timers::DEFERRED_FOR};
 
 /// A node that may defer, and has voted to finalize each of these ballots.
 fn voter<const VIEWS: usize>() -> (Network, [Ballot; VIEWS]) {
