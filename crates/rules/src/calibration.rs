@@ -107,10 +107,13 @@ pub fn block_length(mut lengths: Vec<Log2>) -> Option<Log2> {
     Log2::median(lengths)
 }
 
-/// C4: what all trims have in common. Those that far-off lies have driven out are left out.
+/// C4: what all trims have in common. Those that far-off lies have driven out are left out. They
+/// are told by the median and not by 1, since liars can also drive the honest away from that.
 pub fn median_trim(trims: impl Iterator<Item = Log2>) -> Log2 {
-    Log2::median(trims.filter(|&trim| trim.within(LESSON_MAX) == trim).collect())
-        .unwrap_or_default()
+    let mut trims: Vec<Log2> = trims.collect();
+    let rough = Log2::median(trims.clone()).unwrap_or_default();
+    trims.retain(|trim| trim.distance(rough) <= LESSON_MAX);
+    Log2::median(trims).unwrap_or(rough)
 }
 
 /// C3: whether an honest machine could measure this length for a block.
