@@ -1,3 +1,4 @@
+mod company;
 mod crews;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
 #[path = "../../../ledger/tests/ledger/harness.rs"]
