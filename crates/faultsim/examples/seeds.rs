@@ -46,7 +46,8 @@ fn main() -> ExitCode {
         "{} of {count} seeds passed: {} heights, {} verdicts, {} disputes, {} starts, \
          {} folders lost, {} handovers ({} repeated), \
          {} snapshots installed, {} disks tested, {} liars shunned; \
-         {} waited for a machine that held the history, and {} had none; slowest recovery {} ms",
+         {} waited for a machine that held the history, and {} had none; \
+         {} were late outside the envelope; slowest recovery {} ms",
         passes.len(),
         sum(|run| run.heights),
         sum(|run| run.verdicts),
@@ -60,6 +61,7 @@ fn main() -> ExitCode {
         sum(|run| run.liars_shunned),
         sum(|run| (run.outcome == Outcome::Waited).into()),
         sum(|run| (run.outcome == Outcome::WaitsForEver).into()),
+        sum(|run| run.was_late.into()),
         passes.iter().map(|run| run.recovery_ms).max().unwrap_or(0),
     );
     if passes.len() as u64 == count { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -62,6 +62,8 @@ pub struct Summary {
     pub longest_leap: u64,
     /// While P5 applied.
     pub longest_standstill_ms: u64,
+    /// It missed the minute, outside P5's envelope.
+    pub was_late: bool,
     /// From when P5 applied until all healed machines served a verdict on every block.
     pub recovery_ms: u64,
     /// The longest that one of the last blocks waited for that while P5 applied, by its kind.
@@ -257,8 +259,16 @@ impl<'a> World<'a> {
             owed_since = owed_since.map(|since| since.max(self.swapped_at));
             match owed_since {
                 Some(since) => {
-                    let waited = self.longest_wait(since);
-                    ensure!(waited < PROMISED, "no progress: {}", self.describe());
+                    if self.longest_wait(since) >= PROMISED {
+                        let decided = self.history.decided.values().map(|decided| decided.at);
+                        let is_moving = self.now < decided.fold(since, Millis::max) + PROMISED;
+                        ensure!(
+                            self.plan.may_be_late && is_moving,
+                            "no progress: {}",
+                            self.describe()
+                        );
+                        self.summary.was_late = true;
+                    }
                     let still_for = self.now - since.max(self.history.grew_at);
                     ensure!(still_for < PROMISED, "standstill: {}", self.describe());
                     let longest = &mut self.summary.longest_standstill_ms;

@@ -60,6 +60,9 @@ pub struct Hardware {
     /// Log-sd of a machine's fixed bias on each shard.
     #[serde(deserialize_with = "values::log_sd")]
     pub affinity: f64,
+    /// Log-sd of a machine's speed on the probe, or on the test block, against that on other blocks.
+    #[serde(deserialize_with = "values::log_sd")]
+    pub probe_bias: f64,
     /// Log-sd of each execution.
     #[serde(deserialize_with = "values::log_sd")]
     pub jitter: f64,
@@ -76,6 +79,7 @@ impl Default for Hardware {
             shape: Shape::LogUniform,
             drift: 0.1,
             affinity: 0.08,
+            probe_bias: 0.12,
             jitter: 0.04,
             lanes: LaneCount::ONE,
             sibling_slowdown: 1.0,

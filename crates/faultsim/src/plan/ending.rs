@@ -1,12 +1,36 @@
 //! Draws what the healed machines must put up with, while P5 holds.
 
-use super::{Aftermath, Crash, FOR_GOOD, Fault, Moment, Style, faults::Draw};
+use super::{Aftermath, Crash, FOR_GOOD, Fault, Moment, Plan, Reform, Style, faults::Draw};
 use crate::{Millis, keys::quorum_of, network::Weather};
 use rand::{RngExt, seq::IndexedRandom};
 
 /// The network stays a little lossy, as real ones are.
 const MILD: Weather =
     Weather { loss: 0.01, duplication: 0.0, damage: 0.0, delay: 20, jitter: 20, stragglers: 0.0 };
+
+/// P5 holds beside any other fault on heights up to the first, and without one up to the second.
+const BRISK_HEIGHT: Millis = 2000;
+const SLOW_HEIGHT: Millis = 4800;
+
+impl Plan {
+    /// Slow heights with only a quorum up are held to the minute too, unless more is amiss: a
+    /// restart, a new operator's machine, or the backlog of earlier faults.
+    pub(super) fn is_past_envelope(&self) -> bool {
+        let ending = || self.faults.iter().filter(|(at, _)| *at >= self.heal_at).map(|(_, it)| it);
+        let height = |fault: &Fault| match *fault {
+            Fault::Weather(weather) => 4 * weather.delay,
+            Fault::SlowSyncs { machine, each, .. } if self.healed.contains(&machine) => {
+                each * 9 / 4
+            }
+            _ => 0,
+        };
+        let height = ending().map(height).max().unwrap_or(0);
+        let is_upset = ending().any(|fault| matches!(fault, Fault::Crash(..)))
+            || self.reforms.iter().any(|(_, reform)| matches!(reform, Reform::Reseat(_)))
+            || !matches!(self.style, Style::Hardship | Style::SlowLog);
+        height > if is_upset { BRISK_HEIGHT } else { SLOW_HEIGHT }
+    }
+}
 
 impl Draw<'_> {
     pub fn ending(&mut self, style: Style, heal_at: Millis, healed: &[usize]) {

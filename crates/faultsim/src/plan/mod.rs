@@ -47,6 +47,8 @@ pub struct Plan {
     pub(crate) healed: Vec<usize>,
     /// Whether liars stay up after the healing. All other machines outside it go down.
     pub(crate) liars_stay: bool,
+    /// Whether its ending is outside P5's envelope. Verdicts must then keep coming, and be right.
+    pub(crate) may_be_late: bool,
     pub(crate) traffic: Traffic,
     /// Each is submitted so long after the last fault has struck.
     pub(crate) last_blocks: Vec<(Millis, Kind)>,
@@ -218,13 +220,15 @@ impl Plan {
             heal_at,
             healed,
             liars_stay,
+            may_be_late: false,
             traffic: Traffic::default(),
             last_blocks,
             reforms: Vec::new(),
         };
         let plan = if seed % 128 < 64 { plan } else { plan.with_reforms() };
         let plan = if seed % 256 < 128 { plan } else { plan.with_lost_records() };
-        plan.with_traffic()
+        let may_be_late = plan.is_past_envelope();
+        Self { may_be_late, ..plan.with_traffic() }
     }
 
     pub fn style(&self) -> Style {

@@ -33,6 +33,7 @@ fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan 
         heal_at,
         healed,
         liars_stay: true,
+        may_be_late: false,
         traffic: Traffic::default(),
         last_blocks,
         reforms: Vec::new(),
