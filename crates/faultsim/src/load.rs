@@ -70,12 +70,18 @@ impl Load {
         let mut scenario = Scenario::parse(&text).expect("plans hold proper scenarios");
         (scenario.rules, scenario.traffic.idle_shards) = (keys.committee.rules().clone(), 1);
         let mut script = Script::new(scenario);
-        let healed = (0..plan.validators).filter(|&seat| plan.healed.contains(&seat.into()));
+        let (healed, down) =
+            (0..plan.validators).partition(|&seat| plan.healed.contains(&seat.into()));
         script.groups.extend([
             ("liars".into(), plan.traffic.liars.clone()),
-            ("healed".into(), healed.collect()),
+            ("healed".into(), healed),
+            ("down".into(), down),
             ("nobody".into(), Vec::new()),
         ]);
+        // No lie about the last blocks is left to a machine that is down by then.
+        let (at, group) = (Duration::from_millis(FOR_GOOD), Some("down".into()));
+        let (until, from, data_for, kind) = (None, None, None, scenario::Kind::Pause);
+        script.scenario.events.push(Event { at, until, group, from, data_for, kind });
         (0..)
             .zip(&plan.last_blocks)
             .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind));

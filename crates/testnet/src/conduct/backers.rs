@@ -2,9 +2,9 @@
 //!
 //! The planner may ask everyone to back a block. If all then lied, they would accept it alone.
 
-use crate::plan::Plan;
+use crate::plan::{Plan, PlannedBlock};
 use lattice_ledger::{Ledger, OpenBlock, accepting_margin};
-use lattice_protocol::{BlockRef, Rules, ValidatorId};
+use lattice_protocol::{BlockRef, ValidatorId};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
@@ -18,11 +18,9 @@ impl Backers {
     /// A block whose height is abandoned gets another order, which must not bring more liars.
     pub(super) fn observe(&self, plan: &Plan, ledger: &Ledger) {
         for open in ledger.open_blocks() {
-            if plan
-                .block(open.block.shard, open.block.slot)
-                .is_some_and(|it| plan.finds_backers(it))
-            {
-                self.lock().entry(open.reference).or_insert_with(|| willing(plan.rules(), open));
+            let planned = plan.block(open.block.shard, open.block.slot);
+            if let Some(block) = planned.filter(|block| plan.finds_backers(block)) {
+                self.lock().entry(open.reference).or_insert_with(|| willing(plan, block, open));
             }
         }
     }
@@ -37,9 +35,13 @@ impl Backers {
 }
 
 /// No more than may be faulty, and too few for the margin. Those whom a walk skips are likely down.
-fn willing(rules: &Rules, OpenBlock { order, .. }: &OpenBlock) -> Vec<ValidatorId> {
+fn willing(plan: &Plan, block: &PlannedBlock, open: &OpenBlock) -> Vec<ValidatorId> {
+    let (rules, order) = (plan.rules(), &open.order);
     let spare = usize::from(rules.validators) - rules.quorum();
     let most = spare.min(rules.quorum() - spare - 1).min(usize::from(accepting_margin(rules)) - 1);
-    let is_up = |&id: &ValidatorId| !order.walks.iter().any(|walk| walk.skips(id));
+    let is_up = |&id: &ValidatorId| {
+        !order.walks.iter().any(|walk| walk.skips(id))
+            && !plan.events_on(id, block).any(|event| event.kind.stops_process())
+    };
     order.validators.iter().copied().filter(is_up).take(most).collect()
 }
