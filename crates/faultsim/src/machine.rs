@@ -42,6 +42,8 @@ pub struct Machine {
     pub has_rotted: bool,
     /// Or its handovers: a node cannot rebuild either from its other files.
     pub verdicts_have_rotted: bool,
+    /// Whether it has ever taken a snapshot from a peer, and so skipped verdicts.
+    pub has_skipped: bool,
     missed: Duration,
     /// A crash that is on its way, and the time by which it comes.
     doom: Option<(Millis, Crash)>,
@@ -74,6 +76,7 @@ impl Machine {
             slow_syncs,
             has_rotted: false,
             verdicts_have_rotted: false,
+            has_skipped: false,
             missed,
             doom: None,
             rng,

@@ -3,7 +3,7 @@
 use crate::{
     Millis, Rng,
     ambush::Ambush,
-    checks::{Conduct, History, Losses, PROMISED, Reader, check_durable, check_verdicts},
+    checks::{Conduct, Debt, History, Losses, PROMISED, Reader, check_durable, check_verdicts},
     clients::{Clients, Made},
     keys::Keys,
     load::Load,
@@ -82,7 +82,7 @@ struct World<'a> {
     clients: Clients,
     operators: Operators,
     ambush: Ambush,
-    /// When a seat's machine was last swapped. P5's minute begins anew, as after any other fault.
+    /// When a seat's machine was last swapped.
     swapped_at: Millis,
     history: History,
     conduct: Conduct,
@@ -247,59 +247,56 @@ impl<'a> World<'a> {
     /// Returns false if the network owes no verdicts, and has given none for a while. It owes them
     /// from the start if `is_owed`, and otherwise once a quorum counts as up.
     fn await_recovery(&mut self, is_owed: bool) -> Result<bool> {
-        let start = self.now;
-        let mut owed_since = is_owed.then_some(start);
+        let (start, mut debt) = (self.now, Debt::default());
+        let mut last_owed = start;
         while !self.has_recovered() {
-            if self.losses.is_quorum_up(self.plan, &self.healed) {
-                owed_since.get_or_insert(self.now);
-            } else if !is_owed {
-                // Seats have gone to new operators, who cannot be told from wiped ones.
-                owed_since = None;
-            }
-            owed_since = owed_since.map(|since| since.max(self.swapped_at));
-            match owed_since {
-                Some(since) => {
-                    if self.longest_wait(since) >= PROMISED {
-                        let decided = self.history.decided.values().map(|decided| decided.at);
-                        let is_moving = self.now < decided.fold(since, Millis::max) + PROMISED;
-                        ensure!(
-                            self.plan.may_be_late && is_moving,
-                            "no progress: {}",
-                            self.describe()
-                        );
-                        self.summary.was_late = true;
-                    }
-                    let still_for = self.now - since.max(self.history.grew_at);
-                    ensure!(still_for < PROMISED, "standstill: {}", self.describe());
-                    let longest = &mut self.summary.longest_standstill_ms;
-                    *longest = still_for.max(*longest);
-                }
-                None if self.now >= start + WATCHED_FOR => return Ok(false),
-                None => {}
+            // It stops if seats go to new operators, who cannot be told from wiped ones.
+            if is_owed || self.losses.is_quorum_up(self.plan, &self.healed) {
+                last_owed = self.now;
+                debt.run(self.now, STEP);
+                self.check_progress(&debt)?;
+            } else if self.now >= last_owed + WATCHED_FOR {
+                return Ok(false);
             }
             self.step()?;
         }
-        self.summary.recovery_ms = self.now - owed_since.unwrap_or(start);
+        self.summary.recovery_ms = debt.since(start);
         Ok(true)
     }
 
-    /// How long the oldest block that not all healed machines serve has waited, since P5 applied.
-    /// Machines have as long to take part again as the newest block has.
-    fn longest_wait(&mut self, since: Millis) -> Millis {
-        let served = self.healed.iter().map(|&index| self.readers[index].verdicts).min();
-        let waited = |made: &Made| self.now - made.at.max(since);
-        let is_awaited = |made: &&Made| {
-            self.history
-                .decided
-                .get(&made.block)
-                .is_none_or(|decided| Some(decided.sequence) >= served)
+    fn check_progress(&mut self, debt: &Debt) -> Result<()> {
+        if self.longest_wait(debt) >= PROMISED {
+            let last_verdict = self.history.decided.values().map(|decided| decided.at).max();
+            let is_moving = debt.since(last_verdict.unwrap_or(0).max(self.swapped_at)) < PROMISED;
+            ensure!(self.plan.may_be_late && is_moving, "no progress: {}", self.describe());
+            self.summary.was_late = true;
+        }
+        let still_for = debt.since(self.history.grew_at);
+        ensure!(still_for < PROMISED, "standstill: {}", self.describe());
+        self.summary.longest_standstill_ms = still_for.max(self.summary.longest_standstill_ms);
+        Ok(())
+    }
+
+    /// How long the oldest block that not all healed machines serve has waited while P5 applied.
+    /// Machines have as long to take part again as the newest block has, and a new operator's
+    /// machine a minute to serve the verdicts.
+    fn longest_wait(&mut self, debt: &Debt) -> Millis {
+        let is_new = |index: usize| {
+            self.machines[index].is_newcomer && debt.since(self.swapped_at) < PROMISED
         };
-        let mut longest = self.clients.made.last().map_or(0, waited);
+        let servers = self.healed.iter().filter(|&&index| !is_new(index));
+        let served = servers.map(|&index| self.readers[index].verdicts).min();
+        let is_awaited = |made: &&Made| {
+            let decided = self.history.decided.get(&made.block);
+            decided.is_none_or(|decided| Some(decided.sequence) >= served)
+        };
+        let newest = self.clients.made.last().map_or(0, |made| made.at);
+        let mut longest = debt.since(newest.max(self.swapped_at));
         for made in self.clients.made.iter().filter(is_awaited) {
-            longest = longest.max(waited(made));
+            longest = longest.max(debt.since(made.at));
             if let Some(kind) = made.kind {
                 let of_kind = &mut self.summary.longest_waits_ms[kind as usize];
-                *of_kind = waited(made).max(*of_kind);
+                *of_kind = debt.since(made.at).max(*of_kind);
             }
         }
         longest
@@ -421,6 +418,8 @@ impl<'a> World<'a> {
         let installed = process.handle.stats().snapshots_installed;
         self.summary.snapshots_installed += installed - reader.snapshots_installed;
         reader.snapshots_installed = installed;
+        machine.has_skipped |= installed > 0;
+        reader.excuses_holes = machine.has_skipped;
         let finality = self.history.read(&self.keys, process, reader, self.now)?;
         finality.map_or(Ok(()), |finality| self.check_signers(finality))
     }
@@ -438,7 +437,7 @@ impl<'a> World<'a> {
         let Some(verdicts) = self.history.verdicts.get(..header.verdict_count as usize) else {
             return Ok(());
         };
-        let verdicts = (verdicts, self.history.final_apart_from(header.height));
+        let verdicts = (verdicts, self.history.final_before(header.height));
         let signers = finalization.certificate.signers.iter();
         for signer in signers.filter(|&signer| self.conduct.has_stored(signer, &ballot)) {
             let machine = &self.machines[usize::from(signer)];

@@ -48,6 +48,8 @@ pub struct Reader {
     pub excuses_damage: bool,
     /// It has skipped verdicts that it has yet to fetch.
     pub has_holes: bool,
+    /// Only a machine that has taken a snapshot may have.
+    pub excuses_holes: bool,
     pub snapshots_installed: u64,
 }
 
@@ -84,9 +86,9 @@ impl History {
         self.checked.keys().zip(earlier).map(|(height, before)| height - before).max().unwrap_or(0)
     }
 
-    /// How many verdicts other finalizations than that of this height have made final.
-    pub fn final_apart_from(&self, height: u64) -> u64 {
-        let latest = self.checked.iter().rfind(|(other, _)| **other != height);
+    /// How many verdicts finalizations below this height have made final.
+    pub fn final_before(&self, height: u64) -> u64 {
+        let latest = self.checked.range(..height).next_back();
         latest.map_or(0, |(_, finality)| finality.header.verdict_count)
     }
 
@@ -122,7 +124,12 @@ impl History {
         while reader.verdicts < finality.header.verdict_count {
             match self.read_verdict(&process.handle, finality, reader.verdicts) {
                 Err(error) if reader.excuses_damage && error.is::<StoreError>() => break,
-                Err(error) if matches!(error.downcast_ref(), Some(StoreError::Missing)) => break,
+                Err(error)
+                    if reader.excuses_holes
+                        && matches!(error.downcast_ref(), Some(StoreError::Missing)) =>
+                {
+                    break;
+                }
                 read => read?,
             }
             reader.verdicts += 1;

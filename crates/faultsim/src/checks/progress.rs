@@ -5,7 +5,7 @@ use crate::{
     keys::{fault_budget, quorum_of},
     plan::{Aftermath, Plan},
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 pub const PROMISED: Millis = 60_000;
 
@@ -39,5 +39,22 @@ impl Losses {
         let all_count = faulty <= fault_budget(plan.validators);
         let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
         up.count() >= quorum_of(plan.validators)
+    }
+}
+
+/// The time in which verdicts have been owed. A lapse stops P5's clock, and does not set it back.
+#[derive(Default)]
+pub struct Debt(Vec<Range<Millis>>);
+
+impl Debt {
+    pub fn run(&mut self, now: Millis, step: Millis) {
+        match self.0.last_mut().filter(|span| span.end + step == now) {
+            Some(span) => span.end = now,
+            None => self.0.push(now..now),
+        }
+    }
+
+    pub fn since(&self, then: Millis) -> Millis {
+        self.0.iter().map(|span| span.end.saturating_sub(span.start.max(then))).sum()
     }
 }

@@ -59,7 +59,9 @@ fn double_signers_that_have_lost_their_seats_no_longer_count() {
 fn liars_cannot_choose_keys_that_win_a_run_of_terms() {
     const KEYS_TRIED: u16 = 2000;
     let (validators, gang) = (22, Vec::from_iter(0..7));
-    let mut plan = plan(validators, 35_000, Vec::new());
+    // Blocks keep coming until the era has begun, whenever that is.
+    let traffic = Traffic { lasts: 45_000, ..Traffic::default() };
+    let mut plan = Plan { seed: 9, traffic, ..plan(validators, 35_000, Vec::new()) };
     plan.healed = (gang.len()..validators.into()).collect();
     let keys = Keys::new(plan.seed, validators);
     let draw = |seat, secret: &Secret, term| {
