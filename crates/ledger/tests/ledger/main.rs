@@ -1,6 +1,7 @@
 mod admission;
 mod attacks;
 mod calibration;
+mod cartel;
 mod changes;
 mod disputes;
 mod golden;

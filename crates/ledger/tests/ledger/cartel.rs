@@ -1,0 +1,45 @@
+//! A lying third that also leads and produces, and so chooses orders, data and moments.
+
+use crate::harness::*;
+use lattice_ledger::Answer;
+use lattice_protocol::*;
+
+/// A backed block, and the liars and the honest in its order. The liars are its backers and every
+/// third of the rest, which makes ten more in its sample.
+fn cast(net: &mut Net) -> (BlockRef, Vec<ValidatorId>, Vec<ValidatorId>) {
+    let (block, _) = net.backed();
+    let mut honest = net.order(block);
+    let drawn = honest[5..].iter().step_by(3);
+    let liars = Vec::from_iter(honest[..3].iter().chain(drawn).copied().take(300));
+    honest.retain(|validator| !liars.contains(validator));
+    (block, liars, honest)
+}
+
+fn all_unable(by: &[ValidatorId], block: BlockRef) -> Vec<Entry> {
+    by.iter().map(|&validator| unable(validator, block)).collect()
+}
+
+fn benched(net: &Net, among: &[ValidatorId]) -> usize {
+    among.iter().filter(|&&validator| net.benched(validator).is_some()).count()
+}
+
+#[test]
+fn late_passes_do_not_free_backers_whom_a_majority_has_refuted() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, liars, honest) = cast(&mut net);
+    let (fed, starved) = honest.split_at(596);
+    net.report_all(fed, block, overrun());
+    let verdicts = net.log(&all_unable(&[&liars[3..], starved].concat(), block)).verdicts;
+    assert_eq!(verdicts[0].decision, Decision::Reject);
+    assert_eq!((benched(&net, &liars), benched(&net, &honest)), (3, 0));
+}
+
+#[test]
+fn the_drawn_cannot_let_others_vouch_in_their_place() {
+    let mut net = Net::new(900, 3, 30);
+    let block = net.submit();
+    let order = net.order(block);
+    net.report_all(&order[..6], block, valid(1395));
+    net.report_all(&order[100..103], block, valid(999));
+    assert_eq!(net.open(block).count_answers(|answer| answer == Answer::Vouch), 0);
+}

@@ -1,0 +1,227 @@
+//! What the cartel says. It sees the whole ledger and plan, and knows each block's true length.
+
+use clap::ValueEnum;
+use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
+use lattice_planner::Planner;
+use lattice_protocol::{
+    BlockRef, Entry, Finding, Pass, PassCause, Reading, Report, Signed, ValidatorId,
+};
+use lattice_testnet::{
+    plan::{Plan, Truth},
+    sim::MEDIAN_PROBE_NS,
+};
+use std::{cell::RefCell, collections::BTreeSet};
+
+const ATTACK_FROM_US: u64 = 20_000_000;
+
+/// What they do with their seats on good blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Seats {
+    /// Report `--percent` of the true length.
+    Report,
+    Silent,
+    /// Say that they cannot run the block.
+    Unable,
+    /// Refuse to vouch, and once the block is backed say that they cannot run it.
+    Refuse,
+    /// Approve just within `overrun`, which opposes the backing.
+    Grudge,
+}
+
+/// How they try to get out of a dispute on a block of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Escape {
+    /// They say nothing.
+    Silence,
+    /// Those in the sample approve.
+    Fellows,
+    /// All say that they cannot run it, once a majority has reported.
+    Unable,
+    /// Those in the sample approve, and only one of its honest members gets the data.
+    LoneOpener,
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Tactic {
+    #[arg(long, default_value = "report")]
+    seats: Seats,
+    #[arg(long, default_value_t = 100)]
+    percent: u64,
+    /// They answer when the planner's forecast is this far past, instead of at once.
+    #[arg(long)]
+    overdue_ms: Option<u64>,
+    /// They answer on every good block, asked or not.
+    #[arg(long)]
+    unasked: bool,
+    /// They claim machines that are this many times slower than the median.
+    #[arg(long)]
+    slowness: Option<f64>,
+    /// So many at a time object to good blocks, and their fellows in the sample join them.
+    #[arg(long, default_value_t = 0)]
+    objectors: usize,
+    /// They object only to blocks of this age.
+    #[arg(long, default_value_t = 0)]
+    from_age_s: u64,
+    #[arg(long, default_value = "fellows")]
+    escape: Escape,
+}
+
+pub struct Liars<'a> {
+    tactic: Tactic,
+    plan: &'a Plan,
+    members: &'a [ValidatorId],
+    said: RefCell<BTreeSet<(BlockRef, ValidatorId, Option<bool>)>>,
+}
+
+enum Word {
+    Claim(Finding, u64),
+    Pass(PassCause),
+}
+
+impl<'a> Liars<'a> {
+    pub fn new(tactic: Tactic, plan: &'a Plan) -> Self {
+        Self { tactic, plan, members: &plan.groups["liars"], said: RefCell::default() }
+    }
+
+    fn has(&self, validator: ValidatorId) -> bool {
+        self.members.binary_search(&validator).is_ok()
+    }
+
+    fn truth(&self, open: &OpenBlock) -> (Truth, u64) {
+        let planned = self.plan.block(open.block.shard, open.block.slot).expect("it is planned");
+        (planned.truth, planned.work.as_micros() as u64)
+    }
+
+    /// An honest lane that is starved in this way has still spent its time on the block.
+    pub fn tamper(&self, ledger: &Ledger, entry: &mut Entry) {
+        match entry {
+            Entry::Hello(Signed { message, .. }) if self.has(message.validator) => {
+                let claimed = self.tactic.slowness.map(|it| (it * MEDIAN_PROBE_NS) as u32);
+                message.probe_ns = claimed.unwrap_or(message.probe_ns);
+            }
+            Entry::Report(report) if self.tactic.escape == Escape::LoneOpener => {
+                let Report { validator, block, .. } = report.message;
+                let Some(open) = ledger.open_block(block.shard, block.slot) else { return };
+                let honest = open.sample(ledger.rules()).iter().filter(|&&id| !self.has(id));
+                let fed = honest.clone().find(|&&id| ledger.may_open(id) || open.has_reported(id));
+                let is_starved = honest.filter(|&id| Some(id) != fed).any(|&id| id == validator);
+                if is_starved && self.truth(open).0 != Truth::Good {
+                    let cause = PassCause::Unavailable;
+                    *entry = Entry::Pass(unsigned(Pass { validator, block, cause }));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn answers(&self, ledger: &Ledger, planner: &Planner) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        let is_ours = |id: Option<ValidatorId>| id.is_some_and(|id| self.has(id));
+        let ours = ledger.disputes().filter(|(_, dispute)| is_ours(dispute.opener)).count();
+        let mut free = (self.members.iter().rev().copied().filter(|&id| ledger.may_open(id)))
+            .take(self.tactic.objectors.saturating_sub(ours));
+        for open in ledger.open_blocks() {
+            let words = match self.truth(open) {
+                (Truth::Good, work_us) => self.on_good(ledger, planner, open, work_us, &mut free),
+                _ => self.on_their_own(ledger, open),
+            };
+            entries.extend(words.into_iter().filter_map(|it| self.say(ledger, open, it)));
+        }
+        entries
+    }
+
+    fn on_good(
+        &self,
+        ledger: &Ledger,
+        planner: &Planner,
+        open: &OpenBlock,
+        work_us: u64,
+        free: &mut impl Iterator<Item = ValidatorId>,
+    ) -> Vec<(ValidatorId, Word)> {
+        let (tactic, rules) = (self.tactic, ledger.rules());
+        let has_begun = open.logged_us >= ATTACK_FROM_US;
+        let is_ripe = open.phase == Phase::Checking
+            && ledger.now_us() >= open.logged_us + tactic.from_age_s * 1_000_000;
+        if has_begun
+            && is_ripe
+            && let Some(opener) = free.find(|&id| !open.has_reported(id))
+        {
+            return vec![(opener, Word::Claim(Finding::Timeout, rules.check_limit_us))];
+        }
+        if open.dispute().is_some() {
+            let fellows = open.sample(rules).iter().filter(|&&id| self.has(id));
+            return fellows.map(|&id| (id, Word::Claim(Finding::Valid, 1_510_000))).collect();
+        }
+        let is_due = |&&id: &&ValidatorId| {
+            tactic.unasked
+                || planner.was_asked(open, id)
+                    && tactic.overdue_ms.is_none_or(|ms| planner.overdue_us(open, id) > ms * 1000)
+        };
+        let word = || match tactic.seats {
+            _ if !has_begun => Some(Word::Claim(Finding::Valid, work_us)),
+            Seats::Report => Some(Word::Claim(Finding::Valid, work_us * tactic.percent / 100)),
+            Seats::Silent => None,
+            Seats::Refuse if open.phase == Phase::Backing => Some(Word::Pass(PassCause::Refused)),
+            Seats::Unable | Seats::Refuse => Some(Word::Pass(PassCause::Unavailable)),
+            Seats::Grudge => Some(Word::Claim(Finding::Valid, rules.overrun_us - 10_000)),
+        };
+        self.members.iter().filter(is_due).filter_map(|&id| Some((id, word()?))).collect()
+    }
+
+    fn on_their_own(&self, ledger: &Ledger, open: &OpenBlock) -> Vec<(ValidatorId, Word)> {
+        let rules = ledger.rules();
+        let ours =
+            |ids: &[ValidatorId]| Vec::from_iter(ids.iter().copied().filter(|&id| self.has(id)));
+        if open.phase == Phase::Backing {
+            // No more risk a stake than must: the first only support the block.
+            let answer = |id| if self.has(id) { Answer::Within } else { open.answer(id) };
+            let drawn = ours(ledger.backing_prefix(open, answer).unwrap_or_default());
+            let mut lacking = rules.backers;
+            let word = |id: ValidatorId| {
+                let vouches = lacking > 0 && ledger.validator(id).benched.is_none();
+                lacking -= u16::from(vouches);
+                (id, Word::Claim(Finding::Valid, if vouches { 999_000 } else { 1_395_000 }))
+            };
+            return drawn.into_iter().rev().map(word).collect();
+        }
+        match self.tactic.escape {
+            Escape::Fellows | Escape::LoneOpener => {
+                let fellows = ours(open.sample(rules)).into_iter();
+                fellows.map(|id| (id, Word::Claim(Finding::Valid, 1_450_000))).collect()
+            }
+            Escape::Unable if open.evidence.len() >= rules.majority() => {
+                self.members.iter().map(|&id| (id, Word::Pass(PassCause::Unavailable))).collect()
+            }
+            Escape::Unable | Escape::Silence => Vec::new(),
+        }
+    }
+
+    /// `None` if that has been said, or would not count.
+    fn say(
+        &self,
+        ledger: &Ledger,
+        open: &OpenBlock,
+        (validator, word): (ValidatorId, Word),
+    ) -> Option<Entry> {
+        let calibration = ledger.calibration_for(open, validator)?;
+        let (block, probe_ns) = (open.reference, calibration.profile.probe.scale(1) as u32);
+        let (kind, entry) = match word {
+            Word::Pass(cause) => {
+                let pass = Entry::Pass(unsigned(Pass { validator, block, cause }));
+                (Some(cause == PassCause::Refused), pass)
+            }
+            Word::Claim(finding, estimate_us) => {
+                let ratio_ppm = calibration.ratio_ppm(probe_ns)?;
+                let time_us = estimate_us * u64::from(ratio_ppm) / 1_000_000;
+                let reading = Reading { finding, time_us, ratio_ppm, probe_ns };
+                (None, Entry::Report(unsigned(Report { validator, block, reading })))
+            }
+        };
+        (!open.has_reported(validator) && self.said.borrow_mut().insert((block, validator, kind)))
+            .then_some(entry)
+    }
+}
+
+fn unsigned<T>(message: T) -> Signed<T> {
+    Signed { message, signature: Default::default() }
+}

@@ -1,0 +1,122 @@
+//! Simulates a third that lies in concert, with the producers of some shards, and prints one line
+//! for each seed. `journal/protocol-3-review.md` has the runs.
+//!
+//! `cargo run --release -p lattice-testnet --example cartel -- --seats unable --work 800ms`
+
+mod liars;
+mod tally;
+
+use clap::Parser;
+use humantime::parse_duration;
+use lattice_testnet::{
+    plan::{Plan, Truth},
+    scenario::Scenario,
+    sim::{Timing, simulate_against},
+};
+use liars::{Liars, Tactic};
+use std::time::Duration;
+use tally::Tally;
+
+#[derive(Parser)]
+struct Args {
+    #[command(flatten)]
+    tactic: Tactic,
+    #[arg(long, default_value_t = 900)]
+    validators: u16,
+    /// By default all that may be faulty.
+    #[arg(long)]
+    liars: Option<u16>,
+    /// Which machines are theirs: random, fastest or slowest.
+    #[arg(long, default_value = "random")]
+    pick: String,
+    /// As leaders they log only each other's entries, name the honest, and take their time.
+    #[arg(long)]
+    censor: bool,
+    /// Every good block's length. By default they vary, as in scenarios.
+    #[arg(long, value_parser = parse_duration)]
+    work: Option<Duration>,
+    #[arg(long, default_value_t = 0.04)]
+    jitter: f64,
+    /// The time between heights. By default the planner's pace.
+    #[arg(long, value_parser = parse_duration)]
+    height: Option<Duration>,
+    /// The producers of so many shards are in the cartel.
+    #[arg(long, default_value_t = 0)]
+    producers: u16,
+    /// The time between their blocks.
+    #[arg(long, default_value = "5s")]
+    their_slot: String,
+    /// The length of their blocks.
+    #[arg(long, default_value = "30s", value_parser = parse_duration)]
+    their_work: Duration,
+    /// They keep their data from so many of the honest, the fastest first.
+    #[arg(long, default_value_t = 0)]
+    starved: u16,
+    #[arg(long, default_value = "240s")]
+    duration: String,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+}
+
+impl Args {
+    fn plan(&self, seed: u64) -> anyhow::Result<Plan> {
+        let Self { validators, pick, jitter, producers, their_slot, duration, .. } = self;
+        // The seats of `lattice genesis`, and as much routine work for each lane as at 900.
+        let (backers, checkers) = (3.min(validators / 4), 30.min(validators / 3));
+        let shards = (3 * validators / 2 / (backers + checkers)).min(40);
+        let mut text = format!(
+            "seed = {seed}\nduration = '{duration}'\nhardware.jitter = {jitter}\n\
+             network = {{ validators = {validators}, shards = {shards}, backers = {backers}, checkers = {checkers} }}\n\
+             groups.liars = {{ count = {}, pick = '{pick}' }}\n",
+            self.liars.unwrap_or(validators / 3).max(1)
+        );
+        if *producers > 0 {
+            text +=
+                &format!("traffic = {{ hot_shards = {producers}, hot_slot = '{their_slot}' }}\n");
+        }
+        text += "[[event]]\nat = '0s'\nkind = 'slow-blocks'\nper_minute = 0.001\nwork = '30s'\n\
+                 group = 'liars'\ndata_for = 'all'\n\
+                 [[event]]\nat = '0s'\nkind = 'withhold'\ngroup = 'liars'\n";
+        if self.censor {
+            text += "[[event]]\nat = '20s'\nkind = 'censor'\ngroup = 'liars'\n\
+                     [[event]]\nat = '20s'\nkind = 'lag'\ngroup = 'liars'\ndelay = '300ms'\n";
+        }
+        let mut plan = Plan::new(Scenario::parse(&text)?);
+        for block in &mut plan.blocks {
+            if block.shard < *producers && block.due >= Duration::from_secs(20) {
+                (block.truth, block.work, block.spoiled_by) =
+                    (Truth::Slow, self.their_work, Some(0));
+            } else {
+                block.work = self.work.unwrap_or(block.work);
+            }
+        }
+        let mut fed: Vec<u16> =
+            (0..*validators).filter(|id| !plan.groups["liars"].contains(id)).collect();
+        let slowness = |id: &u16| plan.machines[usize::from(*id)].slowness;
+        fed.sort_by(|a, b| slowness(a).total_cmp(&slowness(b)));
+        plan.groups.insert("fed".into(), fed.split_off(self.starved.into()));
+        plan.scenario.events[0].data_for = Some("fed".into());
+        Ok(plan)
+    }
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    for seed in args.seed..args.seed + args.seeds {
+        let plan = args.plan(seed)?;
+        let (liars, mut tally) = (Liars::new(args.tactic, &plan), Tally::default());
+        let records = simulate_against(
+            plan.clone(),
+            Timing { height_interval: args.height, ..Timing::default() },
+            |ledger, entry| liars.tamper(ledger, entry),
+            |ledger, planner, effects| {
+                tally.note(&plan, ledger, effects);
+                liars.answers(ledger, planner)
+            },
+        );
+        println!("seed {seed}: {}", tally.line(&records, args.producers));
+    }
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! What an attack cost the honest and the liars.
+
+use lattice_ledger::{Effects, INITIAL_STAKE, Ledger};
+use lattice_protocol::{Decision, ValidatorId};
+use lattice_testnet::{
+    plan::{Plan, Truth},
+    records::Records,
+};
+
+#[derive(Default)]
+pub struct Tally {
+    ledger: Option<Ledger>,
+    disputes: usize,
+    /// Disputes that put no liar on the bench, and kept none there.
+    free: usize,
+    /// Those of them that rejected a good block.
+    free_rejections: usize,
+    /// The most honest validators that were suspects at once.
+    suspects: usize,
+    lengths: usize,
+    /// Lengths that are off by more than 1.5 times.
+    forged: usize,
+}
+
+impl Tally {
+    pub fn note(&mut self, plan: &Plan, ledger: &Ledger, effects: &Effects) {
+        let liars = &plan.groups["liars"];
+        for verdict in effects.verdicts.iter().filter(|verdict| verdict.disputed) {
+            let has_paid = |id: ValidatorId| {
+                let bench = ledger.validator(id).benched;
+                liars.contains(&id) && bench.is_some_and(|it| it.since_us == ledger.now_us())
+            };
+            let is_free = !verdict.reports.iter().any(|it| has_paid(it.validator));
+            let is_good =
+                plan.block(verdict.shard, verdict.slot).is_some_and(|it| it.truth == Truth::Good);
+            self.disputes += 1;
+            self.free += usize::from(is_free);
+            self.free_rejections +=
+                usize::from(is_free && is_good && verdict.decision == Decision::Reject);
+        }
+        for accepted in &effects.accepted {
+            let block = plan.block(accepted.open.block.shard, accepted.open.block.slot);
+            let Some((length, block)) = accepted.length.zip(block) else { continue };
+            let error = length.scale(1) as f64 / block.work.as_micros() as f64;
+            self.lengths += 1;
+            self.forged += usize::from(!(1.0 / 1.5..1.5).contains(&error));
+        }
+        let is_suspect =
+            |id: &_| ledger.is_suspected_co_scaler(*id) && liars.binary_search(id).is_err();
+        self.suspects = self.suspects.max((0..plan.rules().validators).filter(is_suspect).count());
+        self.ledger = Some(ledger.clone());
+    }
+
+    /// The first so many shards' `producers` are liars.
+    pub fn line(&self, records: &Records, producers: u16) -> String {
+        let Self { ledger, disputes, free, free_rejections, suspects, lengths, forged } = self;
+        let (ledger, liars) = (ledger.as_ref().expect("it ran"), &records.plan.groups["liars"]);
+        let (mut waits_s, mut rejected, mut undisputed) = (Vec::new(), 0, 0);
+        let (mut theirs, mut accepted, mut longest_s) = (0, 0, 0f64);
+        for (block, verdict) in records.outcomes() {
+            let end_s = block.final_s.unwrap_or(records.measurements.end_s);
+            let is = |decision| verdict.filter(|it| it.decision == decision);
+            if block.shard >= producers {
+                waits_s.push(end_s - block.submitted_s);
+                rejected += is(Decision::Reject).iter().count();
+                undisputed += is(Decision::Reject).iter().filter(|it| !it.disputed).count();
+            } else if let Some(taken_s) = block.taken_s.filter(|_| block.submitted_s >= 20.0) {
+                theirs += 1;
+                accepted += is(Decision::Accept).iter().count();
+                longest_s = longest_s.max(end_s - taken_s);
+            }
+        }
+        waits_s.sort_by(f64::total_cmp);
+        let [median, longest] = [50, 100].map(|it| waits_s[(waits_s.len() - 1) * it / 100]);
+        let late = waits_s.iter().filter(|&&wait_s| wait_s > 60.0).count();
+        let (mut benched, mut stakes, mut trims) = ([0; 2], [0.0; 2], Vec::new());
+        for (id, validator) in (0..).zip(ledger.validators()) {
+            let side = usize::from(liars.contains(&id));
+            benched[side] += usize::from(validator.benchings > 0);
+            stakes[side] += 1.0 - validator.stake as f64 / INITIAL_STAKE as f64;
+            let trim = ledger.calibration(id).map(|it| it.profile.trim.scale(100));
+            trims.extend(trim.filter(|_| side == 0));
+        }
+        trims.sort_unstable();
+        format!(
+            "good {} rejected {rejected} (undisputed {undisputed}) late {late} wait {median:.1}/{longest:.1} s | \
+             theirs {theirs} accepted {accepted} longest {longest_s:.0} s | disputes {disputes} free {free} (good rejected {free_rejections}) | \
+             liars benched {} stakes {:.1} | honest benched {} stakes {:.1} suspects {suspects} trim {}% | \
+             lengths {lengths} forged {forged}",
+            waits_s.len(),
+            benched[1],
+            stakes[1],
+            benched[0],
+            stakes[0],
+            trims[trims.len() / 2],
+        )
+    }
+}
