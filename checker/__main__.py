@@ -9,6 +9,7 @@ from pathlib import Path
 from checker import record
 from checker.recording import real_nodes, session
 from checker.recording.load import Traffic
+from checker.scenario import Fault
 
 
 def outage(text: str) -> tuple[float, float]:
@@ -16,6 +17,11 @@ def outage(text: str) -> tuple[float, float]:
     if not start < end:
         raise argparse.ArgumentTypeError(f"{text} does not end after it starts")
     return start, end
+
+
+def downtime(text: str) -> Fault:
+    period, _, validators = text.rpartition(":")
+    return Fault("crash", *outage(period), frozenset(map(int, validators.split(","))))
 
 
 def seconds(text: str) -> float:
@@ -64,12 +70,11 @@ def parser() -> argparse.ArgumentParser:
         help="the first so many shards get three times the blocks (0)",
     )
     loading.add_argument(
-        "--backers",
+        "--back-every",
         type=int,
-        nargs="+",
-        default=[],
-        metavar="VALIDATOR",
-        help="each vouches for every invalid or overlong block",
+        default=0,
+        metavar="COUNT",
+        help="the backers of one bad block in so many lie for it (0: of none)",
     )
     loading.add_argument(
         "--liars",
@@ -90,6 +95,14 @@ def parser() -> argparse.ArgumentParser:
         help="seconds of the scenario in which a fault from outside it left no quorum",
     )
     checking.add_argument(
+        "--down",
+        type=downtime,
+        action="append",
+        default=[],
+        metavar="FROM:TO:V,V",
+        help="seconds in which a fault from outside the scenario kept these validators down",
+    )
+    checking.add_argument(
         "--strict", action="store_true", help="also fail if a check had no case to examine"
     )
     checking.add_argument("--json", action="store_true", help="print the result as JSON")
@@ -100,7 +113,7 @@ def check(arguments: argparse.Namespace) -> int:
     # Imported here so that a machine that only records needs no BLS library.
     from checker.checks.suite import check_record
 
-    findings = check_record(record.read(arguments.file), arguments.outage)
+    findings = check_record(record.read(arguments.file), arguments.outage, arguments.down)
     print(json.dumps(findings.as_json()) if arguments.json else findings.as_text())
     return int(bool(findings.broken() or (arguments.strict and findings.unexercised())))
 
@@ -117,7 +130,7 @@ def main() -> int:
                 arguments.liars,
                 arguments.work,
                 arguments.hot_shards,
-                arguments.backers,
+                arguments.back_every,
             )
             real_nodes.record(
                 arguments.genesis, arguments.keys, arguments.urls, arguments.file, traffic

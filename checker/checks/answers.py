@@ -7,7 +7,6 @@ from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.lies import Lies
 from checker.checks.rule import is_objection
-from checker.checks.timing import silences
 from checker.eras import Operator
 from checker.formats import Json, Place
 from checker.scenario import Fault
@@ -28,7 +27,7 @@ class Truths:
         self._rules = history.rules
         self._budget = history.rules["validators"] - history.quorum
         self.blocks, self.lies = history.known_blocks(), Lies(history)
-        self._faults = [*history.faults, *silences(history)]
+        self._faults = history.faults + history.declared
         self._liars = [fault for fault in history.faults if fault.is_dishonest()]
         for place, verdict in history.verdicts.items():
             if place in self.blocks and self.blocks[place]["truth"] != "good":

@@ -29,6 +29,7 @@ CHECKS = {
     "others-are-not": ("P4", "other receipts agree with the verdict"),
     "deadline": ("P5", "final within 60 s of time with a quorum"),
     "needs-quorum": ("P5", "nothing new is final without a quorum"),
+    "recovered": ("P5", "each node that is left alone for the last 60 s catches up"),
     "honest-spared": ("P6", "only the scenario's liars are slashed"),
     "stakes": ("P6", "stake is lost through verdicts only, and by their penalties"),
     "right-answer": ("P7", "no bad block is accepted, and no good one rejected unless forced"),

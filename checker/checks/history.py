@@ -36,8 +36,10 @@ def outline(verdict: Json) -> Json:
 
 
 class History:
-    def __init__(self, record: Record) -> None:
+    def __init__(self, record: Record, declared: list[scenario.Fault]) -> None:
         self.record = record
+        self.declared = declared
+        """The faults from outside the scenario."""
         self.genesis = record.setup.genesis
         self.rules = self.genesis["rules"]
         """The first. A block's own are `eras.rules_of` its verdict."""

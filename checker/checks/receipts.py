@@ -148,7 +148,8 @@ def _check_receipt(post: Exchange, refusals: tuple[int, ...], block: Json, found
 def _is_fitting(read: Exchange) -> bool:
     block = asked_place(read)
     if read.status != 200:
-        return read.status == 404 and (block is not None or read.path == "/v1/stakes")
+        may_lack = block or read.path == "/v1/stakes" or read.path.startswith("/v1/blocks/")
+        return read.status == 404 and bool(may_lack)
     if block:
         return formats.place(read.answer) == block
     if read.path.startswith("/v1/verdicts?"):

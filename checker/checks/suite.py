@@ -1,5 +1,7 @@
 """Runs every check on a record."""
 
+from collections.abc import Sequence
+
 from checker.checks import (
     agreement,
     answers,
@@ -14,14 +16,19 @@ from checker.checks import (
 from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.record import BadInput, Record
+from checker.scenario import Fault
 
 
-def check_record(record: Record, outside_outages: list[timing.Period]) -> Findings:
-    history = History(record)
+def check_record(
+    record: Record, outages: Sequence[timing.Period], downtimes: Sequence[Fault] = ()
+) -> Findings:
+    """Only declared faults excuse anything: a node's silence may be its own failure."""
+    everyone = frozenset(range(len(record.setup.apis)))
+    history = History(record, [*downtimes, *(Fault("crash", *span, everyone) for span in outages)])
     if not history.sightings:
         raise BadInput("no node served a verdict in this record, so it shows no promise to hold")
     findings = Findings()
     for module in (proofs, agreement, rule, procedure, receipts, events, honesty, answers):
         module.check(history, findings)
-    timing.check(history, outside_outages, findings)
+    timing.check(history, findings)
     return findings

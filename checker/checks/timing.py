@@ -1,18 +1,14 @@
 """Verdicts come within 60 s while a quorum is up, and never without one."""
 
-from collections import defaultdict
-from collections.abc import Iterator
 from dataclasses import replace
-from itertools import groupby, pairwise
+from itertools import pairwise
 from math import inf
-from urllib.parse import urlsplit
 
 from checker import formats, scenario
 from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.receipts import is_in, receipt
 from checker.formats import Place
-from checker.record import Exchange
 from checker.scenario import Fault
 
 Period = tuple[float, float]
@@ -36,12 +32,9 @@ def time_with_quorum(excused: list[Period], start: float, end: float) -> float:
     return end - start - sum(max(0, min(end, b) - max(start, a)) for a, b in excused)
 
 
-def check(history: History, outside_outages: list[Period], findings: Findings) -> None:
-    validators = history.rules["validators"]
-    everyone = frozenset(range(validators))
-    declared = [Fault("crash", start, end, everyone) for start, end in outside_outages]
-
-    excused = outages(validators, history.quorum, [*history.faults, *declared, *silences(history)])
+def check(history: History, findings: Findings) -> None:
+    validators, declared = history.rules["validators"], history.declared
+    excused = outages(validators, history.quorum, history.faults + declared)
     submissions = _submissions(history)
     for block, start in submissions.items():
         seen = history.first_seen.get(block)
@@ -57,6 +50,7 @@ def check(history: History, outside_outages: list[Period], findings: Findings) -
     certain = [replace(f, start=f.start + FAULT_ONSET_S) for f in history.faults if not f.one_way]
     for period in outages(validators, history.quorum, certain + declared):
         _check_standstill(history, period, findings)
+    _check_recovery(history, excused, findings)
 
 
 def _submissions(history: History) -> dict[Place, float]:
@@ -67,20 +61,28 @@ def _submissions(history: History) -> dict[Place, float]:
     return {place: block["submitted_s"] for place, block in history.known_blocks().items()}
 
 
-def silences(history: History) -> Iterator[Fault]:
-    """On many machines, a node is down between status requests in a row that it did not answer."""
-    if len({urlsplit(api).hostname for api in history.record.setup.apis}) == 1:
+def _check_recovery(history: History, excused: list[Period], findings: Findings) -> None:
+    """A quorum's verdicts would hide a node that crashed, hung or never caught up."""
+    end = history.last_answered
+    start = end - DEADLINE_S
+    if start < 0 or time_with_quorum(excused, start, end) < end - start:
         return
-    by_node: defaultdict[int, list[Exchange]] = defaultdict(list)
-    for exchange in sorted(history.exchanges, key=lambda exchange: exchange.sent):
-        if exchange.path == "/v1/status":
-            by_node[exchange.node].append(exchange)
-    for node, asked in by_node.items():
-        for is_answered, run in groupby(asked, lambda exchange: exchange.status is not None):
-            first, *later = run
-            if later and not is_answered:
-                end = inf if later[-1] is asked[-1] else later[-1].sent
-                yield Fault("crash", first.sent, end, frozenset([node]))
+    faults = [f for f in history.faults + history.declared if f.end > start and f.start < end]
+    up = scenario.largest_island(history.rules["validators"], faults)
+    seen = (seen for seen in history.first_seen.values() if seen.source.received < start)
+    owed = max((sighting.verdict["sequence"] + 1 for sighting in seen), default=0)
+    asked = {e.node for e in history.exchanges if e.path == "/v1/status" and e.sent >= start}
+    whole = {
+        status.node
+        for status in history.statuses
+        if status.sent >= start
+        and status.answer["ready"]
+        and status.answer["verdict_count"] >= owed
+        and not status.answer.get("missing_verdicts")
+    }
+    for node in sorted(up & asked):
+        flaw = f"node {node} was never ready with {owed} verdicts from {start:.0f} s to the end"
+        findings.expect("recovered", node in whole, flaw)
 
 
 def _check_standstill(history: History, period: Period, findings: Findings) -> None:

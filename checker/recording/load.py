@@ -3,7 +3,8 @@
 import math
 import random
 import threading
-from dataclasses import dataclass, field
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 
 from checker import formats, scenario
 from checker.checks.lies import MADE_UP_MARK_US
@@ -37,7 +38,8 @@ class Traffic:
     liars: list[int]
     work_s: float = 0.3
     hot_shards: int = 0
-    backers: list[int] = field(default_factory=list)
+    back_every: int = 0
+    """The backers of one bad block in so many lie for it."""
 
     def period_under(self, rules: Json) -> float:
         runs = rules["backers"] + rules["checkers"]
@@ -84,7 +86,9 @@ class Load:
                 break
             turn, rest = divmod(number, BAD_EVERY)
             truth = "good" if rest else ("slow", "invalid")[turn % 2]
-            threads.append(threading.Thread(target=self._produce_one, args=[truth]))
+            every = self._traffic.back_every
+            is_backed = truth != "good" and every > 0 and turn % every == 0
+            threads.append(threading.Thread(target=self._produce_one, args=[truth, is_backed]))
             threads[-1].start()
         for thread in threads:
             thread.join()
@@ -104,17 +108,36 @@ class Load:
                 if counted:
                     break
 
-    def _produce_one(self, truth: str) -> None:
+    def _produce_one(self, truth: str, is_backed: bool) -> None:
         if truth == "slow":
             work_s = OVERLONG_MULTIPLE_OF_OVERRUN * self._rules["overrun_us"] / 1e6
+        elif is_backed:
+            work_s = self._longest_good_s
         else:
             drawn_s = random.lognormvariate(math.log(self._traffic.work_s), WORK_LOG_SD)
             work_s = min(drawn_s, self._longest_good_s)
         block, sending = self._submit(truth, work_s)
-        claim_us = self._rules["back_limit_us"] * 3 // 4 // 1000 * 1000 + MADE_UP_MARK_US
-        for backer in self._traffic.backers if truth != "good" else []:
-            self._lie(backer, block, "valid", claim_us)
+        if is_backed:
+            self._back_falsely(block)
         sending.join()
+
+    def _back_falsely(self, block: Json) -> None:
+        """Vouches for those whom the backing awaits: fixed liars would hardly ever be drawn."""
+        client = self._client
+        claim_us = self._rules["back_limit_us"] * 3 // 4 // 1000 * 1000 + MADE_UP_MARK_US
+        most = self._rules["validators"] - formats.quorum(self._rules)
+        liars: list[int] = []
+        with ThreadPoolExecutor(max(most, 1)) as pool:
+            for _ in client.every(LIE_PERIOD_S):
+                account = client.get(client.pick(), f"{BLOCKS}/{block['shard']}/{block['slot']}")
+                if account is None:
+                    continue
+                if account["step"] != "backing" or len(liars) >= most:
+                    return
+                for validator in account["awaits"]:
+                    if validator not in liars and len(liars) < most:
+                        liars.append(validator)
+                        pool.submit(self._lie, validator, block, "valid", claim_us)
 
     def _submit(self, truth: str, most_s: float) -> tuple[Json, threading.Thread]:
         """A new block's reference, and the thread that sends it until it is in the log."""

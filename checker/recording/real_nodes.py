@@ -62,7 +62,7 @@ def _read_setup(genesis_file: Path, urls: Path, traffic: Traffic) -> Setup:
     for api in apis:
         if not re.fullmatch(r"http://[^/]+:\d{1,5}/?", api):
             raise BadInput(f"{api} in {urls} is not of the form http://HOST:PORT")
-    for liar in [*traffic.liars, *traffic.backers]:
+    for liar in traffic.liars:
         if liar not in range(count):
             raise BadInput(f"there is no validator {liar} to lie")
     return Setup(genesis, traffic.scenario(genesis["rules"]), traffic.groups(), apis)

@@ -55,6 +55,11 @@ def adds(*extra: Json) -> Doctor:
     return lambda sample: sample.exchanges.update({str(i): e for i, e in enumerate(extra)})
 
 
+def _quiet_end(last: Json) -> list[Json]:
+    """The record goes on for over a minute after the outage, and node 3 is well."""
+    return [status(3, 200, 4, uptime_s=300), last]
+
+
 def feed(sample: Sample) -> list[Json]:
     """The approvals behind the undisputed block."""
     return cast(list[Json], sample.exchanges["feed"].answer["reports"])
@@ -240,6 +245,10 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     "needs-quorum": {
         "a verdict": becomes("last read", sent=50.0, received=50.1),
         "a receipt": adds(post(50, block(3), "counted")),
+    },
+    "recovered": {
+        "a node that stays silent": adds(*_quiet_end(get(1, 200, "/v1/status", "", status=None))),
+        "a node that stays behind": adds(*_quiet_end(status(1, 200, 3, uptime_s=300))),
     },
     "honest-spared": {
         "the block was good": lambda s: s.blocks[0].update(truth="good"),

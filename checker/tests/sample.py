@@ -218,6 +218,7 @@ def exchanges(final: list[Json]) -> dict[str, Exchange]:
         "block after outage": post(101, block(3), "counted"),
         "restarted": status(2, 102, 3, uptime_s=2),
         "last read": get(2, 105, "/v1/verdicts/0/3", proved(final, 3)),
+        "recovered": status(2, 162, 4, uptime_s=62),
         "read again": get(1, 106, "/v1/verdicts/0/1", proved(final, 1)),
     }
 

@@ -137,16 +137,12 @@ class Outages(unittest.TestCase):
         self.assertEqual(check_record(sample.record(), [(20, 100)]).broken(), [])
         self.assertEqual(check_record(sample.record(), [(20, 110)]).broken(), ["needs-quorum"])
 
-    def test_silent_nodes_count_as_down_only_on_many_machines_and_between_silences(self) -> None:
-        def broken(times: list[int], last_host: str) -> list[str]:
-            sample = Sample()
-            sample.setup.scenario["events"] = []
-            sample.setup.apis[3] = f"http://{last_host}:7801"
-            for node, at in product((2, 3), times):
-                sample.exchanges[f"{node} {at}"] = get(node, at, "/v1/status", "lost", status=None)
-            return check_record(sample.record(), []).broken()
-
-        self.assertEqual(broken([20, 99], "beta"), [])
-        self.assertEqual(broken([20, 99], "127.0.0.1"), ["deadline"])
-        self.assertEqual(broken([50], "beta"), ["deadline"])
-        self.assertEqual(broken([50, 55], "beta"), ["deadline"])
+    def test_silent_nodes_count_as_down_only_if_they_are_declared_so(self) -> None:
+        sample = Sample()
+        sample.setup.scenario["events"] = []
+        sample.setup.apis[3] = "http://beta:7801"
+        for node, at in product((2, 3), (20, 99)):
+            sample.exchanges[f"{node} {at}"] = get(node, at, "/v1/status", "lost", status=None)
+        for down, broken in (([], ["deadline"]), ([2], ["deadline"]), ([2, 3], [])):
+            downtime = Fault("crash", 20, 100, frozenset(down))
+            self.assertEqual(check_record(sample.record(), [], [downtime]).broken(), broken)

@@ -47,7 +47,7 @@ class Command(unittest.TestCase):
 
     def test_only_strict_fails_on_a_check_without_cases(self) -> None:
         sample = Sample()
-        del sample.exchanges["restarted"]
+        del sample.exchanges["recovered"]
         self.save(sample)
         self.assertEqual(self.check().returncode, 0)
         self.assertEqual(self.check("--strict").returncode, 1)
