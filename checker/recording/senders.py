@@ -85,9 +85,18 @@ class Senders:
 
     def _honest_model(self, counted: list[Json]) -> Json:
         """The median report among those that the scenario cannot have made a lie."""
-        honest = [r for r in counted if r["role"] != "backer" and r["validator"] not in self._liars]
+        others = [r for r in counted if r["validator"] not in self._liars]
+        # Anyone may have made up a vouch, in any role, so one is copied only among witnesses who
+        # found nothing else.
+        honest = [r for r in others if not self._is_vouch(r)] or [
+            r for r in others if r["role"] == "escalation"
+        ]
         honest.sort(key=lambda r: (formats.FINDINGS.index(r["finding"]), r["estimate_us"]))
         return honest[len(honest) // 2] if honest else None
+
+    def _is_vouch(self, report: Json) -> bool:
+        is_quick = report["estimate_us"] <= self._rules["back_limit_us"]
+        return bool(report["finding"] == "valid" and is_quick)
 
     def _report_twice(self, dispute: Json, counted: list[Json], model: Json) -> None:
         """Two versions for each of the slowest still to report, and one for each seated role."""
