@@ -23,12 +23,13 @@ impl Round<'_> {
         self.plans[block].work_us > self.ledger.rules_of(self.blocks[block]).back_limit_us
     }
 
-    /// W5: whether a dispute no longer waits behind the seats of younger blocks.
+    /// W5: whether a dispute no longer waits behind the seats of younger blocks. Its window ends in
+    /// time whatever happens, and theirs do not, so many disputes must not keep them waiting.
     pub fn is_overdue(&self, block: usize) -> bool {
         let open = self.blocks[block];
         let is_among_few = self.disputes <= self.settings.few_disputes_max;
         open.dispute().is_some()
-            && (is_among_few || !self.is_long(block))
+            && (is_among_few || !(self.is_long(block) || self.are_seats_behind))
             && self.ledger.now_us() >= open.logged_us + self.settings.overdue_dispute_us
     }
 
@@ -116,13 +117,14 @@ impl Round<'_> {
         }
     }
 
-    /// W7: one of many long disputes gets a crew only if that would finish in time.
+    /// W7: one of many disputes gets a crew only if that would finish in time.
     fn admit(&mut self, block: usize, finish_us: u64) -> bool {
         let Some(dispute) = self.blocks[block].dispute() else { return true };
-        let end_us = self.ledger.now_us() + finish_us + self.settings.admission_margin_us;
+        // A quick dispute may be about a good block, so it is given up only when it is hopeless.
+        let margin_us = if self.is_long(block) { self.settings.admission_margin_us } else { 0 };
+        let end_us = self.ledger.now_us() + finish_us + margin_us;
         let has_rival = self.plans.iter().any(|it| it.crew.is_some_and(|crew| crew.is_admitted));
-        let may_be_shed =
-            self.is_long(block) && self.disputes > self.settings.few_disputes_max && has_rival;
+        let may_be_shed = self.disputes > self.settings.few_disputes_max && has_rival;
         let crew = self.plans[block].crew.as_mut().expect("every dispute has one");
         crew.is_admitted |= !may_be_shed || end_us <= dispute.deadline_us;
         crew.is_admitted

@@ -65,6 +65,7 @@ impl Forecast {
         (self.last_step_us, self.step_us) = (step_us, (2 * self.step_us + step_us) / 3);
         let mut unspent_us: Vec<u64> = self.lanes.iter().map(|it| it.count * step_us).collect();
         let (blocks, mut seats_us) = (blocks_of(ledger, plans), 0);
+        let longest_us = ledger.rules().check_depth_us();
         for task in &self.tasks {
             let (plan, id) = (&mut plans[task.plan as usize], usize::from(task.validator));
             let (lane, unspent_us) = (&self.lanes[id], &mut unspent_us[id]);
@@ -76,14 +77,15 @@ impl Forecast {
             let waited_us = match task.kind {
                 // It has no answer to give until a dispute opens.
                 DutyKind::HeadStart => 0,
-                _ if spent_us >= cost_us => step_us,
                 _ if spent_us + run_us < cost_us => 0,
                 _ => (*unspent_us / lane.count).min(step_us - run_us),
             };
             share.spent_us = (spent_us + run_us + waited_us).try_into().unwrap_or(u32::MAX);
             // Without this, a forecast that is slightly too fast would drift away in a long storm.
             let is_still_running = spent_us > cost_us + settings.lag_us + self.step_us;
-            if is_still_running && plan.is_answerable && open.is_some() {
+            // If no one answers, they may lack the data, and are not running it for ever.
+            let is_plausible = plan.is_answerable || spent_us < lane.cost_us(longest_us);
+            if is_still_running && is_plausible && open.is_some() {
                 *unspent_us -= waited_us.min(*unspent_us);
             }
             match task.kind {
@@ -129,6 +131,11 @@ impl Forecast {
     fn left_us(&self, plan: &Plan, validator: ValidatorId) -> u64 {
         let cost_us = self.lane(validator).cost_us(plan.work_us);
         cost_us.saturating_sub(plan.share(validator).spent_us.into())
+    }
+
+    /// As [`Self::load_us`], for what is left of its run.
+    pub fn load_left_us(&self, plan: &Plan, validator: ValidatorId) -> u64 {
+        self.left_us(plan, validator) / self.lane(validator).count
     }
 
     pub fn overdue_us(&self, plan: &Plan, validator: ValidatorId) -> u64 {

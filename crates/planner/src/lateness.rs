@@ -8,7 +8,7 @@ use crate::{
     forecast::{Forecast, blocks_of},
     plan::Plan,
 };
-use lattice_ledger::{Effects, Ledger};
+use lattice_ledger::{Accepted, Answer, Effects, Ledger, Validator};
 use lattice_protocol::{Role, ValidatorId};
 use std::cmp::Reverse;
 
@@ -28,22 +28,37 @@ pub(crate) struct Lateness {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Record {
-    /// What it owed when it was last late. That outlasts the block, until it is heard again.
-    debt: Option<Debt>,
+    /// It outlasts the block, until the validator is heard again.
+    debt: Debt,
     is_late: bool,
     /// It was late in a dispute, and has reported in none since.
     shirks: bool,
-    /// For so much longer it counts as one lane, whatever it claims.
+    /// For so much more time without disputes it counts as one lane, whatever it claims.
     doubted_for_us: u64,
     /// Rises while it is late with seats, and falls with each answer in good time.
     habit: u64,
+    /// For so much longer it may be written off. That is brief, so that a node that has restarted
+    /// soon has the others' plan.
+    suspected_for_us: u64,
     is_written_off: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// For how long an answer has been due, at most: to a seat, and to a dispute.
+#[derive(Clone, Copy, Debug, Default)]
 struct Debt {
-    owed_us: u64,
-    is_to_dispute: bool,
+    seat_us: u64,
+    dispute_us: u64,
+}
+
+impl Debt {
+    fn longest_us(self) -> u64 {
+        self.seat_us.max(self.dispute_us)
+    }
+
+    fn after(self, step_us: u64) -> Self {
+        let grown = |owed_us| if owed_us > 0 { owed_us + step_us } else { 0 };
+        Self { seat_us: grown(self.seat_us), dispute_us: grown(self.dispute_us) }
+    }
 }
 
 impl Lateness {
@@ -51,10 +66,15 @@ impl Lateness {
         self.records[usize::from(validator)].is_written_off
     }
 
+    /// For how long it has owed any block an answer that others could give.
+    pub fn owed_us(&self, validator: ValidatorId) -> u64 {
+        self.records[usize::from(validator)].debt.longest_us()
+    }
+
     /// It is late, and has long been.
-    pub fn is_silent(&self, validator: ValidatorId) -> bool {
+    pub fn is_silent(&self, settings: &Settings, validator: ValidatorId) -> bool {
         let record = &self.records[usize::from(validator)];
-        record.is_late && record.habit > BAD_HABIT
+        record.is_late && record.debt.longest_us() > settings.lost_after_us / 4
     }
 
     /// Whether a dispute can count on its report.
@@ -84,44 +104,64 @@ impl Lateness {
                 record.habit -= record.habit / settings.clearing_answers;
             }
         }
-        let debts = self.debts(settings, ledger, forecast, plans);
+        // A pass is an answer in good time, but on a good block it is of no more use than silence.
+        for Accepted { open, .. } in &effects.accepted {
+            let answers = self.records.iter_mut().zip(&open.answers);
+            for (record, _) in
+                answers.filter(|(_, it)| matches!(it, Answer::Refuses | Answer::Unable))
+            {
+                record.habit += (WHOLE - record.habit) / settings.blamed_passes;
+                record.suspected_for_us = settings.suspected_for_us;
+            }
+        }
+        let (debts, backlogs_us) = self.debts(settings, ledger, forecast, plans);
         let faulty = debts.len() - ledger.rules().quorum();
-        let common = *debts.clone().select_nth_unstable_by_key(faulty, |&debt| Reverse(debt)).1;
+        let common =
+            |mut all_us: Vec<u64>| *all_us.select_nth_unstable_by_key(faulty, |&us| Reverse(us)).1;
+        let common_us = common(debts.iter().map(|debt| debt.longest_us()).collect());
+        let swamped_us = 2 * common(backlogs_us.clone()) + settings.swamped_us;
         // An answer may be waiting for room in a batch.
         let was_full = effects.standings.len() >= settings.least_entry_limit(ledger.rules());
         let grace_us = settings.grace_us + forecast.step_us * if was_full { 3 } else { 1 };
-        let step_us = forecast.last_step_us;
-        for (record, debt) in self.records.iter_mut().zip(debts) {
-            record.is_late = debt.owed_us > common.owed_us + grace_us;
-            let is_kept = record.is_late || (record.debt.is_some() && debt.owed_us > grace_us);
-            record.debt = is_kept.then_some(debt);
-            record.doubted_for_us = record.doubted_for_us.saturating_sub(step_us);
-            if record.is_late {
-                record.doubted_for_us = settings.lanes_doubted_for_us;
-                record.shirks |= debt.is_to_dispute;
-            }
-            if record.is_late && !debt.is_to_dispute {
+        let (step_us, late_us) = (forecast.last_step_us, common_us + grace_us);
+        let calm_us = if ledger.disputes().next().is_none() { step_us } else { 0 };
+        for ((record, debt), backlog_us) in self.records.iter_mut().zip(debts).zip(backlogs_us) {
+            record.is_late = debt.longest_us() > late_us;
+            let was_kept = record.debt.longest_us() > 0 && debt.longest_us() > grace_us;
+            record.debt = if record.is_late || was_kept { debt } else { Debt::default() };
+            record.shirks |= debt.dispute_us > late_us;
+            record.doubted_for_us = match debt.longest_us() > late_us + grace_us {
+                true => settings.lanes_doubted_for_us,
+                false => record.doubted_for_us.saturating_sub(calm_us),
+            };
+            record.suspected_for_us = record.suspected_for_us.saturating_sub(step_us);
+            // A lane that is slow enough is never overdue, and holds up its blocks all the same.
+            let is_gone = debt.dispute_us > late_us + settings.lost_after_us / 2;
+            if debt.seat_us > late_us || backlog_us > swamped_us || is_gone {
                 record.habit += (WHOLE - record.habit) * step_us / (settings.habit_us + step_us);
+                record.suspected_for_us = settings.suspected_for_us;
             }
         }
         self.name(faulty);
     }
 
-    /// By validator: the answer that it has owed for longest, of those that others could give.
+    /// By validator: the answer that it has owed for longest, of those that others could give, and
+    /// the time that its seats will still take.
     fn debts(
         &mut self,
         settings: &Settings,
         ledger: &Ledger,
         forecast: &Forecast,
         plans: &[Plan],
-    ) -> Vec<Debt> {
-        let mut debts = Vec::new();
-        for (record, validator) in self.records.iter_mut().zip(ledger.validators()) {
-            record.debt.take_if(|_| validator.heard_us == Some(ledger.now_us()));
-            let aged = |it: Debt| Debt { owed_us: it.owed_us + forecast.last_step_us, ..it };
-            debts.push(record.debt.map(aged).unwrap_or_default());
-        }
+    ) -> (Vec<Debt>, Vec<u64>) {
+        let unpaid = |(record, validator): (&Record, &Validator)| {
+            let is_heard = validator.heard_us == Some(ledger.now_us());
+            if is_heard { Debt::default() } else { record.debt.after(forecast.last_step_us) }
+        };
+        let mut debts: Vec<Debt> =
+            self.records.iter().zip(ledger.validators()).map(unpaid).collect();
         let (blocks, mut are_far_behind) = (blocks_of(ledger, plans), vec![false; debts.len()]);
+        let mut backlogs_us = vec![0; debts.len()];
         let needed = forecast.tasks.iter().filter(|task| task.priority <= Priority::Booked);
         for task in needed.filter(|task| task.unanswered(&blocks).is_some()) {
             let (plan, id) = (&plans[task.plan as usize], usize::from(task.validator));
@@ -129,27 +169,31 @@ impl Lateness {
             let leeway_us = forecast.load_us(task.validator, plan.work_us) / 4;
             let owed_us = forecast.overdue_us(plan, task.validator).saturating_sub(leeway_us);
             are_far_behind[id] |= owed_us > settings.lost_after_us / 2;
+            if task.kind != DutyKind::Dispute && plan.crew.is_none() {
+                backlogs_us[id] += forecast.load_left_us(plan, task.validator);
+            }
             if plan.is_answerable {
-                let is_to_dispute = task.kind == DutyKind::Dispute;
-                debts[id] = debts[id].max(Debt { owed_us, is_to_dispute });
+                let Debt { seat_us, dispute_us } = &mut debts[id];
+                let longest_us = if task.kind == DutyKind::Dispute { dispute_us } else { seat_us };
+                *longest_us = owed_us.max(*longest_us);
             }
         }
         self.is_log_fair = 2 * are_far_behind.iter().filter(|&&is| is).count() < debts.len();
-        debts
+        (debts, backlogs_us)
     }
 
     fn name(&mut self, faulty: usize) {
-        let records = &mut self.records;
-        let suspects = (0..).zip(&*records).filter(|(_, it)| it.is_late || it.habit > BAD_HABIT);
-        let mut suspects: Vec<(ValidatorId, Record)> = suspects.map(|(id, it)| (id, *it)).collect();
-        suspects.sort_by_key(|(_, record)| Reverse(record.habit));
-        let habitual = suspects.iter().take(faulty).filter(|(_, record)| record.habit > BAD_HABIT);
-        self.named = habitual.map(|&(id, _)| id).collect();
+        let worst = |is_suspect: fn(&Record) -> bool, rank: fn(&Record) -> (bool, u64)| {
+            let mut suspects: Vec<_> =
+                (0..).zip(&self.records).filter(|(_, it)| is_suspect(it)).collect();
+            suspects.sort_by_key(|(_, record)| Reverse(rank(record)));
+            Vec::<ValidatorId>::from_iter(suspects.into_iter().take(faulty).map(|(id, _)| id))
+        };
+        let written_off =
+            worst(|it| it.is_late || it.suspected_for_us > 0, |it| (it.is_late, it.habit));
+        self.named = worst(|it| it.habit > BAD_HABIT, |it| (true, it.habit));
         self.named.sort_unstable();
-        suspects.sort_by_key(|(_, record)| !record.is_late);
-        records.iter_mut().for_each(|record| record.is_written_off = false);
-        for &(id, _) in suspects.iter().take(faulty) {
-            records[usize::from(id)].is_written_off = true;
-        }
+        self.records.iter_mut().for_each(|record| record.is_written_off = false);
+        written_off.into_iter().for_each(|id| self.records[usize::from(id)].is_written_off = true);
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     forecast::Forecast,
     lateness::Lateness,
 };
-use lattice_ledger::{Answer, Ledger, OpenBlock, Phase};
+use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, accepting_margin};
 use lattice_protocol::{BlockRef, ValidatorId};
 
 #[derive(Clone, Debug)]
@@ -134,7 +134,11 @@ impl Planner {
                 plan.work_us = seat_work_us;
             }
             let [asked, answered, overdue] = plan.count(open, forecast, lateness, settings.lag_us);
-            plan.is_answerable = answered > overdue;
+            // A block that is too long keeps its checkers for longer than any forecast.
+            let approvals = open.count_answers(Answer::supports);
+            let looks_good = !had_crew && 2 * approvals > answered;
+            plan.is_answerable = answered > overdue
+                && (open.dispute().is_some() || (looks_good && approvals > overdue));
             // W8
             // A checker may be waiting for the backers' company.
             let silence_us = settings.lag_us..settings.head_start_for_us;
@@ -147,6 +151,14 @@ impl Planner {
                 Some(crew) => demand::crew_work_us(open, crew.depth),
                 None => seat_work_us,
             };
+            // A producer that withholds its data from some must not take the lanes of all the rest.
+            let (runs, is_unable) = (open.evidence.len(), |answer| answer == Answer::Unable);
+            if open.dispute().is_none()
+                && runs > 3 * usize::from(accepting_margin(rules))
+                && 4 * open.count_answers(is_unable) > runs
+            {
+                plan.turn_us = open.logged_us + settings.set_back_us;
+            }
             let was_asked = |id| plan.share(id).was_asked;
             plan.peers = plan.peers.follow(ledger, open, &self.lengths, asked, was_asked);
             plan.shares.iter_mut().for_each(|share| share.task = None);

@@ -18,6 +18,8 @@ pub(crate) struct Round<'a> {
     pub plans: &'a mut [Plan],
     pub forecast: &'a mut Forecast,
     pub disputes: usize,
+    /// An undisputed block is as old as an overdue dispute.
+    pub are_seats_behind: bool,
     /// By validator: urgent disputes will keep it from its seats for a while.
     pub are_taken: Vec<bool>,
 }
@@ -33,6 +35,10 @@ impl Planner {
             plans: &mut self.plans,
             forecast: &mut self.forecast,
             disputes: ledger.disputes().count(),
+            are_seats_behind: ledger.open_blocks().any(|open| {
+                open.dispute().is_none()
+                    && ledger.now_us() >= open.logged_us + self.settings.overdue_dispute_us
+            }),
             are_taken: Vec::new(),
         };
         let mut by_turn: Vec<usize> = (0..round.blocks.len()).collect();
@@ -41,6 +47,7 @@ impl Planner {
         crews.iter().for_each(|&block| round.ask_the_urgent(block));
         let is_taken = |id| round.forecast.free_us(id) > round.settings.taken_us;
         round.are_taken = round.everyone().map(is_taken).collect();
+        by_turn.iter().for_each(|&block| round.ask_openers(block));
         if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {
             round.ask_everyone(block, Priority::Seated);
         }
@@ -67,9 +74,14 @@ impl Planner {
                 open.dispute().is_none()
                     && ledger.now_us() >= open.logged_us + self.settings.rescue_from_us
             };
-            let oldest = ledger.open_blocks().filter(is_old).min_by_key(|open| open.logged_us);
-            // A period is used up only by a block.
-            self.rescue = oldest.map_or((self.rescue.0, None), |it| (period, Some(it.reference)));
+            let mut old: Vec<_> = ledger.open_blocks().filter(is_old).collect();
+            old.sort_by_key(|open| open.logged_us);
+            // They take turns, or one that no one can answer would keep the others out. A period is
+            // used up only by a block.
+            self.rescue = match period.checked_rem(old.len() as u64) {
+                Some(turn) => (period, Some(old[turn as usize].reference)),
+                None => (self.rescue.0, None),
+            };
         }
     }
 }

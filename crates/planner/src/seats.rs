@@ -43,15 +43,21 @@ impl Round<'_> {
 
     /// Whether the validator's answer is counted on.
     fn is_hoped(&self, block: usize, validator: ValidatorId) -> bool {
-        let patience_us = self.settings.lost_after_us + 4 * self.forecast.step_us;
-        let is_lost = self.lateness.is_log_fair
-            && self.forecast.overdue_us(&self.plans[block], validator) > patience_us;
-        !self.lateness.is_written_off(validator)
-            && !is_lost
-            && !self.are_taken[usize::from(validator)]
+        self.is_in_time(block, validator) && !self.are_taken[usize::from(validator)]
     }
 
-    fn is_on_time(&self, block: usize, validator: ValidatorId) -> bool {
+    fn is_in_time(&self, block: usize, validator: ValidatorId) -> bool {
+        !self.lateness.is_written_off(validator) && !self.is_lost(block, validator)
+    }
+
+    /// W3: more than `n − q` may be missing, and a block must not wait for them for ever.
+    fn is_lost(&self, block: usize, validator: ValidatorId) -> bool {
+        let patience_us = self.settings.lost_after_us + 4 * self.forecast.step_us;
+        let overdue_us = self.forecast.overdue_us(&self.plans[block], validator);
+        self.lateness.is_log_fair && overdue_us.max(self.lateness.owed_us(validator)) > patience_us
+    }
+
+    fn is_prompt(&self, block: usize, validator: ValidatorId) -> bool {
         self.is_hoped(block, validator)
             && self.forecast.overdue_us(&self.plans[block], validator)
                 <= self.settings.hedge_after_us
@@ -59,13 +65,20 @@ impl Round<'_> {
 
     /// The call that takes the fewest runs, if all answer who are hoped for.
     fn cheapest(&self, block: usize, goals: &[Goal]) -> Call {
-        let (open, is_hoped) = (self.blocks[block], |id| self.is_hoped(block, id));
+        let open = self.blocks[block];
+        // A third may vouch for a bad block. With another third written off it could not be refused.
+        let is_hoped = |way: Way, id| match way.goal {
+            Goal::Refuse => !self.lateness.is_silent(self.settings, id) && !self.is_lost(block, id),
+            _ => self.is_hoped(block, id),
+        };
         let runs = |Call { way, length }: Call| {
-            let is_run = move |&(_, id): &_| may_answer(open, id) && is_hoped(id);
+            let is_run = move |&(_, id): &_| may_answer(open, id) && is_hoped(way, id);
             way.positions(open, length).filter(is_run)
         };
         let ways = || goals.iter().flat_map(|goal| goal.ways());
-        let call = |way: Way| Some(Call { way, length: way.prefix(self.ledger, open, is_hoped)? });
+        let call = |way: Way| {
+            Some(Call { way, length: way.prefix(self.ledger, open, |id| is_hoped(way, id))? })
+        };
         let cheapest = ways().filter_map(call).min_by_key(|&call| runs(call).count());
         let way = ways().last().expect("every goal has the walk that skips no one");
         let call = cheapest.unwrap_or(Call { way, length: open.answers.len() });
@@ -81,7 +94,7 @@ impl Round<'_> {
         let (open, plan) = (self.blocks[block], &self.plans[block]);
         let most = call.length + 2 * usize::from(self.ledger.rules_of(open).backers);
         let is_likely = |id| {
-            !self.lateness.is_silent(id)
+            !self.lateness.is_silent(self.settings, id)
                 && self.forecast.overdue_us(plan, id) <= self.settings.hedge_after_us
         };
         Call {
@@ -94,6 +107,27 @@ impl Round<'_> {
         for (_, validator) in way.positions(self.blocks[block], length) {
             self.plans[block].shares[usize::from(validator)].was_seated = true;
             self.ask(block, validator, kind, Priority::Seated);
+        }
+    }
+
+    /// In a storm most checkers of a doubtful block may be benched, have disputes of their own open,
+    /// or never get back to it.
+    pub fn ask_openers(&mut self, block: usize) {
+        let open = self.blocks[block];
+        let is_slow =
+            |backed_us| self.ledger.now_us() >= backed_us + self.settings.head_start_for_us;
+        if open.dispute().is_some()
+            || self.plans[block].crew.is_none()
+            || !open.backed_us.is_some_and(is_slow)
+        {
+            return;
+        }
+        let is_free = |&id: &ValidatorId| {
+            may_answer(open, id) && self.is_in_time(block, id) && self.ledger.may_open(id)
+        };
+        let free = open.order.validators.iter().copied().filter(is_free);
+        for validator in free.take(self.settings.openers).collect::<Vec<_>>() {
+            self.ask(block, validator, DutyKind::Check, Priority::Urgent);
         }
     }
 
@@ -120,7 +154,7 @@ impl Round<'_> {
                 Some(_) => plan.share(id).finish_us.into(),
                 None => self.forecast.finish_us(plan, id),
             };
-            self.is_on_time(block, id) && finish_us <= horizon_us
+            self.is_prompt(block, id) && finish_us <= horizon_us
         };
         let most = length + usize::from(rules.checkers);
         let hedged = way.prefix(self.ledger, open, is_soon).unwrap_or(most).min(most);

@@ -46,9 +46,14 @@ struct Run {
 }
 
 fn show(ledger: &Ledger, planner: &Planner) {
+    let asked = |open| {
+        let is_run = |&id: &u16| planner.was_asked(open, id) && !planner.is_written_off(id);
+        (0..ledger.rules().validators).filter(is_run).count()
+    };
     let oldest_us = ledger.open_blocks().map(|open| ledger.now_us() - open.logged_us).max();
     println!(
-        "{:4} s: {} verdicts, {} open, {} disputed, the oldest for {} s; {} written off, {} named",
+        "{:4} s: {} verdicts, {} open, {} disputed, the oldest for {} s; \
+         {} written off, {} named, {} runs asked for each",
         since_start(ledger.now_us()).as_secs(),
         ledger.verdict_count(),
         ledger.open_blocks().len(),
@@ -56,6 +61,7 @@ fn show(ledger: &Ledger, planner: &Planner) {
         oldest_us.unwrap_or(0) / 1_000_000,
         (0..ledger.rules().validators).filter(|&id| planner.is_written_off(id)).count(),
         planner.skipped().len(),
+        ledger.open_blocks().map(asked).sum::<usize>() / ledger.open_blocks().len().max(1),
     );
 }
 

@@ -58,7 +58,7 @@ fn a_shards_new_blocks_overtake_its_backlog_which_then_goes_oldest_first() {
         open.iter().for_each(|&block| net.report(&net.net.order(block), block, valid(400)));
         Vec::from_iter(open.iter().map(|block| block.slot))
     };
-    assert_eq!([next_batch(), next_batch()], [Vec::from_iter(94..100), Vec::from_iter(0..6)]);
+    assert_eq!([next_batch(), next_batch()], [vec![0, 97, 98, 99], vec![1, 2, 3, 4]]);
 }
 
 #[test]

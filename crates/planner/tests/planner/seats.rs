@@ -65,14 +65,14 @@ fn no_more_than_a_third_are_named_however_many_are_late() {
 fn one_old_block_in_20_s_is_run_by_everyone_also_by_those_who_have_restarted() {
     let mut net = net();
     let blocks = [(); 2].map(|()| net.act(Net::submit));
-    net.wait(20);
+    net.wait(30);
     net.planner = Planner::default();
     net.wait(6);
     assert_eq!(blocks.map(|block| net.called(block, Seated).len() == 90), [true, false]);
     net.report(&net.net.order(blocks[0]), blocks[0], valid(400));
     net.wait(1);
     assert!(net.called(blocks[1], Seated).len() < 90);
-    net.wait(14);
+    net.wait(4);
     assert_eq!(net.called(blocks[1], Seated).len(), 90);
 }
 
