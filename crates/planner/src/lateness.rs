@@ -130,7 +130,7 @@ impl Lateness {
             let was_kept = record.debt.longest_us() > 0 && debt.longest_us() > grace_us;
             record.debt = if record.is_late || was_kept { debt } else { Debt::default() };
             record.shirks |= debt.dispute_us > late_us;
-            record.doubted_for_us = match debt.longest_us() > late_us + grace_us {
+            record.doubted_for_us = match debt.longest_us() > late_us + 3 * grace_us {
                 true => settings.lanes_doubted_for_us,
                 false => record.doubted_for_us.saturating_sub(calm_us),
             };

@@ -160,7 +160,7 @@ fn lanes_without_a_seat_start_early_once_the_checkers_are_overdue_and_stay_for_t
     net.wait(1);
     let early = net.called(block, Early);
     let duty = net.duty(early[0], block).unwrap();
-    assert_eq!((early.len() + 12, duty.kind, duty.depth_us), (61, DutyKind::HeadStart, 1_600_000));
+    assert_eq!((early.len() + 12, duty.kind, duty.depth_us), (60, DutyKind::HeadStart, 1_600_000));
     net.wait(1);
     net.report(&net.net.checkers(block)[..1], block, overrun());
     assert!(early.iter().all(|id| net.called(block, Booked).contains(id)));

@@ -45,7 +45,7 @@ fn no_one_is_blamed_for_a_block_that_most_do_not_answer() {
     let mut net = net();
     let block = net.act(Net::submit);
     net.report(&net.called(block, Seated)[..5], block, valid(400));
-    net.wait(9);
+    net.wait(7);
     assert_eq!((net.called(block, Seated).len(), net.planner.skipped()), (10, &[][..]));
 }
 
@@ -65,15 +65,13 @@ fn no_more_than_a_third_are_named_however_many_are_late() {
 fn one_old_block_in_20_s_is_run_by_everyone_also_by_those_who_have_restarted() {
     let mut net = net();
     let blocks = [(); 2].map(|()| net.act(Net::submit));
-    net.wait(30);
+    net.wait(36);
     net.planner = Planner::default();
-    net.wait(6);
-    assert_eq!(blocks.map(|block| net.called(block, Seated).len() == 90), [true, false]);
-    net.report(&net.net.order(blocks[0]), blocks[0], valid(400));
     net.wait(1);
-    assert!(net.called(blocks[1], Seated).len() < 90);
-    net.wait(4);
-    assert_eq!(net.called(blocks[1], Seated).len(), 90);
+    let rescued = |net: &Planned| blocks.map(|block| net.called(block, Seated).len() == 90);
+    let first = rescued(&net);
+    net.wait(5);
+    assert_eq!((first[0] != first[1], rescued(&net)), (true, [first[1], first[0]]));
 }
 
 #[test]

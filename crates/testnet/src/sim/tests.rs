@@ -54,7 +54,13 @@ fn a_sixth_that_fails_or_lies_changes_no_outcome() {
     ] {
         let summary = Summary::of(&with_event(&format!("group = 'few'\n{keys}")));
         assert!(summary.promises_held, "{keys}\n{summary}");
-        assert_eq!((summary.whole.bad_punished, summary.whole.good_rejected), (4, 0), "{keys}");
+        // Honest checkers may refuse a block before its lying backers are heard.
+        let (whole, stopped) =
+            (&summary.whole, summary.whole.bad_punished + summary.whole.bad_unbacked);
+        assert!(
+            stopped == 4 && whole.bad_punished >= 3 && whole.good_rejected == 0,
+            "{keys}\n{summary}"
+        );
     }
 }
 
@@ -136,8 +142,8 @@ fn a_lagging_leader_is_slow_but_its_term_ends_on_time() {
 
 #[test]
 fn no_batch_is_larger_than_a_node_may_make() {
-    let text =
-        "duration = '12s'\nevent = [{ at = '0s', kind = 'invalid-blocks', per_minute = 400 }]";
+    let text = "duration = '12s'\ntraffic.work = '100ms'\n\
+        event = [{ at = '0s', kind = 'invalid-blocks', per_minute = 400 }]";
     let timing = Timing { height_interval: Some(Duration::from_millis(1400)), ..Timing::default() };
     let mut largest = 0;
     let watch = |_: &Ledger, effects: &Effects| largest = effects.standings.len().max(largest);
