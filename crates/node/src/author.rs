@@ -1,7 +1,7 @@
 //! This validator as the author of entries: it signs what its lane finds, never twice, and keeps
 //! each entry in the outbox until it is final.
 
-use crate::outbox::Outbox;
+use crate::{outbox::Outbox, timers::TENDED_AT_LEAST_EVERY};
 use lattice_execution::Output;
 use lattice_ledger::Ledger;
 use lattice_planner::Planner;
@@ -9,11 +9,7 @@ use lattice_protocol::{
     BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Pass, PassCause, Report, Secret,
     ValidatorId,
 };
-use std::time::Duration;
 use tokio::time::Instant;
-
-/// How often the outbox is looked at while nothing changes, for the sake of retries.
-const TENDED_AT_LEAST_EVERY: Duration = Duration::from_millis(350);
 
 /// The ledgers that decide what becomes of an entry.
 #[derive(Clone, Copy)]

@@ -1,7 +1,8 @@
 //! How much catching up a node does for others, in pieces.
 
+use crate::timers::SECOND;
 use lattice_protocol::ValidatorId;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 use tokio::time::Instant;
 
 const PIECES_A_SECOND: usize = 12_000;
@@ -19,7 +20,7 @@ impl Budget {
     }
 
     pub fn allows(&mut self, peer: ValidatorId, now: Instant) -> bool {
-        if now - self.since >= Duration::from_secs(1) {
+        if now - self.since >= SECOND {
             *self = Self::new(now);
         }
         // A peer's first request is always answered, or a few greedy ones could starve the rest.

@@ -5,13 +5,16 @@
 //! time, or aiming it at another: each side gives the other a *token*, sent only to the addresses of
 //! the other's seat, and does no work for a datagram that is not sealed with it.
 
-use crate::budget::Budget;
+use crate::{
+    budget::Budget,
+    timers::{CALLS_APART, FORGER_IGNORED_FOR, HANDOVERS_AWAITED_FOR},
+};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Change, Digest, Handover, HexBytes, ValidatorId};
 use lattice_store::{StoreError, StoredSuccession};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 use tokio::time::Instant;
 
 /// Where a link's datagram has its version.
@@ -19,10 +22,6 @@ const MARK: [u8; 2] = [0xff; 2];
 /// For the mark, the seal and a letter without its parts.
 const ENVELOPE_BYTES: usize = 80;
 const BURST_DATAGRAMS: usize = 32;
-const CALLS_APART: Duration = Duration::from_millis(290);
-const FORGER_IGNORED_FOR: Duration = Duration::from_secs(60);
-/// How long a node waits for more that a peer has promised, before it goes on with what it has.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 type Token = [u8; 8];
 
@@ -175,7 +174,7 @@ impl Courier {
             Content::Call { .. } => self.send_call(peer, token, socket),
             Content::Parts { parts, ends_burst } => {
                 if self.take(peer, parts, now) {
-                    self.expecting = (era > self.era()).then_some(now + PATIENCE);
+                    self.expecting = (era > self.era()).then_some(now + HANDOVERS_AWAITED_FOR);
                     if ends_burst && era > self.era() {
                         self.send_call(peer, token, socket);
                     }

@@ -3,23 +3,17 @@
 //! The node keeps its own history whatever the rival shows. If that goes on growing, one stray
 //! validator has harmed no one. If only the rival grows, this node is the stray one, and is *outrun*.
 
+use crate::timers::{DEAF_FOR, OUTRUN_AFTER, SUSPECTS_APART};
 use lattice_ordering::Quorum;
 use lattice_protocol::{Certificate, Digest, Finality, Header, VoteKind};
 use serde::{Deserialize, Serialize};
-use std::{fmt, time::Duration};
+use std::fmt;
 use tokio::time::Instant;
 use utoipa::ToSchema;
 
-/// The rival must grow for this long while our history does not.
-const OUTRUN_AFTER: Duration = Duration::from_secs(3);
 /// A history that has stopped can still show a finalization and a later notarization.
 const OUTRUN_BY_VIEWS: u32 = 3;
-/// An outrun node listens now and then. If it then hears no more of the rival for as long, it votes
-/// again, in case old certificates were replayed during an outage.
-const DEAF_FOR: Duration = Duration::from_secs(10);
 const REMEMBERED_RIVALS: usize = 16;
-/// Each costs a pairing check.
-const SUSPECTS_APART: Duration = Duration::from_millis(900);
 
 /// A quorum's certificate on a batch that does not fit this node's history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

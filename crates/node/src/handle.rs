@@ -1,6 +1,11 @@
 //! What other threads can see of a node, and ask of it.
 
-use crate::{Fork, Outdated, Wait, chain::Stakes, petitions};
+use crate::{
+    Fork, Outdated, Wait,
+    chain::Stakes,
+    petitions,
+    timers::{LONGEST_REFRESH, ROLL_CALL_LASTS},
+};
 use lattice_ledger::{Denial, Effects, Ledger, Standing};
 use lattice_ordering::{Attendance, Link};
 use lattice_protocol::{Committee, Entry, Finality, Header, Petition, StakeProof, ValidatorId};
@@ -17,10 +22,6 @@ use tokio::{
 
 const WAITING_SUBMISSIONS: usize = 512;
 const UNREAD_HEIGHTS: usize = 128;
-/// Long enough for the link to ask every peer once.
-const ROLL_CALL_LASTS: Duration = Duration::from_secs(6);
-/// A reader waits no longer for a loop that is held up, say by its disk.
-const LONGEST_REFRESH: Duration = Duration::from_millis(50);
 
 /// While one exists, the node shows each height as soon as it is final. Otherwise it may take 2 s.
 pub struct Attention {

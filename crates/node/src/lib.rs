@@ -27,6 +27,7 @@ mod seat;
 mod slack;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod upkeep;
 mod wait;
 

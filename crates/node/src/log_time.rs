@@ -2,23 +2,9 @@
 //! the step from both sides. They check the running error, not each step alone: otherwise a leader
 //! could take the whole tolerance at every height.
 
+use crate::timers::{CATCH_UP, MAX_AHEAD, MAX_BEHIND, MAX_STEP, RECOVERY, USUAL_STEP};
 use std::time::Duration;
 use tokio::time::Instant;
-
-/// An outage of any length uses this much of a dispute's window.
-const USUAL_STEP: Duration = Duration::from_secs(3);
-/// Where heights are slower than that, log time must keep up, or every deadline would run late.
-const MAX_STEP: Duration = Duration::from_secs(10);
-const MAX_AHEAD: Duration = Duration::from_secs(1);
-/// More than one step, because a voter that was paused sees a whole one that the leader did not.
-const MAX_BEHIND: Duration = Duration::from_millis(3500);
-
-/// The most that one height makes up of what earlier ones left out. A voter that has not seen them
-/// waits that long.
-const CATCH_UP: Duration = Duration::from_millis(900);
-
-/// The first term after an outage often fails while nodes come back, and counts as part of it.
-const RECOVERY: Duration = Duration::from_secs(2);
 
 /// Tells an outage from a run of failed terms, whose certificates show that a quorum was up.
 pub struct Uptime {

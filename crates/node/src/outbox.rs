@@ -1,18 +1,14 @@
 //! Entries, our own and our clients', that are offered to leader after leader until they are final.
 
-use crate::author::Ledgers;
+use crate::{
+    author::Ledgers,
+    timers::{DOOR_WAIT_US, ENTRY_KEPT_US, RESEND_RETRY},
+};
 use lattice_ledger::{Ledger, Refusal, Standing};
 use lattice_protocol::{Entry, ValidatorId};
-use std::time::Duration;
 use tokio::{sync::oneshot, time::Instant};
 
 const MAX_FROM_CLIENTS: usize = 1024;
-const FIRST_RETRY: Duration = Duration::from_millis(700);
-/// In log time, so that an outage does not count. Our own answers to open blocks are kept longer.
-const KEPT_US: u64 = 60_000_000;
-/// A block waits this long for the lanes and the log to have room, and then its client is told to
-/// send it again. Leaders can give turns only to the blocks that they hold.
-const DOOR_WAIT_US: u64 = 2_000_000;
 
 struct Pending {
     entry: Entry,
@@ -115,7 +111,7 @@ impl Outbox {
             }
             // Our own report may be refused now, and wanted once its block is backed or disputed.
             let may_count = pending.reply.is_some() || (pending.is_own && !is_over);
-            let is_young = settled.now_us() < pending.added_us + KEPT_US;
+            let is_young = settled.now_us() < pending.added_us + ENTRY_KEPT_US;
             (pending.is_own && standing.may_count())
                 || (is_young && (may_count || settled.wants(&pending.entry)))
         });
@@ -123,10 +119,10 @@ impl Outbox {
 
     /// What to send `leader` now, given the ledger that it will build on.
     pub fn due(&mut self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> Vec<Entry> {
+        let pause = |times| RESEND_RETRY.bound(RESEND_RETRY.first * times);
         let due = self.pending.iter_mut().filter_map(|pending| {
             let earlier = pending.sent.filter(|&(to, ..)| to == leader);
-            let is_time =
-                earlier.is_none_or(|(_, at, times)| now - at >= FIRST_RETRY * times.min(4));
+            let is_time = earlier.is_none_or(|(_, at, times)| now - at >= pause(times));
             (is_time && ledger.wants(&pending.entry)).then(|| {
                 pending.sent = Some((leader, now, earlier.map_or(1, |(.., times)| times + 1)));
                 pending.entry

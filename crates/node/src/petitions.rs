@@ -1,16 +1,16 @@
 //! Motions and approvals on their way to the log: at the node that was given them, and at a leader.
 
+use crate::timers::RESEND_RETRY;
 use lattice_ledger::{Denial, Ledger};
 use lattice_protocol::{
     Committee, Digest, MAX_MOTION_CHANGES, Petition, PetitionError, ValidatorId,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 use tokio::{sync::oneshot, time::Instant};
 
 const MAX_IN_BATCH: usize = 128;
 /// One operator may bring every validator's approval.
 const MAX_WAITING: usize = 2048;
-const RETRY: Duration = Duration::from_millis(700);
 /// Empty motions could otherwise take all the room.
 const MOTIONS_CHOSEN: usize = MAX_MOTION_CHANGES;
 
@@ -100,7 +100,7 @@ impl Waiting {
 
     /// What to send `leader` now, given the ledger that it will build on.
     pub fn due(&mut self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> Vec<Petition> {
-        if self.sent.is_some_and(|(to, at)| to == leader && now - at < RETRY) {
+        if self.sent.is_some_and(|(to, at)| to == leader && now - at < RESEND_RETRY.first) {
             return Vec::new();
         }
         let (mut room, all) = (Room::new(), self.petitions.iter().map(|(petition, _)| petition));

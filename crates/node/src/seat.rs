@@ -4,14 +4,13 @@ use crate::{
     NodeError,
     courier::{Caller, Courier},
     reception::Newcomer,
+    timers::TICK,
 };
 use lattice_ordering::Socket;
 use lattice_protocol::{Committee, Identity, Secret};
 use lattice_store::{Disk, StoredSuccession};
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc};
 use tokio::time::{Instant, timeout_at};
-
-const CALL_EVERY: Duration = Duration::from_millis(100);
 
 /// Where a node looks for its seat's keys when they have been rotated.
 pub trait Keyring: Send {
@@ -53,7 +52,7 @@ pub async fn find_seat(
             return Ok(known.clone());
         }
         if now >= next_call {
-            next_call = now + CALL_EVERY;
+            next_call = now + TICK;
             courier.call_anyone(now, socket);
             newcomer.call_next(socket);
         }

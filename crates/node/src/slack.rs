@@ -4,11 +4,9 @@
 //! misses the next batch, and takes a sync of its own. With them a height is two syncs, the signing
 //! record and then the journal, and the lane answers during the first.
 
+use crate::timers::LONGEST_FOR_LANE;
 use lattice_ordering::Delays;
 use std::time::Duration;
-
-/// Most blocks take less.
-const LONGEST_FOR_LANE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Slack {

@@ -1,10 +1,9 @@
 //! Work on the data folder that can wait, paced so that votes do not.
 
+use crate::timers::SCRUBS_APART;
 use lattice_store::{Archive, Page, StoreError, StoredSuccession};
-use std::time::Duration;
 use tokio::time::Instant;
 
-const SCRUBS_APART: Duration = Duration::from_secs(1);
 /// After writing old verdicts, the disk is left to votes for this many times as long.
 const REST_AFTER_FILL: u32 = 4;
 

@@ -1,13 +1,11 @@
 //! Why a node cannot vote yet.
 
+use crate::timers::LACK_TOLD_AFTER;
 use lattice_ordering::{Answers, Progress};
 use lattice_protocol::Rules;
 use serde::{Deserialize, Serialize};
 use std::{fmt, time::Duration};
 use tokio::time::Instant;
-
-/// A node lacks a batch now and then. Only when the log also stands still is that worth telling.
-const TOLD_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(tag = "for", rename_all = "kebab-case")]
@@ -111,7 +109,7 @@ impl Standstill {
 
     pub fn wait(&self, now: Instant) -> Option<Wait> {
         let (view, is_folder_old) = (self.notarized, self.forgotten.is_some());
-        let is_stuck = self.lacking_since.is_some_and(|since| now - since >= TOLD_AFTER);
+        let is_stuck = self.lacking_since.is_some_and(|since| now - since >= LACK_TOLD_AFTER);
         is_stuck.then_some(Wait::History { view, is_folder_old })
     }
 

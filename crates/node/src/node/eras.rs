@@ -1,13 +1,15 @@
 //! Ending one era and entering the next (`docs/ordering.md`).
 
-use super::{Node, TICK};
-use crate::{NodeError, Wait, chain::State};
+use super::Node;
+use crate::{
+    NodeError, Wait,
+    chain::State,
+    timers::{KEY_SOUGHT_EVERY, TICK},
+};
 use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{Digest, Handover, Header, Secret, VoteKind, era_of};
-use std::{future::poll_fn, time::Duration};
+use std::future::poll_fn;
 use tokio::time::{Instant, timeout_at};
-
-const KEY_SOUGHT_EVERY: Duration = Duration::from_secs(1);
 
 fn finalization_of(handover: &Handover) -> Quorum {
     let (view, proposed) =

@@ -1,17 +1,13 @@
 //! What goes to the journal.
 
 use super::Node;
-use crate::{NodeError, record::Record};
+use crate::{NodeError, record::Record, timers::STAGGERED_SYNC};
 use lattice_ordering::Batch;
-use std::time::Duration;
 use tokio::time::Instant;
 
 /// Nodes restart their journals at different heights after a snapshot, so that no height finds
 /// many of them busy with it.
 const STAGGER_HEIGHTS: u16 = 16;
-/// A restart takes about five syncs. Nodes with slower ones restart together: where the quorum needs
-/// them all, they would otherwise hold up one height after another.
-const STAGGERED_SYNC: Duration = Duration::from_millis(50);
 
 impl Node {
     /// A batch is journaled as it is taken, so the sync before any vote on it covers it.

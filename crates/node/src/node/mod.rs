@@ -23,6 +23,7 @@ use crate::{
     petitions::{Offers, Waiting},
     record::Record,
     slack::Slack,
+    timers::TICK,
     upkeep::Upkeep,
     wait::Standstill,
 };
@@ -33,11 +34,8 @@ use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
 use network::Network;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc};
 use tokio::{sync::mpsc, time::Instant};
-
-/// Every retry and repair runs on this beat.
-const TICK: Duration = Duration::from_millis(100);
 
 pub struct Setup {
     /// The genesis file's.

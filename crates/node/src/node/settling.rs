@@ -3,14 +3,12 @@
 use super::Node;
 use crate::{
     Applied, Fork, NodeError, Outdated, Settled, Stats, Wait, catch_up::Gap, chain::Lineage,
-    fork::ForkWatch,
+    fork::ForkWatch, timers::REFUSAL_SHOWN_FOR,
 };
 use lattice_ordering::Quorum;
 use lattice_protocol::{Digest, Finality, VoteKind};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 use tokio::time::Instant;
-
-const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(10);
 
 impl Node {
     /// Goes through the journal's finalizations in their order, so that a rival's that came later

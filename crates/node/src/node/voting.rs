@@ -8,15 +8,13 @@ use crate::{
     chain::{Lineage, State},
     log_time::{Drift, Step},
     slack::Slack,
+    timers::POOL_WATCHED_EVERY,
 };
 use lattice_ordering::Batch;
 use lattice_planner::Selection;
 use lattice_protocol::{Digest, ValidatorId};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
-
-/// A leader looks this often for entries that should not wait for its usual pace.
-const POOL_WATCHED_EVERY: Duration = Duration::from_millis(25);
 
 /// Whether this node can work out the ledger after a certified batch.
 enum Reach {

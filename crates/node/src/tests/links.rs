@@ -5,6 +5,7 @@ use crate::{
     Fetch, Fetched, Item, Message, Piece,
     catch_up::{Arrival, CatchUp, Gap, MAX_SNAPSHOT_BYTES, PIECE_BYTES, Uploads},
     chain::Chain,
+    timers::TICK,
 };
 use bytes::Bytes;
 use lattice_ordering::Quorum;
@@ -14,7 +15,6 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
-const TICK: Duration = Duration::from_millis(100);
 /// Peers have taken two more snapshots by then, and have dropped this one.
 const SUPERSEDED_AFTER: Duration = Duration::from_secs(10);
 const DATAGRAM_OVERHEAD: usize = 60;

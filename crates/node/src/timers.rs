@@ -1,0 +1,82 @@
+//! Every duration of this crate, with its reason. Those of voting and of the link are in
+//! [`lattice_ordering::timers`].
+
+pub use lattice_ordering::timers::{SECOND, TICK};
+use lattice_ordering::{
+    Retry, VIEW_TIMEOUT,
+    timers::{ms, secs, ticks},
+};
+use std::time::Duration;
+
+// Log time.
+
+/// An outage of any length uses this much of a dispute's window.
+pub const USUAL_STEP: Duration = secs(3);
+const _: () = assert!(VIEW_TIMEOUT.as_millis() < USUAL_STEP.as_millis(), "a stall is no outage");
+/// Where heights are slower than that, log time must keep up, or every deadline would run late.
+pub const MAX_STEP: Duration = secs(10);
+/// A voter waits before it votes for a batch whose time is further ahead of its own clock.
+pub const MAX_AHEAD: Duration = secs(1);
+/// More than one step, because a voter that was paused sees a whole one that the leader did not.
+pub const MAX_BEHIND: Duration = USUAL_STEP.saturating_add(ms(500));
+/// The most that one height makes up of what earlier ones left out. A voter that has not seen them
+/// waits that long.
+pub const CATCH_UP: Duration = ms(900);
+/// The first term after an outage often fails while nodes come back, and counts as part of it.
+pub const RECOVERY: Duration = secs(2);
+
+// Entries and petitions, on their way to the log.
+
+/// Between copies to one leader: an entry's grows with each, and a petition's stays the first.
+pub const RESEND_RETRY: Retry = Retry::between(ms(700), ms(4 * 700));
+/// How often the outbox is looked at while nothing changes, for the sake of those copies.
+pub const TENDED_AT_LEAST_EVERY: Duration = RESEND_RETRY.first.checked_div(2).unwrap();
+/// In log time, so that an outage does not count. Our own answers to open blocks are kept longer.
+pub const ENTRY_KEPT_US: u64 = 60_000_000;
+/// A block waits this long for the lanes and the log to have room, and then its client is told to
+/// send it again. Leaders can give turns only to the blocks that they hold.
+pub const DOOR_WAIT_US: u64 = 2_000_000;
+/// A leader looks this often for entries that should not wait for its usual pace.
+pub const POOL_WATCHED_EVERY: Duration = ms(25);
+/// On a slow network a vote waits so long at most for the lane's answers. Most blocks take less.
+pub const LONGEST_FOR_LANE: Duration = secs(1);
+
+// Eras and seats.
+
+/// Between comparisons of eras with one peer.
+pub const CALLS_APART: Duration = ticks(3);
+/// How long a node waits for handovers that a peer has promised, before it goes on with what it has.
+pub const HANDOVERS_AWAITED_FOR: Duration = secs(1);
+/// Each forged handover costs a pairing check.
+pub const FORGER_IGNORED_FOR: Duration = secs(60);
+/// While the node lacks its seat's key. Each search reads the key files.
+pub const KEY_SOUGHT_EVERY: Duration = secs(1);
+
+// Rival histories.
+
+/// The rival must grow for this long while our history does not.
+pub const OUTRUN_AFTER: Duration = secs(3);
+/// An outrun node listens now and then. If it then hears no more of the rival for as long, it votes
+/// again, in case old certificates were replayed during an outage.
+pub const DEAF_FOR: Duration = secs(10);
+/// Between looks into old finalizations. Each costs a pairing check.
+pub const SUSPECTS_APART: Duration = ms(900);
+
+// The disk.
+
+/// Each reads a little, so that finding damage does not hold up votes.
+pub const SCRUBS_APART: Duration = secs(1);
+/// A journal's restart takes about five syncs. Nodes with slower ones restart together: where the
+/// quorum needs them all, they would otherwise hold up one height after another.
+pub const STAGGERED_SYNC: Duration = ms(50);
+
+// What clients and operators are shown.
+
+/// A reader waits no longer for a loop that is held up, say by its disk.
+pub const LONGEST_REFRESH: Duration = ms(50);
+/// Long enough for the link to ask every peer once.
+pub const ROLL_CALL_LASTS: Duration = secs(6);
+/// A node lacks a batch now and then. Only when the log also stands still is that worth telling.
+pub const LACK_TOLD_AFTER: Duration = secs(5);
+/// After the last datagram of a peer with another genesis or protocol.
+pub const REFUSAL_SHOWN_FOR: Duration = secs(10);
