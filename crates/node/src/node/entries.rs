@@ -24,31 +24,28 @@ impl Node {
     /// step of a block's life two more rounds of votes, and a report is true on any branch.
     pub(super) fn show_lane(&mut self) {
         let tip = self.chain.tip();
-        if tip.digest != self.shown && self.is_ready() {
-            self.shown = tip.digest;
-            self.worker.observe(&tip.ledger, &tip.planner);
+        if tip.digest != self.lane.shown && self.is_ready() {
+            self.lane.show(tip);
         }
     }
 
     pub(super) fn on_output(&mut self, output: Output) {
-        self.unsigned.push((output, Instant::now()));
+        self.lane.unsigned.push((output, Instant::now()));
         self.may_advance = true;
     }
 
     /// Signs all that the lane has found, under one sync.
     pub(super) fn sign_outputs(&mut self) -> Result<(), NodeError> {
-        let waiting = self.unsigned.drain(..).map(|(output, _)| output);
-        let outputs = waiting.chain(std::iter::from_fn(|| self.outputs.try_recv().ok()));
         let ledgers = ledgers(&self.chain, &self.overlay);
-        let entries: Vec<_> =
-            outputs.filter_map(|output| self.author.sign(output, ledgers)).collect();
+        let sign = |output| self.author.sign(output, ledgers);
+        let entries: Vec<_> = self.lane.take_outputs().filter_map(sign).collect();
         entries.iter().for_each(|&entry| self.memory.append(&Record::Signed(entry)));
         if entries.is_empty() { Ok(()) } else { self.memory.sync() }
     }
 
     pub(super) fn on_submission(&mut self, Submission { entry, reply }: Submission) {
         // Its caller may have checked it in the era before, and leaders shun those who pass on forgeries.
-        if self.committee.era() > 0 && self.committee.verify_entry(&entry).is_err() {
+        if self.seat.committee.era() > 0 && self.seat.committee.verify_entry(&entry).is_err() {
             return;
         }
         self.author.outbox.add_from_client(entry, reply, self.chain.tip().header.time_us);
@@ -57,15 +54,17 @@ impl Node {
 
     pub(super) fn tend_entries(&mut self, now: Instant) -> Result<(), NodeError> {
         if !self.leads_soon() {
-            self.pool.clear();
+            self.leading.pool.clear();
         }
-        if self.unsigned.first().is_some_and(|&(_, since)| now >= since + self.slack.for_vote) {
+        let oldest = self.lane.unsigned.first();
+        if oldest.is_some_and(|&(_, since)| now >= since + self.slack.for_vote) {
             self.sign_outputs()?;
         }
         if !self.is_ready() {
             return Ok(());
         }
-        if let Some(lanes) = self.author.due_lanes(&self.chain.tip().ledger, self.worker.lanes()) {
+        let measured = self.lane.worker.lanes();
+        if let Some(lanes) = self.author.due_lanes(&self.chain.tip().ledger, measured) {
             self.on_output(lanes);
             self.sign_outputs()?;
         }
@@ -79,12 +78,12 @@ impl Node {
 
     pub(super) fn on_entries(&mut self, from: ValidatorId, entries: Vec<Entry>) {
         if self.leads_soon() {
-            self.pool.add(from, entries);
+            self.leading.pool.add(from, entries);
         }
     }
 
     pub(super) fn leads_soon(&self) -> bool {
-        let view = self.overlay.progress().view;
-        [view, view + TERM_VIEWS].iter().any(|&view| self.overlay.leader(view) == Some(self.me))
+        let (view, me) = (self.overlay.progress().view, self.seat.me);
+        [view, view + TERM_VIEWS].iter().any(|&view| self.overlay.leader(view) == Some(me))
     }
 }

@@ -1,13 +1,13 @@
 //! Ending one era and entering the next (`docs/ordering.md`).
 
-use super::Node;
+use super::{Node, parts::Seat};
 use crate::{
     NodeError, Wait,
     chain::State,
     timers::{KEY_SOUGHT_EVERY, TICK},
 };
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Digest, Handover, Header, Secret, VoteKind, era_of};
+use lattice_protocol::{Digest, Handover, Header, VoteKind, era_of};
 use std::future::poll_fn;
 use tokio::time::{Instant, timeout_at};
 
@@ -21,20 +21,19 @@ fn finalization_of(handover: &Handover) -> Quorum {
 impl Node {
     /// Whether it is the last that this committee may certify. It is proposed again until it is final.
     pub(super) fn ends_era(&self, state: &State) -> bool {
-        state.ledger.handover().is_some() && era_of(state.header.view) == self.committee.era()
+        state.ledger.handover().is_some() && era_of(state.header.view) == self.seat.committee.era()
     }
 
     /// What the next batch builds on while this node knows of no notarization.
     pub(super) fn root(&self) -> Digest {
-        let settled = self.chain.settled();
-        let ending =
-            self.ending.as_ref().filter(|_| settled.header.view < self.committee.first_view());
+        let (settled, Seat { committee, ending, .. }) = (self.chain.settled(), &self.seat);
+        let ending = ending.as_ref().filter(|_| settled.header.view < committee.first_view());
         ending.map_or(settled.digest, |ending| ending.ballot.header)
     }
 
     /// The batch that a proposal builds on or repeats. `None` if it claims to begin the era, and cannot.
     pub(super) fn foundation(&self, ballot: &Ballot, header: &Header) -> Option<Digest> {
-        let first_view = self.committee.first_view();
+        let first_view = self.seat.committee.first_view();
         let may_begin =
             header.parent == self.root() && self.chain.settled().header.view < first_view;
         let foundation = if ballot.view == header.view { header.parent } else { ballot.header };
@@ -59,19 +58,19 @@ impl Node {
 
     /// Moves to the latest era that is known, if the node is not in it.
     pub(super) fn follow_succession(&mut self, now: Instant) -> Result<(), NodeError> {
-        let entered = self.era_entered();
+        let entered = self.seat.era_entered();
         let known = self.network.courier.settled(now)?;
         let Some(succession) = known.filter(|known| known.current().era() > entered) else {
             return Ok(());
         };
         let succession = succession.clone();
-        self.committee = succession.current().clone();
-        self.ending = succession.last().map(finalization_of);
-        tracing::info!(era = self.committee.era(), "a new era has begun");
-        self.handle.published().succession = succession;
+        self.seat.committee = succession.current().clone();
+        self.seat.ending = succession.last().map(finalization_of);
+        tracing::info!(era = self.seat.committee.era(), "a new era has begun");
+        self.clients.handle.published().succession = succession;
         self.take_seat(now);
         // A node that has lost its seat still serves the last verdicts that it signed.
-        self.ending.clone().map_or(Ok(()), |ending| self.settle_if_held(&ending))
+        self.seat.ending.clone().map_or(Ok(()), |ending| self.settle_if_held(&ending))
     }
 
     /// Every final state of an era holds its seed, and so does the last of the era before.
@@ -79,38 +78,33 @@ impl Node {
         let settled = self.chain.settled();
         let era = era_of(settled.header.view) + u64::from(settled.ledger.handover().is_some());
         self.overlay
-            .seed_tickets(era, settled.ledger.ticket_seed().unwrap_or(*self.committee.id()));
-    }
-
-    fn era_entered(&self) -> u64 {
-        self.ending.as_ref().map_or(0, |ending| era_of(ending.ballot.view) + 1)
+            .seed_tickets(era, settled.ledger.ticket_seed().unwrap_or(*self.seat.committee.id()));
     }
 
     fn take_seat(&mut self, now: Instant) {
-        let identity = &self.committee.genesis().validators[usize::from(self.me)].identity;
-        let is_its = |secret: &Secret| secret.identity() == *identity;
-        let held = Some(self.secret.clone()).filter(is_its);
-        let secret = held.or_else(|| self.keyring.as_mut()?.find(identity).filter(is_its));
-        self.lacks_key = secret.is_none();
-        let Some((secret, ending)) = secret.zip(self.ending.as_ref()) else { return };
-        self.overlay.enter(self.committee.clone(), secret.clone(), ending, now);
-        self.network.enter(self.committee.clone(), secret.clone());
-        self.author.enter(secret.clone(), &self.committee);
-        self.petitions.enter(&self.committee);
-        self.pool.clear();
-        self.offers.clear();
-        (self.secret, self.may_advance) = (secret, true);
+        self.seat.seek_key();
+        let Seat { committee, secret, ending: Some(ending), lacks_key: false, .. } = &self.seat
+        else {
+            return;
+        };
+        self.overlay.enter(committee.clone(), secret.clone(), ending, now);
+        self.network.enter(committee.clone(), secret.clone());
+        self.author.enter(secret.clone(), committee);
+        self.petitions.enter(committee);
+        self.leading.pool.clear();
+        self.leading.offers.clear();
+        self.may_advance = true;
         self.seed_tickets();
     }
 
     /// Why the node may take no part for now, if that is so.
     pub(super) fn dormancy(&self) -> Option<Wait> {
-        let era = self.committee.era();
+        let era = self.seat.committee.era();
         let reached = self.overlay.locked_era().max(era_of(self.chain.settled().header.view));
         // Damage can take handovers from a running node.
         let (known, reached) = (self.network.courier.era(), reached.max(era));
         let forgotten = (reached > known.min(era)).then_some(Wait::Handovers { known, reached });
-        forgotten.or(self.lacks_key.then_some(Wait::Key { era }))
+        forgotten.or(self.seat.lacks_key.then_some(Wait::Key { era }))
     }
 
     /// Signs nothing and answers no peer, but follows and serves handovers.
@@ -122,9 +116,9 @@ impl Node {
                 next_tick = now + TICK;
                 self.network.call_strangers(matches!(wait, Wait::Handovers { .. }), now);
                 self.publish(now);
-                self.handle.note_turn(false, now);
+                self.clients.handle.note_turn(false, now);
             }
-            if self.lacks_key && now - key_sought >= KEY_SOUGHT_EVERY {
+            if self.seat.lacks_key && now - key_sought >= KEY_SOUGHT_EVERY {
                 key_sought = now;
                 self.take_seat(now);
             }

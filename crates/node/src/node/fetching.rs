@@ -111,7 +111,7 @@ impl Node {
         tracing::info!(height = header.height, "installing a snapshot");
         self.chain.install(Snapshot { batch, bytes }, now)?;
         self.archive.skip_to(self.chain.settled().verdicts())?;
-        self.stats.snapshots_installed += 1;
+        self.clients.stats.snapshots_installed += 1;
         // The old journal cannot rebuild this state, and votes will soon rest on it.
         self.restart_journal()
     }

@@ -20,7 +20,7 @@ impl Node {
         let parent = |batch: &&Batch| self.chain.batch(&batch.header.parent);
         let held = std::iter::successors(self.chain.batch(&rival.ballot.header), parent);
         let headers = held.map(|batch| batch.header).take(KEPT_HEADERS).chain(last).collect();
-        self.overlay.disown(&rival.ballot, self.finalization.as_ref());
+        self.overlay.disown(&rival.ballot, self.clients.finalization.as_ref());
         // An old certificate was never followed, and replaying it must not undo a catch-up.
         if rival.ballot.view >= self.chain.settled().header.view {
             self.catch_up.abandon();
@@ -28,7 +28,7 @@ impl Node {
         }
         self.may_advance = true;
 
-        let (ours, now) = (self.handle.settled().finality.clone(), Instant::now());
+        let (ours, now) = (self.clients.handle.settled().finality.clone(), Instant::now());
         let is_news = self.forks.note_conflict(ours, Rival::new(rival, headers), now);
         self.forks
             .fork()
@@ -72,7 +72,7 @@ impl Node {
                 && self.chain.batch(&ballot.header).is_none()
         };
         let Some(quorum) = quorums.iter().find(is_strange) else { return Ok(()) };
-        if !self.forks.may_suspect(now) || !quorum.is_valid(&self.committee) {
+        if !self.forks.may_suspect(now) || !quorum.is_valid(&self.seat.committee) {
             return Ok(());
         }
         if self.chain.oldest_settled().view <= quorum.ballot.view {

@@ -22,7 +22,7 @@ impl Node {
     pub(super) fn restart_journal_if_due(&mut self) -> Result<(), NodeError> {
         let height = self.chain.snapshot_height();
         let is_staggered = self.memory.recent_sync() < STAGGERED_SYNC;
-        let due = height + if is_staggered { u64::from(self.me % STAGGER_HEIGHTS) } else { 0 };
+        let due = height + if is_staggered { u64::from(self.seat.me % STAGGER_HEIGHTS) } else { 0 };
         if height == self.memory.journal_height || self.chain.settled().header.height < due {
             return Ok(());
         }
@@ -31,11 +31,10 @@ impl Node {
 
     pub(super) fn restart_journal(&mut self) -> Result<(), NodeError> {
         self.archive.flush()?;
+        let quorums = self.clients.finalization.iter().chain(self.overlay.proofs());
         let records = (self.chain.snapshots().take(1).cloned().map(Record::Snapshot))
             .chain(self.chain.batches_since_snapshot().cloned().map(Record::Batch))
-            .chain(
-                self.finalization.iter().chain(self.overlay.proofs()).cloned().map(Record::Quorum),
-            )
+            .chain(quorums.cloned().map(Record::Quorum))
             .chain(self.forks.fork().cloned().map(Box::new).map(Record::Fork))
             .chain(self.author.outbox.own().copied().map(Record::Signed));
         let records: Vec<_> = records.map(|record| record.encode()).collect();

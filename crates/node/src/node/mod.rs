@@ -6,12 +6,13 @@ mod fetching;
 mod forks;
 mod journal;
 mod network;
+mod parts;
 mod petitioning;
 mod settling;
 mod voting;
 
 use crate::{
-    Applied, Handle, Keyring, Message, NodeError, Outdated, Stats, Tap,
+    Handle, Keyring, Message, NodeError, Outdated, Stats, Tap,
     author::Author,
     catch_up::{CatchUp, Uploads},
     chain::{Chain, State},
@@ -20,7 +21,7 @@ use crate::{
     handle::Request,
     log_time::Uptime,
     memory::{Memory, Recovered},
-    petitions::{Offers, Waiting},
+    petitions::Waiting,
     record::Record,
     slack::Slack,
     timers::TICK,
@@ -29,10 +30,10 @@ use crate::{
 };
 use lattice_execution::{Output, Worker};
 use lattice_ordering::{Action, Delays, Link, Overlay, Quorum, Socket};
-use lattice_planner::Pool;
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
 use network::Network;
+use parts::{Clients, Lane, Leading, Seat};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc};
 use tokio::{sync::mpsc, time::Instant};
@@ -56,49 +57,30 @@ pub struct Setup {
 
 /// Dropping it stops the node, as abruptly as a crash, which it is always ready for.
 pub struct Node {
-    me: ValidatorId,
-    /// Of the latest era that the node knows.
-    committee: Arc<Committee>,
-    /// The finalization that ended the era before.
-    ending: Option<Quorum>,
-    secret: Secret,
-    keyring: Option<Box<dyn Keyring>>,
-    /// `secret` is not the seat's in this era.
-    lacks_key: bool,
-    handle: Handle,
-    stats: Stats,
-
+    seat: Seat,
     network: Network,
+    lane: Lane,
+    clients: Clients,
+
+    // Agreeing on the log.
     overlay: Overlay,
-    propose_at: Option<Instant>,
+    leading: Leading,
     slack: Slack,
     uptime: Uptime,
 
+    // Holding it.
     chain: Chain,
-    catch_up: CatchUp,
-    uploads: Uploads,
-    /// Of the height that clients are shown.
-    finalization: Option<Quorum>,
-    /// Final heights that wait for a certificate which clients can be shown.
-    unannounced: Vec<Applied>,
-    forks: ForkWatch,
-    upkeep: Upkeep,
-    was_journal_damaged: bool,
     memory: Memory,
     archive: Archive,
-    standstill: Standstill,
+    upkeep: Upkeep,
+    forks: ForkWatch,
+    catch_up: CatchUp,
+    uploads: Uploads,
 
-    pool: Pool,
+    // What waits to get into it.
     author: Author,
     petitions: Waiting,
-    offers: Offers,
-    submissions: mpsc::Receiver<Request>,
-    worker: Box<dyn Worker>,
-    outputs: mpsc::Receiver<Output>,
-    /// Outputs that wait for a sync to share, and when each came.
-    unsigned: Vec<(Output, Instant)>,
-    /// The last state that the lane was shown.
-    shown: Digest,
+
     /// Something happened that may let the chain, a vote or an entry move on.
     may_advance: bool,
 }
@@ -134,44 +116,36 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let author = Author::new(me, secret.clone(), *committee.id());
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random());
     let ledger = chain.settled().ledger.clone();
-    let (handle, submissions) = Handle::new(succession.clone(), me, archive.clone(), ledger);
+    let (handle, requests) = Handle::new(succession.clone(), me, archive.clone(), ledger);
 
     let courier = Courier::new(Caller::Seat(me), succession, rng.random(), now);
 
     let mut node = Node {
-        me,
-        committee,
-        ending: None,
-        secret,
-        keyring,
-        lacks_key: false,
-        handle: handle.clone(),
-        stats: Stats::default(),
-        was_journal_damaged: journal_damage.is_some(),
+        seat: Seat { me, committee, ending: None, secret, keyring, lacks_key: false },
         network: Network::new(me, link, courier, socket, tap),
+        lane: Lane { worker, outputs, unsigned: Vec::new(), shown: Digest::default() },
+        clients: Clients {
+            handle: handle.clone(),
+            requests,
+            finalization: None,
+            unannounced: Vec::new(),
+            standstill,
+            was_journal_damaged: journal_damage.is_some(),
+            stats: Stats::default(),
+        },
         overlay,
-        propose_at: None,
+        leading: Leading::default(),
         slack: Slack::default(),
         uptime: Uptime::new(now),
         chain,
+        memory,
+        archive,
+        upkeep,
+        forks: ForkWatch::new(fork, now),
         catch_up,
         uploads: Uploads::new(now),
-        finalization: None,
-        unannounced: Vec::new(),
-        forks: ForkWatch::new(fork, now),
-        upkeep,
-        memory,
-        standstill,
-        archive,
-        pool: Pool::default(),
         author,
         petitions: Waiting::default(),
-        offers: Offers::default(),
-        submissions,
-        worker,
-        outputs,
-        unsigned: Vec::new(),
-        shown: Digest::default(),
         may_advance: true,
     };
     node.settle_recovered(&quorums)?;
@@ -202,15 +176,15 @@ impl Node {
             tokio::select! {
                 biased;
                 () = &mut alarm => self.may_advance = true,
-                output = self.outputs.recv() => {
+                output = self.lane.outputs.recv() => {
                     self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?);
                 }
                 read = poll_fn(|context| self.network.poll_read(context)) => read?,
-                Some(request) = self.submissions.recv() => match request {
+                Some(request) = self.clients.requests.recv() => match request {
                     Request::Entry(submission) => self.on_submission(submission),
                     Request::Petition(plea) => self.on_plea(plea),
                 },
-                () = self.handle.awaited() => {}
+                () = self.clients.handle.awaited() => {}
             }
             // Not left to the alarm, which rings only once the runtime has been idle.
             let now = Instant::now();
@@ -222,11 +196,11 @@ impl Node {
                 self.may_advance = true;
             }
             self.follow_through()?;
-            self.handle.note_turn(self.overlay.is_deferring(), Instant::now());
+            self.clients.handle.note_turn(self.overlay.is_deferring(), Instant::now());
             if let Some(outdated) = self.outdated() {
                 return self.stand_down(outdated).await;
             }
-            let wake_at = self.propose_at.map_or(next_tick, |at| at.min(next_tick));
+            let wake_at = self.leading.propose_at.map_or(next_tick, |at| at.min(next_tick));
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
             }
@@ -243,7 +217,7 @@ impl Node {
         self.memory.sync()?;
         self.publish(Instant::now());
         loop {
-            self.handle.note_turn(false, Instant::now());
+            self.clients.handle.note_turn(false, Instant::now());
             tokio::time::sleep(TICK).await;
         }
     }
@@ -270,7 +244,7 @@ impl Node {
         let vote_gap = self.vote()?;
         self.perform_actions()?;
         let (now, gap) = (Instant::now(), final_gap.or(vote_gap));
-        self.standstill.note(self.overlay.progress(), gap.is_some(), now);
+        self.clients.standstill.note(self.overlay.progress(), gap.is_some(), now);
         self.fetch(gap, now);
         self.publish(now);
         self.show_lane();
@@ -280,7 +254,7 @@ impl Node {
     }
 
     fn tick(&mut self, now: Instant) {
-        self.handle.call_roll_if_asked(&mut self.network.link, now);
+        self.clients.handle.call_roll_if_asked(&mut self.network.link, now);
         self.network.tick(now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.slack = Slack::of(Delays { sync, round_trip });
@@ -317,7 +291,8 @@ impl Node {
                 Action::Advanced(quorum) => {
                     let ballot = quorum.ballot;
                     tracing::debug!(kind = ?ballot.kind, view = ballot.view, "certificate");
-                    self.stats.terms_abandoned += u64::from(ballot.kind == VoteKind::Nullify);
+                    let is_abandoned = ballot.kind == VoteKind::Nullify;
+                    self.clients.stats.terms_abandoned += u64::from(is_abandoned);
                     // Terms also fail, without a leader, while the network waits for its history.
                     if self.overlay.leader(ballot.view).is_some() {
                         self.uptime.note_quorum(self.overlay.allowance(), now);

@@ -7,8 +7,8 @@ use tokio::time::Instant;
 
 impl Node {
     pub(super) fn on_plea(&mut self, Plea { petition, era, reply }: Plea) {
-        let is_checked = era == self.committee.era();
-        match if is_checked { Ok(()) } else { petitions::check(&self.committee, &petition) } {
+        let is_checked = era == self.seat.committee.era();
+        match if is_checked { Ok(()) } else { petitions::check(&self.seat.committee, &petition) } {
             Ok(()) => self.petitions.add(petition, reply),
             Err(denial) => _ = reply.send(Err(denial)),
         }
@@ -16,17 +16,17 @@ impl Node {
 
     pub(super) fn on_petitions(&mut self, from: ValidatorId, petitions: Vec<Petition>) {
         if self.leads_soon() {
-            self.offers.add(from, petitions);
+            self.leading.offers.add(from, petitions);
         }
     }
 
     pub(super) fn tend_petitions(&mut self, now: Instant) {
         if !self.leads_soon() {
-            self.offers.clear();
+            self.leading.offers.clear();
         }
         let ledgers = ledgers(&self.chain, &self.overlay);
         for arrival in self.network.welcome(ledgers.settled) {
-            self.petitions.add_unasked(arrival, &self.committee);
+            self.petitions.add_unasked(arrival, &self.seat.committee);
         }
         self.petitions.review(ledgers.settled, ledgers.tip);
         let Some(leader) = self.overlay.leader(self.overlay.next_proposal()) else { return };
@@ -42,7 +42,8 @@ impl Node {
         parent: &State,
         now: Instant,
     ) -> Vec<Petition> {
-        let (chosen, forgers) = self.offers.select(&parent.ledger, &self.committee, view);
+        let (chosen, forgers) =
+            self.leading.offers.select(&parent.ledger, &self.seat.committee, view);
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged a petition", now));
         chosen
     }

@@ -19,7 +19,7 @@ impl Node {
             self.settle_if_held(quorum)?;
         }
         // Only what became final after the evidence counts as progress.
-        let is_still_there = |fork: &Fork| fork.ours == self.handle.settled().finality;
+        let is_still_there = |fork: &Fork| fork.ours == self.clients.handle.settled().finality;
         if let Some(fork) = fork.filter(is_still_there) {
             self.forks = ForkWatch::new(Some(fork), Instant::now());
         }
@@ -46,7 +46,7 @@ impl Node {
 
     /// Settles all that the latest finalization covers, or says what is missing.
     pub(super) fn settle(&mut self) -> Result<Option<Gap>, NodeError> {
-        let newest = self.overlay.finalization().or(self.ending.as_ref()).cloned();
+        let newest = self.overlay.finalization().or(self.seat.ending.as_ref()).cloned();
         let goal = self.catch_up.goal().cloned();
         let mut unreached = None;
         for quorum in goal.filter(|goal| Some(goal) != newest.as_ref()).into_iter().chain(newest) {
@@ -88,19 +88,18 @@ impl Node {
             self.chain.settle(state);
         }
         if states.iter().any(|(.., effects)| !effects.verdicts.is_empty()) {
-            self.memory.prepare_to_show(self.committee.id(), &quorum)?;
+            self.memory.prepare_to_show(self.seat.committee.id(), &quorum)?;
         }
         self.note_ending(&quorum);
         self.forks.note_progress();
         for (header, entries, effects) in states {
             self.author.outbox.note_final(&entries, &effects.standings);
-            self.unannounced.push(Applied { header, effects });
+            self.clients.unannounced.push(Applied { header, effects });
         }
         // A proof has no place for the view in which a batch was repeated. The next era's first will do.
         if quorum.ballot.view == self.chain.settled().header.view {
             self.publish_finality(quorum.clone());
-            self.finalization = Some(quorum);
-            self.unannounced.drain(..).for_each(|applied| self.handle.announce(applied));
+            self.clients.announce(quorum);
         }
         Ok(())
     }
@@ -115,7 +114,7 @@ impl Node {
             ledger: state.ledger.clone(),
             stakes: self.chain.stakes().cloned(),
         };
-        self.handle.published().settled = Arc::new(settled);
+        self.clients.handle.published().settled = Arc::new(settled);
     }
 
     /// A finalization from after the start covers all that any client was shown before it.
@@ -129,25 +128,24 @@ impl Node {
 
     /// Whether a finalization must be checked as soon as it comes.
     pub(super) fn awaits_finality(&self) -> bool {
-        self.handle.is_attended() || !self.is_ready() || self.ends_era(self.chain.tip())
+        self.clients.handle.is_attended() || !self.is_ready() || self.ends_era(self.chain.tip())
     }
 
     fn shown_view(&self) -> u64 {
-        self.handle.settled().finality.as_ref().map_or(0, |finality| finality.header.view)
+        self.clients.handle.settled().finality.as_ref().map_or(0, |finality| finality.header.view)
     }
 
     pub(super) fn publish(&mut self, now: Instant) {
         let (view, traffic) = (self.overlay.progress().view, self.network.link.traffic());
         let (is_ready, height) = (self.is_ready(), self.chain.settled().header.height);
-        let mut published = self.handle.published();
+        let mut published = self.clients.handle.published();
         if std::mem::replace(&mut published.is_ready, is_ready) != is_ready {
             tracing::info!(height, "{}", if is_ready { "caught up" } else { "catching up" });
         }
         published.refusal = self.network.link.refusal(REFUSAL_SHOWN_FOR, now);
-        let joining = |answers| Wait::to_join(answers, self.committee.rules());
-        let wait =
-            self.dormancy().or(self.overlay.answers().map(joining)).or(self.standstill.wait(now));
-        let wait = wait.filter(|_| !self.forks.is_outrun());
+        let joining = |answers| Wait::to_join(answers, self.seat.committee.rules());
+        let wait = self.dormancy().or(self.overlay.answers().map(joining));
+        let wait = wait.or(self.clients.standstill.wait(now)).filter(|_| !self.forks.is_outrun());
         let is_news = |new: &Wait| match (new, published.wait) {
             (Wait::Quorum { .. }, _) | (Wait::Handovers { .. }, Some(Wait::Handovers { .. })) => {
                 false
@@ -164,13 +162,13 @@ impl Node {
             let is_stranded = !is_ready && fork.ours == published.settled.finality;
             Fork { is_outrun: fork.is_outrun || is_stranded, ..fork.clone() }
         });
-        self.memory.fill_in(&mut self.stats);
+        self.memory.fill_in(&mut self.clients.stats);
         published.stats = Stats {
             height,
             view,
             leader: self.overlay.leader(view).map_or(published.stats.leader, u64::from),
             voting: is_ready.into(),
-            final_age_us: self.standstill.final_age(now).as_micros() as u64,
+            final_age_us: self.clients.standstill.final_age(now).as_micros() as u64,
             bytes_sent: traffic.bytes_sent,
             bytes_received: traffic.bytes_received,
             datagrams_dropped: traffic.datagrams_dropped,
@@ -182,8 +180,8 @@ impl Node {
             entries_pending: self.author.outbox.len() as u64,
             damage_found: self.archive.damage_found()
                 + self.network.courier.repairs
-                + u64::from(self.was_journal_damaged),
-            ..self.stats
+                + u64::from(self.clients.was_journal_damaged),
+            ..self.clients.stats
         };
     }
 }

@@ -38,7 +38,7 @@ enum Check {
 impl Node {
     /// Casts the votes that it can. Returns a batch that another one waits for.
     pub(super) fn vote(&mut self) -> Result<Option<Gap>, NodeError> {
-        self.propose_at = None;
+        self.leading.propose_at = None;
         if !self.forks.may_vote(Instant::now()) {
             self.overlay.set_fit_to_lead(false);
             return Ok(None);
@@ -93,12 +93,13 @@ impl Node {
             parent.ends_term_before(self.overlay.progress().view - 1, self.overlay.longest_term());
         let Some(view) = self.overlay.view_to_propose(is_term_spent, now) else { return };
         let round = self.overlay.view_began().saturating_duration_since(parent.drift.seen);
-        let due = parent.drift.seen + parent.planner.pace(&self.pool, &parent.ledger, round);
+        let due =
+            parent.drift.seen + parent.planner.pace(&self.leading.pool, &parent.ledger, round);
         let due = due.max(self.overlay.view_began() + self.slack.for_stragglers);
         if parent.ends_term_before(view, self.overlay.longest_term()) {
             self.overlay.resign(now);
         } else if now < due {
-            self.propose_at = Some(due.min(now + POOL_WATCHED_EVERY));
+            self.leading.propose_at = Some(due.min(now + POOL_WATCHED_EVERY));
         } else {
             let batch = self.build(view, parent, now);
             self.overlay.propose(batch, now);
@@ -110,14 +111,15 @@ impl Node {
             return self.chain.batch(&parent.digest).expect("an executed batch is held").clone();
         }
         let petitions = self.select_petitions(view, parent, now);
+        let (pool, committee) = (&mut self.leading.pool, &self.seat.committee);
+        let verify = |entries: &[_]| committee.verify_entries(entries);
         let Selection { mut entries, forgers } =
-            self.pool.select(&parent.ledger, &parent.planner, parent.entry_limit, |entries| {
-                self.committee.verify_entries(entries)
-            });
+            pool.select(&parent.ledger, &parent.planner, parent.entry_limit, verify);
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
-        let (network, skipped) = (self.committee.id(), parent.planner.skipped());
+        let (network, skipped) = (committee.id(), parent.planner.skipped());
         let (body, bytes) = loop {
-            let bytes = Body::encode(network, view, &self.secret, &entries, &petitions, skipped);
+            let bytes =
+                Body::encode(network, view, &self.seat.secret, &entries, &petitions, skipped);
             match Body::decode(&bytes) {
                 Some(body) => break (body, bytes),
                 // The largest network's fullest batch fits only if most of it is reports.
@@ -179,7 +181,7 @@ impl Node {
         }
         let drift = parent.drift.after(step_us, self.time_up_since(&parent.drift, now), now);
         let state = Body::decode(body)
-            .filter(|body| body.is_rightly_signed(&self.committee, view, leader))
+            .filter(|body| body.is_rightly_signed(&self.seat.committee, view, leader))
             .map(|body| parent.child(view, header.time_us, header.body, body, drift))
             .filter(|state| state.digest == digest);
         state.map_or(Check::Invalid, |state| Check::Valid {

@@ -1,0 +1,92 @@
+//! Parts of a [`super::Node`] that have one job each, and need no other part for it.
+
+use crate::{
+    Applied, Handle, Keyring, Stats, chain::State, handle::Request, petitions::Offers,
+    wait::Standstill,
+};
+use lattice_execution::{Output, Worker};
+use lattice_ordering::Quorum;
+use lattice_planner::Pool;
+use lattice_protocol::{Committee, Digest, Secret, ValidatorId, era_of};
+use std::sync::Arc;
+use tokio::{sync::mpsc, time::Instant};
+
+/// Who the node is, in the latest era that it knows.
+pub struct Seat {
+    pub me: ValidatorId,
+    pub committee: Arc<Committee>,
+    /// The finalization that ended the era before.
+    pub ending: Option<Quorum>,
+    pub secret: Secret,
+    pub keyring: Option<Box<dyn Keyring>>,
+    /// `secret` is not the seat's in this era.
+    pub lacks_key: bool,
+}
+
+impl Seat {
+    pub fn era_entered(&self) -> u64 {
+        self.ending.as_ref().map_or(0, |ending| era_of(ending.ballot.view) + 1)
+    }
+
+    /// Takes this era's key from the keyring, if it has changed.
+    pub fn seek_key(&mut self) {
+        let identity = &self.committee.genesis().validators[usize::from(self.me)].identity;
+        let is_its = |secret: &Secret| secret.identity() == *identity;
+        let held = Some(self.secret.clone()).filter(is_its);
+        match held.or_else(|| self.keyring.as_mut()?.find(identity).filter(is_its)) {
+            Some(secret) => (self.secret, self.lacks_key) = (secret, false),
+            None => self.lacks_key = true,
+        }
+    }
+}
+
+/// What the node gathers for its next proposal.
+#[derive(Default)]
+pub struct Leading {
+    pub pool: Pool,
+    pub offers: Offers,
+    pub propose_at: Option<Instant>,
+}
+
+/// The node's end of its execution lane.
+pub struct Lane {
+    pub worker: Box<dyn Worker>,
+    pub outputs: mpsc::Receiver<Output>,
+    /// Outputs that wait for a sync to share, and when each came.
+    pub unsigned: Vec<(Output, Instant)>,
+    /// The last state that the lane was shown.
+    pub shown: Digest,
+}
+
+impl Lane {
+    pub fn show(&mut self, tip: &State) {
+        self.shown = tip.digest;
+        self.worker.observe(&tip.ledger, &tip.planner);
+    }
+
+    /// All that the lane has found by now, oldest first.
+    pub fn take_outputs(&mut self) -> impl Iterator<Item = Output> {
+        let waiting = self.unsigned.drain(..).map(|(output, _)| output);
+        waiting.chain(std::iter::from_fn(|| self.outputs.try_recv().ok()))
+    }
+}
+
+/// What clients ask for and are shown.
+pub struct Clients {
+    pub handle: Handle,
+    pub requests: mpsc::Receiver<Request>,
+    /// Of the height that they are shown.
+    pub finalization: Option<Quorum>,
+    /// Final heights that wait for a certificate which they can be shown.
+    pub unannounced: Vec<Applied>,
+    pub standstill: Standstill,
+    pub was_journal_damaged: bool,
+    pub stats: Stats,
+}
+
+impl Clients {
+    pub fn announce(&mut self, finalization: Quorum) {
+        self.finalization = Some(finalization);
+        self.unannounced.drain(..).for_each(|applied| self.handle.announce(applied));
+    }
+}
