@@ -199,7 +199,7 @@ impl CatchUp {
         self.suspect.is_some()
     }
 
-    /// Call it after planning, after each answer, and ten times a second.
+    /// Call it after planning, after each answer, and on every tick.
     pub fn requests(
         &mut self,
         signers: Option<&Signers>,

@@ -52,6 +52,19 @@ pub const FORGER_IGNORED_FOR: Duration = secs(60);
 /// While the node lacks its seat's key. Each search reads the key files.
 pub const KEY_SOUGHT_EVERY: Duration = secs(1);
 
+// Catching up. The delays by which `catch_up/flow.rs` finds a link's rate are part of its formulas.
+
+/// Until the next peer is asked for an item: half as long again as first answers have taken.
+pub const FETCH_RETRY: Retry = Retry::between(ticks(3), secs(8));
+/// With three such pauses, the time that a transfer has to show its pace, and that it may be silent.
+pub const TRANSFER_TRIAL: Duration = secs(1);
+/// The wait doubles after each race, which bounds what racing costs.
+pub const FIRST_RACE_AFTER: Duration = secs(4);
+/// A peer that is silent for this long loses its transfers and its flow.
+pub const SOURCE_KEPT_FOR: Duration = secs(15);
+/// An item is kept for as long as a peer may be fetching it, so a snapshot outlives its successors.
+pub const UPLOAD_KEPT_FOR: Duration = SOURCE_KEPT_FOR.saturating_add(secs(5));
+
 // Rival histories.
 
 /// The rival must grow for this long while our history does not.

@@ -9,7 +9,10 @@ use super::{
     item::{MAX_ASKED_PIECES, PAGE_BYTES, PIECE_BYTES},
     transfer::Transfer,
 };
-use crate::{Fetch, Fetched, Item};
+use crate::{
+    Fetch, Fetched, Item,
+    timers::{FETCH_RETRY, FIRST_RACE_AFTER, SOURCE_KEPT_FOR, TRANSFER_TRIAL},
+};
 use bytes::Bytes;
 use lattice_protocol::{Signers, ValidatorId};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -19,13 +22,6 @@ use std::{
 };
 use tokio::time::Instant;
 
-const SECOND: Duration = Duration::from_secs(1);
-const LEAST_PATIENCE: Duration = Duration::from_millis(290);
-const MOST_PATIENCE: Duration = Duration::from_secs(8);
-/// A peer that is silent for this long loses its transfers and its flow.
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(15);
-/// The wait doubles after each race, which bounds what racing costs.
-const FIRST_RACE_AFTER: Duration = Duration::from_secs(4);
 /// Peers are asked one at a time this often, and then for one piece each in doubling numbers.
 const SINGLE_TRIES: u32 = 3;
 const MAX_ASKED_AT_ONCE: usize = 64;
@@ -69,20 +65,20 @@ struct Download {
 
 impl Download {
     fn is_flowing(&self, patience: Duration, now: Instant) -> bool {
-        let is_live = |transfer: &Transfer| now - transfer.heard < SECOND + 3 * patience;
+        let is_live = |transfer: &Transfer| now - transfer.heard < TRANSFER_TRIAL + 3 * patience;
         self.transfers.iter().any(|transfer| transfer.started.is_some() && is_live(transfer))
     }
 
     /// A later transfer that has had its trial stays only if it should end well before the others.
     fn drop_losers(&mut self, patience: Duration, now: Instant) {
-        let (trial, mut soonest, mut racing) = (SECOND + 3 * patience, Duration::MAX, 0);
+        let (trial, mut soonest, mut racing) = (TRANSFER_TRIAL + 3 * patience, Duration::MAX, 0);
         self.transfers.retain(|transfer| {
             let silence = now - transfer.heard;
             let Some((started, left)) = transfer.started.zip(transfer.time_left(now)) else {
-                return silence < FORGOTTEN_AFTER;
+                return silence < SOURCE_KEPT_FOR;
             };
             let is_kept =
-                silence < FORGOTTEN_AFTER && (now - started < trial || left < soonest / 2);
+                silence < SOURCE_KEPT_FOR && (now - started < trial || left < soonest / 2);
             if silence < trial {
                 soonest = soonest.min(left);
             }
@@ -127,7 +123,7 @@ impl Downloads {
             sources,
             recruiting: None,
             distrusted,
-            patience: LEAST_PATIENCE,
+            patience: FETCH_RETRY.first,
         }
     }
 
@@ -225,7 +221,7 @@ impl Downloads {
         signers: Option<&Signers>,
         now: Instant,
     ) -> Vec<(ValidatorId, Fetch)> {
-        self.flows.retain(|_, flow| now - flow.heard < FORGOTTEN_AFTER);
+        self.flows.retain(|_, flow| now - flow.heard < SOURCE_KEPT_FOR);
         self.sources.retain(|peer| self.flows.contains_key(peer));
         if self.flows.is_empty() {
             (self.recruiting, self.distrusted) = <_>::default();
@@ -249,7 +245,7 @@ impl Downloads {
                     None if position < known => continue,
                     None => transfer.take_due(
                         if is_probe { 1 } else { first_pieces },
-                        MOST_PATIENCE,
+                        FETCH_RETRY.longest,
                         now,
                     ),
                 };
@@ -295,7 +291,7 @@ impl Downloads {
         };
         let first = download.untried.len().saturating_sub(wanted);
         let is_searching = download.tries > SINGLE_TRIES && first > 0;
-        download.next_try = now + if is_searching { LEAST_PATIENCE } else { self.patience };
+        download.next_try = now + if is_searching { FETCH_RETRY.first } else { self.patience };
         for peer in download.untried.drain(first..) {
             self.next_id = self.next_id.wrapping_add(1);
             download.transfers.push(Transfer::new(self.next_id, peer, guess as u16, now));
@@ -324,7 +320,7 @@ impl Downloads {
     ) -> Option<(Item, Bytes)> {
         let beside = self.filling_rate(now);
         let waited_ms = ((now - self.epoch).as_millis() as u32).wrapping_sub(answer.stamp);
-        let round_trip = Duration::from_millis(waited_ms.into()).min(FORGOTTEN_AFTER);
+        let round_trip = Duration::from_millis(waited_ms.into()).min(SOURCE_KEPT_FOR);
         let (download, position) = self.downloads.iter_mut().find_map(|download| {
             let is_its = |t: &Transfer| (t.id, t.peer) == (answer.transfer, from);
             download.transfers.iter().position(is_its).map(|position| (download, position))
@@ -332,8 +328,7 @@ impl Downloads {
         let transfer = &mut download.transfers[position];
         if transfer.started.is_none() {
             // A stamp is the peer's word, but no answer took longer than its transfer is old.
-            let fair =
-                (3 * round_trip.min(now - transfer.heard) / 2).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+            let fair = FETCH_RETRY.bound(3 * round_trip.min(now - transfer.heard) / 2);
             self.patience = (self.patience + fair) / 2;
         }
         let Some(piece) = answer.piece else {

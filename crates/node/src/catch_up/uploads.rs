@@ -1,14 +1,12 @@
 //! Answers peers' requests for pieces.
 
 use super::item::{MAX_ASKED_PIECES, MAX_SNAPSHOT_BYTES, PIECE_BYTES};
-use crate::{Fetch, Fetched, Item, Piece, budget::Budget};
+use crate::{Fetch, Fetched, Item, Piece, budget::Budget, timers::UPLOAD_KEPT_FOR};
 use bytes::Bytes;
 use lattice_protocol::ValidatorId;
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 use tokio::time::Instant;
 
-/// An item is kept for as long as it is being fetched, so a snapshot outlives its successors.
-const KEPT_UNUSED: Duration = Duration::from_secs(20);
 const KEPT_SNAPSHOT_BYTES: usize = 2 * MAX_SNAPSHOT_BYTES;
 const KEPT_OTHER_BYTES: usize = 8 << 20;
 const KEPT_ITEMS: usize = 256;
@@ -71,7 +69,7 @@ impl Uploads {
                 _ => (&mut other_bytes, KEPT_OTHER_BYTES),
             };
             *total += bytes.len();
-            *total <= most && now - *used < KEPT_UNUSED
+            *total <= most && now - *used < UPLOAD_KEPT_FOR
         });
     }
 }
