@@ -332,3 +332,26 @@ fn a_backer_refuses_a_runaway_block_after_one_run() {
     assert_eq!(bench.answer(duty), (0, Output::Pass(duty.reference, Refused)));
     assert_eq!(bench.script().begun, [0]);
 }
+
+#[test]
+fn a_repeat_is_not_dropped_for_a_run_that_falls_short_of_a_new_depth() {
+    let mut bench = Bench::seasoned();
+    let mut covered = vouched(&bench, seat(0, ENDLESS), 300_000);
+    covered.peers.approved_us = Some(300_000);
+    bench.assign(&[covered]);
+    bench.run_for(4 * SECOND);
+    let deeper = Duty { depth_us: 5 * SECOND, reach_us: 5 * SECOND, ..duty(Dispute, 0, ENDLESS) };
+    assert!(report(&mut bench, opposed(deeper, 301)).1.estimate_us() >= 5 * SECOND);
+}
+
+#[test]
+fn what_liars_have_taught_a_backer_does_not_deny_a_good_block_its_vouch() {
+    let mut bench = Bench::seasoned();
+    for slot in 0..40 {
+        let duty = duty(Check, slot, 300_000);
+        bench.answer(duty);
+        bench.lengths.add(duty.reference, Some(lattice_rules::Log2::of_fraction(40, 100)));
+    }
+    assert!(report(&mut bench, backing(50, 400_000)).1.estimate_us() > 500_000);
+    assert!(report(&mut bench, backing(51, 800_000)).1.estimate_us() <= SECOND);
+}
