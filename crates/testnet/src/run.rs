@@ -1,5 +1,6 @@
 //! `lattice run`: a network of real processes, on this machine or on many.
 
+mod attendance;
 mod capacity;
 mod faults;
 mod fleet;
@@ -209,7 +210,8 @@ impl Site {
         tell!("Watch it live at {}", self.layout.api(0));
         let observed = tokio::spawn(observer.observe(session.units_per_s));
         let mut records: Records = faults::inject_during(self, &mut fleet, observed).await???;
-        fleet.explain_silences(&mut records.measurements);
+        let now_s = clock.seconds().unwrap_or_default();
+        fleet.explain_silences(&mut records.measurements, &announcer.attendance(), now_s);
         drop(fleet);
         records.measurements.cpu_share = Some(share);
         let summary = outcome::save(&records, &self.folders.out)?;

@@ -1,9 +1,9 @@
 //! This machine's validator processes. Dropping the fleet ends them.
 
-use super::{Site, StartError, session::Session};
+use super::{Site, StartError, attendance::Attendance, session::Session};
 use crate::{
     clock::ScenarioClock,
-    records::{Measurements, NodeRecord},
+    records::{Measurements, NodeRecord, Silence},
     tell, validator,
 };
 use anyhow::{Context, Result, bail};
@@ -182,13 +182,20 @@ impl<'a> Fleet<'a> {
         Ok(running.map_or(Ok(()), |child| signal(child, Signal::CONT))?)
     }
 
-    /// On one machine, only a kill from outside excuses a silent node.
-    pub fn explain_silences(&self, measurements: &mut Measurements) {
+    /// Only a kill from outside excuses a silent node, or the absence of its whole machine.
+    pub fn explain_silences(
+        &self,
+        measurements: &mut Measurements,
+        attendance: &Attendance,
+        now_s: f64,
+    ) {
         let loss = |validator| self.processes.get(&validator).and_then(|process| process.loss);
-        measurements.silences.retain(|silence| match loss(silence.validator) {
-            Some(loss) => loss == Loss::Killed,
-            None => self.site.layout.is_spread(),
-        });
+        let excused = |&silence: &Silence| match loss(silence.validator) {
+            Some(Loss::Killed) => vec![silence],
+            Some(_) => Vec::new(),
+            None => attendance.excused(self.site.layout.host_of(silence.validator), silence, now_s),
+        };
+        measurements.silences = measurements.silences.iter().flat_map(excused).collect();
         measurements.failed = self.validators();
         measurements.failed.retain(|&validator| loss(validator) == Some(Loss::Failed));
     }

@@ -110,6 +110,19 @@ impl Layout {
         self.here == 0
     }
 
+    /// This machine's place among the hosts.
+    pub fn here(&self) -> usize {
+        self.here
+    }
+
+    pub fn host_of(&self, validator: ValidatorId) -> usize {
+        self.places[usize::from(validator)].0
+    }
+
+    pub fn host_count(&self) -> usize {
+        self.hosts.len()
+    }
+
     pub fn first(&self) -> &Host {
         &self.hosts[0]
     }

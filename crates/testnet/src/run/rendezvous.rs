@@ -1,10 +1,10 @@
 //! How machines agree on a run. The first host serves one read-only notice, and the others poll it.
 //! Each works out its own processes and faults from the scenario, so no command crosses the network.
 
-use super::{StartError, layout::Layout, session::Session};
+use super::{StartError, attendance::Attendance, layout::Layout, session::Session};
 use crate::{clock::ScenarioClock, scenario::Scenario, tell};
 use anyhow::{Context, Result, bail, ensure};
-use axum::{Json, Router, routing::get};
+use axum::{Json, Router, extract::Path, routing::get};
 use lattice_protocol::Digest;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -38,6 +38,7 @@ pub struct Notice {
 struct Board {
     run: Option<(Session, ScenarioClock)>,
     ending: Option<Ending>,
+    attendance: Attendance,
 }
 
 /// Serves the notice if this is the first of several hosts.
@@ -50,8 +51,15 @@ impl Announcer {
             let address = layout.first().supervisor_address();
             let listener = TcpListener::bind(address).await;
             let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-            let notice = async move || {
-                let Board { run, ending } = &*board.borrow();
+            let (register, hosts) = (sender.clone(), layout.host_count());
+            let notice = async move |Path(host): Path<usize>| {
+                register.send_modify(|Board { run, attendance, .. }| {
+                    let now_s = run.as_ref().and_then(|(_, clock)| clock.seconds());
+                    if let Some(now_s) = now_s.filter(|_| (1..hosts).contains(&host)) {
+                        attendance.hear(host, now_s..now_s);
+                    }
+                });
+                let Board { run, ending, .. } = &*board.borrow();
                 Json(run.as_ref().map(|(session, clock)| Notice {
                     session: *session,
                     time_s: clock.seconds(),
@@ -59,14 +67,22 @@ impl Announcer {
                 }))
             };
             tokio::spawn(
-                axum::serve(listener, Router::new().route("/run", get(notice))).into_future(),
+                axum::serve(listener, Router::new().route("/run/{host}", get(notice)))
+                    .into_future(),
             );
         }
         Ok(Self(sender))
     }
 
     pub fn announce(&self, session: Session, clock: ScenarioClock) {
-        self.0.send_modify(|board| board.run = Some((session, clock)));
+        self.0.send_modify(|board| {
+            board.attendance.hear(0, clock.seconds().unwrap_or(f64::MIN)..f64::MAX);
+            board.run = Some((session, clock));
+        });
+    }
+
+    pub fn attendance(&self) -> Attendance {
+        self.0.borrow().attendance.clone()
     }
 
     /// Waits until every host that is listening has had time to hear.
@@ -90,7 +106,7 @@ impl Follower {
         let http = reqwest::Client::builder().no_proxy().timeout(POLL_TIMEOUT).build();
         Self {
             http: http.expect("a client without TLS has nothing to load"),
-            url: format!("http://{}/run", layout.first()),
+            url: format!("http://{}/run/{}", layout.first(), layout.here()),
             setup: layout.digest(scenario),
         }
     }
