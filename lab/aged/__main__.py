@@ -77,7 +77,8 @@ def run_example(network: Network, seat: int, slot: int) -> float:
 
 def empty(args: argparse.Namespace) -> None:
     """A node without a data folder, beside three that have days of verdicts."""
-    with aged(args.generator, args.folder, f"--days {args.days} --whole {args.whole}") as network:
+    shape = f"--days {args.days} --disputes {args.disputes} --whole {args.whole}"
+    with aged(args.generator, args.folder, shape) as network:
         size = sum(file.stat().st_blocks for file in (network.folder / "data0").iterdir()) * 512
         say("folder", megabytes_a_day=size / 1e6 / args.days)
         start_all(network, args.lattice)
@@ -150,6 +151,7 @@ def main() -> None:
     parser.add_argument("--generator", type=Path, default="target/release/examples/aged")
     parser.add_argument("--folder", type=Path, default=".", help="where there is room for the data")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--disputes", type=int, default=5, help="a minute")
     parser.add_argument("--whole", type=int, default=3, help="how many peers hold the verdicts")
     parser.add_argument("--fill-s", type=float, default=300, help="how long to watch them fetched")
     args = parser.parse_args()

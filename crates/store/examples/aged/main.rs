@@ -18,7 +18,6 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc};
 use turnover::{ERAS_A_DAY, SEATS_AN_ERA};
 
 const PROTOCOL: u16 = 2;
-const DISPUTES_A_MINUTE: u64 = 5;
 /// As many as fill a few megabytes.
 const VERDICTS_AT_ONCE: usize = 8000;
 const HANDOVERS_AT_ONCE: usize = 3000;
@@ -29,6 +28,9 @@ struct Args {
     /// Days of verdicts
     #[arg(long, default_value_t = 0.0)]
     days: f64,
+    /// Disputes of 900 reports among each minute's 400 verdicts
+    #[arg(long, default_value_t = 5)]
+    disputes: u64,
     /// Days of handovers
     #[arg(long, default_value_t = 0.0)]
     turnover_days: f64,
@@ -91,7 +93,7 @@ fn make(args: &Args, genesis: &Arc<Committee>) -> anyhow::Result<()> {
     for first in (0..args.verdicts()).step_by(VERDICTS_AT_ONCE) {
         let sequences = first..args.verdicts().min(first + VERDICTS_AT_ONCE as u64);
         let made: Vec<Verdict> =
-            sequences.into_par_iter().map(|at| verdict(at, DISPUTES_A_MINUTE)).collect();
+            sequences.into_par_iter().map(|at| verdict(at, args.disputes)).collect();
         whole.par_iter().try_for_each(|each| each.append(&made).and_then(|()| each.flush()))?;
     }
 
@@ -129,10 +131,10 @@ fn make(args: &Args, genesis: &Arc<Committee>) -> anyhow::Result<()> {
 }
 
 /// Each is found by its shard and slot, and proved.
-fn check(archive: &Archive, count: u64) -> anyhow::Result<()> {
+fn check(archive: &Archive, args: &Args) -> anyhow::Result<()> {
     let tree = archive.frontier();
-    (0..count).into_par_iter().try_for_each(|sequence| {
-        let made = verdict(sequence, DISPUTES_A_MINUTE);
+    (0..args.verdicts()).into_par_iter().try_for_each(|sequence| {
+        let made = verdict(sequence, args.disputes);
         let path = archive.path(sequence, tree.size())?;
         let root = merkle::root_from_path(made.leaf(), sequence, tree.size(), &path);
         let is_right = archive.find(made.shard, made.slot)? == Some(made);
@@ -145,7 +147,7 @@ fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let genesis = args.genesis()?;
     match args.check {
-        Some(seat) => check(&args.open(&genesis, seat)?.1.archive, args.verdicts()),
+        Some(seat) => check(&args.open(&genesis, seat)?.1.archive, &args),
         None => make(&args, &genesis),
     }
 }
