@@ -1,4 +1,4 @@
-//! A node's succession of committees. Only the present one is in memory, so that neither the start
+//! A node's succession of committees. Only the latest are in memory, so that neither the start
 //! nor the memory grows with the number of handovers.
 
 mod shelf;
@@ -13,6 +13,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// How many handovers and changes may wait in memory, at under 1 kB each.
 const UNSAVED_PARTS: usize = 4096;
+/// A commit of the index takes four syncs, for which every node's votes would wait at a handover.
+/// So it comes only after this many, which a start reads in a moment.
+const UNLISTED_PARTS: usize = 256;
 const SCRUBBED_HANDOVERS: usize = 8;
 
 /// What pages ask about every verdict. It grows only with changes of the rules.
@@ -38,7 +41,10 @@ pub struct StoredSuccession {
     current: Arc<Committee>,
     last: Option<Arc<Handover>>,
     milestones: Arc<Milestones>,
-    unsaved: Vec<Handover>,
+    /// The latest, which the index lacks.
+    unlisted: Vec<Handover>,
+    /// Where the saved ones among those begin.
+    places: Vec<u64>,
     /// Of the saved ones, in their file.
     end: u64,
 }
@@ -52,8 +58,9 @@ impl StoredSuccession {
     }
 
     fn empty(shelf: Arc<Shelf>) -> Self {
-        let (current, (last, milestones, unsaved, end)) = (shelf.genesis.clone(), <_>::default());
-        Self { shelf, current, last, milestones, unsaved, end }
+        let (current, (last, milestones, unlisted, places, end)) =
+            (shelf.genesis.clone(), <_>::default());
+        Self { shelf, current, last, milestones, unlisted, places, end }
     }
 
     fn resume(&mut self) -> Result<(), StoreError> {
@@ -133,21 +140,26 @@ impl StoredSuccession {
         eras: Range<u64>,
     ) -> impl Iterator<Item = Result<Handover, StoreError>> {
         (eras.start..eras.end.min(self.current.era())).map(|era| {
-            match era.checked_sub(self.saved()) {
-                Some(index) => Ok(self.unsaved[index as usize].clone()),
+            match era.checked_sub(self.listed()) {
+                Some(index) => Ok(self.unlisted[index as usize].clone()),
                 None => self.shelf.handover(era),
             }
         })
     }
 
-    /// The latest `most` saved handovers that changed a seat's keys, oldest first.
+    /// The latest `most` handovers that changed a seat's keys, oldest first.
     pub fn new_keys(&self, seat: ValidatorId, most: usize) -> Result<Vec<Handover>, StoreError> {
-        let eras = self.shelf.new_keys(seat, self.saved(), most)?;
-        eras.into_iter().map(|era| self.shelf.handover(era)).collect()
+        let is_its = |change: &Change| change.new_identity().is_some_and(|(at, _)| at == seat);
+        let mut latest =
+            Vec::from_iter(self.unlisted.iter().filter(|it| it.changes.iter().any(is_its)));
+        latest.drain(..latest.len().saturating_sub(most));
+        let eras = self.shelf.new_keys(seat, self.listed(), most - latest.len())?;
+        let listed = eras.into_iter().map(|era| self.shelf.handover(era));
+        listed.chain(latest.into_iter().cloned().map(Ok)).collect()
     }
 
-    fn saved(&self) -> u64 {
-        self.current.era() - self.unsaved.len() as u64
+    fn listed(&self) -> u64 {
+        self.current.era() - self.unlisted.len() as u64
     }
 
     /// Takes the next handover, whose certificate and changes the caller has checked.
@@ -159,12 +171,16 @@ impl StoredSuccession {
         let seats = handover.changes.iter().filter(|change| change.gives_a_seat());
         milestones.seated_us.extend(seats.filter_map(|seat| Some((seat.validator()?, time_us))));
         self.last = Some(Arc::new(handover.clone()));
-        self.unsaved.push(handover);
+        self.unlisted.push(handover);
         Ok(())
     }
 
     pub fn should_save(&self) -> bool {
-        self.unsaved.iter().map(|each| 1 + each.changes.len()).sum::<usize>() >= UNSAVED_PARTS
+        self.unlisted_parts() >= UNSAVED_PARTS
+    }
+
+    fn unlisted_parts(&self) -> usize {
+        self.unlisted.iter().map(|each| 1 + each.changes.len()).sum()
     }
 
     /// Returns once all are durable.
@@ -174,22 +190,26 @@ impl StoredSuccession {
     }
 
     fn write(&mut self) -> Result<(), StoreError> {
-        if self.unsaved.is_empty() {
+        let unsaved = &self.unlisted[self.places.len()..];
+        if unsaved.is_empty() {
             return Ok(());
         }
-        let places = self.shelf.write(&self.unsaved, &mut self.end)?;
+        self.places.extend(self.shelf.write(unsaved, &mut self.end)?);
+        if self.unlisted_parts() < UNLISTED_PARTS {
+            return Ok(());
+        }
         let (seating, milestones) = (self.current.seating(), Milestones::clone(&self.milestones));
         let checkpoint = Checkpoint { seating, milestones, end: self.end };
-        self.shelf.list(&self.unsaved, &places, &checkpoint)?;
-        self.unsaved.clear();
+        self.shelf.list(&self.unlisted, &self.places, &checkpoint)?;
+        (self.unlisted, self.places) = <_>::default();
         Arc::make_mut(&mut self.current).rest_on(self.shelf.clone());
         Ok(())
     }
 
     /// Reads a few handovers from `from`, to find damage before a client does. Returns where to go on.
     pub fn scrub(&self, from: u64) -> u64 {
-        let from = from.checked_rem(self.saved()).unwrap_or(0);
-        from + self.handovers(from..self.saved()).take(SCRUBBED_HANDOVERS).count() as u64
+        let from = from.checked_rem(self.listed()).unwrap_or(0);
+        from + self.handovers(from..self.listed()).take(SCRUBBED_HANDOVERS).count() as u64
     }
 
     /// If a reader has found damage, makes a new index, of the handovers that are sound and follow

@@ -29,7 +29,7 @@ fn half(digest: &Digest) -> u128 {
 pub struct Shelf {
     disk: Arc<dyn Disk>,
     pub genesis: Arc<Committee>,
-    /// With how many handovers it lists. A network that has had none needs none.
+    /// With how many handovers it lists. A network that has had few needs none.
     index: RwLock<Option<(Database, u64)>>,
     pub damage: Mutex<Option<String>>,
 }

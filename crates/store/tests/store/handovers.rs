@@ -20,10 +20,12 @@ static WHOLE: LazyLock<Succession> = LazyLock::new(|| {
         let (validator, identity) = (era % 3, Secret::test_newcomer(0, era).identity());
         let rules =
             Rules { window_us: 9_000_000 + u64::from(era), ..whole.first().rules().clone() };
-        let changes = match era % 2 {
+        let mut changes = match era % 2 {
             0 => vec![Change::Seat { validator, identity, address: format!("b:{era}") }],
             _ => vec![Change::Keys { validator, identity }, Change::Rules(rules)],
         };
+        // So many that a save of five handovers reaches the index, and one of two does not.
+        changes.extend(vec![Change::Address { validator: 3, address: "c:1".into() }; 55]);
         let (view, time_us) = (u64::from(era) * ERA_VIEWS + 1, 10 * u64::from(era + 1));
         let (header, (stakes, state)) =
             (Header { view, time_us, ..<_>::default() }, <_>::default());
@@ -80,7 +82,7 @@ fn assert_whole(stored: &StoredSuccession) {
 fn no_key_serves_twice_though_none_is_in_memory() {
     let disk = Arc::new(MemoryDisk::new());
     let mut stored = open(&disk).unwrap();
-    stored.push_checked(WHOLE.handovers()[0].clone()).unwrap();
+    WHOLE.handovers()[..5].iter().for_each(|each| stored.push_checked(each.clone()).unwrap());
     stored.save().unwrap();
     let early = stored.current().clone();
     complete(&mut stored, drop).unwrap();
@@ -134,6 +136,15 @@ fn a_lost_or_garbled_index_is_rebuilt_and_admits_no_used_key_meanwhile() {
         stored.repair().unwrap();
         assert_whole(&stored);
     }
+}
+
+#[test]
+fn a_lone_handover_costs_one_write_and_one_sync() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut stored = open(&disk).unwrap();
+    stored.push_checked(WHOLE.handovers()[0].clone()).unwrap();
+    stored.save().unwrap();
+    assert_eq!(disk.operations(), 2);
 }
 
 #[test]
