@@ -37,7 +37,10 @@ impl Upkeep {
     ) -> Result<(), StoreError> {
         if let Some(pages) = (now >= self.fill_due).then(take_pages).filter(|all| !all.is_empty()) {
             archive.fill(pages)?;
-            self.fill_due = now + (1 + REST_AFTER_FILL) * now.elapsed();
+            // A later hole owes nothing for a job that is done.
+            if archive.missing() > 0 {
+                self.fill_due = now + (1 + REST_AFTER_FILL) * now.elapsed();
+            }
         }
         Ok(())
     }
