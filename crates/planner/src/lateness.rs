@@ -48,6 +48,8 @@ struct Record {
 struct Debt {
     seat_us: u64,
     dispute_us: u64,
+    /// How many are overdue.
+    answers: usize,
 }
 
 impl Debt {
@@ -57,7 +59,7 @@ impl Debt {
 
     fn after(self, step_us: u64) -> Self {
         let grown = |owed_us| if owed_us > 0 { owed_us + step_us } else { 0 };
-        Self { seat_us: grown(self.seat_us), dispute_us: grown(self.dispute_us) }
+        Self { seat_us: grown(self.seat_us), dispute_us: grown(self.dispute_us), answers: 0 }
     }
 }
 
@@ -127,13 +129,14 @@ impl Lateness {
         let calm_us = if ledger.disputes().next().is_none() { step_us } else { 0 };
         for ((record, debt), backlog_us) in self.records.iter_mut().zip(debts).zip(backlogs_us) {
             record.is_late = debt.longest_us() > late_us;
-            let was_kept = record.debt.longest_us() > 0 && debt.longest_us() > grace_us;
-            record.debt = if record.is_late || was_kept { debt } else { Debt::default() };
+            let is_kept = record.is_late || debt.longest_us() > 2 * grace_us;
+            record.debt = if is_kept { debt } else { Debt::default() };
             record.shirks |= debt.dispute_us > late_us;
-            record.doubted_for_us = match debt.longest_us() > late_us + 3 * grace_us {
-                true => settings.lanes_doubted_for_us,
-                false => record.doubted_for_us.saturating_sub(calm_us),
-            };
+            record.doubted_for_us =
+                match record.is_late && debt.answers >= settings.doubting_answers {
+                    true => settings.lanes_doubted_for_us,
+                    false => record.doubted_for_us.saturating_sub(calm_us),
+                };
             record.suspected_for_us = record.suspected_for_us.saturating_sub(step_us);
             // A lane that is slow enough is never overdue, and holds up its blocks all the same.
             let is_gone = debt.dispute_us > late_us + settings.lost_after_us / 2;
@@ -173,7 +176,8 @@ impl Lateness {
                 backlogs_us[id] += forecast.load_left_us(plan, task.validator);
             }
             if plan.is_answerable {
-                let Debt { seat_us, dispute_us } = &mut debts[id];
+                let Debt { seat_us, dispute_us, answers } = &mut debts[id];
+                *answers += usize::from(owed_us > settings.lag_us);
                 let longest_us = if task.kind == DutyKind::Dispute { dispute_us } else { seat_us };
                 *longest_us = owed_us.max(*longest_us);
             }
