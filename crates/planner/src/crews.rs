@@ -1,16 +1,25 @@
 //! Which lanes run a dispute or a head start, and which disputes are given up (W5 to W8).
 
 use crate::{DutyKind, Priority, demand::reports_lacking, plan::may_answer, round::Round};
-use lattice_ledger::Answer;
+use lattice_ledger::{Answer, PATIENCE_US};
 use lattice_protocol::ValidatorId;
 
 impl Round<'_> {
-    /// W5: quick disputes, long ones and head starts. Within each, the admitted and then the oldest.
+    /// W5: disputes with a quorum, quick ones, long ones and head starts. Within each, the admitted and then the oldest.
     pub fn crews_in_order(&self) -> Vec<usize> {
         let rank = |(block, plan): (usize, &crate::Plan)| {
             let (crew, open) = (plan.crew.filter(|crew| crew.is_wanted)?, self.blocks[block]);
             let is_early = open.dispute().is_none();
-            Some((is_early, self.is_long(block), !crew.is_admitted, open.logged_us, block))
+            // The ledger waits only so long after a quorum for the reports that slash.
+            let lacks_quorum = open.dispute().is_none_or(|it| it.quorum_us.is_none());
+            Some((
+                is_early,
+                lacks_quorum,
+                self.is_long(block),
+                !crew.is_admitted,
+                open.logged_us,
+                block,
+            ))
         };
         let mut ranks: Vec<_> = self.plans.iter().enumerate().filter_map(rank).collect();
         ranks.sort_unstable();
@@ -24,13 +33,19 @@ impl Round<'_> {
     }
 
     /// W5: whether a dispute no longer waits behind the seats of younger blocks. Its window ends in
-    /// time whatever happens, and theirs do not, so many disputes must not keep them waiting.
+    /// time whatever happens, and theirs do not, so it gets only a share of lanes that are behind.
     pub fn is_overdue(&self, block: usize) -> bool {
-        let open = self.blocks[block];
-        let is_among_few = self.disputes <= self.settings.few_disputes_max;
-        open.dispute().is_some()
-            && (is_among_few || !(self.is_long(block) || self.are_seats_behind))
-            && self.ledger.now_us() >= open.logged_us + self.settings.overdue_dispute_us
+        let (open, now_us, settings) = (self.blocks[block], self.ledger.now_us(), self.settings);
+        let Some(dispute) = open.dispute() else { return false };
+        let is_old = now_us
+            >= open.logged_us
+                + settings.overdue_dispute_us * (self.disputes as u64).min(settings.overdue_cap)
+            || dispute.quorum_us.is_some_and(|us| now_us >= us + PATIENCE_US / 3);
+        let has_turn = now_us % settings.disputes_period_us
+            < settings.disputes_share.of(settings.disputes_period_us);
+        is_old
+            && (self.disputes <= settings.few_disputes_max || !self.is_long(block))
+            && (!self.are_seats_behind || has_turn)
     }
 
     /// The sample goes first until it bears the opener out (V2). Liars answer at once, and would
@@ -55,9 +70,14 @@ impl Round<'_> {
     pub fn staff(&mut self, block: usize, priority: Priority) -> bool {
         let (open, plan, now_us) = (self.blocks[block], &self.plans[block], self.ledger.now_us());
         let quorum_us = open.dispute().and_then(|dispute| dispute.quorum_us);
-        let wanted = match quorum_us {
-            Some(at_us) if now_us >= at_us + self.settings.book_everyone_after_us => usize::MAX,
-            _ => reports_lacking(self.settings, self.ledger, open, self.disputes),
+        let lacking = reports_lacking(self.settings, self.ledger, open, self.disputes);
+        let is_decisive =
+            lacking <= self.settings.spare_reports(self.ledger.rules(), self.disputes);
+        let patience_us = self.settings.book_everyone_after_us * if is_decisive { 1 } else { 2 };
+        let wanted = if quorum_us.is_some_and(|us| now_us >= us + patience_us) {
+            usize::MAX
+        } else {
+            lacking
         };
         let rank = |id| {
             let finish_us = match plan.share(id).task {

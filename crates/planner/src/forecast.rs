@@ -32,8 +32,9 @@ pub(crate) struct Forecast {
 struct Lane {
     ratio_ppm: u64,
     count: u64,
-    /// The lane time that its tasks will still take.
+    /// The lane time that its tasks will still take, and those on undisputed blocks alone.
     queued_us: u64,
+    undisputed_us: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -114,6 +115,7 @@ impl Forecast {
                 false => ledger.validator(id).lanes.count.get() as u64,
             },
             queued_us: 0,
+            undisputed_us: 0,
         };
         self.lanes = (0..ledger.rules().validators).map(lane).collect();
         self.tasks.clear();
@@ -148,6 +150,11 @@ impl Forecast {
         self.lane(validator).queued_us / self.lane(validator).count
     }
 
+    /// The same if there were no disputes.
+    pub fn undisputed_us(&self, validator: ValidatorId) -> u64 {
+        self.lane(validator).undisputed_us / self.lane(validator).count
+    }
+
     /// How soon it would have run the block, if it were asked now.
     pub fn finish_us(&self, plan: &Plan, validator: ValidatorId) -> u64 {
         match self.left_us(plan, validator) {
@@ -166,7 +173,9 @@ impl Forecast {
     /// Tasks must come in the order of their priorities.
     pub fn push(&mut self, plan: &mut Plan, task: Task) {
         let (id, finish_us) = (usize::from(task.validator), self.finish_us(plan, task.validator));
-        self.lanes[id].queued_us += self.left_us(plan, task.validator);
+        let left_us = self.left_us(plan, task.validator);
+        self.lanes[id].queued_us += left_us;
+        self.lanes[id].undisputed_us += if task.kind == DutyKind::Dispute { 0 } else { left_us };
         let share = &mut plan.shares[id];
         (share.task, share.rank) = (Some((task.kind, task.priority)), self.tasks.len() as u32);
         share.finish_us = finish_us.try_into().unwrap_or(u32::MAX);

@@ -18,7 +18,7 @@ pub(crate) struct Round<'a> {
     pub plans: &'a mut [Plan],
     pub forecast: &'a mut Forecast,
     pub disputes: usize,
-    /// An undisputed block is as old as an overdue dispute.
+    /// Seats fill the lanes, or an undisputed block is old.
     pub are_seats_behind: bool,
     /// By validator: urgent disputes will keep it from its seats for a while.
     pub are_taken: Vec<bool>,
@@ -35,10 +35,11 @@ impl Planner {
             plans: &mut self.plans,
             forecast: &mut self.forecast,
             disputes: ledger.disputes().count(),
-            are_seats_behind: ledger.open_blocks().any(|open| {
-                open.dispute().is_none()
-                    && ledger.now_us() >= open.logged_us + self.settings.overdue_dispute_us
-            }),
+            are_seats_behind: self.door.are_lanes_full
+                || ledger.open_blocks().any(|open| {
+                    open.dispute().is_none()
+                        && ledger.now_us() >= open.logged_us + self.settings.old_seats_us
+                }),
             are_taken: Vec::new(),
         };
         let mut by_turn: Vec<usize> = (0..round.blocks.len()).collect();
