@@ -106,7 +106,12 @@ impl Outbox {
                 matches!(standing, Standing::Repeat | Standing::Conflicting | Standing::Late);
             let is_refused =
                 standing != Standing::Admissible && standing == tip.standing(&pending.entry);
-            if let Some(reply) = pending.reply.take_if(|_| is_over || is_refused) {
+            // A client that is told of a refusal may rely on its report never counting.
+            let is_under_way = matches!(pending.entry, Entry::Report(_))
+                && standing.may_count()
+                && (pending.sent.is_some() || settled.wants(&pending.entry));
+            if let Some(reply) = pending.reply.take_if(|_| is_over || (is_refused && !is_under_way))
+            {
                 _ = reply.send(standing);
             }
             // Our own report may be refused now, and wanted once its block is backed or disputed.

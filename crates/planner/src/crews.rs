@@ -2,7 +2,7 @@
 
 use crate::{DutyKind, Priority, demand::reports_lacking, plan::may_answer, round::Round};
 use lattice_ledger::{Answer, PATIENCE_US};
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Finding, Role, ValidatorId};
 
 impl Round<'_> {
     /// W5: disputes with a quorum, quick ones, long ones and head starts. Within each, the admitted and then the oldest.
@@ -54,8 +54,18 @@ impl Round<'_> {
         let open = self.blocks[block];
         let sample = open.sample(self.ledger.rules_of(open));
         let against = sample.iter().filter(|&&id| open.answer(id) == Answer::Beyond).count();
-        if 2 * against <= sample.len() {
-            sample.iter().for_each(|&id| self.ask(block, id, DutyKind::Dispute, Priority::Seated));
+        let lacking = (sample.len() / 2 + 1).saturating_sub(against);
+        let mut soonest: Vec<_> =
+            sample.iter().copied().filter(|&id| may_answer(open, id)).collect();
+        soonest.sort_by_cached_key(|&id| {
+            (self.lateness.is_written_off(id), self.forecast.finish_us(&self.plans[block], id))
+        });
+        // Those who approve the block do not count, and all the rest are asked in their place.
+        let is_split =
+            open.reports_as(Role::Checker).any(|report| report.finding == Finding::Valid);
+        let count = if is_split && lacking > 0 { sample.len() } else { lacking };
+        for validator in soonest.into_iter().take(count) {
+            self.ask(block, validator, DutyKind::Dispute, Priority::Seated);
         }
     }
 

@@ -41,6 +41,11 @@ impl Round<'_> {
         call
     }
 
+    /// Whether its checkers' silence has earned it a head start.
+    fn is_doubtful(&self, block: usize) -> bool {
+        self.plans[block].crew.is_some_and(|crew| crew.is_wanted)
+    }
+
     /// Whether the validator's answer is counted on.
     fn is_hoped(&self, block: usize, validator: ValidatorId) -> bool {
         self.is_in_time(block, validator) && !self.are_taken[usize::from(validator)]
@@ -69,6 +74,8 @@ impl Round<'_> {
         // A third may vouch for a bad block. With another third written off it could not be refused.
         let is_hoped = |way: Way, id| match way.goal {
             Goal::Refuse => !self.lateness.is_silent(self.settings, id) && !self.is_lost(block, id),
+            // More checkers would not bring a dispute sooner.
+            Goal::Accept if self.is_doubtful(block) => true,
             _ => self.is_hoped(block, id),
         };
         let runs = |Call { way, length }: Call| {
@@ -145,6 +152,9 @@ impl Round<'_> {
     /// the walk skips are asked too, so that they can clear their names.
     pub fn hedge(&mut self, block: usize, Call { way, length }: Call) {
         let (open, plan) = (self.blocks[block], &self.plans[block]);
+        if self.is_doubtful(block) {
+            return;
+        }
         let age_us = self.ledger.now_us() - open.logged_us;
         let rules = self.ledger.rules_of(open);
         let horizon_us = (self.settings.prompt.of(rules.back_limit_us).saturating_sub(age_us))

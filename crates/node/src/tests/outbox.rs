@@ -2,7 +2,7 @@ use super::{SECOND, block, ledger};
 use crate::{author::Ledgers, outbox::Outbox};
 use lattice_ledger::{Ledger, Refusal, Standing};
 use lattice_planner::Planner;
-use lattice_protocol::Entry;
+use lattice_protocol::{Entry, Finding, Reading, Report, Signed};
 use tokio::{
     sync::oneshot::{self, Receiver, error::TryRecvError},
     time::Instant,
@@ -29,6 +29,23 @@ fn a_block_for_which_there_is_no_room_is_turned_away_after_two_seconds() {
     }
     let answers = clients.each_mut().map(|client| client.try_recv());
     assert_eq!(answers, [Ok(Refusal::ShardBusy.into()), Err(TryRecvError::Empty)]);
+}
+
+#[test]
+fn an_objection_that_may_yet_open_a_dispute_is_not_answered_as_refused() {
+    let logged @ Entry::Block(Signed { message, signature }) = block(0, 1, 1) else {
+        unreachable!()
+    };
+    let reading =
+        Reading { finding: Finding::Invalid, time_us: 1, ratio_ppm: 1_000_000, probe_ns: 1 };
+    let message = Report { validator: 0, block: message.reference(), reading };
+    let (mut outbox, objection) = (Outbox::default(), Entry::Report(Signed { message, signature }));
+    let (mut client, unbacked) = (submit(&mut outbox, objection), ledger(1, &[logged]));
+    review(&mut outbox, &unbacked, &unbacked);
+    assert_eq!(outbox.due(1, &unbacked, Instant::now()), [objection]);
+    let passed = ledger(2, &[logged, objection]);
+    review(&mut outbox, &passed, &passed);
+    assert_eq!((client.try_recv(), outbox.len()), (Err(TryRecvError::Empty), 1));
 }
 
 #[test]

@@ -58,7 +58,15 @@ fn a_shards_new_blocks_overtake_its_backlog_which_then_goes_oldest_first() {
         open.iter().for_each(|&block| net.report(&net.net.order(block), block, valid(400)));
         Vec::from_iter(open.iter().map(|block| block.slot))
     };
-    assert_eq!([next_batch(), next_batch()], [vec![0, 97, 98, 99], vec![1, 2, 3, 4]]);
+    assert_eq!([next_batch(), next_batch()], [vec![0, 1, 2, 3, 97, 98, 99], vec![4, 5, 6, 7]]);
+}
+
+#[test]
+fn a_busy_shards_last_place_goes_to_a_block_that_was_overtaken() {
+    let (mut pool, mut net) = (Pool::default(), Planned::new(90, 1, 1));
+    net.act(|net| net.log(&Vec::from_iter((100..107).map(|slot| entry(0, slot, 1)))));
+    pool.add(0, vec![entry(0, 107, 1), entry(0, 50, 1)]);
+    assert_eq!(select(&mut pool, &net, ROOMY).entries, [entry(0, 50, 1)]);
 }
 
 #[test]
