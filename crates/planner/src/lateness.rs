@@ -124,7 +124,15 @@ impl Lateness {
         let swamped_us = 2 * common(backlogs_us.clone()) + settings.swamped_us;
         // An answer may be waiting for room in a batch.
         let was_full = effects.standings.len() >= settings.least_entry_limit(ledger.rules());
-        let grace_us = settings.grace_us + forecast.step_us * if was_full { 3 } else { 1 };
+        // The more long runs a lane switches between, the rougher its forecast.
+        let disputes = ledger
+            .disputes()
+            .skip(settings.calm_disputes_max)
+            .take(2 * settings.few_disputes_max)
+            .count() as u64;
+        let grace_us = settings.grace_us
+            + disputes * settings.dispute_grace_us
+            + forecast.step_us * if was_full { 3 } else { 1 };
         let (step_us, late_us) = (forecast.last_step_us, common_us + grace_us);
         let calm_us = if ledger.disputes().next().is_none() { step_us } else { 0 };
         for ((record, debt), backlog_us) in self.records.iter_mut().zip(debts).zip(backlogs_us) {

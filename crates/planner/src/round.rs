@@ -67,13 +67,14 @@ impl Planner {
         round.invite_idle_lanes(&crews);
     }
 
-    /// W9. It goes by the ledger alone, so nodes whose plans differ agree on it.
+    /// W9. It goes by log time, so nodes whose plans differ agree on it.
     fn choose_rescue(&mut self, ledger: &Ledger) {
         let period = ledger.now_us() / self.settings.rescue_every_us;
         if self.rescue.0 != period {
+            // Full lanes explain much of a block's age.
+            let from_us = self.settings.rescue_from_us << u8::from(self.door.are_lanes_full);
             let is_old = |open: &&OpenBlock| {
-                open.dispute().is_none()
-                    && ledger.now_us() >= open.logged_us + self.settings.rescue_from_us
+                open.dispute().is_none() && ledger.now_us() >= open.logged_us + from_us
             };
             let mut old: Vec<_> = ledger.open_blocks().filter(is_old).collect();
             old.sort_by_key(|open| open.logged_us);
