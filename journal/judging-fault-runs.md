@@ -1,0 +1,49 @@
+# Tests that can see a wrong verdict
+
+With every dispute made to accept its block, 14 of 14 fault seeds passed. The fault simulation checked the log, and of the verdicts only that the last good block
+was accepted. The audit judged verdicts, but only over an ideal log or in real time. Neither had load on a slow log, where protocol 2 rejected good blocks.
+
+## Joining the two
+
+| Option | |
+|---|---|
+| More rules of its own in the fault simulation | A third copy of P7, beside the audit's and the Python one. Not built |
+| A slow log in the simulator | It has no leaders' failures, restarts or disks. Not built here |
+| Scenarios' plan, lanes and lies inside the fault simulation, and its verdicts to the audit | Chosen. It deleted the simulation's own lane and its careless backers |
+
+The planted bug is now found by the first seed. The audit is told of no machine that is down, so it excuses less there than P7 allows.
+
+## Excuses
+
+| Was excused | Now |
+|---|---|
+| Eight more heights in the fault simulation, where heights were slow and anything else was amiss | The minute is flat. A plan says beforehand whether its ending is outside the envelope. Those must only keep verdicts coming, and are counted when late |
+| A swap of machines set every open block's minute back | A lapse stops the clock |
+| A backlog could take ten times its outage | 60 s from the heal |
+| A link with 1 s of delay, or half lost, made its validator faulty | It does not |
+| One unanswered poll made a node down, from its last answer to its next | Only a kill from outside, or the absence of its whole host |
+| Any cover-up let a bad block through a small sample | It takes `checkers` liars |
+| 14 rejections under a cartel that claims to be slow | None with a pinned reference. With a free one, only blocks that are over `back_limit` by it: 1 of 1,200 |
+
+I first ran a flat minute on every plan. On 2,574 seeds, the misses that were left after the harness was mended nearly all had heights of 2 to 6 s,
+exactly a quorum up, and a restart or a backlog on top. Dropping such plans would have lost the runs that found the faults in handover-faults.md.
+
+## Lies that were the harness's own
+
+"Whoever is drawn to back a bad block lies" had been safe while the ledger drew a few backers. Protocol 3's planner may ask everyone.
+
+| Who lies | Result |
+|---|---|
+| Everyone who is asked | 5 of the first 12 seeds accepted a bad block, and so did 900 validators in `peak-failure` |
+| The first `f` of the block's order, and fewer than the margin | 6 of 2,574 still did: a block whose height is abandoned gets a new order, and so new liars |
+| The same, fixed at first sight, and at most `2q − n − 1` | None. The last bound leaves one honest validator that is neither down nor benched |
+
+Two more guesses were wrong. A silent gang beside a hunt of leaders left under a quorum to answer, which looked like a hung planner. And I took 11 refusals of 0.8 s blocks
+among 4 to 9 validators for a fault of the ledger. Part of it was: a bare majority of `Near` answers refused before the last validator could vouch. The rest is that so few
+machines can all be a quarter off. Under 12 validators the simulation now gives them biases of 0.04, not 0.12 and 0.08, and the promises name the limit.
+
+## The Python audit's slots
+
+Its blocks began at slot 1,000,000, so the door took all of a scenario's later blocks for a backlog. Slots below or between the scenario's do not exist, and a
+spare shard in every genesis would change the rules that a scenario states. A scenario now leaves `idle_shards` to it. Python cannot work out a long block's result in time,
+so `load` has a table of the workload's states at 33 lengths.
