@@ -10,8 +10,6 @@ use std::{
 const STRAGGLER_DELAY: Millis = 20_000;
 /// The headers of IPv6 and UDP.
 const HEADER_BYTES: usize = 48;
-/// A thin line drops what would wait longer than this.
-const QUEUE_US: u64 = 200_000;
 const RECORDED_DATAGRAMS: usize = 256;
 
 /// How the network treats each datagram.
@@ -31,8 +29,8 @@ pub struct Weather {
 /// What is wrong with one machine's line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Line {
-    /// It carries this much each way.
-    Thin { kbit_s: u64 },
+    /// It carries this much each way, and drops what would wait longer than its queue.
+    Thin { kbit_s: u64, queue: Millis },
     /// It drops larger packets without a word.
     Narrow { mtu: usize },
     /// Someone on it sends the machine old datagrams again.
@@ -54,7 +52,7 @@ impl Queue {
         let bytes = datagram.len() + HEADER_BYTES;
         match line {
             Some(Line::Narrow { mtu }) => (bytes <= mtu).then_some(now),
-            Some(Line::Thin { kbit_s }) if self.free_at_us <= now * 1000 + QUEUE_US => {
+            Some(Line::Thin { kbit_s, queue }) if self.free_at_us <= (now + queue) * 1000 => {
                 self.free_at_us = self.free_at_us.max(now * 1000) + bytes as u64 * 8000 / kbit_s;
                 Some(self.free_at_us / 1000)
             }
@@ -195,7 +193,7 @@ mod tests {
     #[test]
     fn a_thin_line_spaces_a_burst_and_drops_what_its_queue_cannot_hold() {
         for on in [0, 1] {
-            let times = arrivals(Line::Thin { kbit_s: 160 }, on, 1000 - HEADER_BYTES);
+            let times = arrivals(Line::Thin { kbit_s: 160, queue: 200 }, on, 1000 - HEADER_BYTES);
             assert_eq!(times, [50, 100, 150, 200, 250]);
         }
     }

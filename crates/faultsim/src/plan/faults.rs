@@ -194,7 +194,7 @@ impl<'a> Draw<'a> {
     pub(super) fn bad_lines(&mut self, lasts: Millis) {
         let (kbit_s, mtu) = (self.pick(&[512, 512, 2000]), self.pick(&[1280, 1420]));
         let (line, machines) = match self.rng.random_range(0..5) {
-            0 | 1 => (Line::Thin { kbit_s }, self.some_machines()),
+            0 | 1 => (Line::Thin { kbit_s, queue: 200 }, self.some_machines()),
             2 | 3 => (Line::Narrow { mtu }, self.some_machines()),
             _ => (Line::Replayed { per_ms: self.pick(&[1, 20]) }, vec![self.machine()]),
         };

@@ -4,7 +4,7 @@ use super::{crash, plan};
 use crate::{
     Millis, Outcome, Plan,
     network::{Line, Weather},
-    plan::{Aftermath, FOR_GOOD, Fault, Style},
+    plan::{Aftermath, FOR_GOOD, Fault, Style, Traffic},
     run,
 };
 use lattice_store::DataFile;
@@ -66,9 +66,11 @@ fn two_sides_reach_each_other_only_through_one_machine() {
 
 #[test]
 fn an_empty_node_catches_up_over_a_bad_line() {
-    for line in
-        [Line::Narrow { mtu: 1280 }, Line::Thin { kbit_s: 128 }, Line::Replayed { per_ms: 20 }]
-    {
+    for line in [
+        Line::Narrow { mtu: 1280 },
+        Line::Thin { kbit_s: 128, queue: 200 },
+        Line::Replayed { per_ms: 20 },
+    ] {
         let faults = vec![
             (10_000, crash(0, Aftermath::EmptyFolder, FOR_GOOD)),
             (100_000, Fault::Line { machine: 0, line, lasts: FOR_GOOD }),
@@ -105,4 +107,16 @@ fn slow_disks_that_are_all_needed_hold_up_one_height_after_a_snapshot() {
     let faults = slow.map(|fault| (26_000, fault)).chain([(170_000, Fault::Backup(0))]).collect();
     let summary = run(&Plan { last_blocks: Vec::new(), ..plan(16, 26_000, faults) }).unwrap();
     assert!(summary.heights >= 88, "{summary:?}");
+}
+
+/// A queue holds five datagrams, which is less than a proposal for one relay.
+#[test]
+fn thin_lines_with_short_queues_carry_a_steady_load() {
+    let line = Line::Thin { kbit_s: 1000, queue: 50 };
+    let weather = Weather { loss: 0.03, delay: 250, jitter: 100, ..Weather::default() };
+    let lines = (0..20).map(|machine| Fault::Line { machine, line, lasts: FOR_GOOD });
+    let scenario = "traffic = { work = '20ms', hot_shards = 2, hot_slot = '1500ms' }".into();
+    let traffic = Traffic { scenario, liars: Vec::new(), lasts: 60_000 };
+    let plan = lasting(20, lines.chain([Fault::Weather(weather)]));
+    assert_recovers(&Plan { traffic, healed: (0..20).collect(), ..plan });
 }

@@ -201,6 +201,7 @@ impl Node {
                 return self.stand_down(outdated).await;
             }
             let wake_at = self.leading.propose_at.map_or(next_tick, |at| at.min(next_tick));
+            let wake_at = self.network.pace(Instant::now()).map_or(wake_at, |at| at.min(wake_at));
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
             }

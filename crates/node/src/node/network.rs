@@ -88,6 +88,10 @@ impl Network {
         }
     }
 
+    pub fn pace(&mut self, now: Instant) -> Option<Instant> {
+        self.link.pace(now, self.socket.as_mut())
+    }
+
     pub fn send_errors(&self) -> u64 {
         self.socket.send_errors()
     }

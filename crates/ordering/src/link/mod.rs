@@ -9,6 +9,7 @@ mod admission;
 mod allowance;
 mod frame;
 mod kept;
+mod pacer;
 mod reassembly;
 mod routes;
 mod socket;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Path, Place, payload_bytes};
 use kept::Kept;
 use lattice_protocol::{Committee, HexBytes, Secret, Signers, ValidatorId};
+use pacer::Pacer;
 use reassembly::{Reassembly, Repair};
 use routes::{Errand, Route, Routes};
 use serde::{Deserialize, Serialize};
@@ -38,6 +40,7 @@ const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS)) as u16;
 /// How many of a peer's runs are answered in one tick before they are known to be current.
 const DOUBTED_RUNS_ECHOED: usize = 64;
+const LOST_TAIL: usize = 3;
 const MOST_UNREADABLE: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ pub struct Link {
     next_id: u32,
     reassembly: Reassembly,
     kept: Kept,
+    pacer: Pacer,
     /// The doubted runs that have had an echo since the last tick.
     echoed: BTreeSet<(ValidatorId, u32)>,
     /// The last stranger, and when it was told.
@@ -109,6 +113,7 @@ impl Link {
             next_id: run,
             reassembly: Reassembly::default(),
             kept: Kept::default(),
+            pacer: Pacer::new(now),
             echoed: BTreeSet::new(),
             stranger: None,
             unreadable: BTreeSet::new(),
@@ -247,9 +252,17 @@ impl Link {
         self.routes.usual_round_trip()
     }
 
+    /// Sends what has waited for its turn, and says when to call again.
+    pub fn pace(&mut self, now: Instant, socket: &mut dyn Socket) -> Option<Instant> {
+        self.now = now;
+        self.pacer.release(now, socket);
+        self.pacer.next_release()
+    }
+
     /// Checks routes, and asks again for overdue fragments. Call it on every tick.
     pub fn tick(&mut self, now: Instant, socket: &mut dyn Socket) {
         self.now = now;
+        self.pacer.release(now, socket);
         self.echoed.clear();
         self.kept.expire(now);
         self.follow_moves(socket);
@@ -407,6 +420,8 @@ impl Link {
         let mut indexes: Vec<_> = missing.iter().collect();
         if is_early {
             indexes = indexes.pop().into_iter().collect();
+        } else if is_tail(&indexes, message.len().div_ceil(sending.size)) {
+            self.pacer.note_lost_tail(self.usual_round_trip(), self.now);
         }
         if self.peers[usize::from(peer)].admission.spend(indexes.len() as u32, self.now) {
             let route = self.routes.choose(peer, self.now);
@@ -482,7 +497,7 @@ impl Link {
     fn flush(&mut self, to: ValidatorId, burst: &mut Vec<u8>, socket: &mut dyn Socket) {
         if !burst.is_empty() {
             self.traffic.bytes_sent += burst.len() as u64;
-            socket.send(to, burst);
+            self.pacer.send(to, burst, self.now, socket);
             burst.clear();
         }
     }
@@ -507,6 +522,11 @@ impl Link {
             })
         })
     }
+}
+
+/// Whether a message lacks its last few fragments, which chance losses seldom bring about.
+fn is_tail(missing: &[u16], count: usize) -> bool {
+    missing.iter().rev().nth(LOST_TAIL - 1).is_some_and(|&it| usize::from(it) + LOST_TAIL == count)
 }
 
 fn fragments(

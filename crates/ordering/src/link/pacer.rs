@@ -1,0 +1,113 @@
+//! Spreads bursts over a round trip, once peers have been missing their tails.
+//!
+//! A thin line with a short queue drops most of a proposal's burst, and most of every repair's.
+//! Such a line is far from full on average. Other lines never get here, and wait for nothing.
+
+use super::{DATAGRAM_BYTES, Socket};
+use crate::timers::{LONGEST_PACED_BURST, PACED_FOR};
+use lattice_protocol::ValidatorId;
+use std::{collections::VecDeque, time::Duration};
+use tokio::time::Instant;
+
+/// Small bursts leave at this many bytes a second, which is half a Mbit/s.
+const LEAST_RATE: f64 = 64_000.0;
+/// Timers are too coarse to space datagrams more finely.
+const SLICE: Duration = Duration::from_millis(10);
+
+pub struct Pacer {
+    /// Until when, and the time in which a burst must have left.
+    pacing: Option<(Instant, Duration)>,
+    waiting: VecDeque<(ValidatorId, Vec<u8>)>,
+    bytes: usize,
+    /// It only rises until all have left, so that none waits for longer than a burst may take.
+    rate: f64,
+    /// When the line has carried all that has left.
+    free_at: Instant,
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        Self { pacing: None, waiting: VecDeque::new(), bytes: 0, rate: LEAST_RATE, free_at: now }
+    }
+
+    /// A liar can claim this too, and so cost each burst of ours the usual round trip at most.
+    pub fn note_lost_tail(&mut self, round_trip: Duration, now: Instant) {
+        let within = round_trip.min(LONGEST_PACED_BURST);
+        self.pacing = (within > SLICE).then_some((now + PACED_FOR, within));
+    }
+
+    pub fn send(&mut self, to: ValidatorId, burst: &[u8], now: Instant, socket: &mut dyn Socket) {
+        let Some((_, within)) = self.pacing.filter(|&(until, _)| now < until) else {
+            return socket.send(to, burst);
+        };
+        if self.waiting.is_empty() {
+            (self.rate, self.free_at) = (LEAST_RATE, self.free_at.max(now));
+        }
+        self.waiting.extend(burst.chunks(DATAGRAM_BYTES).map(|datagram| (to, datagram.to_vec())));
+        self.bytes += burst.len();
+        self.rate = self.rate.max(self.bytes as f64 / within.as_secs_f64());
+        self.release(now, socket);
+    }
+
+    pub fn next_release(&self) -> Option<Instant> {
+        self.waiting.front().map(|_| self.free_at)
+    }
+
+    pub fn release(&mut self, now: Instant, socket: &mut dyn Socket) {
+        while let Some((to, datagram)) = self.waiting.pop_front_if(|_| self.free_at <= now + SLICE)
+        {
+            socket.send(to, &datagram);
+            self.bytes -= datagram.len();
+            self.free_at += Duration::from_secs_f64(datagram.len() as f64 / self.rate);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{
+        io,
+        task::{Context, Poll},
+    };
+
+    struct Count(usize);
+
+    impl Socket for Count {
+        fn send(&mut self, _: ValidatorId, datagrams: &[u8]) {
+            self.0 += datagrams.len().div_ceil(DATAGRAM_BYTES);
+        }
+
+        fn poll_receive(
+            &mut self,
+            _: &mut Context,
+            _: &mut dyn FnMut(&[u8]),
+        ) -> Poll<io::Result<()>> {
+            Poll::Pending
+        }
+    }
+
+    /// How many of 200 datagrams have left at once, after 250 ms and after 520 ms.
+    fn departures(mut pacer: Pacer, now: Instant) -> [usize; 3] {
+        let mut socket = Count(0);
+        (0..10).for_each(|peer| pacer.send(peer, &[0; 20 * DATAGRAM_BYTES], now, &mut socket));
+        [0, 250, 520].map(|ms| {
+            pacer.release(now + Duration::from_millis(ms), &mut socket);
+            socket.0
+        })
+    }
+
+    #[test]
+    fn a_burst_takes_a_round_trip_only_for_a_while_after_a_lost_tail() {
+        let start = Instant::now();
+        let warned = || {
+            let mut pacer = Pacer::new(start);
+            pacer.note_lost_tail(Duration::from_millis(500), start);
+            pacer
+        };
+        assert_eq!(departures(Pacer::new(start), start), [200; 3]);
+        let [at_once, halfway, all] = departures(warned(), start);
+        assert!(at_once <= 2 && (90..110).contains(&halfway) && all == 200, "{at_once} {halfway}");
+        assert_eq!(departures(warned(), start + PACED_FOR), [200; 3]);
+    }
+}
