@@ -284,19 +284,10 @@ impl Node {
     }
 
     fn perform_actions(&mut self) -> Result<(), NodeError> {
-        let mut actions = self.overlay.take_actions().into_iter().peekable();
-        while let Some(action) = actions.next() {
+        for action in self.overlay.take_actions() {
             let now = Instant::now();
             match action {
-                Action::Send { to, message } => {
-                    let mut burst = vec![(to, Message::Ordering(message))];
-                    while let Some(Action::Send { to, message }) =
-                        actions.next_if(|next| matches!(next, Action::Send { .. }))
-                    {
-                        burst.push((to, Message::Ordering(message)));
-                    }
-                    self.network.send_all(burst);
-                }
+                Action::Send { to, message } => self.network.send(to, Message::Ordering(message)),
                 Action::Hold(batch) => self.hold(batch, now),
                 Action::Advanced(quorum) => {
                     let ballot = quorum.ballot;

@@ -55,28 +55,19 @@ impl Network {
     }
 
     pub fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
-        self.send_all([(to, message)]);
-    }
-
-    /// As one burst, in which the link gives each recipient a start.
-    pub fn send_all(&mut self, messages: impl IntoIterator<Item = (Vec<ValidatorId>, Message)>) {
-        let mut burst = Vec::new();
-        for (to, message) in messages {
-            let sends = match &mut self.tap {
-                Some(tap) => tap.outbound(to, message),
-                None => vec![(to, message)],
-            };
-            for (mut to, message) in sends {
-                let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
-                if !to.is_empty() {
-                    burst.push((to, message.encode()));
-                }
-                if is_for_me {
-                    self.inbox.push_back((self.me, message));
-                }
+        let sends = match &mut self.tap {
+            Some(tap) => tap.outbound(to, message),
+            None => vec![(to, message)],
+        };
+        for (mut to, message) in sends {
+            let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
+            if !to.is_empty() {
+                self.link.send(&to, message.encode(), self.socket.as_mut());
+            }
+            if is_for_me {
+                self.inbox.push_back((self.me, message));
             }
         }
-        self.link.send_all(burst, self.socket.as_mut());
     }
 
     pub fn shun(&mut self, peer: ValidatorId, how: &str, now: Instant) {

@@ -168,54 +168,34 @@ impl Link {
     }
 
     pub fn send(&mut self, to: &[ValidatorId], message: Bytes, socket: &mut dyn Socket) {
-        self.send_all([(to.to_vec(), message)], socket);
+        let routes: Vec<_> =
+            to.iter().map(|&peer| (peer, self.routes.choose(peer, self.now))).collect();
+        let hedges: Vec<_> = to
+            .iter()
+            .filter_map(|&peer| Some((peer, self.routes.hedge(peer, self.now)?)))
+            .collect();
+        self.send_by(routes, message.clone(), socket);
+        if !hedges.is_empty() {
+            self.send_by(hedges, message, socket);
+        }
     }
 
-    /// Every recipient's first fragment leaves before anyone's second. A short queue on the way
-    /// drops the tail of a burst, and a peer can ask only for the rest of what it has begun.
-    pub fn send_all(
+    fn send_by(
         &mut self,
-        messages: impl IntoIterator<Item = (Vec<ValidatorId>, Bytes)>,
+        routes: Vec<(ValidatorId, Route)>,
+        message: Bytes,
         socket: &mut dyn Socket,
     ) {
-        let mut begun = Vec::new();
-        for (to, message) in messages {
-            let routes: Vec<_> =
-                to.iter().map(|&peer| (peer, self.routes.choose(peer, self.now))).collect();
-            let hedges: Vec<_> = to
-                .iter()
-                .filter_map(|&peer| Some((peer, self.routes.hedge(peer, self.now)?)))
-                .collect();
-            for mut routes in [routes, hedges].into_iter().filter(|routes| !routes.is_empty()) {
-                self.next_id = self.next_id.wrapping_add(1);
-                routes.retain_mut(|(peer, route)| {
-                    let size = payload_bytes(route.relays.len());
-                    self.transmit(
-                        *peer,
-                        route,
-                        fragments(self.next_id, &message, size, 0..1),
-                        socket,
-                    );
-                    route.is_checked = false;
-                    message.len() > size
-                });
-                begun.push((self.next_id, message.clone(), routes));
-            }
-        }
-        for (id, message, routes) in begun {
-            let mut sendings = Vec::new();
-            for (peer, route) in routes {
-                let size = payload_bytes(route.relays.len());
-                self.transmit(
-                    peer,
-                    &route,
-                    fragments(id, &message, size, 1..MAX_FRAGMENTS),
-                    socket,
-                );
+        self.next_id = self.next_id.wrapping_add(1);
+        let (id, mut sendings) = (self.next_id, Vec::new());
+        for (peer, route) in routes {
+            let size = payload_bytes(route.relays.len());
+            self.transmit(peer, &route, fragments(id, &message, size, 0..MAX_FRAGMENTS), socket);
+            if message.len() > size {
                 sendings.push((peer, kept::Sending { size, last_serial: self.last_serial(peer) }));
             }
-            self.kept.add(id, message, sendings, self.now);
         }
+        self.kept.add(id, message, sendings, self.now);
     }
 
     /// Takes any bytes. Returns a message and its true sender once the message is whole.
