@@ -41,6 +41,8 @@ struct Record {
     /// soon has the others' plan.
     suspected_for_us: u64,
     is_written_off: bool,
+    /// It is one of the few with the longest backlogs of seats.
+    is_relieved: bool,
 }
 
 /// For how long an answer has been due, at most: to a seat, and to a dispute.
@@ -66,6 +68,10 @@ impl Debt {
 impl Lateness {
     pub fn is_written_off(&self, validator: ValidatorId) -> bool {
         self.records[usize::from(validator)].is_written_off
+    }
+
+    pub fn is_relieved(&self, validator: ValidatorId) -> bool {
+        self.records[usize::from(validator)].is_relieved
     }
 
     /// For how long it has owed any block an answer that others could give.
@@ -135,7 +141,7 @@ impl Lateness {
             + forecast.step_us * if was_full { 3 } else { 1 };
         let (step_us, late_us) = (forecast.last_step_us, common_us + grace_us);
         let calm_us = if ledger.disputes().next().is_none() { step_us } else { 0 };
-        for ((record, debt), backlog_us) in self.records.iter_mut().zip(debts).zip(backlogs_us) {
+        for ((record, debt), &backlog_us) in self.records.iter_mut().zip(debts).zip(&backlogs_us) {
             record.is_late = debt.longest_us() > late_us;
             let is_kept = record.is_late || debt.longest_us() > 2 * grace_us;
             record.debt = if is_kept { debt } else { Debt::default() };
@@ -154,6 +160,7 @@ impl Lateness {
             }
         }
         self.name(faulty);
+        self.relieve(settings, &backlogs_us);
     }
 
     /// By validator: the answer that it has owed for longest, of those that others could give, and
@@ -192,6 +199,18 @@ impl Lateness {
         }
         self.is_log_fair = 2 * are_far_behind.iter().filter(|&&is| is).count() < debts.len();
         (debts, backlogs_us)
+    }
+
+    /// Seats fall unevenly, so a backlog would end only when the unluckiest slow lane had cleared its own.
+    fn relieve(&mut self, settings: &Settings, backlogs_us: &[u64]) {
+        let is_behind = |&id: &usize| {
+            !self.records[id].is_written_off && backlogs_us[id] > settings.relieved_from_us
+        };
+        let mut behind: Vec<usize> = (0..backlogs_us.len()).filter(is_behind).collect();
+        behind.sort_by_key(|&id| Reverse(backlogs_us[id]));
+        behind.truncate(settings.relieved_lanes.of(backlogs_us.len() as u64) as usize);
+        self.records.iter_mut().for_each(|record| record.is_relieved = false);
+        behind.into_iter().for_each(|id| self.records[id].is_relieved = true);
     }
 
     fn name(&mut self, faulty: usize) {
