@@ -167,6 +167,9 @@ impl Round<'_> {
     /// Every node must verify each report, and in a storm that is the next bottleneck. So idle lanes
     /// join only a block that is alone, or an ageing dispute.
     pub fn invite_idle_lanes(&mut self, crews: &[usize]) {
+        if self.forecast.are_heights_dear(self.settings) {
+            return;
+        }
         for &block in crews.iter().take(self.settings.few_disputes_max) {
             let is_invited = self.blocks[block].dispute().is_some_and(|dispute| {
                 let from_us = dispute.opened_us + self.settings.idle_lanes_join_after_us;

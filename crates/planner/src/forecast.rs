@@ -121,6 +121,11 @@ impl Forecast {
         self.tasks.clear();
     }
 
+    /// W11: whether each entry is worth saving.
+    pub fn are_heights_dear(&self, settings: &Settings) -> bool {
+        self.step_us >= settings.dear_height_us
+    }
+
     fn lane(&self, validator: ValidatorId) -> &Lane {
         &self.lanes[usize::from(validator)]
     }

@@ -16,7 +16,9 @@ pub(crate) enum Need {
     Dispute(u64),
     /// It may spare a block the wait for a slower lane.
     Hedge(u64),
-    /// No outcome is known to depend on it. It may show up a lying witness, or a wrong plan.
+    /// Its dispute is decided, and stays open only to catch lying witnesses.
+    Straggler,
+    /// No outcome is known to depend on it. It may show up a wrong plan.
     Optional,
 }
 
@@ -49,7 +51,7 @@ impl Planner {
             return Need::Optional;
         };
         match (open.dispute(), plan.share(validator)) {
-            (Some(dispute), _) if dispute.decided_us.is_some() => Need::Optional,
+            (Some(dispute), _) if dispute.decided_us.is_some() => Need::Straggler,
             (Some(dispute), _) => Need::Dispute(dispute.number),
             _ if standing == Standing::Admissible
                 && finding(entry).is_some_and(|finding| finding != Finding::Valid) =>
@@ -59,12 +61,14 @@ impl Planner {
             (_, share) if share.task.is_some_and(|it| it.1 <= Priority::Seated) => {
                 Need::Turn(plan.turn_us)
             }
-            (_, share) if share.was_asked => Need::Hedge(plan.turn_us),
+            (_, share) if share.was_asked && !self.forecast.are_heights_dear(&self.settings) => {
+                Need::Hedge(plan.turn_us)
+            }
             _ => Need::Optional,
         }
     }
 
-    /// Goes by all that the leader holds, drops the blocks that must wait, and sorts the rest.
+    /// Goes by all that the leader holds, and keeps what goes into the batch, the most needed first.
     pub(crate) fn weigh(&self, ledger: &Ledger, candidates: &mut Vec<Candidate>, limit: usize) {
         let place = |candidate: &Candidate| match candidate.entry {
             Entry::Block(block) => Some((block.message.shard, block.message.slot)),
@@ -72,6 +76,7 @@ impl Planner {
         };
         let admitted = self.admit(ledger, &candidates.iter().filter_map(place).collect());
         candidates.retain(|it| place(it).is_none_or(|place| admitted.contains(&place)));
+        let is_dear = self.forecast.are_heights_dear(&self.settings);
         let is_tight = candidates.len() > limit;
         self.complete_margins(ledger, candidates, is_tight);
         // Enough reports decide a dispute, unless some lie. Then the next batch takes all the rest.
@@ -90,6 +95,10 @@ impl Planner {
             }
         }
         candidates.sort_by_key(|candidate| candidate.need);
+        let needed = candidates.partition_point(|candidate| candidate.need < Need::Optional);
+        let room = self.settings.calm_batch_entries.saturating_sub(needed);
+        let optional = if is_dear { room.min(self.settings.dear_optional_entries) } else { room };
+        candidates.truncate(limit.min(needed + optional));
     }
 
     /// Approvals that complete a margin are needed, whether or not this leader's plan asked for

@@ -89,11 +89,12 @@ impl Plan {
         lag_us: u64,
     ) -> [usize; 3] {
         let [mut asked, mut answered, mut overdue] = [0; 3];
-        for (id, _) in (0..).zip(&self.shares).filter(|(_, share)| share.was_asked) {
+        for (id, share) in (0..).zip(&self.shares).filter(|(_, share)| share.was_asked) {
             asked += 1;
             if !may_answer(open, id) {
                 answered += 1;
-            } else if !lateness.is_written_off(id) {
+            } else if !lateness.is_written_off(id) && (share.was_seated || open.dispute().is_some())
+            {
                 overdue += usize::from(forecast.overdue_us(self, id) > lag_us);
             }
         }

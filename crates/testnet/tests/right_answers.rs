@@ -1,6 +1,7 @@
 //! P5 and P7 in the simulator, at full size, on the scenarios that protocol 1 got wrong.
 
 use lattice_testnet::{
+    audit::Promise,
     plan::Plan,
     scenario::{BuiltIn, Scenario},
     sim::{Timing, simulate},
@@ -85,18 +86,25 @@ fn the_backlog_of_an_outage_clears_within_45_s() {
     assert!(summary.longest_wait_after_heal_s.unwrap() <= 45.0, "{summary}");
 }
 
-/// The audit holds every block that is submitted after the heal to its 60 s.
+/// Such a backlog is past P5's envelope, but the blocks that come after it are not.
 #[test]
-fn a_long_outage_rejects_no_good_block() {
+fn after_a_long_outage_new_blocks_keep_their_minute_and_no_good_one_is_rejected() {
     for (validators, work_ms, heal_s) in [(900, 800, 200), (90, 450, 980)] {
-        let summary = run("long-outage", |scenario| {
-            scenario.traffic.work = Duration::from_millis(work_ms);
-            scenario.events[2].until = Some(Duration::from_secs(heal_s));
-            scenario.duration = Duration::from_secs(heal_s + 90);
-            scenario.resize(validators).unwrap();
-        });
-        assert_eq!(summary.whole.good_rejected, 0, "{summary}");
-        assert!(summary.longest_wait_after_heal_s > Some(100.0), "{summary}");
+        let mut scenario = BuiltIn::find("long-outage").unwrap().scenario();
+        scenario.traffic.work = Duration::from_millis(work_ms);
+        scenario.events[2].until = Some(Duration::from_secs(heal_s));
+        scenario.duration = Duration::from_secs(heal_s + 90);
+        scenario.resize(validators).unwrap();
+        let records = simulate(Plan::new(scenario), Timing::default());
+        let summary = Summary::of(&records);
+        assert_eq!(summary.promises.broken(), [Promise::P5], "{summary}");
+        assert_eq!(
+            (summary.whole.verdicts, summary.whole.good_rejected),
+            (summary.whole.blocks, 0)
+        );
+        for block in records.blocks.iter().filter(|block| block.submitted_s >= heal_s as f64) {
+            assert!(block.final_s.unwrap() <= block.submitted_s + 60.0, "{block:?}");
+        }
     }
 }
 

@@ -73,8 +73,9 @@ fn an_old_dispute_goes_before_the_seats_of_younger_blocks() {
 fn the_sample_goes_first_until_most_of_it_is_against_the_block() {
     let mut net = Planned::new(VALIDATORS, 1, 12);
     let block = disputed(&mut net);
-    net.report(&net.net.checkers(block)[..5], block, timeout());
     assert_eq!(net.called(block, Seated).len(), 6);
+    net.report(&net.net.checkers(block)[..5], block, timeout());
+    assert_eq!(net.called(block, Seated).len(), 1);
     net.report(&net.net.checkers(block)[..1], block, timeout());
     assert_eq!(net.called(block, Seated), [0; 0]);
 }
@@ -163,7 +164,7 @@ fn lanes_without_a_seat_start_early_once_the_checkers_are_overdue_and_stay_for_t
     assert_eq!((early.len() + 12, duty.kind, duty.depth_us), (60, DutyKind::HeadStart, 1_600_000));
     net.wait(1);
     net.report(&net.net.checkers(block)[..1], block, overrun());
-    assert!(early.iter().all(|id| net.called(block, Booked).contains(id)));
+    assert!(early.iter().all(|&id| net.duty(id, block).unwrap().priority <= Booked));
 }
 
 #[test]

@@ -90,6 +90,19 @@ fn a_leader_logs_the_answers_that_settle_a_block_though_it_asked_for_none() {
 }
 
 #[test]
+fn slow_heights_carry_few_answers_that_nothing_needs() {
+    for (step_us, logged) in [(SECOND / 4, 40), (SECOND, 16)] {
+        let (mut pool, mut net) = (Pool::default(), Planned::new(90, 3, 12));
+        (0..8).for_each(|_| drop(net.act(|net| net.after(step_us, &[]))));
+        let block = net.act(Net::submit);
+        net.net.order(block)[50..]
+            .iter()
+            .for_each(|&by| pool.add(by, vec![report(by, block, valid(400))]));
+        assert_eq!(select(&mut pool, &net, ROOMY).entries.len(), logged);
+    }
+}
+
+#[test]
 fn a_peers_queue_is_bounded() {
     let (mut pool, net) = (Pool::default(), Planned::new(4, 1, 1));
     pool.add(1, (0..1500).map(|slot| entry(0, slot, 1)).collect());
