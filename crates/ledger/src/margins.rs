@@ -43,7 +43,9 @@ pub(crate) fn backers(
     };
     match backing_prefix(rules, roster, open, |id| open.answer(id)) {
         Some(prefix) => Some(vouchers(prefix)),
-        None if is_split(rules, open, now_us) => {
+        None if is_split(rules, open, now_us)
+            || awaits_only_the_dead(rules, roster, open, now_us) =>
+        {
             vouchers(&open.order.validators).get(..rules.backers.into()).map(Vec::from)
         }
         None => None,
@@ -55,6 +57,15 @@ fn is_split(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
     let is_quiet = now_us >= open.answered_us + PATIENCE_US;
     let needed = if is_quiet { rules.quorum() } else { rules.validators.into() };
     open.count_answers(|answer| answer != Answer::Silent) >= needed
+}
+
+/// B4. On a slow log the quiet after the last answer would cost the block its minute. This can only
+/// back a block, which puts its vouchers' stakes at risk and lets objections open a dispute.
+fn awaits_only_the_dead(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+    let mut states = roster.validators().iter().zip(&open.answers);
+    now_us >= open.logged_us + PATIENCE_US
+        && open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+        && states.all(|(it, &answer)| answer != Answer::Silent || !it.is_heard_lately(now_us))
 }
 
 /// B3. Where a bare majority has the margin, a few machines that read high could refuse a good

@@ -96,10 +96,12 @@ fn a_split_quorum_decides_the_backing_once_no_one_else_answers() {
         net.wait(60);
         assert_eq!(net.open(block).phase, Phase::Backing, "no quorum has answered");
         if vouches == 3 {
+            net.greet([order[29]]);
             net.report_all(&order[18..20], block, valid(900));
-            net.wait(11);
-            assert_eq!(net.open(block).phase, Phase::Backing);
-            net.wait(1);
+            net.wait(10);
+            net.greet([order[28]]);
+            assert_eq!(net.open(block).phase, Phase::Backing, "some who are alive may yet answer");
+            net.wait(2);
             assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
         } else {
             net.report_all(&order[17..20], block, valid(1200));
@@ -163,4 +165,15 @@ fn a_block_that_is_logged_before_the_start_gets_the_first_reference() {
     let block = net.submit();
     net.greet(0..9);
     assert!(net.ledger.calibration_for(net.open(block), 0).is_some());
+}
+
+#[test]
+fn a_split_quorum_does_not_wait_for_the_dead_to_back_a_block() {
+    let mut net = Net::new(30, 3, 5);
+    let block = net.submit();
+    let order = net.order(block);
+    net.log(&passes(&order[..15], block, pass));
+    net.wait(12);
+    net.report_all(&order[15..20], block, valid(900));
+    assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
 }
