@@ -59,3 +59,6 @@ The last won, and it is also the one that deletes. What failed in its prototype:
 - **A refused block holds its place for 5 s.** That one clock replaces debts, credit, hasty and modest shards.
 
 The cost: with a quarter lying far off, only 15 of 300 blocks got a length in a network of 30, where every block taught before. Trims then settle slowly, and the liars' unsettled trims moved the honest ones by 3% meanwhile.
+
+I first took that 3% for slow learning, and gave the test of it more reporters. The review showed that it was the start of a runaway: liars who approved at 2.99 s dragged the centre of all trims, and 676 of 6,000 good blocks were
+refused among 12 validators. A report over 2× off now teaches nothing, and the test is back as it was. `protocol-3-review.md` has the other findings.

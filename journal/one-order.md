@@ -61,3 +61,6 @@ Protocol 2 had the same flaw.
 | **That, and a sixteenth more margin: 35** | **5 × 10^−5**, at a height every 0.25 s. It costs 6% more runs, and nothing where the margin is under 16 |
 
 The rejecting margin went from 30 to 33 for the same reason: the same tries would have refused a good block about once in two years.
+
+The reviewer then found a further factor of 2.1. A leader can have its second view notarized on the height before its term, and so choose whether its first beacon is in its later seeds.
+A term's beacon now enters the running hash only when the next term begins, which leaves one seed for each ticket and view.

@@ -38,7 +38,7 @@ pub struct Args {
     /// Vouchers that make a block backed [default: a quarter of the validators, at most 3]
     #[arg(long, value_name = "N")]
     backers: Option<u16>,
-    /// Approvals that accept a block [default: a third of the validators, at most 30]
+    /// Approvals that accept a block [default: a third of the validators, at most 30; 32 above 1000]
     #[arg(long, value_name = "N")]
     checkers: Option<u16>,
     /// A TOML file with the keys of a scenario's [rules], such as depth = "3s"
@@ -131,7 +131,7 @@ impl Args {
             validators,
             shards: count(&self.producers),
             backers: self.backers.unwrap_or(usual.backers.min(validators / 4)),
-            checkers: self.checkers.unwrap_or(usual.checkers.min(validators / 3)),
+            checkers: self.checkers.unwrap_or(checkers_for(validators)),
             ..usual
         };
         let Some(path) = &self.rules else { return Ok(sized) };
@@ -154,6 +154,12 @@ impl Args {
         }
         Ok(members)
     }
+}
+
+/// Liars' run through an order is likelier among more validators, and two more make up for that.
+fn checkers_for(validators: u16) -> u16 {
+    let usual = Rules::default().checkers;
+    if validators > 1000 { usual + 2 } else { usual.min(validators / 3) }
 }
 
 impl fmt::Display for Written<'_> {

@@ -15,17 +15,22 @@ pub const ORDERS_PER_HEIGHT: usize = 16;
 #[derive(Clone, Copy, Debug)]
 pub struct Chance {
     pub beacon: Digest,
-    /// The height is of the first view of its leader's term.
+    pub term: u64,
+    /// The height is of that term's first view.
     pub starts_term: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Orders {
-    /// The first beacon of every term so far, hashed together. A leader knows its own beacons long
+    /// The first beacon of every term before this one, hashed together. A leader knows its own beacons long
     /// in advance, but not this. With all of them in it, a leader could vary it by ending its term
     /// early, and the tries would multiply over a run of lying terms.
     pub beacon: Digest,
-    /// That and this height's beacon.
+    term: u64,
+    /// This term's, if it had a first view. It stays out of the term's own seeds, which its leader
+    /// could otherwise vary by building on an earlier height.
+    first_beacon: Option<Digest>,
+    /// `beacon` and this height's beacon.
     pub seed: Digest,
     /// Newest first.
     lists: VecDeque<SkipList>,
@@ -33,10 +38,15 @@ pub(crate) struct Orders {
 
 impl Orders {
     pub fn begin_height(&mut self, rules: &Rules, chance: Chance, skipped: &[ValidatorId]) {
-        self.seed = Digest::of(&[&self.beacon.0, &chance.beacon.0]);
-        if chance.starts_term {
-            self.beacon = self.seed;
+        if std::mem::replace(&mut self.term, chance.term) != chance.term
+            && let Some(first) = self.first_beacon.take()
+        {
+            self.beacon = Digest::of(&[&self.beacon.0, &first.0]);
         }
+        if chance.starts_term {
+            self.first_beacon = Some(chance.beacon);
+        }
+        self.seed = Digest::of(&[&self.beacon.0, &chance.beacon.0]);
         self.lists.push_front(SkipList::new(rules, skipped.iter().copied()));
         self.lists.truncate(LIST_AGES[1] + 1);
     }

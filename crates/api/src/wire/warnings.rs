@@ -31,7 +31,8 @@ impl Status {
         match self.fork.as_ref().map(ToString::to_string) {
             _ if self.is_frozen() => Health::Frozen { last_turn_ms: self.process.last_turn_ms },
             Some(conflict) if self.is_outrun() => Health::Forked { conflict },
-            conflict if self.ready => Health::Ready { conflict },
+            // Operators replace one node after another on this signal, and the last copy must not go.
+            conflict if self.ready && self.missing_verdicts == 0 => Health::Ready { conflict },
             _ => Health::CatchingUp { mismatch: self.mismatch.clone() },
         }
     }

@@ -68,7 +68,7 @@ fn liars_who_approve_from_outside_the_sample_neither_set_a_length_nor_bench_an_o
     let mut net = Net::new(900, 3, 30);
     for is_good in [true, false] {
         let (block, _) = net.backed();
-        net.report_all(&net.order(block)[600..], block, valid(150));
+        net.report_all(&net.order(block)[603..], block, valid(150));
         let reading = if is_good { valid(400) } else { overrun() };
         let effects = net.report_all(&net.checkers(block), block, reading);
         if is_good {

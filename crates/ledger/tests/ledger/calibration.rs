@@ -139,8 +139,7 @@ fn the_reference_follows_a_change_that_most_show_and_says_so_once() {
 
 #[test]
 fn far_off_lies_about_the_probe_move_no_honest_trim() {
-    // All are asked, or the liars would leave few blocks a length.
-    let mut net = Net::new(VALIDATORS, 3, 27);
+    let mut net = network();
     let bias = |v| spread(v).powf(0.25);
     run(&mut net, 300, |v| Some((bias(v) * if v % 4 == 1 { 3.0 } else { 1.0 }, 1.0)));
     let honest = (0..VALIDATORS).filter(|v| v % 4 != 1);

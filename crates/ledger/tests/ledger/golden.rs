@@ -161,7 +161,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         let skipped: Vec<_> = (0..VALIDATORS).filter(|&v| !is_up(v, height + 80)).collect();
         let effects = ledger.apply(
             ledger.now_us() + step_us,
-            Chance { beacon, starts_term: height % 4 == 1 },
+            Chance { beacon, term: height.div_ceil(4).into(), starts_term: height % 4 == 1 },
             &entries,
             &skipped,
         );

@@ -42,9 +42,13 @@ pub fn unable(validator: ValidatorId, block: BlockRef) -> Entry {
     Entry::Pass(signed(Pass { validator, block, cause: PassCause::Unavailable }))
 }
 
-/// For the first height of a term.
+/// For the first height of a term, which is another for each beacon.
 pub fn first(beacon: Digest) -> Chance {
-    Chance { beacon, starts_term: true }
+    Chance {
+        beacon,
+        term: u64::from_be_bytes(std::array::from_fn(|at| beacon.0[at])),
+        starts_term: true,
+    }
 }
 
 pub fn rules(validators: u16, backers: u16, checkers: u16) -> Rules {

@@ -24,7 +24,7 @@ fn a_leader_cannot_vary_the_next_term_by_the_length_of_its_own() {
         for nth in 0..heights {
             ledger.apply(
                 SECOND,
-                Chance { beacon: HexBytes([nth; 32]), starts_term: nth == 0 },
+                Chance { beacon: HexBytes([nth; 32]), term: 1, starts_term: nth == 0 },
                 &[],
                 &[],
             );
@@ -34,6 +34,19 @@ fn a_leader_cannot_vary_the_next_term_by_the_length_of_its_own() {
     };
     assert!((2..=4).all(|heights| next_order(heights) == next_order(1)));
     assert_ne!(next_order(0), next_order(1));
+}
+
+#[test]
+fn a_leader_cannot_vary_its_later_views_by_leaving_out_its_first() {
+    let [with, without] = [0..2, 1..2].map(|views| {
+        let mut ledger = Net::new(30, 3, 5).ledger;
+        for nth in views {
+            let chance = Chance { beacon: HexBytes([nth; 32]), term: 1, starts_term: nth == 0 };
+            ledger.apply(SECOND, chance, &[Entry::Block(signed(block(nth.into(), 0)))], &[]);
+        }
+        ledger.open_block(1, 0).unwrap().order.validators.clone()
+    });
+    assert_eq!(with, without);
 }
 
 #[test]

@@ -131,7 +131,8 @@ impl State {
         drift: Drift,
     ) -> Self {
         let mut ledger = Ledger::clone(&self.ledger);
-        let chance = Chance { beacon: body.seed(), starts_term: starts_term(view) };
+        let chance =
+            Chance { beacon: body.seed(), term: term_of(view), starts_term: starts_term(view) };
         let effects = ledger.apply(time_us, chance, &body.entries, &body.skipped);
         ledger.govern(self.header.height + 1, &body.petitions);
         let header =

@@ -36,7 +36,12 @@ fn block(shard: u16, slot: u32, units: u64) -> Entry {
 
 fn ledger(now_us: u64, entries: &[Entry]) -> Ledger {
     let mut ledger = Ledger::new(COMMITTEE.rules());
-    ledger.apply(now_us, Chance { beacon: Digest::default(), starts_term: true }, entries, &[]);
+    ledger.apply(
+        now_us,
+        Chance { beacon: Digest::default(), term: now_us, starts_term: true },
+        entries,
+        &[],
+    );
     ledger
 }
 
