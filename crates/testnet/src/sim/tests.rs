@@ -83,9 +83,13 @@ fn false_objections_keep_to_their_rate() {
 
 #[test]
 fn only_a_group_vouches_for_its_bad_blocks_and_it_claims_what_it_is_told() {
-    let records = with_event(
-        "kind = 'slow-blocks'\ngroup = 'many'\nper_minute = 15\nwork = '9s'\nclaim = '400ms'",
-    );
+    // A third backs one block in seven, and hardly any of a shard that has had one refused.
+    let text = "duration = '3m'
+        network = { validators = 60, shards = 40, checkers = 10 }
+        traffic.work = '20ms'
+        groups.many = { count = 20 }
+        event = [{ at = '10s', kind = 'slow-blocks', group = 'many', per_minute = 15, work = '9s', claim = '400ms' }]";
+    let records = records_of(Scenario::parse(text).unwrap());
     let slow = records.planned_verdicts().filter(|(block, _)| block.truth == Truth::Slow);
     let reports = slow.flat_map(|(_, verdict)| &verdict.reports);
     let vouches: Vec<_> = reports.filter(|report| report.role == Role::Backer).collect();
