@@ -1,8 +1,8 @@
 //! Which lanes run a dispute or a head start, and which disputes are given up (W5 to W8).
 
 use crate::{DutyKind, Priority, demand::reports_lacking, plan::may_answer, round::Round};
-use lattice_ledger::{Answer, PATIENCE_US};
-use lattice_protocol::{Finding, Role, ValidatorId};
+use lattice_ledger::PATIENCE_US;
+use lattice_protocol::{Evidence, Finding, Role, ValidatorId};
 
 impl Round<'_> {
     /// W5: disputes with a quorum, quick ones, long ones and head starts. Within each, the admitted and then the oldest.
@@ -53,17 +53,16 @@ impl Round<'_> {
     pub fn seat_sample(&mut self, block: usize) {
         let open = self.blocks[block];
         let sample = open.sample(self.ledger.rules_of(open));
-        let against = sample.iter().filter(|&&id| open.answer(id) == Answer::Beyond).count();
-        let lacking = (sample.len() / 2 + 1).saturating_sub(against);
+        let (approvals, against): (Vec<&Evidence>, _) =
+            open.reports_as(Role::Checker).partition(|report| report.finding == Finding::Valid);
+        let lacking = (sample.len() / 2 + 1).saturating_sub(against.len());
         let mut soonest: Vec<_> =
             sample.iter().copied().filter(|&id| may_answer(open, id)).collect();
         soonest.sort_by_cached_key(|&id| {
             (self.lateness.is_written_off(id), self.forecast.finish_us(&self.plans[block], id))
         });
         // Those who approve the block do not count, and all the rest are asked in their place.
-        let is_split =
-            open.reports_as(Role::Checker).any(|report| report.finding == Finding::Valid);
-        let count = if is_split && lacking > 0 { sample.len() } else { lacking };
+        let count = if !approvals.is_empty() && lacking > 0 { sample.len() } else { lacking };
         for validator in soonest.into_iter().take(count) {
             self.ask(block, validator, DutyKind::Dispute, Priority::Seated);
         }
