@@ -25,11 +25,11 @@ impl Average {
 }
 
 pub(crate) struct Bias {
-    /// `None` until the ledger has given a trim to start from.
+    /// `None` until its first lesson. The ledger's trim, which learns from more blocks, stands in.
     machine: Option<f64>,
     /// The variance of that.
     pub doubt: f64,
-    trim: f64,
+    pub trim: f64,
     /// What each shard adds.
     shards: Vec<Average>,
     scatter: Average,
@@ -42,14 +42,9 @@ impl Bias {
         Self { machine: None, doubt: PRIOR, trim: 0.0, shards: Vec::new(), scatter }
     }
 
-    pub fn follow_trim(&mut self, trim: f64) {
-        self.trim = trim;
-        self.machine.get_or_insert(trim);
-    }
-
     pub fn on(&self, shard: u16) -> f64 {
         let further = self.shards.get(usize::from(shard)).map_or(0.0, |shard| shard.value);
-        self.allowed(self.machine.unwrap_or(0.0) + further)
+        self.allowed(self.machine.unwrap_or(self.trim) + further)
     }
 
     /// The variance of one run.
@@ -93,7 +88,7 @@ impl Bias {
         if residual.abs() > expected {
             return self.be_surprised(residual);
         }
-        let wanted = self.machine.unwrap_or(0.0) + gain * residual;
+        let wanted = self.machine.unwrap_or(self.trim) + gain * residual;
         let allowed = self.allowed(wanted);
         self.machine = Some(allowed);
         let least_doubt = self.scatter() / MEMORY;

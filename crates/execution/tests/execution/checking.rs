@@ -87,6 +87,15 @@ fn a_checker_waits_for_a_vouch_but_not_for_ever() {
 }
 
 #[test]
+fn with_no_report_near_its_own_a_lane_waits_the_longer_the_less_sure_it_is() {
+    let mut new = Bench::with(&[]);
+    assert!((6..=8).contains(&report(&mut new, seat(0, 400_000)).0));
+    let mut seconded = vouched(&new, seat(1, 400_000), 100_000);
+    seconded.peers.credible_range_us = Some([100_000, 350_000]);
+    assert_eq!(report(&mut new, seconded).0, 2);
+}
+
+#[test]
 fn a_machine_too_noisy_to_stand_alone_passes_rather_than_signs() {
     let mut bench = Bench::with(&[]);
     bench.script().run_factors = [1.8, 0.55].repeat(30);

@@ -61,9 +61,12 @@ impl Attack {
     }
 
     pub fn scenario(&self) -> anyhow::Result<Scenario> {
+        let mut scenario = Scenario::parse(&self.toml)?;
         // Most of these attacks aim at the reference, so it is free unless they say otherwise.
-        let pin_reference = self.toml.contains("pin_reference = true");
-        Ok(Scenario { pin_reference, ..Scenario::parse(&self.toml)? })
+        if !self.name.ends_with(".toml") {
+            scenario.pin_reference = self.toml.contains("pin_reference = true");
+        }
+        Ok(scenario)
     }
 
     pub fn tamper(&self, plan: &Plan, ledger: &Ledger, entry: &mut Entry) {
