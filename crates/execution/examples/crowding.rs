@@ -78,7 +78,7 @@ fn range(values: impl Iterator<Item = u64>) -> [f64; 3] {
 }
 
 fn survey<E: Executor>(executor: fn() -> E, lanes: LaneCount, time: Duration) {
-    let (block, probe) = (block(executor()), Log2::of(probe_ns(executor()).into()));
+    let (block, probe) = (block(executor()), Log2::of(probe_ns(executor(), CpuShare::FULL).into()));
     let strangers = (0..lanes.get()).map(|_| Place::alone()).collect();
     let team = Place::all(lanes).collect();
     let mut alone_us = None;

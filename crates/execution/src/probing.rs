@@ -2,14 +2,20 @@
 
 use crate::{CpuShare, Executor, Meter, Stopwatch};
 
+/// Probes come no oftener than this, nor after less than so many times their own cost in work.
+const INTERVAL_US: u64 = 100_000;
+const WORK_PER_PROBE: f64 = 50.0;
 /// A probe this near the one before needs no second opinion.
 const STEADY: f64 = 1.05;
 /// Between two draws from a normal distribution, in deviations.
 const MEDIAN_GAP: f64 = 0.954;
 
-/// This machine's time for an executor's probe, as a lane measures it when it starts.
-pub fn probe_ns(executor: impl Executor) -> u32 {
-    Prober::new(Stopwatch::new(executor, CpuShare::FULL)).fresh() as u32
+/// This machine's time for an executor's probe, as a lane with this share measures it.
+pub fn probe_ns(executor: impl Executor, share: CpuShare) -> u32 {
+    let mut prober = Prober::new(Stopwatch::new(executor, share));
+    let mut probes: [f64; 15] = std::array::from_fn(|_| prober.one());
+    probes.sort_by(f64::total_cmp);
+    probes[probes.len() / 2] as u32
 }
 
 /// A [`Meter`], its latest probe, and the lane time that has gone into both.
@@ -38,6 +44,12 @@ impl<M: Meter> Prober<M> {
     /// The lane time since the last call.
     pub fn take_spent_us(&mut self) -> u64 {
         std::mem::take(&mut self.spent_us)
+    }
+
+    /// The least work between two probes.
+    pub fn interval_us(&self) -> u64 {
+        let cost_us = self.latest_ns * self.meter.probe_cost() / 1000.0;
+        INTERVAL_US.max((WORK_PER_PROBE * cost_us) as u64)
     }
 
     /// A probe with less than this much work behind it.

@@ -24,6 +24,11 @@ impl CpuShare {
         self.0
     }
 
+    /// The executor's calls in one probe. At a low share all of them would take more CPU than a block.
+    pub fn probe_calls(self) -> usize {
+        if self.0 < 0.1 { 3 } else { crate::CHUNKS }
+    }
+
     /// The CPU that this much execution burns.
     pub fn cpu_time(self, lane_time: Duration) -> Duration {
         lane_time.mul_f64(self.0)

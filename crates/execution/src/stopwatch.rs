@@ -20,15 +20,16 @@ const GROWTH: f64 = 8.0;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
 const BURST: Duration = Duration::from_millis(3);
 
-/// The time of [`CHUNKS`] calls of `work`, without noise.
-pub(crate) fn time_chunks(clock: Clock, mut work: impl FnMut()) -> Duration {
+/// The time of [`CHUNKS`] calls of `work` without noise, going by this many.
+pub(crate) fn time_chunks(clock: Clock, calls: usize, mut work: impl FnMut()) -> Duration {
     let mut before = clock.now();
-    let mut chunks: [Stretch; CHUNKS] = std::array::from_fn(|_| {
+    let mut chunks = [Stretch::default(); CHUNKS];
+    for chunk in &mut chunks[..calls] {
         work();
         let start = std::mem::replace(&mut before, clock.now());
-        Stretch { steps: 1, time: before - start }
-    });
-    without_noise(&mut chunks).0
+        *chunk = Stretch { steps: 1, time: before - start };
+    }
+    without_noise(&mut chunks[..calls]).0 * CHUNKS as u32 / calls as u32
 }
 
 pub struct Stopwatch<E> {
@@ -183,7 +184,12 @@ impl<E: Executor> Meter for Stopwatch<E> {
     type Run = TimedRun<E::Run>;
 
     fn probe(&mut self) -> u32 {
-        time_chunks(self.clock, || self.executor.probe()).as_nanos().try_into().unwrap_or(u32::MAX)
+        let time = time_chunks(self.clock, self.share.probe_calls(), || self.executor.probe());
+        time.as_nanos().try_into().unwrap_or(u32::MAX)
+    }
+
+    fn probe_cost(&self) -> f64 {
+        self.share.probe_calls() as f64 / CHUNKS as f64 / self.share.get()
     }
 
     fn test_block(&mut self) -> Option<Block> {

@@ -97,7 +97,7 @@ impl Speed {
     }
 
     pub fn on(clock: Clock, units: u64, mut work: impl FnMut(u64)) -> Self {
-        let time = time_chunks(clock, || work(units));
+        let time = time_chunks(clock, CHUNKS, || work(units));
         Self { units_per_second: (CHUNKS as u64 * units) as f64 / time.as_secs_f64() }
     }
 

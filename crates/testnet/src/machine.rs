@@ -28,6 +28,7 @@ pub struct Machine<L: Load, C> {
     /// Takes the extra steps.
     ballast: L::Run,
     test_block: Block,
+    share: CpuShare,
     probe_calls: usize,
     probe_slowness: f64,
 }
@@ -47,7 +48,7 @@ impl<L: Load, C: Clock> Machine<L, C> {
         let units = L::units_for(steps as u64, &salt).max(1);
         let block = Block { shard: TEST_SHARD, slot: 0, units, salt, result: salt };
         let test_block = Block { result: load::result::<L>(&block), ..block };
-        Self { load, hardware, ballast, test_block, probe_calls: 0, probe_slowness: 1.0 }
+        Self { load, hardware, ballast, test_block, share, probe_calls: 0, probe_slowness: 1.0 }
     }
 }
 
@@ -83,7 +84,7 @@ impl<L: Load, C: Clock> Executor for Machine<L, C> {
 
     fn probe(&mut self) {
         // Jitter belongs to a whole probe: between its chunks it would be filtered out as noise.
-        if self.probe_calls.is_multiple_of(CHUNKS) {
+        if self.probe_calls.is_multiple_of(self.share.probe_calls()) {
             self.probe_slowness = self.hardware.draw_probe_slowness();
         }
         self.probe_calls += 1;

@@ -61,10 +61,10 @@ impl WorkloadName {
     }
 
     /// The median test machine's probe on this host.
-    pub fn probe_ns(self) -> u32 {
+    pub fn probe_ns(self, share: CpuShare) -> u32 {
         match self {
-            Self::Chain => probe_ns(Workload),
-            Self::Memory => probe_ns(Maze::default()),
+            Self::Chain => probe_ns(Workload, share),
+            Self::Memory => probe_ns(Maze::default(), share),
         }
     }
 

@@ -39,7 +39,7 @@ impl Session {
             setup,
             cpu_share: share.get(),
             units_per_s: workload.steps_per_s(share),
-            reference_probe_ns: scenario.pin_reference.then(|| workload.probe_ns()),
+            reference_probe_ns: scenario.pin_reference.then(|| workload.probe_ns(share)),
         }
     }
 
