@@ -20,11 +20,7 @@ pub(crate) fn backing_prefix<'a>(
     let places = (1..).zip(order.validators.iter());
     let mut vouchers = places.filter(|&(_, &id)| may_vouch(roster, id, answer(id)));
     let (least, _) = vouchers.nth(usize::from(rules.backers) - 1)?;
-    let shortest = |walk| {
-        let mut lens = order.prefixes(walk, open.backing_margin, |id| answer(id).supports());
-        lens.find(|&len| len >= least)
-    };
-    (0..order.walks.len()).filter_map(shortest).min().map(|len| order.first(len))
+    order.with_margin_from(least, open.backing_margin, |id| answer(id).supports())
 }
 
 fn may_vouch(roster: &Roster, validator: ValidatorId, answer: Answer) -> bool {
@@ -41,6 +37,9 @@ pub(crate) fn backers(
     let vouchers = |prefix: &[ValidatorId]| -> Vec<ValidatorId> {
         prefix.iter().copied().filter(|&id| may_vouch(roster, id, open.answer(id))).collect()
     };
+    if open.evidence.len() < rules.backers.into() {
+        return None;
+    }
     match backing_prefix(rules, roster, open, |id| open.answer(id)) {
         Some(prefix) => Some(vouchers(prefix)),
         None if is_split(rules, open, now_us)

@@ -3,7 +3,7 @@
 use crate::Log2;
 use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 /// What a position that is for a block weighs. Any other weighs at least as much, the other way.
 pub const APPROVAL_WEIGHT: u32 = 16;
@@ -113,45 +113,71 @@ impl Order {
         &self.validators[..count.min(self.validators.len())]
     }
 
-    /// The lengths of the prefixes in which those who are for have `margin` in one walk, or are
-    /// over half of all validators. Shortest first.
-    pub fn prefixes(
+    /// The walks, less those whose list an earlier one has.
+    pub fn distinct_walks(&self) -> impl DoubleEndedIterator<Item = usize> {
+        let walks = &self.walks;
+        (0..walks.len()).filter(|&walk| !walks[..walk].contains(&walks[walk]))
+    }
+
+    /// The length of the shortest prefix, among these `lengths`, in which those who are for have
+    /// `margin` in one walk or are over half of all validators.
+    pub fn prefix_among(
         &self,
+        lengths: RangeInclusive<usize>,
         walk: usize,
         margin: u16,
         is_for: impl Fn(ValidatorId) -> bool,
-    ) -> impl Iterator<Item = usize> {
-        let list = &self.walks[walk];
-        let (mut short, mut in_favour) = (i64::from(list.lead_for(margin)), 0);
-        (1..).zip(self.validators.iter()).filter_map(move |(len, &validator)| {
+    ) -> Option<usize> {
+        let (list, one) = (&self.walks[walk], i64::from(APPROVAL_WEIGHT));
+        let (mut short, mut lacking) = (i64::from(list.lead_for(margin)), self.majority());
+        let longest = self.first(*lengths.end());
+        for (len, &validator) in (1..).zip(longest) {
             let is_for = is_for(validator);
-            in_favour += usize::from(is_for);
-            match (list.skips(validator), is_for) {
-                (true, _) => {}
-                (false, true) => short -= i64::from(APPROVAL_WEIGHT),
-                (false, false) => short += i64::from(list.silence_weight),
+            lacking -= i64::from(is_for);
+            if !list.skips(validator) {
+                short += if is_for { -one } else { list.silence_weight.into() };
             }
-            (short <= 0 || 2 * in_favour > self.validators.len()).then_some(len)
-        })
+            let left = (longest.len() - len) as i64;
+            if (short <= 0 || lacking <= 0) && len >= *lengths.start() {
+                return Some(len);
+            } else if short > left * one && lacking > left {
+                break;
+            }
+        }
+        None
     }
 
-    /// The shortest of [`Self::prefixes`].
+    fn majority(&self) -> i64 {
+        self.validators.len() as i64 / 2 + 1
+    }
+
     pub fn prefix(
         &self,
         walk: usize,
         margin: u16,
         is_for: impl Fn(ValidatorId) -> bool,
     ) -> Option<usize> {
-        self.prefixes(walk, margin, is_for).next()
+        self.prefix_among(0..=usize::MAX, walk, margin, is_for)
     }
 
-    /// The shortest prefix that has the margin in any walk.
+    /// The shortest prefix of `least` or more that has the margin in any walk.
+    pub fn with_margin_from(
+        &self,
+        least: usize,
+        margin: u16,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> Option<&[ValidatorId]> {
+        let shorter = |best: Option<usize>, walk| {
+            self.prefix_among(least..=best.unwrap_or(usize::MAX), walk, margin, &is_for).or(best)
+        };
+        self.distinct_walks().rev().fold(None, shorter).map(|len| self.first(len))
+    }
+
     pub fn with_margin(
         &self,
         margin: u16,
         is_for: impl Fn(ValidatorId) -> bool,
     ) -> Option<&[ValidatorId]> {
-        let lens = (0..self.walks.len()).filter_map(|walk| self.prefix(walk, margin, &is_for));
-        lens.min().map(|len| self.first(len))
+        self.with_margin_from(0, margin, is_for)
     }
 }
