@@ -17,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use lattice_ledger::OpenBlock;
 use lattice_node::{Handle, Wait};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Alarm, Finality, Role, ValidatorId, Verdict, VoteKind, era_of};
+use lattice_protocol::{Alarm, Finality, Reason, Role, ValidatorId, Verdict, VoteKind, era_of};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
@@ -469,7 +469,8 @@ impl<'a> World<'a> {
             let vouches = verdict.reports.iter().filter(|report| report.role == Role::Backer);
             2 * vouches.count() > usize::from(self.plan.validators)
         };
-        let mut verdicts = self.history.verdicts.iter();
+        let mut verdicts =
+            self.history.verdicts.iter().filter(|v| v.reason == Some(Reason::Disputed));
         let starved = verdicts.find(|v| v.alarm == Some(Alarm::NoQuorum) && !is_outvoted(v));
         let is_excused = !matches!(self.plan.style, Style::Calm | Style::Outage | Style::Rolling);
         ensure!(is_excused || starved.is_none(), "window: it ran out for {starved:?}");

@@ -55,7 +55,7 @@ pub enum Trick {
     Flood,
     /// Changes bytes of its messages at random.
     Garble,
-    /// Neither sends nor collects finalize votes. Seeds do not draw it, since it matters only while
+    /// Neither sends nor collects finalize votes. It is not drawn at random, since it matters only while
     /// no quorum is up without the liar.
     NeverFinalize,
 }

@@ -48,9 +48,12 @@ impl Draw<'_> {
             Style::Hardship => (1.0, 0.2),
             Style::Brink => (0.0, 1.0),
             Style::Chaos | Style::Amnesia => (0.3, 0.3),
-            Style::Calm | Style::Outage | Style::Rolling | Style::Hunt | Style::SlowLog => {
-                (0.0, 0.0)
-            }
+            Style::Calm
+            | Style::Outage
+            | Style::Rolling
+            | Style::Hunt
+            | Style::SlowLog
+            | Style::Backslide => (0.0, 0.0),
         };
         if style == Style::Brink {
             self.add(Fault::Weather(Weather { delay: self.fair.delay, ..MILD }));

@@ -46,6 +46,7 @@ impl<'a> Draw<'a> {
                 self.at = self.rng.random_range(5000..end - 50_000);
                 self.amnesia();
             }
+            Style::Backslide => self.leave_less_than_a_quorum_honest(end),
             Style::Chaos => self.chaos(end),
         }
         self.faults.retain(|&(at, _)| at < end);
@@ -89,6 +90,16 @@ impl<'a> Draw<'a> {
                 Crash { moment: Moment::Now, aftermath: Aftermath::PowerCut, down_for: lasts };
             let pause = Fault::Pause { machine, lasts, clock_runs: true };
             self.add(if is_pause { pause } else { Fault::Crash(machine, crash) });
+        }
+    }
+
+    /// Locks are then all that keeps a batch from being passed over.
+    fn leave_less_than_a_quorum_honest(&mut self, end: Millis) {
+        self.at = self.rng.random_range(5000..20_000);
+        let (hosts, kept) = (self.hosts, quorum_of(self.validators) - 1);
+        for machine in (0..hosts.len()).filter(|&machine| hosts[machine].lies.is_none()).skip(kept)
+        {
+            self.keep_away(machine, end - self.at);
         }
     }
 

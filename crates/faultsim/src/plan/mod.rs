@@ -74,6 +74,8 @@ pub enum Style {
     Hardship,
     /// All are up, and blocks keep coming while heights take up to 4.5 s.
     SlowLog,
+    /// Liars keep every height from finality while they are needed, and build on old batches.
+    Backslide,
     /// A random choice of faults and liars, which may end as the last two do.
     Chaos,
 }
@@ -185,6 +187,7 @@ impl Plan {
         let style = match seed % 64 {
             0 => Style::Calm,
             32 => Style::Hunt,
+            63 => Style::Backslide,
             1 | 33 => Style::Outage,
             2 | 34 => Style::Rolling,
             _ if seed % 8 == 3 => Style::Amnesia,
@@ -270,7 +273,7 @@ fn draw_hosts(style: Style, validators: u16, rng: &mut Rng) -> Vec<Host> {
     };
     let mut hosts: Vec<Host> = (0..validators).map(honest).collect();
     let has_faulty = match style {
-        Style::Chaos => true,
+        Style::Chaos | Style::Backslide => true,
         Style::Amnesia | Style::Brink | Style::Hardship => rng.random_bool(0.3),
         Style::Calm | Style::Outage | Style::Rolling | Style::Hunt | Style::SlowLog => false,
     };
@@ -279,7 +282,11 @@ fn draw_hosts(style: Style, validators: u16, rng: &mut Rng) -> Vec<Host> {
     }
     let budget = fault_budget(validators);
     let most_liars = budget.min(usize::from(validators) - quorum_of(validators));
-    let liar_count = if rng.random() { most_liars } else { rng.random_range(0..=most_liars) };
+    let liar_count = if style == Style::Backslide || rng.random() {
+        most_liars
+    } else {
+        rng.random_range(0..=most_liars)
+    };
     let mut order: Vec<ValidatorId> = (0..validators).collect();
     order.shuffle(rng);
     order[..budget].iter().for_each(|&faulty| hosts[usize::from(faulty)].may_forget = true);
@@ -287,7 +294,10 @@ fn draw_hosts(style: Style, validators: u16, rng: &mut Rng) -> Vec<Host> {
     for &liar in liars {
         let has_twin = rng.random_bool(0.3);
         let trick_count = rng.random_range(usize::from(!has_twin)..=2);
-        let tricks = Trick::DRAWN.sample(rng, trick_count).copied().collect();
+        let tricks = match style {
+            Style::Backslide => vec![Trick::Backslide, Trick::NeverFinalize],
+            _ => Trick::DRAWN.sample(rng, trick_count).copied().collect(),
+        };
         let host = &mut hosts[usize::from(liar)];
         host.lies = Some(Lies { tricks, gang: liars.to_vec() });
         let twin = has_twin.then(|| host.clone());

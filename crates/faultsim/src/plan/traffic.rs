@@ -66,11 +66,13 @@ impl Plan {
         ];
         if is_gang {
             let objection = pick(rng, &["false-timeouts", "false-invalid"]);
-            // With a third hunted down besides, fewer than a quorum would be left to answer.
+            // With a third hunted down besides, fewer than a quorum would be left to answer. A slow
+            // log is within the envelope only while no third is missing.
             let is_hunt = |(at, fault): &(Millis, Fault)| {
                 *at >= self.heal_at && matches!(fault, Fault::Hunt { .. })
             };
-            let silent = rng.random() && !self.faults.iter().any(is_hunt);
+            let silent =
+                rng.random() && !self.faults.iter().any(is_hunt) && self.style != Style::SlowLog;
             scenario.push(event(objection, 2.0, &format!("{backers}silent = {silent}")));
             scenario
                 .push(invalid(rng.random_range(0.0..1.0), &format!("{backers}data_for = 'liars'")));

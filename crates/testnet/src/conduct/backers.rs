@@ -29,6 +29,13 @@ impl Backers {
         self.lock().get(block).is_none_or(|willing| willing.contains(&validator))
     }
 
+    /// Such a liar may be benched at any moment, and its objection would then never count.
+    pub(super) fn has_lie_open(&self, validator: ValidatorId, ledger: &Ledger) -> bool {
+        let lists = self.lock();
+        let mut open = ledger.open_blocks().filter_map(|open| lists.get(&open.reference));
+        open.any(|willing| willing.contains(&validator))
+    }
+
     fn lock(&self) -> MutexGuard<'_, BTreeMap<BlockRef, Vec<ValidatorId>>> {
         self.0.lock().expect("nothing panics under this lock")
     }
