@@ -47,3 +47,18 @@ machines can all be a quarter off. Under 12 validators the simulation now gives 
 Its blocks began at slot 1,000,000, so the door took all of a scenario's later blocks for a backlog. Slots below or between the scenario's do not exist, and a
 spare shard in every genesis would change the rules that a scenario states. A scenario now leaves `idle_shards` to it. Python cannot work out a long block's result in time,
 so `load` has a table of the workload's states at 33 lengths.
+
+## What 6,030 new seeds left
+
+Seeds from 500,400 on, near the final rules: no fork, no honest slash, and no bad block accepted. 28 were late outside the envelope, and 17 failed.
+
+| Seeds | Cause |
+|---|---|
+| 5 | The harness's objector was benched for another lie, and withheld its report beside a dead third. Mended in the harness |
+| 2 | The harness took a withheld block's dispute for a starved one, and a slow log with a silent third for the envelope. Mended |
+| 5 | Outside the envelope, no verdict came for a minute. In four, a machine began or changed hands on syncs of 1.6 to 2 s, and an empty node needs about 18 of them. Not mended |
+| 4 | More than `f` had lied over the run, or the backlog was of the longest blocks on four machines. Not mended |
+| 1 | Log time ran 2 s ahead beside a liar and a slow sync, 30 ms more than the check allows. Not traced |
+
+The planted vote that passes its lock over was found by none of 254 seeds. A node that knows the finalization refuses such a batch anyway, so locks matter only while
+finality lags. A style of faults now makes it lag.
