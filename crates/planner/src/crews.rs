@@ -68,7 +68,7 @@ impl Round<'_> {
         }
     }
 
-    /// False if the dispute is shed.
+    /// False if the dispute is shed, or too far back to be planned.
     pub fn staff_behind_seats(&mut self, block: usize) -> bool {
         let is_early = self.blocks[block].dispute().is_none();
         self.staff(block, if is_early { Priority::Early } else { Priority::Booked })
@@ -79,6 +79,9 @@ impl Round<'_> {
     pub fn staff(&mut self, block: usize, priority: Priority) -> bool {
         let (open, plan, now_us) = (self.blocks[block], &self.plans[block], self.ledger.now_us());
         let quorum_us = open.dispute().and_then(|dispute| dispute.quorum_us);
+        if quorum_us.is_none() && (self.crews_left == 0 || self.is_shed(block, self.booked_us)) {
+            return false;
+        }
         let lacking = reports_lacking(self.settings, self.ledger, open, self.disputes);
         let is_decisive =
             lacking <= self.settings.spare_reports(self.ledger.rules(), self.disputes);
@@ -103,8 +106,17 @@ impl Round<'_> {
             ranks.select_nth_unstable(wanted);
         }
         let (crew, rest) = ranks.split_at_mut(wanted);
-        if !self.admit(block, crew.iter().map(|&(_, finish_us, _)| finish_us).max().unwrap_or(0)) {
+        let reliable = crew.iter().filter(|&&(is_unreliable, ..)| !is_unreliable);
+        let finish_us = reliable.map(|&(_, finish_us, _)| finish_us).max().unwrap_or(0);
+        if self.is_shed(block, finish_us) {
             return false;
+        }
+        self.plans[block]
+            .crew
+            .iter_mut()
+            .for_each(|crew| crew.is_admitted |= open.dispute().is_some());
+        if quorum_us.is_none() {
+            (self.crews_left, self.booked_us) = (self.crews_left - 1, finish_us);
         }
         if rest.iter().all(|&(is_unreliable, ..)| is_unreliable) {
             self.mark_the_urgent(block, crew);
@@ -134,29 +146,26 @@ impl Round<'_> {
         let (_, &mut (_, usual_us, _), last) = crew.select_nth_unstable(reliable - most - 1);
         for &mut (is_unreliable, finish_us, id) in last {
             let is_last = !is_unreliable && finish_us > self.settings.urgent_beyond.of(usual_us);
-            self.plans[block].shares[usize::from(id)].is_urgent |= is_last;
+            self.plans[block].shares.get_mut(id).is_urgent |= is_last;
         }
     }
 
     pub fn ask_the_urgent(&mut self, block: usize) {
-        for validator in self.everyone() {
-            if self.plans[block].share(validator).is_urgent {
-                self.ask(block, validator, DutyKind::Dispute, Priority::Urgent);
-            }
+        for validator in self.plans[block].shares.whose(|share| share.is_urgent) {
+            self.ask(block, validator, DutyKind::Dispute, Priority::Urgent);
         }
     }
 
     /// W7: one of many disputes gets a crew only if that would finish in time.
-    fn admit(&mut self, block: usize, finish_us: u64) -> bool {
-        let Some(dispute) = self.blocks[block].dispute() else { return true };
+    fn is_shed(&self, block: usize, finish_us: u64) -> bool {
         // A quick dispute may be about a good block, so it is given up only when it is hopeless.
         let margin_us = if self.is_long(block) { self.settings.admission_margin_us } else { 0 };
         let end_us = self.ledger.now_us() + finish_us + margin_us;
-        let has_rival = self.plans.iter().any(|it| it.crew.is_some_and(|crew| crew.is_admitted));
-        let may_be_shed = self.disputes > self.settings.few_disputes_max && has_rival;
-        let crew = self.plans[block].crew.as_mut().expect("every dispute has one");
-        crew.is_admitted |= !may_be_shed || end_us <= dispute.deadline_us;
-        crew.is_admitted
+        let is_admitted = |plan: &crate::Plan| plan.crew.is_some_and(|crew| crew.is_admitted);
+        self.blocks[block].dispute().is_some_and(|dispute| end_us > dispute.deadline_us)
+            && self.disputes > self.settings.few_disputes_max
+            && !is_admitted(&self.plans[block])
+            && self.plans.iter().any(is_admitted)
     }
 
     fn crew_kind(&self, block: usize) -> DutyKind {

@@ -71,7 +71,7 @@ impl Forecast {
             let (plan, id) = (&mut plans[task.plan as usize], usize::from(task.validator));
             let (lane, unspent_us) = (&self.lanes[id], &mut unspent_us[id]);
             let cost_us = lane.cost_us(plan.work_us);
-            let (share, open) = (&mut plan.shares[id], task.unanswered(&blocks));
+            let (share, open) = (plan.shares.get_mut(task.validator), task.unanswered(&blocks));
             let spent_us = u64::from(share.spent_us);
             let run_us = cost_us.saturating_sub(spent_us).min(*unspent_us).min(step_us);
             *unspent_us -= run_us;
@@ -181,7 +181,7 @@ impl Forecast {
         let left_us = self.left_us(plan, task.validator);
         self.lanes[id].queued_us += left_us;
         self.lanes[id].undisputed_us += if task.kind == DutyKind::Dispute { 0 } else { left_us };
-        let share = &mut plan.shares[id];
+        let share = plan.shares.get_mut(task.validator);
         (share.task, share.rank) = (Some((task.kind, task.priority)), self.tasks.len() as u32);
         share.finish_us = finish_us.try_into().unwrap_or(u32::MAX);
         self.tasks.push(task);

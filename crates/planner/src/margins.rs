@@ -21,18 +21,21 @@ pub(crate) struct Way {
 
 impl Goal {
     /// The walk that skips no one comes last.
-    pub fn ways(self) -> impl Iterator<Item = Way> {
-        let walks = if self == Self::Accept { 0..3 } else { 0..1 };
+    pub fn ways(self, open: &OpenBlock) -> impl Iterator<Item = Way> {
+        let walks =
+            open.order.distinct_walks().filter(move |&walk| walk == 0 || self == Self::Accept);
         walks.rev().map(move |walk| Way { goal: self, walk })
     }
 }
 
 impl Way {
-    /// The length of the shortest prefix that reaches the goal, if those who are hoped for answer for it.
+    /// The length, up to `most`, of the shortest prefix that reaches the goal, if those who are hoped
+    /// for answer for it.
     pub fn prefix(
         self,
         ledger: &Ledger,
         open: &OpenBlock,
+        most: usize,
         is_hoped: impl Fn(ValidatorId) -> bool,
     ) -> Option<usize> {
         let or_else = |id, hoped: Answer| match may_answer(open, id) && is_hoped(id) {
@@ -41,18 +44,22 @@ impl Way {
         };
         let (order, walk) = (&open.order, self.walk);
         match self.goal {
-            Goal::Back => {
-                ledger.backing_prefix(open, |id| or_else(id, Answer::Within)).map(<[_]>::len)
-            }
-            Goal::Refuse => order.prefix(walk, REJECTING_MARGIN, |id| {
+            Goal::Back => ledger
+                .backing_prefix(open, |id| or_else(id, Answer::Within))
+                .map(<[_]>::len)
+                .filter(|&length| length <= most),
+            Goal::Refuse => order.prefix_among(0..=most, walk, REJECTING_MARGIN, |id| {
                 helps_refuse(ledger.rules(), or_else(id, Answer::Refuses))
             }),
-            Goal::Unavailable => order
-                .prefix(walk, REJECTING_MARGIN, |id| or_else(id, Answer::Unable) == Answer::Unable),
-            // Who refuses to vouch is asked to check once the block is backed, and not replaced before.
-            Goal::Accept => order.prefix(walk, accepting_margin(ledger.rules_of(open)), |id| {
-                open.has_reported(id) || (open.answer(id) != Answer::Unable && is_hoped(id))
+            Goal::Unavailable => order.prefix_among(0..=most, walk, REJECTING_MARGIN, |id| {
+                or_else(id, Answer::Unable) == Answer::Unable
             }),
+            // Who refuses to vouch is asked to check once the block is backed, and not replaced before.
+            Goal::Accept => {
+                order.prefix_among(0..=most, walk, accepting_margin(ledger.rules_of(open)), |id| {
+                    open.has_reported(id) || (open.answer(id) != Answer::Unable && is_hoped(id))
+                })
+            }
         }
     }
 

@@ -118,8 +118,8 @@ impl Planner {
             }
         }
         for (open, held) in by_block.into_values() {
-            let needed = Goal::Accept.ways().filter_map(|way| {
-                let length = way.prefix(ledger, open, |id| held.contains_key(&id))?;
+            let needed = Goal::Accept.ways(open).filter_map(|way| {
+                let length = way.prefix(ledger, open, usize::MAX, |id| held.contains_key(&id))?;
                 let positions = way.positions(open, length);
                 Some(positions.filter_map(|(_, id)| held.get(&id).copied()).collect::<Vec<_>>())
             });

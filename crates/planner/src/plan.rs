@@ -1,10 +1,11 @@
 //! What the planner keeps of an open block, and how a height changes it.
 
 use crate::{
-    DutyKind, Peers, Planner, Priority, Settings,
+    Peers, Planner, Settings,
     demand::{self, Depth},
     forecast::Forecast,
     lateness::Lateness,
+    shares::{Share, Shares},
 };
 use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, accepting_margin};
 use lattice_protocol::{BlockRef, ValidatorId};
@@ -21,8 +22,7 @@ pub(crate) struct Plan {
     /// W3: most of the answers that are due have come, so the rest are to blame for their silence.
     pub is_answerable: bool,
     pub peers: Peers,
-    /// By validator.
-    pub shares: Vec<Share>,
+    pub shares: Shares,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -33,24 +33,6 @@ pub(crate) struct Crew {
     pub is_admitted: bool,
     /// It is a dispute's, or a head start's that is still called for.
     pub is_wanted: bool,
-}
-
-/// One validator's part in a block.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Share {
-    /// What this height's plan asks of it.
-    pub task: Option<(DutyKind, Priority)>,
-    /// The task's place in its lane's order, and how soon it would be done.
-    pub rank: u32,
-    pub finish_us: u32,
-    /// The lane time that it is thought to have given the block, and all the time since that was enough.
-    pub spent_us: u32,
-    /// Other than for a head start.
-    pub was_asked: bool,
-    /// A margin has counted on it.
-    pub was_seated: bool,
-    /// W5: a dispute would wait for it after nearly all others.
-    pub is_urgent: bool,
 }
 
 /// Whether the validator has yet to answer at the block's present stage.
@@ -71,12 +53,12 @@ impl Plan {
             crew: None,
             is_answerable: false,
             peers: Peers::default(),
-            shares: vec![Share::default(); validators.into()],
+            shares: Shares::new(validators),
         }
     }
 
     pub fn share(&self, validator: ValidatorId) -> &Share {
-        &self.shares[usize::from(validator)]
+        self.shares.get(validator)
     }
 
     /// Of those who were asked: how many they are, how many have answered, and how many of the rest
@@ -89,7 +71,7 @@ impl Plan {
         lag_us: u64,
     ) -> [usize; 3] {
         let [mut asked, mut answered, mut overdue] = [0; 3];
-        for (id, share) in (0..).zip(&self.shares).filter(|(_, share)| share.was_asked) {
+        for share @ &Share { validator: id, .. } in self.shares.iter().filter(|it| it.was_asked) {
             asked += 1;
             if !may_answer(open, id) {
                 answered += 1;
@@ -129,10 +111,10 @@ impl Planner {
             let mut plan = old.next_if(|it| it.block == open.reference).unwrap_or_else(|| {
                 Plan::new(open, door.take_turn(settings, open), rules.validators)
             });
-            let seat_work_us = demand::seat_work_us(rules, open, &plan, self.usual_us);
+            let seat_work_us = |plan: &Plan| demand::seat_work_us(rules, open, plan, self.usual_us);
             let had_crew = plan.crew.is_some_and(|crew| crew.is_wanted);
             if !had_crew {
-                plan.work_us = seat_work_us;
+                plan.work_us = seat_work_us(&plan);
             }
             let [asked, answered, overdue] = plan.count(open, forecast, lateness, settings.lag_us);
             // A block that is too long keeps its checkers for longer than any forecast.
@@ -150,7 +132,8 @@ impl Planner {
             plan.review_crew(settings, ledger, open, is_silent);
             plan.work_us = match plan.crew.filter(|crew| crew.is_wanted) {
                 Some(crew) => demand::crew_work_us(open, crew.depth),
-                None => seat_work_us,
+                None if had_crew => seat_work_us(&plan),
+                None => plan.work_us,
             };
             // A producer that withholds its data from some must not take the lanes of all the rest.
             let (runs, is_unable) = (open.evidence.len(), |answer| answer == Answer::Unable);
@@ -162,7 +145,7 @@ impl Planner {
             }
             let was_asked = |id| plan.share(id).was_asked;
             plan.peers = plan.peers.follow(ledger, open, &self.lengths, asked, was_asked);
-            plan.shares.iter_mut().for_each(|share| share.task = None);
+            plan.shares.clear_tasks();
             self.plans.push(plan);
         }
     }

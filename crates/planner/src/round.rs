@@ -22,6 +22,9 @@ pub(crate) struct Round<'a> {
     pub are_seats_behind: bool,
     /// By validator: urgent disputes or a backlog will keep it from its seats for a while.
     pub are_taken: Vec<bool>,
+    /// How many more disputes that lack a quorum may get crews, and when the last would finish.
+    pub crews_left: usize,
+    pub booked_us: u64,
 }
 
 impl Planner {
@@ -41,6 +44,8 @@ impl Planner {
                         && ledger.now_us() >= open.logged_us + self.settings.old_seats_us
                 }),
             are_taken: Vec::new(),
+            crews_left: self.settings.crews_max,
+            booked_us: 0,
         };
         let mut by_turn: Vec<usize> = (0..round.blocks.len()).collect();
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
@@ -54,16 +59,18 @@ impl Planner {
         if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {
             round.ask_everyone(block, Priority::Seated);
         }
+        // Planning costs every node CPU, and must not grow with a backlog that it would then feed.
+        let seated_max = self.settings.seated_blocks_max + usize::from(ledger.rules().shards);
         for block in by_turn {
             if round.blocks[block].dispute().is_none() {
-                calls.push((block, round.seat(block)));
+                calls.extend((calls.len() < seated_max).then(|| (block, round.seat(block))));
             } else if round.is_overdue(block) {
                 round.staff(block, Priority::Seated);
             } else {
                 round.seat_sample(block);
             }
         }
-        self.door.measure(&round, self.usual_us);
+        self.door.measure(&round, self.usual_us, seated_max - calls.len());
         crews.retain(|&block| round.is_overdue(block) || round.staff_behind_seats(block));
         calls.into_iter().for_each(|(block, call)| round.hedge(block, call));
         round.invite_idle_lanes(&crews);
@@ -100,9 +107,8 @@ impl Round<'_> {
         priority: Priority,
     ) {
         let plan = &mut self.plans[block];
-        let share = &mut plan.shares[usize::from(validator)];
-        if share.task.is_none() && may_answer(self.blocks[block], validator) {
-            share.was_asked |= kind != DutyKind::HeadStart;
+        if may_answer(self.blocks[block], validator) && plan.share(validator).task.is_none() {
+            plan.shares.get_mut(validator).was_asked |= kind != DutyKind::HeadStart;
             self.forecast.push(plan, Task { plan: block as u32, validator, kind, priority });
         }
     }

@@ -5,6 +5,7 @@ use crate::{
     margins::{Goal, Way},
     plan::may_answer,
     round::Round,
+    shares::Share,
 };
 use lattice_ledger::{Answer, Phase};
 use lattice_protocol::ValidatorId;
@@ -21,7 +22,10 @@ impl Round<'_> {
     pub fn seat(&mut self, block: usize) -> Call {
         let open = self.blocks[block];
         if open.phase == Phase::Backing {
-            let call = self.cheapest(block, &[Goal::Back, Goal::Refuse]);
+            let is_opposed = open.count_answers(Answer::opposes) > 0;
+            let goals: &[Goal] =
+                if is_opposed { &[Goal::Back, Goal::Refuse] } else { &[Goal::Back] };
+            let call = self.cheapest(block, goals);
             if call.way.goal == Goal::Refuse {
                 self.seat_call(block, call, DutyKind::Back);
                 self.keep_owed(block, DutyKind::Back);
@@ -82,9 +86,12 @@ impl Round<'_> {
             let is_run = move |&(_, id): &_| may_answer(open, id) && is_hoped(way, id);
             way.positions(open, length).filter(is_run)
         };
-        let ways = || goals.iter().flat_map(|goal| goal.ways());
+        let ways = || goals.iter().flat_map(|goal| goal.ways(open));
         let call = |way: Way| {
-            Some(Call { way, length: way.prefix(self.ledger, open, |id| is_hoped(way, id))? })
+            Some(Call {
+                way,
+                length: way.prefix(self.ledger, open, usize::MAX, |id| is_hoped(way, id))?,
+            })
         };
         let cheapest = ways().filter_map(call).min_by_key(|&call| runs(call).count());
         let way = ways().last().expect("every goal has the walk that skips no one");
@@ -104,15 +111,12 @@ impl Round<'_> {
             !self.lateness.is_silent(self.settings, id)
                 && self.forecast.overdue_us(plan, id) <= self.settings.hedge_after_us
         };
-        Call {
-            length: call.way.prefix(self.ledger, open, is_likely).unwrap_or(most).min(most),
-            ..call
-        }
+        Call { length: call.way.prefix(self.ledger, open, most, is_likely).unwrap_or(most), ..call }
     }
 
     fn seat_call(&mut self, block: usize, Call { way, length }: Call, kind: DutyKind) {
         for (_, validator) in way.positions(self.blocks[block], length) {
-            self.plans[block].shares[usize::from(validator)].was_seated = true;
+            self.plans[block].shares.get_mut(validator).was_seated = true;
             self.ask(block, validator, kind, Priority::Seated);
         }
     }
@@ -140,11 +144,14 @@ impl Round<'_> {
 
     /// An answer that is due stays owed, or a staller could make the choice of walk flap for ever.
     fn keep_owed(&mut self, block: usize, kind: DutyKind) {
-        for validator in self.everyone() {
-            let plan = &self.plans[block];
-            if plan.share(validator).was_seated && self.forecast.overdue_us(plan, validator) > 0 {
-                self.ask(block, validator, kind, Priority::Seated);
-            }
+        let plan = &self.plans[block];
+        let is_owed = |share: &Share| {
+            share.was_seated
+                && share.task.is_none()
+                && self.forecast.overdue_us(plan, share.validator) > 0
+        };
+        for validator in plan.shares.whose(is_owed) {
+            self.ask(block, validator, kind, Priority::Seated);
         }
     }
 
@@ -167,7 +174,7 @@ impl Round<'_> {
             self.is_prompt(block, id) && finish_us <= horizon_us
         };
         let most = length + usize::from(rules.checkers);
-        let hedged = way.prefix(self.ledger, open, is_soon).unwrap_or(most).min(most);
+        let hedged = way.prefix(self.ledger, open, most, is_soon).unwrap_or(most);
         let stand_ins = way.positions(open, hedged).map(|(_, id)| id).filter(|&id| is_soon(id));
         let asked: Vec<_> = stand_ins.chain(open.order.first(length).iter().copied()).collect();
         let kind = if way.goal == Goal::Refuse { DutyKind::Back } else { DutyKind::Check };

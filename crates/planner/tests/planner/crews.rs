@@ -136,8 +136,8 @@ fn crews(rules: Rules, lanes: u64, disputes: usize) -> Vec<bool> {
 #[test]
 fn past_the_ceiling_some_disputes_get_no_crew_unless_there_are_lanes_for_them() {
     let one_lane = crews(rules(VALIDATORS, 1, 2), 1, 40);
-    assert!(!one_lane[..8].contains(&false) && one_lane.iter().filter(|&&has| has).count() < 28);
-    assert!(!crews(rules(VALIDATORS, 1, 2), 4, 40).contains(&false));
+    assert!(!one_lane[..8].contains(&false) && one_lane[..20].contains(&false));
+    assert!(!crews(rules(VALIDATORS, 1, 2), 4, 40)[..20].contains(&false));
 }
 
 #[test]
