@@ -9,7 +9,6 @@ pub(crate) enum Goal {
     Back,
     Refuse,
     Accept,
-    Unavailable,
 }
 
 /// A goal, and the walk in which it is sought.
@@ -50,9 +49,6 @@ impl Way {
                 .filter(|&length| length <= most),
             Goal::Refuse => order.prefix_among(0..=most, walk, REJECTING_MARGIN, |id| {
                 helps_refuse(ledger.rules(), or_else(id, Answer::Refuses))
-            }),
-            Goal::Unavailable => order.prefix_among(0..=most, walk, REJECTING_MARGIN, |id| {
-                or_else(id, Answer::Unable) == Answer::Unable
             }),
             // Who refuses to vouch is asked to check once the block is backed, and not replaced before.
             Goal::Accept => {

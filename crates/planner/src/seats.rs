@@ -35,12 +35,9 @@ impl Round<'_> {
             self.seat_call(block, call, DutyKind::Check);
         }
         // Checkers do not wait for the backing. If it fails, their runs are those that refuse the block.
+        // Likewise the prefix grows past all who are unable, until they reject it as unavailable.
         let call = self.cheapest(block, &[Goal::Accept]);
         self.seat_call(block, call, DutyKind::Check);
-        let unable = open.count_answers(|answer| answer == Answer::Unable);
-        if unable > open.evidence.len() {
-            self.seat_call(block, self.cheapest(block, &[Goal::Unavailable]), DutyKind::Check);
-        }
         self.keep_owed(block, DutyKind::Check);
         call
     }
