@@ -35,6 +35,38 @@ fn late_passes_do_not_free_backers_whom_a_majority_has_refuted() {
 }
 
 #[test]
+fn a_producer_cannot_bench_an_opener_by_starving_its_fellows() {
+    for is_shed in [false, true] {
+        let mut net = Net::new(900, 3, 30);
+        let (block, liars, honest) = cast(&mut net);
+        net.report_all(&liars[3..13], block, valid(1450));
+        net.log(&[report(honest[0], block, overrun())]);
+        let (sample, rest) = honest.split_at(22);
+        net.log(&all_unable(&sample[1..], block));
+        if !is_shed {
+            // Neither the fed nor the starved are more than a third.
+            let (fed, starved) = rest.split_at(299);
+            net.log(&all_unable(starved, block));
+            net.report_all(fed, block, overrun());
+        }
+        assert_eq!(net.verdict_within(35).decision, Decision::Reject);
+        assert_eq!(benched(&net, &honest), 0, "shed: {is_shed}");
+    }
+}
+
+#[test]
+fn an_objection_just_before_the_deadline_is_not_free() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, liars, honest) = cast(&mut net);
+    net.report_all(&honest[..10], block, valid(400));
+    net.wait(54);
+    net.report_all(&liars[3..13], block, valid(1510));
+    net.log(&[report(liars[13], block, timeout())]);
+    let verdict = net.verdict_within(35);
+    assert!(verdict.decision == Decision::Accept || benched(&net, &liars) > 0);
+}
+
+#[test]
 fn the_drawn_cannot_let_others_vouch_in_their_place() {
     let mut net = Net::new(900, 3, 30);
     let block = net.submit();
@@ -42,4 +74,15 @@ fn the_drawn_cannot_let_others_vouch_in_their_place() {
     net.report_all(&order[..6], block, valid(1395));
     net.report_all(&order[100..103], block, valid(999));
     assert_eq!(net.open(block).count_answers(|answer| answer == Answer::Vouch), 0);
+}
+
+#[test]
+fn lying_passes_neither_spare_a_false_opener_nor_blame_the_producer() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, liars, honest) = cast(&mut net);
+    net.log(&[report(liars[3], block, timeout())]);
+    net.log(&all_unable(&liars[4..], block));
+    net.report_all(&honest[..440], block, valid(400));
+    assert_eq!(net.verdict_within(35).reason, Some(Reason::Disputed));
+    assert_eq!(benched(&net, &liars), 1);
 }

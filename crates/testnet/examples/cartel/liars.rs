@@ -28,14 +28,14 @@ pub enum Seats {
     Grudge,
 }
 
-/// How they try to get out of a dispute on a block of their own.
+/// How they try to get out of a dispute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Escape {
     /// They say nothing.
     Silence,
     /// Those in the sample approve.
     Fellows,
-    /// All say that they cannot run it, once a majority has reported.
+    /// All say that they cannot run it. On their own blocks they wait until a majority has reported.
     Unable,
     /// Those in the sample approve, and only one of its honest members gets the data.
     LoneOpener,
@@ -148,7 +148,9 @@ impl<'a> Liars<'a> {
         {
             return vec![(opener, Word::Claim(Finding::Timeout, rules.check_limit_us))];
         }
-        if open.dispute().is_some() {
+        if open.dispute().is_some() && tactic.escape == Escape::Unable {
+            return self.all_unable();
+        } else if open.dispute().is_some() {
             let fellows = open.sample(rules).iter().filter(|&&id| self.has(id));
             return fellows.map(|&id| (id, Word::Claim(Finding::Valid, 1_510_000))).collect();
         }
@@ -189,11 +191,13 @@ impl<'a> Liars<'a> {
                 let fellows = ours(open.sample(rules)).into_iter();
                 fellows.map(|id| (id, Word::Claim(Finding::Valid, 1_450_000))).collect()
             }
-            Escape::Unable if open.evidence.len() >= rules.majority() => {
-                self.members.iter().map(|&id| (id, Word::Pass(PassCause::Unavailable))).collect()
-            }
+            Escape::Unable if open.evidence.len() >= rules.majority() => self.all_unable(),
             Escape::Unable | Escape::Silence => Vec::new(),
         }
+    }
+
+    fn all_unable(&self) -> Vec<(ValidatorId, Word)> {
+        self.members.iter().map(|&id| (id, Word::Pass(PassCause::Unavailable))).collect()
     }
 
     /// `None` if that has been said, or would not count.
