@@ -13,6 +13,7 @@ use lattice_testnet::{
 use std::{cell::RefCell, collections::BTreeSet};
 
 const ATTACK_FROM_US: u64 = 20_000_000;
+const LAST_MOMENT_US: u64 = 2_000_000;
 
 /// What they do with their seats on good blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -35,6 +36,8 @@ pub enum Escape {
     Silence,
     /// Those in the sample approve.
     Fellows,
+    /// Those in the sample object too, once it is clear that too few will report to bench them.
+    LateFellows,
     /// All say that they cannot run it. On their own blocks they wait until a majority has reported.
     Unable,
     /// Those in the sample approve, and only one of its honest members gets the data.
@@ -56,7 +59,7 @@ pub struct Tactic {
     /// They claim machines that are this many times slower than the median.
     #[arg(long)]
     slowness: Option<f64>,
-    /// So many at a time object to good blocks, and their fellows in the sample join them.
+    /// So many at a time object to good blocks.
     #[arg(long, default_value_t = 0)]
     objectors: usize,
     /// They object only to blocks of this age.
@@ -148,11 +151,17 @@ impl<'a> Liars<'a> {
         {
             return vec![(opener, Word::Claim(Finding::Timeout, rules.check_limit_us))];
         }
-        if open.dispute().is_some() && tactic.escape == Escape::Unable {
-            return self.all_unable();
-        } else if open.dispute().is_some() {
+        if let Some(dispute) = open.dispute() {
+            let is_lost = ledger.now_us() + LAST_MOMENT_US >= dispute.deadline_us
+                && open.evidence.len() < self.members.len();
+            let (finding, estimate_us) = match tactic.escape {
+                Escape::Unable => return self.all_unable(),
+                Escape::LateFellows if is_lost => (Finding::Timeout, rules.check_limit_us),
+                Escape::LateFellows | Escape::Silence => return Vec::new(),
+                Escape::Fellows | Escape::LoneOpener => (Finding::Valid, 1_510_000),
+            };
             let fellows = open.sample(rules).iter().filter(|&&id| self.has(id));
-            return fellows.map(|&id| (id, Word::Claim(Finding::Valid, 1_510_000))).collect();
+            return fellows.map(|&id| (id, Word::Claim(finding, estimate_us))).collect();
         }
         let is_due = |&&id: &&ValidatorId| {
             tactic.unasked
@@ -192,7 +201,7 @@ impl<'a> Liars<'a> {
                 fellows.map(|id| (id, Word::Claim(Finding::Valid, 1_450_000))).collect()
             }
             Escape::Unable if open.evidence.len() >= rules.majority() => self.all_unable(),
-            Escape::Unable | Escape::Silence => Vec::new(),
+            Escape::Unable | Escape::Silence | Escape::LateFellows => Vec::new(),
         }
     }
 
