@@ -153,9 +153,13 @@ impl Lateness {
                 };
             record.suspected_for_us = record.suspected_for_us.saturating_sub(step_us);
             // A lane that is slow enough is never overdue, and holds up its blocks all the same.
+            // It may be honest, so it must not take the place of one that is silent in a full list.
             let is_gone = debt.dispute_us > late_us + settings.lost_after_us / 2;
-            if debt.seat_us > late_us || backlog_us > swamped_us || is_gone {
-                record.habit += (WHOLE - record.habit) * step_us / (settings.habit_us + step_us);
+            let is_missing = debt.seat_us > late_us || is_gone;
+            if is_missing || backlog_us > swamped_us {
+                let most = if is_missing { WHOLE } else { WHOLE / 2 };
+                record.habit +=
+                    most.saturating_sub(record.habit) * step_us / (settings.habit_us + step_us);
                 record.suspected_for_us = settings.suspected_for_us;
             }
         }
