@@ -32,7 +32,7 @@ That doubled the tries, until a term's first beacon was kept out of the term's o
 | Liars approve far too long, and recentring takes their trims for the median. All honest trims run to their bound. `--validators 12 --seats grudge NOISY` | 676 of 6,000 good blocks refused | The median is taken twice, and a report over 2 × off teaches nothing | 0 |
 | The same at 1.45 ×, which still counts as agreeing. `--percent 145 NOISY`, 12 and 30 validators | 854 of 6,000; 390 of 9,000 | That, and a lane's learned bias alone denies no vouch | 10; 0 |
 | A false opener's fellows approve at 1.51 s, which bore it out. `--seats silent --objectors 300 --work 500ms --duration 90s` | 82 of 225 rejections free | Only objections bear it out, and over `f` approvals refute it | 0 of 271 |
-| Its fellows object at the last moment. A silent third makes most of the sample's honest into backers, who were no fellows. `--seats silent --objectors 300 --escape late-fellows --duration 90s` | 69 of 314 free | Backers beyond the needed three count among the fellows | 4 of 267 |
+| Its fellows object at the last moment. A silent third makes most of the sample's honest into backers, who were no fellows. `--seats silent --objectors 300 --escape late-fellows --duration 90s` | 69 of 314 free | Backers beyond the needed three count among the fellows | 2 of 241 |
 | Liars pass late, so that a dispute ends `unavailable` and benches no one, though 596 reports refute the backers. `--producers 10 --escape unable --starved 4` | 1 of 7 free, and always in the ledger's test | A majority still benches | 0 of 8 |
 | That mend spared the opener whenever passes made up the quorum, also liars' on a good block. `--seats silent --objectors 300 --escape unable --duration 90s` | 127 of 320 free | Not against over `f` approvals | 0 of 251 |
 | A producer knows the sample, and starves all its honest members but the opener. `--producers 20 --their-slot 1s --escape lone-opener --starved 160` | 23 honest benched in 80 disputes | A starved sample spares the opener | 4 in 91 |
@@ -48,12 +48,13 @@ Good blocks take 0.8 s here (`--work 800ms`), but for the objectors'. Against pl
 |---|---|---|---|
 | Liars pass just in time, so are never late or skipped. `--seats unable --overdue-ms 700`, and `--seats refuse` | 603 and 632 of 1,600; 145 s | A pass on an accepted block counts as lateness | 43 s |
 | They claim slow machines, and answer as forecast. `--slowness 9.5 --overdue-ms 0` | 1,357 of 1,600; 338 s | So does a long backlog | 22 s |
-| They pass on every block unasked, so lanes also try to show it unavailable. `--seats unable --unasked --duration 120s`, and with `--censor` | 514 and 546 of 800; 278 s | Only passes of those who were asked, and are not written off, call for that | 35 s; 51 s |
+| They pass on every block unasked, so lanes also try to show it unavailable. `--seats unable --unasked --duration 120s`, and with `--censor` | 514 and 546 of 800; 278 s | No lane is seated for that any more. Heeding only the asked who are not written off gave 35 s and 51 s | 37 s; **60.4 s, with 1 late** |
 | Each objects as soon as it may, on usual blocks. `--seats silent --objectors 300 --duration 90s` | 269 of 600; 102 s | Old disputes get only a share of lanes that are behind | 52 s. The rejections that P3 forces rose from 148 to 235 |
 | Ten producers keep valid blocks from half of the honest. `--producers 10 --their-work 950ms --starved 305 --escape silence` | 6 of 1,200 on other shards; 76 s | Not traced to one change | 57 s |
 
 ## What still stands
 
+- **Censors who also pass on every block take the whole minute** when all blocks are 0.8 s: 1 of 800 waited 60.4 s in a run of 120 s. A longer run was not tried.
 - **A valid block that 300 of the honest lack, while the liars are silent,** is neither accepted nor unavailable. It waits for B7, and each liar's answer restarts those 5 minutes.
   It holds only its own shard's places: other shards waited 20 s at most (`--producers 5 --their-work 950ms --starved 300 --escape silence`).
 - **Disputes on a producer's own blocks can be free.** If fewer than a majority get the data, or the dispute is shed, nothing benches the backers: 91 of 91 in the flood above, whose own blocks waited up to 339 s.
