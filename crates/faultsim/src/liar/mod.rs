@@ -189,8 +189,8 @@ impl Tap for Liar {
         let censors = self.plays(Trick::Censor) || self.plays(Trick::Dawdle);
         let is_censored = censors && matches!(message, Message::Entries(_));
         let is_uncollected = self.plays(Trick::NeverFinalize) && is_finalize_vote(&message);
-        let is_unwelcome = self.plays(Trick::Backslide) && stalling::is_unwelcome(&message);
-        (!is_censored && !is_uncollected && !is_unwelcome).then_some(message)
+        let message = (!is_censored && !is_uncollected).then_some(message)?;
+        if self.plays(Trick::Backslide) { stalling::blinker(message) } else { Some(message) }
     }
 
     /// It tells itself the truth, so that it stays alive to lie.

@@ -54,9 +54,9 @@ impl Liar {
     }
 }
 
-/// Whether a backslider keeps this from its own node. It hears no more of the second half of most
-/// terms, so if such a term is given up and it leads the next, it builds on an old batch.
-pub(super) fn is_unwelcome(message: &Message) -> bool {
+/// What a backslider lets its own node see. That never learns of a notarization in the second half of
+/// most terms, so if such a term is given up and it leads the next, it builds on an old batch.
+pub(super) fn blinker(mut message: Message) -> Option<Message> {
     let is_skipped = |view: u64| {
         let is_chosen = !Digest::of(&[&term_of(view).to_be_bytes()]).0[0].is_multiple_of(4);
         is_chosen && view.wrapping_sub(1) % TERM_VIEWS >= TERM_VIEWS / 2
@@ -64,12 +64,18 @@ pub(super) fn is_unwelcome(message: &Message) -> bool {
     let is_news = |quorum: &ordering::Quorum| {
         quorum.ballot.kind != VoteKind::Nullify && is_skipped(quorum.ballot.view)
     };
-    match message {
-        Message::Ordering(ordering::Message::Quorum(quorum)) => is_news(quorum),
-        Message::Ordering(ordering::Message::Answer { quorums, .. }) => quorums.iter().any(is_news),
-        Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
-            is_skipped(proposal.ballot().view)
+    match &mut message {
+        Message::Ordering(ordering::Message::Quorum(quorum)) if is_news(quorum) => return None,
+        Message::Ordering(ordering::Message::Proposal { proposal, .. })
+            if proposal.parent.as_ref().is_some_and(is_news) =>
+        {
+            return None;
         }
-        _ => false,
+        // A leader does not propose until enough have answered its poll.
+        Message::Ordering(ordering::Message::Answer { quorums, .. }) => {
+            quorums.retain(|quorum| !is_news(quorum));
+        }
+        _ => {}
     }
+    Some(message)
 }
