@@ -26,6 +26,7 @@ impl Round<'_> {
             let goals: &[Goal] =
                 if is_opposed { &[Goal::Back, Goal::Refuse] } else { &[Goal::Back] };
             let call = self.cheapest(block, goals);
+            self.ask_ahead_if_split(block);
             if call.way.goal == Goal::Refuse {
                 self.seat_call(block, call, DutyKind::Back);
                 self.keep_owed(block, DutyKind::Back);
@@ -40,6 +41,19 @@ impl Round<'_> {
         self.seat_call(block, call, DutyKind::Check);
         self.keep_owed(block, DutyKind::Check);
         call
+    }
+
+    /// A split block's prefix grows by a few positions at each height, which a slow log has no time for.
+    fn ask_ahead_if_split(&mut self, block: usize) {
+        let open = self.blocks[block];
+        if self.forecast.step_us > self.settings.slow_height_us
+            && open.count_answers(Answer::supports) > 0
+            && open.count_answers(|answer| answer == Answer::Refuses) >= open.backing_margin.into()
+        {
+            for &validator in open.order.first(3 * open.sample(self.ledger.rules_of(open)).len()) {
+                self.ask(block, validator, DutyKind::Back, Priority::Seated);
+            }
+        }
     }
 
     /// Whether its checkers' silence has earned it a head start.
