@@ -54,12 +54,12 @@ impl Liar {
     }
 }
 
-/// What a backslider lets its own node see. That never learns of a notarization in the second half of
+/// What a backslider lets its own node see. That never learns of the last notarization but one of
 /// most terms, so if such a term is given up and it leads the next, it builds on an old batch.
 pub(super) fn blinker(mut message: Message) -> Option<Message> {
     let is_skipped = |view: u64| {
         let is_chosen = !Digest::of(&[&term_of(view).to_be_bytes()]).0[0].is_multiple_of(4);
-        is_chosen && view.wrapping_sub(1) % TERM_VIEWS >= TERM_VIEWS / 2
+        is_chosen && view % TERM_VIEWS == TERM_VIEWS - 1
     };
     let is_news = |quorum: &ordering::Quorum| {
         quorum.ballot.kind != VoteKind::Nullify && is_skipped(quorum.ballot.view)
