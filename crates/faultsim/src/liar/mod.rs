@@ -179,6 +179,8 @@ fn is_finalize_vote(message: &Message) -> bool {
 
 impl Tap for Liar {
     fn inbound(&mut self, from: ValidatorId, message: Message) -> Option<Message> {
+        let message =
+            if self.plays(Trick::Backslide) { stalling::blinker(message)? } else { message };
         if self.plays(Trick::DoubleSign) || self.plays(Trick::Backslide) {
             self.overhear(from, &message);
         }
@@ -189,8 +191,7 @@ impl Tap for Liar {
         let censors = self.plays(Trick::Censor) || self.plays(Trick::Dawdle);
         let is_censored = censors && matches!(message, Message::Entries(_));
         let is_uncollected = self.plays(Trick::NeverFinalize) && is_finalize_vote(&message);
-        let message = (!is_censored && !is_uncollected).then_some(message)?;
-        if self.plays(Trick::Backslide) { stalling::blinker(message) } else { Some(message) }
+        (!is_censored && !is_uncollected).then_some(message)
     }
 
     /// It tells itself the truth, so that it stays alive to lie.
@@ -201,6 +202,9 @@ impl Tap for Liar {
             sends = sends.into_iter().flat_map(|(to, sent)| self.play(trick, to, sent)).collect();
         }
         sends.extend(self.release_hoard());
+        if self.plays(Trick::NeverFinalize) {
+            self.waiting.retain(|(_, message)| !is_finalize_vote(message));
+        }
         sends.into_iter().chain(self.waiting.drain(..)).chain([own]).collect()
     }
 }
