@@ -61,4 +61,5 @@ Seeds from 500,400 on, near the final rules: no fork, no honest slash, and no ba
 | 1 | Log time ran 2 s ahead beside a liar and a slow sync, 30 ms more than the check allows. Not traced |
 
 The planted vote that passes its lock over was found by none of 254 seeds. A node that knows the finalization refuses such a batch anyway, so locks matter only while
-finality lags. A style of faults now makes it lag.
+finality lags. A style of faults now makes it lag. The liar that was meant to build on old batches had to be mended too: it dropped whole answers, so it never
+finished its poll for locks, and it sent finalize votes behind its own back. Four of that style's first six seeds now find the bug.

@@ -19,7 +19,7 @@ use std::{
 };
 use tokio::{
     runtime::Runtime,
-    sync::{broadcast, mpsc},
+    sync::{Mutex, broadcast, mpsc},
     task::{JoinError, JoinHandle},
     time::Instant,
 };
@@ -86,6 +86,8 @@ pub struct Process {
     /// What clients were told.
     pub receipts: queue::Receiver<(Entry, Standing)>,
     receipt_sender: queue::Sender<(Entry, Standing)>,
+    /// Tokio wakes those who wait for a node's attention in a random order, so they queue here.
+    queue: Arc<Mutex<()>>,
     node: JoinHandle<NodeError>,
     /// How far its clock should have come. After a slow sync it is ahead, and the process waits.
     clock: Instant,
@@ -138,6 +140,7 @@ impl Process {
             notebook,
             receipts,
             receipt_sender,
+            queue: Arc::default(),
             node,
             clock,
             runtime,
@@ -175,15 +178,28 @@ impl Process {
         self.handle.stats().leader.try_into().ok()
     }
 
+    fn turn(&self) -> impl Future<Output = Attention> + use<> {
+        let (handle, queue) = (self.handle.clone(), self.queue.clone());
+        async move {
+            let _first = queue.lock().await;
+            handle.attend().await
+        }
+    }
+
     pub fn petition(&self, petition: Petition) {
-        let handle = self.handle.clone();
-        self.runtime.spawn(async move { handle.petition(petition).await });
+        let (handle, turn) = (self.handle.clone(), self.turn());
+        self.runtime.spawn(async move {
+            let _attention = turn.await;
+            handle.petition(petition).await
+        });
     }
 
     pub fn submit(&self, keys: &Keys, entry: Entry) {
         let signed = keys.signed_for(self.handle.succession().current(), entry);
         let (handle, receipts) = (self.handle.clone(), self.receipt_sender.clone());
+        let turn = self.turn();
         self.runtime.spawn(async move {
+            let _attention = turn.await;
             if let Ok(standing) = handle.submit(signed).await {
                 _ = receipts.send((entry, standing));
             }
