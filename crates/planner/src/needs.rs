@@ -61,9 +61,8 @@ impl Planner {
             (_, share) if share.task.is_some_and(|it| it.1 <= Priority::Seated) => {
                 Need::Turn(plan.turn_us)
             }
-            (_, share) if share.was_asked && !self.forecast.are_heights_dear(&self.settings) => {
-                Need::Hedge(plan.turn_us)
-            }
+            // However dear entries are: an answer that is asked for and left out looks overdue.
+            (_, share) if share.was_asked => Need::Hedge(plan.turn_us),
             _ => Need::Optional,
         }
     }

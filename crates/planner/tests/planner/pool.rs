@@ -103,6 +103,17 @@ fn slow_heights_carry_few_answers_that_nothing_needs() {
 }
 
 #[test]
+fn slow_heights_carry_every_answer_that_was_asked_for() {
+    let (mut pool, mut net) = (Pool::default(), Planned::new(90, 3, 12));
+    let block = net.act(Net::submit);
+    (0..8).for_each(|_| drop(net.act(|net| net.after(SECOND * 2 / 3, &[]))));
+    let hedges = net.called(block, lattice_planner::Priority::IfBegun);
+    hedges.iter().for_each(|&by| pool.add(by, vec![report(by, block, valid(400))]));
+    net.planner.settings.dear_optional_entries = 0;
+    assert!(!hedges.is_empty() && select(&mut pool, &net, ROOMY).entries.len() == hedges.len());
+}
+
+#[test]
 fn a_peers_queue_is_bounded() {
     let (mut pool, net) = (Pool::default(), Planned::new(4, 1, 1));
     pool.add(1, (0..1500).map(|slot| entry(0, slot, 1)).collect());
