@@ -57,10 +57,17 @@ For undisputed blocks of `realistic` the median seed has 3.5 s, 4.2 s at the fix
 | Any quick dispute goes first from an age of 15 s | A silent third that objects kept undisputed blocks waiting for 142 s, and eight objectors at a time for 160 s. A sixth of the time holds the minute, and forces about 250 rejections a run where 0.2.0 forced 215 |
 | New blocks always overtake a backlog | A minute's backlog took 75 s, since it must also wait for all that comes meanwhile. In order it takes 44 s |
 | A backlog waits for all other blocks | A hot shard's overtaken blocks starved on real machines. One is now always under way |
-| A door at 5 s of the average lane's work | Lanes of 16 hid the single ones: `boasters` 60 / 73 s. At 2.5 s on the lane a third from the slowest, 42 / 46 s |
+| A door at 5 s of the average lane's work | Lanes of 16 hid the single ones: `boasters` 60 / 73 s. At 2.5 s on the lane a third from the slowest, 42 / 46 s. 1.5 s took a further second off `outage-backlog` |
 | No stand-ins for the longest backlogs | `outage-backlog` 51 / 61 s, against 44 / 47 s. Twice as many stand-ins give 52 / 54 s |
 | Doubting a validator's lanes after any long delay | Honest machines with four lanes counted as one: 131 of 1,600 escaped in `small-storm-lanes` |
-| Logging every hedge when heights are slow | 18% more entries in `realistic` at 300 ms a round, for the same waits |
+| Leaving hedges out of slow heights | 15% fewer entries in `realistic`. But a hedge that is left out looks overdue, so its author was given up and never needed again: with a censoring third on lossy links, 125 s at 150 validators, against 32 s |
+| Seating a call to find a block unavailable | A third's unasked passes raised it on every good block: 186 s. The accepting prefix covers those positions anyway |
+
+## The planner's own CPU
+
+On 900 real processes of a busy host, `objector-flood` collapsed with 248 blocks open. A profile gave the planner a quarter of all CPU, and as much again to copying its plans: every block
+had a share for each validator, and every height planned every block. No simulation could show that, since it runs one planner for all nodes. Now a block holds only the shares that
+exist, and only the first 140 + `shards` blocks and 20 disputes are planned. Copying and planning take 0.5 ms a height in a calm, and level off at 4 to 5 ms.
 
 ## What is left
 
@@ -68,5 +75,7 @@ For undisputed blocks of `realistic` the median seed has 3.5 s, 4.2 s at the fix
 and the highest of more claims needs a deeper run. With that margin switched off the pooled p99 fell from 22.7 to 19.9 s. The rest is a load of over 90%, at which a slow lane's single run
 of 4 s cannot be split.
 
-`objectors-2000` keeps the minute, but about 75 of 666 disputes end in `no-quorum`. The lanes are the limit there, not the batch: the objections ask 1.3 times what they can give, for 100 s.
+`objectors-2000` keeps the minute, but about 80 of 666 disputes end in `no-quorum`. The lanes are the limit there, not the batch: the objections ask 1.3 times what they can give, for 100 s.
 Shutting the door on them would save those blocks, and break P5 when the objectors also stay silent.
+
+The simulator charges each entry to its height (`--entry-cost`), but that figure has not been fitted to real runs.
