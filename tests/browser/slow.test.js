@@ -32,7 +32,7 @@ test("a dispute with exactly a quorum says why it is still open, for whom, and u
   const why = /has 5 reports, and a quorum is 5: .* more than a quorum to slash .* ends in \d+ s at the latest/;
   await page.goto(node);
   assert.match(await page.locator("#open").innerText(), why);
-  await page.locator("#open").getByRole("link", { name: name(disputed) }).click();
+  await page.locator("#open").getByRole("link", { name: name(disputed), exact: true }).click();
   assert.match(await page.locator("#summary").innerText(), why);
   assert.equal(await page.locator("#awaited").innerText(), "It awaits validators 5 6.");
   assert.match(explain(disputed), /disputed after .*\n.*logged.*\n.*backed.*\n.*disputed.*\n.*quorum.*\n.*awaits.*\[5, 6\]/);

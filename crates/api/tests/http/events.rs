@@ -94,8 +94,9 @@ async fn a_replay_of_many_steps_has_every_verdict_once_and_then_follows() {
         let [_, checker] = network.back(block, 300).await;
         network.count(checker, block, reading(Finding::Valid, 300)).await;
     };
-    for first in (0..count).step_by(8) {
-        futures::future::join_all((first..first + 8).map(&decide)).await;
+    // Eight at once would fill the shard, and raise an alarm among the verdicts.
+    for first in (0..count).step_by(7) {
+        futures::future::join_all((first..count.min(first + 7)).map(&decide)).await;
     }
     let mut replay = network.client(0).events(Some(FIRST_EVENT_ID)).await.unwrap();
     decide(count).await;
