@@ -105,3 +105,32 @@ fn only_our_own_entries_wait_for_more_than_a_minute_of_log_time() {
     }
     assert_eq!(client.try_recv(), Err(TryRecvError::Closed));
 }
+
+/// Validator 0's, on the block of shard 0 in this slot.
+fn report(slot: u32, finding: Finding, time_us: u64) -> Entry {
+    let Entry::Block(Signed { message, signature }) = block(0, slot, 1) else { unreachable!() };
+    let reading = Reading { finding, time_us, ratio_ppm: 1_000_000, probe_ns: 1 };
+    let message = Report { validator: 0, block: message.reference(), reading };
+    Entry::Report(Signed { message, signature })
+}
+
+#[test]
+fn our_report_on_a_block_of_an_abandoned_branch_is_kept_until_its_slot_is_taken() {
+    let (mut outbox, first) = (Outbox::default(), report(1, Finding::Valid, 1000));
+    outbox.add_own(first, 0);
+    let (later, again) = (ledger(600_000_000, &[]), ledger(600_000_000, &[block(0, 1, 1)]));
+    review(&mut outbox, &later, &later);
+    assert_eq!(outbox.due(1, &again, Instant::now()), [first]);
+    let taken = ledger(600_000_000, &[block(0, 1, 2)]);
+    review(&mut outbox, &taken, &taken);
+    assert_eq!(outbox.len(), 0);
+}
+
+#[test]
+fn only_the_newest_such_reports_are_kept() {
+    let (mut outbox, later) = (Outbox::default(), ledger(600_000_000, &[]));
+    let reports: Vec<_> = (0..300).map(|slot| report(slot, Finding::Valid, 1000)).collect();
+    reports.iter().for_each(|&report| outbox.add_own(report, 0));
+    review(&mut outbox, &later, &later);
+    assert!(outbox.own().eq(&reports[44..]));
+}
