@@ -3,7 +3,7 @@
 
 use crate::{outbox::Outbox, timers::TENDED_AT_LEAST_EVERY};
 use lattice_execution::Output;
-use lattice_ledger::Ledger;
+use lattice_ledger::{Answer, Ledger};
 use lattice_planner::Planner;
 use lattice_protocol::{
     BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Pass, PassCause, Report, Secret,
@@ -106,6 +106,19 @@ impl Author {
         let is_needed = tip.validator(self.me).lanes.needs(count, tip.now_us());
         let is_sent = || self.outbox.own().any(|own| matches!(own, Entry::Lanes(_)));
         (is_needed && !is_sent()).then_some(Output::Lanes(count))
+    }
+
+    /// A validator whose one report cannot count has no way left to check the block. If it kept
+    /// silent and all others were as placed, the block would wait for five minutes.
+    pub fn due_passes(&self, settled: &Ledger) -> Vec<Output> {
+        let cause = PassCause::Unavailable;
+        let is_due = |block: &BlockRef| {
+            let open = settled.open_block(block.shard, block.slot);
+            open.is_some_and(|open| open.answer(self.me) < Answer::Unable)
+                && !self.has_passed(*block, cause)
+        };
+        let blocks = self.outbox.stranded(settled).filter(is_due);
+        blocks.map(|block| Output::Pass(block, cause)).collect()
     }
 
     /// Returns what to send `leader` now. It looks up every pending entry in the ledgers, which in

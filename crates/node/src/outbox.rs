@@ -2,10 +2,10 @@
 
 use crate::{
     author::Ledgers,
-    timers::{DOOR_WAIT_US, ENTRY_KEPT_US, RESEND_RETRY},
+    timers::{DOOR_WAIT_US, ENTRY_KEPT_US, RESEND_RETRY, STRANDED_FOR_US},
 };
 use lattice_ledger::{Ledger, Refusal, Standing};
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{BlockRef, Entry, ValidatorId};
 use tokio::{sync::oneshot, time::Instant};
 
 const MAX_FROM_CLIENTS: usize = 1024;
@@ -19,6 +19,8 @@ struct Pending {
     /// A client that waits for the entry's final standing.
     reply: Option<oneshot::Sender<Standing>>,
     added_us: u64,
+    /// Since when it has been a report that only a dispute would take, with none in sight.
+    stranded_us: Option<u64>,
     /// To whom it last went, when, and how many times in a row.
     sent: Option<(ValidatorId, Instant, u32)>,
 }
@@ -53,6 +55,7 @@ impl Outbox {
             is_own: true,
             reply: None,
             added_us: now_us,
+            stranded_us: None,
             sent: None,
         });
     }
@@ -66,6 +69,7 @@ impl Outbox {
                 is_own: false,
                 reply,
                 added_us: now_us,
+                stranded_us: None,
                 sent: None,
             });
         }
@@ -121,6 +125,9 @@ impl Outbox {
                 matches!(standing, Standing::Repeat | Standing::Conflicting | Standing::Late);
             let is_refused =
                 standing != Standing::Admissible && standing == tip.standing(&pending.entry);
+            let is_stranded = is_refused && standing == Refusal::NotDisputed.into();
+            pending.stranded_us =
+                is_stranded.then(|| pending.stranded_us.unwrap_or(settled.now_us()));
             // A client that is told of a refusal may rely on its report never counting.
             let is_under_way = matches!(pending.entry, Entry::Report(_))
                 && standing.may_count()
@@ -139,6 +146,20 @@ impl Outbox {
             (pending.is_own && standing.may_count())
                 || (pending.is_young(settled) && (may_count || settled.wants(&pending.entry)))
         });
+    }
+
+    /// The blocks on which our report was made for a dispute that fell with its branch, and has
+    /// not been opened again.
+    pub fn stranded(&self, settled: &Ledger) -> impl Iterator<Item = BlockRef> {
+        let now_us = settled.now_us();
+        self.pending.iter().filter_map(move |pending| match pending.entry {
+            Entry::Report(report)
+                if pending.is_own && now_us >= pending.stranded_us? + STRANDED_FOR_US =>
+            {
+                Some(report.message.block)
+            }
+            _ => None,
+        })
     }
 
     /// What to send `leader` now, given the ledger that it will build on.

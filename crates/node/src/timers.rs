@@ -33,6 +33,9 @@ pub const RESEND_RETRY: Retry = Retry::between(ms(700), ms(4 * 700));
 pub const TENDED_AT_LEAST_EVERY: Duration = RESEND_RETRY.first.checked_div(2).unwrap();
 /// In log time, so that an outage does not count. Our own answers to open blocks are kept longer.
 pub const ENTRY_KEPT_US: u64 = 60_000_000;
+/// How long a report waits for a lost dispute to be opened again. It is more than one step of log
+/// time, so an objector that is up gets its chance, and the backers are judged.
+pub const STRANDED_FOR_US: u64 = 12_000_000;
 /// A block waits this long for the lanes and the log to have room, and then its client is told to
 /// send it again. Leaders can give turns only to the blocks that they hold.
 pub const DOOR_WAIT_US: u64 = 2_000_000;

@@ -64,8 +64,10 @@ impl Node {
             return Ok(());
         }
         let measured = self.lane.worker.lanes();
-        if let Some(lanes) = self.author.due_lanes(&self.chain.tip().ledger, measured) {
-            self.on_output(lanes);
+        let mut due = self.author.due_passes(&self.chain.settled().ledger);
+        due.extend(self.author.due_lanes(&self.chain.tip().ledger, measured));
+        if !due.is_empty() {
+            due.into_iter().for_each(|output| self.on_output(output));
             self.sign_outputs()?;
         }
         let leader = self.overlay.leader(self.overlay.next_proposal());

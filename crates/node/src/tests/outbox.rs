@@ -1,8 +1,8 @@
 use super::{SECOND, block, ledger};
 use crate::{author::Ledgers, outbox::Outbox};
-use lattice_ledger::{Ledger, Refusal, Standing};
+use lattice_ledger::{Chance, Ledger, Refusal, Standing};
 use lattice_planner::Planner;
-use lattice_protocol::{Entry, Finding, Reading, Report, Signed};
+use lattice_protocol::{Digest, Entry, Finding, Reading, Report, Signed};
 use tokio::{
     sync::oneshot::{self, Receiver, error::TryRecvError},
     time::Instant,
@@ -133,4 +133,17 @@ fn only_the_newest_such_reports_are_kept() {
     reports.iter().for_each(|&report| outbox.add_own(report, 0));
     review(&mut outbox, &later, &later);
     assert!(outbox.own().eq(&reports[44..]));
+}
+
+#[test]
+fn a_report_for_a_dispute_that_is_not_opened_again_is_given_up_after_twelve_seconds() {
+    let (mut outbox, shallow) = (Outbox::default(), report(1, Finding::Unfinished, 1_000_000));
+    outbox.add_own(shallow, 0);
+    let mut undisputed = ledger(1, &[block(0, 1, 1)]);
+    for (now_us, stranded) in [(20_000_000, 0), (31_900_000, 0), (32_000_000, 1)] {
+        let chance = Chance { beacon: Digest::default(), term: now_us, starts_term: true };
+        undisputed.apply(now_us, chance, &[], &[]);
+        review(&mut outbox, &undisputed, &undisputed);
+        assert_eq!((outbox.stranded(&undisputed).count(), outbox.len()), (stranded, 1));
+    }
 }
