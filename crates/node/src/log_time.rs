@@ -2,20 +2,27 @@
 //! the step from both sides. They check the running error, not each step alone: otherwise a leader
 //! could take the whole tolerance at every height.
 
-use crate::timers::{CATCH_UP, MAX_AHEAD, MAX_BEHIND, MAX_STEP, RECOVERY, USUAL_STEP};
+use crate::timers::{
+    CATCH_UP, LONG_ABSENCE, MAX_AHEAD, MAX_BEHIND, MAX_STEP, RECOVERY, USUAL_STEP,
+};
 use std::time::Duration;
 use tokio::time::Instant;
+
+/// From a height's term to its child's, if the failed terms between can have taken over a step.
+const MANY_TERMS: u64 = 5;
 
 /// Tells an outage from a run of failed terms, whose certificates show that a quorum was up.
 pub struct Uptime {
     /// The first certificate after the last outage.
     resumed: Instant,
     last_quorum: Instant,
+    /// The first certificate after the last long absence.
+    woke: Option<Instant>,
 }
 
 impl Uptime {
     pub fn new(now: Instant) -> Self {
-        Self { resumed: now, last_quorum: now }
+        Self { resumed: now, last_quorum: now, woke: None }
     }
 
     fn resumed(&self, allowance: Duration, now: Instant) -> Instant {
@@ -23,7 +30,15 @@ impl Uptime {
     }
 
     pub fn note_quorum(&mut self, allowance: Duration, now: Instant) {
-        *self = Self { resumed: self.resumed(allowance, now), last_quorum: now };
+        let woke = (now - self.last_quorum > LONG_ABSENCE).then_some(now).or(self.woke);
+        *self = Self { resumed: self.resumed(allowance, now), last_quorum: now, woke };
+    }
+
+    /// Whether a child, this many `terms` after its parent, follows failed terms that this node was
+    /// not there for. A quorum was up in them, so leaders owe time that it cannot have counted.
+    pub fn has_missed(&self, terms: u64, parent: &Drift, now: Instant) -> bool {
+        let has_woken = self.woke.is_some_and(|woke| now - woke < LONG_ABSENCE);
+        terms >= MANY_TERMS && (has_woken || parent.is_replay)
     }
 
     /// How much of the time since `then` counts, for a node whose timeouts have this `allowance`.
@@ -66,7 +81,12 @@ impl Drift {
 
     /// At a height of unknown age.
     pub fn unknown(seen: Instant) -> Self {
-        Self { lateness: MAX_STEP, ..Self::none(seen) }
+        Self::none(seen).with_credit()
+    }
+
+    /// Leaves room for a whole step beyond the time that this node has seen pass.
+    pub fn with_credit(self) -> Self {
+        Self { lateness: MAX_STEP, ..self }
     }
 
     /// The step of a child, after a quorum has been `up` for this long.
@@ -185,6 +205,19 @@ mod tests {
             };
             assert_eq!((1..20).take_while(fair).last(), Some(longest_fair_s));
         }
+    }
+
+    #[test]
+    fn only_failed_terms_in_a_long_absence_are_credited() {
+        let start = Instant::now();
+        let live = Drift::none(start).after(1, Duration::ZERO, start);
+        let has_missed = |away_s, back_s, terms| {
+            let (mut uptime, woke) = (Uptime::new(start), start + Duration::from_secs(away_s));
+            uptime.note_quorum(Duration::ZERO, woke);
+            uptime.has_missed(terms, &live, woke + Duration::from_secs(back_s))
+        };
+        assert!(has_missed(85, 4, 20));
+        assert!(!has_missed(85, 4, 2) && !has_missed(15, 4, 20) && !has_missed(85, 30, 20));
     }
 
     #[test]

@@ -22,6 +22,8 @@ pub const MAX_BEHIND: Duration = USUAL_STEP.saturating_add(ms(500));
 /// The most that one height makes up of what earlier ones left out. A voter that has not seen them
 /// waits that long.
 pub const CATCH_UP: Duration = ms(900);
+/// What leaders can owe after failed terms: one step at once, and another over the next heights.
+pub const LONG_ABSENCE: Duration = MAX_STEP.saturating_mul(2);
 /// The first term after an outage often fails while nodes come back, and counts as part of it.
 pub const RECOVERY: Duration = secs(2);
 

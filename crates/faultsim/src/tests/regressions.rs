@@ -3,6 +3,7 @@
 use super::plan;
 use crate::{
     Millis, Outcome, Plan,
+    liar::{Lies, Trick},
     network::Weather,
     plan::{
         Aftermath::{EmptyFolder, PowerCut, RestoredFolder},
@@ -180,4 +181,17 @@ fn a_dispute_that_waits_for_the_dead_ends_in_time_on_slow_disks() {
     let (seed, healed) = (307813, vec![4, 0, 2, 3]);
     let plan = Plan { seed, healed, reforms, ..plan(5, 20558, faults) };
     assert_recovers(&[1008, 1009, 990, 1006, 997], plan);
+}
+
+#[test]
+fn a_voter_that_slept_through_failed_terms_does_not_slow_the_heights_that_need_it() {
+    let sleep = Fault::Pause { machine: 3, lasts: 84771, clock_runs: true };
+    let faults = vec![(0, weather(0.0, 25, 10)), (23613, sleep), (108384, weather(0.01, 20, 20))];
+    let mut plan = Plan { style: Style::Backslide, liars_stay: false, ..plan(4, 108384, faults) };
+    let tricks = vec![Trick::Backslide, Trick::NeverFinalize];
+    plan.hosts[1].lies = Some(Lies { tricks, gang: vec![1] });
+    for seed in 602047..602051 {
+        let summary = run(&Plan { seed, healed: vec![2, 0, 3], ..plan.clone() }).unwrap();
+        assert!(summary.longest_term_ms < 6000, "seed {seed}: {summary:?}");
+    }
 }

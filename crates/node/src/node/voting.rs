@@ -10,7 +10,7 @@ use crate::{
     slack::Slack,
     timers::POOL_WATCHED_EVERY,
 };
-use lattice_ordering::Batch;
+use lattice_ordering::{Batch, term_of};
 use lattice_planner::Selection;
 use lattice_protocol::{Digest, ValidatorId};
 use std::{sync::Arc, time::Duration};
@@ -174,12 +174,18 @@ impl Node {
             return Check::Valid { seen: state.drift.seen };
         }
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
-        match parent.drift.judge(step_us, self.overlay.allowance(), now) {
+        // Time that a needed voter waits out goes into the next step, and so is waited out again.
+        let since = parent.header.view.max(self.seat.committee.first_view());
+        let terms = term_of(view).saturating_sub(term_of(since));
+        let has_missed = self.uptime.has_missed(terms, &parent.drift, now);
+        let credited = |drift: Drift| if has_missed { drift.with_credit() } else { drift };
+        let before = credited(parent.drift);
+        match before.judge(step_us, self.overlay.allowance(), now) {
             Step::Fair => {}
             Step::Early => return Check::Pending,
             Step::Unfair => return Check::Invalid,
         }
-        let drift = parent.drift.after(step_us, self.time_up_since(&parent.drift, now), now);
+        let drift = credited(before.after(step_us, self.time_up_since(&before, now), now));
         let state = Body::decode(body)
             .filter(|body| body.is_rightly_signed(&self.seat.committee, view, leader))
             .map(|body| parent.child(view, header.time_us, header.body, body, drift))
