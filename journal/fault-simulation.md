@@ -176,3 +176,71 @@ six threads of a busy machine.
   120 s, and the new code takes 18 s and is sent 1.2 MB.
 - **Two drills do not fail on 0.1.0 every time.** `last-of-a-quorum` passed there in its one run, since it must hit a
   narrow moment. `bridged` passed in 141 s, against 22 s now, with no single wait over 60 s. The written plans for both do fail there.
+
+## Protocol 3: the last untraced failures
+
+A sweep at `4eae068` left five seeds untraced, and an earlier sweep one. The five replayed. None showed a fork, an honest slash or a bad block accepted.
+
+| Seed | Check | Whose fault | Mended |
+|---|---|---|---|
+| 602224 | `no progress` | The product's, against P5 | Yes |
+| 602047 | `no progress` | The product's | Yes |
+| 604632 | `conflicting reports` | The product's, though P4 and P6 held | Yes |
+| 602501 | `wrong verdict` | Outside P7, which the audit missed. It also shows a slip in B4 | No |
+| 605613 | `no progress` | Outside the envelope, but within what the manual claimed for 2 s syncs | No |
+| 504690 | `log time` | Unknown | No |
+
+### A dispute that fell with its branch (602224)
+
+Lanes work from the newest batch, because "a report is true on any branch". It is true, but it need not count. A dispute on a 30 s block opened in a batch that never became final.
+The three honest validators who had not approved the block stopped at the dispute's depth, and signed `unfinished`. That is no objection, so only a dispute takes it.
+The objection was not logged again, and none of the three could sign another report. The block was 68 s old in `Checking` with an idle network, and would have waited for B7's five minutes.
+A lying leader could bring that about on purpose.
+
+| Option | Why not, or why |
+|---|---|
+| Sign such a report only once the dispute is final | Every dispute with a head start would wait for another round of votes. Not built |
+| Keep the objection beside the report, and send both | A lying objector can have another version logged first. Not built |
+| Let such a report open a dispute | It changes the ledger, and who is benched as an opener. Not built |
+| Pass as `unavailable` after 12 s without a dispute | Chosen. B6 then rejects the block, and the seed's verdict came 15 s after the healing |
+
+The cost is that the backers of such a block go free, and that the reason blames the producer. The report stays in the outbox, and still counts if a dispute opens first.
+
+### A wait that repeated itself (602047)
+
+One of four validators slept for 85 s, while a liar and the other two failed 20 terms. Those count as log time, so leaders owed a step of 10 s, and 10 s more at 0.9 s a height.
+The sleeper had counted none of it, and waited for its own clock. With the liar gone it was needed for the quorum, so its wait went into the next step, and it waited that out too.
+Heights took 2.1, 2.8, 3.5 and in the end 7.4 s, on links of 20 ms. The blocks that missed the minute were the end of an 85 s backlog, but the slow heights were the product's own.
+
+| Option | Why not, or why |
+|---|---|
+| Treat a long absence as a restart | Built first. The seed passed, by luck: heights still grew to 6.6 s, since the first step used all the credit |
+| Credit the time that a voter has waited | A leader could then run the clock at twice the rate. Not built |
+| Credit 20 s after any absence | After an outage one lying leader could take that from every window. Not built |
+| Credit it only if four or more terms failed meanwhile | Chosen. Their certificates show that a quorum was up. Heights took 0.25 s at once |
+
+### A report that was forgotten (604632)
+
+The outbox is a node's only memory of a report that is not logged. It dropped one on an unknown block after 60 s of log time. The block had fallen with its branch, and
+was logged again 147 s later. The report expired between that batch's arrival and its finality, while the lane ran the block again. Two honest readings, 94.6 and 97.9 ms, were signed.
+A second version is never slashed, but it can raise the flag `double_report`. The newest 256 such reports are now kept until their slots are taken.
+
+### Two liars of four (602501)
+
+The last block's slanderer is one of the healed machines, and a double reporter stayed up too. Both objected before the block was backed, so two of four opposed it, where `f` is one.
+The audit counted one: the slander's event is dated past the run's end, and a refusal keeps no reports that would name its author. The check was left as it is.
+
+B4 should still have backed the block with one of its two approvals. But a height backs blocks before it takes objections, and an early objection stands for a pass. Here that was the last answer,
+so the tie was refused in the same height with no try at backing. It needs at most half of all validators to support the block, which P7 rules out for a good one.
+Backing once more after the objections should mend it. That changes the ledger's states, and was not tried.
+
+### A snapshot on slow disks (605613)
+
+Three of four validators were up, with 2 s syncs and so 4.5 s heights, and one of them slandered the last block. Its dispute waited for the dead validator until the block was 28 s old in log time.
+Just then came height 64, where every node flushes its archive and restarts its journal: five syncs in a row, or 10 s, and a failed term. The log's clock left most of that out,
+so at the minute the block was only 26.9 s old. The envelope allows such heights only without faults, and this run had a third down and a liar besides.
+
+### Log time 30 ms too far ahead (504690)
+
+It failed once, before a seed always replayed, and passes at `4eae068` and since. Log time was 2.0 s ahead at 13.8 s, and the check allows 1 s and 7%. Voters also allow what is owed, or how late
+a parent may have reached them, and the check leaves those out. That would explain it, beside a liar that proposes wrong times, but it is a guess.
