@@ -223,7 +223,7 @@ Heights took 2.1, 2.8, 3.5 and in the end 7.4 s, on links of 20 ms. The blocks t
 
 The outbox is a node's only memory of a report that is not logged. It dropped one on an unknown block after 60 s of log time. The block had fallen with its branch, and
 was logged again 147 s later. The report expired between that batch's arrival and its finality, while the lane ran the block again. Two honest readings, 94.6 and 97.9 ms, were signed.
-A second version is never slashed, but it can raise the flag `double_report`. The newest 256 such reports are now kept until their slots are taken.
+A second version is never slashed, but it can raise the flag `double_report`. Such reports are now kept until their slots are taken, unless a node has over 256 entries of its own waiting.
 
 ### Two liars of four (602501)
 

@@ -11,7 +11,7 @@ use tokio::{sync::oneshot, time::Instant};
 const MAX_FROM_CLIENTS: usize = 1024;
 /// A block of an abandoned branch may be logged again at any time, and a report on it that was
 /// forgotten would be signed in a second version. Only a producer that gives up leaves any behind.
-const MAX_OLD_REPORTS: usize = 256;
+const MAX_KEPT_FOR_LOST_BLOCKS: usize = 256;
 
 struct Pending {
     entry: Entry,
@@ -23,16 +23,6 @@ struct Pending {
     stranded_us: Option<u64>,
     /// To whom it last went, when, and how many times in a row.
     sent: Option<(ValidatorId, Instant, u32)>,
-}
-
-impl Pending {
-    fn is_young(&self, settled: &Ledger) -> bool {
-        settled.now_us() < self.added_us + ENTRY_KEPT_US
-    }
-
-    fn is_old_report(&self, settled: &Ledger) -> bool {
-        self.is_own && matches!(self.entry, Entry::Report(_)) && !self.is_young(settled)
-    }
 }
 
 #[derive(Default)]
@@ -109,8 +99,7 @@ impl Outbox {
 
     /// Answers and drops what the log will not take. `tip` is ahead of `settled` but not final.
     pub fn review(&mut self, Ledgers { settled, tip, planner, .. }: Ledgers) {
-        let old_reports = self.pending.iter().filter(|it| it.is_old_report(settled)).count();
-        let mut excess = old_reports.saturating_sub(MAX_OLD_REPORTS);
+        let has_room = self.own().count() <= MAX_KEPT_FOR_LOST_BLOCKS;
         self.pending.retain_mut(|pending| {
             let standing = settled.standing(&pending.entry);
             if let Entry::Block(block) = &pending.entry
@@ -136,15 +125,12 @@ impl Outbox {
             {
                 _ = reply.send(standing);
             }
-            if standing == Standing::UnknownBlock && pending.is_old_report(settled) {
-                let is_kept = excess == 0;
-                excess = excess.saturating_sub(1);
-                return is_kept;
-            }
             // Our own report may be refused now, and wanted once its block is backed or disputed.
             let may_count = pending.reply.is_some() || (pending.is_own && !is_over);
-            (pending.is_own && standing.may_count())
-                || (pending.is_young(settled) && (may_count || settled.wants(&pending.entry)))
+            let is_young = settled.now_us() < pending.added_us + ENTRY_KEPT_US;
+            let may_return = has_room && standing == Standing::UnknownBlock;
+            (pending.is_own && (standing.may_count() || may_return))
+                || (is_young && (may_count || settled.wants(&pending.entry)))
         });
     }
 

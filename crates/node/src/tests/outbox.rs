@@ -127,12 +127,12 @@ fn our_report_on_a_block_of_an_abandoned_branch_is_kept_until_its_slot_is_taken(
 }
 
 #[test]
-fn only_the_newest_such_reports_are_kept() {
+fn such_reports_cannot_fill_the_outbox() {
     let (mut outbox, later) = (Outbox::default(), ledger(600_000_000, &[]));
     let reports: Vec<_> = (0..300).map(|slot| report(slot, Finding::Valid, 1000)).collect();
     reports.iter().for_each(|&report| outbox.add_own(report, 0));
     review(&mut outbox, &later, &later);
-    assert!(outbox.own().eq(&reports[44..]));
+    assert_eq!(outbox.len(), 0);
 }
 
 #[test]
