@@ -184,6 +184,8 @@ impl Machine {
         let leader = process.leader();
         process.run_for(time);
         step.ran = true;
+        // Here, since it may crash in the very step in which it takes a snapshot.
+        self.has_skipped |= process.handle.stats().snapshots_installed > 0;
         step.datagrams = process.take_sent();
         step.deeds = std::mem::take(&mut process.notebook.open().deeds);
         let awaits_leader = self.doom.is_some_and(|(_, crash)| crash.moment == Moment::NewLeader);

@@ -418,7 +418,6 @@ impl<'a> World<'a> {
         let installed = process.handle.stats().snapshots_installed;
         self.summary.snapshots_installed += installed - reader.snapshots_installed;
         reader.snapshots_installed = installed;
-        machine.has_skipped |= installed > 0;
         reader.excuses_holes = machine.has_skipped;
         let finality = self.history.read(&self.keys, process, reader, self.now)?;
         finality.map_or(Ok(()), |finality| self.check_signers(finality))
