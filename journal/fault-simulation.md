@@ -244,3 +244,17 @@ so at the minute the block was only 26.9 s old. The envelope allows such heights
 
 It failed once, before a seed always replayed, and passes at `4eae068` and since. Log time was 2.0 s ahead at 13.8 s, and the check allows 1 s and 7%. Voters also allow what is owed, or how late
 a parent may have reached them, and the check leaves those out. That would explain it, beside a liar that proposes wrong times, but it is a guess.
+
+### The next 5,625 seeds
+
+Eleven failed before those mends, and none with a wrong verdict.
+
+| Seeds | Cause |
+|---|---|
+| 703398 | The simulation: a node took a snapshot and crashed in one step, so its missing verdicts were not excused. Mended |
+| 700543, 704959 | They pass with the mends. Not traced further |
+| 700799, 705215 | The wait that repeats itself. The first mend credited only a voter that checked the first height after the failed terms, and not one that took it from a certificate |
+| 701366 | A backlog of the longest good blocks, on three machines of four, with brisk heights. Not traced further |
+| 703001, 704277 | Three of four were up, and an objection opened its dispute 40 s or more after the block was logged. Perhaps D1 held it behind its author's other disputes. Not traced further |
+| 702589, 705158 | Syncs of 2 s or delays of 1.5 s, beside a restart or lost data, which is outside the envelope. But heights then came 20 s apart, or not for a minute. Not traced further |
+| 705389 | Exactly a quorum was up and one was restored. A dispute still lacked its quorum at the minute. Not traced further |
