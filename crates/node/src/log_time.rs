@@ -5,6 +5,8 @@
 use crate::timers::{
     CATCH_UP, LONG_ABSENCE, MAX_AHEAD, MAX_BEHIND, MAX_STEP, RECOVERY, USUAL_STEP,
 };
+use lattice_ordering::term_of;
+use lattice_protocol::{ERA_VIEWS, era_of};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -16,13 +18,11 @@ pub struct Uptime {
     /// The first certificate after the last outage.
     resumed: Instant,
     last_quorum: Instant,
-    /// The first certificate after the last long absence.
-    woke: Option<Instant>,
 }
 
 impl Uptime {
     pub fn new(now: Instant) -> Self {
-        Self { resumed: now, last_quorum: now, woke: None }
+        Self { resumed: now, last_quorum: now }
     }
 
     fn resumed(&self, allowance: Duration, now: Instant) -> Instant {
@@ -30,15 +30,7 @@ impl Uptime {
     }
 
     pub fn note_quorum(&mut self, allowance: Duration, now: Instant) {
-        let woke = (now - self.last_quorum > LONG_ABSENCE).then_some(now).or(self.woke);
-        *self = Self { resumed: self.resumed(allowance, now), last_quorum: now, woke };
-    }
-
-    /// Whether a child, this many `terms` after its parent, follows failed terms that this node was
-    /// not there for. A quorum was up in them, so leaders owe time that it cannot have counted.
-    pub fn has_missed(&self, terms: u64, parent: &Drift, now: Instant) -> bool {
-        let has_woken = self.woke.is_some_and(|woke| now - woke < LONG_ABSENCE);
-        terms >= MANY_TERMS && (has_woken || parent.is_replay)
+        *self = Self { resumed: self.resumed(allowance, now), last_quorum: now };
     }
 
     /// How much of the time since `then` counts, for a node whose timeouts have this `allowance`.
@@ -63,6 +55,8 @@ pub struct Drift {
     lateness: Duration,
     /// Since it started, this node has seen no batch before a quorum had.
     is_replay: bool,
+    /// When it last saw a height after a long time without one.
+    woke: Option<Instant>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -76,17 +70,22 @@ pub enum Step {
 impl Drift {
     pub fn none(seen: Instant) -> Self {
         let (ahead, behind, owed, lateness) = <_>::default();
-        Self { seen, ahead, behind, owed, lateness, is_replay: true }
+        Self { seen, ahead, behind, owed, lateness, is_replay: true, woke: None }
     }
 
     /// At a height of unknown age.
     pub fn unknown(seen: Instant) -> Self {
-        Self::none(seen).with_credit()
+        Self { lateness: MAX_STEP, ..Self::none(seen) }
     }
 
-    /// Leaves room for a whole step beyond the time that this node has seen pass.
-    pub fn with_credit(self) -> Self {
-        Self { lateness: MAX_STEP, ..self }
+    /// Leaves room for a further step, if this node may have missed the failed terms from `parent_view`
+    /// to `view`. A quorum was up in them, so leaders owe time that it cannot have counted.
+    pub fn across(self, parent_view: u64, view: u64, now: Instant) -> Self {
+        let since = parent_view.max(era_of(view) * ERA_VIEWS + 1);
+        let has_woken = self.woke.is_some_and(|woke| now - woke < LONG_ABSENCE);
+        let has_missed =
+            term_of(view) >= term_of(since) + MANY_TERMS && (has_woken || self.is_replay);
+        if has_missed { Self { lateness: MAX_STEP, ..self } } else { self }
     }
 
     /// The step of a child, after a quorum has been `up` for this long.
@@ -124,6 +123,7 @@ impl Drift {
                 .saturating_sub(step)
                 .min(MAX_STEP),
             is_replay: false,
+            woke: (elapsed > LONG_ABSENCE).then_some(seen).or(self.woke),
         }
     }
 
@@ -211,10 +211,11 @@ mod tests {
     fn only_failed_terms_in_a_long_absence_are_credited() {
         let start = Instant::now();
         let live = Drift::none(start).after(1, Duration::ZERO, start);
-        let has_missed = |away_s, back_s, terms| {
-            let (mut uptime, woke) = (Uptime::new(start), start + Duration::from_secs(away_s));
-            uptime.note_quorum(Duration::ZERO, woke);
-            uptime.has_missed(terms, &live, woke + Duration::from_secs(back_s))
+        let has_missed = |away_s, back_s, terms: u64| {
+            let woke = start + Duration::from_secs(away_s);
+            let drift = live.after_certified(10_000_000, woke);
+            let view = 1 + terms * lattice_ordering::TERM_VIEWS;
+            drift.across(1, view, woke + Duration::from_secs(back_s)).lateness == MAX_STEP
         };
         assert!(has_missed(85, 4, 20));
         assert!(!has_missed(85, 4, 2) && !has_missed(15, 4, 20) && !has_missed(85, 30, 20));

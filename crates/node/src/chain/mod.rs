@@ -205,6 +205,7 @@ impl Chain {
         let parent = self.state(&header.parent).expect("a lineage is executed oldest first");
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
         let drift = parent.drift.after_certified(step_us, *seen);
+        let drift = drift.across(parent.header.view, header.view, *seen);
         let state = parent
             .certified_child(header, body, drift)
             .filter(|state| state.digest == *digest)

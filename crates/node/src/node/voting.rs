@@ -10,7 +10,7 @@ use crate::{
     slack::Slack,
     timers::POOL_WATCHED_EVERY,
 };
-use lattice_ordering::{Batch, term_of};
+use lattice_ordering::Batch;
 use lattice_planner::Selection;
 use lattice_protocol::{Digest, ValidatorId};
 use std::{sync::Arc, time::Duration};
@@ -130,6 +130,7 @@ impl Node {
         let step_us = parent.drift.step_us(up, now);
         let (time_us, drift) =
             (parent.header.time_us + step_us, parent.drift.after(step_us, up, now));
+        let drift = drift.across(parent.header.view, view, now);
         let state =
             self.chain.insert(parent.child(view, time_us, Digest::of(&[&bytes]), body, drift));
         tracing::debug!(view, height = state.header.height, entries = entries.len(), "proposing");
@@ -175,10 +176,7 @@ impl Node {
         }
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
         // Time that a needed voter waits out goes into the next step, and so is waited out again.
-        let since = parent.header.view.max(self.seat.committee.first_view());
-        let terms = term_of(view).saturating_sub(term_of(since));
-        let has_missed = self.uptime.has_missed(terms, &parent.drift, now);
-        let credited = |drift: Drift| if has_missed { drift.with_credit() } else { drift };
+        let credited = |drift: Drift| drift.across(parent.header.view, view, now);
         let before = credited(parent.drift);
         match before.judge(step_us, self.overlay.allowance(), now) {
             Step::Fair => {}
