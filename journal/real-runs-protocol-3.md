@@ -41,15 +41,48 @@ no honest validator objected to a good block, and every block got its verdict.
   and we have not traced it. No one was punished because exactly 600 were up, and then the rule can slash no one.
 - `realistic` took more than twice the simulated 7.3 s, and its undisputed blocks more than twice the simulated 3.6 s.
 
+## `626e7df` (0.2.0) against `28275a1`
+
+The two alternated, old first, with the same seed in each pair, on a host without IFMA. `peak-failure` ran for 70 s with its crash
+moved from 90 to 40 s, so the crash lasts until the end of the traffic. `cheap-storm` ran for 50 s with its objections moved from
+60 to 35 s. We had planned 90 and 70 s, and cut both for time. Other tenants took 0.4% of the CPU in the first run, and under 0.1% afterwards.
+
+In all twelve runs P1 to P7 held and every block got its verdict (467 in `peak-failure`, 334 in `cheap-storm`). No good block was rejected,
+no bad block was accepted, no honest validator objected to a good block, and every false objector was slashed. No alarm was `inconclusive` or `no-quorum`.
+
+| Scenario, seed | Code | Disputes | Disputed | From the opening | Undisputed | Its longest | Punished | False objectors | Checks | Cores, protocol + lanes | MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `peak-failure`, 9310 | Old | 23 | 10.6 / 23.1 | 6.1 / 19.3 | 5.1 / 16.8 | 23.0 | 20 of 20 | 3 | 5.5% | 17.7 + 5.7 | 42.0 |
+| | New | 23 | 10.4 / 21.7 | 6.7 / 18.4 | 5.0 / 10.1 | 17.4 | 19 of 20 | 4 | 5.4% | 19.9 + 4.7 | 45.8 |
+| 9311 | Old | 24 | 8.8 / 21.2 | 5.8 / 17.1 | 4.1 / 10.8 | 14.6 | 20 of 20 | 4 | 5.1% | 17.2 + 5.5 | 41.3 |
+| | New | 24 | 12.1 / 20.9 | 7.3 / 17.3 | 5.0 / 13.8 | 15.5 | 20 of 20 | 4 | 3.9% | 19.3 + 4.5 | 45.4 |
+| 9312 | Old | 24 | 11.2 / 27.2 | 6.0 / 23.0 | 4.8 / 14.2 | 16.9 | 20 of 20 | 4 | 3.8% | 16.5 + 5.4 | 43.6 |
+| | New | 24 | 13.4 / 26.2 | 8.3 / 21.9 | 4.6 / 16.7 | 18.6 | 20 of 20 | 4 | 3.9% | 20.0 + 4.6 | 45.9 |
+| `cheap-storm`, 9320 | Old | 50 | 16.1 / 25.1 | 8.4 / 16.3 | 5.4 / 16.1 | 16.4 | 30 of 30 | 20 | 22.8% | 18.6 + 5.3 | 45.9 |
+| | New | 57 | 15.7 / 23.2 | 7.4 / 10.7 | 6.1 / 17.0 | 17.9 | 28 of 30 | 29 | 15.1% | 21.0 + 4.1 | 51.5 |
+| 9321 | Old | 52 | 16.5 / 25.1 | 9.4 / 15.3 | 4.0 / 14.9 | 16.1 | 30 of 30 | 22 | 25.7% | 18.2 + 5.5 | 45.4 |
+| | New | 57 | 14.5 / 18.7 | 5.8 / 9.2 | 5.0 / 14.6 | 15.2 | 30 of 30 | 27 | 12.3% | 21.4 + 4.4 | 52.6 |
+| 9322 | Old | 59 | 20.0 / 28.4 | 12.5 / 19.0 | 3.9 / 13.8 | 15.0 | 30 of 30 | 29 | 25.4% | 18.1 + 5.8 | 46.0 |
+| | New | 57 | 16.9 / 26.0 | 7.2 / 14.4 | 5.0 / 15.9 | 16.2 | 30 of 30 | 27 | 16.6% | 20.9 + 4.5 | 49.6 |
+
+- The wait is not halved on this host. The median disputed p99 went from 23.1 to 21.7 s in `peak-failure` (target 12), and from
+  25.1 to 23.2 s in `cheap-storm` (target 8). The new code is ahead in all six pairs, but both gains are smaller than the old code's range.
+- The undisputed p99 did not improve: 14.2 to 13.8 s, and 14.9 to 15.9 s (targets 6). It was worse in four pairs of six.
+- In `peak-failure` the median dispute got slower in two pairs of three.
+- `cheap-storm` gains from the opening of a dispute: 16.3 to 10.7 s, the median of the three p99s.
+- The new code takes 2 to 3.5 more protocol cores, and about one fewer for lanes.
+- Three bad blocks went unpunished on the new code. The same runs have one and two `bad-producer` alarms, which fits blocks that
+  were never backed and so had no backer to slash. We did not keep the records to confirm that.
+
 ## Earlier runs, before the last mends
 
 These are single pairs on a host without IFMA, and give the disputed p99 from submission. `peak-failure` had its crash moved
-from 90 to 40 s, and `cheap-storm` its objections from 60 to 35 s.
+from 90 to 40 s.
 
 | Scenario | New commit | `626e7df` | New | Cores, old → new |
 |---|---|---|---|---|
 | `peak-failure`, shortened | `5a9fe72` | 29.4 s | 40.0 s, with one `no-quorum` | Lanes 5.7 → 8.3 |
-| `cheap-storm`, shortened | `5a9fe72` | 42.5 s | 43.3 s | Lanes 6.1 → 9.1 |
+| `cheap-storm` | `5a9fe72` | 42.5 s | 43.3 s | Lanes 6.1 → 9.1 |
 | `realistic`, 70 s | `5a9fe72` | 39.0 s | 23.1 s | Lanes 10.7 → 16.7 |
 | `objector-flood`, 70 s | `539c54c` | 43.6 s | 37.4 s | Protocol 20.5 → 22.3 |
 
