@@ -56,3 +56,12 @@ Of 4,500 new seeds from 800000, 4,471 passed, 24 had not finished when the time 
 | Largest process | 104 MiB | 114 MiB | 61 MiB |
 
 The pinned reference was 1.14 times off the true median in the first run, which raised `reference-adrift`. The two large sites were not cut apart, so the relays' load across a cut was not measured.
+
+## A wrong answer that the last run of CI showed
+
+CI passed on `28275a1` in 542 s. In a second run on the same product code, three tests in `tests/network` failed: `flipped_bits_cost_no_stake`, `hosts_that_are_killed_rejoin_the_run_with_their_data` and
+`two_thirds_make_verdicts_and_one_fewer_make_none`. Nine other small networks were running on the host beside CI. In the first two tests, the network's first good blocks waited 20 s or more and were rejected,
+as `unavailable` where the reason was printed, and a third of the runs were withheld. The third test missed a wait.
+
+The likely mechanism, from the 20 s and not from a trace: on a crowded host every lane starts out too noisy to sign alone, so none goes first, and L6 makes each pass after 20 s. B6 then takes "I am unsure"
+for "I cannot run it". A lane that has the right result should probably never send that pass. It is not mended, and the tests are unchanged.
