@@ -4,7 +4,7 @@
 use crate::level::SURPRISE;
 
 /// The variance of a new machine's bias, and of its runs until they have shown their own.
-const PRIOR: f64 = 0.15 * 0.15;
+pub(crate) const PRIOR: f64 = 0.15 * 0.15;
 /// Averages forget over about this many lessons.
 const MEMORY: f64 = 32.0;
 /// 1.45×: inside what C6 allows between a report's ratio and the ledger's.

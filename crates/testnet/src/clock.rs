@@ -1,12 +1,15 @@
 //! The scenario's time, which all processes on a machine read alike from its monotonic clock.
 
-use crate::records::files;
+use crate::{machine::Clock, records::files};
 use rustix::time::{ClockId, clock_gettime};
 use std::{
     path::PathBuf,
     sync::{Arc, OnceLock},
+    thread,
     time::Duration,
 };
+
+const START_SOUGHT_EVERY: Duration = Duration::from_millis(50);
 
 /// Validators start before the scenario does, so they learn its start from a file. Clones share it.
 #[derive(Clone, Debug)]
@@ -42,6 +45,24 @@ impl ScenarioClock {
     /// The time since the start. `None` before it.
     pub fn now(&self) -> Option<Duration> {
         Duration::try_from_secs_f64(self.seconds()?).ok()
+    }
+
+    /// Like [`Self::now`], but zero before the start, and at the same small cost throughout. A test
+    /// machine reads it inside the work that its lane times, where a look for the file would count.
+    pub fn without_io(&self) -> impl Clock + use<> {
+        if self.seconds().is_none() {
+            let clock = self.clone();
+            thread::spawn(move || {
+                while !clock.file.exists() || clock.seconds().is_none() {
+                    thread::sleep(START_SOUGHT_EVERY);
+                }
+            });
+        }
+        let start_s = self.start_s.clone();
+        move || {
+            let now_s = monotonic_s();
+            Duration::from_secs_f64(start_s.get().map_or(0.0, |start_s| (now_s - start_s).max(0.0)))
+        }
     }
 }
 

@@ -80,7 +80,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let socket = UdpSocket::bind(args.listen, &genesis)?;
         let (sender, outputs) = tokio::sync::mpsc::channel(OUTPUT_QUEUE);
         let share = CpuShare::new(args.cpu_share)?;
-        let clock = move || clock.now().unwrap_or_default();
+        let clock = clock.without_io();
         let (worker, lane) = conduct::spawn(plan.clone(), me, share, clock.clone(), sender)?;
         let committee = Arc::new(Committee::new(genesis)?);
         let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());

@@ -104,6 +104,16 @@ fn a_machine_too_noisy_to_stand_alone_passes_rather_than_signs() {
 }
 
 #[test]
+fn an_executor_that_was_cold_for_its_first_test_block_still_approves_in_company() {
+    let mut bench = Bench::with(&[]);
+    bench.script().hidden = 0.25;
+    assert_within(report(&mut bench, backing(0, 1_600_000)).1, 1.01, 400_000);
+    let mut seconded = vouched(&bench, seat(1, 1_600_000), 400_000);
+    (seconded.peers.credible, seconded.peers.credible_range_us) = (1, Some([400_000; 2]));
+    assert_eq!(report(&mut bench, seconded).0, 2);
+}
+
+#[test]
 fn liars_who_cover_for_a_runaway_block_delay_its_witnesses_by_two_seconds_at_most() {
     for (objections, runs) in [(0, 2), (10, 1)] {
         let mut bench = Bench::seasoned();

@@ -28,7 +28,8 @@ impl Node {
         for arrival in self.network.welcome(ledgers.settled) {
             self.petitions.add_unasked(arrival, &self.seat.committee);
         }
-        self.petitions.review(ledgers.settled, ledgers.tip);
+        // A client who is told that its petition counts must find it in its next read.
+        self.petitions.review(&self.clients.handle.settled().ledger, ledgers.tip);
         let Some(leader) = self.overlay.leader(self.overlay.next_proposal()) else { return };
         let due = self.petitions.due(leader, ledgers.parent, now);
         if !due.is_empty() {

@@ -97,7 +97,9 @@ impl Node {
             self.clients.unannounced.push(Applied { header, effects });
         }
         // A proof has no place for the view in which a batch was repeated. The next era's first will do.
-        if quorum.ballot.view == self.chain.settled().header.view {
+        // An era's end is shown once its handover is, or a motion would be neither pending nor in force.
+        let settled = self.chain.settled();
+        if quorum.ballot.view == settled.header.view && !self.ends_era(settled) {
             self.publish_finality(quorum.clone());
             self.clients.announce(quorum);
         }
