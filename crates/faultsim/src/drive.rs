@@ -11,6 +11,9 @@ use std::{
     time::Duration,
 };
 
+/// A write to the archive takes four, or six if its index must grow.
+const SYNCS_IN_A_JOB: Millis = 6;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Slowness {
     pub each_sync: Millis,
@@ -122,5 +125,17 @@ impl Disk for Drive {
     fn sync(&self, file: DataFile) -> io::Result<()> {
         self.block(Some(file));
         self.folder.sync(file)
+    }
+
+    /// One thread cannot stop inside the job, so all its time passes first.
+    fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
+        let (drive, Slowness { each_sync, left }) = (self.clone(), *self.slowness());
+        let time = Duration::from_millis(left.min(each_sync * SYNCS_IN_A_JOB));
+        tokio::spawn(async move {
+            tokio::time::sleep(time).await;
+            let slowness = std::mem::take(&mut *drive.slowness());
+            job();
+            *drive.slowness() = slowness;
+        });
     }
 }

@@ -84,7 +84,7 @@ pub const SUSPECTS_APART: Duration = ms(900);
 
 /// Each reads a little, so that finding damage does not hold up votes.
 pub const SCRUBS_APART: Duration = secs(1);
-/// A journal's restart takes about five syncs. Nodes with slower ones restart together: where the
+/// A journal's restart takes a sync. Nodes with slower ones restart together: where the
 /// quorum needs them all, they would otherwise hold up one height after another.
 pub const STAGGERED_SYNC: Duration = ms(50);
 

@@ -180,6 +180,17 @@ impl Archive {
         Ok(())
     }
 
+    /// How many verdicts are durable, or skipped.
+    pub fn flushed_len(&self) -> u64 {
+        self.0.flushed.len()
+    }
+
+    /// For writes whose syncs the caller cannot wait for.
+    pub fn in_background(&self, job: impl FnOnce(&Self) + Send + 'static) {
+        let archive = self.clone();
+        self.0.flushed.tree.0.in_background(Box::new(move || job(&archive)));
+    }
+
     pub fn get(&self, sequence: u64) -> Result<Option<Verdict>, StoreError> {
         Ok(self.page(sequence, 1, 0)?.pop())
     }

@@ -60,4 +60,6 @@ pub trait Disk: fmt::Debug + Send + Sync {
     fn write_at(&self, file: DataFile, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn set_len(&self, file: DataFile, len: u64) -> io::Result<()>;
     fn sync(&self, file: DataFile) -> io::Result<()>;
+    /// Runs `job` so that its syncs do not hold up the caller.
+    fn in_background(&self, job: Box<dyn FnOnce() + Send>);
 }

@@ -67,4 +67,8 @@ impl Disk for FolderDisk {
     fn sync(&self, file: DataFile) -> io::Result<()> {
         self.files[file as usize].sync_data()
     }
+
+    fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
+        std::thread::spawn(job);
+    }
 }

@@ -147,6 +147,11 @@ impl Disk for MemoryDisk {
         });
         synced.inspect_err(|_| self.0.lock().files[file as usize].give_up_writes())
     }
+
+    /// Its syncs take no time.
+    fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
 }
 
 impl fmt::Debug for MemoryDisk {

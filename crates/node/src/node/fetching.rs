@@ -21,19 +21,23 @@ impl Node {
         self.send_fetches(now);
     }
 
-    /// Writes what has come of the skipped verdicts, looks for damage, mends what it can, and asks
-    /// peers for the rest.
+    /// Looks for damage, mends what it can and asks peers for the rest, prunes the journal, and
+    /// writes what has come of the skipped verdicts.
     pub(super) fn tend_archive(&mut self, now: Instant) -> Result<(), NodeError> {
         self.uploads.prune(now);
-        self.catch_up.plan_history(self.archive.newest_hole(), now);
-        self.upkeep.fill(&self.archive, || self.catch_up.take_pages(), now)?;
-        self.upkeep.scrub(&self.archive, self.network.courier.succession(), now);
-        self.catch_up.plan_repair(self.archive.repair()?, now);
+        self.upkeep.collect(&self.archive)?;
+        if !self.upkeep.is_writing() {
+            self.upkeep.scrub(&self.archive, self.network.courier.succession(), now);
+            self.catch_up.plan_repair(self.archive.repair()?, now);
+        }
+        self.restart_journal_if_due(now)?;
+        self.catch_up.plan_history(self.upkeep.hole(&self.archive), now);
+        self.upkeep.fill(&self.archive, || self.catch_up.take_pages(), now);
         Ok(())
     }
 
     fn send_fetches(&mut self, now: Instant) {
-        self.catch_up.plan_history(self.archive.newest_hole(), now);
+        self.catch_up.plan_history(self.upkeep.hole(&self.archive), now);
         // The signers of our newest certificate hold all that leads up to it.
         let signers = self.overlay.notarization().map(|quorum| &quorum.certificate.signers);
         for (peer, fetch) in self.catch_up.requests(signers, now) {
@@ -101,12 +105,13 @@ impl Node {
         {
             return self.refuse_anchor();
         }
-        // If replay, damage or a hole hid the answer, the snapshot is fetched again.
+        // If replay, damage or a hole hid the answer, the snapshot is fetched again. So it is during a
+        // write, which must not find a newer hole than its own.
         let is_checked = match is_ahead {
             true => anchor.continues == self.archive.frontier(),
             false => self.archive.frontier_at(header.verdict_count).is_ok(),
         };
-        let batch = self.chain.batch(&header.digest()).filter(|_| is_checked);
+        let batch = self.chain.batch(&header.digest()).filter(|_| is_checked && !self.upkeep.is_writing());
         let Some(batch) = batch.cloned() else { return Ok(()) };
         tracing::info!(height = header.height, "installing a snapshot");
         self.chain.install(Snapshot { batch, bytes }, now)?;

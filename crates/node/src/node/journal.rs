@@ -18,19 +18,28 @@ impl Node {
         self.may_advance = true;
     }
 
-    /// Prunes: starts a new journal at the latest snapshot.
-    pub(super) fn restart_journal_if_due(&mut self) -> Result<(), NodeError> {
+    /// Prunes: starts a new journal at the latest snapshot, once the archive has its verdicts.
+    pub(super) fn restart_journal_if_due(&mut self, now: Instant) -> Result<(), NodeError> {
         let height = self.chain.snapshot_height();
         let is_staggered = self.memory.recent_sync() < STAGGERED_SYNC;
         let due = height + if is_staggered { u64::from(self.seat.me % STAGGER_HEIGHTS) } else { 0 };
         if height == self.memory.journal_height || self.chain.settled().header.height < due {
             return Ok(());
         }
-        self.restart_journal()
+        let snapshot = self.chain.snapshots().next();
+        if snapshot.is_some_and(|it| it.batch.header.verdict_count > self.archive.flushed_len()) {
+            self.upkeep.flush(&self.archive, now);
+            return Ok(());
+        }
+        self.rewrite_journal()
     }
 
     pub(super) fn restart_journal(&mut self) -> Result<(), NodeError> {
         self.archive.flush()?;
+        self.rewrite_journal()
+    }
+
+    fn rewrite_journal(&mut self) -> Result<(), NodeError> {
         let quorums = self.clients.finalization.iter().chain(self.overlay.proofs());
         let records = (self.chain.snapshots().take(1).cloned().map(Record::Snapshot))
             .chain(self.chain.batches_since_snapshot().cloned().map(Record::Batch))

@@ -251,7 +251,7 @@ impl Node {
         self.show_lane();
         self.tend_entries(now)?;
         self.tend_petitions(now);
-        self.restart_journal_if_due()
+        Ok(())
     }
 
     fn tick(&mut self, now: Instant) {
