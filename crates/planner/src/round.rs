@@ -74,6 +74,7 @@ impl Planner {
         crews.retain(|&block| round.is_overdue(block) || round.staff_behind_seats(block));
         calls.into_iter().for_each(|(block, call)| round.hedge(block, call));
         round.invite_idle_lanes(&crews);
+        round.invite_to_stalled_blocks();
     }
 
     /// W9. It goes by log time, so nodes whose plans differ agree on it.
@@ -113,13 +114,31 @@ impl Round<'_> {
         }
     }
 
+    /// W9: the plan may be counting on the dead. They go unblamed while over `n − q` look late, and
+    /// on a node that has just started and has seen no one answer.
+    fn invite_to_stalled_blocks(&mut self) {
+        let is_stalled = |&block: &usize| {
+            self.ledger.now_us() >= self.blocks[block].answered_us + self.settings.lost_after_us
+        };
+        let mut stalled: Vec<_> = (0..self.blocks.len()).filter(is_stalled).collect();
+        stalled.sort_by_key(|&block| self.plans[block].turn_us);
+        stalled.truncate(self.settings.calm_disputes_max);
+        let idle: Vec<_> = self.everyone().filter(|&id| self.forecast.free_us(id) == 0).collect();
+        for block in stalled {
+            idle.iter().for_each(|&id| self.ask(block, id, self.kind(block), Priority::Spare));
+        }
+    }
+
     fn ask_everyone(&mut self, block: usize, priority: Priority) {
-        let kind = match self.blocks[block].phase {
+        self.everyone().for_each(|id| self.ask(block, id, self.kind(block), priority));
+    }
+
+    fn kind(&self, block: usize) -> DutyKind {
+        match self.blocks[block].phase {
             Phase::Backing => DutyKind::Back,
             Phase::Checking => DutyKind::Check,
             Phase::Disputed(_) => DutyKind::Dispute,
-        };
-        self.everyone().for_each(|validator| self.ask(block, validator, kind, priority));
+        }
     }
 
     pub fn everyone(&self) -> std::ops::Range<ValidatorId> {

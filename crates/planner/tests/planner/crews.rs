@@ -176,3 +176,20 @@ fn a_third_of_the_checkers_can_neither_prevent_nor_cause_a_head_start() {
         assert_eq!(!net.called(block, Early).is_empty(), starts_early);
     }
 }
+
+#[test]
+fn a_dispute_that_no_one_answers_goes_to_every_idle_lane_however_dear_heights_are() {
+    let mut net = net();
+    let block = net.act(quick);
+    let unreported = net.net.unreported(block);
+    let (missing, reporters) = unreported.split_at(usize::from(VALIDATORS) / 3 + 1);
+    net.report(reporters, block, valid(300));
+    // After a restart it has seen no one answer, and so blames no one for silence.
+    net.planner = <_>::default();
+    let is_asked = |net: &Planned, id| net.duty(id, block).is_some_and(|it| it.priority <= Spare);
+    let asked = [5, 6].map(|heights| {
+        (0..heights).for_each(|_| drop(net.act(|net| net.after(SECOND, &[]))));
+        missing.iter().filter(|&&id| is_asked(&net, id)).count()
+    });
+    assert!(asked[0] < missing.len() / 2 && asked[1] == missing.len(), "{asked:?}");
+}
