@@ -4,7 +4,7 @@ use super::{crash, plan};
 use crate::{
     Millis, Outcome, Plan,
     network::{Line, Weather},
-    plan::{Aftermath, FOR_GOOD, Fault, Style, Traffic},
+    plan::{Aftermath, FOR_GOOD, Fault, Reform, Style, Traffic},
     run,
 };
 use lattice_store::DataFile;
@@ -101,12 +101,22 @@ fn a_cut_that_follows_long_round_trips_is_soon_detoured() {
 }
 
 #[test]
-fn slow_disks_that_are_all_needed_hold_up_one_height_after_a_snapshot() {
+fn slow_disks_that_are_all_needed_lose_one_sync_to_a_snapshot() {
     let slow = (0..16).map(|machine| Fault::SlowSyncs { machine, each: 1600, lasts: FOR_GOOD });
     // The first snapshot, at height 64, comes about 28 s in. The backup only makes the run last.
     let faults = slow.map(|fault| (26_000, fault)).chain([(170_000, Fault::Backup(0))]).collect();
     let summary = run(&Plan { last_blocks: Vec::new(), ..plan(16, 26_000, faults) }).unwrap();
-    assert!(summary.heights >= 88, "{summary:?}");
+    assert!(summary.heights >= 100, "{summary:?}");
+}
+
+#[test]
+fn a_newcomer_on_a_slow_disk_is_the_last_of_a_quorum() {
+    let slow = (0..4).map(|machine| Fault::SlowSyncs { machine, each: 2000, lasts: FOR_GOOD });
+    // The era ends a few slow heights later, while the last blocks are open.
+    let faults = slow.map(|fault| (44_000, fault)).collect();
+    let reforms = vec![(2000, Reform::Reseat(1)), (6000, Reform::Reseat(2))];
+    let summary = run(&Plan { reforms, may_be_late: true, ..plan(4, 44_000, faults) }).unwrap();
+    assert!(summary.folders_lost > 0 && summary.longest_standstill_ms < 45_000, "{summary:?}");
 }
 
 /// A queue holds five datagrams, which is less than a proposal for one relay.
