@@ -9,14 +9,13 @@ use anyhow::{Result, ensure};
 use lattice_ledger::Standing;
 use lattice_protocol::{Block, BlockRef, Entry, Signed};
 use lattice_testnet::{
-    plan::{Plan as Script, PlannedBlock, Truth},
+    plan::{Plan as Script, PlannedBlock},
     sim,
 };
 use std::sync::Arc;
 
 const RETRY_AFTER: Millis = 2000;
-/// A producer makes no block while it has one that is this old and not logged, and no bad block
-/// while it has any. P5 covers a minute's backlog of ordinary blocks.
+/// A producer makes no block while it has one that is this old and not logged. P5 covers a minute's backlog.
 const LONGEST_BACKLOG: Millis = 60_000;
 
 pub struct Made {
@@ -62,9 +61,8 @@ impl Clients {
     /// What to submit now.
     pub fn due(&mut self, keys: &Keys, now: Millis) -> Vec<Entry> {
         for (_, planned, kind) in self.unmade.extract_if(.., |(at, ..)| *at <= now) {
-            let backlog = if planned.truth == Truth::Good { LONGEST_BACKLOG } else { 0 };
             let is_stuck = |it: &Unlogged| {
-                it.block.message.shard == planned.shard && now >= it.made_at + backlog
+                it.block.message.shard == planned.shard && now >= it.made_at + LONGEST_BACKLOG
             };
             if kind.is_some() || !self.unlogged.iter().any(is_stuck) {
                 let block = sim::block(&planned, &self.script);

@@ -51,7 +51,7 @@ const LITTLE_BIAS: &str = "hardware.probe_bias = 0.04\nhardware.affinity = 0.04"
 
 impl Plan {
     /// Its own generator leaves the rest of the plan as the seed would have it without.
-    pub(super) fn with_traffic(self) -> Self {
+    pub(super) fn with_traffic(mut self) -> Self {
         let rng = &mut Rng::seed_from_u64(self.seed.rotate_left(32) ^ 3);
         let pick = |rng: &mut Rng, choices: &[&'static str]| *choices.choose(rng).expect("choices");
         // A gang is soon caught. Backers who lie whoever they are keep the disputes coming.
@@ -64,22 +64,34 @@ impl Plan {
             invalid(rng.random_range(0.0..3.0), backers),
             slow(1.0, pick(rng, &["4500ms", "8s", "30s"]), &format!("{backers}{declares}")),
         ];
+        let mut liars = self.spare_seats();
         if is_gang {
             let objection = pick(rng, &["false-timeouts", "false-invalid"]);
-            // With a third hunted down besides, fewer than a quorum would be left to answer. A slow
-            // log is within the envelope only while no third is missing.
-            let is_hunt = |(at, fault): &(Millis, Fault)| {
-                *at >= self.heal_at && matches!(fault, Fault::Hunt { .. })
-            };
-            let silent =
-                rng.random() && !self.faults.iter().any(is_hunt) && self.style != Style::SlowLog;
+            let silent: bool = rng.random();
+            if silent {
+                self.share_with_hunt(&mut liars, rng);
+            }
             scenario.push(event(objection, 2.0, &format!("{backers}silent = {silent}")));
             scenario
                 .push(invalid(rng.random_range(0.0..1.0), &format!("{backers}data_for = 'liars'")));
         }
         let lasts = if self.style == Style::SlowLog { 90_000 } else { 15_000 };
-        let traffic = Traffic { scenario: scenario.join("\n"), liars: self.spare_seats(), lasts };
+        let traffic = Traffic { scenario: scenario.join("\n"), liars, lasts };
         Self { traffic, ..self }
+    }
+
+    /// The silent and the hunted together must leave a quorum to answer.
+    fn share_with_hunt(&mut self, gang: &mut Vec<ValidatorId>, rng: &mut Rng) {
+        for (_, fault) in self.faults.iter_mut().filter(|(at, _)| *at >= self.heal_at) {
+            if let Fault::Hunt { leaders, .. } = fault {
+                let spared = rng.random_range(1..=*leaders);
+                let lying = gang.len() - *leaders;
+                gang.sort_by_key(|&seat| self.hosts[usize::from(seat)].lies.is_none());
+                gang.truncate(lying + spared);
+                gang.sort();
+                *leaders -= spared;
+            }
+        }
     }
 
     /// As many as a quorum can do without: those that lie anyway, and those that go down for good.

@@ -111,7 +111,8 @@ impl Node {
             true => anchor.continues == self.archive.frontier(),
             false => self.archive.frontier_at(header.verdict_count).is_ok(),
         };
-        let batch = self.chain.batch(&header.digest()).filter(|_| is_checked && !self.upkeep.is_writing());
+        let batch =
+            self.chain.batch(&header.digest()).filter(|_| is_checked && !self.upkeep.is_writing());
         let Some(batch) = batch.cloned() else { return Ok(()) };
         tracing::info!(height = header.height, "installing a snapshot");
         self.chain.install(Snapshot { batch, bytes }, now)?;
