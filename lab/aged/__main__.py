@@ -78,9 +78,14 @@ def run_example(network: Network, seat: int, slot: int) -> float:
 def empty(args: argparse.Namespace) -> None:
     """A node without a data folder, beside three that have days of verdicts."""
     shape = f"--days {args.days} --disputes {args.disputes} --whole {args.whole}"
-    with aged(args.generator, args.folder, shape) as network:
-        size = sum(file.stat().st_blocks for file in (network.folder / "data0").iterdir()) * 512
-        say("folder", megabytes_a_day=size / 1e6 / args.days)
+    with aged(args.generator, args.folder, shape + " --sparse" * args.sparse) as network:
+        # An index is longer than what it has written, and sparse verdicts stand for their length.
+        sizes = {
+            file.name: file.stat().st_size if file.name == "verdicts" else file.stat().st_blocks * 512
+            for file in (network.folder / "data0").iterdir()
+        }
+        daily = {name: size / 1e6 / args.days for name, size in sizes.items() if size > 1e6}
+        say("megabytes a day", all=sum(sizes.values()) / 1e6 / args.days, **daily)
         start_all(network, args.lattice)
         for round_ in range(args.rounds):
             network.kill(0)
@@ -104,7 +109,7 @@ def empty(args: argparse.Namespace) -> None:
         whole = 0 if left else EMPTY
         network.kill(whole)
         subprocess.run([*network.generate, f"--check={whole}"], check=True)
-        say("every verdict is right", validator=whole)
+        say("the verdicts are right", validator=whole)
 
 
 def start(args: argparse.Namespace) -> None:
@@ -152,6 +157,7 @@ def main() -> None:
     parser.add_argument("--folder", type=Path, default=".", help="where there is room for the data")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--disputes", type=int, default=5, help="a minute")
+    parser.add_argument("--sparse", action="store_true", help="keep signatures off the disk")
     parser.add_argument("--whole", type=int, default=3, help="how many peers hold the verdicts")
     parser.add_argument("--fill-s", type=float, default=300, help="how long to watch them fetched")
     args = parser.parse_args()

@@ -5,15 +5,17 @@
 mod common;
 mod journal;
 mod signers;
+mod sparse;
 mod turnover;
 
 use anyhow::ensure;
 use clap::Parser;
 use common::{SHARDS, VERDICTS_A_DAY, verdict};
 use lattice_protocol::{Committee, Genesis, Member, Rules, Secret, Verdict, merkle};
-use lattice_store::{Archive, FolderDisk, Store, StoredSuccession};
+use lattice_store::{Archive, Disk, FolderDisk, Store, StoredSuccession};
 use rayon::prelude::*;
 use signers::{FirstQuorum, secret};
+use sparse::SparseDisk;
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc};
 use turnover::{ERAS_A_DAY, SEATS_AN_ERA};
 
@@ -21,6 +23,8 @@ const PROTOCOL: u16 = 2;
 /// As many as fill a few megabytes.
 const VERDICTS_AT_ONCE: usize = 8000;
 const HANDOVERS_AT_ONCE: usize = 3000;
+/// A check of more takes too long, and skips evenly.
+const MOST_CHECKED: u64 = 6_000_000;
 
 #[derive(Parser)]
 struct Args {
@@ -31,6 +35,9 @@ struct Args {
     /// Disputes of 900 reports among each minute's 400 verdicts
     #[arg(long, default_value_t = 5)]
     disputes: u64,
+    /// Sign reports with zeros, and leave those out of the file, so that it takes a third of its length
+    #[arg(long)]
+    sparse: bool,
     /// Days of handovers
     #[arg(long, default_value_t = 0.0)]
     turnover_days: f64,
@@ -45,7 +52,7 @@ struct Args {
     /// The first validator's UDP port on loopback
     #[arg(long, default_value_t = 27600)]
     port: u16,
-    /// Make nothing, but compare every old verdict in this validator's folder with what was made
+    /// Make nothing, but compare the old verdicts in this validator's folder with what was made
     #[arg(long)]
     check: Option<u16>,
 }
@@ -53,6 +60,14 @@ struct Args {
 impl Args {
     fn verdicts(&self) -> u64 {
         ((self.days * VERDICTS_A_DAY as f64) as u64).next_multiple_of(SHARDS)
+    }
+
+    fn verdict(&self, sequence: u64) -> Verdict {
+        let mut made = verdict(sequence, self.disputes);
+        if self.sparse {
+            made.reports.iter_mut().for_each(|report| report.signature = <_>::default());
+        }
+        made
     }
 
     fn genesis(&self) -> anyhow::Result<Arc<Committee>> {
@@ -73,8 +88,8 @@ impl Args {
         })?))
     }
 
-    fn open(&self, genesis: &Committee, seat: u16) -> anyhow::Result<(Arc<FolderDisk>, Store)> {
-        let disk = Arc::new(FolderDisk::open(self.folder.join(format!("data{seat}")))?);
+    fn open(&self, genesis: &Committee, seat: u16) -> anyhow::Result<(Arc<dyn Disk>, Store)> {
+        let disk = Arc::new(SparseDisk(FolderDisk::open(self.folder.join(format!("data{seat}")))?));
         Ok((disk.clone(), lattice_store::open(disk, genesis.id(), seat)?))
     }
 
@@ -90,11 +105,16 @@ fn make(args: &Args, genesis: &Arc<Committee>) -> anyhow::Result<()> {
     let (disks, mut stores): (Vec<_>, Vec<_>) = opened.collect::<Result<_, _>>()?;
     let whole: Vec<_> = stores.iter().take(args.whole).map(|store| store.archive.clone()).collect();
     ensure!(whole.first().is_some_and(Archive::is_empty), "give a new folder, and a whole archive");
-    for first in (0..args.verdicts()).step_by(VERDICTS_AT_ONCE) {
+    let made_from = |first: u64| -> Vec<Verdict> {
         let sequences = first..args.verdicts().min(first + VERDICTS_AT_ONCE as u64);
-        let made: Vec<Verdict> =
-            sequences.into_par_iter().map(|at| verdict(at, args.disputes)).collect();
-        whole.par_iter().try_for_each(|each| each.append(&made).and_then(|()| each.flush()))?;
+        sequences.into_par_iter().map(|at| args.verdict(at)).collect()
+    };
+    let mut made = made_from(0);
+    while let Some(last) = made.last() {
+        let store = |each: &Archive| each.append(&made).and_then(|()| each.flush());
+        let (stored, next) =
+            rayon::join(|| whole.par_iter().try_for_each(store), || made_from(last.sequence + 1));
+        made = stored.map(|()| next)?;
     }
 
     let (quorum, eras) =
@@ -133,8 +153,10 @@ fn make(args: &Args, genesis: &Arc<Committee>) -> anyhow::Result<()> {
 /// Each is found by its shard and slot, and proved.
 fn check(archive: &Archive, args: &Args) -> anyhow::Result<()> {
     let tree = archive.frontier();
-    (0..args.verdicts()).into_par_iter().try_for_each(|sequence| {
-        let made = verdict(sequence, args.disputes);
+    // Odd, so that it meets disputes.
+    let stride = (args.verdicts() / MOST_CHECKED) | 1;
+    (0..args.verdicts()).step_by(stride as usize).par_bridge().try_for_each(|sequence| {
+        let made = args.verdict(sequence);
         let path = archive.path(sequence, tree.size())?;
         let root = merkle::root_from_path(made.leaf(), sequence, tree.size(), &path);
         let is_right = archive.find(made.shard, made.slot)? == Some(made);
