@@ -81,7 +81,9 @@ def empty(args: argparse.Namespace) -> None:
     with aged(args.generator, args.folder, shape + " --sparse" * args.sparse) as network:
         # An index is longer than what it has written, and sparse verdicts stand for their length.
         sizes = {
-            file.name: file.stat().st_size if file.name == "verdicts" else file.stat().st_blocks * 512
+            file.name: file.stat().st_size
+            if file.name == "verdicts"
+            else file.stat().st_blocks * 512
             for file in (network.folder / "data0").iterdir()
         }
         daily = {name: size / 1e6 / args.days for name, size in sizes.items() if size > 1e6}
@@ -129,15 +131,38 @@ def start(args: argparse.Namespace) -> None:
         say("files", **{f.name: f.stat().st_blocks * 512 for f in network.folder.glob("data0/h*")})
 
 
+def newcomer(args: argparse.Namespace) -> None:
+    """A new operator is given a seat, after days of turnover."""
+    with aged(args.generator, args.folder, f"--turnover-days {args.days}") as network:
+
+        def lattice(command: str) -> str:
+            words = [str(args.lattice), *command.split()]
+            return subprocess.check_output(words, cwd=network.folder, text=True)
+
+        for seat in range(EMPTY):
+            network.start(args.lattice, seat)
+        era, node = network.until(0, is_voting)["era"], f"--node {network.url(0)}"
+        new = EMPTY + 1
+        lattice(f"keygen v{new} --address 127.0.0.1:{network.port + new}")
+        lattice(f"propose --key v0.key --seat {EMPTY}=v{new}.pub {node}")
+        motion = lattice(f"pending --json {node}").split('"')[3]
+        for seat in range(1, EMPTY):
+            lattice(f"approve {motion} --key v{seat}.key {node}")
+        began = time.monotonic()
+        network.start(args.lattice, new)
+        network.until(0, lambda status: status["era"] > era)
+        seated = time.monotonic()
+        network.until(new, is_voting)
+        say("a new operator", seated_s=seated - began, votes_s_later=time.monotonic() - seated)
+
+
 def proofs(args: argparse.Namespace) -> None:
-    """A new operator and a new client, after days of turnover."""
+    """An empty node and a new client, after days of turnover."""
     with aged(args.generator, args.folder, f"--turnover-days {args.days}") as network:
         began = time.monotonic()
         start_all(network, args.lattice)
         network.until(EMPTY, is_voting)
-        say(
-            "a newcomer votes", seconds=time.monotonic() - began, mebibytes=network.mebibytes(EMPTY)
-        )
+        say("votes", seconds=time.monotonic() - began, mebibytes=network.mebibytes(EMPTY))
         first, again = (run_example(network, EMPTY, slot) for slot in (1, 2))
         say("the example", first_s=first, again_s=again)
         plain = ["/v1/verdicts/0/1", "/v1/verdicts?proofs=true", "/v1/stakes", "/v1/validators/3"]
@@ -148,7 +173,7 @@ def proofs(args: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    measures = {measure.__name__: measure for measure in (empty, start, proofs)}
+    measures = {measure.__name__: measure for measure in (empty, start, newcomer, proofs)}
     parser = argparse.ArgumentParser(prog="python -m lab.aged", description=__doc__)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("days", type=float)

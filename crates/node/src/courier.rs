@@ -21,7 +21,11 @@ use tokio::time::Instant;
 const MARK: [u8; 2] = [0xff; 2];
 /// For the mark, the seal and a letter without its parts.
 const ENVELOPE_BYTES: usize = 80;
-const BURST_DATAGRAMS: usize = 32;
+const FIRST_BURST_DATAGRAMS: usize = 32;
+/// A burst that arrives whole is followed by one of twice its size, up to 630 KB.
+const MOST_DOUBLINGS: u8 = 4;
+/// More than a burst holds. A peer that never ends one cannot fill the memory.
+const MOST_UNCHECKED_PARTS: usize = 16_384;
 
 type Token = [u8; 8];
 
@@ -44,13 +48,9 @@ struct Letter {
 #[derive(Serialize, Deserialize)]
 enum Content {
     /// If the recipient knows a later era, it asks for the next handover from this part on.
-    Call {
-        next_part: u32,
-    },
-    Parts {
-        parts: Vec<Part>,
-        ends_burst: bool,
-    },
+    Call { next_part: u32, doublings: u8 },
+    /// The last of a burst gives its `doublings`.
+    Parts { parts: Vec<Part>, ends_burst: Option<u8> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,36 +80,72 @@ fn short_hash(parts: &[&[u8]]) -> Token {
     *Digest::of(parts).0.first_chunk().expect("32 bytes")
 }
 
+/// Whom a letter goes to.
+#[derive(Clone)]
+struct Peer {
+    seat: ValidatorId,
+    /// Where the operator is who is to have the seat, if the letter is for that one.
+    newcomer: Option<String>,
+}
+
+impl From<ValidatorId> for Peer {
+    fn from(seat: ValidatorId) -> Self {
+        Self { seat, newcomer: None }
+    }
+}
+
+/// The next handover as far as it has come.
+struct Partial {
+    handover: Handover,
+    /// The digest of all its changes, and of those that are still due.
+    changes: Digest,
+    due: Digest,
+}
+
+/// What one peer has sent after a true handover. Certificates are checked far sooner together.
+struct Unchecked {
+    from: ValidatorId,
+    /// The latest that it claims to know.
+    era: u64,
+    handovers: Vec<Handover>,
+    parts: usize,
+}
+
 pub struct Courier {
     me: Caller,
     succession: StoredSuccession,
     /// How often damage to it was found.
     pub repairs: u64,
-    /// The next handover as far as it has come, and the digest of its other changes.
-    partial: Option<(Handover, Digest)>,
+    unchecked: Option<Unchecked>,
+    /// It follows the unchecked ones. While there are none, it is true.
+    partial: Option<Partial>,
     /// Until when more is expected.
     expecting: Option<Instant>,
     salt: [u8; 32],
     rng: StdRng,
     called: BTreeMap<ValidatorId, Instant>,
     forgers: BTreeMap<ValidatorId, Instant>,
+    /// The key and address of the new operator that was last welcomed to each seat.
+    newcomers: BTreeMap<ValidatorId, (HexBytes<32>, String)>,
     budget: Budget,
 }
 
 impl Courier {
     pub fn new(me: Caller, succession: StoredSuccession, seed: [u8; 32], now: Instant) -> Self {
         let (mut rng, budget) = (StdRng::from_seed(seed), Budget::new(now));
-        let (partial, expecting, called, forgers) = <_>::default();
+        let (unchecked, partial, expecting, called, forgers, newcomers) = <_>::default();
         Self {
             me,
             succession,
             repairs: 0,
+            unchecked,
             partial,
             expecting,
             salt: rng.random(),
             rng,
             called,
             forgers,
+            newcomers,
             budget,
         }
     }
@@ -121,7 +157,10 @@ impl Courier {
     /// All that it knows, once that is durable. `None` while handovers are pouring in: the eras
     /// between are of no use, and their addresses may be worse than those that work now.
     pub fn settled(&mut self, now: Instant) -> Result<Option<&StoredSuccession>, StoreError> {
-        let is_settled = self.expecting.is_none_or(|until| now >= until);
+        if !self.is_expecting(now) {
+            self.check(now);
+        }
+        let is_settled = !self.is_expecting(now);
         let era = self.era();
         self.repairs += u64::from(self.succession.repair()?);
         if self.succession.should_save() {
@@ -130,8 +169,14 @@ impl Courier {
         if is_settled || self.succession.should_save() {
             self.succession.save()?;
         }
-        self.partial.take_if(|_| self.succession.current().era() != era);
+        if self.era() != era {
+            (self.unchecked, self.partial) = (None, None);
+        }
         Ok(is_settled.then_some(&self.succession))
+    }
+
+    fn is_expecting(&self, now: Instant) -> bool {
+        self.expecting.is_some_and(|until| now < until)
     }
 
     pub fn succession(&self) -> &StoredSuccession {
@@ -141,8 +186,13 @@ impl Courier {
     /// Takes one that this node has seen become final. Nothing happens if it is not the next.
     pub fn add(&mut self, handover: Handover) {
         if self.succession.push_checked(handover).is_ok() {
-            self.partial = None;
+            (self.unchecked, self.partial) = (None, None);
         }
+    }
+
+    /// Lets an operator fetch the handovers before `seat` is its own.
+    pub fn welcome(&mut self, seat: ValidatorId, key: HexBytes<32>, address: &str) {
+        self.newcomers.insert(seat, (key, address.into()));
     }
 
     /// `peer` may be in another era. Whichever of the two is behind then learns from the other.
@@ -150,7 +200,8 @@ impl Courier {
         let is_due = self.called.get(&peer).is_none_or(|&at| now - at >= CALLS_APART);
         if is_due && self.me != Caller::Seat(peer) {
             self.called.insert(peer, now);
-            self.send_call(peer, Token::default(), socket);
+            self.check(now);
+            self.send_call((&peer.into(), Token::default()), 0, socket);
         }
     }
 
@@ -162,22 +213,32 @@ impl Courier {
     /// Takes any bytes.
     pub fn receive(&mut self, datagram: &[u8], now: Instant, socket: &mut dyn Socket) {
         let Some((peer, is_sealed, letter)) = self.open(datagram) else { return };
-        let (Letter { era, token, content, .. }, own_era) = (letter, self.era());
+        let Letter { era, token, content, .. } = letter;
+        let is_supplier = self.unchecked.as_ref().is_some_and(|run| run.from == peer.seat);
+        if !(is_supplier && matches!(content, Content::Parts { .. })) {
+            self.check(now);
+        }
+        let (to, own_era) = ((&peer, token), self.era());
         match content {
             _ if era == own_era => {}
             // One answer of the same size, with no limit that a forged call could use up.
-            Content::Call { .. } if !is_sealed => self.send_call(peer, token, socket),
-            _ if !is_sealed || !self.budget.allows(peer, now) => {}
-            Content::Call { next_part } if era < own_era => {
-                self.serve((peer, token), era, next_part as usize, socket);
+            Content::Call { .. } if !is_sealed => self.send_call(to, 0, socket),
+            _ if !is_sealed || !self.budget.allows(peer.seat, now) => {}
+            Content::Call { next_part, doublings } if era < own_era => {
+                self.serve(to, (era, next_part as usize), doublings.min(MOST_DOUBLINGS), socket);
             }
-            Content::Call { .. } => self.send_call(peer, token, socket),
+            Content::Call { .. } => self.send_call(to, 0, socket),
+            // No one learns from a newcomer, whose forgeries would be held against its seat.
+            Content::Parts { .. } if peer.newcomer.is_some() => {}
             Content::Parts { parts, ends_burst } => {
-                if self.take(peer, parts, now) {
-                    self.expecting = (era > self.era()).then_some(now + HANDOVERS_AWAITED_FOR);
-                    if ends_burst && era > self.era() {
-                        self.send_call(peer, token, socket);
-                    }
+                let is_news = self.take((peer.seat, era), parts, now);
+                // Before the check, so that the next burst is on its way meanwhile.
+                if let Some(doublings) = ends_burst.filter(|_| is_news && era > self.next_era()) {
+                    self.send_call(to, doublings.saturating_add(1), socket);
+                }
+                let is_long = |run: &Unchecked| run.parts >= MOST_UNCHECKED_PARTS;
+                if ends_burst.is_some() || self.unchecked.as_ref().is_some_and(is_long) {
+                    self.check(now);
                 }
             }
         }
@@ -187,8 +248,14 @@ impl Courier {
         self.succession.current().era()
     }
 
-    fn token_for(&self, peer: ValidatorId) -> Token {
-        short_hash(&[&self.salt, &peer.to_be_bytes()])
+    /// Whose handover it lacks, if the unchecked ones are true.
+    fn next_era(&self) -> u64 {
+        self.era() + self.unchecked.as_ref().map_or(0, |run| run.handovers.len() as u64)
+    }
+
+    fn token_for(&self, peer: &Peer) -> Token {
+        let address = peer.newcomer.as_deref().unwrap_or_default();
+        short_hash(&[&self.salt, &peer.seat.to_be_bytes(), address.as_bytes()])
     }
 
     fn seal(&self, token: &Token, letter: &[u8]) -> Token {
@@ -197,30 +264,37 @@ impl Courier {
 
     /// Its claimed sender, and whether it is sealed with that one's token. A first call is sealed
     /// with zeros, which shows only that it is whole and of this network.
-    fn open(&self, datagram: &[u8]) -> Option<(ValidatorId, bool, Letter)> {
+    fn open(&self, datagram: &[u8]) -> Option<(Peer, bool, Letter)> {
         let (seal, bytes) = datagram.strip_prefix(&MARK)?.split_first_chunk()?;
         let letter: Letter = postcard::from_bytes(bytes).ok()?;
         let peer = match letter.from {
-            Caller::Seat(seat) => seat,
-            Caller::Key(key) => self.succession.seat_of(&key)?,
+            Caller::Seat(seat) => seat.into(),
+            Caller::Key(key) => self.holder_of(&key)?,
         };
-        let is_peer =
-            peer < self.succession.current().rules().validators && self.me != Caller::Seat(peer);
-        let is_sealed = *seal == self.seal(&self.token_for(peer), bytes);
+        let is_me = self.me == Caller::Seat(peer.seat) && peer.newcomer.is_none();
+        let is_peer = peer.seat < self.succession.current().rules().validators && !is_me;
+        let is_sealed = *seal == self.seal(&self.token_for(&peer), bytes);
         let is_whole = is_sealed || *seal == self.seal(&Token::default(), bytes);
         (is_peer && is_whole).then_some((peer, is_sealed, letter))
     }
 
-    fn send_call(&self, peer: ValidatorId, token: Token, socket: &mut dyn Socket) {
-        let next_part = self.partial.as_ref().map_or(0, |(head, _)| 1 + head.changes.len() as u32);
-        self.send((peer, token), Content::Call { next_part }, socket);
+    fn holder_of(&self, key: &HexBytes<32>) -> Option<Peer> {
+        self.succession.seat_of(key).map(Peer::from).or_else(|| {
+            let (&seat, (_, address)) = self.newcomers.iter().find(|(_, (it, _))| it == key)?;
+            Some(Peer { seat, newcomer: Some(address.clone()) })
+        })
+    }
+
+    fn send_call(&self, to: (&Peer, Token), doublings: u8, socket: &mut dyn Socket) {
+        let next_part = self.partial.as_ref().map_or(0, |it| 1 + it.handover.changes.len() as u32);
+        self.send(to, Content::Call { next_part, doublings }, socket);
     }
 
     fn serve(
         &mut self,
-        to: (ValidatorId, Token),
-        era: u64,
-        next_part: usize,
+        to: (&Peer, Token),
+        (era, next_part): (u64, usize),
+        doublings: u8,
         socket: &mut dyn Socket,
     ) {
         let mut handovers =
@@ -230,7 +304,7 @@ impl Courier {
         for part in handovers.flat_map(|handover| parts_of(&handover)).skip(skipped) {
             let size = encoded(&part).len();
             if size > room {
-                if burst.len() == BURST_DATAGRAMS {
+                if burst.len() == FIRST_BURST_DATAGRAMS << doublings {
                     break;
                 }
                 burst.push(Vec::new());
@@ -239,61 +313,96 @@ impl Courier {
             room = room.saturating_sub(size);
             burst.last_mut().expect("one has just been begun").push(part);
         }
-        self.budget.spend(to.0, burst.len());
+        self.budget.spend(to.0.seat, burst.len());
         for (left, parts) in (0..burst.len()).rev().zip(burst) {
-            self.send(to, Content::Parts { parts, ends_burst: left == 0 }, socket);
+            let ends_burst = (left == 0).then_some(doublings);
+            self.send(to, Content::Parts { parts, ends_burst }, socket);
         }
     }
 
-    fn send(
-        &self,
-        (peer, theirs): (ValidatorId, Token),
-        content: Content,
-        socket: &mut dyn Socket,
-    ) {
+    fn send(&self, (peer, theirs): (&Peer, Token), content: Content, socket: &mut dyn Socket) {
         let letter = encoded(&Letter {
             from: self.me,
-            era: self.era(),
+            era: self.next_era(),
             token: self.token_for(peer),
             content,
         });
         let datagram = [&MARK[..], &self.seal(&theirs, &letter), &letter].concat();
+        if let Some(address) = &peer.newcomer {
+            return socket.send_to(peer.seat, address, &datagram);
+        }
         // Only the link can tell which of them is true, and it needs both sides in one era.
-        for address in self.succession.current().addresses(peer) {
-            socket.send_to(peer, address, &datagram);
+        for address in self.succession.current().addresses(peer.seat) {
+            socket.send_to(peer.seat, address, &datagram);
         }
     }
 
     /// Returns whether any was the one that came next.
-    fn take(&mut self, peer: ValidatorId, parts: Vec<Part>, now: Instant) -> bool {
+    fn take(&mut self, (peer, era): (ValidatorId, u64), parts: Vec<Part>, now: Instant) -> bool {
         let mut is_news = false;
         for part in parts {
             let may_be_true =
                 self.forgers.get(&peer).is_none_or(|&at| now - at >= FORGER_IGNORED_FOR);
-            let committee = self.succession.current();
+            let next_era = self.next_era();
             match (part, &mut self.partial) {
-                (Part::Head(head, changes), None)
-                    if may_be_true && head.era() == committee.era() =>
-                {
-                    if head.verify_head(committee, changes).is_err() {
-                        self.forgers.insert(peer, now);
+                (Part::Head(head, changes), None) if may_be_true && head.era() == next_era => {
+                    let handover = Handover { changes: Vec::new(), ..head };
+                    self.partial = Some(Partial { handover, changes, due: changes });
+                    if self.unchecked.is_none() && !self.check_partial(peer, now) {
                         continue;
                     }
-                    self.partial = Some((Handover { changes: Vec::new(), ..head }, changes));
                 }
-                (Part::Change(change, rest), Some((head, due)))
+                (Part::Change(change, rest), Some(Partial { handover, due, .. }))
                     if change.digest_before(&rest) == *due =>
                 {
-                    head.changes.push(change);
+                    handover.changes.push(change);
                     *due = rest;
                 }
                 _ => continue,
             }
             is_news = true;
-            if let Some((whole, _)) = self.partial.take_if(|(_, due)| *due == Digest::default()) {
+            let whole = self.partial.take_if(|it| it.due == Digest::default());
+            let whole = whole.map(|whole| whole.handover);
+            if let Some(run) = &mut self.unchecked {
+                run.handovers.extend(whole);
+                run.parts += 1;
+            } else if let Some(whole) = whole {
                 self.add(whole);
+                self.expect(era, now);
+                self.unchecked =
+                    Some(Unchecked { from: peer, era, handovers: Vec::new(), parts: 0 });
+            } else {
+                self.expect(era, now);
             }
         }
         is_news
+    }
+
+    /// Leaves only what is true.
+    fn check(&mut self, now: Instant) {
+        let Some(Unchecked { from, era, handovers, .. }) = self.unchecked.take() else { return };
+        let before = self.era();
+        if self.succession.extend(handovers).is_err() {
+            self.partial = None;
+            self.forgers.insert(from, now);
+        }
+        if self.check_partial(from, now) || self.era() > before {
+            self.expect(era, now);
+        }
+    }
+
+    /// Something true and new has come, from a peer that knows `era`.
+    fn expect(&mut self, era: u64, now: Instant) {
+        self.expecting = (era > self.era()).then_some(now + HANDOVERS_AWAITED_FOR);
+    }
+
+    /// Returns whether there is one, and it is true.
+    fn check_partial(&mut self, from: ValidatorId, now: Instant) -> bool {
+        let committee = self.succession.current();
+        let is_forged = |it: &mut Partial| it.handover.verify_head(committee, it.changes).is_err();
+        if self.partial.take_if(is_forged).is_some() {
+            self.forgers.insert(from, now);
+        }
+        self.partial.is_some()
     }
 }

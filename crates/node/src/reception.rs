@@ -2,11 +2,14 @@
 //!
 //! It has no link yet. It *calls* a validator, which sends a *welcome* to the address in the motion,
 //! never to where the call came from. It answers with its signed arrival, which goes into the log.
+//! It first fetches the handovers, so the seat does not stand empty for longer as a network ages.
 
+use crate::courier::Courier;
 use lattice_ledger::Ledger;
 use lattice_ordering::Socket;
 use lattice_protocol::{Arrival, Digest, HexBytes, Petition, Secret, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// Where a link's datagram has its version.
 const MARK: [u8; 2] = [0xff, 0xfe];
@@ -16,7 +19,7 @@ pub const MOST_NOTES: usize = 32;
 #[derive(Serialize, Deserialize)]
 pub enum Note {
     Call { key: HexBytes<32>, nonce: Digest },
-    Welcome { from: ValidatorId, nonce: Digest, arrival: Arrival },
+    Welcome { from: ValidatorId, era: u64, nonce: Digest, arrival: Arrival },
     Arrived(Signed<Arrival>),
 }
 
@@ -34,13 +37,15 @@ impl Note {
         self,
         me: ValidatorId,
         ledger: &Ledger,
+        courier: &mut Courier,
         socket: &mut dyn Socket,
     ) -> Option<Petition> {
         match self {
             Self::Call { key, nonce } => {
                 let (arrival, address) =
                     ledger.awaited_operators().find(|(awaited, _)| awaited.signing_key == key)?;
-                let welcome = Self::Welcome { from: me, nonce, arrival };
+                courier.welcome(arrival.validator, key, address);
+                let welcome = Self::Welcome { from: me, era: courier.era(), nonce, arrival };
                 socket.send_to(arrival.validator, address, &welcome.datagram());
                 None
             }
@@ -74,11 +79,20 @@ impl<'a> Newcomer<'a> {
     }
 
     /// Takes any bytes.
-    pub fn receive(&self, datagram: &[u8], socket: &mut dyn Socket) {
-        if let Some(Note::Welcome { from, nonce, arrival }) = Note::read(datagram)
+    pub fn receive(
+        &self,
+        datagram: &[u8],
+        courier: &mut Courier,
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) {
+        if let Some(Note::Welcome { from, era, nonce, arrival }) = Note::read(datagram)
             && nonce == self.nonce
             && from < self.validators
         {
+            if era > courier.era() {
+                return courier.call(from, now, socket);
+            }
             socket.send(from, &Note::Arrived(self.secret.sign(&self.network, arrival)).datagram());
         }
     }

@@ -32,8 +32,8 @@ pub fn stored_succession(
 }
 
 /// Asks the validators for handovers until one gives `secret` a seat, and keeps them in the data
-/// folder for [`crate::start`]. Validators answer only at the address of that seat, and only once
-/// it is the key's. It returns at once if the genesis or the folder has the key.
+/// folder for [`crate::start`]. Validators answer only at the address of that seat, once
+/// it is the key's or awaits only its arrival. It returns at once if the genesis or the folder has the key.
 pub async fn find_seat(
     genesis: &Arc<Committee>,
     secret: &Secret,
@@ -63,7 +63,7 @@ pub async fn find_seat(
         timeout_at(next_call, read).await.unwrap_or(Ok(()))?;
         for datagram in &datagrams {
             courier.receive(datagram, Instant::now(), socket);
-            newcomer.receive(datagram, socket);
+            newcomer.receive(datagram, &mut courier, Instant::now(), socket);
         }
     }
 }

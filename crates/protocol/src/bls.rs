@@ -3,7 +3,7 @@
 use crate::{HexBytes, ValidatorId};
 use blst::{
     BLST_ERROR::BLST_SUCCESS,
-    Pairing, blst_p2_affine,
+    Pairing, blst_p2_affine, blst_scalar,
     min_sig::{AggregateSignature, PublicKey, SecretKey, Signature},
 };
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,35 @@ pub(crate) fn verify(signature: &[u8], domain: &[u8], message: &[u8], key: &Publ
     product.raw_aggregate(&MINUS_GENERATOR, &signature.into());
     product.commit();
     product.finalverify(None)
+}
+
+/// A signature, what it should cover, and the sum of its signers' keys.
+pub(crate) type Claim<'a> = (&'a BlsSignature, Vec<u8>, PublicKey);
+
+/// How many hold before the first that does not. A long run of true ones costs half of
+/// what [`verify`] would. Random weights keep false ones from cancelling out.
+pub(crate) fn count_true(claims: &[Claim]) -> usize {
+    let together = || {
+        let signatures = claims.iter().map(|claim| Signature::sig_validate(&claim.0.0, true).ok());
+        let signatures: Vec<_> = signatures.collect::<Option<_>>()?;
+        let weights = Vec::from_iter(claims.iter().map(|_| blst_scalar { b: rand::random() }));
+        Some(Signature::verify_multiple_aggregate_signatures(
+            &Vec::from_iter(claims.iter().map(|(_, message, _)| &message[..])),
+            SIGNING_DOMAIN,
+            &Vec::from_iter(claims.iter().map(|(_, _, key)| key)),
+            false,
+            &Vec::from_iter(&signatures),
+            false,
+            &weights,
+            128,
+        ))
+    };
+    if together() == Some(BLST_SUCCESS) {
+        return claims.len();
+    }
+    let holds =
+        |(signature, message, key): &&Claim| verify(&signature.0, SIGNING_DOMAIN, message, key);
+    claims.iter().take_while(holds).count()
 }
 
 /// The public key of the secret -1.

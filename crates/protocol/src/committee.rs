@@ -1,5 +1,6 @@
 //! Checks signatures and certificates against the keys of one era.
 
+mod following;
 mod resuming;
 
 pub use resuming::{KeyRegister, KeyUse, Seating};
@@ -17,9 +18,6 @@ use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
 };
-
-/// A seat's first address, its last true one, and the four mistakes that it may make in a row.
-const MAX_ADDRESSES: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SignatureError {
@@ -175,59 +173,6 @@ impl Committee {
             voting_keys,
             genesis,
         })
-    }
-
-    /// Becomes the next era's. `None`, with nothing changed, if no honest validator would have
-    /// voted for these changes.
-    pub(crate) fn hand_over(&mut self, changes: &[Change]) -> Option<()> {
-        changes.iter().try_for_each(|change| change.fits(self.rules())).ok()?;
-        let (mut validators, mut producers) = (Vec::new(), Vec::new());
-        for change in changes {
-            if let Some((validator, identity)) = change.new_identity() {
-                let voting_key = min_sig::PublicKey::uncompress(&identity.voting_key.0).ok()?;
-                validators.push((
-                    validator,
-                    identity,
-                    decode_key(&identity.signing_key)?,
-                    voting_key,
-                ));
-            } else if let Change::Producer { shard, key } = change {
-                producers.push((usize::from(*shard), *key, decode_key(key)?));
-            }
-        }
-        for (validator, identity, (key, point), voting_key) in validators {
-            let index = usize::from(validator);
-            self.used_keys.extend(used_keys((validator, identity)));
-            self.genesis.validators[index].identity = identity.clone();
-            self.dalek_keys.insert(key.clone(), point);
-            self.signing_keys[index] = key;
-            let old = std::mem::replace(&mut self.voting_keys[index], voting_key);
-            self.voting_key_sum
-                .add_aggregate(&min_sig::AggregatePublicKey::from_public_key(&voting_key));
-            self.voting_key_sum.sub_aggregate(&min_sig::AggregatePublicKey::from_public_key(&old));
-        }
-        for (shard, bytes, (key, point)) in producers {
-            self.dalek_keys.insert(key.clone(), point);
-            (self.genesis.producers[shard], self.producer_keys[shard]) = (bytes, key);
-        }
-        changes.iter().for_each(|change| self.note_address(change));
-        if let Some(rules) = changes.iter().filter_map(Change::new_rules).next_back() {
-            self.genesis.rules = rules.clone();
-        }
-        self.era += 1;
-        Some(())
-    }
-
-    fn note_address(&mut self, change: &Change) {
-        let Some((validator, address)) = change.new_address() else { return };
-        let (seat, address) = (usize::from(validator), address.to_owned());
-        let former = &mut self.former_addresses[seat];
-        former.push(std::mem::replace(&mut self.genesis.validators[seat].address, address.clone()));
-        former.retain(|old| *old != address && !change.gives_a_seat());
-        if former.len() >= MAX_ADDRESSES {
-            // The first stays, since it is the one that an operator can mend in the genesis file.
-            former.remove(1);
-        }
     }
 
     /// Where a validator may be, oldest first. It can have given a wrong address, or not have moved yet.

@@ -62,12 +62,13 @@ pub enum ProofError {
     Stakes,
 }
 
-pub(crate) fn verify_finalization(
+/// What the certificate must have signed, if all else is in order.
+pub(crate) fn finalizing_vote(
     committee: &Committee,
     header: &Header,
     (view, parent_view): (u64, u64),
     certificate: &Certificate,
-) -> Result<(), ProofError> {
+) -> Result<Vec<u8>, ProofError> {
     let known = committee.era();
     if let Some(found) = [view, header.view].map(era_of).into_iter().find(|&era| era != known) {
         return Err(ProofError::Era { found, known });
@@ -76,21 +77,21 @@ pub(crate) fn verify_finalization(
     if signers < quorum {
         return Err(ProofError::TooFewSigners { signers, quorum });
     }
-    let message = VoteKind::Finalize.message(
+    Ok(VoteKind::Finalize.message(
         header.version,
         committee.id(),
         view,
         parent_view,
         &header.digest(),
-    );
-    committee.verify_aggregate(&message, certificate).then_some(()).ok_or(ProofError::Signature)
+    ))
 }
 
 impl Finality {
     /// `committee` must be that of the header's era.
     pub fn verify(&self, committee: &Committee) -> Result<(), ProofError> {
         let Self { header, parent_view, certificate } = self;
-        verify_finalization(committee, header, (header.view, *parent_view), certificate)
+        let vote = finalizing_vote(committee, header, (header.view, *parent_view), certificate)?;
+        committee.verify_aggregate(&vote, certificate).then_some(()).ok_or(ProofError::Signature)
     }
 }
 

@@ -6,7 +6,7 @@
 use crate::{
     Certificate, Change, Checkpoint, Committee, Digest, Evidence, Finality, Genesis, Header,
     HexBytes, Identity, Proof, ProofError, Rules, ValidatorId, Verdict, committee::is_signed_by,
-    proof::verify_finalization,
+    proof::finalizing_vote,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -48,12 +48,25 @@ impl Handover {
     /// Whether `committee` has ended its era with changes that have this digest. It does not look
     /// at [`Self::changes`].
     pub fn verify_head(&self, committee: &Committee, changes: Digest) -> Result<(), ProofError> {
+        let vote = self.vote(committee, changes)?;
+        committee
+            .verify_aggregate(&vote, &self.certificate)
+            .then_some(())
+            .ok_or(ProofError::Signature)
+    }
+
+    /// What its certificate must have signed, if all else is in order.
+    pub(crate) fn vote(
+        &self,
+        committee: &Committee,
+        changes: Digest,
+    ) -> Result<Vec<u8>, ProofError> {
         let Self { header, view, parent_view, stakes, state, .. } = *self;
         let checkpoint = Checkpoint { height: header.height, stakes, changes, state };
         if changes == Digest::default() || checkpoint.digest() != header.snapshot {
             return Err(ProofError::Changes(self.era()));
         }
-        verify_finalization(committee, &header, (view, parent_view), &self.certificate)
+        finalizing_vote(committee, &header, (view, parent_view), &self.certificate)
     }
 }
 
@@ -147,18 +160,22 @@ impl Succession {
 
     /// Checks and keeps those that are new. They must be in order, with no gap.
     pub fn extend(&mut self, handovers: &[Handover]) -> Result<(), ProofError> {
-        for handover in handovers {
-            match self.handovers.get(handover.era() as usize) {
-                Some(known)
-                    if (known.header, &known.changes) == (handover.header, &handover.changes) => {}
-                Some(_) => return Err(ProofError::RivalHandover(handover.era())),
-                None => {
-                    handover.verify_head(&self.current, Change::digest_of(&handover.changes))?;
-                    self.push_checked(handover.clone())?;
-                }
+        let count = self.handovers.len();
+        let known = handovers.iter().take_while(|each| each.era() < count as u64).count();
+        let (old, new) = handovers.split_at(known);
+        for handover in old {
+            let known = &self.handovers[handover.era() as usize];
+            if (known.header, &known.changes) != (handover.header, &handover.changes) {
+                return Err(ProofError::RivalHandover(handover.era()));
             }
         }
-        Ok(())
+        if new.is_empty() {
+            return Ok(());
+        }
+        let outcome = Committee::follow_true(&mut self.current, new);
+        let followed = &new[..self.current.era() as usize - count];
+        Arc::make_mut(&mut self.handovers).extend_from_slice(followed);
+        outcome
     }
 
     /// Takes the next handover, whose certificate and changes the caller has checked.
@@ -177,7 +194,7 @@ impl Succession {
             self.recalled = self.first.clone();
         }
         for handover in &self.handovers[self.recalled.era() as usize..era as usize] {
-            Arc::make_mut(&mut self.recalled).hand_over(&handover.changes)?;
+            Committee::follow(&mut self.recalled, handover).ok()?;
         }
         Some(&self.recalled)
     }

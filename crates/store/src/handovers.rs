@@ -164,7 +164,19 @@ impl StoredSuccession {
 
     /// Takes the next handover, whose certificate and changes the caller has checked.
     pub fn push_checked(&mut self, handover: Handover) -> Result<(), ProofError> {
-        Committee::follow(&mut self.current, &handover)?;
+        Committee::follow(&mut self.current, &handover).map(|()| self.keep(handover))
+    }
+
+    /// Checks the next handovers, and takes those before the first that is false.
+    pub fn extend(&mut self, handovers: Vec<Handover>) -> Result<(), ProofError> {
+        let before = self.current.era();
+        let outcome = Committee::follow_true(&mut self.current, &handovers);
+        let followed = (self.current.era() - before) as usize;
+        handovers.into_iter().take(followed).for_each(|handover| self.keep(handover));
+        outcome
+    }
+
+    fn keep(&mut self, handover: Handover) {
         let (milestones, time_us) = (Arc::make_mut(&mut self.milestones), handover.header.time_us);
         let rules = handover.changes.iter().filter_map(Change::new_rules).next_back();
         milestones.rules.extend(rules.map(|rules| (time_us, rules.clone())));
@@ -172,7 +184,6 @@ impl StoredSuccession {
         milestones.seated_us.extend(seats.filter_map(|seat| Some((seat.validator()?, time_us))));
         self.last = Some(Arc::new(handover.clone()));
         self.unlisted.push(handover);
-        Ok(())
     }
 
     pub fn should_save(&self) -> bool {

@@ -104,8 +104,9 @@ impl Network {
 
     /// Answers new operators, and returns their arrivals, unchecked.
     pub fn welcome(&mut self, ledger: &Ledger) -> Vec<Petition> {
-        let notes = self.notes.drain(..);
-        notes.filter_map(|note| note.answer(self.me, ledger, self.socket.as_mut())).collect()
+        let Self { me, notes, courier, socket, .. } = self;
+        let answer = |note: Note| note.answer(*me, ledger, courier, socket.as_mut());
+        notes.drain(..).filter_map(answer).collect()
     }
 
     pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {

@@ -29,8 +29,9 @@ impl Socket for Sent {
     }
 }
 
-/// Each gives seat 3 away `changes` times, to the longest address. Seats 0 and 1 and `third` sign.
-fn succession(eras: u64, changes: u16, third: u16) -> StoredSuccession {
+/// Each gives seat 3 away `changes` times, to the longest address. Seats 0 to 2 sign, but from
+/// `forged_from` on one of them has the wrong key.
+fn forged(eras: u64, changes: u16, forged_from: u64) -> StoredSuccession {
     let (genesis, disk) = (Committee::clone(&COMMITTEE).into(), Arc::new(MemoryDisk::new()));
     let mut succession = StoredSuccession::open(genesis, disk).unwrap();
     for era in 0..eras {
@@ -48,7 +49,7 @@ fn succession(eras: u64, changes: u16, third: u16) -> StoredSuccession {
             8,
             &header.digest(),
         );
-        let votes = [(0, 0), (1, 1), (2, third)]
+        let votes = [(0, 0), (1, 1), (2, if era < forged_from { 2 } else { 3 })]
             .map(|(seat, key)| (seat, Secret::test_validator(0, key).vote(&vote)));
         let certificate = Certificate::aggregate(&votes).unwrap();
         let handover = Handover {
@@ -64,6 +65,10 @@ fn succession(eras: u64, changes: u16, third: u16) -> StoredSuccession {
     }
     succession.save().unwrap();
     succession
+}
+
+fn succession(eras: u64, changes: u16) -> StoredSuccession {
+    forged(eras, changes, u64::MAX)
 }
 
 fn all(succession: &StoredSuccession) -> Vec<Handover> {
@@ -102,10 +107,10 @@ fn talk(
 
 #[test]
 fn one_call_brings_a_long_line_of_handovers_and_loss_only_delays_them() {
-    let (whole, now) = (succession(40, 5, 2), Instant::now());
+    let (whole, now) = (succession(40, 5), Instant::now());
     for lost_every in [usize::MAX, 7] {
         let mut ahead = courier(Caller::Seat(0), whole.clone(), now);
-        let mut behind = courier(Caller::Seat(1), succession(0, 0, 2), now);
+        let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
         let calls = (0..100).position(|call| {
             let now = now + Duration::from_millis(300) * call;
             talk(&mut behind, &mut ahead, lost_every, now);
@@ -117,11 +122,11 @@ fn one_call_brings_a_long_line_of_handovers_and_loss_only_delays_them() {
 
 #[test]
 fn a_handover_larger_than_a_burst_arrives_and_only_the_holder_of_a_seat_is_answered() {
-    let (whole, now) = (succession(1, 200, 2), Instant::now());
+    let (whole, now) = (succession(1, 200), Instant::now());
     let mut ahead = courier(Caller::Seat(0), whole.clone(), now);
     for (key, handovers) in [(1, 0), (0, 1)] {
         let key = Caller::Key(Secret::test_newcomer(0, key).signing_key());
-        let mut seeker = courier(key, succession(0, 0, 2), now);
+        let mut seeker = courier(key, succession(0, 0), now);
         talk(&mut seeker, &mut ahead, usize::MAX, now);
         assert_eq!(all(seeker.settled(now).unwrap().unwrap()), all(&whole)[..handovers]);
     }
@@ -130,18 +135,46 @@ fn a_handover_larger_than_a_burst_arrives_and_only_the_holder_of_a_seat_is_answe
 #[test]
 fn a_forged_handover_is_not_taken_and_does_not_keep_the_true_one_out() {
     let now = Instant::now();
-    let mut behind = courier(Caller::Seat(1), succession(0, 0, 2), now);
-    talk(&mut behind, &mut courier(Caller::Seat(0), succession(2, 1, 3), now), usize::MAX, now);
+    let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
+    talk(&mut behind, &mut courier(Caller::Seat(0), forged(2, 1, 0), now), usize::MAX, now);
     assert_eq!(behind.settled(now).unwrap().unwrap().current().era(), 0);
     let later = now + Duration::from_secs(60);
-    talk(&mut behind, &mut courier(Caller::Seat(0), succession(2, 1, 2), now), usize::MAX, later);
+    talk(&mut behind, &mut courier(Caller::Seat(0), succession(2, 1), now), usize::MAX, later);
     assert_eq!(behind.settled(later).unwrap().unwrap().current().era(), 2);
 }
 
 #[test]
+fn a_forgery_behind_true_handovers_is_not_taken_wherever_a_burst_ends() {
+    let (whole, now) = (succession(16, 7), Instant::now());
+    for (forged_from, lost_every) in (1..16).flat_map(|era| [(era, usize::MAX), (era, 36)]) {
+        let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
+        let mut liar = courier(Caller::Seat(0), forged(16, 7, forged_from), now);
+        for second in [0, 2, 4] {
+            talk(&mut behind, &mut liar, lost_every, now + Duration::from_secs(second));
+        }
+        let later = now + Duration::from_secs(70);
+        behind.settled(later).unwrap();
+        assert_eq!(all(behind.succession()), all(&whole)[..forged_from as usize]);
+        let later = later + Duration::from_secs(60);
+        talk(&mut behind, &mut courier(Caller::Seat(0), whole.clone(), now), usize::MAX, later);
+        assert_eq!(all(behind.settled(later).unwrap().unwrap()), all(&whole));
+    }
+}
+
+#[test]
+fn bursts_grow_so_that_a_long_line_takes_few_round_trips() {
+    let (whole, now) = (succession(12, 150), Instant::now());
+    let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
+    let sent = talk(&mut behind, &mut courier(Caller::Seat(0), whole, now), usize::MAX, now);
+    let calls = sent.iter().filter(|datagram| datagram.len() < 40).count();
+    // Two calls exchange tokens. Bursts of one size would take 29 more.
+    assert_eq!((behind.era(), calls), (12, 2 + 5));
+}
+
+#[test]
 fn without_the_token_no_datagram_gets_more_than_a_call_back() {
-    let (whole, now) = (succession(3, 2, 2), Instant::now());
-    let fresh = || courier(Caller::Seat(1), succession(0, 0, 2), now);
+    let (whole, now) = (succession(3, 2), Instant::now());
+    let fresh = || courier(Caller::Seat(1), succession(0, 0), now);
     let heard =
         talk(&mut fresh(), &mut courier(Caller::Seat(0), whole.clone(), now), usize::MAX, now);
     let mut restarted = Courier::new(Caller::Seat(0), whole, [9; 32], now);

@@ -145,6 +145,22 @@ async fn a_seat_changes_hands_only_once_the_newcomer_is_reached_and_the_old_one_
     assert_eq!(stakes.stakes, [INITIAL_STAKE; 4]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_has_the_old_handovers_before_the_seat_is_its_own() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    cluster.announce_moves(&[0], "elsewhere").await;
+    let (identity, address) = (newcomer(0).identity(), "new:1".into());
+    cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+    let _old = std::mem::take(&mut cluster.machines[3]);
+    let found = cluster.seek(3, newcomer(0), "new:1");
+    pass(5).await;
+    let disk = cluster.machines[3].disk.clone();
+    assert_eq!((cluster.era(0), disk.len(DataFile::Handovers).unwrap() > 0), (1, true));
+    cluster.await_changes().await;
+    assert_eq!((cluster.era(0), soon(found).await.unwrap()), (2, Some(3)));
+}
+
 impl Cluster {
     async fn announce_moves(&self, seats: &[ValidatorId], host: &str) {
         for &validator in seats {

@@ -1,7 +1,7 @@
 //! A committee whose past is on a disk: it is picked up in any era, and keeps no old keys in memory.
 
 use super::Committee;
-use crate::{Digest, Genesis, Handover, HexBytes, Member, ProofError, Rules, ValidatorId};
+use crate::{Digest, Genesis, HexBytes, Member, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, fmt::Debug, sync::Arc};
 
@@ -30,14 +30,6 @@ pub struct Seating {
 }
 
 impl Committee {
-    /// Becomes the next era's, by a handover whose certificate and changes the caller has checked.
-    pub fn follow(this: &mut Arc<Self>, handover: &Handover) -> Result<(), ProofError> {
-        if handover.era() != this.era {
-            return Err(ProofError::Era { found: handover.era(), known: this.era });
-        }
-        Arc::make_mut(this).hand_over(&handover.changes).ok_or(ProofError::Changes(handover.era()))
-    }
-
     pub fn use_of(&self, key: &Digest) -> KeyUse {
         let registered =
             || self.register.as_ref().map(|(register, era)| register.use_of(key, *era));

@@ -137,6 +137,38 @@ fn handovers_may_be_left_out_only_where_the_client_has_them() {
 }
 
 #[test]
+fn a_long_line_is_followed_exactly_to_its_first_false_handover() {
+    let rotation = |era: u64| Change::Keys {
+        validator: era.min(3) as u16,
+        identity: newcomer(era as u16).identity(),
+    };
+    let line = Vec::from_iter((0..18).map(|era| end_of(era, vec![rotation(era)])));
+    assert_eq!(succession(&line).handovers(), line);
+    for era in 0..line.len() - 1 {
+        let [mut swapped, mut replaced, mut unfit, mut gapped] = [(); 4].map(|()| line.clone());
+        // The two errors cancel out in a plain sum.
+        swapped[era].certificate.signature = line[era + 1].certificate.signature;
+        swapped[era + 1].certificate.signature = line[era].certificate.signature;
+        replaced[era].changes = vec![rotation(99)];
+        let stray = Change::Address { validator: 4, address: "a:1".into() };
+        unfit[era] = end_of(era as u64, vec![stray]);
+        gapped.remove(era);
+        let known = era as u64;
+        for (false_line, error) in [
+            (swapped, ProofError::Signature),
+            (replaced, ProofError::Changes(known)),
+            (unfit, ProofError::Changes(known)),
+            (gapped, ProofError::Era { found: known + 1, known }),
+        ] {
+            let mut followed = succession(&[]);
+            assert_eq!(followed.extend(&false_line), Err(error));
+            assert_eq!((followed.handovers(), followed.current().era()), (&line[..era], known));
+            assert_eq!(followed.seat_of(&newcomer(era as u16).signing_key()), None);
+        }
+    }
+}
+
+#[test]
 fn a_quorum_cannot_end_an_era_with_no_changes_or_with_those_that_do_not_fit() {
     let address = Change::Address { validator: 4, address: "a:1".into() };
     let rules = Change::Rules(Rules { validators: 5, ..new_rules() });
