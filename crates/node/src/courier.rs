@@ -119,8 +119,8 @@ pub struct Courier {
     unchecked: Option<Unchecked>,
     /// It follows the unchecked ones. While there are none, it is true.
     partial: Option<Partial>,
-    /// Until when more is expected.
-    expecting: Option<Instant>,
+    /// From whom more is expected, and until when.
+    expecting: Option<(ValidatorId, Instant)>,
     salt: [u8; 32],
     rng: StdRng,
     called: BTreeMap<ValidatorId, Instant>,
@@ -175,8 +175,8 @@ impl Courier {
         Ok(is_settled.then_some(&self.succession))
     }
 
-    fn is_expecting(&self, now: Instant) -> bool {
-        self.expecting.is_some_and(|until| now < until)
+    pub fn is_expecting(&self, now: Instant) -> bool {
+        self.expecting.is_some_and(|(_, until)| now < until)
     }
 
     pub fn succession(&self) -> &StoredSuccession {
@@ -205,7 +205,11 @@ impl Courier {
         }
     }
 
+    /// And the peer that was sending, which stops at a lost datagram or at the end of its budget.
     pub fn call_anyone(&mut self, now: Instant, socket: &mut dyn Socket) {
+        if let Some((sender, _)) = self.expecting.filter(|_| self.is_expecting(now)) {
+            self.call(sender, now, socket);
+        }
         let peer = self.rng.random_range(0..self.succession.current().rules().validators);
         self.call(peer, now, socket);
     }
@@ -368,11 +372,11 @@ impl Courier {
                 run.parts += 1;
             } else if let Some(whole) = whole {
                 self.add(whole);
-                self.expect(era, now);
+                self.expect(peer, era, now);
                 self.unchecked =
                     Some(Unchecked { from: peer, era, handovers: Vec::new(), parts: 0 });
             } else {
-                self.expect(era, now);
+                self.expect(peer, era, now);
             }
         }
         is_news
@@ -387,13 +391,13 @@ impl Courier {
             self.forgers.insert(from, now);
         }
         if self.check_partial(from, now) || self.era() > before {
-            self.expect(era, now);
+            self.expect(from, era, now);
         }
     }
 
     /// Something true and new has come, from a peer that knows `era`.
-    fn expect(&mut self, era: u64, now: Instant) {
-        self.expecting = (era > self.era()).then_some(now + HANDOVERS_AWAITED_FOR);
+    fn expect(&mut self, from: ValidatorId, era: u64, now: Instant) {
+        self.expecting = (era > self.era()).then_some((from, now + HANDOVERS_AWAITED_FOR));
     }
 
     /// Returns whether there is one, and it is true.

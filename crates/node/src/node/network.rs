@@ -96,7 +96,7 @@ impl Network {
     /// another is called with it.
     pub fn call_strangers(&mut self, is_behind: bool, now: Instant) {
         let strangers = self.link.take_unreadable();
-        if is_behind || !strangers.is_empty() {
+        if is_behind || !strangers.is_empty() || self.courier.is_expecting(now) {
             self.courier.call_anyone(now, self.socket.as_mut());
         }
         strangers.into_iter().for_each(|peer| self.courier.call(peer, now, self.socket.as_mut()));

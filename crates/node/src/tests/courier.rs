@@ -172,6 +172,19 @@ fn bursts_grow_so_that_a_long_line_takes_few_round_trips() {
 }
 
 #[test]
+fn a_peer_that_has_spent_its_budget_is_called_again() {
+    let (whole, now) = (succession(24, 300), Instant::now());
+    let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
+    talk(&mut behind, &mut courier(Caller::Seat(0), whole, now), usize::MAX, now);
+    assert!((1..24).contains(&behind.era()));
+    for tenths in [3, 6, 9] {
+        let mut sent = Sent::default();
+        behind.call_anyone(now + Duration::from_millis(100) * tenths, &mut sent);
+        assert!(sent.0.iter().any(|(to, _)| *to == 0));
+    }
+}
+
+#[test]
 fn without_the_token_no_datagram_gets_more_than_a_call_back() {
     let (whole, now) = (succession(3, 2), Instant::now());
     let fresh = || courier(Caller::Seat(1), succession(0, 0), now);

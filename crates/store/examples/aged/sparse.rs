@@ -39,4 +39,8 @@ impl Disk for SparseDisk {
     fn sync(&self, file: DataFile) -> io::Result<()> {
         self.0.sync(file)
     }
+
+    fn in_background(&self, work: Box<dyn FnOnce() + Send>) {
+        self.0.in_background(work);
+    }
 }
