@@ -37,10 +37,13 @@ impl Round<'_> {
     pub fn is_overdue(&self, block: usize) -> bool {
         let (open, now_us, settings) = (self.blocks[block], self.ledger.now_us(), self.settings);
         let Some(dispute) = open.dispute() else { return false };
+        // The ledger waits only so long after a quorum for the reports that slash.
+        if dispute.quorum_us.is_some_and(|us| now_us >= us + PATIENCE_US / 3) {
+            return true;
+        }
         let is_old = now_us
             >= open.logged_us
-                + settings.overdue_dispute_us * (self.disputes as u64).min(settings.overdue_cap)
-            || dispute.quorum_us.is_some_and(|us| now_us >= us + PATIENCE_US / 3);
+                + settings.overdue_dispute_us * (self.disputes as u64).min(settings.overdue_cap);
         let has_turn = now_us % settings.disputes_period_us
             < settings.disputes_share.of(settings.disputes_period_us);
         is_old

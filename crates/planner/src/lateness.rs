@@ -41,8 +41,6 @@ struct Record {
     /// soon has the others' plan.
     suspected_for_us: u64,
     is_written_off: bool,
-    /// It is one of the few with the longest backlogs of seats.
-    is_relieved: bool,
 }
 
 /// For how long an answer has been due, at most: to a seat, and to a dispute.
@@ -68,10 +66,6 @@ impl Debt {
 impl Lateness {
     pub fn is_written_off(&self, validator: ValidatorId) -> bool {
         self.records[usize::from(validator)].is_written_off
-    }
-
-    pub fn is_relieved(&self, validator: ValidatorId) -> bool {
-        self.records[usize::from(validator)].is_relieved
     }
 
     /// For how long it has owed any block an answer that others could give.
@@ -119,7 +113,7 @@ impl Lateness {
                 answers.filter(|(_, it)| matches!(it, Answer::Refuses | Answer::Unable))
             {
                 record.habit += (WHOLE - record.habit) / settings.blamed_passes;
-                record.suspected_for_us = settings.suspected_for_us;
+                record.suspected_for_us = settings.pass_suspected_for_us;
             }
         }
         let (debts, backlogs_us) = self.debts(settings, ledger, forecast, plans);
@@ -160,11 +154,10 @@ impl Lateness {
                 let most = if is_missing { WHOLE } else { WHOLE / 2 };
                 record.habit +=
                     most.saturating_sub(record.habit) * step_us / (settings.habit_us + step_us);
-                record.suspected_for_us = settings.suspected_for_us;
+                record.suspected_for_us = record.suspected_for_us.max(settings.suspected_for_us);
             }
         }
         self.name(faulty);
-        self.relieve(settings, &backlogs_us);
     }
 
     /// By validator: the answer that it has owed for longest, of those that others could give, and
@@ -205,28 +198,17 @@ impl Lateness {
         (debts, backlogs_us)
     }
 
-    /// Seats fall unevenly, so a backlog would end only when the unluckiest slow lane had cleared its own.
-    fn relieve(&mut self, settings: &Settings, backlogs_us: &[u64]) {
-        let is_behind = |&id: &usize| {
-            !self.records[id].is_written_off && backlogs_us[id] > settings.relieved_from_us
-        };
-        let mut behind: Vec<usize> = (0..backlogs_us.len()).filter(is_behind).collect();
-        behind.sort_by_key(|&id| Reverse(backlogs_us[id]));
-        behind.truncate(settings.relieved_lanes.of(backlogs_us.len() as u64) as usize);
-        self.records.iter_mut().for_each(|record| record.is_relieved = false);
-        behind.into_iter().for_each(|id| self.records[id].is_relieved = true);
-    }
-
+    /// Habit decides who fills the `faulty` places. Censors can make the honest late for a moment, and
+    /// those must not be written off on top of a third that passes.
     fn name(&mut self, faulty: usize) {
-        let worst = |is_suspect: fn(&Record) -> bool, rank: fn(&Record) -> (bool, u64)| {
+        let worst = |is_suspect: fn(&Record) -> bool| {
             let mut suspects: Vec<_> =
                 (0..).zip(&self.records).filter(|(_, it)| is_suspect(it)).collect();
-            suspects.sort_by_key(|(_, record)| Reverse(rank(record)));
+            suspects.sort_by_key(|(_, record)| Reverse(record.habit));
             Vec::<ValidatorId>::from_iter(suspects.into_iter().take(faulty).map(|(id, _)| id))
         };
-        let written_off =
-            worst(|it| it.is_late || it.suspected_for_us > 0, |it| (it.is_late, it.habit));
-        self.named = worst(|it| it.habit > BAD_HABIT, |it| (true, it.habit));
+        let written_off = worst(|it| it.is_late || it.suspected_for_us > 0);
+        self.named = worst(|it| it.habit > BAD_HABIT);
         self.named.sort_unstable();
         self.records.iter_mut().for_each(|record| record.is_written_off = false);
         written_off.into_iter().for_each(|id| self.records[usize::from(id)].is_written_off = true);

@@ -20,7 +20,7 @@ pub(crate) struct Round<'a> {
     pub disputes: usize,
     /// Seats fill the lanes, or an undisputed block is old.
     pub are_seats_behind: bool,
-    /// By validator: urgent disputes or a backlog will keep it from its seats for a while.
+    /// By validator: urgent disputes will keep it from its seats for a while.
     pub are_taken: Vec<bool>,
     /// How many more disputes that lack a quorum may get crews, and when the last would finish.
     pub crews_left: usize,
@@ -51,9 +51,7 @@ impl Planner {
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
         let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());
         crews.iter().for_each(|&block| round.ask_the_urgent(block));
-        let is_taken = |id| {
-            round.forecast.free_us(id) > round.settings.taken_us || round.lateness.is_relieved(id)
-        };
+        let is_taken = |id| round.forecast.free_us(id) > round.settings.taken_us;
         round.are_taken = round.everyone().map(is_taken).collect();
         by_turn.iter().for_each(|&block| round.ask_openers(block));
         if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {

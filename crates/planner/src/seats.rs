@@ -37,7 +37,7 @@ impl Round<'_> {
         }
         // Checkers do not wait for the backing. If it fails, their runs are those that refuse the block.
         // Likewise the prefix grows past all who are unable, until they reject it as unavailable.
-        let call = self.cheapest(block, &[Goal::Accept]);
+        let call = self.relieve(block, self.cheapest(block, &[Goal::Accept]));
         self.seat_call(block, call, DutyKind::Check);
         self.keep_owed(block, DutyKind::Check);
         call
@@ -63,7 +63,9 @@ impl Round<'_> {
 
     /// Whether the validator's answer is counted on.
     fn is_hoped(&self, block: usize, validator: ValidatorId) -> bool {
-        self.is_in_time(block, validator) && !self.are_taken[usize::from(validator)]
+        self.is_in_time(block, validator)
+            && !self.are_taken[usize::from(validator)]
+            && !self.plans[block].share(validator).is_relieved
     }
 
     fn is_in_time(&self, block: usize, validator: ValidatorId) -> bool {
@@ -90,7 +92,7 @@ impl Round<'_> {
         let is_hoped = |way: Way, id| match way.goal {
             Goal::Refuse => !self.lateness.is_silent(self.settings, id) && !self.is_lost(block, id),
             // More checkers would not bring a dispute sooner.
-            Goal::Accept if self.is_doubtful(block) => true,
+            Goal::Accept if self.is_doubtful(block) => !self.plans[block].share(id).is_relieved,
             _ => self.is_hoped(block, id),
         };
         let runs = |Call { way, length }: Call| {
@@ -109,8 +111,40 @@ impl Round<'_> {
         let call = cheapest.unwrap_or(Call { way, length: open.answers.len() });
         // A walk that hardly gains is staffed a stretch at a time.
         let rules = self.ledger.rules_of(open);
-        let beyond = runs(call).nth(3 * usize::from(rules.backers + rules.checkers));
+        let beyond = runs(call).nth(3 * open.sample(rules).len());
         Call { length: beyond.map_or(call.length, |(position, _)| position), ..call }
+    }
+
+    /// W4: frees the seat that would end last, for as long as the waits of its stand-ins add up to
+    /// less than its own. So work moves from long queues to short ones, and none is added when all are long.
+    fn relieve(&mut self, block: usize, mut call: Call) -> Call {
+        let (open, way) = (self.blocks[block], call.way);
+        let rules = self.ledger.rules_of(open);
+        while !self.is_doubtful(block) {
+            let plan = &self.plans[block];
+            let waits_us = |from, length| {
+                let seats = way.positions(open, length).skip_while(move |&(at, _)| at < from);
+                let is_free = |&id: &ValidatorId| {
+                    may_answer(open, id)
+                        && plan.share(id).task.is_none()
+                        && self.is_hoped(block, id)
+                };
+                let free = seats.map(|(_, id)| id).filter(is_free);
+                free.map(|id| (self.forecast.finish_us(plan, id), id))
+            };
+            let prompt_us = self.settings.prompt.of(rules.back_limit_us);
+            let last = waits_us(0, call.length).max().filter(|&(wait_us, _)| wait_us >= prompt_us);
+            let Some((own_us, last)) = last else { break };
+            let most = call.length + 2 * open.sample(rules).len();
+            let is_hoped = |id| id != last && self.is_hoped(block, id);
+            let Some(length) = way.prefix(self.ledger, open, most, is_hoped) else { break };
+            if waits_us(call.length, length).map(|(wait_us, _)| wait_us).sum::<u64>() >= own_us {
+                break;
+            }
+            let share = self.plans[block].shares.get_mut(last);
+            (share.is_relieved, share.was_seated, call.length) = (true, false, length);
+        }
+        call
     }
 
     /// Those who go first, with no company to wait for. They are as few as may do, since a lone run
@@ -126,9 +160,13 @@ impl Round<'_> {
     }
 
     fn seat_call(&mut self, block: usize, Call { way, length }: Call, kind: DutyKind) {
+        let has_stand_ins = way.goal == Goal::Accept && length < self.everyone().len();
         for (_, validator) in way.positions(self.blocks[block], length) {
-            self.plans[block].shares.get_mut(validator).was_seated = true;
-            self.ask(block, validator, kind, Priority::Seated);
+            let share = self.plans[block].shares.get_mut(validator);
+            if !(share.is_relieved && has_stand_ins) {
+                share.was_seated = true;
+                self.ask(block, validator, kind, Priority::Seated);
+            }
         }
     }
 

@@ -19,6 +19,8 @@ pub(crate) struct Share {
     pub was_asked: bool,
     /// A margin has counted on it.
     pub was_seated: bool,
+    /// W4: others stand in for it.
+    pub is_relieved: bool,
     /// W5: a dispute would wait for it after nearly all others.
     pub is_urgent: bool,
 }
@@ -31,6 +33,7 @@ const NO_PART: Share = Share {
     spent_us: 0,
     was_asked: false,
     was_seated: false,
+    is_relieved: false,
     is_urgent: false,
 };
 

@@ -51,9 +51,10 @@ fn show(ledger: &Ledger, planner: &Planner) {
         (0..ledger.rules().validators).filter(is_run).count()
     };
     let oldest_us = ledger.open_blocks().map(|open| ledger.now_us() - open.logged_us).max();
+    let newest = ledger.open_blocks().max_by_key(|open| open.logged_us);
     println!(
         "{:4} s: {} verdicts, {} open, {} disputed, the oldest for {} s; \
-         {} written off, {} named, {} runs asked for each",
+         {} written off, {} named, {} runs asked for each; the newest skips {:?}",
         since_start(ledger.now_us()).as_secs(),
         ledger.verdict_count(),
         ledger.open_blocks().len(),
@@ -62,6 +63,7 @@ fn show(ledger: &Ledger, planner: &Planner) {
         (0..ledger.rules().validators).filter(|&id| planner.is_written_off(id)).count(),
         planner.skipped().len(),
         ledger.open_blocks().map(asked).sum::<usize>() / ledger.open_blocks().len().max(1),
+        newest.map(|open| open.order.walks.each_ref().map(|list| list.len())).unwrap_or_default(),
     );
 }
 
@@ -135,10 +137,11 @@ fn main() -> anyhow::Result<()> {
         all.last().map_or("-".into(), |worst| format!("{:.1}/{worst:.1}", all[all.len() / 2]))
     };
     println!(
-        "{}: p99 of the median/worst seed: disputed={} undisputed={}",
+        "{}: p99 of the median/worst seed: disputed={} undisputed={} longest={}",
         scenario.name,
         by_seed(|run| Some(run.summary.whole.disputed_wait_s?.p99)),
         by_seed(|run| Some(run.summary.whole.undisputed_wait_s?.p99)),
+        by_seed(|run| run.summary.longest_wait_s),
     );
     let opened = |(block, _): &&(BlockRecord, Trace)| Some(block.final_s? - block.disputed_s?);
     println!(

@@ -1,5 +1,5 @@
 use crate::{harness::*, planned::Planned};
-use lattice_planner::{DutyKind, Planner, Priority::*};
+use lattice_planner::{DutyKind, Fraction, Planner, Priority::*};
 use lattice_protocol::*;
 
 fn net() -> Planned {
@@ -33,6 +33,8 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
     net.wait(3);
     assert_eq!((net.net.ledger.verdict_count(), net.planner.skipped()), (1, &[silent][..]));
 
+    // No one answers these, and their queues would bring stand-ins too.
+    net.planner.settings.prompt = Fraction(100, 1);
     let later = std::iter::repeat_with(|| net.act(Net::submit)).take(30).collect::<Vec<_>>();
     for block in later {
         let holds_a_seat = net.net.order(block)[..15].contains(&silent);
@@ -82,4 +84,21 @@ fn a_shard_that_floods_waits_behind_the_others() {
     let duties =
         net.planner.agenda(&net.net.ledger, net.net.order(blocks[2].reference())[0]).duties;
     assert_eq!(duties.last().unwrap().block, blocks[1]);
+}
+
+#[test]
+fn two_stand_in_for_a_seat_whose_queue_is_longer_than_both_of_theirs() {
+    let mut net = Planned::new(300, 3, 12);
+    let blocks: Vec<_> = (0..24).map(|nth| block(nth % 4, u32::from(nth) + 1)).collect();
+    let entries: Vec<_> = blocks.iter().map(|&it| Entry::Block(signed(it))).collect();
+    net.act(|net| net.after(SECOND / 2, &entries));
+    let spared = |block: &Block| {
+        let (order, seated) =
+            (net.net.order(block.reference()), net.called(block.reference(), Seated));
+        let spared = order[..15].iter().filter(|id| !seated.contains(id)).count();
+        assert_eq!(seated.len(), 15 + spared);
+        spared
+    };
+    let spared: Vec<_> = blocks.iter().map(spared).collect();
+    assert!(spared[..4] == [0; 4] && spared.iter().sum::<usize>() > 0, "{spared:?}");
 }

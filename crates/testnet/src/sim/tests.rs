@@ -83,9 +83,9 @@ fn false_objections_keep_to_their_rate() {
 
 #[test]
 fn only_a_group_vouches_for_its_bad_blocks_and_it_claims_what_it_is_told() {
-    // A third backs one block in seven, and hardly any of a shard that has had one refused.
+    // With one backer a third backs every other block, but few of a shard that has had one refused.
     let text = "duration = '3m'
-        network = { validators = 60, shards = 40, checkers = 10 }
+        network = { validators = 60, shards = 40, backers = 1, checkers = 12 }
         traffic.work = '20ms'
         groups.many = { count = 20 }
         event = [{ at = '10s', kind = 'slow-blocks', group = 'many', per_minute = 15, work = '9s', claim = '400ms' }]";
@@ -224,8 +224,13 @@ fn a_lone_runaway_block_is_punished_before_a_median_machine_would_reach_check_li
 
 /// 90 validators in a storm, of which `third` says more.
 fn storm(hardware: &str, third: &str, per_minute: u32) -> Summary {
+    seeded_storm(1, hardware, third, per_minute)
+}
+
+fn seeded_storm(seed: u64, hardware: &str, third: &str, per_minute: u32) -> Summary {
     let text = format!(
-        "duration = '100s'
+        "seed = {seed}
+        duration = '100s'
         network = {{ validators = 90, shards = 12, checkers = 8 }}
         hardware = {{ {hardware} }}
         groups.third = {{ count = 29, {third} }}
@@ -256,9 +261,14 @@ fn a_third_that_lies_about_its_lanes_lets_no_backer_escape() {
 }
 
 #[test]
-fn a_third_that_claims_lanes_which_it_lacks_delays_only_the_first_disputes() {
-    let [truth, lie] = ["lanes = 1", "lanes = 1, claimed_lanes = 64"]
-        .map(|third| storm("lanes = 4", third, 70).whole.dispute_wait_s.unwrap());
+fn a_third_that_claims_lanes_which_it_lacks_delays_disputes_by_under_half() {
+    // One seed says little: its median differs by a factor of 1.0 to 2.4.
+    let [truth, lie] = ["lanes = 1", "lanes = 1, claimed_lanes = 64"].map(|third| {
+        let waits = |seed| seeded_storm(seed, "lanes = 4", third, 70).whole.dispute_wait_s.unwrap();
+        let all: Vec<_> = (1..=9).map(waits).collect();
+        [all.iter().map(|it| it.p50).collect(), all.iter().map(|it| it.max).collect()]
+            .map(|mut waits_s: Vec<f64>| *waits_s.select_nth_unstable_by(4, f64::total_cmp).1)
+    });
     // Until the liars have stalled: twice the forecast, and 3 s.
-    assert!(lie.max < truth.max + 7.0 && lie.p50 < 1.25 * truth.p50, "{lie:?} against {truth:?}");
+    assert!(lie[0] < 1.5 * truth[0] && lie[1] < truth[1] + 7.0, "{lie:?} against {truth:?}");
 }
