@@ -38,9 +38,10 @@ struct Overview {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overview = args.remote.ask(async |client| {
         if let Some(patience) = args.wait {
-            let voting = async || Ok(client.status().await?.is_voting().then_some(()));
+            let is_done = |status: Status| status.is_voting() && status.missing_verdicts == 0;
+            let caught_up = async || Ok(is_done(client.status().await?).then_some(()));
             // However the wait ends, the status below says how the node is.
-            _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, voting)).await;
+            _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, caught_up)).await;
         }
         let status = client.status().await?;
         let standing = match status.ready {

@@ -1,7 +1,7 @@
 //! What a block's answers amount to, short of a dispute's verdict (B2 to B7).
 
 use crate::{Answer, OpenBlock, PATIENCE_US, Phase, SECOND_US, accepting_margin, roster::Roster};
-use lattice_protocol::{Finding, Reason, Rules, ValidatorId};
+use lattice_protocol::{Reason, Rules, ValidatorId};
 
 /// What it takes to reject a block without a dispute.
 pub const REJECTING_MARGIN: u16 = 33;
@@ -88,21 +88,17 @@ pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
         || has_rejecting_margin(rules, open, is_unable)
 }
 
-/// B6, for a dispute whose window has ended without a quorum: passes made up what it lacked, or most
-/// of its sample. Those may be liars', so it does not hold against more approvals than they can give.
-pub(crate) fn was_starved(rules: &Rules, open: &OpenBlock) -> bool {
-    let (sample, unable) = (open.sample(rules), open.count_answers(|it| it == Answer::Unable));
-    let in_sample = sample.iter().filter(|&&id| open.answer(id) == Answer::Unable).count();
-    let approvals = open.evidence.iter().filter(|report| report.finding == Finding::Valid).count();
-    approvals <= usize::from(rules.validators) - rules.quorum()
-        && (open.evidence.len() + unable >= rules.quorum() || 2 * in_sample > sample.len())
-}
-
 /// B3, B4, B6 and B7, for an undisputed block that has had its chance to be backed and accepted.
-pub(crate) fn rejection(rules: &Rules, open: &OpenBlock, now_us: u64) -> Option<Reason> {
+pub(crate) fn rejection(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    now_us: u64,
+) -> Option<Reason> {
     let is_refused = || {
         has_rejecting_margin(rules, open, |it| helps_refuse(rules, it))
-            || is_split(rules, open, now_us)
+            // An early objection may have been the last answer, after this height's backing.
+            || (is_split(rules, open, now_us) && backers(rules, roster, open, now_us).is_none())
     };
     if is_unavailable(rules, open) {
         Some(Reason::Unavailable)

@@ -64,18 +64,10 @@ fn liars_cannot_forge_a_length() {
 }
 
 #[test]
-fn liars_who_approve_from_outside_the_sample_neither_set_a_length_nor_bench_an_opener() {
+fn liars_who_approve_from_outside_the_sample_do_not_set_a_length() {
     let mut net = Net::new(900, 3, 30);
-    for is_good in [true, false] {
-        let (block, _) = net.backed();
-        net.report_all(&net.order(block)[603..], block, valid(150));
-        let reading = if is_good { valid(400) } else { overrun() };
-        let effects = net.report_all(&net.checkers(block), block, reading);
-        if is_good {
-            assert_eq!(effects.accepted[0].length.map(|it| (it.scale(1) + 500) / 1000), Some(400));
-        } else {
-            assert_eq!(net.verdict_within(35).alarm, Some(Alarm::NoQuorum));
-            assert!((0..900).all(|validator| net.benched(validator).is_none()));
-        }
-    }
+    let (block, _) = net.backed();
+    net.report_all(&net.order(block)[603..], block, valid(150));
+    let effects = net.report_all(&net.checkers(block), block, valid(400));
+    assert_eq!(effects.accepted[0].length.map(|it| (it.scale(1) + 500) / 1000), Some(400));
 }

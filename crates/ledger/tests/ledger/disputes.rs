@@ -120,15 +120,13 @@ fn the_backer_of_a_good_block_is_not_benched_for_noise() {
 }
 
 #[test]
-fn without_a_quorum_only_fellow_checkers_clear_the_opener() {
-    for (approvals, objections, benched) in
-        [(0, 0, true), (3, 1, true), (2, 2, false), (0, 1, false)]
-    {
+fn without_a_quorum_only_more_objections_than_there_can_be_liars_clear_the_opener() {
+    for (further_objections, benched) in [(0, true), (9, true), (10, false)] {
         let mut net = Net::new(30, 3, 5);
         let (block, _, opener) = net.disputed();
-        let fellows = net.checkers(block);
-        net.report_all(&fellows[..approvals], block, valid(1001));
-        net.report_all(&fellows[approvals..][..objections], block, overrun());
+        let mut others = net.order(block);
+        others.retain(|&validator| !net.open(block).has_reported(validator));
+        net.report_all(&others[..further_objections], block, overrun());
         assert_eq!(net.wait(35).verdicts[0].alarm, Some(Alarm::NoQuorum));
         assert_eq!(net.benched(opener), benched.then_some(BenchCause::Unconfirmed));
     }

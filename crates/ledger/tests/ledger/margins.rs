@@ -72,17 +72,31 @@ fn withheld_data_rejects_a_backed_or_disputed_block_and_costs_no_validator() {
 }
 
 #[test]
-fn passes_that_cost_a_dispute_its_quorum_spare_the_opener_but_not_contradicted_backers() {
-    for (reports, passers, is_benched) in [(550, 301, true), (296, 300, false)] {
+fn only_more_passes_than_liars_can_send_spare_the_opener_and_none_spare_contradicted_backers() {
+    for (reports, passers, reason) in
+        [(550, 301, Reason::Unavailable), (296, 300, Reason::Disputed)]
+    {
         let mut net = Net::new(900, 3, 30);
         let (block, backers, opener) = net.disputed();
         let rest = net.unreported(block);
         net.report_all(&rest[40..][..reports], block, timeout());
         let mut verdicts = net.log(&passes(&rest[rest.len() - passers..], block, unable)).verdicts;
         let verdict = verdicts.pop().unwrap_or_else(|| net.verdict_within(35));
-        assert_eq!((verdict.reason, net.benched(opener)), (Some(Reason::Unavailable), None));
-        assert!(backers.iter().all(|&backer| net.benched(backer).is_some() == is_benched));
+        assert_eq!((verdict.reason, net.benched(opener).is_none()), (Some(reason), passers > 300));
+        assert!(backers.iter().all(|&backer| net.benched(backer).is_some() == (reports > 450)));
     }
+}
+
+#[test]
+fn an_early_objection_that_is_the_last_answer_does_not_refuse_a_block_with_its_vouches() {
+    let mut net = Net::new(30, 3, 5);
+    let block = net.submit();
+    let order = net.order(block);
+    net.log(&passes(&order[..14], block, pass));
+    net.report_all(&order[15..], block, valid(900));
+    assert_eq!(net.log(&[report(order[14], block, timeout())]).verdicts, []);
+    net.wait(1);
+    assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
 }
 
 #[test]
