@@ -4,7 +4,8 @@ use crate::{
     pauses::Pauses,
     wire::{Milestone, Moment, Progress, Step, verdict_cause},
 };
-use lattice_ledger::{Answer, Awaited, Dispute, Ledger, OpenBlock, Phase, accepting_margin};
+use lattice_ledger::{Answer, Awaited, Dispute, Ledger, OpenBlock, Phase};
+use lattice_planner::Planner;
 use lattice_protocol::{Rules, ValidatorId, Verdict};
 
 /// What a verdict does not say of its block's way there.
@@ -18,11 +19,12 @@ pub struct Trace {
 
 impl Trace {
     pub fn of(rules: &Rules, open: &OpenBlock) -> Self {
+        let is_silent = |&validator: &ValidatorId| open.answer(validator) == Answer::Silent;
         Self {
             backed_us: open.backed_us,
             quorum_us: open.dispute().and_then(|dispute| dispute.quorum_us),
             reports: open.evidence.len(),
-            unanswered: silent(open, open.sample(rules).iter().copied()),
+            unanswered: open.sample(rules).iter().copied().filter(is_silent).collect(),
         }
     }
 }
@@ -36,15 +38,8 @@ struct Need {
     summary: String,
 }
 
-fn silent(open: &OpenBlock, among: impl Iterator<Item = ValidatorId>) -> Vec<ValidatorId> {
-    among.filter(|&validator| open.answer(validator) == Answer::Silent).collect()
-}
-
 fn backing(ledger: &Ledger, open: &OpenBlock) -> Need {
-    let hoped =
-        |id| Some(open.answer(id)).filter(|&it| it != Answer::Silent).unwrap_or(Answer::Within);
-    let prefix = ledger.backing_prefix(open, hoped).unwrap_or(&open.order.validators);
-    let awaits = silent(open, prefix.iter().copied());
+    let awaits = Planner::fewest_awaited(ledger, open);
     let (has, needs) = (open.count_answers(Answer::supports), awaits.len());
     let summary = format!(
         "It waits for backers: {needs} more at the front of its order must find it valid and quick. \
@@ -54,16 +49,8 @@ fn backing(ledger: &Ledger, open: &OpenBlock) -> Need {
     Need { step: Step::Backing, has, needs, awaits, summary }
 }
 
-fn checking(rules: &Rules, open: &OpenBlock) -> Need {
-    let order = &open.order;
-    let is_hoped = |id| open.has_reported(id) || open.answer(id) == Answer::Silent;
-    let lacking = |(walk, list): (usize, &lattice_ledger::SkipList)| {
-        let prefix = order.first(order.prefix(walk, accepting_margin(rules), is_hoped)?);
-        Some(silent(open, prefix.iter().copied().filter(|&id| !list.skips(id))))
-    };
-    let ways = order.walks.iter().enumerate().filter_map(lacking).filter(|way| !way.is_empty());
-    let everyone = || silent(open, order.validators.iter().copied());
-    let awaits = ways.min_by_key(Vec::len).unwrap_or_else(everyone);
+fn checking(ledger: &Ledger, open: &OpenBlock) -> Need {
+    let awaits = Planner::fewest_awaited(ledger, open);
     let (has, needs) = (open.evidence.len(), awaits.len());
     let summary = format!(
         "It is backed, and waits for checkers: {has} have approved it, and it needs {needs} more. \
@@ -103,7 +90,7 @@ fn timeline(pauses: &Pauses, logged_us: u64, later: &[(Milestone, Option<u64>)])
 pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64) -> Progress {
     let Need { step, has, needs, awaits, summary } = match &open.phase {
         Phase::Backing => backing(ledger, open),
-        Phase::Checking => checking(ledger.rules_of(open), open),
+        Phase::Checking => checking(ledger, open),
         Phase::Disputed(dispute) => disputed(ledger, open, dispute),
     };
     let dispute = open.dispute();

@@ -1,7 +1,9 @@
 //! Which positions would settle an undisputed block, if some who have yet to answer did.
 
-use crate::plan::may_answer;
-use lattice_ledger::{Answer, Ledger, OpenBlock, REJECTING_MARGIN, accepting_margin, helps_refuse};
+use crate::{Planner, plan::may_answer};
+use lattice_ledger::{
+    Answer, Ledger, OpenBlock, Phase, REJECTING_MARGIN, accepting_margin, helps_refuse,
+};
 use lattice_protocol::ValidatorId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +18,31 @@ pub(crate) enum Goal {
 pub(crate) struct Way {
     pub goal: Goal,
     walk: usize,
+}
+
+/// The way that takes the fewest runs if all answer who are hoped for, and the length of its prefix.
+/// If no way reaches a goal, everyone is needed.
+pub(crate) fn cheapest_way(
+    ledger: &Ledger,
+    open: &OpenBlock,
+    goals: &[Goal],
+    is_hoped: impl Fn(Way, ValidatorId) -> bool,
+) -> (Way, usize) {
+    let ways = || goals.iter().flat_map(|goal| goal.ways(open));
+    let reach =
+        |way: Way| Some((way, way.prefix(ledger, open, usize::MAX, |id| is_hoped(way, id))?));
+    let cost = |&(way, length): &(Way, _)| way.runs(open, length, |id| is_hoped(way, id)).count();
+    let widest = ways().last().expect("every goal has the walk that skips no one");
+    ways().filter_map(reach).min_by_key(cost).unwrap_or((widest, open.answers.len()))
+}
+
+impl Planner {
+    /// The fewest validators whose approval would take an undisputed block to its next step.
+    pub fn fewest_awaited(ledger: &Ledger, open: &OpenBlock) -> Vec<ValidatorId> {
+        let goal = if open.phase == Phase::Backing { Goal::Back } else { Goal::Accept };
+        let (way, length) = cheapest_way(ledger, open, &[goal], |_, _| true);
+        way.runs(open, length, |_| true).map(|(_, id)| id).collect()
+    }
 }
 
 impl Goal {
@@ -57,6 +84,16 @@ impl Way {
                 })
             }
         }
+    }
+
+    /// Those of [`Self::positions`] that are hoped for and have yet to answer.
+    pub fn runs(
+        self,
+        open: &OpenBlock,
+        length: usize,
+        is_hoped: impl Fn(ValidatorId) -> bool,
+    ) -> impl Iterator<Item = (usize, ValidatorId)> {
+        self.positions(open, length).filter(move |&(_, id)| may_answer(open, id) && is_hoped(id))
     }
 
     /// The positions of a prefix that the walk does not skip, with their validators.

@@ -2,7 +2,7 @@
 
 use crate::{
     DutyKind, Priority,
-    margins::{Goal, Way},
+    margins::{Goal, Way, cheapest_way},
     plan::may_answer,
     round::Round,
     shares::Share,
@@ -95,24 +95,12 @@ impl Round<'_> {
             Goal::Accept if self.is_doubtful(block) => !self.plans[block].share(id).is_relieved,
             _ => self.is_hoped(block, id),
         };
-        let runs = |Call { way, length }: Call| {
-            let is_run = move |&(_, id): &_| may_answer(open, id) && is_hoped(way, id);
-            way.positions(open, length).filter(is_run)
-        };
-        let ways = || goals.iter().flat_map(|goal| goal.ways(open));
-        let call = |way: Way| {
-            Some(Call {
-                way,
-                length: way.prefix(self.ledger, open, usize::MAX, |id| is_hoped(way, id))?,
-            })
-        };
-        let cheapest = ways().filter_map(call).min_by_key(|&call| runs(call).count());
-        let way = ways().last().expect("every goal has the walk that skips no one");
-        let call = cheapest.unwrap_or(Call { way, length: open.answers.len() });
+        let (way, length) = cheapest_way(self.ledger, open, goals, is_hoped);
         // A walk that hardly gains is staffed a stretch at a time.
         let rules = self.ledger.rules_of(open);
-        let beyond = runs(call).nth(3 * open.sample(rules).len());
-        Call { length: beyond.map_or(call.length, |(position, _)| position), ..call }
+        let most = 3 * open.sample(rules).len();
+        let beyond = way.runs(open, length, |id| is_hoped(way, id)).nth(most);
+        Call { way, length: beyond.map_or(length, |(position, _)| position) }
     }
 
     /// W4: frees the seat that would end last, for as long as the waits of its stand-ins add up to

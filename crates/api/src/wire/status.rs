@@ -81,7 +81,10 @@ pub struct Status {
     pub open_blocks: usize,
     pub open_disputes: usize,
     pub node: Stats,
-    /// Counters of the execution lane since the process started.
+    /// For all `lanes` together, since the process started. It counts blocks begun (`executions`), run
+    /// more than once (`checked`), `withheld` and `misexecuted`, tries `repeated` after an error, and
+    /// `crashes`, with the `last_crash`. Of `busy_us`, `check_us` went to checks; `cpu_ns` includes probes.
+    /// `fault`, `queue_depth`, `ratio_ppm` and `probe_ns` are as they are now.
     #[schema(value_type = Object)]
     pub lane: LaneFigures,
     pub process: ProcessStatus,
