@@ -320,6 +320,23 @@ fn p5_gives_an_outages_backlog_a_minute_from_the_heal() {
 }
 
 #[test]
+fn p5_gives_a_longer_backlog_as_long_as_it_took_to_arise_but_only_at_the_door() {
+    let is_late = |submitted_s, taken_s, final_s| {
+        let mut records = SMALL.clone();
+        stop_everyone(&mut records, 100, 200);
+        let block = &mut records.blocks[0];
+        (block.submitted_s, block.taken_s, block.final_s) =
+            (submitted_s, Some(taken_s), Some(final_s));
+        records.measurements.end_s = 400.0;
+        Audit::of(&records).broken().contains(&P5)
+    };
+    assert!(!is_late(150.0, 290.0, 300.0) && is_late(150.0, 290.0, 300.1));
+    assert!(!is_late(150.0, 210.0, 270.0) && is_late(150.0, 210.0, 270.1));
+    // New blocks keep their minute.
+    assert!(!is_late(201.0, 250.0, 261.0) && is_late(201.0, 250.0, 261.1));
+}
+
+#[test]
 fn p3_a_reason_does_not_fit_its_verdict() {
     let blames = |truth, reason| {
         broken_by_network(|records| dispute(records, truth).reason = Some(reason)) == [P3]
