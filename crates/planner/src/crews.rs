@@ -12,19 +12,28 @@ impl Round<'_> {
             let is_early = open.dispute().is_none();
             // The ledger waits only so long after a quorum for the reports that slash.
             let lacks_quorum = open.dispute().is_none_or(|it| it.quorum_us.is_none());
-            Some((
-                is_early,
-                lacks_quorum,
-                self.is_long(block),
-                !crew.is_admitted,
-                open.logged_us,
-                block,
-            ))
+            // The lanes cannot save every good block of a flood, and save most by taking the short ones.
+            let is_chosen = self.is_flood && !crew.is_admitted && !self.is_long(block);
+            let set_back_us =
+                if is_chosen { self.settings.flood_set_back * plan.work_us } else { 0 };
+            let turn_us = open.logged_us + set_back_us;
+            Some((is_early, lacks_quorum, self.is_long(block), !crew.is_admitted, turn_us, block))
         };
         let mut ranks: Vec<_> = self.plans.iter().enumerate().filter_map(rank).collect();
         ranks.sort_unstable();
         ranks.truncate(self.disputes + self.settings.head_starts_max);
         ranks.into_iter().map(|(.., block)| block).collect()
+    }
+
+    /// W5: whether a quick dispute has waited so long for a crew that some will miss their window.
+    pub fn find_flood(&self) -> bool {
+        (0..self.blocks.len()).any(|block| {
+            let (open, crew) = (self.blocks[block], self.plans[block].crew);
+            let patience_us = self.settings.flood_after.of(self.ledger.rules_of(open).window_us);
+            open.dispute().is_some_and(|it| self.ledger.now_us() >= it.opened_us + patience_us)
+                && crew.is_some_and(|crew| !crew.is_admitted)
+                && !self.is_long(block)
+        })
     }
 
     /// Whether its block takes longer than a good one may.
@@ -46,7 +55,9 @@ impl Round<'_> {
                 + settings.overdue_dispute_us * (self.disputes as u64).min(settings.overdue_cap);
         let has_turn = now_us % settings.disputes_period_us
             < settings.disputes_share.of(settings.disputes_period_us);
+        let is_admitted = self.plans[block].crew.is_some_and(|crew| crew.is_admitted);
         is_old
+            && (is_admitted || !self.is_flood)
             && (self.disputes <= settings.few_disputes_max || !self.is_long(block))
             && (!self.are_seats_behind || has_turn)
     }

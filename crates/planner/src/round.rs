@@ -18,6 +18,7 @@ pub(crate) struct Round<'a> {
     pub plans: &'a mut [Plan],
     pub forecast: &'a mut Forecast,
     pub disputes: usize,
+    pub is_flood: bool,
     /// Seats fill the lanes, or an undisputed block is old.
     pub are_seats_behind: bool,
     /// By validator: urgent disputes will keep it from its seats for a while.
@@ -43,10 +44,12 @@ impl Planner {
                     open.dispute().is_none()
                         && ledger.now_us() >= open.logged_us + self.settings.old_seats_us
                 }),
+            is_flood: false,
             are_taken: Vec::new(),
             crews_left: self.settings.crews_max,
             booked_us: 0,
         };
+        round.is_flood = round.find_flood();
         let mut by_turn: Vec<usize> = (0..round.blocks.len()).collect();
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
         let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());

@@ -48,6 +48,8 @@ fn objectors_are_all_slashed_and_reject_nothing() {
 #[test]
 fn silent_objectors_spend_themselves_and_leave_the_network_calm() {
     let summary = run("silent-objectors", |_| {});
+    // Taking the disputes in order of age saves under a quarter of their blocks.
+    assert!(summary.whole.good_rejected <= 299 * 7 / 10, "{summary}");
     assert_eq!(summary.false_objections, 299, "{summary}");
     assert_eq!(summary.whole.good_rejected, summary.good_rejected_forced, "{summary}");
     for minute in &summary.minutes[3..] {
@@ -86,10 +88,13 @@ fn the_backlog_of_an_outage_clears_within_45_s() {
     assert!(summary.longest_wait_after_heal_s.unwrap() <= 45.0, "{summary}");
 }
 
-/// Such a backlog is past P5's envelope, but the blocks that come after it are not.
+/// A backlog of ordinary blocks clears faster than it arose. One of the heaviest is past P5's envelope,
+/// but the blocks that come after it are not.
 #[test]
 fn after_a_long_outage_new_blocks_keep_their_minute_and_no_good_one_is_rejected() {
-    for (validators, work_ms, heal_s) in [(900, 800, 200), (90, 450, 980)] {
+    for (validators, work_ms, heal_s, broken) in
+        [(900, 800, 200, &[Promise::P5][..]), (90, 450, 980, &[])]
+    {
         let mut scenario = BuiltIn::find("long-outage").unwrap().scenario();
         scenario.traffic.work = Duration::from_millis(work_ms);
         scenario.events[2].until = Some(Duration::from_secs(heal_s));
@@ -97,7 +102,7 @@ fn after_a_long_outage_new_blocks_keep_their_minute_and_no_good_one_is_rejected(
         scenario.resize(validators).unwrap();
         let records = simulate(Plan::new(scenario), Timing::default());
         let summary = Summary::of(&records);
-        assert_eq!(summary.promises.broken(), [Promise::P5], "{summary}");
+        assert_eq!(summary.promises.broken(), broken, "{summary}");
         assert_eq!(
             (summary.whole.verdicts, summary.whole.good_rejected),
             (summary.whole.blocks, 0)
