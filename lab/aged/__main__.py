@@ -144,7 +144,9 @@ def newcomer(args: argparse.Namespace) -> None:
         era, node = network.until(0, is_voting)["era"], f"--node {network.url(0)}"
         new = EMPTY + 1
         lattice(f"keygen v{new} --address 127.0.0.1:{network.port + new}")
+        began = time.monotonic()
         lattice(f"propose --key v0.key --seat {EMPTY}=v{new}.pub {node}")
+        say("a command", seconds=time.monotonic() - began)
         motion = lattice(f"pending --json {node}").split('"')[3]
         for seat in range(1, EMPTY):
             lattice(f"approve {motion} --key v{seat}.key {node}")

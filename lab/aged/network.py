@@ -23,7 +23,8 @@ class BrokenError(Exception):
 
 class Network:
     def __init__(self, generator: Path, folder: Path, arguments: str) -> None:
-        self.folder, self.port = folder, random.randrange(20000, 30000)
+        # Below the ephemeral ports, or a poll of a node that is not up could connect to itself.
+        self.folder, self.port = folder, random.randrange(10000, 15000)
         self.generate = [str(generator), str(folder), f"--port={self.port}", *arguments.split()]
         subprocess.run(self.generate, check=True)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}

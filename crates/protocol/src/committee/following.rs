@@ -5,7 +5,7 @@ use crate::{Change, Handover, ProofError, bls};
 use blst::min_sig::{AggregatePublicKey, PublicKey};
 use commonware_cryptography::ed25519;
 use commonware_cryptography_curve25519::signing::VerifyingKey;
-use std::{sync::Arc, thread};
+use std::{collections::HashSet, mem::take, sync::Arc, thread};
 
 /// A seat's first address, its last true one, and the four mistakes that it may make in a row.
 const MAX_ADDRESSES: usize = 6;
@@ -63,11 +63,8 @@ impl Committee {
             Vec::from_iter(share.iter().map(|handover| NewKeys::of(&handover.changes)))
         });
         // Each share starts from the committee that the earlier ones lead to, if they are all true.
-        let mut hoped = this.clone();
+        let mut hoped = Arc::new(Arc::make_mut(this).copy_for_certificates());
         let jobs = shares().zip(&keys).map(|(share, keys)| {
-            // Certificates need neither, and they would be most of each copy.
-            let Self { used_keys, dalek_keys, .. } = Arc::make_mut(&mut hoped);
-            (*used_keys, *dalek_keys) = <_>::default();
             let start = hoped.clone();
             _ = Self::follow_each(&mut hoped, share, keys);
             (start, share, keys)
@@ -76,6 +73,14 @@ impl Committee {
         shares().zip(&keys).zip(checked).try_for_each(|((share, keys), (count, outcome))| {
             Self::follow_each(this, &share[..count], keys).and(outcome)
         })
+    }
+
+    /// Without the two maps, which would be most of it. A client's used keys grow with the network's age.
+    fn copy_for_certificates(&mut self) -> Self {
+        let maps = (take(&mut self.used_keys), take(&mut self.dalek_keys));
+        let copy = self.clone();
+        (self.used_keys, self.dalek_keys) = maps;
+        copy
     }
 
     /// How many are true, and what is wrong with the next.
@@ -139,6 +144,11 @@ impl Committee {
                 self.genesis.rules = rules.clone();
             }
             self.note_address(change);
+        }
+        // Not every time, since it looks at each seat.
+        if self.dalek_keys.len() > 2 * (self.signing_keys.len() + self.producer_keys.len()) {
+            let present: HashSet<_> = self.signing_keys.iter().chain(&self.producer_keys).collect();
+            self.dalek_keys.retain(|key, _| present.contains(key));
         }
         self.era += 1;
     }

@@ -3,7 +3,7 @@
 use super::Committee;
 use crate::{Digest, Genesis, HexBytes, Member, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
-use std::{collections::HashSet, fmt::Debug, sync::Arc};
+use std::{fmt::Debug, sync::Arc};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyUse {
@@ -60,7 +60,5 @@ impl Committee {
     /// Forgets the keys that are not in use. `register` has all of them up to this era.
     pub fn rest_on(&mut self, register: Arc<dyn KeyRegister>) {
         (self.used_keys, self.register) = (<_>::default(), Some((register, self.era)));
-        let present: HashSet<_> = self.signing_keys.iter().chain(&self.producer_keys).collect();
-        self.dalek_keys.retain(|key, _| present.contains(key));
     }
 }
