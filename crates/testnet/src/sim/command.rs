@@ -39,7 +39,7 @@ pub struct TimingArgs {
     /// From a proposal until lanes see it, and again until it is final [default: 150ms]
     #[arg(long, value_name = "TIME", value_parser = parse_step)]
     vote_round: Option<Duration>,
-    /// What each entry adds to its height, up to 10ms. About 400us if 900 nodes share 32 cores [default: 20us]
+    /// What each entry adds to its height, up to 10ms. It is far more where nodes share cores [default: 20us]
     #[arg(long, value_name = "TIME", value_parser = parse_entry_cost)]
     entry_cost: Option<Duration>,
 }
