@@ -46,6 +46,7 @@ fn agenda(block: Block, probe: Log2) -> Agenda {
         rank: 0,
         calibration: Calibration { reference: probe, profile: Profile::new(probe) },
         logged_us: 0,
+        position: 0,
         peers: Peers::default(),
     };
     Agenda { duties: vec![duty], ..Agenda::default() }

@@ -4,7 +4,9 @@
 use crate::level::SURPRISE;
 
 /// The variance of a new machine's bias, and of its runs until they have shown their own.
-pub(crate) const PRIOR: f64 = 0.15 * 0.15;
+const PRIOR: f64 = 0.15 * 0.15;
+/// That guess at the scatter weighs as much as so many lessons, since a few runs can be steady by luck.
+const PRIOR_LESSONS: f64 = 8.0;
 /// Averages forget over about this many lessons.
 const MEMORY: f64 = 32.0;
 /// 1.45×: inside what C6 allows between a report's ratio and the ledger's.
@@ -38,7 +40,7 @@ pub(crate) struct Bias {
 impl Bias {
     /// `probe_scatter` is all that a new machine has shown of its noise.
     pub fn new(probe_scatter: f64) -> Self {
-        let scatter = Average { value: PRIOR.max(probe_scatter), count: 0.0 };
+        let scatter = Average { value: PRIOR.max(probe_scatter), count: PRIOR_LESSONS };
         Self { machine: None, doubt: PRIOR, trim: 0.0, shards: Vec::new(), scatter }
     }
 

@@ -144,7 +144,7 @@ impl Planner {
                 plan.turn_us = open.logged_us + settings.set_back_us;
             }
             let was_asked = |id| plan.share(id).was_asked;
-            plan.peers = plan.peers.follow(ledger, open, &self.lengths, asked, was_asked);
+            plan.peers = plan.peers.follow(ledger, open, asked, was_asked);
             plan.shares.clear_tasks();
             self.plans.push(plan);
         }

@@ -139,9 +139,11 @@ impl Statement for Report {
 #[serde(rename_all = "kebab-case")]
 pub enum PassCause {
     /// It ran the block, and will not vouch for it.
-    Refused = 0,
+    Refused,
     /// It cannot run the block.
-    Unavailable = 1,
+    Unavailable,
+    /// A *hint*: it finds the block valid in this time, but stakes nothing on that until others agree.
+    Unsure { estimate_us: u32 },
 }
 
 /// A validator answers without a reading, so that no one waits for it. Not a report.
@@ -156,7 +158,12 @@ impl Statement for Pass {
     const NAMESPACE: &'static [u8] = b"lattice-pass";
 
     fn to_bytes(&self) -> Vec<u8> {
-        [&self.validator.to_be_bytes()[..], &self.block.to_bytes(), &[self.cause as u8]].concat()
+        let cause = match self.cause {
+            PassCause::Refused => vec![0],
+            PassCause::Unavailable => vec![1],
+            PassCause::Unsure { estimate_us } => [&[2], &estimate_us.to_be_bytes()[..]].concat(),
+        };
+        [&self.validator.to_be_bytes()[..], &self.block.to_bytes(), &cause].concat()
     }
 }
 

@@ -3,9 +3,9 @@
 use lattice_execution::{
     Cause, Fatal, Lane, LocalError, Meter, Output, Place, RunLost, Runner, Slice,
 };
-use lattice_planner::{Agenda, Duty, DutyKind, Lengths, Peers, Priority};
-use lattice_protocol::{Block, HexBytes, Reading, Rules};
-use lattice_rules::{Calibration, Log2, calibration::Profile};
+use lattice_planner::{Agenda, Duty, DutyKind, FRONT, Front, Lengths, Peers, Priority};
+use lattice_protocol::{Block, HexBytes, PassCause, Reading, Rules};
+use lattice_rules::{Calibration, Log2, Span, calibration::Profile};
 use std::{
     cell::{RefCell, RefMut},
     rc::Rc,
@@ -22,13 +22,22 @@ pub fn rounded(time_us: u64) -> u64 {
     (time_us + 50_000) / 100_000 * 100_000
 }
 
+/// The first positions have found these times.
+pub fn front(times_us: &[u64]) -> Front {
+    let mut front = Front::default();
+    for (voice, &time_us) in front.0.iter_mut().zip(times_us) {
+        *voice = Span { lower_us: time_us, upper_us: Some(time_us) }.into();
+    }
+    front
+}
+
 /// A duty on a valid block that takes `units` microseconds, run as deep as the rules allow.
-/// Unless it is a backer's, others have found the same.
+/// Others have found the same.
 pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
     let block = Block { shard: 0, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
     let (rules, probe) = (Rules::default(), Log2::of(PROBE_NS.into()));
     let depth_us = if kind == DutyKind::Back { rules.back_limit_us } else { rules.check_limit_us };
-    let company = Peers { credible: 30, credible_us: Some([units; 2]), ..Peers::default() };
+    let company = Peers { front: front(&[units; 30]), ..Peers::default() };
     Duty {
         block,
         reference: block.reference(),
@@ -39,7 +48,8 @@ pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
         rank: slot.into(),
         calibration: Calibration { reference: probe, profile: Profile::new(probe) },
         logged_us: 0,
-        peers: if kind == DutyKind::Back { Peers::default() } else { company },
+        position: FRONT,
+        peers: company,
     }
 }
 
@@ -174,6 +184,8 @@ pub struct Bench {
     pub ran_us: u64,
     pub now_us: u64,
     pub lengths: Lengths,
+    /// The estimates that it has hinted at. They are left out of its outputs.
+    pub hints: Vec<u64>,
     script: Rc<RefCell<Script>>,
 }
 
@@ -187,7 +199,8 @@ impl Bench {
         let script = Rc::new(RefCell::new(Script { slowness: 1.0, hidden: 1.0, ..<_>::default() }));
         let lane = Lane::at(place, Scripted(script.clone()), Rules::default());
         let lengths = Lengths::default();
-        let mut bench = Self { lane, ran_us: 0, now_us: 60 * SECOND, lengths, script };
+        let mut bench =
+            Self { lane, ran_us: 0, now_us: 60 * SECOND, lengths, hints: Vec::new(), script };
         bench.assign(duties);
         bench
     }
@@ -243,7 +256,12 @@ impl Bench {
             && let Some(turn) = self.lane.turn()
         {
             self.ran_us = self.script.borrow().ran_us;
-            outputs.extend(turn.output);
+            match turn.output {
+                Some(Output::Pass(_, PassCause::Unsure { estimate_us })) => {
+                    self.hints.push(estimate_us.into());
+                }
+                output => outputs.extend(output),
+            }
         }
         outputs
     }

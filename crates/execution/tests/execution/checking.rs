@@ -1,6 +1,6 @@
 //! When a lane signs at once, and when it waits, looks again or gives up.
 
-use crate::bench::{Bench, SECOND, duty};
+use crate::bench::{Bench, SECOND, duty, front, rounded};
 use lattice_execution::{Fault, Output, Runner};
 use lattice_planner::{Duty, DutyKind::*, Peers};
 use lattice_protocol::{Factor, Finding, HexBytes, PassCause::*, Reading};
@@ -14,7 +14,7 @@ fn seat(slot: u32, units: u64) -> Duty {
 }
 
 fn backing(slot: u32, units: u64) -> Duty {
-    Duty { reach_us: 1_400_000, ..duty(Back, slot, units) }
+    Duty { reach_us: 1_400_000, peers: Peers::default(), ..duty(Back, slot, units) }
 }
 
 fn invalid(mut duty: Duty) -> Duty {
@@ -22,20 +22,22 @@ fn invalid(mut duty: Duty) -> Duty {
     duty
 }
 
-/// Credible backers have just claimed this time.
+/// Three backers have just claimed this time.
 fn vouched(bench: &Bench, duty: Duty, us: u64) -> Duty {
-    let (approvals, credible_us, backed_us) = (3, Some([us; 2]), bench.now_us);
-    Duty {
-        peers: Peers {
-            approvals,
-            credible: 3,
-            credible_us,
-            backed_us,
-            asked_us: backed_us,
-            ..Peers::default()
-        },
-        ..duty
-    }
+    let (front, backed_us) = (front(&[us; 3]), bench.now_us);
+    let peers = Peers { front, approvals: 3, backed_us, asked_us: backed_us, ..Peers::default() };
+    Duty { peers, ..duty }
+}
+
+fn among(duty: Duty, position: usize, times_us: &[u64]) -> Duty {
+    Duty { position, peers: Peers { front: front(times_us), ..duty.peers }, ..duty }
+}
+
+fn noisy() -> Bench {
+    let mut bench = Bench::with(&[]);
+    bench.script().run_factors = [1.2, 0.83].repeat(20);
+    bench.learn(1000..1040);
+    bench
 }
 
 fn outvoted(duty: Duty, us: u64) -> Duty {
@@ -79,6 +81,7 @@ fn a_steady_machine_runs_a_block_once_and_signs_at_once_with_company_or_as_a_bac
         assert_eq!(waited_s, 0);
     }
     assert_eq!(bench.script().begun, [0, 1]);
+    assert!(bench.hints.is_empty());
 }
 
 #[test]
@@ -87,30 +90,59 @@ fn a_checker_waits_for_a_vouch_but_not_for_ever() {
 }
 
 #[test]
-fn with_no_report_near_its_own_a_lane_waits_the_longer_the_less_sure_it_is() {
-    let mut new = Bench::with(&[]);
-    assert!((6..=8).contains(&report(&mut new, seat(0, 400_000)).0));
-    let mut seconded = vouched(&new, seat(1, 400_000), 100_000);
-    seconded.peers.credible_range_us = Some([100_000, 350_000]);
-    assert_eq!(report(&mut new, seconded).0, 2);
+fn an_unsure_backer_hints_and_signs_the_same_once_the_first_positions_agree() {
+    for mut bench in [Bench::with(&[]), noisy()] {
+        let first = among(backing(0, 400_000), 0, &[]);
+        assert_eq!(bench.wait(3 * SECOND, &[first]), []);
+        let (waited_s, reading) = report(&mut bench, among(first, 0, &[500_000; 11]));
+        assert_within(reading, 1.03, 400_000);
+        assert_eq!((waited_s, &bench.hints[..]), (0, &[reading.estimate_us()][..]));
+        assert_eq!(bench.script().begun, [0]);
+    }
 }
 
 #[test]
-fn a_machine_too_noisy_to_stand_alone_passes_rather_than_signs() {
-    let mut bench = Bench::with(&[]);
-    bench.script().run_factors = [1.8, 0.55].repeat(30);
-    bench.learn(1000..1040);
-    assert_gives_up(&mut bench, seat(0, 400_000), Fault::Unsteady);
+fn later_positions_hint_only_once_they_have_waited_in_vain() {
+    let mut bench = noisy();
+    let later = among(seat(0, 400_000), 30, &[]);
+    bench.wait(SECOND, &[later]);
+    assert!(bench.hints.is_empty());
+    bench.wait(SECOND, &[later]);
+    assert_eq!(bench.hints.iter().copied().map(rounded).collect::<Vec<_>>(), [400_000]);
 }
 
 #[test]
-fn an_executor_that_was_cold_for_its_first_test_block_still_approves_in_company() {
-    let mut bench = Bench::with(&[]);
-    bench.script().hidden = 0.25;
-    assert_within(report(&mut bench, backing(0, 1_600_000)).1, 1.01, 400_000);
-    let mut seconded = vouched(&bench, seat(1, 1_600_000), 400_000);
-    (seconded.peers.credible, seconded.peers.credible_range_us) = (1, Some([400_000; 2]));
-    assert_eq!(report(&mut bench, seconded).0, 2);
+fn forgers_who_copy_an_outlier_are_no_company_beside_the_honest() {
+    let mut bench = noisy();
+    bench.script().run_factors = vec![0.48];
+    let front = [200_000, 200_000, 400_000, 400_000, 400_000, 400_000].repeat(16);
+    let duty = among(seat(0, 400_000), 50, &front);
+    assert_eq!(bench.wait(30 * SECOND, &[duty]), []);
+}
+
+#[test]
+fn an_unsure_lane_without_company_signs_in_the_end_after_a_second_run() {
+    let mut bench = noisy();
+    assert_eq!(report(&mut bench, seat(0, 400_000)).0, 10);
+    assert_eq!(bench.script().begun, [0, 0]);
+}
+
+#[test]
+fn a_very_noisy_machine_or_one_with_a_cold_first_test_block_approves_in_company() {
+    let (mut wild, mut cold) = (Bench::with(&[]), Bench::with(&[]));
+    wild.script().run_factors = [1.8, 0.55].repeat(20);
+    wild.learn(1000..1040);
+    assert_eq!(report(&mut wild, duty(Check, 0, 400_000)).0, 0);
+    cold.script().hidden = 0.25;
+    assert_within(report(&mut cold, backing(0, 1_600_000)).1, 1.01, 400_000);
+    assert_eq!(report(&mut cold, among(seat(1, 1_600_000), 20, &[400_000; 10])).0, 0);
+}
+
+#[test]
+fn a_lone_approval_of_a_block_that_may_be_overlong_gives_others_time_to_object() {
+    let mut bench = Bench::seasoned();
+    let duty = vouched(&bench, seat(0, 2_900_000), 2_900_000);
+    assert_eq!(report(&mut bench, duty).0, 7);
 }
 
 #[test]
@@ -130,7 +162,7 @@ fn accepted_blocks_correct_a_bias_that_the_probe_hides_and_none_is_run_again() {
         bench.script().hidden = hidden;
         bench.script().missing = (1000..1040).collect();
         bench.learn(0..3);
-        assert_within(report(&mut bench, seat(9, 500_000)).1, 1.05, 500_000);
+        assert_within(report(&mut bench, duty(Check, 9, 500_000)).1, 1.05, 500_000);
         assert_eq!(bench.script().begun, [9]);
     }
 }
@@ -146,13 +178,13 @@ fn false_lengths_move_an_estimate_by_less_than_half() {
 }
 
 #[test]
-fn credible_liars_cost_a_wait_and_one_more_run_and_cannot_move_the_figure() {
+fn lying_backers_cost_a_wait_and_one_more_run_and_cannot_move_the_figure() {
     for claim_us in [100_000, 1_000_000] {
         let mut bench = Bench::seasoned();
         let duty = vouched(&bench, seat(0, 400_000), claim_us);
         let (waited_s, reading) = report(&mut bench, duty);
         assert_within(reading, 1.001, 400_000);
-        assert_eq!((waited_s, &bench.script().begun[..]), (2, &[0, 0][..]));
+        assert_eq!((waited_s, &bench.script().begun[..]), (5, &[0, 0][..]));
     }
 }
 
@@ -195,33 +227,32 @@ fn a_first_backer_waits_for_company_if_its_probe_or_its_test_block_shows_a_chang
         let mut bench = Bench::seasoned();
         bench.script().slowness = slowness;
         bench.script().hidden = hidden;
-        assert_eq!(report(&mut bench, backing(0, 400_000)).0, 2);
+        assert_eq!(bench.wait(2 * SECOND, &[among(backing(0, 400_000), 0, &[])]), []);
+        assert_eq!(bench.hints.len(), 1);
     }
 }
 
 #[test]
-fn no_one_waits_where_no_one_can_know_better_or_the_block_is_far_under_the_floor() {
-    assert_eq!(report(&mut Bench::with(&[]), backing(0, 400_000)).0, 0);
+fn no_backer_waits_on_a_block_that_is_far_under_the_floor() {
+    assert_eq!(report(&mut Bench::with(&[]), backing(0, 20_000)).0, 0);
     let mut bench = Bench::seasoned();
     bench.script().slowness = 0.6;
     assert_eq!(report(&mut bench, backing(0, 20_000)).0, 0);
 }
 
 #[test]
-fn a_first_backer_on_a_noisy_machine_runs_until_two_runs_agree() {
-    let mut bench = Bench::with(&[]);
-    bench.script().run_factors = [1.2, 0.8].repeat(20);
-    bench.learn(1000..1040);
-    bench.script().run_factors = vec![2.0];
-    assert_within(report(&mut bench, backing(0, 400_000)).1, 1.15, 400_000);
-    assert_eq!(bench.script().begun, [0; 3]);
+fn a_lane_that_two_disturbed_runs_have_misled_looks_again_later() {
+    let mut bench = Bench::seasoned();
+    bench.script().run_factors = vec![2.5, 2.5];
+    let duty = outvoted(duty(Dispute, 0, 200_000), 200_000);
+    assert_within(report(&mut bench, duty).1, 1.01, 200_000);
 }
 
 #[test]
-fn a_lane_that_a_majority_contradicts_passes_in_the_end_unless_its_report_is_safe() {
+fn a_lane_that_a_majority_contradicts_never_signs_unless_its_report_is_safe() {
     let mut bench = Bench::seasoned();
     let dispute = |slot| outvoted(duty(Dispute, slot, 700_000), 400_000);
-    assert_gives_up(&mut bench, dispute(0), Fault::Unsteady);
+    assert_eq!(bench.wait(60 * SECOND, &[dispute(0)]), []);
     assert_gives_up(&mut bench, invalid(dispute(1)), Fault::Contradicted);
     let mut needed = dispute(2);
     let factor = Factor::try_from(2.0).unwrap();

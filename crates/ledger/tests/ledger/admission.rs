@@ -95,6 +95,22 @@ fn a_pass_is_no_report() {
 }
 
 #[test]
+fn a_hint_is_kept_once_and_is_no_answer() {
+    let mut net = Net::new(4, 1, 1);
+    let block = net.submit();
+    let hint = |validator, estimate_us| {
+        Entry::Pass(signed(Pass { validator, block, cause: PassCause::Unsure { estimate_us } }))
+    };
+    let standings = [hint(0, 400_000), hint(0, 400_000), hint(0, 1)].map(|it| net.log_one(it));
+    assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Standing::Late]);
+    assert!(net.log(&[hint(1, 0), hint(2, u32::MAX)]).verdicts.is_empty());
+    assert_eq!(net.open(block).hints, [(0, 400_000), (1, 0), (2, u32::MAX)].into());
+    assert_eq!(net.open(block).answers, [Answer::Silent; 4]);
+    assert_eq!(net.log_one(report(3, block, valid(400))), Standing::Admissible);
+    assert_eq!(net.log_one(hint(3, 400_000)), Standing::Late);
+}
+
+#[test]
 fn a_further_hello_counts_after_a_silence_and_cannot_be_replayed() {
     let mut net = Net::new(9, 1, 2);
     net.wait(11);

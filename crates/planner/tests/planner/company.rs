@@ -34,28 +34,24 @@ fn an_accepted_block_teaches_its_length_and_liars_teach_no_other() {
     }
 }
 
-#[test]
-fn those_who_keep_straying_from_the_median_are_no_company() {
-    for (claim_ms, is_company) in [(600, true), (450, false), (100, false)] {
-        let mut net = net();
-        (0..20).for_each(|_| _ = accept(&mut net, claim_ms));
-        let block = net.act(Net::submit);
-        let asked = net.net.order(block).into_iter().filter(|&id| net.duty(id, block).is_some());
-        let (liars, honest): (Vec<_>, Vec<_>) = asked.partition(|&id| is_liar(id));
-        net.report(&liars, block, valid(200));
-        let peers = net.duty(honest[0], block).unwrap().peers;
-        assert_eq!(peers.approvals, liars.len());
-        assert_eq!(peers.credible_us, is_company.then_some([200_000; 2]), "{claim_ms}");
-    }
+/// The company that the last of the order has, if it finds about this time.
+fn company(net: &Planned, block: BlockRef, time_ms: u64) -> i32 {
+    let duty = net.net.order(block).into_iter().rev().find_map(|id| net.duty(id, block)).unwrap();
+    duty.peers.front.company(duty.position, [time_ms * 800, time_ms * 1250])
 }
 
 #[test]
-fn in_a_dispute_only_the_first_positions_are_company_however_many_others_come_first() {
-    let mut net = Planned::new(300, 3, 30);
-    let (block, ..) = net.act(Net::disputed);
+fn company_is_a_margin_of_hints_and_reports_however_many_others_come_first() {
+    let mut net = net();
+    let block = net.act(Net::submit);
     let order = net.net.order(block);
-    net.report(&order[10..20], block, valid(400));
-    net.report(&order[200..290], block, valid(900));
-    let peers = net.duty(order[100], block).unwrap().peers;
-    assert_eq!(peers.credible_us, Some([400_000; 2]));
+    let liars: Vec<_> = order.iter().copied().skip(2).step_by(3).collect();
+    net.report(&liars, block, valid(200));
+    assert_eq!(company(&net, block, 200), 0);
+
+    let cause = PassCause::Unsure { estimate_us: 400_000 };
+    let honest = order[..15].iter().filter(|id| !liars.contains(id));
+    let hints = honest.map(|&validator| Entry::Pass(signed(Pass { validator, block, cause })));
+    net.act(|net| net.log(&hints.collect::<Vec<_>>()));
+    assert_eq!([400, 200].map(|time_ms| company(&net, block, time_ms)), [6, -6]);
 }

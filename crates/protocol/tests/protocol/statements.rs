@@ -1,7 +1,7 @@
 use crate::{block, committee, report, secret, single_changes};
 use lattice_protocol::{Entry, Finding, Hello, Pass, PassCause, Reading, SignatureError};
 
-fn entries(validators: u16) -> [Entry; 4] {
+fn entries(validators: u16) -> [Entry; 5] {
     let network = *committee(validators).id();
     let pass = Pass {
         validator: 1,
@@ -12,6 +12,9 @@ fn entries(validators: u16) -> [Entry; 4] {
         Entry::Block(block(&network)),
         Entry::Report(report(&network, 1, Finding::Valid)),
         Entry::Pass(secret(1).sign(&network, pass)),
+        Entry::Pass(
+            secret(1).sign(&network, Pass { cause: PassCause::Unsure { estimate_us: 7 }, ..pass }),
+        ),
         Entry::Hello(secret(1).sign(&network, Hello { validator: 1, seen_us: 5, probe_ns: 6 })),
     ]
 }

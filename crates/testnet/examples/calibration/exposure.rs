@@ -17,6 +17,7 @@ const FEWEST_APPROVALS: usize = 5;
 #[derive(Default)]
 pub struct Exposure {
     pub estimates: usize,
+    pub hints: usize,
     /// Estimates beyond the slashing factor from the honest median.
     pub beyond: usize,
     /// The largest factor between an estimate and the honest median.
@@ -65,6 +66,7 @@ impl<'a> Survey<'a> {
             }
             estimates.sort_unstable();
             let median_us = estimates[estimates.len() / 2].0;
+            exposure.hints += accepted.open.hints.len();
             for (estimate_us, validator) in estimates {
                 let share = estimate_us as f64 / median_us as f64;
                 let factor = share.max(1.0 / share);

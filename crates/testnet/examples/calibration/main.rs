@@ -132,7 +132,11 @@ fn row(name: &str, runs: &[Run]) -> String {
             most(|run| run.summary.estimate_shift.unwrap_or(1.0)),
             most(|run| run.summary.estimate_bias.unwrap_or(1.0))
         ),
-        format!("{:.1}", most(|run| run.summary.check_percent)),
+        format!(
+            "{:.1} / {:.0}",
+            most(|run| run.summary.check_percent),
+            sum(|run| run.exposure.hints) as f64 / sum(|run| run.summary.whole.blocks) as f64
+        ),
         format!(
             "{} / {}",
             sum(|run| run.exposure.suspected_liars),
@@ -172,7 +176,7 @@ fn main() -> anyhow::Result<()> {
     println!(
         "| Attack | Disputes | Honest slashed | Honest objections \
          | Good rejected: unbacked / lying backer / other | Bad accepted \
-         | Headroom | Farthest | Victim | Beyond the factor | Shift / bias | % checks | Suspected: liars / honest \
+         | Headroom | Farthest | Victim | Beyond the factor | Shift / bias | % checks / hints a block | Suspected: liars / honest \
          | % repeated / withheld | p99: undisputed / disputed | Runs that broke a promise |\n{}|\n{}",
         "|---".repeat(16),
         rows.join("\n")
