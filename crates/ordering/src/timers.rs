@@ -119,7 +119,7 @@ pub const SLOW_LOOK_UP: Duration = ms(100);
 pub const REPAIR_RETRY: Retry = Retry::between(ticks(1), secs(2)).growing(200, 3);
 /// After a message was last wanted. Many requests for it can be lost in that time.
 pub const MESSAGE_KEPT_FOR: Duration = secs(30);
-/// After a peer last missed the tail of a burst. The next unpaced burst can cost a view.
+/// After a burst last seemed to be lost. The next unpaced burst can cost a view.
 pub const PACED_FOR: Duration = secs(60);
 /// A paced burst takes a round trip, or this if that is less.
 pub const LONGEST_PACED_BURST: Duration = secs(1);

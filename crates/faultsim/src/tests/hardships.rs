@@ -119,14 +119,16 @@ fn a_newcomer_on_a_slow_disk_is_the_last_of_a_quorum() {
     assert!(summary.folders_lost > 0 && summary.longest_standstill_ms < 45_000, "{summary:?}");
 }
 
-/// A queue holds five datagrams, which is less than a proposal for one relay.
+/// A queue holds five datagrams or three, which is less than a proposal for one relay.
 #[test]
 fn thin_lines_with_short_queues_carry_a_steady_load() {
-    let line = Line::Thin { kbit_s: 1000, queue: 50 };
-    let weather = Weather { loss: 0.03, delay: 250, jitter: 100, ..Weather::default() };
-    let lines = (0..20).map(|machine| Fault::Line { machine, line, lasts: FOR_GOOD });
-    let scenario = "traffic = { work = '20ms', hot_shards = 2, hot_slot = '1500ms' }".into();
-    let traffic = Traffic { scenario, liars: Vec::new(), lasts: 60_000 };
-    let plan = lasting(20, lines.chain([Fault::Weather(weather)]));
-    assert_recovers(&Plan { traffic, healed: (0..20).collect(), ..plan });
+    for queue in [50, 25] {
+        let line = Line::Thin { kbit_s: 1000, queue };
+        let weather = Weather { loss: 0.03, delay: 250, jitter: 100, ..Weather::default() };
+        let lines = (0..20).map(|machine| Fault::Line { machine, line, lasts: FOR_GOOD });
+        let scenario = "traffic = { work = '20ms', hot_shards = 2, hot_slot = '1500ms' }".into();
+        let traffic = Traffic { scenario, liars: Vec::new(), lasts: 60_000 };
+        let plan = lasting(20, lines.chain([Fault::Weather(weather)]));
+        assert_recovers(&Plan { traffic, healed: (0..20).collect(), ..plan });
+    }
 }

@@ -29,7 +29,7 @@ use crate::{
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
-use lattice_ordering::{Action, Delays, Link, Overlay, Quorum, Socket};
+use lattice_ordering::{Action, Delays, Link, Overlay, Progress, Quorum, Socket, TERM_VIEWS};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
 use network::Network;
@@ -261,6 +261,11 @@ impl Node {
         self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });
         self.overlay.tick(now);
+        // A short queue can drop all that a burst holds for a peer, which then asks for no repair.
+        let Progress { view, notarized, .. } = self.overlay.progress();
+        if view > notarized.max(self.seat.committee.first_view()) + 2 * TERM_VIEWS {
+            self.network.link.spread_bursts(now);
+        }
     }
 
     fn on_message(

@@ -232,6 +232,11 @@ impl Link {
         self.routes.usual_round_trip()
     }
 
+    /// For a while, in case a short queue is dropping them.
+    pub fn spread_bursts(&mut self, now: Instant) {
+        self.pacer.begin(self.usual_round_trip(), now);
+    }
+
     /// Sends what has waited for its turn, and says when to call again.
     pub fn pace(&mut self, now: Instant, socket: &mut dyn Socket) -> Option<Instant> {
         self.now = now;
@@ -401,7 +406,7 @@ impl Link {
         if is_early {
             indexes = indexes.pop().into_iter().collect();
         } else if is_tail(&indexes, message.len().div_ceil(sending.size)) {
-            self.pacer.note_lost_tail(self.usual_round_trip(), self.now);
+            self.spread_bursts(self.now);
         }
         if self.peers[usize::from(peer)].admission.spend(indexes.len() as u32, self.now) {
             let route = self.routes.choose(peer, self.now);

@@ -1,4 +1,4 @@
-//! Spreads bursts over a round trip, once peers have been missing their tails.
+//! Spreads bursts over a round trip, once they seem to be lost.
 //!
 //! A thin line with a short queue drops most of a proposal's burst, and most of every repair's.
 //! Such a line is far from full on average. Other lines never get here, and wait for nothing.
@@ -30,8 +30,8 @@ impl Pacer {
         Self { pacing: None, waiting: VecDeque::new(), bytes: 0, rate: LEAST_RATE, free_at: now }
     }
 
-    /// A liar can claim this too, and so cost each burst of ours the usual round trip at most.
-    pub fn note_lost_tail(&mut self, round_trip: Duration, now: Instant) {
+    /// A liar can bring this about, and so cost each burst of ours the usual round trip at most.
+    pub fn begin(&mut self, round_trip: Duration, now: Instant) {
         let within = round_trip.min(LONGEST_PACED_BURST);
         self.pacing = (within > SLICE).then_some((now + PACED_FOR, within));
     }
@@ -98,11 +98,11 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_takes_a_round_trip_only_for_a_while_after_a_lost_tail() {
+    fn a_burst_takes_a_round_trip_only_for_a_while_after_a_loss() {
         let start = Instant::now();
         let warned = || {
             let mut pacer = Pacer::new(start);
-            pacer.note_lost_tail(Duration::from_millis(500), start);
+            pacer.begin(Duration::from_millis(500), start);
             pacer
         };
         assert_eq!(departures(Pacer::new(start), start), [200; 3]);
