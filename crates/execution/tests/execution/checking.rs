@@ -2,7 +2,7 @@
 
 use crate::bench::{Bench, SECOND, duty, front, rounded};
 use lattice_execution::{Fault, Output, Runner};
-use lattice_planner::{Duty, DutyKind::*, Peers};
+use lattice_planner::{Duty, DutyKind::*, FRONT, Peers};
 use lattice_protocol::{Factor, Finding, HexBytes, PassCause::*, Reading};
 use lattice_rules::Bounds;
 
@@ -118,6 +118,20 @@ fn forgers_who_copy_an_outlier_are_no_company_beside_the_honest() {
     let front = [200_000, 200_000, 400_000, 400_000, 400_000, 400_000].repeat(16);
     let duty = among(seat(0, 400_000), 50, &front);
     assert_eq!(bench.wait(30 * SECOND, &[duty]), []);
+}
+
+#[test]
+fn between_two_camps_an_unsure_lane_leans_toward_the_one_that_could_slash_it() {
+    let front = [200_000, 400_000].repeat(48);
+    for (time_us, least_us, most_us) in
+        [(195_000, 225_000, 240_000), (280_000, 275_000, 285_000), (410_000, 335_000, 370_000)]
+    {
+        let signed_us =
+            report(&mut noisy(), among(seat(0, time_us), FRONT, &front)).1.estimate_us();
+        assert!((least_us..most_us).contains(&signed_us), "{time_us} became {signed_us}");
+    }
+    let sure = report(&mut Bench::seasoned(), among(seat(0, 410_000), FRONT, &front)).1;
+    assert_within(sure, 1.001, 410_000);
 }
 
 #[test]

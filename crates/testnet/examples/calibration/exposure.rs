@@ -3,8 +3,9 @@
 //! no further, so an estimate within the factor of that median is safe.
 
 use crate::attacks::{CARTEL, VICTIMS};
-use lattice_ledger::{Effects, Ledger};
-use lattice_protocol::{BlockRef, Finding, ValidatorId};
+use lattice_ledger::{Effects, Ledger, OpenBlock};
+use lattice_protocol::{BlockRef, Finding, Rules, ValidatorId};
+use lattice_rules::{Bounds, Claim};
 use lattice_testnet::{
     audit::is_lie,
     plan::{Plan, Truth},
@@ -20,6 +21,8 @@ pub struct Exposure {
     pub hints: usize,
     /// Estimates beyond the slashing factor from the honest median.
     pub beyond: usize,
+    /// Those of them that R3 could still have excluded when they were logged.
+    pub at_risk: usize,
     /// The largest factor between an estimate and the honest median.
     pub farthest: f64,
     /// The victims' estimates ÷ the honest median.
@@ -37,6 +40,14 @@ pub struct Survey<'a> {
 
 fn is_in(plan: &Plan, group: &str, validator: ValidatorId) -> bool {
     plan.groups.get(group).is_some_and(|members| members.contains(&validator))
+}
+
+fn was_safe(rules: &Rules, open: &OpenBlock, validator: ValidatorId) -> bool {
+    let claims: Vec<Claim> = open.evidence.iter().map(Claim::from).collect();
+    let earlier = claims.iter().take_while(|claim| claim.validator != validator).count();
+    let rank = earlier.saturating_sub(usize::from(rules.validators) - rules.quorum());
+    Bounds::at_rank(rules, &claims[..earlier], rank)
+        .is_some_and(|bounds| bounds.excludes(claims[earlier].span(rules)).is_none())
 }
 
 impl<'a> Survey<'a> {
@@ -71,7 +82,10 @@ impl<'a> Survey<'a> {
                 let share = estimate_us as f64 / median_us as f64;
                 let factor = share.max(1.0 / share);
                 exposure.estimates += 1;
-                exposure.beyond += usize::from(factor > rules.slash_factor.into());
+                if factor > rules.slash_factor.into() {
+                    exposure.beyond += 1;
+                    exposure.at_risk += usize::from(!was_safe(rules, &accepted.open, validator));
+                }
                 exposure.farthest = exposure.farthest.max(factor);
                 exposure.steered.extend(is_in(plan, VICTIMS, validator).then_some(share));
             }

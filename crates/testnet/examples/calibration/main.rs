@@ -123,8 +123,9 @@ fn row(name: &str, runs: &[Run]) -> String {
         format!("{:.2}", most(|run| run.exposure.farthest)),
         if steered.is_empty() { String::new() } else { format!("{:.2}", steering.exp()) },
         format!(
-            "{} of {:.1}M",
+            "{} ({}) of {:.1}M",
             sum(|run| run.exposure.beyond),
+            sum(|run| run.exposure.at_risk),
             sum(|run| run.exposure.estimates) as f64 / 1e6
         ),
         format!(
@@ -176,7 +177,7 @@ fn main() -> anyhow::Result<()> {
     println!(
         "| Attack | Disputes | Honest slashed | Honest objections \
          | Good rejected: unbacked / lying backer / other | Bad accepted \
-         | Headroom | Farthest | Victim | Beyond the factor | Shift / bias | % checks / hints a block | Suspected: liars / honest \
+         | Headroom | Farthest | Victim | Beyond the factor (at risk) | Shift / bias | % checks / hints a block | Suspected: liars / honest \
          | % repeated / withheld | p99: undisputed / disputed | Runs that broke a promise |\n{}|\n{}",
         "|---".repeat(16),
         rows.join("\n")
