@@ -2,7 +2,7 @@
 
 use crate::{Planner, Priority, demand::reports_lacking, margins::Goal};
 use lattice_ledger::{Ledger, OpenBlock, Standing};
-use lattice_protocol::{Entry, Finding, ValidatorId};
+use lattice_protocol::{Entry, Finding, PassCause, ValidatorId};
 use std::collections::BTreeMap;
 
 /// What goes first when a batch cannot take everything.
@@ -50,7 +50,10 @@ impl Planner {
         let Some(plan) = self.plan(open).filter(|_| standing.may_count()) else {
             return Need::Optional;
         };
+        let is_hint = matches!(entry, Entry::Pass(it) if matches!(it.message.cause, PassCause::Unsure { .. }));
         match (open.dispute(), plan.share(validator)) {
+            // It must not stand in for a report that the dispute lacks.
+            (Some(_), _) if is_hint => Need::Hedge(plan.turn_us),
             (Some(dispute), _) if dispute.decided_us.is_some() => Need::Straggler,
             (Some(dispute), _) => Need::Dispute(dispute.number),
             _ if standing == Standing::Admissible

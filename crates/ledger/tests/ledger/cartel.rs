@@ -82,3 +82,30 @@ fn lying_passes_neither_spare_a_false_opener_nor_blame_the_producer() {
     assert_eq!(net.verdict_within(35).reason, Some(Reason::Disputed));
     assert_eq!(benched(&net, &liars), 1);
 }
+
+/// A limit that `docs/promises.md` states: the log does not show which unconfirmed openers lied.
+#[test]
+fn one_honest_opener_on_a_full_bench_gives_each_liar_one_more_rejection() {
+    let mut net = Net::new(30, 3, 5);
+    let mut open_in_vain = |opener| {
+        let block = net.backed_without(opener);
+        let opens = net.log(&[report(opener, block, timeout())]).opened == [block];
+        opens && net.verdict_within(35).alarm == Some(Alarm::NoQuorum)
+    };
+    let (liars, honest) = (0..10, 10);
+    assert!(liars.clone().all(&mut open_in_vain) && open_in_vain(honest));
+    assert!(liars.clone().all(&mut open_in_vain));
+    assert!(liars.clone().all(|liar| net.benched(liar).is_some()) && net.benched(honest).is_none());
+}
+
+#[test]
+fn free_hints_neither_fill_the_log_nor_pass_for_signs_of_life() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, cause) = (net.submit(), PassCause::Unsure { estimate_us: 1 });
+    net.wait(12);
+    net.log(&Vec::from_iter(
+        (0..900).map(|validator| Entry::Pass(signed(Pass { validator, block, cause }))),
+    ));
+    assert_eq!(net.open(block).hints.len(), lattice_ledger::FRONT);
+    assert!(net.ledger.validators().iter().all(|it| !it.is_heard_lately(net.ledger.now_us())));
+}

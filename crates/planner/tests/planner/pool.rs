@@ -171,3 +171,17 @@ fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
     // With the opener's, a quorum of 30.
     assert!(!is_hastened(&net, &reports[..28]) && is_hastened(&net, &reports[..29]));
 }
+
+#[test]
+fn liars_hints_take_no_place_from_the_reports_that_a_dispute_needs() {
+    let (mut pool, mut net) = (Pool::default(), Planned::new(900, 3, 30));
+    let (block, ..) = net.act(Net::disputed);
+    let (unreported, cause) = (net.net.unreported(block), PassCause::Unsure { estimate_us: 1 });
+    let (liars, honest) = unreported.split_at(296);
+    for &validator in liars {
+        pool.add(validator, vec![Entry::Pass(signed(Pass { validator, block, cause }))]);
+    }
+    honest.iter().for_each(|&by| pool.add(by, vec![report(by, block, valid(400))]));
+    let entries = select(&mut pool, &net, honest.len()).entries;
+    assert_eq!(entries.iter().filter(|it| matches!(it, Entry::Report(_))).count(), honest.len());
+}

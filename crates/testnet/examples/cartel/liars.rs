@@ -42,6 +42,17 @@ pub enum Escape {
     Unable,
     /// Those in the sample approve, and only one of its honest members gets the data.
     LoneOpener,
+    /// All report as far from the wildest honest estimate as they can without a slash.
+    Pull,
+}
+
+/// What they hint, at no stake, on every block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Hints {
+    /// `--percent` of the true length, and on their own blocks what their backers claim.
+    Skewed,
+    /// An honest estimate that is over 1.5 times off, so that its author has company.
+    Echo,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -67,13 +78,15 @@ pub struct Tactic {
     from_age_s: u64,
     #[arg(long, default_value = "fellows")]
     escape: Escape,
+    #[arg(long)]
+    hints: Option<Hints>,
 }
 
 pub struct Liars<'a> {
     tactic: Tactic,
     plan: &'a Plan,
     members: &'a [ValidatorId],
-    said: RefCell<BTreeSet<(BlockRef, ValidatorId, Option<bool>)>>,
+    said: RefCell<BTreeSet<(BlockRef, ValidatorId, Option<u8>)>>,
 }
 
 enum Word {
@@ -129,8 +142,33 @@ impl<'a> Liars<'a> {
                 _ => self.on_their_own(ledger, open),
             };
             entries.extend(words.into_iter().filter_map(|it| self.say(ledger, open, it)));
+            let hint = self.hint(open).map(|estimate_us| PassCause::Unsure { estimate_us });
+            let hints = hint.iter().flat_map(|&it| self.members.iter().map(move |&id| (id, it)));
+            entries
+                .extend(hints.filter_map(|(id, it)| self.say(ledger, open, (id, Word::Pass(it)))));
         }
         entries
+    }
+
+    fn hint(&self, open: &OpenBlock) -> Option<u32> {
+        let (truth, work_us) = self.truth(open);
+        let estimate_us = match self.tactic.hints.filter(|_| open.logged_us >= ATTACK_FROM_US)? {
+            Hints::Skewed if truth == Truth::Good => work_us * self.tactic.percent / 100,
+            Hints::Skewed => 999_000,
+            Hints::Echo => self.wildest_us(open).filter(|&us| times_off(us, work_us) > 1.5)?,
+        };
+        estimate_us.try_into().ok()
+    }
+
+    /// The honest hint or approval that is furthest from the truth.
+    fn wildest_us(&self, open: &OpenBlock) -> Option<u64> {
+        let hints = open.hints.iter().map(|(&id, &us)| (id, u64::from(us)));
+        let approvals = open.evidence.iter().filter(|it| it.finding == Finding::Valid);
+        let all = hints.chain(approvals.map(|it| (it.validator, it.estimate_us)));
+        let off = |&us: &u64| times_off(us, self.truth(open).1);
+        all.filter(|&(id, _)| !self.has(id))
+            .map(|(_, us)| us)
+            .max_by(|a, b| off(a).total_cmp(&off(b)))
     }
 
     fn on_good(
@@ -156,6 +194,12 @@ impl<'a> Liars<'a> {
                 && open.evidence.len() < self.members.len();
             let (finding, estimate_us) = match tactic.escape {
                 Escape::Unable => return self.all_unable(),
+                Escape::Pull if open.evidence.len() < rules.majority() => return Vec::new(),
+                Escape::Pull => {
+                    let percent = if self.wildest_us(open) > Some(work_us) { 65 } else { 155 };
+                    let word = |&id| (id, Word::Claim(Finding::Valid, work_us * percent / 100));
+                    return self.members.iter().map(word).collect();
+                }
                 Escape::LateFellows if is_lost => (Finding::Timeout, rules.check_limit_us),
                 Escape::LateFellows | Escape::Silence => return Vec::new(),
                 Escape::Fellows | Escape::LoneOpener => (Finding::Valid, 1_510_000),
@@ -201,7 +245,7 @@ impl<'a> Liars<'a> {
                 fellows.map(|id| (id, Word::Claim(Finding::Valid, 1_450_000))).collect()
             }
             Escape::Unable if open.evidence.len() >= rules.majority() => self.all_unable(),
-            Escape::Unable | Escape::Silence | Escape::LateFellows => Vec::new(),
+            Escape::Unable | Escape::Silence | Escape::LateFellows | Escape::Pull => Vec::new(),
         }
     }
 
@@ -221,7 +265,12 @@ impl<'a> Liars<'a> {
         let (kind, entry) = match word {
             Word::Pass(cause) => {
                 let pass = Entry::Pass(unsigned(Pass { validator, block, cause }));
-                (Some(cause == PassCause::Refused), pass)
+                let kind = match cause {
+                    PassCause::Refused => 0,
+                    PassCause::Unavailable => 1,
+                    PassCause::Unsure { .. } => 2,
+                };
+                (Some(kind), pass)
             }
             Word::Claim(finding, estimate_us) => {
                 let ratio_ppm = calibration.ratio_ppm(probe_ns)?;
@@ -233,6 +282,10 @@ impl<'a> Liars<'a> {
         (!open.has_reported(validator) && self.said.borrow_mut().insert((block, validator, kind)))
             .then_some(entry)
     }
+}
+
+fn times_off(estimate_us: u64, work_us: u64) -> f64 {
+    estimate_us.max(work_us) as f64 / estimate_us.min(work_us) as f64
 }
 
 fn unsigned<T>(message: T) -> Signed<T> {
