@@ -257,6 +257,7 @@ fn a_third_that_lies_about_its_lanes_lets_no_backer_escape() {
             (105, 0),
             "{third}"
         );
+        assert!(whole.bad_unbacked <= 3, "{third}: {}", whole.bad_unbacked);
     }
 }
 
