@@ -44,11 +44,6 @@ const BLOCKS: [&str; 6] = [
     "traffic = { work = '300ms', hot_shards = 1, hot_slot = '2500ms' }",
 ];
 
-/// So few machines can all overrate a block by a quarter. It is then no good block by any measure
-/// that the network has, so their biases are kept smaller.
-const FEW: u16 = 12;
-const LITTLE_BIAS: &str = "hardware.probe_bias = 0.04\nhardware.affinity = 0.04";
-
 impl Plan {
     /// Its own generator leaves the rest of the plan as the seed would have it without.
     pub(super) fn with_traffic(mut self) -> Self {
@@ -59,7 +54,6 @@ impl Plan {
         let backers = if is_gang { "group = 'liars'\n" } else { "" };
         let declares = pick(rng, &["", "declares = '300ms'"]);
         let mut scenario = vec![
-            if self.validators < FEW { LITTLE_BIAS } else { "" }.to_owned(),
             pick(rng, &BLOCKS).to_owned(),
             invalid(rng.random_range(0.0..3.0), backers),
             slow(1.0, pick(rng, &["4500ms", "8s", "30s"]), &format!("{backers}{declares}")),
