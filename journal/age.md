@@ -15,10 +15,11 @@ The two builds in turn, three times each, on a machine that others kept busy (lo
 | Start, 1 day of turnover, 900 validators | 16.7, 33.3, 21.5 s; 48 MiB | 3.9, 1.9, 3.7 s; 24 MiB |
 | Start, 10 days | 148, 134, 159 s; 266 MiB | 1.7, 1.7, 2.4 s; 23 MiB |
 
-On a quiet machine a start takes 1.4 to 1.5 s at 1, 10 and 100 days; checking 900 genesis keys is a millisecond each.
-`docs/storage.md` has that table. Its rows for turnover were measured while the index was committed at every handover.
-Generating 100 days of verdicts at full density (59 GB) had not ended after 800 s. The longest history measured was 35 days without disputes
-(20 million verdicts): an empty node voted after 0.42 to 0.58 s, and peaked at 56 MiB while it fetched them, against 24 MiB at full density.
+On a quiet machine a start takes about 1.4 s, nearly all of it for checking 900 genesis keys. `docs/storage.md` has the present table.
+
+100 days of verdicts are 59 GB, and no machine had the room. The generator's `--sparse` signs reports with zeros and leaves those pages out of the file,
+which keeps every length and offset and takes 20 GB. It writes a day in 9 s. On that history of 57.6 million verdicts, with one peer that held them, an empty node voted after
+0.46, 0.47 and 0.47 s and peaked at 36 MiB. It was watched fetching for only 30 s. Every ninth verdict of the holder was then found and proved.
 
 ## The state first
 
@@ -48,8 +49,7 @@ The file is unchanged. An index gives each era's place, each seat's tenures, the
 The first version committed the index at every handover. That is four more syncs on every node at once, and with 1.8 s syncs the fault simulation
 stood still for 21 s. It is now committed every 256 handovers and changes, so most networks never make one.
 
-An empty node still checks every handover, at 5 to 7 s for a day of turnover, so it misses 15 s from about the third day. Batching the pairings would leave that
-linear. Skipping eras needs headers that commit to the committee and the used keys, and trusts `f + 1` old keys where the chain of handovers trusts `q`.
+An empty node still fetches every handover before it votes: see [many handovers](many-handovers.md).
 
 A plain read of a proof could carry the first 2,048 parts, or none. It carries none, since a prefix is 2 MB that proves nothing. A client that gives
 `known_handovers` still gets 413, as 0.2.0 promised. The Python example moved from py_ecc to arkworks, at 2.5 ms a handover, and notes its progress in a file.
@@ -64,9 +64,27 @@ A plain read of a proof could carry the first 2,048 parts, or none. It carries n
 | `tree` and `index.redb` | 73 | 73 | 0 |
 | **Measured** | **646** | **592** | **About 475** |
 
-Half is 325, which is less than the signatures. Only aggregating them gets there, and that changes every client's reading of a dispute
-([aggregation](aggregation.md)). Packing the numbers by column gave 8%. Finding and proving a verdict went from 40 to 55 µs, the latter in a less optimized build.
-A thinner `tree` could give about 5% more, but every folder would have to rebuild it, at 4 s for each day of history. We left it.
+Half is 325, which is less than the signatures. Packing the numbers by column gave 8%. Finding and proving a verdict went from 40 to 55 µs, the latter in a less optimized build.
+
+We looked again. P2 is about the verdict, and its leaf hashes every report's signature. So a node that cannot give back those very bytes cannot prove
+the verdict, and every client that follows 0.2.0's formats hashes them. `verify` and `explain` also check each one, and judge the dispute again from all of them.
+
+| Option | MB a day, from 588 | What it costs |
+|---|---|---|
+| Compress the signatures | 585 | `xz -9` leaves 100.0% of 18,000 real ones, or 99.3% by column |
+| Keep `(e, s)` and work out `R` | 582 | `e` is as long as `R` |
+| Predict time and probe from the ratio, and code the rest by entropy | 578 | On 84 simulated disputes it takes 65 bits a report, against 77 |
+| Keep only the upper levels of `tree` | About 555 | Every folder rebuilds it, and a damaged verdict hides its neighbours' proofs |
+| All that loses nothing, at its floor | About 475 | |
+| Half-aggregate each verdict's signatures | 381 | It is one-way. No leaf can be hashed again, and it still misses 325 |
+| Keep only the signatures of the slashed | 175 | The same, and no one can check that a quorum spoke against them, which is P1. Undisputed verdicts keep none already |
+| Spread old signatures over the validators with an erasure code | About 175 | A read needs hundreds of peers, and wiping the rest loses it. Today one folder is enough |
+
+Only the first and third rows were tried; the others are sums. Each row that reaches 325 loses something, and none that loses nothing gains enough for a change of format. We built none.
+A later protocol can [aggregate](aggregation.md) reports before they are hashed.
+
+The generator gives each dispute all 900 reports, as the figure of 650 did. Simulated disputes of `steady`, `mixed` and `realistic` close with about 665,
+which makes 465 MB a day, of which 306 are signatures.
 
 ## Earlier figures
 

@@ -141,7 +141,7 @@ def newcomer(args: argparse.Namespace) -> None:
 
         for seat in range(EMPTY):
             network.start(args.lattice, seat)
-        era, node = network.until(0, is_voting)["era"], f"--node {network.url(0)}"
+        era, node = network.until(0, is_voting)["era"], f"--node {network.url(0)} --timeout 1h"
         new = EMPTY + 1
         lattice(f"keygen v{new} --address 127.0.0.1:{network.port + new}")
         began = time.monotonic()
