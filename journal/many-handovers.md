@@ -4,7 +4,7 @@
 
 `turnover` ends 3,000 eras a day, with six new operators in each. A node with only the genesis file needed 7 s to vote after a day of that, and 52 s after ten.
 The target is 15 s at any age. It paid 1.7 ms for each handover: a pairing check, twelve keys to decode and 24 to index. It asked for 32 datagrams
-a round trip, so on a path of 80 ms the fetching alone would take twice as long again. A new operator could not even begin until the seat was its own, and the seat stood empty meanwhile.
+a round trip, so on a path of 80 ms the fetching alone would take three minutes. A new operator could not even begin until the seat was its own, and the seat stood empty meanwhile.
 
 ## The options
 
@@ -34,7 +34,7 @@ checked together, and kept up to the first that is false. Each signature has a r
 Of 17 s, the checks now take 7 and the index 6. Keys land at random in the index, so a commit's cost grows with it, and 100 days take 330 s.
 Larger commits came too near the limit of 64 MiB; as it is, a node of 900 peaks at 45.
 
-**So an emptied node still misses 15 s from about the ninth day of turnover.** That is 160,000 new keys, which 900 operators who rotate as often as the rules allow need three years for.
+**So an emptied node still misses 15 s from about the ninth day of turnover.** That is 160,000 new keys, which 900 operators who rotate as often as the rules allow need over three years for.
 
 ## Wrong guesses
 
