@@ -53,6 +53,8 @@ pub enum Hints {
     Skewed,
     /// An honest estimate that is over 1.5 times off, so that its author has company.
     Echo,
+    /// Just near enough to the wildest honest hint to make its author lean further out.
+    Lure,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -76,6 +78,9 @@ pub struct Tactic {
     /// They object only to blocks of this age.
     #[arg(long, default_value_t = 0)]
     from_age_s: u64,
+    /// They object only where an honest approval is so many times off.
+    #[arg(long)]
+    ambush: Option<f64>,
     #[arg(long, default_value = "fellows")]
     escape: Escape,
     #[arg(long)]
@@ -156,6 +161,12 @@ impl<'a> Liars<'a> {
             Hints::Skewed if truth == Truth::Good => work_us * self.tactic.percent / 100,
             Hints::Skewed => 999_000,
             Hints::Echo => self.wildest_us(open).filter(|&us| times_off(us, work_us) > 1.5)?,
+            Hints::Lure => {
+                match self.wildest_us(open).filter(|&us| times_off(us, work_us) > 1.3)? {
+                    wildest_us if wildest_us < work_us => wildest_us * 10 / 22,
+                    wildest_us => wildest_us * 22 / 10,
+                }
+            }
         };
         estimate_us.try_into().ok()
     }
@@ -169,6 +180,11 @@ impl<'a> Liars<'a> {
         all.filter(|&(id, _)| !self.has(id))
             .map(|(_, us)| us)
             .max_by(|a, b| off(a).total_cmp(&off(b)))
+    }
+
+    fn has_outlier(&self, open: &OpenBlock, work_us: u64, times: f64) -> bool {
+        let mut honest = open.evidence.iter().filter(|it| !self.has(it.validator));
+        honest.any(|it| times_off(it.estimate_us, work_us) > times)
     }
 
     fn on_good(
@@ -185,6 +201,7 @@ impl<'a> Liars<'a> {
             && ledger.now_us() >= open.logged_us + tactic.from_age_s * 1_000_000;
         if has_begun
             && is_ripe
+            && tactic.ambush.is_none_or(|times| self.has_outlier(open, work_us, times))
             && let Some(opener) = free.find(|&id| !open.has_reported(id))
         {
             return vec![(opener, Word::Claim(Finding::Timeout, rules.check_limit_us))];
@@ -284,7 +301,7 @@ impl<'a> Liars<'a> {
     }
 }
 
-fn times_off(estimate_us: u64, work_us: u64) -> f64 {
+pub fn times_off(estimate_us: u64, work_us: u64) -> f64 {
     estimate_us.max(work_us) as f64 / estimate_us.min(work_us) as f64
 }
 

@@ -35,6 +35,15 @@ struct Args {
     /// Every good block's length. By default they vary, as in scenarios.
     #[arg(long, value_parser = parse_duration)]
     work: Option<Duration>,
+    /// The median of those varying lengths.
+    #[arg(long, default_value = "300ms")]
+    median: String,
+    /// The workload: chain, or memory with its uneven units.
+    #[arg(long, default_value = "chain")]
+    workload: String,
+    /// So many honest machines change their speed, in the second minute.
+    #[arg(long, default_value_t = 0)]
+    upgraded: u16,
     #[arg(long, default_value_t = 0.04)]
     jitter: f64,
     /// The time between heights. By default the planner's pace.
@@ -72,9 +81,14 @@ impl Args {
              groups.liars = {{ count = {}, pick = '{pick}' }}\n",
             self.liars.unwrap_or(validators / 3).max(1)
         );
+        let Self { median, workload, upgraded, .. } = self;
+        text += &format!("traffic.work = '{median}'\ntraffic.workload = '{workload}'\n");
         if *producers > 0 {
             text +=
-                &format!("traffic = {{ hot_shards = {producers}, hot_slot = '{their_slot}' }}\n");
+                &format!("traffic.hot_shards = {producers}\ntraffic.hot_slot = '{their_slot}'\n");
+        }
+        if *upgraded > 0 {
+            text += &format!("groups.upgraded = {{ count = {upgraded} }}\n");
         }
         text += "[[event]]\nat = '0s'\nkind = 'slow-blocks'\nper_minute = 0.001\nwork = '30s'\n\
                  group = 'liars'\ndata_for = 'all'\n\
@@ -82,6 +96,10 @@ impl Args {
         if self.censor {
             text += "[[event]]\nat = '20s'\nkind = 'censor'\ngroup = 'liars'\n\
                      [[event]]\nat = '20s'\nkind = 'lag'\ngroup = 'liars'\ndelay = '300ms'\n";
+        }
+        if *upgraded > 0 {
+            text += "[[event]]\nat = '60s'\nuntil = '120s'\nkind = 'hardware-change'\n\
+                     group = 'upgraded'\nfactor = 0.6\n";
         }
         let mut plan = Plan::new(Scenario::parse(&text)?);
         for block in &mut plan.blocks {

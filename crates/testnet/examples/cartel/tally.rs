@@ -1,7 +1,8 @@
 //! What an attack cost the honest and the liars.
 
+use crate::liars::times_off;
 use lattice_ledger::{Effects, INITIAL_STAKE, Ledger};
-use lattice_protocol::{Decision, ValidatorId};
+use lattice_protocol::{Decision, Finding, ValidatorId};
 use lattice_testnet::{
     plan::{Plan, Truth},
     records::Records,
@@ -20,6 +21,8 @@ pub struct Tally {
     lengths: usize,
     /// Lengths that are off by more than 1.5 times.
     forged: usize,
+    /// Honest approvals of good blocks: all, and those over 1.5, 1.75 and 2 times off.
+    approvals: [usize; 4],
 }
 
 impl Tally {
@@ -45,6 +48,20 @@ impl Tally {
             self.lengths += 1;
             self.forged += usize::from(!(1.0 / 1.5..1.5).contains(&error));
         }
+        for (block, report) in &effects.counted {
+            let block = plan.block(block.shard, block.slot).filter(|it| it.truth == Truth::Good);
+            let is_honest = liars.binary_search(&report.validator).is_err();
+            let Some(block) = block.filter(|_| is_honest && report.finding == Finding::Valid)
+            else {
+                continue;
+            };
+            let floored = |us: u64| us.max(plan.rules().floor_us);
+            let off =
+                times_off(floored(report.estimate_us), floored(block.work.as_micros() as u64));
+            for (count, least) in self.approvals.iter_mut().zip([0.0, 1.5, 1.75, 2.0]) {
+                *count += usize::from(off > least);
+            }
+        }
         let is_suspect =
             |id: &_| ledger.is_suspected_co_scaler(*id) && liars.binary_search(id).is_err();
         self.suspects = self.suspects.max((0..plan.rules().validators).filter(is_suspect).count());
@@ -53,7 +70,8 @@ impl Tally {
 
     /// The first so many shards' `producers` are liars.
     pub fn line(&self, records: &Records, producers: u16) -> String {
-        let Self { ledger, disputes, free, free_rejections, suspects, lengths, forged } = self;
+        let Self { ledger, disputes, free, free_rejections, suspects, lengths, forged, approvals } =
+            self;
         let (ledger, liars) = (ledger.as_ref().expect("it ran"), &records.plan.groups["liars"]);
         let (mut waits_s, mut rejected, mut undisputed) = (Vec::new(), 0, 0);
         let (mut theirs, mut accepted, mut longest_s) = (0, 0, 0f64);
@@ -86,7 +104,7 @@ impl Tally {
             "good {} rejected {rejected} (undisputed {undisputed}) late {late} wait {median:.1}/{longest:.1} s | \
              theirs {theirs} accepted {accepted} longest {longest_s:.0} s | disputes {disputes} free {free} (good rejected {free_rejections}) | \
              liars benched {} stakes {:.1} | honest benched {} stakes {:.1} suspects {suspects} trim {}% | \
-             lengths {lengths} forged {forged}",
+             lengths {lengths} forged {forged} | approvals {approvals:?}",
             waits_s.len(),
             benched[1],
             stakes[1],
