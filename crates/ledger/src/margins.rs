@@ -24,7 +24,7 @@ pub(crate) fn backing_prefix<'a>(
 }
 
 fn may_vouch(roster: &Roster, validator: ValidatorId, answer: Answer) -> bool {
-    answer == Answer::Within && roster.get(validator).benched.is_none()
+    answer == Answer::Within && roster.get(validator).may_vouch()
 }
 
 /// B2 and B4: its backers, if it is backed now.
@@ -73,6 +73,11 @@ pub fn helps_refuse(rules: &Rules, answer: Answer) -> bool {
     answer.opposes() && !(answer.supports() && rules.majority() <= REJECTING_MARGIN.into())
 }
 
+/// B3 and D1: liars cannot bring this about on a good block.
+pub(crate) fn is_opposed(rules: &Rules, open: &OpenBlock) -> bool {
+    has_rejecting_margin(rules, open, |answer| helps_refuse(rules, answer))
+}
+
 /// B5. An objection would have opened a dispute, so every report approves.
 pub(crate) fn is_accepted(rules: &Rules, open: &OpenBlock) -> bool {
     let margin = accepting_margin(rules);
@@ -96,7 +101,7 @@ pub(crate) fn rejection(
     now_us: u64,
 ) -> Option<Reason> {
     let is_refused = || {
-        has_rejecting_margin(rules, open, |it| helps_refuse(rules, it))
+        is_opposed(rules, open)
             // An early objection may have been the last answer, after this height's backing.
             || (is_split(rules, open, now_us) && backers(rules, roster, open, now_us).is_none())
     };

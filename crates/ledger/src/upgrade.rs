@@ -1,7 +1,7 @@
 //! The state that this protocol takes over from an earlier one.
 
 use crate::{
-    AlarmRecord, Answer, Bench, Dispute, Effects, Ledger, OpenBlock, Phase, Validator,
+    AlarmRecord, Answer, Bench, BenchCause, Dispute, Effects, Ledger, OpenBlock, Phase, Validator,
     alarms::Alarms, governance::Governance, roster::Roster, shard::Shard,
 };
 use lattice_frozen::{Inheritance, Replayed, inheritance as old};
@@ -48,7 +48,12 @@ impl From<Replayed> for Effects {
 /// upgrade. So all but the absent count as just heard, and open disputes wait for them.
 fn validator(old: &old::Validator, now_us: u64) -> Validator {
     let bench = |bench: old::Bench| Bench {
-        cause: recode(&bench.cause),
+        cause: match bench.cause {
+            old::BenchCause::Backer => BenchCause::Backer,
+            old::BenchCause::Witness => BenchCause::Witness,
+            old::BenchCause::Unconfirmed => BenchCause::Unconfirmed,
+            old::BenchCause::Objector => BenchCause::Objector,
+        },
         since_us: bench.since_us,
         is_for_slash: old.slashes > 0,
     };

@@ -62,8 +62,8 @@ impl Round<'_> {
             && (!self.are_seats_behind || has_turn)
     }
 
-    /// The sample goes first until it bears the opener out (V2). Liars answer at once, and would
-    /// otherwise clear one of their own.
+    /// The sample goes first until most of it is against the block, which tells a long dispute from a
+    /// quick one. Liars answer at once, so the first few reports cannot.
     pub fn seat_sample(&mut self, block: usize) {
         let open = self.blocks[block];
         let sample = open.sample(self.ledger.rules_of(open));

@@ -177,6 +177,11 @@ impl Round<'_> {
         for validator in free.take(self.settings.openers).collect::<Vec<_>>() {
             self.ask(block, validator, DutyKind::Check, Priority::Urgent);
         }
+        // Those who are left may be liars. Then it takes a margin of objections (D1).
+        let benched = self.ledger.validators().iter().filter(|it| it.benched.is_some()).count();
+        if benched > self.everyone().len() - self.ledger.rules().quorum() {
+            self.seat_call(block, self.cheapest(block, &[Goal::Refuse]), DutyKind::Check);
+        }
     }
 
     /// An answer that is due stays owed, or a staller could make the choice of walk flap for ever.

@@ -83,19 +83,31 @@ fn lying_passes_neither_spare_a_false_opener_nor_blame_the_producer() {
     assert_eq!(benched(&net, &liars), 1);
 }
 
-/// A limit that `docs/promises.md` states: the log does not show which unconfirmed openers lied.
+/// Whether its objection opened a dispute, which then ran out.
+fn open_in_vain(net: &mut Net, opener: ValidatorId) -> bool {
+    let block = net.backed_without(opener);
+    let opens = net.log(&[report(opener, block, timeout())]).opened == [block];
+    opens && net.verdict_within(35).alarm == Some(Alarm::NoQuorum)
+}
+
 #[test]
-fn one_honest_opener_on_a_full_bench_gives_each_liar_one_more_rejection() {
+fn honest_openers_on_the_bench_release_no_liar() {
     let mut net = Net::new(30, 3, 5);
-    let mut open_in_vain = |opener| {
-        let block = net.backed_without(opener);
-        let opens = net.log(&[report(opener, block, timeout())]).opened == [block];
-        opens && net.verdict_within(35).alarm == Some(Alarm::NoQuorum)
-    };
-    let (liars, honest) = (0..10, 10);
-    assert!(liars.clone().all(&mut open_in_vain) && open_in_vain(honest));
-    assert!(liars.clone().all(&mut open_in_vain));
-    assert!(liars.clone().all(|liar| net.benched(liar).is_some()) && net.benched(honest).is_none());
+    assert!((0..20).all(|opener| open_in_vain(&mut net, opener)));
+    assert!(!(0..10).any(|liar| open_in_vain(&mut net, liar)));
+}
+
+#[test]
+fn with_everyone_benched_a_margin_of_objections_opens_a_dispute_and_a_third_does_not() {
+    let mut net = Net::new(30, 3, 5);
+    assert!((0..30).all(|opener| open_in_vain(&mut net, opener)));
+    let (block, backers) = net.backed();
+    let objectors = net.unreported(block);
+    for _ in 0..2 {
+        assert_eq!(net.report_all(&objectors[..10], block, timeout()).opened, []);
+    }
+    assert_eq!(net.report_all(&objectors[10..], block, timeout()).opened, [block]);
+    assert_eq!(net.report_all(&objectors, block, timeout()).verdicts[0].slashed, backers);
 }
 
 #[test]

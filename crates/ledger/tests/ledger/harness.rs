@@ -129,7 +129,7 @@ impl Net {
     pub fn backers(&self, block: BlockRef) -> Vec<ValidatorId> {
         let open = self.open(block);
         let mut backers = self.order(block);
-        backers.retain(|&validator| self.benched(validator).is_none());
+        backers.retain(|&validator| self.ledger.validator(validator).may_vouch());
         let last = backers[usize::from(open.backing_margin) - 1];
         let place = self.order(block).iter().position(|&validator| validator == last).unwrap();
         open.order.first(place + 1).to_vec()

@@ -33,18 +33,26 @@ fn an_opener_starts_no_second_dispute_until_a_verdict_clears_it() {
 }
 
 #[test]
-fn the_benched_keep_their_places_without_a_slash_but_neither_open_nor_vouch() {
+fn the_benched_keep_their_places_without_a_slash_and_only_the_unconfirmed_vouch() {
     let mut net = Net::new(12, 1, 3);
     let (block, _, opener) = net.disputed();
     assert_eq!(net.verdict_within(35).block(), block);
-    assert_eq!(net.benched(opener), Some(BenchCause::Unconfirmed));
-    let other = net.backed_without(opener);
-    assert_eq!(net.log_one(report(opener, other, timeout())), Refusal::MayNotOpen.into());
+    let (block, backers, _) = net.disputed();
+    net.report_all(&net.unreported(block)[..6], block, timeout());
+    assert!(net.verdict_within(35).slashed.is_empty());
 
     let blocks: Vec<_> = (0..80).map(|_| net.submit()).collect();
-    let led = blocks.into_iter().find(|&block| net.order(block)[0] == opener).unwrap();
-    net.log_one(report(opener, led, valid(400)));
-    assert_eq!(net.open(led).phase, Phase::Backing);
+    for (benched, cause, phase) in [
+        (opener, BenchCause::Unconfirmed, Phase::Checking),
+        (backers[0], BenchCause::Backer, Phase::Backing),
+    ] {
+        assert_eq!(net.benched(benched), Some(cause));
+        let other = net.backed_without(benched);
+        assert_eq!(net.log_one(report(benched, other, timeout())), Refusal::MayNotOpen.into());
+        let led = *blocks.iter().find(|&&block| net.order(block)[0] == benched).unwrap();
+        net.log_one(report(benched, led, valid(400)));
+        assert_eq!(net.open(led).phase, phase);
+    }
 }
 
 #[test]

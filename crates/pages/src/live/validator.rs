@@ -60,7 +60,9 @@ fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Mark
         ]))
         @if let Some(bench) = ledger.validator(validator).benched {
             p #bench {
-                "It can neither vouch nor open a dispute, because it " (benched_for(bench.cause)) ", "
+                @if ledger.validator(validator).may_vouch() { "It cannot open a dispute" }
+                @else { "It can neither vouch nor open a dispute" }
+                ", because it " (benched_for(bench.cause)) ", "
                 (ago(ledger, bench.since_us))
                 @for verdict in disputes_closed_at(history, bench.since_us)? {
                     @if Dispute::new(history.succession().rules_at(verdict.logged_us), &verdict, validator_link).goes_against(validator) {

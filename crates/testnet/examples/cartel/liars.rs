@@ -250,7 +250,7 @@ impl<'a> Liars<'a> {
             let drawn = ours(ledger.backing_prefix(open, answer).unwrap_or_default());
             let mut lacking = rules.backers;
             let word = |id: ValidatorId| {
-                let vouches = lacking > 0 && ledger.validator(id).benched.is_none();
+                let vouches = lacking > 0 && ledger.validator(id).may_vouch();
                 lacking -= u16::from(vouches);
                 (id, Word::Claim(Finding::Valid, if vouches { 999_000 } else { 1_395_000 }))
             };
