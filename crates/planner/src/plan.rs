@@ -143,6 +143,9 @@ impl Planner {
             {
                 plan.turn_us = open.logged_us + settings.set_back_us;
             }
+            if open.dispute().is_none() && door.is_often_refused(settings, shard) {
+                plan.turn_us = open.logged_us + 2 * settings.furthest_turn_us;
+            }
             let was_asked = |id| plan.share(id).was_asked;
             plan.peers = plan.peers.follow(ledger, open, asked, was_asked);
             plan.shares.clear_tasks();
