@@ -62,6 +62,21 @@ fn a_shards_new_blocks_overtake_its_backlog_which_then_goes_oldest_first() {
 }
 
 #[test]
+fn they_overtake_a_heavy_one_of_over_twelve_slots_counting_its_open_blocks() {
+    let is_overtaken = |shards: u16, highest: u32| {
+        let (mut pool, mut net) = (Pool::default(), Planned::new(4, 1, 1));
+        let blocks = |slots: std::ops::Range<u32>| {
+            Vec::from_iter(slots.flat_map(|slot| (0..shards).map(move |at| entry(at, slot, 1))))
+        };
+        net.act(|net| net.log(&blocks(0..4)));
+        pool.add(0, blocks(4..highest + 1));
+        select(&mut pool, &net, ROOMY).entries.contains(&entry(0, highest - 2, 1))
+    };
+    assert!(is_overtaken(20, 13));
+    assert!(!is_overtaken(20, 12) && !is_overtaken(1, 13));
+}
+
+#[test]
 fn a_busy_shards_last_place_goes_to_a_block_that_was_overtaken() {
     let (mut pool, mut net) = (Pool::default(), Planned::new(90, 1, 1));
     net.act(|net| net.log(&Vec::from_iter((100..107).map(|slot| entry(0, slot, 1)))));
