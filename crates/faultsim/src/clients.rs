@@ -15,7 +15,7 @@ use lattice_testnet::{
 use std::sync::Arc;
 
 const RETRY_AFTER: Millis = 2000;
-/// A producer makes no block while it has one that is this old and not logged. P5 covers a minute's backlog.
+/// A producer makes no block while it has one that is this old and not logged.
 const LONGEST_BACKLOG: Millis = 60_000;
 
 pub struct Made {

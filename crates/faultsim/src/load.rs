@@ -2,11 +2,11 @@
 
 use crate::{
     Millis,
-    keys::{Keys, SHARDS},
+    keys::{Keys, SHARDS, quorum_of},
     plan::{FOR_GOOD, Plan},
 };
-use lattice_execution::{Lane, Output, Place, Runner, Worker};
-use lattice_ledger::Ledger;
+use lattice_execution::{Lane, LaneFigures, Output, Place, Runner, Worker};
+use lattice_ledger::{Ledger, near_limit_us};
 use lattice_planner::{Agenda, Duty, Planner};
 use lattice_protocol::{BlockRef, ValidatorId};
 use lattice_testnet::{
@@ -93,6 +93,20 @@ impl Load {
         self.now.store(now, Relaxed);
     }
 
+    /// The time for one run of each block, on the slowest machine that a quorum of these needs.
+    pub fn lane_time(&self, blocks: impl Iterator<Item = BlockRef>, machines: &[usize]) -> Millis {
+        let rules = self.script.rules();
+        let work = |BlockRef { shard, slot, .. }| {
+            let work = self.script.block(shard, slot).expect("a planned block").work;
+            work.min(Duration::from_micros(near_limit_us(rules)))
+        };
+        let mut slowness: Vec<_> =
+            machines.iter().map(|&index| self.script.machines[index].slowness).collect();
+        slowness.sort_by(f64::total_cmp);
+        let slowest = slowness[quorum_of(rules.validators) - 1];
+        blocks.map(work).sum::<Duration>().mul_f64(slowest).as_millis() as Millis
+    }
+
     /// Call it inside the process's runtime.
     pub fn spawn_lane(
         &self,
@@ -154,6 +168,8 @@ async fn drive(
         busy_until += Duration::from_micros(turn.hold_us);
         tokio::time::sleep_until(busy_until).await;
         if let Some(output) = turn.output {
+            let LaneFigures { executions, busy_us, check_us, .. } = lane.figures();
+            tracing::debug!(executions, busy_us, check_us, ?output, "lane");
             outputs.send(output).await.ok()?;
         }
     }

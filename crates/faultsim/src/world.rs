@@ -17,7 +17,9 @@ use anyhow::{Context, Result, ensure};
 use lattice_ledger::OpenBlock;
 use lattice_node::{Handle, Wait};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Alarm, Finality, Reason, Role, ValidatorId, Verdict, VoteKind, era_of};
+use lattice_protocol::{
+    Alarm, BlockRef, Finality, Reason, Role, ValidatorId, Verdict, VoteKind, era_of,
+};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
@@ -64,6 +66,8 @@ pub struct Summary {
     pub longest_standstill_ms: u64,
     /// It missed the minute, outside P5's envelope.
     pub was_late: bool,
+    /// When P5 began to apply, the work that waited for the slowest lane that a quorum needed.
+    pub backlog_ms: u64,
     /// From when P5 applied until all healed machines served a verdict on every block.
     pub recovery_ms: u64,
     /// The longest that one of the last blocks waited for that while P5 applied, by its kind.
@@ -253,6 +257,10 @@ impl<'a> World<'a> {
             // It stops if seats go to new operators, who cannot be told from wiped ones.
             if is_owed || self.losses.is_quorum_up(self.plan, &self.healed) {
                 last_owed = self.now;
+                if !debt.has_begun() {
+                    self.summary.backlog_ms = self.backlog();
+                    debt = Debt::with_backlog(self.summary.backlog_ms);
+                }
                 debt.run(self.now, STEP);
                 self.check_progress(&debt)?;
             } else if self.now >= last_owed + WATCHED_FOR {
@@ -262,6 +270,17 @@ impl<'a> World<'a> {
         }
         self.summary.recovery_ms = debt.since(start);
         Ok(true)
+    }
+
+    fn backlog(&self) -> Millis {
+        let lane_ms = self.load.lane_time(self.undecided(), &self.healed);
+        tracing::info!(ms = self.now, lane_ms, "verdicts are owed");
+        lane_ms
+    }
+
+    fn undecided(&self) -> impl Iterator<Item = BlockRef> {
+        let made = self.clients.made.iter().map(|made| made.block);
+        made.filter(|block| !self.history.decided.contains_key(block))
     }
 
     fn check_progress(&mut self, debt: &Debt) -> Result<()> {
@@ -292,8 +311,11 @@ impl<'a> World<'a> {
         };
         let newest = self.clients.made.last().map_or(0, |made| made.at);
         let mut longest = debt.since(newest.max(self.swapped_at));
+        if self.all_take_part() {
+            longest = longest.saturating_sub(debt.excess());
+        }
         for made in self.clients.made.iter().filter(is_awaited) {
-            longest = longest.max(debt.since(made.at));
+            longest = longest.max(debt.wait_of(made.at));
             if let Some(kind) = made.kind {
                 let of_kind = &mut self.summary.longest_waits_ms[kind as usize];
                 *of_kind = debt.since(made.at).max(*of_kind);
@@ -482,23 +504,19 @@ impl<'a> World<'a> {
     fn has_recovered(&self) -> bool {
         let blocks = self.clients.made.len() as u64;
         self.clients.is_finished()
-            && self.healed.iter().all(|&index| {
-                let takes_part = |node: &Handle| {
-                    node.is_ready() && !node.settled().ledger.awaits_hello(node.validator())
-                };
-                self.readers[index].verdicts == blocks
-                    && self.machines[index].serving().is_some_and(|p| takes_part(&p.handle))
-            })
+            && self.healed.iter().all(|&index| self.readers[index].verdicts == blocks)
+            && self.all_take_part()
+    }
+
+    fn all_take_part(&self) -> bool {
+        let takes_part = |Process { handle: node, .. }: &Process| {
+            node.is_ready() && !node.settled().ledger.awaits_hello(node.validator())
+        };
+        self.healed.iter().all(|&index| self.machines[index].serving().is_some_and(takes_part))
     }
 
     fn describe(&self) -> String {
-        let undecided = self
-            .clients
-            .made
-            .iter()
-            .map(|made| made.block)
-            .filter(|b| !self.history.decided.contains_key(b));
-        let undecided: Vec<_> = undecided.map(|block| (block.shard, block.slot)).collect();
+        let undecided: Vec<_> = self.undecided().map(|block| (block.shard, block.slot)).collect();
         let nodes = self.healed.iter().filter_map(|&index| {
             let handle = &self.machines[index].process.as_ref()?.handle;
             let (stats, is_ready) = (handle.stats(), handle.is_ready());
