@@ -8,7 +8,7 @@ use crate::{
     shares::{Share, Shares},
 };
 use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, accepting_margin};
-use lattice_protocol::{BlockRef, ValidatorId};
+use lattice_protocol::{BlockRef, Rules, ValidatorId};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
@@ -21,6 +21,8 @@ pub(crate) struct Plan {
     pub crew: Option<Crew>,
     /// W3: most of the answers that are due have come, so the rest are to blame for their silence.
     pub is_answerable: bool,
+    /// W10: its data has been kept from so many that it takes several blocks' runs.
+    is_withheld: bool,
     pub peers: Peers,
     pub shares: Shares,
 }
@@ -52,6 +54,7 @@ impl Plan {
             work_us: 0,
             crew: None,
             is_answerable: false,
+            is_withheld: false,
             peers: Peers::default(),
             shares: Shares::new(validators),
         }
@@ -81,6 +84,14 @@ impl Plan {
             }
         }
         [asked, answered, overdue]
+    }
+
+    /// A third that passes makes a good block take twice its margin in runs, and hardly ever four times.
+    fn looks_withheld(&self, rules: &Rules, open: &OpenBlock) -> bool {
+        let most = 4 * usize::from(accepting_margin(rules));
+        open.evidence.len() > most
+            && open.evidence.iter().filter(|it| self.share(it.validator).was_asked).count() > most
+            && 4 * open.count_answers(|answer| answer == Answer::Unable) > most
     }
 
     fn review_crew(&mut self, settings: &Settings, ledger: &Ledger, open: &OpenBlock, doubt: bool) {
@@ -135,16 +146,14 @@ impl Planner {
                 None if had_crew => seat_work_us(&plan),
                 None => plan.work_us,
             };
-            // A producer that withholds its data from some must not take the lanes of all the rest.
-            let (runs, is_unable) = (open.evidence.len(), |answer| answer == Answer::Unable);
-            if open.dispute().is_none()
-                && runs > 3 * usize::from(accepting_margin(rules))
-                && 4 * open.count_answers(is_unable) > runs
-            {
-                plan.turn_us = open.logged_us + settings.set_back_us;
-            }
-            if open.dispute().is_none() && door.is_often_refused(settings, shard) {
-                plan.turn_us = open.logged_us + 2 * settings.furthest_turn_us;
+            if open.dispute().is_none() {
+                if !plan.is_withheld && plan.looks_withheld(rules, open) {
+                    plan.is_withheld = true;
+                    door.blame(settings, shard);
+                }
+                if plan.is_withheld || door.is_often_blamed(settings, shard) {
+                    plan.turn_us = open.logged_us + settings.last_turn_us;
+                }
             }
             let was_asked = |id| plan.share(id).was_asked;
             plan.peers = plan.peers.follow(ledger, open, asked, was_asked);
