@@ -10,7 +10,7 @@ use lattice_ledger::{Ledger, near_limit_us};
 use lattice_planner::{Agenda, Duty, Planner};
 use lattice_protocol::{BlockRef, ValidatorId};
 use lattice_testnet::{
-    conduct::{Backers, Conduct, Objections},
+    conduct::{Backers, Conduct, Objections, Objectors},
     machine::Hardware,
     plan::{Plan as Script, PlannedBlock, Truth},
     scenario::{self, Event, Scenario},
@@ -55,6 +55,7 @@ impl Kind {
 pub struct Load {
     pub script: Arc<Script>,
     backers: Backers,
+    objectors: Objectors,
     now: Arc<AtomicU64>,
 }
 
@@ -86,7 +87,8 @@ impl Load {
             .zip(&plan.last_blocks)
             .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind));
         script.blocks.sort_by_key(|block| (block.slot, block.shard));
-        Self { script: Arc::new(script), backers: Backers::default(), now: Arc::default() }
+        let (backers, objectors, now) = Default::default();
+        Self { script: Arc::new(script), backers, objectors, now }
     }
 
     pub fn set_time(&self, now: Millis) {
@@ -113,9 +115,9 @@ impl Load {
         me: ValidatorId,
         outputs: mpsc::Sender<Output>,
     ) -> impl Worker + use<> {
-        let Self { script, backers, now } = self.clone();
+        let Self { script, backers, objectors, now } = self.clone();
         let mut objections = Objections::new(script.clone(), Some(me));
-        objections.backers = backers;
+        (objections.backers, objections.objectors) = (backers, objectors);
         let clock = move || Duration::from_millis(now.load(Relaxed));
         let machine = VirtualMachine(Hardware::new(&script, me, clock.clone()));
         let lane = Lane::at(Place::alone(), machine, script.rules().clone());
