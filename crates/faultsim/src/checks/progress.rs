@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, ops::Range};
 pub const PROMISED: Millis = 60_000;
 /// The work that the envelope's backlog leaves its slowest lane: 400 blocks of 0.48 s, each run by
 /// 41 of 600, on a machine 2.24 times as slow as the median.
-const PROMISED_BACKLOG: Millis = 30_000;
+pub const PROMISED_BACKLOG: Millis = 30_000;
 
 /// The honest machines that have lost data.
 #[derive(Default)]
