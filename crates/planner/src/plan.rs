@@ -15,6 +15,8 @@ pub(crate) struct Plan {
     pub block: BlockRef,
     /// Lanes and leaders serve blocks in the order of these log times.
     pub turn_us: u64,
+    /// Its turn if its shard were not often blamed.
+    own_turn_us: u64,
     /// A median machine's time for one answer.
     pub work_us: u64,
     /// From its head start or its dispute on.
@@ -51,6 +53,7 @@ impl Plan {
         Self {
             block: open.reference,
             turn_us,
+            own_turn_us: turn_us,
             work_us: 0,
             crew: None,
             is_answerable: false,
@@ -151,7 +154,11 @@ impl Planner {
                     plan.is_withheld = true;
                     door.blame(settings, shard);
                 }
-                if plan.is_withheld || door.is_often_blamed(settings, shard) {
+                // More than can lie have run it, so it is not like those that its shard is blamed for.
+                let is_sound = approvals > usize::from(rules.validators) - rules.quorum();
+                if is_sound && !plan.is_withheld {
+                    plan.turn_us = plan.own_turn_us;
+                } else if plan.is_withheld || door.is_often_blamed(settings, shard) {
                     plan.turn_us = open.logged_us + settings.last_turn_us;
                 }
             }
