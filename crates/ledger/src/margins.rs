@@ -78,6 +78,19 @@ pub(crate) fn is_opposed(rules: &Rules, open: &OpenBlock) -> bool {
     has_rejecting_margin(rules, open, |answer| helps_refuse(rules, answer))
 }
 
+/// D1. With a third down and a lying backer, the honest are no majority of all. A censor can shrink
+/// the living, but not to where liars alone would do.
+pub(crate) fn is_opposed_by_the_living(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    now_us: u64,
+) -> bool {
+    let living = || roster.validators().iter().filter(|it| it.is_heard_lately(now_us)).count();
+    let opposers = open.count_answers(|answer| helps_refuse(rules, answer));
+    opposers > usize::from(rules.validators) - rules.quorum() && 2 * opposers > living()
+}
+
 /// B5. An objection would have opened a dispute, so every report approves.
 pub(crate) fn is_accepted(rules: &Rules, open: &OpenBlock) -> bool {
     let margin = accepting_margin(rules);

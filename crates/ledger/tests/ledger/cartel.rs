@@ -98,6 +98,25 @@ fn honest_openers_on_the_bench_release_no_liar() {
 }
 
 #[test]
+fn with_a_third_dead_most_of_the_living_open_a_dispute_though_benched() {
+    for (are_all_heard, opens) in [(false, true), (true, false)] {
+        let mut net = Net::new(6, 1, 2);
+        assert!((0..6).all(|opener| open_in_vain(&mut net, opener)));
+        if are_all_heard {
+            net.greet(0..6);
+        }
+        let (block, _) = net.backed();
+        let objectors = net.unreported(block);
+        for _ in 0..2 {
+            assert_eq!(net.report_all(&objectors[..2], block, timeout()).opened, []);
+        }
+        net.report_all(&objectors[2..3], block, timeout());
+        net.report_all(&objectors[..3], block, timeout());
+        assert_eq!(net.open(block).dispute().is_some(), opens);
+    }
+}
+
+#[test]
 fn with_everyone_benched_a_margin_of_objections_opens_a_dispute_and_a_third_does_not() {
     let mut net = Net::new(30, 3, 5);
     assert!((0..30).all(|opener| open_in_vain(&mut net, opener)));
