@@ -90,11 +90,14 @@ impl Plan {
     }
 
     /// A third that passes makes a good block take twice its margin in runs, and hardly ever four times.
-    fn looks_withheld(&self, rules: &Rules, open: &OpenBlock) -> bool {
+    fn looks_withheld(&self, rules: &Rules, open: &OpenBlock, lateness: &Lateness) -> bool {
+        let is_starved = |&(id, &answer): &(ValidatorId, &Answer)| {
+            answer == Answer::Unable && !lateness.is_written_off(id)
+        };
         let most = 4 * usize::from(accepting_margin(rules));
         open.evidence.len() > most
             && open.evidence.iter().filter(|it| self.share(it.validator).was_asked).count() > most
-            && 4 * open.count_answers(|answer| answer == Answer::Unable) > most
+            && 4 * (0..).zip(&open.answers).filter(is_starved).count() > most
     }
 
     fn review_crew(&mut self, settings: &Settings, ledger: &Ledger, open: &OpenBlock, doubt: bool) {
@@ -150,7 +153,7 @@ impl Planner {
                 None => plan.work_us,
             };
             if open.dispute().is_none() {
-                if !plan.is_withheld && plan.looks_withheld(rules, open) {
+                if !plan.is_withheld && plan.looks_withheld(rules, open, lateness) {
                     plan.is_withheld = true;
                     door.blame(settings, shard);
                 }
