@@ -118,16 +118,18 @@ impl Round<'_> {
     /// W9: the plan may be counting on the dead. They go unblamed while over `n − q` look late, and
     /// on a node that has just started and has seen no one answer.
     fn invite_to_stalled_blocks(&mut self) {
-        let is_stalled = |&block: &usize| {
-            self.ledger.now_us() >= self.blocks[block].answered_us + self.settings.lost_after_us
-        };
-        let mut stalled: Vec<_> = (0..self.blocks.len()).filter(is_stalled).collect();
+        let mut stalled: Vec<_> =
+            (0..self.blocks.len()).filter(|&it| self.is_stalled(it)).collect();
         stalled.sort_by_key(|&block| self.plans[block].turn_us);
         stalled.truncate(self.settings.calm_disputes_max);
         let idle: Vec<_> = self.everyone().filter(|&id| self.forecast.free_us(id) == 0).collect();
         for block in stalled {
             idle.iter().for_each(|&id| self.ask(block, id, self.kind(block), Priority::Spare));
         }
+    }
+
+    pub fn is_stalled(&self, block: usize) -> bool {
+        self.ledger.now_us() >= self.blocks[block].answered_us + self.settings.lost_after_us
     }
 
     fn ask_everyone(&mut self, block: usize, priority: Priority) {

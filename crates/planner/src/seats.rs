@@ -32,6 +32,12 @@ impl Round<'_> {
                 self.keep_owed(block, DutyKind::Back);
                 return call;
             }
+            // A checker holds its objection until the backing, which may be waiting for its pass.
+            if is_opposed && self.is_stalled(block) {
+                for validator in self.plans[block].shares.whose(|share| share.was_seated) {
+                    self.ask(block, validator, DutyKind::Back, Priority::Seated);
+                }
+            }
             self.seat_call(block, self.backers(block, call), DutyKind::Back);
             self.seat_call(block, call, DutyKind::Check);
         }

@@ -102,3 +102,19 @@ fn two_stand_in_for_a_seat_whose_queue_is_longer_than_both_of_theirs() {
     let spared: Vec<_> = blocks.iter().map(spared).collect();
     assert!(spared[..4] == [0; 4] && spared.iter().sum::<usize>() > 0, "{spared:?}");
 }
+
+#[test]
+fn the_checkers_of_an_opposed_block_that_stalls_are_asked_to_back_it_so_that_they_can_pass() {
+    for (passes, kind) in [(0, DutyKind::Check), (1, DutyKind::Back)] {
+        let mut net = net();
+        let block = net.act(Net::submit);
+        let order = net.net.order(block);
+        net.report(&order[..2], block, valid(400));
+        net.report(&order[2..2 + passes], block, timeout());
+        let kind_of_last = |net: &Planned| net.duty(order[14], block).unwrap().kind;
+        net.wait(9);
+        assert_eq!(kind_of_last(&net), DutyKind::Check);
+        net.wait(1);
+        assert_eq!(kind_of_last(&net), kind);
+    }
+}
