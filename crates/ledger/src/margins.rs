@@ -87,8 +87,10 @@ pub(crate) fn is_opposed_by_the_living(
     now_us: u64,
 ) -> bool {
     let living = || roster.validators().iter().filter(|it| it.is_heard_lately(now_us)).count();
-    let opposers = open.count_answers(|answer| helps_refuse(rules, answer));
-    opposers > usize::from(rules.validators) - rules.quorum() && 2 * opposers > living()
+    let opposers = open.count_answers(|answer| answer.opposes() && !answer.supports());
+    open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+        && opposers > usize::from(rules.validators) - rules.quorum()
+        && 2 * opposers > living()
 }
 
 /// B5. An objection would have opened a dispute, so every report approves.
