@@ -140,3 +140,20 @@ fn free_hints_neither_fill_the_log_nor_pass_for_signs_of_life() {
     assert_eq!(net.open(block).hints.len(), lattice_ledger::FRONT);
     assert!(net.ledger.validators().iter().all(|it| !it.is_heard_lately(net.ledger.now_us())));
 }
+
+#[test]
+fn censors_and_one_high_reading_do_not_let_a_benched_liar_open_a_dispute() {
+    for estimate_ms in [1010, 1500] {
+        let mut net = Net::new(900, 3, 30);
+        assert!(open_in_vain(&mut net, 0));
+        let block = net.backed_without(0);
+        let mut rest = net.unreported(block);
+        rest.retain(|&validator| validator != 0);
+        // No one else has been heard for 12 s.
+        net.log(&all_unable(&rest[rest.len() - 299..], block));
+        net.report_all(&rest[..1], block, valid(estimate_ms));
+        for _ in 0..2 {
+            assert_eq!(net.report_all(&[0], block, timeout()).opened, []);
+        }
+    }
+}

@@ -75,6 +75,9 @@ pub struct Tactic {
     /// So many at a time object to good blocks.
     #[arg(long, default_value_t = 0)]
     objectors: usize,
+    /// One more objects to every good block at every height, benched or not.
+    #[arg(long)]
+    relentless: bool,
     /// They object only to blocks of this age.
     #[arg(long, default_value_t = 0)]
     from_age_s: u64,
@@ -147,12 +150,22 @@ impl<'a> Liars<'a> {
                 _ => self.on_their_own(ledger, open),
             };
             entries.extend(words.into_iter().filter_map(|it| self.say(ledger, open, it)));
+            entries.extend(self.object_again(ledger, open));
             let hint = self.hint(open).map(|estimate_us| PassCause::Unsure { estimate_us });
             let hints = hint.iter().flat_map(|&it| self.members.iter().map(move |&id| (id, it)));
             entries
                 .extend(hints.filter_map(|(id, it)| self.say(ledger, open, (id, Word::Pass(it)))));
         }
         entries
+    }
+
+    fn object_again(&self, ledger: &Ledger, open: &OpenBlock) -> Option<Entry> {
+        let is_target = open.phase == Phase::Checking && self.truth(open).0 == Truth::Good;
+        let objector = self.members[0];
+        (self.tactic.relentless && is_target && open.logged_us >= ATTACK_FROM_US).then_some(())?;
+        self.said.borrow_mut().remove(&(open.reference, objector, None));
+        let timeout = Word::Claim(Finding::Timeout, ledger.rules().check_limit_us);
+        self.say(ledger, open, (objector, timeout))
     }
 
     fn hint(&self, open: &OpenBlock) -> Option<u32> {
