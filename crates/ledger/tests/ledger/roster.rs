@@ -97,3 +97,14 @@ fn a_validator_is_absent_while_it_is_unheard_and_most_leaders_name_it() {
     net.greet([1]);
     assert!((0..12).filter(|&validator| net.ledger.is_absent(validator)).eq([0, 11]));
 }
+
+#[test]
+fn the_unconfirmed_return_once_as_many_are_slashed_as_can_lie() {
+    let mut net = Net::new(9, 1, 3);
+    let (_, _, opener) = net.disputed();
+    net.verdict_within(35);
+    for (slashed, liar) in (1..).zip((0..9).filter(|&it| it != opener).take(3)) {
+        object_falsely(&mut net, liar);
+        assert_eq!(net.benched(opener).is_none(), slashed == 3);
+    }
+}
