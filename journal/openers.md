@@ -33,3 +33,26 @@ honest opener's freedom in those cases went with the rule, and one now demands a
 
 A valid block whose data 300 honest validators lack, while 300 liars say hello and nothing else, has 300 approvals and 300 passes. So has a good block on which 300 liars pass while 300 honest lanes
 are behind. P7 wants the second to wait at any load, so the first waits too, for B7. Accepting on `f + 1` approvals is no way out, since the producer could give the data to the one honest machine that reads lowest.
+
+## A full bench released liars
+
+The rule above has a price that I had missed, and a reviewer found it. The bench held `f`, and released the oldest. With 300 false openers on it, one honest opener released one of them. That liar objected again, was benched, and
+released the next, until the honest opener was the oldest. So each honest opener gave every liar another rejection: 324 by 300 liars in one simulated run. A test even pinned this as a known limit.
+
+| Option | Why it lost |
+|---|---|
+| Release the newest, or those with the fewest stays | The chain runs in the other direction. Any cap has one, since the log does not show which unconfirmed openers lied |
+| Release those whose sample was most against the block | Liars get a margin of `m` in one block of 2^m, and can wait for it. Not built |
+| Spare an opener on a margin of 33 | 33 runs for each shed dispute: by arithmetic, 400 of 900 lanes in `runaway-flood`. Not built |
+| **No cap for the unconfirmed** | Kept |
+
+The cap existed so that someone can always vouch and open. So the unconfirmed may now vouch, and a benched validator may open once opposition has the margin that would refuse an unbacked block. Liars cannot reach it on a good block.
+`silent-objectors` and the review's flood then give at most one rejection for each liar.
+
+That first version failed three ways within twenty minutes.
+
+- **Exactly a quorum up, with a lying backer among them.** The honest are no majority of all, so they never had the margin, and the block waited 5 minutes: 3 of 210 fault seeds. I had seen the case and wrongly judged it too rare.
+  Now over `f` opposers do, if they are most of the living.
+- **That mend let a benched liar open on good blocks.** It needed only `f` passes, one honest reading just over `back_limit`, and censors to make the rest look dead. Now a reading that also supports the block does not count, and `q` must have answered.
+- **A flood with more than `f` lying backers benched every honest opener.** Each block then needed 33 runs before its dispute, and waits reached 105 s among 90 validators. Within the fault budget liars back one bad block in 64, so this
+  cannot happen. Beyond it the ledger can tell: once `f` of the benched have been slashed, the unconfirmed are released. Releasing them only when the bench overflowed left 75 s. It is now 56 s on 16 seeds, as before the change.
