@@ -35,14 +35,26 @@ def check(history: History, findings: Findings) -> None:
             _check_sample(rules, verdict, reports, findings)
 
 
+def _backing_limit_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
+    """B4: supporters may stand in for vouchers, if they are more than can lie."""
+    limit_us: int = rules["back_limit_us"]
+    near_us: int = min(limit_us * 7 // 5, rules["overrun_us"])
+    valid = (report for report in reports if report["finding"] == "valid")
+    supporters = {report["validator"] for report in valid if report["estimate_us"] <= near_us}
+    protocol = formats.protocol(verdict)
+    may_be_current = protocol == 3 or (protocol == 2 and verdict["decision"] == "accept")
+    return near_us if may_be_current and len(supporters) > rules["validators"] // 3 else limit_us
+
+
 def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
-    """E3, E4 and B1 of docs/protocol.md."""
+    """E3, E4, B1 and B4 of docs/protocol.md."""
     vouches_us = [report["estimate_us"] for report in reports if report["role"] == "backer"]
     highest_vouch_us = max(vouches_us, default=0)
+    limit_us = _backing_limit_us(rules, verdict, reports)
     for report in reports:
         finding, estimate_us = report["finding"], report["estimate_us"]
         if report["role"] == "backer":
-            admitted = finding == "valid" and estimate_us <= rules["back_limit_us"]
+            admitted = finding == "valid" and estimate_us <= limit_us
         elif not verdict["disputed"]:
             in_time = estimate_us <= rules["overrun_us"] or formats.protocol(verdict) == 1
             admitted = report["role"] == "checker" and finding == "valid" and in_time
@@ -71,9 +83,10 @@ def _check_window(history: History, verdict: Json, findings: Findings) -> None:
 
 
 def _check_sample(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
-    """What B2 and B5 need at the least, whatever the block's order."""
+    """What B2, B4 and B5 need at the least, whatever the block's order."""
     valid = {r["validator"]: r for r in reports if r["finding"] == "valid"}.values()
-    vouches = sum(report["estimate_us"] <= rules["back_limit_us"] for report in valid)
+    limit_us = _backing_limit_us(rules, verdict, reports)
+    vouches = sum(report["estimate_us"] <= limit_us for report in valid)
     needed = min(rules["backers"] + rules["checkers"], rules["validators"] // 2 + 1)
     findings.expect(
         "approvals",

@@ -76,6 +76,16 @@ class OldBehaviour(unittest.TestCase):
             broken = check_record(sample.record(), []).broken()
             self.assertEqual(broken, ["admission"] * (not is_admitted) + ["right-answer"])
 
+    def test_supporters_stand_in_for_vouchers_only_if_more_than_can_lie(self) -> None:
+        cases: list[tuple[Json, int, bool]] = [([], 2, True), ([], 1, False), (None, 2, False)]
+        for penalties, supporters, is_backed in cases:
+            first, *rest = verdicts()
+            sample = Sample([first | {"penalties": penalties}, *rest])
+            for index, each in enumerate(sample.exchanges["feed"].answer["reports"]):
+                each["estimate_us"] = 1_400_000 if index < supporters else 1_400_001
+            broken = check_record(sample.record(), []).broken()
+            self.assertEqual("approvals" not in broken, is_backed)
+
     def test_one_objector_rejects_good_blocks_again_and_again(self) -> None:
         for slots, wrong in (([1], 0), ([1, 2], 1)):
             sample = old_network(dict.fromkeys(slots, OBJECTED), "good", 300)

@@ -45,10 +45,24 @@ pub(crate) fn backers(
         None if is_split(rules, open, now_us)
             || awaits_only_the_dead(rules, roster, open, now_us) =>
         {
-            vouchers(&open.order.validators).get(..rules.backers.into()).map(Vec::from)
+            let mut willing = vouchers(&open.order.validators);
+            willing.extend(nearest_supporters(rules, roster, open));
+            willing.get(..rules.backers.into()).map(Vec::from)
         }
         None => None,
     }
+}
+
+/// B4: those who make up for missing vouches, lowest estimate first. A few machines can all read a
+/// good block as just over the limit. Among over `f` supporters one is honest, so it is not overlong.
+fn nearest_supporters(rules: &Rules, roster: &Roster, open: &OpenBlock) -> Vec<ValidatorId> {
+    if open.count_answers(Answer::supports) <= usize::from(rules.validators) - rules.quorum() {
+        return Vec::new();
+    }
+    let is_near = |id| open.answer(id) == Answer::Near && roster.get(id).may_vouch();
+    let mut reports: Vec<_> = open.evidence.iter().filter(|it| is_near(it.validator)).collect();
+    reports.sort_by_key(|report| report.estimate_us);
+    reports.iter().map(|report| report.validator).collect()
 }
 
 /// B4. Liars answer first, so a quorum's answers alone are not enough.

@@ -1,7 +1,7 @@
 //! From the logging to an undisputed verdict.
 
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, Phase};
+use lattice_ledger::{AlarmKind, Answer, Phase};
 use lattice_protocol::*;
 
 fn passes(by: &[ValidatorId], block: BlockRef, pass: fn(u16, BlockRef) -> Entry) -> Vec<Entry> {
@@ -126,12 +126,36 @@ fn a_split_quorum_decides_the_backing_once_no_one_else_answers() {
 
 #[test]
 fn a_few_that_read_just_over_the_limit_leave_a_small_network_its_last_word() {
-    for (last_ms, reason) in [(900, None), (1010, Some(Reason::Refused))] {
-        let mut net = Net::new(4, 1, 1);
+    for (last_ms, backer) in [(900, 3), (1010, 3), (1500, 1)] {
+        let mut net = Net::new(4, 1, 2);
         let block = net.submit();
         let order = net.order(block);
-        assert_eq!(net.report_all(&order[..3], block, valid(1010)).verdicts, []);
-        assert_eq!(net.report_all(&order[3..], block, valid(last_ms)).verdicts[0].reason, reason);
+        let early =
+            order.iter().zip([1200, 1100, 1300]).map(|(&v, ms)| report(v, block, valid(ms)));
+        assert_eq!(net.log(&early.collect::<Vec<_>>()).verdicts, []);
+        assert_eq!(net.open(block).phase, Phase::Backing);
+        let accepted = net.report_all(&order[3..], block, valid(last_ms)).accepted.remove(0);
+        let backers = accepted.open.reports_as(Role::Backer).map(|report| report.validator);
+        assert_eq!(backers.collect::<Vec<_>>(), [order[backer]]);
+    }
+}
+
+#[test]
+fn supporters_make_up_for_vouches_only_if_they_cannot_all_be_lying() {
+    for supporters in [4, 5] {
+        let mut net = Net::new(12, 3, 4);
+        let block = net.submit();
+        let order = net.order(block);
+        net.report_all(&order[11..], block, valid(900));
+        net.report_all(&order[12 - supporters..11], block, valid(1400));
+        net.log(&passes(&order[4..12 - supporters], block, pass));
+        if supporters == 4 {
+            assert_eq!(net.verdict_within(12).reason, Some(Reason::Refused));
+        } else {
+            net.wait(12);
+            assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
+            assert_eq!(net.open(block).answer(order[11]), Answer::Vouch);
+        }
     }
 }
 

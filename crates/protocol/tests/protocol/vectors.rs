@@ -32,6 +32,7 @@ fn vectors() -> Value {
     let mut served = json!(verdict);
     served["proof"] = json!(proof);
     let pass = Pass { validator: 2, block: verdict.block(), cause: PassCause::Refused };
+    let hint = Pass { cause: PassCause::Unsure { estimate_us: 400_000 }, ..pass };
     let hello = Hello { validator: 2, seen_us: 500_000, probe_ns: 20_000 };
     let (later_verdict, later_proof) = proof_in(2, 200, 2);
     let mut later = json!(later_verdict);
@@ -58,6 +59,7 @@ fn vectors() -> Value {
         "block_digest": verdict.digest,
         "report": statement(network, report(network, 2, Finding::Valid)),
         "pass": statement(network, secret(2).sign(network, pass)),
+        "hint": statement(network, secret(2).sign(network, hint)),
         "hello": statement(network, secret(2).sign(network, hello)),
         "verdict": served,
         "leaf": verdict.leaf(),
