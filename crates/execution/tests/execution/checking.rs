@@ -122,16 +122,39 @@ fn forgers_who_copy_an_outlier_are_no_company_beside_the_honest() {
 
 #[test]
 fn between_two_camps_an_unsure_lane_leans_toward_the_one_that_could_slash_it() {
-    let front = [200_000, 400_000].repeat(48);
-    for (time_us, least_us, most_us) in
-        [(195_000, 225_000, 240_000), (280_000, 275_000, 285_000), (410_000, 335_000, 370_000)]
-    {
-        let signed_us =
-            report(&mut noisy(), among(seat(0, time_us), FRONT, &front)).1.estimate_us();
+    let signed_us = |bench: &mut Bench, time_us, camps: [u64; 2]| {
+        report(bench, among(seat(0, time_us), FRONT, &camps.repeat(48))).1.estimate_us()
+    };
+    for (time_us, camps, least_us, most_us) in [
+        (195_000, [200_000, 400_000], 225_000, 240_000),
+        (280_000, [200_000, 400_000], 275_000, 285_000),
+        (410_000, [400_000, 200_000], 335_000, 370_000),
+    ] {
+        let signed_us = signed_us(&mut noisy(), time_us, camps);
         assert!((least_us..most_us).contains(&signed_us), "{time_us} became {signed_us}");
     }
-    let sure = report(&mut Bench::seasoned(), among(seat(0, 410_000), FRONT, &front)).1;
-    assert_within(sure, 1.001, 410_000);
+    assert_eq!(rounded(signed_us(&mut Bench::seasoned(), 410_000, [400_000, 200_000])), 410_000);
+    // Leaning toward either would put it within reach of the other.
+    let front = [280_000, 110_000, 280_000, 480_000].repeat(24);
+    assert_within(report(&mut noisy(), among(seat(0, 280_000), FRONT, &front)).1, 1.03, 280_000);
+}
+
+#[test]
+fn a_camp_that_trails_in_the_order_moves_no_one() {
+    let front = [400_000, 400_000, 200_000].repeat(32);
+    let (waited_s, reading) = report(&mut noisy(), among(seat(0, 400_000), FRONT, &front));
+    assert_within(reading, 1.03, 400_000);
+    assert_eq!(waited_s, 0);
+}
+
+#[test]
+fn a_little_company_does_not_settle_a_great_doubt_while_a_camp_could_slash() {
+    let waited_s = |other_us| {
+        let front = [&[200_000; 3][..], &[other_us, 200_000].repeat(40)].concat();
+        report(&mut Bench::with(&[]), among(seat(0, 200_000), FRONT, &front)).0
+    };
+    let (harmless_s, threatened_s) = (waited_s(315_000), waited_s(480_000));
+    assert!(harmless_s <= 7 && threatened_s >= 12, "{harmless_s} s and {threatened_s} s");
 }
 
 #[test]
@@ -153,7 +176,7 @@ fn among_few_a_reading_within_its_deviation_of_the_limit_vouches_unless_that_cou
 #[test]
 fn an_unsure_lane_without_company_signs_in_the_end_after_a_second_run() {
     let mut bench = noisy();
-    assert_eq!(report(&mut bench, seat(0, 400_000)).0, 10);
+    assert_eq!(report(&mut bench, seat(0, 400_000)).0, 15);
     assert_eq!(bench.script().begun, [0, 0]);
 }
 
