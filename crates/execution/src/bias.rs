@@ -4,7 +4,7 @@
 use crate::level::SURPRISE;
 
 /// The variance of a new machine's bias, and of its runs until they have shown their own.
-pub(crate) const PRIOR: f64 = 0.15 * 0.15;
+const PRIOR: f64 = 0.15 * 0.15;
 /// That guess at the scatter weighs as much as so many lessons, since a few runs can be steady by luck.
 const PRIOR_LESSONS: f64 = 8.0;
 /// Averages forget over about this many lessons.

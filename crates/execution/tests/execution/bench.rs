@@ -184,7 +184,6 @@ pub struct Bench {
     pub ran_us: u64,
     pub now_us: u64,
     pub lengths: Lengths,
-    pub rules: Rules,
     /// The estimates that it has hinted at. They are left out of its outputs.
     pub hints: Vec<u64>,
     script: Rc<RefCell<Script>>,
@@ -199,16 +198,9 @@ impl Bench {
     pub fn at(place: Place, duties: &[Duty]) -> Self {
         let script = Rc::new(RefCell::new(Script { slowness: 1.0, hidden: 1.0, ..<_>::default() }));
         let lane = Lane::at(place, Scripted(script.clone()), Rules::default());
-        let (lengths, rules) = Default::default();
-        let mut bench = Self {
-            lane,
-            ran_us: 0,
-            now_us: 60 * SECOND,
-            lengths,
-            rules,
-            hints: Vec::new(),
-            script,
-        };
+        let lengths = Lengths::default();
+        let mut bench =
+            Self { lane, ran_us: 0, now_us: 60 * SECOND, lengths, hints: Vec::new(), script };
         bench.assign(duties);
         bench
     }
@@ -254,7 +246,7 @@ impl Bench {
             hello_due: false,
             now_us: self.now_us,
             lengths,
-            rules: Some(self.rules.clone().into()),
+            rules: None,
         });
     }
 

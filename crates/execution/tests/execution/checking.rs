@@ -158,22 +158,6 @@ fn a_little_company_does_not_settle_a_great_doubt_while_a_camp_could_slash() {
 }
 
 #[test]
-fn among_few_a_reading_within_its_deviation_of_the_limit_vouches_unless_that_could_cost_stake() {
-    let vouches = |mut bench: Bench, validators, time_us, front: &[u64]| {
-        bench.rules.validators = validators;
-        let reading = report(&mut bench, among(backing(0, time_us), 3, front)).1;
-        reading.estimate_us() <= bench.rules.back_limit_us
-    };
-    let near = [SECOND, 1_200_000];
-    assert!(vouches(noisy(), 4, 1_150_000, &near));
-    assert!(!vouches(noisy(), 4, 1_300_000, &near));
-    assert!(!vouches(Bench::seasoned(), 4, 1_150_000, &near));
-    assert!(!vouches(noisy(), 900, 1_150_000, &near));
-    assert!(!vouches(noisy(), 4, 1_150_000, &[SECOND, 1_700_000]));
-    assert!(!vouches(noisy(), 4, 1_150_000, &[]));
-}
-
-#[test]
 fn an_unsure_lane_without_company_signs_in_the_end_after_a_second_run() {
     let mut bench = noisy();
     assert_eq!(report(&mut bench, seat(0, 400_000)).0, 15);
