@@ -133,7 +133,7 @@ fn between_two_camps_an_unsure_lane_leans_toward_the_one_that_could_slash_it() {
         let signed_us = signed_us(&mut noisy(), time_us, camps);
         assert!((least_us..most_us).contains(&signed_us), "{time_us} became {signed_us}");
     }
-    assert_eq!(rounded(signed_us(&mut Bench::seasoned(), 410_000, [400_000, 200_000])), 410_000);
+    assert!(signed_us(&mut Bench::seasoned(), 410_000, [400_000, 200_000]).abs_diff(410_000) < 410);
     // Leaning toward either would put it within reach of the other.
     let front = [280_000, 110_000, 280_000, 480_000].repeat(24);
     assert_within(report(&mut noisy(), among(seat(0, 280_000), FRONT, &front)).1, 1.03, 280_000);
