@@ -85,12 +85,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let committee = Arc::new(Committee::new(genesis)?);
         let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());
         let keys = liar.as_ref().map_or(SeatKeys::new(plan.scenario.seed, me), ScriptedLiar::keys);
+        // Each vote renews a stamp beside the record, and in one folder all would queue for its lock.
+        let signing = args.data.with_extension("signing");
+        std::fs::create_dir_all(&signing)?;
         let setup = Setup {
             secret: keys.in_use(),
             keyring: Some(Box::new(keys)),
             committee,
             disk: Arc::new(FolderDisk::open(&args.data)?),
-            signing: Arc::new(SigningFile::open(args.data.with_extension("signed"))?),
+            signing: Arc::new(SigningFile::open(signing.join("record"))?),
             socket: Box::new(FaultySocket::new(socket, plan, me, clock)),
             tap: liar.map(|liar| Box::new(liar) as _),
             worker,
