@@ -113,8 +113,8 @@ impl Round<'_> {
             };
             (!self.lateness.is_reliable(id), finish_us, id)
         };
-        let mut ranks: Vec<_> =
-            self.everyone().filter(|&id| may_answer(open, id)).map(rank).collect();
+        let mut ranks = Vec::with_capacity(self.everyone().len());
+        ranks.extend(self.everyone().filter(|&id| may_answer(open, id)).map(rank));
         let wanted = wanted.min(ranks.len());
         if wanted < ranks.len() {
             ranks.select_nth_unstable(wanted);

@@ -9,6 +9,7 @@ use crate::{
 };
 use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, accepting_margin};
 use lattice_protocol::{BlockRef, Rules, ValidatorId};
+use std::cell::OnceCell;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
@@ -122,6 +123,9 @@ impl Planner {
     pub(crate) fn review(&mut self, ledger: &Ledger) {
         let Self { settings, forecast, lateness, door, .. } = self;
         let mut old = std::mem::take(&mut self.plans).into_iter().peekable();
+        self.plans.reserve(ledger.open_blocks().len());
+        let absences = vec![OnceCell::new(); ledger.validators().len()];
+        let is_absent = |id| *absences[usize::from(id)].get_or_init(|| ledger.is_absent(id));
         for open in ledger.open_blocks() {
             let (rules, BlockRef { shard, slot, .. }) = (ledger.rules_of(open), open.reference);
             while old.next_if(|it| (it.block.shard, it.block.slot) < (shard, slot)).is_some() {}
@@ -166,7 +170,7 @@ impl Planner {
                 }
             }
             let was_asked = |id| plan.share(id).was_asked;
-            plan.peers = plan.peers.follow(ledger, open, asked, was_asked);
+            plan.peers = plan.peers.follow(ledger, open, asked, was_asked, is_absent);
             plan.shares.clear_tasks();
             self.plans.push(plan);
         }

@@ -21,8 +21,8 @@ pub(crate) struct Round<'a> {
     pub is_flood: bool,
     /// Seats fill the lanes, or an undisputed block is old.
     pub are_seats_behind: bool,
-    /// By validator: urgent disputes will keep it from its seats for a while.
-    pub are_taken: Vec<bool>,
+    /// By validator: it is not late, and no urgent dispute will keep it from its seats for a while.
+    pub are_available: Vec<bool>,
     /// How many more disputes that lack a quorum may get crews, and when the last would finish.
     pub crews_left: usize,
     pub booked_us: u64,
@@ -45,7 +45,7 @@ impl Planner {
                         && ledger.now_us() >= open.logged_us + self.settings.old_seats_us
                 }),
             is_flood: false,
-            are_taken: Vec::new(),
+            are_available: Vec::new(),
             crews_left: self.settings.crews_max,
             booked_us: 0,
         };
@@ -54,8 +54,7 @@ impl Planner {
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
         let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());
         crews.iter().for_each(|&block| round.ask_the_urgent(block));
-        let is_taken = |id| round.forecast.free_us(id) > round.settings.taken_us;
-        round.are_taken = round.everyone().map(is_taken).collect();
+        round.are_available = round.everyone().map(|id| round.is_available(id)).collect();
         by_turn.iter().for_each(|&block| round.ask_openers(block));
         if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {
             round.ask_everyone(block, Priority::Seated);

@@ -69,9 +69,18 @@ impl Round<'_> {
 
     /// Whether the validator's answer is counted on.
     fn is_hoped(&self, block: usize, validator: ValidatorId) -> bool {
-        self.is_in_time(block, validator)
-            && !self.are_taken[usize::from(validator)]
-            && !self.plans[block].share(validator).is_relieved
+        // Every walk asks this of every position, and most have spent nothing on the block.
+        let share = self.plans[block].share(validator);
+        self.are_available[usize::from(validator)]
+            && !share.is_relieved
+            && (u64::from(share.spent_us) <= self.patience_us() || !self.is_lost(block, validator))
+    }
+
+    /// The part of [`Self::is_hoped`] that is the same for all blocks.
+    pub fn is_available(&self, validator: ValidatorId) -> bool {
+        !self.lateness.is_written_off(validator)
+            && self.lateness.owed_us(validator) <= self.patience_us()
+            && self.forecast.free_us(validator) <= self.settings.taken_us
     }
 
     fn is_in_time(&self, block: usize, validator: ValidatorId) -> bool {
@@ -80,9 +89,15 @@ impl Round<'_> {
 
     /// W3: more than `n − q` may be missing, and a block must not wait for them for ever.
     fn is_lost(&self, block: usize, validator: ValidatorId) -> bool {
-        let patience_us = self.settings.lost_after_us + 4 * self.forecast.step_us;
         let overdue_us = self.forecast.overdue_us(&self.plans[block], validator);
-        self.lateness.is_log_fair && overdue_us.max(self.lateness.owed_us(validator)) > patience_us
+        overdue_us.max(self.lateness.owed_us(validator)) > self.patience_us()
+    }
+
+    fn patience_us(&self) -> u64 {
+        match self.lateness.is_log_fair {
+            true => self.settings.lost_after_us + 4 * self.forecast.step_us,
+            false => u64::MAX,
+        }
     }
 
     fn is_prompt(&self, block: usize, validator: ValidatorId) -> bool {

@@ -97,7 +97,8 @@ impl From<Draw> for Order {
             let further = u64::from_be_bytes(*word) % (order.len() - place) as u64;
             order.swap(place, place + further as usize);
         }
-        order.sort_by_key(|&id| last.skips(id));
+        let skipped: Vec<_> = order.extract_if(.., |id| last.skips(*id)).collect();
+        order.extend(skipped);
         Self { validators: order.into(), walks, seed, last }
     }
 }

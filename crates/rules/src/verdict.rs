@@ -78,10 +78,11 @@ impl Bounds {
     /// R2: the `rank`-th largest lower end and the `rank`-th smallest upper end, counting from 1.
     /// `None` if there are fewer claims than that. Each validator must appear once.
     pub fn at_rank(rules: &Rules, claims: &[Claim], rank: usize) -> Option<Self> {
+        let index = rank.checked_sub(1).filter(|&index| index < claims.len())?;
         let spans = claims.iter().map(|claim| claim.span(rules));
         let mut lowers: Vec<u64> = spans.clone().map(|span| span.lower_us).collect();
-        let mut uppers: Vec<u64> = spans.filter_map(|span| span.upper_us).collect();
-        let index = rank.checked_sub(1).filter(|&index| index < claims.len())?;
+        let mut uppers = Vec::with_capacity(claims.len());
+        uppers.extend(spans.filter_map(|span| span.upper_us));
         let low_us = *lowers.select_nth_unstable_by(index, |a, b| b.cmp(a)).1;
         let high_us = (index < uppers.len()).then(|| *uppers.select_nth_unstable(index).1);
         Some(Self { low_us, high_us, factor: rules.slash_factor })
