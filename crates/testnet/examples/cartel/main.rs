@@ -58,6 +58,9 @@ struct Args {
     /// The length of their blocks.
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     their_work: Duration,
+    /// Only one in so many of their blocks is like that, and the rest are good.
+    #[arg(long, default_value_t = 1)]
+    one_in: u32,
     /// They keep their data from so many of the honest, the fastest first.
     #[arg(long, default_value_t = 0)]
     starved: u16,
@@ -103,7 +106,8 @@ impl Args {
         }
         let mut plan = Plan::new(Scenario::parse(&text)?);
         for block in &mut plan.blocks {
-            if block.shard < *producers && block.due >= Duration::from_secs(20) {
+            let is_theirs = block.shard < *producers && block.slot.is_multiple_of(self.one_in);
+            if is_theirs && block.due >= Duration::from_secs(20) {
                 (block.truth, block.work, block.spoiled_by) =
                     (Truth::Slow, self.their_work, Some(0));
             } else {
