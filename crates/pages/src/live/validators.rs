@@ -27,7 +27,9 @@ pub fn roster(
     now_us: u64,
 ) -> Markup {
     let mut rows: Vec<_> = validators.iter().collect();
-    rows.sort_by_key(|entry| (!down.contains(&entry.validator), entry.flags().next().is_none()));
+    rows.sort_by_key(|entry| {
+        (!down.contains(&entry.validator), entry.slashes == 0, entry.flags().next().is_none())
+    });
     html! {
         section #ratios { h2 { "Ratios" } (plot::ratios(validators, me)) }
         section #validators {
