@@ -63,3 +63,19 @@ Seeds from 500,400 on, near the final rules: no fork, no honest slash, and no ba
 The planted vote that passes its lock over was found by none of 254 seeds. A node that knows the finalization refuses such a batch anyway, so locks matter only while
 finality lags. A style of faults now makes it lag. The liar that was meant to build on old batches had to be mended too: it dropped whole answers, so it never
 finished its poll for locks, and it sent finalize votes behind its own back. Four of that style's first six seeds now find the bug.
+
+## Softenings undone
+
+Some of the harness's mends above had removed load where they should have bounded it.
+
+| Had been left out | Since | How it stays within P5's quorum |
+|---|---|---|
+| A silent gang beside a hunt of leaders | `1453009` | The two share one third: the hunt spares as many leaders as the gang gains |
+| A silent gang on a slow log | `1453009` | It is the third that a quorum can do without. This is more than the envelope covers once heights pass 2 s |
+| Bad blocks in a backlog | `1453009` | They stop with the good ones, after a minute |
+| Machines' full bias under 12 validators | `d861802` | Nothing changes |
+
+The last two found real faults: [the door's order](heavy-backlogs.md), and 0.8 s blocks that four noisy machines refused, in 3 of 632 seeds chosen for long blocks and few validators.
+We first let such lanes lean toward a vouch. Letting supporters back the block (B4) mends the same seeds with no lane signing less than it measured, and replaced that.
+
+One more lie was the harness's own. After a restart a second validator could take the role of a block's false objector, which with a third down got the block refused (seeds 767 and 12054).
