@@ -91,7 +91,10 @@ impl Drift {
     /// The step of a child, after a quorum has been `up` for this long.
     pub fn step_us(&self, up: Duration, now: Instant) -> u64 {
         let holds_outage = up < now - self.seen;
-        let catch_up = if holds_outage { Duration::ZERO } else { self.owed.min(CATCH_UP) };
+        // A slow height may have waited for a voter that finds log time early. Each further
+        // catch-up would add to its wait at every later height.
+        let may_catch_up = !holds_outage && up <= MAX_AHEAD;
+        let catch_up = if may_catch_up { self.owed.min(CATCH_UP) } else { Duration::ZERO };
         ((up + catch_up).min(MAX_STEP).as_micros() as u64).max(1)
     }
 
@@ -191,6 +194,16 @@ mod tests {
         assert_eq!(counted_ms(&[8000]), 3000);
         assert_eq!(counted_ms(&[3_600_000, 2000, 2000]), 3000);
         assert_eq!(steps_ms(&[750; 20])[..2], [10_000, 1400]);
+    }
+
+    #[test]
+    fn slow_heights_make_up_no_time() {
+        let drift = Drift { owed: MAX_STEP, ..Drift::none(Instant::now()) };
+        let step_ms = |ms| {
+            let up = Duration::from_millis(ms);
+            drift.step_us(up, drift.seen + up) / 1000
+        };
+        assert_eq!([step_ms(500), step_ms(1500)], [1400, 1500]);
     }
 
     #[test]
