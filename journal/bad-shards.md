@@ -37,7 +37,18 @@ The seed with 87 has five censors' terms in a row, which is 40 s by itself.
 
 Add 300 objectors to either the slow heights or the censors, and 10 to 14 of 800 blocks still take up to 67 s (60 of 1,000 and 71 s before). They wait 8 to 18 s at the door and then up to 55 s in the log. A skip list is 160 s old at
 that pace before it counts, so each block takes 80 runs, and the slowest lane is over full. A door of 20 s gave 69 s, and half the lanes' share for disputes 67 s. An earlier deadline for disputes would let more backers escape in every storm.
-It stands as a limit.
+
+The waste was elsewhere. Each new dispute had its sample run the block before all else, which dated from when the sample bore an opener out. On four seeds of 110 s:
+
+| Late, of 734 | With heights of 2 s | With censors who pass |
+|---|---|---|
+| Before (one seed) | 9; 68 s | 33; 68 s |
+| Disputes end at 45 s, or 8 s after they open (one seed) | 7; 65 s | 54; 72 s |
+| No share for old disputes once a block is 22 s old (one seed) | 10; 65 s | 17; 68 s |
+| **No runs for the sample while undisputed blocks are behind** (three seeds) | 0, 0, 0; 58 s | 0, 53, 0; 74 s |
+| All three (four seeds) | 0, 0, 1, 0; 61 s | 0, 0, 5, 0; 63 s |
+
+The other two did not finish the job, and the first changes the ledger. So censors who also pass and object still make blocks late on some seeds.
 
 ## Floods of objections
 

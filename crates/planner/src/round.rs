@@ -66,7 +66,7 @@ impl Planner {
                 calls.extend((calls.len() < seated_max).then(|| (block, round.seat(block))));
             } else if round.is_overdue(block) {
                 round.staff(block, Priority::Seated);
-            } else {
+            } else if !round.are_seats_behind {
                 round.seat_sample(block);
             }
         }
