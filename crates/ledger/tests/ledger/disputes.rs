@@ -202,7 +202,8 @@ fn those_who_look_alive_are_awaited_for_a_slash_until_12_s_after_the_quorum() {
 
 #[test]
 fn a_first_sanction_is_awaited_until_an_age_of_40_s_and_for_12_s_after_the_quorum() {
-    for (opened_s, closed_s) in [(2, 37), (20, 40), (35, 47)] {
+    // Within the window, stragglers then get their second.
+    for (opened_s, closed_s) in [(2, 37), (20, 41), (35, 48)] {
         let mut net = Net::new(30, 3, 5);
         let (block, _) = net.backed();
         net.wait(opened_s);
@@ -210,14 +211,15 @@ fn a_first_sanction_is_awaited_until_an_age_of_40_s_and_for_12_s_after_the_quoru
         net.report_all(&others[..15], block, timeout());
         net.report_all(&others[15..17], block, valid(400));
         assert_eq!(net.ledger.awaited(net.open(block)), Some(Awaited::Sanction));
-        let verdict = loop {
+        let verdict = (0..).find_map(|second| {
             // The missing stay alive by answering other blocks.
-            let other = net.submit();
-            let passes: Vec<_> = others[17..].iter().map(|&by| pass(by, other)).collect();
-            if let Some(verdict) = net.after(SECOND / 4, &passes).verdicts.pop() {
-                break verdict;
+            if second % 8 == 1 {
+                let other = net.submit();
+                net.log(&Vec::from_iter(others[17..].iter().map(|&by| pass(by, other))));
             }
-        };
+            net.wait(1).verdicts.pop()
+        });
+        let verdict = verdict.unwrap();
         assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
     }
 }
