@@ -41,6 +41,11 @@ fn entry(rng: &mut ChaCha8Rng, net: &Net) -> Entry {
         (true, 1) => pass(validator, about),
         (true, 2) => net.hello(validator, wild_reading(rng).probe_ns),
         (true, 3) => net.lanes(validator, pick(rng, &[1, 64])),
+        (true, 4) => {
+            let estimate_us = pick(rng, &[0, 1, 400_000, u32::MAX]);
+            let cause = PassCause::Unsure { estimate_us };
+            Entry::Pass(signed(Pass { validator, block: about, cause }))
+        }
         (true, _) => report(validator, about, wild_reading(rng)),
     }
 }
@@ -65,6 +70,9 @@ fn any_log_gives_a_plan_and_a_batch() {
             planner.follow(&net.ledger, &effects);
             assert!(planner.skipped().len() <= usize::from(validators / 3));
             for duty in (0..validators).flat_map(|id| planner.agenda(&net.ledger, id).duties) {
+                let front = duty.peers.front;
+                assert!(front.camps_us().is_none_or(|[low_us, high_us]| low_us <= high_us));
+                assert!(front.company(duty.position, [0, u64::MAX]) >= 0, "seed {seed}: {duty:?}");
                 assert!(duty.depth_us <= duty.reach_us, "seed {seed}: {duty:?}");
                 assert!(duty.reach_us <= rules.check_limit_us, "seed {seed}: {duty:?}");
             }
