@@ -67,14 +67,14 @@ The figures after are of commit `569fc2e`, on seeds from 100 unless the options 
 | A passing third made good blocks look withheld under that mend. `--seats unable --unasked --censor --work 800ms --height 2s --duration 200s` | 160 s | Passes by the written off do not count | 104 s |
 | The benched could open a dispute once over `f` opposed a block, and were most of the living. Censors shrink the living, and one honest reading over 1 s made up the count. `--seats unable --unasked --censor --relentless --escape silence --work 800ms --jitter 0.12 --duration 200s --seeds 4` | On seed 1, one liar opened 4 disputes and got a good block rejected | `q` must have answered, and supporters do not count | One dispute a seed, and no rejection |
 
-Leaning only where a lane lacks the company that it needs did not mend the first: 10 were still late, and 337 of 1,000 at heights of 2 s. Never leaning left none late, but got an honest machine slashed.
+Leaning only where a lane lacks the company that it needs did not mend the first: 10 were still late, and 337 of 1,000 at heights of 2 s. Never leaning left none late at the usual pace, but got an honest machine slashed.
 
 ## What still stands
 
 This is commit `569fc2e`: 2,980 runs with 518,000 good blocks. None of those blocks was rejected without a dispute, or in a dispute that benched no liar.
 
 **P6 breaks under the strongest attack on noisy machines.** `HEAVY AMBUSH --hints lure` got an honest machine slashed in 2 of 6 runs, and one of those runs also rejected a good block.
-With `--hints skewed --percent 30` it was 0 of 6, and 1 of 6 on the commit before the last mends. Forged hints raise the honest approvals that are 1.5 × off from about 0.06% to 1.2%.
+With `--hints skewed --percent 30` it was 0 of 6, and 1 of 6 on the commit before the last mends. Under forged hints 1.2% of honest approvals are 1.5 × off. An earlier run without them had 0.06%.
 
 **P5 breaks inside the envelope, where its heaviest blocks meet a third that works against them.** Ordinary blocks at heights of 2 s beside silent censors took 28 s at most.
 
@@ -130,7 +130,7 @@ The aim was two pages of rules, a third of the 2,100 lines that scheduled, about
 | | `626e7df` | `569fc2e` |
 |---|---|---|
 | Lines for blocks, orders, margins, closing and producers, and for the queue, seats and clocks that went | 1,874 | 644 |
-| With `sampling.rs`, where the walks now are | 1,953 | 827 |
+| With `sampling.rs`, where the walks now are | 1,953 | 828 |
 | The first row with admission, the roster, sanctions and `ledger.rs` | 2,946 | 1,550 |
 | Named constants in the ledger's crate | 90 | 41, of which 15 are in these rules |
 | The planner's lines, which are not hashed | 1,474 | 2,744 |
