@@ -1,6 +1,6 @@
 # A lane that knows its error and waits for company
 
-This replaces the rules of [checking-before-signing.md](checking-before-signing.md). Figures are simulated, with 900 validators, unless stated.
+This replaces the rules of [checking-before-signing.md](checking-before-signing.md), and [hints.md](hints.md) later changed some. Figures are simulated, with 900 validators, unless stated.
 *Noisy* is a `jitter` of 0.12. *Beyond* counts signed honest approvals over `slash_factor` from their block's honest median, disputed or not.
 
 ## The problem
@@ -73,7 +73,7 @@ that knows its bias, and 3.5 in a network's first seconds, when none does. A sec
 
 ## Results
 
-Commit `f288642`, on seeds from 950000 that no tuning had seen. `docs/calibration.md` has the upgrades, the attacks and their commands. The aim of no honest slash under attack is met on quiet
+Commit `f288642`, on seeds from 950000 that no tuning had seen. `docs/calibration.md` had the upgrades, the attacks and their commands. The aim of no honest slash under attack is met on quiet
 machines and **missed on noisy ones**: 2 in 400 runs of the ambush, and 30 in 600 of forging, most in a network's first minute. The aim of one in ten million beyond is missed too: 1.7 in `noisy-upgrade`.
 A run on `e61c890`, before the last mends and with a larger budget, had 1.1 there, and 19 slashes in the same noisy attacks on other seeds. So those mends did not reduce slashes, whatever 30 seeds had suggested.
 
