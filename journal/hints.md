@@ -52,7 +52,7 @@ In earlier traces every such machine had just been upgraded.
 - Never signing on time alone did not stop the slashes, and made 60% of blocks late.
 - A test or second run for every report would catch a missed change, but liars could then double the work. It was not tried.
 
-With heights of 2 s, a silent third that censors and hints at half the time makes 7 to 19% of noisy 0.55 s blocks late with no lean. With the lean, before the longer wait, it was 0 to 55%.
+With heights of 2 s, a silent third that censors and hints at half the time makes 2 to 19% of noisy 0.55 s blocks late with no lean. With the lean, before the longer wait, it was 0 to 55%.
 
 ## Good blocks refused among few
 
@@ -94,3 +94,8 @@ The wasmi drill ran as networks of 7, 7 and 11 machines, each with 202 blocks (`
 Its default mix is mostly invalid blocks, which run twice: in nine runs on one busy host all was right, and checks took 19 to 27%.
 
 A test of steal time that slows the thread named `lane` no longer tests anything, since the executor runs in a worker. With the worker slowed instead, by 40 ms in every 50, only the liar was slashed in 8 of 8 runs.
+
+| Upgrade, 1,000 seeds on each workload | Worst headroom | Beyond the factor | Checks, at most |
+|---|---|---|---|
+| `modest-upgrade` | 1.30 | 0 of 217 million | 0.6% |
+| `noisy-upgrade` | 1.29 | 0 of 240 million | 0.3% |
