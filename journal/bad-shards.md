@@ -25,7 +25,7 @@ In a network of four, the set-back kept a good block behind a backlog for 60 s. 
 
 ## Lanes idled while censors led
 
-With every block at 0.8 s, heights of 2 s and a censoring third, four seeds had 60, 87, 0 and 26 of 1,334 late. The lanes were not full. The door let in 3.5 s of work, and a censor's term logs no answers for 8 s.
+With every block at 0.8 s, heights of 2 s and a censoring third, four seeds had 60, 87, 0 and 26 of 1,334 late. The lanes were not full. The door let in 3.5 s of work, and censors' terms log no answers for longer than that.
 
 | Work that the door lets in | Longest wait on two of those seeds |
 |---|---|
@@ -33,7 +33,7 @@ With every block at 0.8 s, heights of 2 s and a censoring third, four seeds had 
 | **1.5 s and three heights** | 57 and 55 s |
 | That, and planning 290 blocks in place of 180 | 53 and 50 s. It costs every node CPU in a backlog, so it lost |
 
-The seed with 87 has five censors' terms in a row, which is 40 s by itself.
+In the seed with 87, no block closed for about 30 s at the end, which fits a run of censors' terms.
 
 Add 300 objectors to either the slow heights or the censors, and 10 to 14 of 800 blocks still take up to 67 s (60 of 1,000 and 71 s before). They wait 8 to 18 s at the door and then up to 55 s in the log. A skip list is 160 s old at
 that pace before it counts, so each block takes 80 runs, and the slowest lane is over full. A door of 20 s gave 69 s, and half the lanes' share for disputes 67 s. An earlier deadline for disputes would let more backers escape in every storm.
