@@ -2,7 +2,7 @@
 
 The last check of `lattice node` ([real-node-faults.md](real-node-faults.md)) broke P5 and P7 on slow disks, with blocks that took
 microseconds. This one has real lengths, overlong blocks, lying backers and a hot shard. Its author wrote none of the node, and took the
-promises from the docs.
+promises from the docs. [The last pass](#last-pass-569fc2e) kept every promise but one: on a slow log, at twice the usual load, some blocks of [the hot shard](#a-hot-shards-backlog) were late.
 
 ## What is promised, and what checks it
 
@@ -94,9 +94,9 @@ The three networks that had failed or been cut short ran again, with the mends. 
 | Bare quorum | 616 | 46 s. The seat and the key changed in one handover, at 139 s |
 | Power and data | 679 | 28 s |
 
-## Last pass, `28275a1`
+## Third pass, `28275a1`
 
-All five networks ran once on the round's last product commit, with the same schedules. **Every check held**, and each had cases on at least one network.
+All five networks ran once, with the same schedules. **Every check held**, and each had cases on at least one network.
 
 | Network | Blocks | Median wait in the faults | Longest wait |
 |---|---|---|---|
@@ -111,6 +111,84 @@ All five networks ran once on the round's last product commit, with the same sch
 - Backers lied for 26 bad blocks, and were slashed for 20. The other six lacked the `q + k` reports that slashing `k` liars takes: five with a
   bare quorum, and one with starved CPUs.
 - The load burns more than a third of the validators, so the bench fills and lets those with stake go. One objector therefore opened four disputes, and lost stake in each.
+
+## Fourth pass, `65603ba`
+
+After 31 more commits, to hints, floods, handovers and the archive among others, another tester who wrote none of the node ran the five schedules again.
+The machines and the load were as before. The reference was pinned at 715 µs, about the machines' median probe; theirs ran from 583 to 894 µs.
+Only the 60 s split, the six dead validators and the times when half or all were off or paused were declared.
+
+| Network | Blocks | Longest wait | Result |
+|---|---|---|---|
+| Disks and links | 608 | 23 s on slow disks; **113 s** as the delay gave way to thin lines | **`deadline` broke for 12 blocks** |
+| Partitions | 622 | 21 s flapping; 66 s across the 60 s split | Held |
+| Bare quorum | 625 | 32 s. The seat changed at 124 s, and the key at 178 s | Held |
+| Starved | 392 | 11 s | Held |
+| Power and data | 650 | 19 s | Held |
+
+Five harder schedules followed, for what the first five leave out. Every check held.
+
+| Network | Schedule | Blocks | Longest wait |
+|---|---|---|---|
+| Slow bare quorum | The usual load. 20–385: machines 7 to 9 are down. 30–210: 1.2 s of delay each way. 240–380: disks do 10 operations a second | 486 | 40 s |
+| Shared disks | 25–270: 10 operations a second, shared with three loops that write and sync, for heights of 2.4 s. 300–382: thin lines | 617 | 30 s |
+| Bare quorum | As before | 644 | 31 s |
+| Starved and busy | As before, at twice the usual load | 648 | 10 s |
+| Power on slow disks | 10–380: 60 operations a second. 15–35: three lose power. 55, 120, 325 and 343: all do, for 5 s or more. 160: three lose their folders, and 5 s later their power. 211: three are restored, and 9 s later lose power. 260: two lose all but the key | 596 | 36 s |
+
+### A hot shard's backlog
+
+The 12 late blocks were all the hot shard's, sent from 257 to 283 s, and all got the right verdict. That shard sent 0.67 blocks a second. With heights of 5 s a block holds
+its place for about 12 s, so eight places carry no more than that, and the shard fell 30 s behind.
+
+Once its oldest block was over 15 slots behind, new blocks overtook it (W10). They filled the places and waited 15 to 30 s, while the backlog went in one block at a time, 6 to 10 s apart.
+So the earlier mend holds, in that no block starves, but a shard that stays full makes a few blocks very late and spares the rest.
+
+The simulator shows it with nobody faulty: 20 validators, four shards, `hot_shards = 1`, `work = "400ms"`, and four seeds a row.
+
+| Heights | `hot_slot` | Longest wait |
+|---|---|---|
+| 4.5 s | 1.5 s | **215 to 227 s** |
+| 4.5 s | 1.7, 2 or 2.5 s | 24 s |
+| 2 s | 1.5 to 2.5 s | 10 s |
+
+Overtaking by the shard's own pace, in place of 15 slots, mended two of 15 runs near that capacity and broke two. It was not kept, and the limit stands.
+The real run was outside the envelope, in its heights and in its load. The checker knows no envelope, and was not taught one.
+
+## Fifth pass, `979241d`
+
+New machines and keys, and a reference of 725 µs. The first five rows are the five schedules, and the other four ran after them.
+
+| Network | Blocks | Longest wait | Result |
+|---|---|---|---|
+| Disks and links | 618 | **135 s** | **`deadline` broke for 12 blocks** of the hot shard |
+| Partitions | 624 | 21 s flapping; 70 s across the 60 s split | Held |
+| Bare quorum | 626 | 32 s | Held |
+| Starved | 486 | 5 s | Held |
+| Power and data | 660 | 24 s | Held |
+| Disks and links, again | 658 | **60.5 s** | **`deadline` broke for one block** of the hot shard, overtaken on thin lines |
+| Slow bare quorum | 494 | 34 s | Held |
+| Shared disks | 645 | 29 s | Held |
+| Power on slow disks | 640 | 27 s | Held |
+
+## Last pass, `569fc2e`
+
+The five schedules ran once on the last product commit, with new machines and keys. The probes ran from 640 to 852 µs.
+
+| Network | Blocks | Median wait in the faults | Longest wait | Result |
+|---|---|---|---|---|
+| Disks and links | 666 | 8 s on slow disks; 22 s in the delay; 11 s on thin lines | 21; **102; 67 s** | **`deadline` broke for 14 blocks** of the hot shard |
+| Partitions | 634 | 6 s in both kinds of flapping | 22 s; 74 s across the 60 s split | Held |
+| Bare quorum | 664 | 4.7 s. The seat changed at 108 s, and the key at 164 s | 39 s | Held |
+| Starved | 476 | 1 to 2 s | 11 s | Held |
+| Power and data | 631 | 1 to 6 s | 23 s | Held |
+
+- Every other check held, and each had cases on at least one network. No node exited by itself. `lattice verify` proved all 3,071 verdicts.
+- All 195 bad blocks were rejected, and no honest validator was slashed. Two good blocks were rejected, both with a bare quorum, each for a false objector of its own.
+- Backers' lies opened 27 disputes, and they were slashed in 22. The other five were with a bare quorum.
+- **The hot shard's backlog made blocks late in all four runs of its schedule since the third pass.** The second and third passes had peaked at 59 and 37 s.
+  The shard is right at its capacity there, so that may have been luck, but the older commits were not run again to rule out a regression.
+- B4 now lets supporters stand in for vouchers, and `admission` and `approvals` were relaxed to match. The checker from before that change gives the same results on this pass and the fifth.
 
 ## The simulators' checks
 
@@ -130,6 +208,7 @@ waited; nothing bounds the old count separately. A vouch across a change of hard
 
 ## What this does not show
 
-Each pass is one run of each schedule, with 20 validators on machines of like speed. The liars only sign false reports: none cheats in the ordering.
-Slow disks gave heights of 1.4 s, where the last check's six nodes to a disk gave 4 s; only the delay made heights that slow here.
+Each row is one run, with 20 validators on machines of like speed. The liars only sign false reports: none cheats in the ordering.
+Slow disks gave heights of 1.4 s, or 2.4 s if shared, where the last check's six nodes to a disk gave 4 s; only the delay made heights that slow here.
+The busy loops hardly slowed the log, whose heights stayed under 0.3 s in the last three passes. The checker also signs lies for validators that are down, so a bare quorum's disputes can have over 14 reports.
 A line with a queue of 25 ms is [known to stall](../docs/promises.md), and was not among the schedules.
