@@ -65,7 +65,7 @@ doctored records was there to catch. No version of the check that allows this is
 
 ## The repeat on `0662af9`
 
-Another helper ran all three networks once more, after batches were kept at 1,200 entries or more and skipped suspects were cleared more
+Another tester ran all three networks once more, after batches were kept at 1,200 entries or more and skipped suspects were cleared more
 slowly. **P5 and P7 still broke on slow disks**, and held everywhere else. `97d22a9` changed the ledger afterwards and was not in the run.
 
 | Slow disks, then delay | Good blocks rejected | Over 60 s | Longest wait | Disputes | A height: disks; delay | Slowest sync |
