@@ -32,3 +32,8 @@ Seed 214 then failed a third time, when shards with many refused blocks were mad
 
 - **A limit by the shard's own pace,** for a hot shard whose short backlog is overtaken and then starves. Of 15 runs near that shard's capacity it mended two and broke two.
 - **No waiting for quick disputes in small networks,** where one costs little more than a block. In seed 12479 it only made another block late.
+
+## 30 s became 25
+
+A later change altered seed 214's trace, and it failed again: overtaking stopped while new blocks still had most of the backlog ahead. The forecast leaves out repeats, disputes and the time already waited.
+The seed passes with 10, 15, 20 and 25 s, and we took the least change. `outage-backlog` has the same longest waits with 25 and 30 s, on two seeds.

@@ -1,6 +1,6 @@
 # Blocks that no one answers while lanes stand idle
 
-Both faults were found by the fault simulation. In both, only the safety net (W9) moved the block on, once it was 35 s old.
+In both cases below, nothing in the plan moved the block on before the safety net (W9), at an age of 35 s.
 
 ## The plan counted on the dead
 
