@@ -92,3 +92,8 @@ For the store alone (`cargo run --release -p lattice-store --example measure`), 
 peaked at 4.9 MiB. It rebuilt `index.redb` in 2.0 s and `tree` in 7.2 s, and grew by 6.6 GB a day at 60 disputes a minute.
 `cargo test -p lattice-node links -- --nocapture` gives catch-up times over modelled links: for 800 KB, 0.2.0 took 55 s at 128 kbit/s, 13.8 s at 512 kbit/s
 (29.8 s with 30% lost each way) and 3.5 s at 2 Mbit/s.
+
+## The release
+
+The manual's table is of `569fc2e`, with all four measures side by side and a load of 15 to 60 on 32 cores. On a quieter machine, a slightly older build started in 1.4 s at every age. After 10 days of turnover its empty node
+voted in 17 s, and the example took 80 s. The 15 s target for an empty node is met for verdicts at any age, and missed by 10 days of `turnover`, since it must check each handover.
