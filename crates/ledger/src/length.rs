@@ -30,7 +30,7 @@ pub(crate) fn agreed_length(rules: &Rules, ratios: &Ratios, accepted: &OpenBlock
     let length = block_length(needed.iter().filter_map(|&id| measures[usize::from(id)]).collect())?;
     let agrees = |id| measures[usize::from(id)].is_some_and(|own| is_near_length(own, length));
     // More than can lie are as good, and leave a small network room for one that disagrees.
-    let beyond_liars = rules.validators - rules.quorum() as u16 + 1;
+    let beyond_liars = rules.faulty() as u16 + 1;
     order.with_margin(margin.min(AGREEING_MARGIN).min(beyond_liars), agrees)?;
     (length >= Log2::of(rules.floor_us / 2)).then_some(length)
 }

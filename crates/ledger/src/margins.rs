@@ -56,7 +56,7 @@ pub(crate) fn backers(
 /// B4: those who make up for missing vouches, lowest estimate first. A few machines can all read a
 /// good block as just over the limit. Among over `f` supporters one is honest, so it is not overlong.
 fn nearest_supporters(rules: &Rules, roster: &Roster, open: &OpenBlock) -> Vec<ValidatorId> {
-    if open.count_answers(Answer::supports) <= usize::from(rules.validators) - rules.quorum() {
+    if open.count_answers(Answer::supports) <= rules.faulty() {
         return Vec::new();
     }
     let is_near = |id| open.answer(id) == Answer::Near && roster.get(id).may_vouch();
@@ -103,7 +103,7 @@ pub(crate) fn is_opposed_by_the_living(
     let living = || roster.validators().iter().filter(|it| it.is_heard_lately(now_us)).count();
     let opposers = open.count_answers(|answer| answer.opposes() && !answer.supports());
     open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
-        && opposers > usize::from(rules.validators) - rules.quorum()
+        && opposers > rules.faulty()
         && 2 * opposers > living()
 }
 
@@ -118,8 +118,7 @@ pub(crate) fn is_accepted(rules: &Rules, open: &OpenBlock) -> bool {
 /// B6: more than can be faulty are unable to run it, for certain or by the margin.
 pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
     let is_unable = |answer| answer == Answer::Unable;
-    open.count_answers(is_unable) > usize::from(rules.validators) - rules.quorum()
-        || has_rejecting_margin(rules, open, is_unable)
+    open.count_answers(is_unable) > rules.faulty() || has_rejecting_margin(rules, open, is_unable)
 }
 
 /// B3, B4, B6 and B7, for an undisputed block that has had its chance to be backed and accepted.

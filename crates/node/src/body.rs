@@ -86,7 +86,7 @@ impl Body {
     }
 
     fn skips_few_enough(&self, rules: &Rules) -> bool {
-        self.skipped.len() <= usize::from(rules.validators) - rules.quorum()
+        self.skipped.len() <= rules.faulty()
             && self.skipped.iter().all(|&validator| validator < rules.validators)
     }
 

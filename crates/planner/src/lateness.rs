@@ -117,7 +117,7 @@ impl Lateness {
             }
         }
         let (debts, backlogs_us) = self.debts(settings, ledger, forecast, plans);
-        let faulty = debts.len() - ledger.rules().quorum();
+        let faulty = ledger.rules().faulty();
         let common =
             |mut all_us: Vec<u64>| *all_us.select_nth_unstable_by_key(faulty, |&us| Reverse(us)).1;
         let common_us = common(debts.iter().map(|debt| debt.longest_us()).collect());

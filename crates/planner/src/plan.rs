@@ -162,7 +162,7 @@ impl Planner {
                     door.blame(settings, shard);
                 }
                 // More than can lie have run it, so it is not like those that its shard is blamed for.
-                let is_sound = approvals > usize::from(rules.validators) - rules.quorum();
+                let is_sound = approvals > rules.faulty();
                 if is_sound && !plan.is_withheld {
                     plan.turn_us = plan.own_turn_us;
                 } else if plan.is_withheld || door.is_often_blamed(settings, shard) {

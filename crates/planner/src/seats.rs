@@ -200,7 +200,7 @@ impl Round<'_> {
         }
         // Those who are left may be liars. Then it takes a margin of objections (D1).
         let benched = self.ledger.validators().iter().filter(|it| it.benched.is_some()).count();
-        if benched > self.everyone().len() - self.ledger.rules().quorum() {
+        if benched > self.ledger.rules().faulty() {
             self.seat_call(block, self.cheapest(block, &[Goal::Refuse]), DutyKind::Check);
         }
     }

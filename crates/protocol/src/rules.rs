@@ -109,10 +109,15 @@ impl Rules {
         (2 * usize::from(self.validators)).div_ceil(3)
     }
 
+    /// `f = n − q`, the most that may lie or be missing: 300 of 900.
+    pub fn faulty(&self) -> usize {
+        usize::from(self.validators) - self.quorum()
+    }
+
     /// How many seats may go to new operators at one height. A quorum stays, so one of those that
     /// finalized that height is honest and can give the newcomers the history.
     pub fn seats_given_at_once(&self) -> usize {
-        usize::from(self.validators) - self.quorum()
+        self.faulty()
     }
 
     /// More than half: 451 of 900.

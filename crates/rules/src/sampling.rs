@@ -22,7 +22,7 @@ pub struct SkipList {
 impl SkipList {
     /// Unknown names, and those beyond the first `n − q`, are ignored.
     pub fn new(rules: &Rules, names: impl IntoIterator<Item = ValidatorId>) -> Self {
-        let most = rules.validators - rules.quorum() as u16;
+        let most = rules.faulty() as u16;
         let mut bits = vec![0u8; rules.validators.div_ceil(8).into()];
         for id in names.into_iter().filter(|&id| id < rules.validators).take(most.into()) {
             bits[usize::from(id / 8)] |= 1 << (id % 8);

@@ -4,7 +4,7 @@ use lattice_rules::sampling::{APPROVAL_WEIGHT, Draw, Order, SkipList};
 /// The exact chance that some prefix of a random order has `margin`, if every colluder approves,
 /// every honest validator is silent, and all who are skipped are honest.
 fn chance_of_passing(rules: &Rules, skipped: u16, margin: u16) -> f64 {
-    let colluders = usize::from(rules.validators) - rules.quorum();
+    let colluders = rules.faulty();
     let (honest, list) = (rules.quorum() - usize::from(skipped), SkipList::new(rules, 0..skipped));
     let approval = APPROVAL_WEIGHT as usize;
     let needed = |silent| list.lead_for(margin) as usize + silent * list.silence_weight() as usize;

@@ -17,7 +17,7 @@ pub struct Answers {
 impl Answers {
     /// So many leave no quorum among the rest.
     pub fn intact_needed(rules: &Rules) -> usize {
-        usize::from(rules.validators) - rules.quorum() + 1
+        rules.faulty() + 1
     }
 
     fn suffice(self, rules: &Rules, has_history: bool) -> bool {

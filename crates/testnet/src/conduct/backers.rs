@@ -44,7 +44,7 @@ impl Backers {
 /// No more than may be faulty, and too few for the margin. Those whom a walk skips are likely down.
 fn willing(plan: &Plan, block: &PlannedBlock, open: &OpenBlock) -> Vec<ValidatorId> {
     let (rules, order) = (plan.rules(), &open.order);
-    let spare = usize::from(rules.validators) - rules.quorum();
+    let spare = rules.faulty();
     let most = spare.min(rules.quorum() - spare - 1).min(usize::from(accepting_margin(rules)) - 1);
     let is_up = |&id: &ValidatorId| {
         !order.walks.iter().any(|walk| walk.skips(id))
