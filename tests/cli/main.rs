@@ -1,14 +1,19 @@
 //! The built command, used as its users would.
 
 mod changes;
+mod commands;
 mod evidence;
+mod foreign_files;
 mod help;
 mod judge;
 mod outdated;
+mod rejoining;
 mod released;
+mod repairs;
 mod reset;
 mod restores;
 mod setup;
+mod verifiers;
 mod walkthrough;
 
 use serde_json::Value;

@@ -1,0 +1,1 @@
+//! What the commands report when nodes restart, lag or refuse.

@@ -1,0 +1,1 @@
+//! Commands that are given a file or folder that is not theirs.

@@ -1,0 +1,1 @@
+//! Nodes that come back with an old, copied or missing signing record.

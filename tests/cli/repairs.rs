@@ -1,0 +1,1 @@
+//! Nodes that start on damaged or unusual disks.

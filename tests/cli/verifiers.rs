@@ -1,0 +1,1 @@
+//! Altered and forged verdicts, given to the commands that check them.
