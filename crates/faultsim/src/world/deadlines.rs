@@ -1,0 +1,156 @@
+//! Judges whether verdicts come in time (P5).
+
+use super::{STEP, World};
+use crate::{
+    Millis,
+    checks::{Debt, PROMISED},
+    clients::Made,
+    plan::Style,
+    process::Process,
+};
+use anyhow::{Result, ensure};
+use lattice_ledger::OpenBlock;
+use lattice_node::Handle;
+use lattice_protocol::{Alarm, BlockRef, Reason, Role, Verdict};
+
+/// How long a network that owes no verdicts is watched.
+const WATCHED_FOR: Millis = 30_000;
+
+impl World<'_> {
+    /// Returns false if the network owes no verdicts, and has given none for a while. It owes them
+    /// from the start if `is_owed`, and otherwise once a quorum counts as up.
+    pub(super) fn await_recovery(&mut self, is_owed: bool) -> Result<bool> {
+        let (start, mut debt) = (self.now, Debt::default());
+        let mut last_owed = start;
+        while !self.has_recovered() {
+            // It stops if seats go to new operators, who cannot be told from wiped ones.
+            if is_owed || self.losses.is_quorum_up(self.plan, &self.healed) {
+                last_owed = self.now;
+                if !debt.has_begun() {
+                    self.summary.backlog_ms = self.backlog();
+                    debt = Debt::with_backlog(self.summary.backlog_ms);
+                }
+                debt.run(self.now, STEP);
+                self.check_progress(&debt)?;
+            } else if self.now >= last_owed + WATCHED_FOR {
+                return Ok(false);
+            }
+            self.step()?;
+        }
+        self.summary.recovery_ms = debt.since(start);
+        Ok(true)
+    }
+
+    fn backlog(&self) -> Millis {
+        let lane_ms = self.load.lane_time(self.undecided(), &self.healed);
+        tracing::info!(ms = self.now, lane_ms, "verdicts are owed");
+        lane_ms
+    }
+
+    fn undecided(&self) -> impl Iterator<Item = BlockRef> {
+        let made = self.clients.made.iter().map(|made| made.block);
+        made.filter(|block| !self.history.decided.contains_key(block))
+    }
+
+    fn check_progress(&mut self, debt: &Debt) -> Result<()> {
+        if self.longest_wait(debt) >= PROMISED {
+            let last_verdict = self.history.decided.values().map(|decided| decided.at).max();
+            let is_moving = debt.since(last_verdict.unwrap_or(0).max(self.swapped_at)) < PROMISED;
+            ensure!(self.plan.may_be_late && is_moving, "no progress: {}", self.describe());
+            self.summary.was_late = true;
+        }
+        let still_for = debt.since(self.history.grew_at);
+        ensure!(still_for < PROMISED, "standstill: {}", self.describe());
+        self.summary.longest_standstill_ms = still_for.max(self.summary.longest_standstill_ms);
+        Ok(())
+    }
+
+    /// How long the oldest block that not all healed machines serve has waited while P5 applied.
+    /// Machines have as long to take part again as the newest block has, and a new operator's
+    /// machine a minute to serve the verdicts.
+    fn longest_wait(&mut self, debt: &Debt) -> Millis {
+        let is_new = |index: usize| {
+            self.machines[index].is_newcomer && debt.since(self.swapped_at) < PROMISED
+        };
+        let servers = self.healed.iter().filter(|&&index| !is_new(index));
+        let served = servers.map(|&index| self.readers[index].verdicts).min();
+        let is_awaited = |made: &&Made| {
+            let decided = self.history.decided.get(&made.block);
+            decided.is_none_or(|decided| Some(decided.sequence) >= served)
+        };
+        let newest = self.clients.made.last().map_or(0, |made| made.at);
+        let mut longest = debt.since(newest.max(self.swapped_at));
+        if self.all_take_part() {
+            longest = longest.saturating_sub(debt.excess());
+        }
+        for made in self.clients.made.iter().filter(is_awaited) {
+            longest = longest.max(debt.wait_of(made.at));
+            if let Some(kind) = made.kind {
+                let of_kind = &mut self.summary.longest_waits_ms[kind as usize];
+                *of_kind = debt.since(made.at).max(*of_kind);
+            }
+        }
+        longest
+    }
+
+    /// Where every validator is there whenever the log moves, every dispute gets its quorum.
+    pub(super) fn check_windows(&self) -> Result<()> {
+        // Backers here vouch for anything. Where most validators have, the rest rightly keep silent.
+        let is_outvoted = |verdict: &Verdict| {
+            let vouches = verdict.reports.iter().filter(|report| report.role == Role::Backer);
+            2 * vouches.count() > usize::from(self.plan.validators)
+        };
+        let mut verdicts =
+            self.history.verdicts.iter().filter(|v| v.reason == Some(Reason::Disputed));
+        let starved = verdicts.find(|v| v.alarm == Some(Alarm::NoQuorum) && !is_outvoted(v));
+        let is_excused = !matches!(self.plan.style, Style::Calm | Style::Outage | Style::Rolling);
+        ensure!(is_excused || starved.is_none(), "window: it ran out for {starved:?}");
+        if self.plan.style == Style::Outage {
+            self.history.check_outage_was_forgiven()?;
+        }
+        Ok(())
+    }
+
+    fn has_recovered(&self) -> bool {
+        let blocks = self.clients.made.len() as u64;
+        self.clients.is_finished()
+            && self.healed.iter().all(|&index| self.readers[index].verdicts == blocks)
+            && self.all_take_part()
+    }
+
+    fn all_take_part(&self) -> bool {
+        let takes_part = |Process { handle: node, .. }: &Process| {
+            node.is_ready() && !node.settled().ledger.awaits_hello(node.validator())
+        };
+        self.healed.iter().all(|&index| self.machines[index].serving().is_some_and(takes_part))
+    }
+
+    fn describe(&self) -> String {
+        let undecided: Vec<_> = self.undecided().map(|block| (block.shard, block.slot)).collect();
+        let nodes = self.healed.iter().filter_map(|&index| {
+            let handle = &self.machines[index].process.as_ref()?.handle;
+            let (stats, is_ready) = (handle.stats(), handle.is_ready());
+            let (height, view, voting) = (stats.height, stats.view, stats.voting == 1);
+            let verdicts = self.readers[index].verdicts;
+            Some(format!(
+                "\n  {index}: height {height}, view {view}, {verdicts} verdicts, {voting} voting, {is_ready} ready"
+            ))
+        });
+        let (behind, nodes) = (self.losses.behind(), nodes.collect::<String>());
+        let witness = self.healed.iter().find_map(|&index| self.machines[index].serving());
+        let open = witness.map(|process| describe_open(&process.handle)).unwrap_or_default();
+        format!("undecided shards and slots {undecided:?}; data lost on {behind:?}{nodes}{open}")
+    }
+}
+
+fn describe_open(node: &Handle) -> String {
+    let ledger = node.settled().ledger.clone();
+    let describe = |open: &OpenBlock| {
+        let (place, age_ms) =
+            ((open.block.shard, open.block.slot), (ledger.now_us() - open.logged_us) / 1000);
+        let answers: Vec<_> =
+            open.order.validators.iter().map(|&id| (id, open.answer(id))).collect();
+        format!("\n  {place:?} is {age_ms} ms old, {:?}: {answers:?}", open.phase)
+    };
+    ledger.open_blocks().map(describe).collect()
+}
