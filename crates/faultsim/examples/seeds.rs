@@ -1,7 +1,7 @@
 //! Runs seeds of the fault simulation side by side.
 
 use clap::Parser;
-use lattice_faultsim::{Outcome, PROMISED_BACKLOG, Plan, Summary, run};
+use lattice_faultsim::{Outcome, Plan, Summary, run};
 use rayon::prelude::*;
 use std::process::ExitCode;
 
@@ -47,7 +47,7 @@ fn main() -> ExitCode {
          {} folders lost, {} handovers ({} repeated), \
          {} snapshots installed, {} disks tested, {} liars shunned; \
          {} waited for a machine that held the history, and {} had none; \
-         {} had more time for a heavy backlog; {} were late outside the envelope; \
+         {} were late outside the envelope; \
          slowest recovery {} ms",
         passes.len(),
         sum(|run| run.heights),
@@ -62,7 +62,6 @@ fn main() -> ExitCode {
         sum(|run| run.liars_shunned),
         sum(|run| (run.outcome == Outcome::Waited).into()),
         sum(|run| (run.outcome == Outcome::WaitsForEver).into()),
-        sum(|run| (run.backlog_ms > PROMISED_BACKLOG).into()),
         sum(|run| run.was_late.into()),
         passes.iter().map(|run| run.recovery_ms).max().unwrap_or(0),
     );

@@ -22,7 +22,6 @@ mod tests;
 mod witness;
 mod world;
 
-pub use checks::PROMISED_BACKLOG;
 pub use plan::{Plan, Style};
 pub use world::{Outcome, Summary, run};
 

@@ -63,6 +63,8 @@ pub struct Summary {
     pub longest_standstill_ms: u64,
     /// It missed the minute, outside P5's envelope.
     pub was_late: bool,
+    /// For a verdict, or for a machine to take part again, while P5 applied.
+    pub longest_wait_ms: u64,
     /// When P5 began to apply, the work that waited for the slowest lane that a quorum needed.
     pub backlog_ms: u64,
     /// From when P5 applied until all healed machines served a verdict on every block.
@@ -101,7 +103,8 @@ struct World<'a> {
 pub fn run(plan: &Plan) -> Result<Summary> {
     let mut world = World::new(plan);
     let played = world.play().with_context(|| format!("at {} ms", world.now));
-    check_verdicts(plan, &world.load.script, &world.clients.made, &world.history).and(played)
+    check_verdicts(plan, &world.load.script, &world.clients.made, &world.history)?;
+    played.and_then(|summary| world.check_lateness().map(|()| summary))
 }
 
 impl<'a> World<'a> {

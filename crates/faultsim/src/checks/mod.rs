@@ -11,5 +11,5 @@ pub use conduct::Conduct;
 pub use durability::check_durable;
 pub use eras::readable_handovers;
 pub use history::{History, Reader};
-pub use progress::{Debt, Losses, PROMISED, PROMISED_BACKLOG};
+pub use progress::{Debt, HOPELESS, Losses, PROMISED};
 pub use verdicts::check_verdicts;

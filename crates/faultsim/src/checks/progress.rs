@@ -8,9 +8,8 @@ use crate::{
 use std::{collections::BTreeSet, ops::Range};
 
 pub const PROMISED: Millis = 60_000;
-/// The work that the envelope's backlog leaves its slowest lane: 400 blocks of 0.48 s, each run by
-/// 41 of 600, on a machine 2.24 times as slow as the median.
-pub const PROMISED_BACKLOG: Millis = 30_000;
+/// A run goes on past a late verdict, for the other checks' sake, but no plan may take this long.
+pub const HOPELESS: Millis = 3 * PROMISED;
 
 /// The honest machines that have lost data.
 #[derive(Default)]
@@ -49,16 +48,9 @@ impl Losses {
 #[derive(Default)]
 pub struct Debt {
     spans: Vec<Range<Millis>>,
-    excess: Millis,
 }
 
 impl Debt {
-    /// `lane_time` is the work that waits for the slowest lane that a quorum needs.
-    pub fn with_backlog(lane_time: Millis) -> Self {
-        let excess = lane_time.saturating_sub(PROMISED_BACKLOG) * PROMISED / PROMISED_BACKLOG;
-        Self { spans: Vec::new(), excess }
-    }
-
     pub fn has_begun(&self) -> bool {
         !self.spans.is_empty()
     }
@@ -72,33 +64,5 @@ impl Debt {
 
     pub fn since(&self, then: Millis) -> Millis {
         self.spans.iter().map(|span| span.end.saturating_sub(span.start.max(then))).sum()
-    }
-
-    /// A backlog that is heavier than the envelope's may take longer by the same factor.
-    pub fn excess(&self) -> Millis {
-        self.excess
-    }
-
-    /// What counts against a block's minute. The backlog is spared its excess, and new blocks nothing.
-    pub fn wait_of(&self, made_at: Millis) -> Millis {
-        let is_backlog = self.spans.first().is_some_and(|span| made_at < span.start);
-        self.since(made_at).saturating_sub(if is_backlog { self.excess } else { 0 })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn waits_after_a_minute(lane_time: Millis) -> [Millis; 2] {
-        let mut debt = Debt::with_backlog(lane_time);
-        (100..=160).for_each(|second| debt.run(second * 1000, 1000));
-        [99_999, 100_000].map(|made_at| debt.wait_of(made_at))
-    }
-
-    #[test]
-    fn only_a_backlog_beyond_the_envelopes_gets_more_time_and_in_proportion() {
-        assert_eq!(waits_after_a_minute(PROMISED_BACKLOG), [PROMISED, PROMISED]);
-        assert_eq!(waits_after_a_minute(PROMISED_BACKLOG * 11 / 10), [PROMISED * 9 / 10, PROMISED]);
     }
 }

@@ -1,9 +1,9 @@
 //! Judges whether verdicts come in time (P5).
 
-use super::{STEP, World};
+use super::{STEP, Summary, World};
 use crate::{
     Millis,
-    checks::{Debt, PROMISED},
+    checks::{Debt, HOPELESS, PROMISED},
     clients::Made,
     plan::Style,
     process::Process,
@@ -28,7 +28,6 @@ impl World<'_> {
                 last_owed = self.now;
                 if !debt.has_begun() {
                     self.summary.backlog_ms = self.backlog();
-                    debt = Debt::with_backlog(self.summary.backlog_ms);
                 }
                 debt.run(self.now, STEP);
                 self.check_progress(&debt)?;
@@ -39,6 +38,16 @@ impl World<'_> {
         }
         self.summary.recovery_ms = debt.since(start);
         Ok(true)
+    }
+
+    /// It comes last, so that lateness hides no other breach.
+    pub(super) fn check_lateness(&self) -> Result<()> {
+        let Summary { was_late, longest_wait_ms, backlog_ms, .. } = self.summary;
+        ensure!(
+            !was_late || self.plan.may_be_late,
+            "late: a wait of {longest_wait_ms} ms, behind {backlog_ms} ms of work for the slowest lane"
+        );
+        Ok(())
     }
 
     fn backlog(&self) -> Millis {
@@ -53,11 +62,15 @@ impl World<'_> {
     }
 
     fn check_progress(&mut self, debt: &Debt) -> Result<()> {
-        if self.longest_wait(debt) >= PROMISED {
+        let waited = self.longest_wait(debt);
+        self.summary.longest_wait_ms = waited.max(self.summary.longest_wait_ms);
+        if waited >= PROMISED {
             let last_verdict = self.history.decided.values().map(|decided| decided.at).max();
             let is_moving = debt.since(last_verdict.unwrap_or(0).max(self.swapped_at)) < PROMISED;
-            ensure!(self.plan.may_be_late && is_moving, "no progress: {}", self.describe());
-            self.summary.was_late = true;
+            ensure!(is_moving && waited < HOPELESS, "no progress: {}", self.describe());
+            if !std::mem::replace(&mut self.summary.was_late, true) {
+                tracing::info!(ms = self.now, "late: {}", self.describe());
+            }
         }
         let still_for = debt.since(self.history.grew_at);
         ensure!(still_for < PROMISED, "standstill: {}", self.describe());
@@ -80,11 +93,8 @@ impl World<'_> {
         };
         let newest = self.clients.made.last().map_or(0, |made| made.at);
         let mut longest = debt.since(newest.max(self.swapped_at));
-        if self.all_take_part() {
-            longest = longest.saturating_sub(debt.excess());
-        }
         for made in self.clients.made.iter().filter(is_awaited) {
-            longest = longest.max(debt.wait_of(made.at));
+            longest = longest.max(debt.since(made.at));
             if let Some(kind) = made.kind {
                 let of_kind = &mut self.summary.longest_waits_ms[kind as usize];
                 *of_kind = debt.since(made.at).max(*of_kind);

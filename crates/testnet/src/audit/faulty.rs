@@ -66,6 +66,6 @@ impl Faulty {
     pub fn most_during(&self, life: &Range<f64>) -> usize {
         let liars: BTreeSet<_> = during(&self.liars, life).flatten().collect();
         let honest = |up: &Vec<ValidatorId>| up.iter().filter(|v| !liars.contains(v)).count();
-        self.validators - during(&self.present, life).map(honest).min().unwrap_or(0)
+        during(&self.present, life).map(honest).min().map_or(0, |honest| self.validators - honest)
     }
 }

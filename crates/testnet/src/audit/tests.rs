@@ -320,7 +320,7 @@ fn p5_gives_an_outages_backlog_a_minute_from_the_heal() {
 }
 
 #[test]
-fn p5_gives_a_longer_backlog_as_long_as_it_took_to_arise_but_only_at_the_door() {
+fn p5_gives_a_backlog_no_more_than_its_minute_however_long_the_outage() {
     let is_late = |submitted_s, taken_s, final_s| {
         let mut records = SMALL.clone();
         stop_everyone(&mut records, 100, 200);
@@ -330,8 +330,8 @@ fn p5_gives_a_longer_backlog_as_long_as_it_took_to_arise_but_only_at_the_door() 
         records.measurements.end_s = 400.0;
         Audit::of(&records).broken().contains(&P5)
     };
-    assert!(!is_late(150.0, 290.0, 300.0) && is_late(150.0, 290.0, 300.1));
-    assert!(!is_late(150.0, 210.0, 270.0) && is_late(150.0, 210.0, 270.1));
+    assert!(!is_late(150.0, 250.0, 260.0) && is_late(150.0, 250.0, 260.1));
+    assert!(!is_late(150.0, 210.0, 260.0) && is_late(150.0, 210.0, 260.1));
     // New blocks keep their minute.
     assert!(!is_late(201.0, 250.0, 261.0) && is_late(201.0, 250.0, 261.1));
 }

@@ -30,16 +30,6 @@ pub fn longest_wait_after_heal_s(records: &Records) -> Option<f64> {
     records.blocks.iter().filter_map(wait_s).reduce(f64::max)
 }
 
-/// The envelope has the lanes clear a minute's backlog in a minute. No design can clear any longer
-/// one in that time, so it gets as long as it took to arise. It must spend the excess at the door.
-fn allowed_s(outages: &[Range<f64>], block: &BlockRecord) -> f64 {
-    let held_up = outages.iter().find(|outage| outage.contains(&block.submitted_s));
-    let at_door_s = |taken_s| time_with_quorum(outages, block.submitted_s..taken_s);
-    let limit_s = VERDICT_LIMIT.as_secs_f64();
-    let most_s = limit_s + block.taken_s.map_or(0.0, at_door_s);
-    held_up.map_or(limit_s, |outage| (outage.end - outage.start).min(most_s).max(limit_s))
-}
-
 pub fn late_or_guessed(records: &Records) -> Vec<String> {
     let (plan, end_s, excused) = (&records.plan, records.measurements.end_s, records.outages());
     let impossible = Availability::possible(plan).outages(end_s);
@@ -49,7 +39,7 @@ pub fn late_or_guessed(records: &Records) -> Vec<String> {
             outage.start + FAULT_SLACK_S < block.submitted_s
                 && block.final_s.is_some_and(|final_s| final_s < outage.end - FAULT_SLACK_S)
         };
-        if waited_s > allowed_s(&excused, block) {
+        if waited_s > VERDICT_LIMIT.as_secs_f64() {
             let state = if block.final_s.is_some() { "final only" } else { "not final" };
             Some(format!("{state} after {waited_s:.1} s with a quorum"))
         } else if impossible.iter().any(holds_whole_life) {

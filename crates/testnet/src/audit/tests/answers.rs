@@ -107,6 +107,16 @@ fn an_outage_excuses_no_rejection() {
     assert_eq!(found, (1, 0, 0));
 }
 
+#[test]
+fn an_outage_that_spans_a_blocks_whole_life_excuses_no_rejection() {
+    let found = tally(|records| {
+        recast_first(records, Truth::Good, 300, Decision::Reject);
+        stop_everyone(records, 1, 9);
+        (records.blocks[0].submitted_s, records.blocks[0].final_s) = (2.0, Some(4.0));
+    });
+    assert_eq!(found, (1, 0, 0));
+}
+
 /// Rejects the falsely disputed block with its objector spared, and returns that verdict.
 fn force(records: &mut Records) -> &mut Verdict {
     let verdict = dispute(records, Truth::Good);
