@@ -3,7 +3,7 @@
 use lattice_protocol::{Block, HexBytes};
 
 /// A fault of this machine, such as a failed read or data that has not come yet. It says nothing
-/// about the block, so the lane tries again later. A fault of the block is
+/// about the block, so the lane drops the run and begins again later. A fault of the block is
 /// [`RunState::Invalid`] instead.
 pub type LocalError = Box<dyn std::error::Error + Send + Sync>;
 

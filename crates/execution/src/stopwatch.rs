@@ -57,6 +57,11 @@ pub struct TimedRun<R> {
 }
 
 impl<R> TimedRun<R> {
+    /// Adds CPU time that it has caused outside the stopwatch's calls.
+    pub(crate) fn charge(&mut self, time: Duration) {
+        self.unchunked += time;
+    }
+
     fn is_running(&self) -> bool {
         self.state == RunState::Running
     }
@@ -89,11 +94,15 @@ impl<E: Executor> Stopwatch<E> {
 
     /// Loads for up to `budget`.
     fn load(&mut self, timed: &mut TimedRun<E::Run>, budget: Duration) -> Result<(), LocalError> {
+        if timed.is_loaded {
+            return Ok(());
+        }
+        // One stretch, since other threads may work between two quick calls too.
+        let (start, before) = (self.clock.now(), timed.unchunked);
         while !timed.is_loaded && timed.is_running() && timed.unchunked < budget {
-            let start = self.clock.now();
             timed.is_loaded = self.executor.load(&mut timed.run)?;
             timed.state = self.executor.state(&timed.run);
-            timed.unchunked += self.clock.now() - start;
+            timed.unchunked = before + (self.clock.now() - start);
         }
         Ok(())
     }

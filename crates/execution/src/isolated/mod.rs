@@ -3,8 +3,10 @@
 //! costs one round trip, and none of that counts as the block's time.
 
 mod process;
+mod procfs;
 mod serve;
 mod supervisor;
+mod suspects;
 mod wire;
 
 pub use serve::serve;
@@ -96,6 +98,10 @@ impl Meter for Isolated {
 
     fn limit_calls(&mut self, time_us: u64) {
         self.supervisor().call_limit = Duration::from_micros(time_us);
+    }
+
+    fn holds_memory(&mut self) -> bool {
+        self.supervisor().holds_memory()
     }
 
     fn begin(&mut self, block: &Block) -> Result<IsolatedRun, LocalError> {

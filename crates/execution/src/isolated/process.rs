@@ -1,7 +1,7 @@
 //! One worker process, as its lane sees it: it answers in time, or it is ended.
 
 use super::{
-    Cause,
+    Cause, procfs,
     wire::{Answer, Line, Reply, Request},
 };
 use rustix::{
@@ -9,7 +9,6 @@ use rustix::{
     process::{Pid, Signal, kill_process_group},
 };
 use std::{
-    fs,
     io::{self, ErrorKind},
     os::unix::process::CommandExt,
     process::{Child, Command},
@@ -65,26 +64,26 @@ impl Process {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 Err(_) => return Err(self.autopsy()),
             }
-            let (is_runnable, cpu) = self.look().unwrap_or_default();
+            let pid = self.child.id();
+            let is_runnable = procfs::runnable_threads(pid).is_ok_and(|threads| threads > 0);
+            let cpu = procfs::cpu_time(pid).unwrap_or_default();
             self.cpu_ns = self.cpu_ns.max(cpu.as_nanos() as u64);
             slept += if is_runnable { Duration::ZERO } else { LOOK };
             let computed = cpu.saturating_sub(*first_look.get_or_insert(cpu));
             let spent = [("computed", computed), ("slept", slept)];
             if let Some((how, _)) = spent.into_iter().find(|&(_, time)| time > limit) {
+                if procfs::is_stopped(pid) {
+                    let detail = format!("its worker was stopped for over {limit:.1?}");
+                    return Err(Death { cause: Cause::Abort, detail });
+                }
                 let detail = format!("one call {how} for over {limit:.1?}");
                 return Err(Death { cause: Cause::Hang, detail });
             }
         }
     }
 
-    /// Whether the worker is on a core or waiting for one, and its CPU time: fields 3, 14 and 15
-    /// of proc_pid_stat(5).
-    fn look(&self) -> Option<(bool, Duration)> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id())).ok()?;
-        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-        let ticks = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
-        let cpu_ms = (ticks(14)? + ticks(15)?) * 1000 / rustix::param::clock_ticks_per_second();
-        Some((fields[0] == "R", Duration::from_millis(cpu_ms)))
+    pub fn data_bytes(&self) -> Option<u64> {
+        procfs::data_bytes(self.child.id())
     }
 
     fn autopsy(&mut self) -> Death {

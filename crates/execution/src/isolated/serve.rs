@@ -1,7 +1,10 @@
 //! The worker's side: it confines itself, and then times its executor for one lane.
 
-use super::wire::{Line, Reply, Request, RunId, clipped};
-use crate::{Clock, CpuShare, Executor, Meter, Stopwatch, thread::NICENESS};
+use super::{
+    procfs,
+    wire::{Line, Reply, Request, RunId, clipped},
+};
+use crate::{Clock, CpuShare, Executor, LocalError, Meter, Stopwatch, thread::NICENESS};
 use rustix::process::{self, Resource, Rlimit, Signal};
 use std::{
     collections::HashMap,
@@ -9,7 +12,12 @@ use std::{
     io::{self, ErrorKind},
     os::fd::AsFd,
     panic::{AssertUnwindSafe, catch_unwind},
+    thread,
+    time::Duration,
 };
+
+/// How often a worker looks whether its other threads have come to rest.
+const SETTLING_LOOK: Duration = Duration::from_micros(200);
 
 /// Serves the lane whose [`Isolated`](super::Isolated) started this process, until it is gone.
 pub fn serve<E: Executor>(executor: impl FnOnce() -> E) -> io::Result<()> {
@@ -51,23 +59,35 @@ fn answer(line: &mut Line, reply: Reply) -> io::Result<()> {
     line.send(&(reply, Clock::Process.now().as_nanos() as u64))
 }
 
+/// The CPU time of all threads but this one, ended ones included.
+fn helpers_time() -> Duration {
+    Clock::Process.now().saturating_sub(Clock::Thread.now())
+}
+
 struct Desk<E: Executor> {
     runs: HashMap<RunId, <Stopwatch<E> as Meter>::Run>,
     stopwatch: Stopwatch<E>,
+    /// The run that was served last. It pays for what other threads do until the next is served.
+    served: Option<RunId>,
+    /// How much of [`helpers_time`] has been counted, by the stopwatch or here.
+    counted: Duration,
 }
 
 impl<E: Executor> Desk<E> {
     fn new(executor: E) -> Self {
         let stopwatch = Stopwatch::on(Clock::Process, executor, CpuShare::FULL);
-        Self { runs: HashMap::new(), stopwatch }
+        Self { runs: HashMap::new(), stopwatch, served: None, counted: Duration::ZERO }
     }
 
     fn work(mut self, line: &mut Line) -> io::Result<()> {
         let (probe_ns, test_block) = (self.stopwatch.probe(), self.stopwatch.test_block());
-        answer(line, Reply::Started { probe_ns, test_block })?;
+        answer(line, Reply::Started { probe_ns, test_block, memory_limit: E::MEMORY_LIMIT })?;
         loop {
             match line.receive() {
-                Ok(request) => answer(line, self.fulfil(request))?,
+                Ok(request) => {
+                    let reply = self.fulfil(request);
+                    answer(line, reply.unwrap_or_else(|error| Reply::Failed(clipped(error))))?;
+                }
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(()),
                 Err(error) => return Err(error),
@@ -75,23 +95,44 @@ impl<E: Executor> Desk<E> {
         }
     }
 
-    fn fulfil(&mut self, request: Request) -> Reply {
-        let reply = match request {
-            Request::Probe => Ok(Reply::Probed(self.stopwatch.probe())),
-            Request::Begin(id, block) => self.stopwatch.begin(&block).map(|run| {
+    fn fulfil(&mut self, request: Request) -> Result<Reply, LocalError> {
+        match request {
+            Request::Probe => {
+                let before = helpers_time();
+                let probe_ns = self.stopwatch.probe();
+                let meanwhile = helpers_time().saturating_sub(before);
+                self.counted += meanwhile.min(Duration::from_nanos(probe_ns.into()));
+                return Ok(Reply::Probed(probe_ns));
+            }
+            Request::Begin(id, block) => {
+                let run = self.timed(id, |desk| desk.stopwatch.begin(&block))?;
                 self.runs.insert(id, run);
-                Reply::Done
-            }),
-            Request::Run { run, budget_us, crowding } => {
-                let run = self.runs.get_mut(&run).expect("the lane knows which runs are here");
+            }
+            Request::Run { run: id, budget_us, crowding } => {
                 self.stopwatch.expect_crowding(crowding);
-                self.stopwatch.run(run, budget_us).map(Reply::Ran)
+                return self.timed(id, |Self { runs, stopwatch, .. }| {
+                    let run = runs.get_mut(&id).expect("the lane knows which runs are here");
+                    stopwatch.run(run, budget_us).map(Reply::Ran)
+                });
             }
-            Request::End(id) => {
-                self.runs.remove(&id);
-                Ok(Reply::Done)
+            Request::End(id) => _ = self.runs.remove(&id),
+            Request::Settle => {
+                while procfs::runnable_threads(std::process::id())? > 1 {
+                    thread::sleep(SETTLING_LOOK);
+                }
             }
-        };
-        reply.unwrap_or_else(|error| Reply::Failed(clipped(error)))
+        }
+        Ok(Reply::Done)
+    }
+
+    /// Makes a call that the stopwatch times, once the time since the last one has been charged.
+    fn timed<T>(&mut self, id: RunId, call: impl FnOnce(&mut Self) -> T) -> T {
+        let payer = self.served.replace(id).and_then(|served| self.runs.get_mut(&served));
+        if let Some(run) = payer {
+            run.charge(helpers_time().saturating_sub(self.counted));
+        }
+        let done = call(self);
+        self.counted = helpers_time();
+        done
     }
 }

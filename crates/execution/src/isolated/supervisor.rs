@@ -1,14 +1,15 @@
 //! Keeps a lane supplied with a worker, and decides which block is to blame when one ends.
 
 use super::{
-    Cause, Crash, Fatal, RunLost,
+    Crash, RunLost,
     process::{Death, Process},
+    suspects::Suspects,
     wire::{Reply, Request, RunId},
 };
 use crate::{LaneFigures, LocalError, Slice};
 use lattice_protocol::{Block, BlockRef};
 use std::{
-    collections::VecDeque,
+    collections::BTreeSet,
     process::Command,
     time::{Duration, Instant},
 };
@@ -17,17 +18,16 @@ use std::{
 const START_LIMIT: Duration = Duration::from_secs(300);
 /// Until the lane knows its machine's speed.
 const FIRST_CALL_LIMIT: Duration = Duration::from_secs(12);
-/// Far more blocks than a lane has open.
-const SUSPECTS: usize = 1024;
+/// Runs that hold under this part of the memory limit are not why another fails.
+const NEGLIGIBLE_PART: u64 = 64;
 /// How long `status` warns of a crash.
 const WARNING_TIME: Duration = Duration::from_secs(600);
 
 /// A run's address.
+#[derive(Clone, Copy)]
 pub struct Ticket {
     run: RunId,
     block: BlockRef,
-    /// How many workers had ended when it began.
-    generation: u64,
 }
 
 pub struct Supervisor {
@@ -37,8 +37,13 @@ pub struct Supervisor {
     pub test_block: Option<Block>,
     runs_begun: RunId,
     probe_ns: u32,
-    /// Blocks under which a worker has ended, the latest first, and whether they are to blame.
-    suspects: VecDeque<(BlockRef, Option<Fatal>)>,
+    /// Those that the worker has.
+    runs: BTreeSet<RunId>,
+    /// The run that the worker served last, even if it has ended.
+    served: Option<Ticket>,
+    /// The most memory that the worker has while its runs hold next to none.
+    idle_bytes: u64,
+    suspects: Suspects,
     deaths: u64,
     last_crash: Option<(Crash, Instant)>,
     /// The CPU time of the workers that have ended.
@@ -54,7 +59,10 @@ impl Supervisor {
             test_block: None,
             runs_begun: 0,
             probe_ns: 0,
-            suspects: VecDeque::new(),
+            runs: BTreeSet::new(),
+            served: None,
+            idle_bytes: 0,
+            suspects: Suspects::default(),
             deaths: 0,
             last_crash: None,
             past_cpu_ns: 0,
@@ -65,21 +73,30 @@ impl Supervisor {
 
     /// If the worker cannot give one, the last is the best guess. No block is timed meanwhile.
     pub fn probe(&mut self) -> u32 {
-        match self.ask(&Request::Probe, None) {
+        // The run under way may have left the probe no memory.
+        match self.ask(&Request::Probe, self.under_way()) {
             Ok(Reply::Probed(probe_ns)) => self.probe_ns = probe_ns,
             answer => tracing::debug!(?answer, "no probe"),
         }
         self.probe_ns
     }
 
+    pub fn holds_memory(&self) -> bool {
+        let bytes = self.worker.as_ref().and_then(Process::data_bytes);
+        !self.runs.is_empty() && bytes.is_some_and(|bytes| bytes > self.idle_bytes)
+    }
+
     pub fn begin(&mut self, block: &Block) -> Result<Ticket, LocalError> {
-        let (run, reference) = (self.runs_begun, block.reference());
-        if let Some(Some(fatal)) = self.finding_on(reference) {
+        let ticket = Ticket { run: self.runs_begun, block: block.reference() };
+        if let Some(fatal) = self.suspects.finding_on(ticket.block) {
             return Err(fatal.into());
         }
         self.runs_begun += 1;
-        self.ask(&Request::Begin(run, *block), Some(reference))?;
-        Ok(Ticket { run, block: reference, generation: self.deaths })
+        self.leave_for(ticket);
+        self.served = Some(ticket);
+        self.ask(&Request::Begin(ticket.run, *block), Some(ticket))?;
+        self.runs.insert(ticket.run);
+        Ok(ticket)
     }
 
     pub fn run(
@@ -88,15 +105,39 @@ impl Supervisor {
         budget_us: u64,
         crowding: f64,
     ) -> Result<Slice, LocalError> {
-        match self.ask_about(ticket, &Request::Run { run: ticket.run, budget_us, crowding })? {
-            Reply::Ran(slice) => Ok(slice),
+        self.leave_for(*ticket);
+        if !self.runs.contains(&ticket.run) {
+            return Err(RunLost.into());
+        }
+        self.served = Some(*ticket);
+        match self.ask(&Request::Run { run: ticket.run, budget_us, crowding }, Some(*ticket))? {
+            Reply::Ran(slice) => {
+                if slice.result.is_some() {
+                    self.suspects.note_success(ticket.block);
+                }
+                Ok(slice)
+            }
             other => Err(format!("the worker answered out of turn: {other:?}").into()),
         }
     }
 
     /// It waits, so that a hang in the run's destructor is not laid on the next block.
     pub fn end(&mut self, ticket: &Ticket) {
-        _ = self.ask_about(ticket, &Request::End(ticket.run));
+        if self.runs.remove(&ticket.run) {
+            _ = self.ask(&Request::End(ticket.run), Some(*ticket));
+        }
+    }
+
+    /// One block's threads must not work in another's time, and it is to blame if they never rest.
+    fn leave_for(&mut self, next: Ticket) {
+        let under_way = self.under_way();
+        if self.served.take_if(|served| served.run != next.run).is_some() {
+            _ = self.ask(&Request::Settle, under_way);
+        }
+    }
+
+    fn under_way(&self) -> Option<Ticket> {
+        self.served.filter(|served| self.runs.contains(&served.run))
     }
 
     pub fn complete(&self, figures: LaneFigures) -> LaneFigures {
@@ -118,55 +159,47 @@ impl Supervisor {
             let mut worker = Process::start((self.command)())?;
             worker.await_reply(START_LIMIT)?;
             match worker.await_reply(START_LIMIT)? {
-                Reply::Started { probe_ns, test_block } => Ok((worker, probe_ns, test_block)),
+                Reply::Started { probe_ns, test_block, memory_limit } => {
+                    Ok((worker, probe_ns, test_block, memory_limit))
+                }
                 other => Err(format!("it answered out of turn: {other:?}").into()),
             }
         };
-        let (worker, probe_ns, test_block) =
+        let (worker, probe_ns, test_block, memory_limit) =
             start().map_err(|error| format!("cannot start the executor's worker: {error}"))?;
         (self.probe_ns, self.test_block) = (probe_ns, test_block);
+        self.idle_bytes = worker.data_bytes().unwrap_or(0) + memory_limit / NEGLIGIBLE_PART;
         Ok(self.worker.insert(worker))
     }
 
-    fn ask_about(&mut self, ticket: &Ticket, request: &Request) -> Result<Reply, LocalError> {
-        if ticket.generation != self.deaths {
-            return Err(RunLost.into());
-        }
-        self.ask(request, Some(ticket.block))
-    }
-
-    fn ask(&mut self, request: &Request, block: Option<BlockRef>) -> Result<Reply, LocalError> {
+    fn ask(&mut self, request: &Request, about: Option<Ticket>) -> Result<Reply, LocalError> {
         let limit = self.call_limit;
         match self.worker()?.call(request, limit) {
             Ok(Reply::Failed(error)) => Err(error.into()),
             Ok(reply) => Ok(reply),
-            Err(death) => Err(self.bury(&death, block)),
+            Err(death) => Err(self.bury(&death, about)),
         }
     }
 
-    /// A block gets a second try in a fresh worker, since the memory may have gone to other runs,
-    /// or the signal have come from outside. A hang costs too much to see twice.
-    fn bury(&mut self, death: &Death, block: Option<BlockRef>) -> LocalError {
+    fn bury(&mut self, death: &Death, under: Option<Ticket>) -> LocalError {
         self.past_cpu_ns += self.worker.take().map_or(0, |worker| worker.cpu_ns);
-        self.deaths += 1;
+        (self.deaths, self.served) = (self.deaths + 1, None);
+        let lost = std::mem::take(&mut self.runs);
         let (cause, detail) = (death.cause, death.detail.as_str());
-        let Some(block @ BlockRef { shard, slot, .. }) = block else {
+        // Without its test block a lane could neither vouch alone nor object, so nothing bans that.
+        let test_block = self.test_block.map(|block| block.reference());
+        let Some(Ticket { run, block }) = under.filter(|it| Some(it.block) != test_block) else {
             tracing::warn!(detail, "the executor {cause} outside any block; restarting its worker");
             return RunLost.into();
         };
+        let BlockRef { shard, slot, .. } = block;
         self.last_crash = Some((Crash { shard, slot, cause }, Instant::now()));
-        let is_to_blame = cause == Cause::Hang || self.finding_on(block).is_some();
-        self.suspects.truncate(SUSPECTS - 1);
-        self.suspects.push_front((block, is_to_blame.then_some(Fatal(cause))));
-        if is_to_blame {
+        let was_alone = lost.iter().all(|&other| other == run);
+        if let Some(fatal) = self.suspects.note_death(block, cause, was_alone) {
             tracing::error!(shard, slot, detail, "the executor {cause}; giving up on the block");
-            return Fatal(cause).into();
+            return fatal.into();
         }
         tracing::warn!(shard, slot, detail, "the executor {cause}; trying once more");
         RunLost.into()
-    }
-
-    fn finding_on(&self, block: BlockRef) -> Option<Option<Fatal>> {
-        self.suspects.iter().find(|(suspect, _)| *suspect == block).map(|&(_, fatal)| fatal)
     }
 }

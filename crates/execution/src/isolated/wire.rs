@@ -21,8 +21,14 @@ pub type RunId = u64;
 pub enum Request {
     Probe,
     Begin(RunId, Block),
-    Run { run: RunId, budget_us: u64, crowding: f64 },
+    Run {
+        run: RunId,
+        budget_us: u64,
+        crowding: f64,
+    },
     End(RunId),
+    /// Waits for the threads that the latest run has left at work, which are that run's to pay for.
+    Settle,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +38,7 @@ pub enum Reply {
     Started {
         probe_ns: u32,
         test_block: Option<Block>,
+        memory_limit: u64,
     },
     Probed(u32),
     Ran(Slice),

@@ -86,6 +86,12 @@ pub struct Script {
     pub fatal: Vec<u32>,
     /// How many of the next slices find their worker gone.
     pub restarts: u32,
+    /// How many runs its memory has room for.
+    pub room: Option<usize>,
+    /// Each run has a clone.
+    runs: Rc<()>,
+    /// Its worker ends whenever it begins the test block.
+    pub dies_in_tests: bool,
     pub probes: u32,
     pub tests: u32,
     /// Its time on other blocks than the test block.
@@ -101,6 +107,7 @@ pub struct Run {
     noise_us: u64,
     factor: f64,
     result: HexBytes<32>,
+    _memory: Rc<()>,
 }
 
 fn take_one(count: &mut u32) -> bool {
@@ -123,10 +130,23 @@ impl Meter for Scripted {
         (!self.0.borrow().is_untestable).then_some(block)
     }
 
+    fn holds_memory(&mut self) -> bool {
+        let script = self.0.borrow();
+        script.room.is_some() && Rc::strong_count(&script.runs) > 1
+    }
+
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         let mut script = self.0.borrow_mut();
+        if script.room.is_some_and(|room| Rc::strong_count(&script.runs) > room) {
+            return Err("out of memory".into());
+        }
+        let _memory = script.runs.clone();
         if block.shard == TEST_SHARD {
             script.tests += 1;
+            if script.dies_in_tests {
+                assert!(script.tests < 1000, "the lane restarts its worker without end");
+                return Err(RunLost.into());
+            }
             let result = HexBytes([if script.is_wrong { 99 } else { 0 }; 32]);
             return Ok(Run {
                 block: *block,
@@ -135,6 +155,7 @@ impl Meter for Scripted {
                 noise_us: 0,
                 factor: 1.0,
                 result,
+                _memory,
             });
         }
         script.begun.push(block.slot);
@@ -148,7 +169,7 @@ impl Meter for Scripted {
         let factor = if script.run_factors.is_empty() { 1.0 } else { script.run_factors.remove(0) };
         let flip = if take_one(&mut script.flips) { 100 + script.begun.len() as u8 } else { 0 };
         let result = HexBytes([if script.is_wrong || script.is_outdated { 99 } else { flip }; 32]);
-        Ok(Run { block: *block, units_done: 0, noisy, noise_us: 0, factor, result })
+        Ok(Run { block: *block, units_done: 0, noisy, noise_us: 0, factor, result, _memory })
     }
 
     fn run(&mut self, run: &mut Run, budget_us: u64) -> Result<Slice, LocalError> {
@@ -237,6 +258,10 @@ impl Bench {
 
     pub fn script(&self) -> RefMut<'_, Script> {
         self.script.borrow_mut()
+    }
+
+    pub fn holds_memory(&self) -> bool {
+        Scripted(self.script.clone()).holds_memory()
     }
 
     pub fn assign(&mut self, duties: &[Duty]) {

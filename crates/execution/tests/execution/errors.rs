@@ -84,15 +84,51 @@ fn a_crash_is_a_pass_at_once_in_every_role() {
 }
 
 #[test]
-fn a_run_goes_on_after_an_error_and_begins_again_after_a_restart() {
-    for (errors, restarts, begun) in [(1, 0, 1), (0, 1, 2)] {
+fn a_run_begins_again_after_an_error_or_a_restart() {
+    for (errors, restarts) in [(1, 0), (0, 1)] {
         let mut bench = Bench::with(&[duty(Check, 0, 500_000)]);
         bench.run_for(1);
         bench.script().errors = errors;
         bench.script().restarts = restarts;
         assert_eq!(rounded(bench.only_reading().estimate_us()), 500_000);
-        assert_eq!(bench.script().begun.len(), begun);
+        assert_eq!(bench.script().begun.len(), 2);
     }
+}
+
+#[test]
+fn a_run_that_the_lane_holds_gives_way_once_to_a_block_that_lacks_memory() {
+    let held = Duty { rank: 9, ..duty(Check, 0, 900_000) };
+    let mut bench = Bench::with(&[held]);
+    bench.script().room = Some(1);
+    bench.run_for(1);
+    bench.assign(&[duty(Check, 1, 300_000), held]);
+    let first = (0..10).find_map(|_| bench.run_for(1).pop());
+    assert!(matches!(first, Some(Output::Report(block, _)) if block.slot == 1), "{first:?}");
+    bench.run_for(1);
+    // Blocks that fail for other reasons must not keep it from ever ending.
+    bench.assign(&[duty(Check, 2, 300_000), held]);
+    assert!(matches!(bench.drain()[..], [Output::Report(block, _)] if block.slot == 0));
+    assert_eq!(bench.script().begun, [0, 1, 0]);
+}
+
+#[test]
+fn a_run_that_has_its_result_holds_no_memory() {
+    let alone = Duty { peers: <_>::default(), logged_us: 60 * SECOND, ..duty(Back, 0, 300_000) };
+    let mut bench = Bench::with(&[alone]);
+    bench.script().room = Some(1);
+    bench.drain();
+    assert_eq!((bench.script().begun.len(), bench.lane.figures().repeated), (1, 0));
+    assert!(!bench.holds_memory());
+}
+
+#[test]
+fn a_test_block_that_ends_every_worker_is_tried_with_back_off() {
+    let duty = Duty { peers: <_>::default(), logged_us: 60 * SECOND, ..duty(Check, 0, 300_000) };
+    let mut bench = Bench::with(&[]);
+    bench.script().is_outdated = true;
+    bench.script().dies_in_tests = true;
+    assert_eq!(bench.answer(duty).1, Output::Pass(duty.reference, Unavailable));
+    assert!(bench.script().tests < 30);
 }
 
 #[test]

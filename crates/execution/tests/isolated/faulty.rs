@@ -2,7 +2,12 @@
 
 use lattice_execution::{Executor, LocalError, RunState, thread_cpu_time};
 use lattice_protocol::{Block, HexBytes};
-use std::{hint::black_box, process, thread, time::Duration};
+use std::{
+    hint::black_box,
+    process,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
 
 pub const SOUND: u8 = 0;
 pub const PANICS: u8 = 1;
@@ -20,9 +25,17 @@ pub const WORKS_ON_ANOTHER_THREAD: u8 = 11;
 pub const SPINS_WHEN_DROPPED: u8 = 12;
 /// Its error is the worker's process id.
 pub const TELLS_PID: u8 = 13;
+/// It fits in the worker, and leaves no room for a probe.
+pub const STARVES_THE_PROBE: u8 = 14;
+/// `begin` starts a thread, and `load` looks whether that is done.
+pub const LOADS_IN_THE_BACKGROUND: u8 = 15;
+/// Two of these do not fit in one worker, and the second says so with an error.
+pub const ASKS_FOR_MEMORY: u8 = 16;
 
 pub const RESULT: HexBytes<32> = HexBytes([7; 32]);
 pub const OTHER_THREADS_WORK: Duration = Duration::from_millis(50);
+
+const PROBES_MEMORY: usize = 48 << 20;
 
 pub struct Faulty;
 
@@ -30,6 +43,7 @@ pub struct Run {
     bug: u8,
     units: u64,
     _memory: Vec<u8>,
+    loader: Option<JoinHandle<()>>,
 }
 
 impl Drop for Run {
@@ -56,10 +70,21 @@ impl Executor for Faulty {
         let bytes = match bug {
             LACKS_DATA => return Err("é".repeat(5000).into()),
             TELLS_PID => return Err(process::id().to_string().into()),
-            HOLDS_MEMORY => 150 << 20,
+            HOLDS_MEMORY | ASKS_FOR_MEMORY => 150 << 20,
+            STARVES_THE_PROBE => 220 << 20,
             _ => 0,
         };
-        Ok(Run { bug, units: 0, _memory: black_box(vec![0; bytes]) })
+        let mut memory = Vec::new();
+        match bug {
+            ASKS_FOR_MEMORY => memory.try_reserve_exact(bytes)?,
+            _ => memory.reserve_exact(bytes),
+        }
+        let loader = (bug == LOADS_IN_THE_BACKGROUND).then(|| thread::spawn(burn));
+        Ok(Run { bug, units: 0, _memory: black_box(memory), loader })
+    }
+
+    fn load(&mut self, run: &mut Run) -> Result<bool, LocalError> {
+        Ok(run.loader.as_ref().is_none_or(JoinHandle::is_finished))
     }
 
     fn advance(&mut self, run: &mut Run, units: u64) -> Result<(), LocalError> {
@@ -92,6 +117,7 @@ impl Executor for Faulty {
     }
 
     fn probe(&mut self) {
+        black_box(Vec::<u8>::with_capacity(PROBES_MEMORY));
         (0..10_000).for_each(|step| _ = black_box(step));
     }
 

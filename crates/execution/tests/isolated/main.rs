@@ -121,8 +121,8 @@ fn a_worker_that_is_killed_from_outside_costs_no_block_and_no_probe() {
     kill(&mut meter).unwrap();
     assert!(meter.probe() > 0);
     kill(&mut meter).unwrap();
-    assert!(execute(&mut meter, &block(SOUND)).unwrap_err().is::<RunLost>());
     assert_sound(&mut meter);
+    assert_eq!((figures(&meter).crashes, figures(&meter).last_crash), (2, None));
 }
 
 fn an_executors_error_and_its_test_block_reach_the_lane() {
@@ -149,6 +149,83 @@ fn work_on_other_threads_counts() {
     let slice = execute(&mut meter, &Block { units: 1, ..block(WORKS_ON_ANOTHER_THREAD) }).unwrap();
     assert!(slice.time_us >= OTHER_THREADS_WORK.as_micros() as u64 / 2, "{slice:?}");
     assert!(figures(&meter).cpu_ns >= 1000 * slice.time_us);
+}
+
+fn work_between_calls_counts_for_the_block_that_caused_it() {
+    let mut meter = start();
+    let worker = pid(&mut meter);
+    let mut run = meter.begin(&block(LOADS_IN_THE_BACKGROUND)).unwrap();
+    assert!(eventually(|| fs::read_dir(format!("/proc/{worker}/task")).unwrap().count() == 1));
+    let slice = meter.run(&mut run, 5000).unwrap();
+    assert!(slice.time_us >= OTHER_THREADS_WORK.as_micros() as u64 * 9 / 10, "{slice:?}");
+}
+
+fn work_that_a_run_leaves_behind_is_done_and_counted_before_another_run_begins() {
+    let mut meter = start();
+    let cpu_before_ns = figures(&meter).cpu_ns;
+    let mut run = meter.begin(&block(LOADS_IN_THE_BACKGROUND)).unwrap();
+    let other = meter.begin(&block(SOUND)).unwrap();
+    let work_ns = OTHER_THREADS_WORK.as_nanos() as u64;
+    assert!(figures(&meter).cpu_ns - cpu_before_ns >= work_ns * 9 / 10);
+    drop(other);
+    assert!(meter.run(&mut run, 5000).unwrap().time_us >= work_ns / 1000 * 9 / 10);
+}
+
+fn a_death_in_a_probe_is_laid_on_the_block_that_was_running() {
+    let (mut meter, greedy) = (start(), block(STARVES_THE_PROBE));
+    for _ in 0..2 {
+        let mut run = meter.begin(&greedy).unwrap();
+        meter.probe();
+        assert!(meter.run(&mut run, 5000).unwrap_err().is::<RunLost>());
+    }
+    assert!(meter.begin(&greedy).err().is_some_and(|error| error.is::<Fatal>()));
+    assert_eq!(figures(&meter).last_crash.unwrap().slot, greedy.slot);
+    assert_sound(&mut meter);
+}
+
+fn no_number_of_deaths_bans_the_test_block() {
+    let mut meter = start();
+    let test_block = meter.test_block().unwrap();
+    meter.limit_calls(300_000);
+    for signal in [Signal::KILL, Signal::KILL, Signal::STOP, Signal::KILL, Signal::KILL] {
+        let worker = Pid::from_raw(pid(&mut meter)).unwrap();
+        let mut run = meter.begin(&test_block).unwrap();
+        kill_process(worker, signal).unwrap();
+        assert!(meter.run(&mut run, 5000).unwrap_err().is::<RunLost>());
+    }
+    assert_eq!(execute(&mut meter, &test_block).unwrap().result, Some(RESULT));
+}
+
+fn a_success_clears_a_strike_and_a_stopped_worker_is_no_hang() {
+    let (mut meter, good) = (start(), block(FINISHES));
+    meter.limit_calls(300_000);
+    for signal in [Signal::KILL, Signal::KILL, Signal::STOP] {
+        let worker = Pid::from_raw(pid(&mut meter)).unwrap();
+        let mut run = meter.begin(&good).unwrap();
+        kill_process(worker, signal).unwrap();
+        assert!(meter.run(&mut run, 5000).unwrap_err().is::<RunLost>());
+        assert_eq!(execute(&mut meter, &good).unwrap().result, Some(RESULT));
+    }
+}
+
+fn a_block_that_only_dies_beside_other_runs_gets_a_try_alone() {
+    let mut meter = start();
+    let second = Block { slot: 0, ..block(HOLDS_MEMORY) };
+    for slot in 1..3 {
+        let _held = meter.begin(&Block { slot, ..block(HOLDS_MEMORY) }).unwrap();
+        assert!(execute(&mut meter, &second).unwrap_err().is::<RunLost>());
+    }
+    assert_eq!(execute(&mut meter, &second).unwrap().result, Some(RESULT));
+}
+
+fn a_worker_tells_when_its_runs_hold_memory() {
+    let mut meter = start();
+    let _light = meter.begin(&block(SOUND)).unwrap();
+    assert!(!meter.holds_memory());
+    let heavy = meter.begin(&block(ASKS_FOR_MEMORY)).unwrap();
+    assert!(meter.begin(&block(ASKS_FOR_MEMORY)).is_err() && meter.holds_memory());
+    drop(heavy);
+    assert!(!meter.holds_memory());
 }
 
 fn an_executor_that_cannot_be_built_says_why() {
@@ -195,6 +272,13 @@ fn main() {
         an_executors_error_and_its_test_block_reach_the_lane,
         a_program_can_finish_early_and_a_trap_matches_no_claim,
         work_on_other_threads_counts,
+        work_between_calls_counts_for_the_block_that_caused_it,
+        work_that_a_run_leaves_behind_is_done_and_counted_before_another_run_begins,
+        a_death_in_a_probe_is_laid_on_the_block_that_was_running,
+        no_number_of_deaths_bans_the_test_block,
+        a_success_clears_a_strike_and_a_stopped_worker_is_no_hang,
+        a_block_that_only_dies_beside_other_runs_gets_a_try_alone,
+        a_worker_tells_when_its_runs_hold_memory,
         an_executor_that_cannot_be_built_says_why,
         a_spinning_worker_ends_with_a_node_that_is_killed,
     ];

@@ -1,0 +1,34 @@
+//! What the kernel tells of a process.
+
+use std::{fs, io, time::Duration};
+
+/// Fields 3 and up of proc_pid_stat(5). The name before them may hold anything.
+fn stat_fields(folder: &str) -> Option<Vec<String>> {
+    let stat = fs::read_to_string(format!("{folder}/stat")).ok()?;
+    Some(stat.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect())
+}
+
+pub fn cpu_time(pid: u32) -> Option<Duration> {
+    let fields = stat_fields(&format!("/proc/{pid}"))?;
+    let ticks = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
+    let cpu_ms = (ticks(14)? + ticks(15)?) * 1000 / rustix::param::clock_ticks_per_second();
+    Some(Duration::from_millis(cpu_ms))
+}
+
+/// By a signal or a debugger.
+pub fn is_stopped(pid: u32) -> bool {
+    stat_fields(&format!("/proc/{pid}")).is_some_and(|fields| ["T", "t"].contains(&&*fields[0]))
+}
+
+/// Those that are on a core or wait for one.
+pub fn runnable_threads(pid: u32) -> io::Result<usize> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+    let states = threads.filter_map(|thread| stat_fields(thread.path().to_str()?));
+    Ok(states.filter(|fields| fields[0] == "R").count())
+}
+
+/// The writable memory, which `RLIMIT_DATA` bounds: field 6 of proc_pid_statm(5).
+pub fn data_bytes(pid: u32) -> Option<u64> {
+    let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    Some(statm.split(' ').nth(5)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+}
