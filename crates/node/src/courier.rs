@@ -5,16 +5,19 @@
 //! time, or aiming it at another: each side gives the other a *token*, sent only to the addresses of
 //! the other's seat, and does no work for a datagram that is not sealed with it.
 
+mod gossip;
+
 use crate::{
     budget::Budget,
     timers::{CALLS_APART, FORGER_IGNORED_FOR, HANDOVERS_AWAITED_FOR},
 };
+use gossip::Gossip;
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Change, Digest, Handover, HexBytes, ValidatorId};
 use lattice_store::{StoreError, StoredSuccession};
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 
 /// Where a link's datagram has its version.
@@ -51,6 +54,8 @@ enum Content {
     Call { next_part: u32, doublings: u8 },
     /// The last of a burst gives its `doublings`.
     Parts { parts: Vec<Part>, ends_burst: Option<u8> },
+    /// A whole datagram with another's call, to be passed on.
+    Onward { to: ValidatorId, nonce: u64, call: Vec<u8> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -124,6 +129,9 @@ pub struct Courier {
     salt: [u8; 32],
     rng: StdRng,
     called: BTreeMap<ValidatorId, Instant>,
+    /// The tokens of peers that have claimed a later era since they were last called through others.
+    ahead: BTreeMap<ValidatorId, Token>,
+    gossip: Gossip,
     forgers: BTreeMap<ValidatorId, Instant>,
     /// The key and address of the new operator that was last welcomed to each seat.
     newcomers: BTreeMap<ValidatorId, (HexBytes<32>, String)>,
@@ -144,6 +152,8 @@ impl Courier {
             salt: rng.random(),
             rng,
             called,
+            ahead: BTreeMap::new(),
+            gossip: Gossip::default(),
             forgers,
             newcomers,
             budget,
@@ -210,8 +220,41 @@ impl Courier {
         if let Some((sender, _)) = self.expecting.filter(|_| self.is_expecting(now)) {
             self.call(sender, now, socket);
         }
-        let peer = self.rng.random_range(0..self.succession.current().rules().validators);
+        let peer = self.rng.random_range(0..self.validators());
         self.call(peer, now, socket);
+    }
+
+    /// Calls one of `strangers`, or a peer that is ahead, through the others.
+    pub fn call_through_others(
+        &mut self,
+        strangers: &BTreeSet<ValidatorId>,
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) {
+        let peers = strangers.iter().chain(self.ahead.keys()).copied();
+        let Some(to) = peers.choose(&mut self.rng).filter(|_| self.gossip.may_start(now)) else {
+            return;
+        };
+        self.check(now);
+        // It is used once, since a peer that has restarted would ignore it for ever.
+        let token = self.ahead.remove(&to).unwrap_or_default();
+        let (call, nonce) = (self.letter((&to.into(), token), self.call_for(0)), self.rng.random());
+        self.pass_on(to, nonce, &call, socket);
+    }
+
+    fn pass_on(&mut self, to: ValidatorId, nonce: u64, call: &[u8], socket: &mut dyn Socket) {
+        self.post(&to.into(), call, socket);
+        let listeners = gossip::listeners(self.validators(), &mut self.rng);
+        for seat in
+            listeners.into_iter().filter(|&seat| seat != to && self.me != Caller::Seat(seat))
+        {
+            let onward = Content::Onward { to, nonce, call: call.to_vec() };
+            self.send((&seat.into(), Token::default()), onward, socket);
+        }
+    }
+
+    fn validators(&self) -> u16 {
+        self.succession.current().rules().validators
     }
 
     /// Takes any bytes.
@@ -223,7 +266,16 @@ impl Courier {
             self.check(now);
         }
         let (to, own_era) = ((&peer, token), self.era());
+        if is_sealed && era > own_era && peer.newcomer.is_none() {
+            self.ahead.insert(peer.seat, token);
+        }
         match content {
+            Content::Onward { to, nonce, call } => {
+                let is_call = Self::is_letter(&call) && call.len() <= ENVELOPE_BYTES;
+                if is_call && to < self.validators() && self.gossip.may_pass_on(nonce, now) {
+                    self.pass_on(to, nonce, &call, socket);
+                }
+            }
             _ if era == own_era => {}
             // One answer of the same size, with no limit that a forged call could use up.
             Content::Call { .. } if !is_sealed => self.send_call(to, 0, socket),
@@ -276,7 +328,7 @@ impl Courier {
             Caller::Key(key) => self.holder_of(&key)?,
         };
         let is_me = self.me == Caller::Seat(peer.seat) && peer.newcomer.is_none();
-        let is_peer = peer.seat < self.succession.current().rules().validators && !is_me;
+        let is_peer = peer.seat < self.validators() && !is_me;
         let is_sealed = *seal == self.seal(&self.token_for(&peer), bytes);
         let is_whole = is_sealed || *seal == self.seal(&Token::default(), bytes);
         (is_peer && is_whole).then_some((peer, is_sealed, letter))
@@ -290,8 +342,12 @@ impl Courier {
     }
 
     fn send_call(&self, to: (&Peer, Token), doublings: u8, socket: &mut dyn Socket) {
+        self.send(to, self.call_for(doublings), socket);
+    }
+
+    fn call_for(&self, doublings: u8) -> Content {
         let next_part = self.partial.as_ref().map_or(0, |it| 1 + it.handover.changes.len() as u32);
-        self.send(to, Content::Call { next_part, doublings }, socket);
+        Content::Call { next_part, doublings }
     }
 
     fn serve(
@@ -324,20 +380,27 @@ impl Courier {
         }
     }
 
-    fn send(&self, (peer, theirs): (&Peer, Token), content: Content, socket: &mut dyn Socket) {
+    fn send(&self, to: (&Peer, Token), content: Content, socket: &mut dyn Socket) {
+        self.post(to.0, &self.letter(to, content), socket);
+    }
+
+    fn letter(&self, (peer, theirs): (&Peer, Token), content: Content) -> Vec<u8> {
         let letter = encoded(&Letter {
             from: self.me,
             era: self.next_era(),
             token: self.token_for(peer),
             content,
         });
-        let datagram = [&MARK[..], &self.seal(&theirs, &letter), &letter].concat();
+        [&MARK[..], &self.seal(&theirs, &letter), &letter].concat()
+    }
+
+    fn post(&self, peer: &Peer, datagram: &[u8], socket: &mut dyn Socket) {
         if let Some(address) = &peer.newcomer {
-            return socket.send_to(peer.seat, address, &datagram);
+            return socket.send_to(peer.seat, address, datagram);
         }
         // Only the link can tell which of them is true, and it needs both sides in one era.
         for address in self.succession.current().addresses(peer.seat) {
-            socket.send_to(peer.seat, address, &datagram);
+            socket.send_to(peer.seat, address, datagram);
         }
     }
 

@@ -1,6 +1,9 @@
 //! What the node must not forget in a crash: its journal and its signing record.
 
-use crate::{Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles};
+use crate::{
+    Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles,
+    slack::expected_sync,
+};
 use lattice_ordering::{Quorum, SigningRecord};
 use lattice_protocol::{Digest, Entry, ValidatorId};
 use lattice_store::{Found, Journal, Note, SigningDisk, SigningStore, StoreError};
@@ -24,7 +27,6 @@ pub struct Memory {
     pub synced_at: Instant,
     syncs: u64,
     time_in_syncs: Duration,
-    /// Rises at once with a slow sync, and falls by a quarter with each quick one.
     recent_sync: Duration,
 }
 
@@ -174,7 +176,7 @@ impl Memory {
         let took = self.synced_at - started;
         self.syncs += 1;
         self.time_in_syncs += took;
-        self.recent_sync = took.max(self.recent_sync * 3 / 4);
+        self.recent_sync = expected_sync(self.recent_sync, took);
         Ok(())
     }
 }

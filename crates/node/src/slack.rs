@@ -4,9 +4,16 @@
 //! misses the next batch, and takes a sync of its own. With them a height is two syncs, the signing
 //! record and then the journal, and the lane answers during the first.
 
-use crate::timers::LONGEST_FOR_LANE;
+use crate::timers::{LONGEST_EXPECTED_SYNC, LONGEST_FOR_LANE, LONGEST_SUDDEN_SYNC};
 use lattice_ordering::Delays;
 use std::time::Duration;
+
+/// Rises with a slow sync, and falls by a quarter with each quick one. A sync that takes far longer
+/// than the last ones held a pause or a stall, which says nothing about the next.
+pub fn expected_sync(so_far: Duration, took: Duration) -> Duration {
+    let most = (2 * so_far).clamp(LONGEST_SUDDEN_SYNC, LONGEST_EXPECTED_SYNC);
+    took.min(most).max(so_far * 3 / 4)
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Slack {
@@ -33,5 +40,20 @@ impl Slack {
             for_proposal: delays.sync / 4,
             for_vote: delays.sync * 3,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_syncs_that_stay_slow_are_expected_to_be_and_never_without_bound() {
+        let after = |syncs_s: &[u64]| {
+            let syncs = syncs_s.iter().copied().map(Duration::from_secs);
+            syncs.fold(Duration::ZERO, expected_sync).as_millis()
+        };
+        assert_eq!([after(&[2]), after(&[600]), after(&[600, 0])], [2000, 2000, 1500]);
+        assert_eq!([after(&[3, 3]), after(&[600; 9])], [3000, 5000]);
     }
 }

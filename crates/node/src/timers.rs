@@ -50,6 +50,10 @@ pub const LONGEST_FOR_LANE: Duration = secs(1);
 
 /// Between comparisons of eras with one peer.
 pub const CALLS_APART: Duration = ticks(3);
+/// A log that has stood still for this long may have gone on in an era that this node cannot ask about.
+pub const STRANDED_AFTER: Duration = secs(3);
+/// Between calls that such a node then has others pass on.
+pub const CALLS_SPREAD_APART: Duration = secs(1);
 /// How long a node waits for handovers that a peer has promised, before it goes on with what it has.
 pub const HANDOVERS_AWAITED_FOR: Duration = secs(1);
 /// Each forged handover costs a pairing check.
@@ -82,6 +86,12 @@ pub const SUSPECTS_APART: Duration = ms(900);
 
 // The disk.
 
+/// The most that one slow sync makes a node expect of the next, and the most that any number do.
+/// Timeouts grow by three times that, so syncs of about twice the latter still fit.
+pub const LONGEST_SUDDEN_SYNC: Duration = secs(2);
+pub const LONGEST_EXPECTED_SYNC: Duration = secs(5);
+/// Between two writes of old verdicts. It is the rest that five syncs of 2 s earn.
+pub const LONGEST_REST: Duration = secs(40);
 /// Each reads a little, so that finding damage does not hold up votes.
 pub const SCRUBS_APART: Duration = secs(1);
 /// A journal's restart takes a sync. Nodes with slower ones restart together: where the

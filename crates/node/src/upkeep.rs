@@ -3,7 +3,10 @@
 //! A write to the archive is about five syncs in a row. On the node's loop they would outlast a
 //! term wherever syncs are slow, and every node writes after the same snapshot.
 
-use crate::{NodeError, timers::SCRUBS_APART};
+use crate::{
+    NodeError,
+    timers::{LONGEST_REST, SCRUBS_APART},
+};
 use lattice_store::{Archive, Lack, Page, StoreError, StoredSuccession};
 use tokio::{
     sync::oneshot::{self, error::TryRecvError},
@@ -65,7 +68,7 @@ impl Upkeep {
         };
         // A later hole owes nothing for a job that is done.
         if write.leaves.is_some() && archive.missing() > 0 {
-            self.fill_due = ended + REST_AFTER_FILL * (ended - write.began);
+            self.fill_due = ended + LONGEST_REST.min(REST_AFTER_FILL * (ended - write.began));
         }
         self.write = None;
         Ok(())

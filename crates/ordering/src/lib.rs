@@ -17,7 +17,7 @@ mod term;
 mod ticket;
 pub mod timers;
 
-pub use link::{Attendance, DATAGRAM_BYTES, Link, Socket, Traffic, UdpSocket};
+pub use link::{Attendance, DATAGRAM_BYTES, Link, MESSAGES_VERSION, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
 pub use overlay::{Action, Answers, Delays, Overlay};
 pub use retry::Retry;

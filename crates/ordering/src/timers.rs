@@ -40,7 +40,9 @@ pub const TERM_TIMEOUT: Duration = ms(3300);
 /// were too short.
 pub const STRETCH_IF_SILENT: Duration = ms(50);
 pub const STRETCH_IF_LATE: Duration = ms(200);
-pub const MAX_STRETCH: Duration = secs(30);
+/// Terms have no leader while the network waits for its history, which can take hours.
+pub const MAX_STRETCH_IF_SILENT: Duration = secs(5);
+pub const MAX_STRETCH_IF_LATE: Duration = secs(30);
 /// A view that takes no longer than this needs no stretch.
 pub const BRISK_VIEW: Duration = secs(1);
 /// From here on, saving a height is worth traffic and waiting.

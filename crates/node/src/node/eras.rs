@@ -1,6 +1,6 @@
 //! Ending one era and entering the next (`docs/ordering.md`).
 
-use super::{Node, parts::Seat};
+use super::{Node, network::Standing, parts::Seat};
 use crate::{
     NodeError, Wait,
     chain::State,
@@ -114,7 +114,9 @@ impl Node {
             let now = Instant::now();
             if now >= next_tick {
                 next_tick = now + TICK;
-                self.network.call_strangers(matches!(wait, Wait::Handovers { .. }), now);
+                let is_behind = matches!(wait, Wait::Handovers { .. });
+                let standing = if is_behind { Standing::Behind } else { Standing::Current };
+                self.network.call_strangers(standing, now);
                 self.publish(now);
                 self.clients.handle.note_turn(false, now);
             }

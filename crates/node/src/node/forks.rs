@@ -26,7 +26,8 @@ impl Node {
             self.catch_up.abandon();
             self.chain.forget_unrooted();
         }
-        self.may_advance = true;
+        // One that is known may be met again at every turn, such as the ending of a rival's era.
+        self.may_advance |= !self.forks.is_rival(&rival.ballot.header);
 
         let (ours, now) = (self.clients.handle.settled().finality.clone(), Instant::now());
         let is_news = self.forks.note_conflict(ours, Rival::new(rival, headers), now);

@@ -24,7 +24,7 @@ use crate::{
     petitions::Waiting,
     record::Record,
     slack::Slack,
-    timers::TICK,
+    timers::{STRANDED_AFTER, TICK},
     upkeep::Upkeep,
     wait::Standstill,
 };
@@ -32,7 +32,7 @@ use lattice_execution::{Output, Worker};
 use lattice_ordering::{Action, Delays, Link, Overlay, Progress, Quorum, Socket, TERM_VIEWS};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
-use network::Network;
+use network::{Network, Standing};
 use parts::{Clients, Lane, Leading, Seat};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc};
@@ -256,7 +256,8 @@ impl Node {
 
     fn tick(&mut self, now: Instant) {
         self.clients.handle.call_roll_if_asked(&mut self.network.link, now);
-        self.network.tick(now);
+        let is_stranded = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
+        self.network.tick(if is_stranded { Standing::Stranded } else { Standing::Current }, now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });

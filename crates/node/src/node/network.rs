@@ -21,6 +21,15 @@ use tokio::{task::unconstrained, time::Instant};
 /// In one turn, so that a flood cannot keep the node from voting.
 const MOST_READS: usize = 1024;
 
+/// Whether the node's era is the network's, as far as it can tell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Current,
+    /// Its log stands still, which may be because its era has ended.
+    Stranded,
+    Behind,
+}
+
 pub struct Network {
     me: ValidatorId,
     pub link: Link,
@@ -87,16 +96,19 @@ impl Network {
         self.socket.send_errors()
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    pub fn tick(&mut self, standing: Standing, now: Instant) {
         self.link.tick(now, self.socket.as_mut());
-        self.call_strangers(false, now);
+        self.call_strangers(standing, now);
     }
 
     /// Compares eras with peers whose datagrams do not open. Such a peer may also have moved, so
     /// another is called with it.
-    pub fn call_strangers(&mut self, is_behind: bool, now: Instant) {
+    pub fn call_strangers(&mut self, standing: Standing, now: Instant) {
         let strangers = self.link.take_unreadable();
-        if is_behind || !strangers.is_empty() || self.courier.is_expecting(now) {
+        if standing != Standing::Current {
+            self.courier.call_through_others(&strangers, now, self.socket.as_mut());
+        }
+        if standing == Standing::Behind || !strangers.is_empty() || self.courier.is_expecting(now) {
             self.courier.call_anyone(now, self.socket.as_mut());
         }
         strangers.into_iter().for_each(|peer| self.courier.call(peer, now, self.socket.as_mut()));

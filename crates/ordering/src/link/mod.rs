@@ -13,11 +13,12 @@ mod pacer;
 mod reassembly;
 mod routes;
 mod socket;
+mod spares;
 #[cfg(test)]
 mod tests;
 mod whereabouts;
 
-pub use frame::DATAGRAM_BYTES;
+pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION};
 pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 

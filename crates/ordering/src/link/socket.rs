@@ -1,6 +1,6 @@
 //! Datagrams to and from validators.
 
-use super::{DATAGRAM_BYTES, MAX_MESSAGE_BYTES, addresses::Addresses};
+use super::{DATAGRAM_BYTES, MAX_MESSAGE_BYTES, addresses::Addresses, spares::Spares};
 use crate::timers::SEND_ERRORS_LOGGED_EVERY;
 use lattice_protocol::{Genesis, ValidatorId};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
@@ -57,6 +57,7 @@ pub trait Socket: Send {
 pub struct UdpSocket {
     socket: tokio::net::UdpSocket,
     state: UdpSocketState,
+    spares: Spares,
     peers: Addresses,
     buffer: Vec<u8>,
     /// Bursts that the kernel had no room for.
@@ -69,6 +70,10 @@ pub struct UdpSocket {
 impl UdpSocket {
     /// Listens on `address`. Call it inside a Tokio runtime.
     pub fn bind(address: SocketAddr, genesis: &Genesis) -> io::Result<Self> {
+        Self::bind_with(address, genesis, KERNEL_BUFFER_BYTES)
+    }
+
+    fn bind_with(address: SocketAddr, genesis: &Genesis, send_bytes: usize) -> io::Result<Self> {
         let peers = genesis.validators.iter().map(|member| member.address.clone());
         let look_up = |peer| async { Ok(lookup_host(peer).await?.collect()) };
         let peers = Addresses::new(address, peers, look_up)?;
@@ -77,7 +82,9 @@ impl UdpSocket {
         })?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
-        state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
+        state.set_send_buffer_size((&socket).into(), send_bytes)?;
+        let for_sending = state.send_buffer_size((&socket).into())?;
+        let spares = Spares::new(address.ip(), send_bytes, for_sending, genesis.validators.len());
         let granted = state.recv_buffer_size((&socket).into())?;
         if is_too_small(granted, genesis.validators.len()) {
             tracing::warn!(
@@ -89,6 +96,7 @@ impl UdpSocket {
         Ok(Self {
             socket: tokio::net::UdpSocket::from_std(socket)?,
             state,
+            spares,
             peers,
             buffer: vec![0; 1 << 16],
             backlog: VecDeque::new(),
@@ -108,7 +116,11 @@ impl UdpSocket {
         let segment_size = Some(DATAGRAM_BYTES);
         let burst = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
         let send = || self.state.try_send((&self.socket).into(), &burst);
-        match self.socket.try_io(Interest::WRITABLE, send) {
+        let sent = match self.socket.try_io(Interest::WRITABLE, send) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.spares.try_send(&burst),
+            sent => sent,
+        };
+        match sent {
             Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
             Err(error) => self.report(to, Some(destination), &error.to_string()),
@@ -134,13 +146,12 @@ impl UdpSocket {
 
     fn poll_backlog(&mut self, context: &mut Context<'_>) {
         while let Some((to, burst)) = self.backlog.pop_front() {
-            let is_ready = matches!(self.socket.poll_send_ready(context), Poll::Ready(Ok(())));
-            if is_ready && self.try_send(to, &burst) {
+            if self.try_send(to, &burst) {
                 self.backlog_bytes -= burst.len();
-            } else {
-                self.backlog.push_front((to, burst));
+                continue;
             }
-            if !is_ready {
+            self.backlog.push_front((to, burst));
+            if !matches!(self.socket.poll_send_ready(context), Poll::Ready(Ok(()))) {
                 return;
             }
         }
@@ -217,6 +228,26 @@ mod tests {
             assert!(is_too_small(2 * 212_992, validators));
             assert!(!is_too_small(KERNEL_BUFFER_BYTES, validators));
         }
+    }
+
+    #[tokio::test]
+    #[ignore = "needs the subnet of .ci/checks/dead-neighbours"]
+    async fn dead_neighbours_hold_up_nothing_under_linuxs_default_cap() {
+        let living = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let mut genesis = committee(151).genesis().clone();
+        for (seat, member) in genesis.validators.iter_mut().enumerate() {
+            member.address = format!("198.18.0.{}:7000", seat + 2);
+        }
+        genesis.validators[0].address = living.local_addr().unwrap().to_string();
+        let mut socket = UdpSocket::bind_with(([0; 4], 0).into(), &genesis, 212_992).unwrap();
+        socket.socket.writable().await.unwrap();
+        for dead in (1..=50).cycle().take(50 * 16) {
+            socket.send(dead, &[7; DATAGRAM_BYTES]);
+        }
+        assert_eq!(socket.send_errors(), 0, "the subnet is not there");
+        socket.send(0, &[7]);
+        assert!(socket.backlog.is_empty(), "it waits behind the dead");
+        assert_eq!(living.recv(&mut [0; 9]).await.unwrap(), 1);
     }
 
     #[tokio::test]

@@ -7,8 +7,9 @@
 use crate::{
     TERM_VIEWS, term_of,
     timers::{
-        BRISK_VIEW, LIFE_SHOWN_EVERY, LONGEST_LED_VIEW, LONGEST_TERM_US, MAX_STRETCH, SILENCE,
-        SLOW_VIEW, STRETCH_IF_LATE, STRETCH_IF_SILENT, TERM_TIMEOUT, VIEW_TIMEOUT,
+        BRISK_VIEW, LIFE_SHOWN_EVERY, LONGEST_LED_VIEW, LONGEST_TERM_US, MAX_STRETCH_IF_LATE,
+        MAX_STRETCH_IF_SILENT, SILENCE, SLOW_VIEW, STRETCH_IF_LATE, STRETCH_IF_SILENT,
+        TERM_TIMEOUT, VIEW_TIMEOUT,
     },
 };
 use std::time::Duration;
@@ -147,7 +148,7 @@ impl Timeouts {
     pub fn expired(&mut self, view: u64) {
         self.silent_term = Some(term_of(view));
         if !self.is_hunt() {
-            self.stretch_by(STRETCH_IF_SILENT);
+            self.stretch_by(STRETCH_IF_SILENT, MAX_STRETCH_IF_SILENT);
         }
     }
 
@@ -155,11 +156,11 @@ impl Timeouts {
     pub fn note_life(&mut self, view: u64) {
         if self.silent_term.take_if(|term| *term == term_of(view)).is_some() {
             self.dead_leaders = 0;
-            self.stretch_by(STRETCH_IF_LATE);
+            self.stretch_by(STRETCH_IF_LATE, MAX_STRETCH_IF_LATE);
         }
     }
 
-    fn stretch_by(&mut self, more: Duration) {
-        self.stretch = (self.stretch + more).min(MAX_STRETCH);
+    fn stretch_by(&mut self, more: Duration, most: Duration) {
+        self.stretch = (self.stretch + more).min(most).max(self.stretch);
     }
 }

@@ -62,3 +62,10 @@ fn timeouts_stretch_for_late_leaders_and_stay_so_only_while_views_are_slow() {
         assert_eq!(timeouts.lag().as_millis(), left_ms);
     }
 }
+
+#[test]
+fn hours_without_a_leader_leave_a_wait_of_seconds() {
+    let mut timeouts = Timeouts::new(Instant::now());
+    fail(&mut timeouts, 700, false);
+    assert!(fail(&mut timeouts, 1, false) < 7 * SECOND);
+}
