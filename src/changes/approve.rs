@@ -4,8 +4,9 @@ use super::{
     shown::Shown,
 };
 use crate::{files, keyring::KeyFiles, output::Output};
-use anyhow::ensure;
-use lattice_protocol::{Approval, Digest, Motion, Petition, Signed, Succession};
+use anyhow::{anyhow, ensure};
+use lattice_protocol::{Approval, Change, Digest, Motion, Petition, Signed, Succession};
+use lattice_testnet::scenario::check_rules;
 use lattice_testnet::tell;
 use std::{
     path::{Path, PathBuf},
@@ -86,6 +87,12 @@ impl Args {
         succession: &Succession,
     ) -> anyhow::Result<Option<Signed<Approval>>> {
         let Some(key) = &self.key else { return Ok(None) };
+        // The log takes what an earlier release could propose.
+        for change in &motion.changes {
+            if let Change::Rules(rules) = change {
+                check_rules(rules).map_err(|cause| anyhow!("its rules are refused: {cause}"))?;
+            }
+        }
         let Operator { validator, secret } = Operator::find(key, succession)?;
         let signed =
             secret.sign(succession.first().id(), Approval { validator, motion: motion.id() });

@@ -143,6 +143,25 @@ impl Rules {
     /// Whether the promises can hold under these rules, as a new network's and a motion's must
     /// (`journal/safe-rules.md`).
     pub fn validate(&self) -> Result<(), RulesError> {
+        self.validate_v3()?;
+        first_unmet(&[
+            (
+                self.overrun_us <= self.check_limit_us,
+                "overrun must not exceed check_limit, where every lane stops",
+            ),
+            (
+                self.overrun_us >= self.estimate_refuting(self.floor_us),
+                "overrun must exceed slash_factor × floor, or a false objection goes unslashed and rejects a good block",
+            ),
+            (
+                usize::from(self.backers) + self.faulty() <= self.quorum(),
+                "backers must not exceed 2 × quorum − validators, about a third, or the bench has no room for every liar",
+            ),
+        ])
+    }
+
+    /// What protocol 3's ledger and genesis files require. Its logs must replay, so this list never grows.
+    pub fn validate_v3(&self) -> Result<(), RulesError> {
         self.validate_v1()?;
         // A slow machine takes twice the median's time, and each of the three steps is then logged.
         let slow_way_us =

@@ -113,3 +113,23 @@ fn rules_that_break_a_promise_are_refused_in_a_new_genesis_and_a_motion_but_old_
         }
     }
 }
+
+#[test]
+fn later_limits_refuse_new_rules_and_leave_a_released_genesis_valid() {
+    type Edit = fn(&mut Rules, u64);
+    let low_overrun: Edit = |rules, us| (rules.floor_us, rules.overrun_us) = (1_000_000, us);
+    let limits: [(Edit, u64, u64, &str); 3] = [
+        (|rules, us| rules.overrun_us = us, 12_000_000, 12_000_001, "exceed check_limit"),
+        (low_overrun, 2_000_001, 2_000_000, "slash_factor × floor"),
+        (|rules, count| rules.backers = count as u16, 3, 4, "the bench has no room"),
+    ];
+    for (edit, taken, refused, cause) in limits {
+        let [taken, refused] = [taken, refused].map(|value| {
+            let mut genesis = genesis(9);
+            edit(&mut genesis.rules, value);
+            Committee::new(genesis).unwrap().rules().validate()
+        });
+        assert_eq!(taken, Ok(()));
+        assert!(refused.is_err_and(|why| why.0.contains(cause)), "{cause}");
+    }
+}

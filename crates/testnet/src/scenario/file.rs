@@ -1,7 +1,8 @@
 //! Reads a scenario's TOML.
 
 use super::{
-    Amendment, Disk, EVERYONE, Event, Group, Hardware, Kind, Scenario, Traffic, check_rules,
+    Amendment, Disk, EVERYONE, Event, Group, Hardware, Kind, Scenario, Traffic,
+    rules::check_scenario_rules,
     values::{Fraction, Multiplier, Offset, Period, Rate, Time},
 };
 use lattice_protocol::{Factor, Rules};
@@ -152,9 +153,9 @@ impl File {
         let (network_span, network) = unwrap_table(self.network);
         let (rules_span, rules) = unwrap_table(self.rules);
         let sized = network.rules();
-        check_rules(&sized).map_err(|cause| (network_span, cause))?;
+        check_scenario_rules(&sized).map_err(|cause| (network_span, cause))?;
         let rules = rules.amend(sized);
-        check_rules(&rules).map_err(|cause| (rules_span, cause))?;
+        check_scenario_rules(&rules).map_err(|cause| (rules_span, cause))?;
         let (traffic_span, traffic) = unwrap_table(self.traffic);
         check_traffic(&traffic, rules.shards).map_err(|cause| (traffic_span, cause))?;
 
@@ -182,7 +183,8 @@ impl File {
         }
         for (event, span) in scenario.events.iter().zip(spans) {
             if let Kind::ChangeRules(_) = event.kind {
-                check_rules(&scenario.rules_at(event.at)).map_err(|cause| (span, cause))?;
+                check_scenario_rules(&scenario.rules_at(event.at))
+                    .map_err(|cause| (span, cause))?;
             }
         }
         Ok(scenario)

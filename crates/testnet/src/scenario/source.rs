@@ -100,6 +100,6 @@ impl Scenario {
                 "there are too few validators for the groups",
             ));
         }
-        rules.validate()
+        rules.validate_v3()
     }
 }

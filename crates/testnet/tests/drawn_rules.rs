@@ -1,0 +1,86 @@
+//! The promises, under rules drawn from the whole range that a new network may have.
+
+use lattice_protocol::{Alarm, Factor, Rules};
+use lattice_testnet::{
+    plan::Plan,
+    records::Records,
+    scenario::Scenario,
+    sim::{Timing, simulate},
+    summary::Summary,
+};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+/// A third of the draws lie on each end of the range, where limits are wrong if anywhere.
+fn between(rng: &mut ChaCha8Rng, least: u64, most: u64) -> u64 {
+    let inside = rng.random_range((least as f64).ln()..=(most.max(least) as f64).ln()).exp() as u64;
+    *[least, most, inside].choose(rng).unwrap()
+}
+
+fn draw(rng: &mut ChaCha8Rng) -> Rules {
+    let validators = *[4, 7, 13, 40].choose(rng).unwrap();
+    let mut rules = Rules {
+        validators,
+        shards: 2,
+        backers: between(rng, 1, validators.into()) as u16,
+        checkers: (validators / 3).max(1),
+        slash_factor: Factor::from_thousandths(between(rng, 1600, 6000) as u32),
+        back_limit_us: between(rng, 10, 5500) * 1000,
+        ..Rules::default()
+    };
+    rules.floor_us = between(rng, 10_000, rules.back_limit_us);
+    rules.overrun_us = between(rng, rules.refuting_us(), 12_000_000);
+    rules.depth_us = between(rng, rules.refuting_us(), 12_000_000);
+    rules.check_limit_us = between(rng, rules.depth_us.max(rules.overrun_us), 44_000_000);
+    rules.window_us = between(rng, rules.depth_us * 9 / 4 + 4_000_000, 50_000_000);
+    rules
+}
+
+/// One dispute of each kind, on lanes that have little else to do.
+fn scenario(rules: &Rules, seed: u64) -> Scenario {
+    let (work_us, slow_us) = (rules.back_limit_us / 4, (2 * rules.overrun_us).max(4_000_000));
+    let text = format!(
+        r#"seed = {seed}
+        duration = "180s"
+        network = {{ validators = {}, shards = 2, slot = "20s", backers = 1, checkers = 1 }}
+        traffic.work = "{work_us}us"
+        groups.liar = {{ count = 1 }}
+        event = [
+            {{ at = "0s", until = "60s", kind = "invalid-blocks", per_minute = 1 }},
+            {{ at = "60s", until = "120s", kind = "slow-blocks", per_minute = 1, work = "{slow_us}us" }},
+            {{ at = "120s", kind = "false-timeouts", group = "liar", per_minute = 1 }},
+        ]"#,
+        rules.validators
+    );
+    Scenario { rules: rules.clone(), ..Scenario::parse(&text).unwrap() }
+}
+
+fn runs() -> impl Iterator<Item = (Rules, Records)> {
+    (0..300).map(|seed| {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let rules = std::iter::repeat_with(|| draw(&mut rng)).find(|it| it.validate().is_ok());
+        let rules = rules.expect("the draws never end");
+        let records = simulate(Plan::new(scenario(&rules, seed)), Timing::default());
+        (rules, records)
+    })
+}
+
+#[test]
+fn every_promise_holds_and_every_dispute_has_its_quorum() {
+    for (rules, records) in runs() {
+        let summary = Summary::of(&records);
+        assert!(summary.promises_held && summary.whole.good_rejected == 0, "{rules:?} {summary}");
+        let starved = records.verdicts.iter().find(|it| it.alarm == Some(Alarm::NoQuorum));
+        assert_eq!(starved, None, "{rules:?}");
+    }
+}
+
+/// The ledger takes a validator that it has not heard lately for dead after three times `depth`.
+#[test]
+#[should_panic(expected = "lying backers went free with everyone up")]
+fn known_issue_every_lying_backer_is_punished_under_any_rules() {
+    for (rules, records) in runs() {
+        let is_free = records.verdicts.iter().any(|it| it.alarm == Some(Alarm::Inconclusive));
+        assert!(!is_free, "lying backers went free with everyone up, under {rules:?}");
+    }
+}
