@@ -1,11 +1,12 @@
 //! Where a node keeps its signing record: apart from the data folder if it can, to outlive its loss.
 
 use crate::{config::Config, files};
-use anyhow::ensure;
+use anyhow::{Context, bail, ensure};
 use lattice_protocol::Digest;
-use lattice_store::SigningFile;
+use lattice_store::{DataFile, SigningFile};
 use rustix::fs::{Access, FsWord, access, statfs};
 use std::{
+    io,
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
 };
@@ -16,17 +17,38 @@ const PASSING_FILE_SYSTEMS: [FsWord; 2] = [0x0102_1994, 0x794c_7630];
 /// Where the record is, or else where a new one goes. It creates nothing.
 pub fn place(config: &Config, network: &Digest) -> anyhow::Result<PathBuf> {
     if let Some(chosen) = &config.signing_record {
+        check_chosen(chosen, &config.data)?;
         return Ok(path::absolute(chosen)?);
     }
     // Named for the network, so that one key can serve in another without a clash.
     let suffix = format!("{}.signed", &network.to_string()[..8]);
-    let data = config.data.canonicalize().or_else(|_| path::absolute(&config.data))?;
+    let data = resolved(&config.data)?;
     let beside_key = path::absolute(config.key.with_added_extension(&suffix))?;
     let in_data = data.join(format!("record.{suffix}"));
     // Release 0.2.0 put it beside the data folder if it could not beside the key.
     let known = [&in_data, &beside_key, &data.with_added_extension(&suffix)];
     let new = if is_lasting(files::folder_of(&beside_key), &data) { &beside_key } else { &in_data };
     Ok(known.into_iter().find(|place| place.exists()).unwrap_or(new).clone())
+}
+
+fn check_chosen(record: &Path, data: &Path) -> anyhow::Result<()> {
+    const HINT: &str = "--signing-record takes the record's own name, which ends in .signed \
+                        unless you chose another";
+    // These may be empty or not made yet, so their contents cannot tell.
+    let is_in_data = resolved(files::folder_of(record))? == resolved(data)?;
+    let mut taken = DataFile::ALL.map(DataFile::name).into_iter().chain(["lock"]);
+    if is_in_data && taken.any(|name| record.ends_with(name)) {
+        bail!("{} is one of the data folder's own files. {HINT}", record.display());
+    }
+    match SigningFile::signer(record) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => bail!("{error}. {HINT}"),
+        // Any other error may pass, and whoever opens the file reports it.
+        _ => Ok(()),
+    }
+}
+
+fn resolved(folder: &Path) -> io::Result<PathBuf> {
+    folder.canonicalize().or_else(|_| path::absolute(folder))
 }
 
 /// Whether a file can be made in `folder`, and will be there for as long as `data` is.
@@ -50,5 +72,13 @@ pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathB
         );
     }
     let file = SigningFile::open(&record)?;
+    let signer = SigningFile::signer(&record).context("cannot read the signing record")?;
+    if let Some((other, _)) = signer.filter(|(of, _)| of != network) {
+        bail!(
+            "{} belongs to network {other}, but the genesis file is for {network}, so nothing was \
+             changed",
+            record.display()
+        );
+    }
     Ok((record, file))
 }

@@ -1,9 +1,13 @@
 use crate::{
     config::{Config, Sources},
-    genesis, signing_record,
+    genesis,
+    keyring::KeyFiles,
+    signing_record,
 };
-use anyhow::ensure;
-use lattice_store::SigningStore;
+use anyhow::{Context, ensure};
+use lattice_node::stored_succession;
+use lattice_protocol::{Committee, ValidatorId};
+use lattice_store::{FolderDisk, SigningFile, SigningStore};
 use std::{
     io::{self, Write},
     process::ExitCode,
@@ -34,18 +38,32 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::resolve(args.settings)?;
-    let network = *genesis::load(&config.genesis)?.id();
+    let genesis = Arc::new(genesis::load(&config.genesis)?);
     ensure!(
         args.accept_loss,
         "this could let a final verdict be replaced; read `lattice trust --help`, and confirm with \
          --accept-loss"
     );
-    let (path, record) = signing_record::open_existing(&config, &network)?;
+    let (path, record) = signing_record::open_existing(&config, genesis.id())?;
+    let (signer, me) = (SigningFile::signer(&path)?, seat(&config, &genesis)?);
     let path = path.display();
+    if let Some((_, other)) = signer {
+        let key = config.key.display();
+        ensure!(other == me, "{path} is validator {other}'s record, but {key} is validator {me}'s");
+    }
     ensure!(
         SigningStore::trust(Arc::new(record))?,
         "{path} holds no record; start the node once, so that it makes one"
     );
     writeln!(io::stdout(), "The signing record {path} now counts as intact.")?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn seat(config: &Config, genesis: &Arc<Committee>) -> anyhow::Result<ValidatorId> {
+    let secrets = KeyFiles::beside(&config.key).secrets()?;
+    let known = stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?;
+    secrets.iter().find_map(|secret| known.seat_of(&secret.signing_key())).with_context(|| {
+        let (key, data) = (config.key.display(), config.data.display());
+        format!("{key} is not the key of any validator that the genesis file or {data} names")
+    })
 }

@@ -11,14 +11,14 @@ use std::{
 };
 
 /// Four nodes, each in a folder of its own, on a loopback address of the test's own.
-struct Homes {
-    folder: Folder,
+pub struct Homes {
+    pub folder: Folder,
     host: Ipv4Addr,
     nodes: [Option<Child>; 4],
 }
 
 impl Homes {
-    fn started() -> Self {
+    pub fn started() -> Self {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
         let mut homes = Self { folder: Folder::new(), host, nodes: <_>::default() };
         for node in 0..4 {
@@ -32,39 +32,39 @@ impl Homes {
         homes
     }
 
-    fn address(&self, node: usize) -> SocketAddr {
+    pub fn address(&self, node: usize) -> SocketAddr {
         (self.host, 7600 + node as u16).into()
     }
 
-    fn flags(&self, node: usize) -> String {
+    pub fn flags(&self, node: usize) -> String {
         format!("--key {node}/v.key --data {node}/data --api {}", self.address(node))
     }
 
-    fn start(&mut self, node: usize) {
+    pub fn start(&mut self, node: usize) {
         let log = File::create(self.folder.path(&format!("log{node}"))).unwrap();
         let mut command = Command::new(LATTICE);
         command.arg("node").args(self.flags(node).split(' ')).current_dir(&self.folder.0);
         self.nodes[node] = Some(command.stderr(log).spawn().unwrap());
     }
 
-    fn kill(&mut self, node: usize) {
+    pub fn kill(&mut self, node: usize) {
         if let Some(mut process) = self.nodes[node].take() {
             _ = process.kill();
             _ = process.wait();
         }
     }
 
-    fn shell(&self, script: &str) {
+    pub fn shell(&self, script: &str) {
         let status = Command::new("sh").args(["-ec", script]).current_dir(&self.folder.0).status();
         assert!(status.unwrap().success(), "{script}");
     }
 
-    fn client(&self, node: usize) -> Client {
+    pub fn client(&self, node: usize) -> Client {
         Client::new(&format!("http://{}", self.address(node)))
     }
 
     /// The limit only keeps a failing test from hanging.
-    async fn until(&self, node: usize, is_so: impl AsyncFn(&Client) -> Option<bool>) {
+    pub async fn until(&self, node: usize, is_so: impl AsyncFn(&Client) -> Option<bool>) {
         for _ in 0..3000 {
             if is_so(&self.client(node)).await == Some(true) {
                 return;
@@ -75,20 +75,20 @@ impl Homes {
     }
 
     /// Returns once every node that is up serves the verdict.
-    async fn decide(&self, slot: u32) {
+    pub async fn decide(&self, slot: u32) {
         self.until(0, async |api| Some(api.status().await.ok()?.ready)).await;
         let submit = format!("submit --key p.key --slot {slot} --units 9 --no-wait");
         self.folder.run(&format!("{submit} --node {}", self.address(0)), 0);
         self.serve(slot).await;
     }
 
-    async fn serve(&self, slot: u32) {
+    pub async fn serve(&self, slot: u32) {
         for node in (0..4).filter(|&node| self.nodes[node].is_some()) {
             self.until(node, async |api| Some(api.verdict(0, slot).await.ok()?.is_some())).await;
         }
     }
 
-    async fn await_wait(&self, intact: u64, silent: u64) {
+    pub async fn await_wait(&self, intact: u64, silent: u64) {
         let wait = Some(Wait::Intact { intact, needed: 2, silent });
         self.until(0, async |api| Some(api.status().await.ok()?.wait == wait)).await;
     }

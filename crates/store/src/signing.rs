@@ -86,10 +86,13 @@ struct Saved {
 
 impl Saved {
     fn read(disk: &dyn SigningDisk) -> Result<Result<Self, Found>, StoreError> {
-        let bytes = disk.read().map_err(StoreError::Signing)?;
+        Ok(Self::parse(&disk.read().map_err(StoreError::Signing)?))
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Self, Found> {
         let newest = bytes.chunks(SECTOR).filter_map(Self::from_sector).max_by_key(|it| it.saves);
         let is_blank = bytes.iter().all(|&byte| byte == 0);
-        Ok(newest.ok_or(if is_blank { Found::Nothing } else { Found::Damage }))
+        newest.ok_or(if is_blank { Found::Nothing } else { Found::Damage })
     }
 
     fn is_intact_in(&self, disk: &dyn SigningDisk) -> bool {

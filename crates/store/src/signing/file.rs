@@ -5,9 +5,9 @@
 //! leaves a stamp that is ahead of the record, or puts back one that names another file. The time of
 //! a file's last change would show the same, but `chown` moves it, as containers do at every start.
 
-use super::{FileId, SigningDisk};
+use super::{FileId, Found, SECTOR, Saved, SigningDisk};
 use crate::{StoreError, folder::sync_names};
-use lattice_protocol::Digest;
+use lattice_protocol::{Digest, ValidatorId};
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
@@ -15,6 +15,8 @@ use std::{
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
+
+const STAMP_BYTES: u64 = 16;
 
 #[derive(Debug)]
 pub struct SigningFile {
@@ -24,10 +26,26 @@ pub struct SigningFile {
 }
 
 impl SigningFile {
+    /// The network and validator whose record lies at `path`, or `None` if it is missing, blank or
+    /// damaged. Any other file is refused as [`io::ErrorKind::InvalidData`]. It changes nothing.
+    pub fn signer(path: &Path) -> io::Result<Option<(Digest, ValidatorId)>> {
+        let stamp = path.with_added_extension("stamp");
+        let has_stamp = read_small(&stamp, STAMP_BYTES)?.is_some();
+        let Some(bytes) = read_small(path, 2 * SECTOR as u64)? else { return Ok(None) };
+        // Nothing in a damaged record says what it is, so its name or its stamp must.
+        let is_marked = has_stamp || path.extension().is_some_and(|it| it == "signed");
+        match Saved::parse(&bytes) {
+            Ok(saved) => Ok(Some((saved.network, saved.validator))),
+            Err(Found::Damage) if !is_marked => Err(foreign(path)),
+            Err(_) => Ok(None),
+        }
+    }
+
     /// Creates the file if need be, and holds it against other processes until dropped.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StoreError> {
         let path = path.as_ref().to_path_buf();
         let unusable = |cause| StoreError::SigningFile { path: path.clone(), cause };
+        Self::signer(&path).map_err(unusable)?;
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.map_err(unusable)?;
         file.try_lock().map_err(|error| match error {
@@ -64,6 +82,23 @@ impl SigningFile {
         let stamped = u64::from_be_bytes(words[0]);
         Ok(stamped > 0 && (stamped > saves || words[1] != id_of(&stamp, &[])?))
     }
+}
+
+/// `None` if there is no such file.
+fn read_small(path: &Path, most_bytes: u64) -> io::Result<Option<Vec<u8>>> {
+    let read = path.metadata().and_then(|file| match file.is_file() && file.len() <= most_bytes {
+        true => fs::read(path),
+        false => Err(foreign(path)),
+    });
+    match read {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+fn foreign(path: &Path) -> io::Error {
+    let cause = format!("{} is no part of a signing record, and was left as it is", path.display());
+    io::Error::new(io::ErrorKind::InvalidData, cause)
 }
 
 /// Device numbers are left out, since they change from one boot or container to the next.
@@ -126,11 +161,22 @@ mod tests {
         matches!(open().1, Found::Record(_))
     }
 
+    #[test]
+    fn only_a_record_is_opened_however_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let opens = |name: &str, length: usize| {
+            fs::write(folder.path().join(name), vec![7; length]).unwrap();
+            SigningFile::open(folder.path().join(name)).is_ok()
+        };
+        assert!(!opens("v.key", 80) && !opens("sectors", 1024) && !opens("long.signed", 1025));
+        assert!(opens("empty", 0) && opens("cut.signed", 80) && opens("garbled.signed", 1024));
+    }
+
     // One test, since a child of another thread would hold this one's lock until its `exec`.
     #[test]
     fn a_record_has_one_user_and_every_way_of_restoring_it_shows() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("record");
+        let path = folder.path().join("record.signed");
         let first = SigningFile::open(&path).unwrap();
         first.write(b"saved", 1).unwrap();
         assert!(matches!(SigningFile::open(&path), Err(StoreError::KeyInUse(_))));
