@@ -18,7 +18,7 @@ The tester suggested `floor` ≤ 0.8 × `back_limit`. That would refuse the defa
 **Tests.** `crates/testnet/tests/drawn_rules.rs` simulates 300 sets of rules, drawn with two-thirds of the weight on the ends of each range.
 `every_promise_holds_and_every_dispute_has_its_quorum` fails without the planner's fix. `later_limits_refuse_new_rules_and_leave_a_released_genesis_valid` has the limits.
 
-**What the draws found besides.** In 30 of the 300, lying backers go free with everyone up, nearly all under a `depth` or a `window` of a fraction of the default. On a quiet network the ledger
+**What the draws found besides.** In 30 of the 300, lying backers go free with everyone up. 24 of those have a `depth` of about half a second or less, and the other six were not traced. On a quiet network the ledger
 takes a validator that it has not heard for 12 s for dead once a dispute is three times `depth` old, which may be less than one height. That needs a change to the ledger:
 `known_issue_every_lying_backer_is_punished_under_any_rules`.
 
