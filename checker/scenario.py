@@ -9,7 +9,7 @@ from checker.record import Setup
 
 LIES = ("false-timeouts", "false-invalid", "cover-up", "misreport", "co-scale", "equivocate")
 BAD_BLOCKS = ("slow-blocks", "invalid-blocks")
-DISHONEST = (*LIES, *BAD_BLOCKS, "withhold", "double-sign", "censor")
+DISHONEST = (*LIES, *BAD_BLOCKS, "rubber-stamp", "withhold", "double-sign", "censor")
 BROKEN_SHARE = 0.5
 
 

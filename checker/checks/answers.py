@@ -1,6 +1,6 @@
 """P7: each verdict against the truth about its block, as docs/promises.md words it."""
 
-from collections import defaultdict
+from typing import NamedTuple
 
 from checker import formats, scenario
 from checker.checks.findings import Findings
@@ -16,7 +16,14 @@ MOST_REFERENCE_SHIFT = 1.7
 # From this margin on, the sampling bound is below one in a million.
 SURE_MARGIN = 22
 BENCH_TERM_US = 3_600_000_000
-Taken = dict[Operator, list[Operator]]
+
+
+class Rejection(NamedTuple):
+    closed_us: int
+    culprits: list[Operator]
+
+
+Taken = dict[Operator, Rejection]
 
 
 class Truths:
@@ -24,7 +31,6 @@ class Truths:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._rules = history.rules
         self._budget = history.rules["validators"] - history.quorum
         self.blocks, self.lies = history.known_blocks(), Lies(history)
         self._faults = history.faults + history.declared
@@ -34,24 +40,23 @@ class Truths:
                 told = (r for r in verdict["reports"] if self.lies.is_lie(verdict, r))
                 backers = frozenset(report["validator"] for report in told)
                 self._liars.append(Fault("cover-up", *self._life(place), backers))
-        hides = ("co-scale", "crash", "pause", "partition")
-        moved = any(fault.start == 0 and fault.kind in hides for fault in history.faults)
+        moved = any(fault.start == 0 and fault.kind == "co-scale" for fault in history.faults)
         pinned = history.genesis.get("reference_probe_ns") is not None
         self._shift = MOST_REFERENCE_SHIFT if moved and not pinned else 1.0
 
     def _life(self, place: Place) -> tuple[float, float]:
         return self.blocks[place]["submitted_s"], self._history.first_seen[place].source.received
 
-    def is_good(self, block: Json) -> bool:
-        longest_us = GOOD_SHARE_OF_BACK_LIMIT * self._rules["back_limit_us"] / self._shift
+    def is_good(self, block: Json, rules: Json) -> bool:
+        longest_us = GOOD_SHARE_OF_BACK_LIMIT * rules["back_limit_us"] / self._shift
         may_lack_data = any(
             f.withholds_data and f.covers(block["submitted_s"]) for f in self._liars
         )
         is_sound = block["truth"] == "good" or (block["truth"] == "slow" and not may_lack_data)
         return bool(is_sound and block["work_ms"] * 1000 <= longest_us)
 
-    def is_bad(self, block: Json) -> bool:
-        shortest_us = self._rules["overrun_us"] * 4 // 3 * self._shift
+    def is_bad(self, block: Json, rules: Json) -> bool:
+        shortest_us = rules["overrun_us"] * 4 // 3 * self._shift
         return bool(block["truth"] == "invalid" or block["work_ms"] * 1000 >= shortest_us)
 
     def may_slip_through(self, block: Json, verdict: Json) -> bool:
@@ -59,7 +64,8 @@ class Truths:
         active = [f for f in self._history.faults if f.covers(block["submitted_s"])]
         liars = scenario.members(active, ("cover-up", "equivocate"))
         liars |= scenario.members([f for f in active if f.factor < 1], ("misreport",))
-        backers, checkers = self._rules["backers"], self._rules["checkers"]
+        rules = self._history.eras.rules_of(verdict)
+        backers, checkers = rules["backers"], rules["checkers"]
         is_chancy = backers + checkers < SURE_MARGIN and len(liars) >= checkers
         return len(liars) > self._budget or (is_chancy and not verdict["disputed"])
 
@@ -70,7 +76,7 @@ class Truths:
         edges = {edge for f in self._faults for edge in (f.start, f.end) if start < edge < end}
         for moment in (start, *edges):
             active = [fault for fault in self._faults if fault.covers(moment)]
-            up = scenario.largest_island(self._rules["validators"], active)
+            up = scenario.largest_island(self._history.rules["validators"], active)
             honest = up - liars - {v for f in active if f.disables() for v in f.members}
             if len(honest) < self._history.quorum <= len(up):
                 return True
@@ -78,6 +84,7 @@ class Truths:
 
     def culprits(self, verdict: Json) -> list[Operator]:
         """The liars that leave P3 no choice: backers who are slashed, and objectors who are not."""
+        rules = self._history.eras.rules_of(verdict)
         return [
             self._history.operator(verdict, report["validator"])
             for report in verdict["reports"]
@@ -85,37 +92,44 @@ class Truths:
             and (
                 report["role"] == "backer"
                 if report["validator"] in verdict["slashed"]
-                else is_objection(self._rules, report, formats.protocol(verdict))
+                else is_objection(rules, report, formats.protocol(verdict))
             )
         ]
 
 
-def take_liar(culprits: list[Operator], taken: Taken, tried: set[Operator]) -> bool:
-    """Finds a rejection a liar of its own, moving earlier rejections to their other culprits."""
-    for liar in culprits:
+def take_liar(rejection: Rejection, taken: Taken) -> bool:
+    """Finds it a liar that has forced none in the hour before. They must come in order of time."""
+    for liar, earlier in list(taken.items()):
+        if earlier.closed_us + BENCH_TERM_US <= rejection.closed_us:
+            del taken[liar]
+    return _match(rejection, taken, set())
+
+
+def _match(rejection: Rejection, taken: Taken, tried: set[Operator]) -> bool:
+    """Moves earlier rejections to their other culprits if it must."""
+    for liar in rejection.culprits:
         if liar not in tried:
             tried.add(liar)
-            if liar not in taken or take_liar(taken[liar], taken, tried):
-                taken[liar] = culprits
+            if liar not in taken or _match(taken[liar], taken, tried):
+                taken[liar] = rejection
                 return True
     return False
 
 
 def check(history: History, findings: Findings) -> None:
     truths = Truths(history)
-    taken_by_hour: defaultdict[int, Taken] = defaultdict(dict)
+    taken: Taken = {}
     for place, verdict in sorted(history.verdicts.items(), key=lambda item: item[1]["sequence"]):
         if (block := truths.blocks.get(place)) is None:
             continue
-        accepted = verdict["decision"] == "accept"
-        if truths.is_bad(block):
+        accepted, rules = verdict["decision"] == "accept", history.eras.rules_of(verdict)
+        if truths.is_bad(block, rules):
             holds = not accepted or truths.may_slip_through(block, verdict)
-        elif truths.is_good(block):
-            taken = taken_by_hour[verdict["closed_us"] // BENCH_TERM_US]
+        elif truths.is_good(block, rules):
             holds = (
                 accepted
                 or truths.is_past_budget(place)
-                or take_liar(truths.culprits(verdict), taken, set())
+                or take_liar(Rejection(verdict["closed_us"], truths.culprits(verdict)), taken)
             )
         else:
             continue

@@ -26,13 +26,13 @@ class Lies:
         fits = {
             "false-timeouts": good and says_timeout,
             "false-invalid": good and _says(report, "invalid", round(block["work_ms"] * 1000)),
+            "rubber-stamp": good
+            and report["finding"] == "valid"
+            and report["time_us"] == _marked(_time_us(report, self._rules["floor_us"])),
             "equivocate": says_timeout or _says(report, "valid", self._rules["back_limit_us"] // 2),
         }
         return any(
-            (
-                fits.get(fault.kind)
-                or (fault.kind in ("misreport", "co-scale") and fault.factor != 1)
-            )
+            (fits.get(fault.kind) or (fault.kind == "misreport" and fault.factor != 1))
             and report["validator"] in fault.members
             and fault.covers(block["submitted_s"])
             for fault in self._faults

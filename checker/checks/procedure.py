@@ -49,8 +49,10 @@ def _backing_limit_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
 def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
     """E3, E4, B1 and B4 of docs/protocol.md."""
     vouches_us = [report["estimate_us"] for report in reports if report["role"] == "backer"]
-    highest_vouch_us = max(vouches_us, default=0)
-    limit_us = _backing_limit_us(rules, verdict, reports)
+    highest_vouch_us = max([*vouches_us, rules["floor_us"]])
+    # Supporters stand in only to make up the number.
+    is_made_up = len(vouches_us) == rules["backers"]
+    limit_us = _backing_limit_us(rules, verdict, reports) if is_made_up else rules["back_limit_us"]
     for report in reports:
         finding, estimate_us = report["finding"], report["estimate_us"]
         if report["role"] == "backer":

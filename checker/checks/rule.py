@@ -21,12 +21,10 @@ class Span:
 
 
 def span(rules: Json, report: Json) -> Span:
-    if report["finding"] == "valid":
-        estimate = max(report["estimate_us"], rules["floor_us"])
-        return Span(estimate, estimate)
-    if report["finding"] == "unfinished":
-        return Span(report["estimate_us"], inf)
-    return Span(rules["check_limit_us"], inf)
+    if report["finding"] in formats.OBJECTIONS:
+        return Span(rules["check_limit_us"], inf)
+    estimate = max(report["estimate_us"], rules["floor_us"])
+    return Span(estimate, estimate if report["finding"] == "valid" else inf)
 
 
 def is_objection(rules: Json, report: Json, protocol: int) -> bool:

@@ -2,11 +2,20 @@
 
 import unittest
 
-from checker.checks.answers import Taken, take_liar
+from checker.checks.answers import Rejection, Taken, take_liar
 from checker.checks.rule import judge
 from checker.checks.suite import check_record
 from checker.formats import Json
-from checker.tests.sample import RULES, VOUCH_US, Sample, evidence, report, verdicts
+from checker.tests.sample import (
+    HANDOVER_US,
+    RULES,
+    VOUCH_US,
+    Sample,
+    change_of_era,
+    evidence,
+    report,
+    verdicts,
+)
 
 Told = tuple[str, str, int]
 """A role, a finding and an estimate."""
@@ -129,5 +138,50 @@ class Excuses(unittest.TestCase):
     def test_a_rejection_with_two_culprits_leaves_either_for_another(self) -> None:
         taken: Taken = {}
         cases: list[list[int]] = [[1, 2], [1], [2], [], [2, 3]]
-        placed = [take_liar([(seat, 0) for seat in seats], taken, set()) for seats in cases]
+        placed = [take_liar(Rejection(0, [(seat, 0) for seat in seats]), taken) for seats in cases]
         self.assertEqual(placed, [True, True, False, False, True])
+
+    def test_a_liars_hour_begins_with_its_rejection(self) -> None:
+        taken: Taken = {}
+        times_s = (3599, 3601, 7198, 7199)
+        placed = [take_liar(Rejection(at_s * 10**6, [(1, 0)]), taken) for at_s in times_s]
+        self.assertEqual(placed, [True, False, False, True])
+
+    def test_the_missing_do_not_move_the_reference(self) -> None:
+        sample = old_network({1: OBJECTED[:1]}, "good", 800)
+        add_event(sample, "pause", [3], 0)
+        self.assertEqual(wrong_answers(sample), 1)
+
+    def test_a_block_is_good_by_the_rules_under_which_it_was_logged(self) -> None:
+        for logged_us, wrong in ((HANDOVER_US, 0), (HANDOVER_US + 1, 1)):
+            final = verdicts()
+            final[2] |= {"logged_us": logged_us}
+            sample = Sample(final)
+            sample.exchanges |= change_of_era(
+                final, [{"rules": RULES | {"back_limit_us": 1_200_000}}]
+            )
+            sample.blocks.append(sample.blocks[0] | {"slot": 2, "truth": "good", "work_ms": 900})
+            self.assertEqual(wrong_answers(sample), wrong)
+
+    def test_a_rubber_stamp_is_a_lie_only_as_planned_and_a_co_scalers_report_is_none(self) -> None:
+        cases: list[tuple[Json, int, bool]] = [
+            ("rubber-stamp", 99_777, True),
+            ("rubber-stamp", 100_000, False),
+            ({"co-scale": {"factor": 3}}, 100_000, False),
+        ]
+        honest: Told = ("escalation", "valid", 700_000)
+        for kind, time_us, is_excused in cases:
+            told = [("backer", "valid", 700_000), ("checker", "valid", time_us), honest, honest]
+            sample = old_network({1: told}, "good", 700)
+            self.assertEqual(sample.final[1]["slashed"], [1])
+            add_event(sample, kind, [1])
+            broken = check_record(sample.record(), []).broken()
+            self.assertEqual("honest-spared" not in broken, is_excused)
+
+    def test_a_backer_may_be_over_the_limit_only_to_make_up_the_number(self) -> None:
+        for second_role, is_admitted in (("escalation", True), ("backer", False)):
+            told = [("backer", "valid", 1_100_000), (second_role, "valid", 900_000), OBJECTED[1]]
+            final = verdicts()
+            final[1] |= {"reports": reports_of(told)}
+            broken = check_record(Sample(final).record(), []).broken()
+            self.assertEqual("admission" not in broken, is_admitted)

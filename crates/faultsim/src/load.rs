@@ -87,7 +87,9 @@ impl Load {
             .zip(&plan.last_blocks)
             .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind));
         script.blocks.sort_by_key(|block| (block.slot, block.shard));
-        let (backers, objectors, now) = Default::default();
+        // The last blocks meet exactly a quorum, of which the objector is one.
+        let objectors = Objectors::one_a_block_on(LAST_SHARD);
+        let (backers, now) = Default::default();
         Self { script: Arc::new(script), backers, objectors, now }
     }
 

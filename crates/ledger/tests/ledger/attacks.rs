@@ -71,3 +71,16 @@ fn liars_who_approve_from_outside_the_sample_do_not_set_a_length() {
     let effects = net.report_all(&net.checkers(block), block, valid(400));
     assert_eq!(effects.accepted[0].length.map(|it| (it.scale(1) + 500) / 1000), Some(400));
 }
+
+#[test]
+fn liars_who_approve_from_outside_the_sample_cost_an_honest_opener_only_its_right_to_open() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, _) = net.backed();
+    net.report_all(&net.order(block)[603..], block, valid(150));
+    let checkers = net.checkers(block);
+    net.report_all(&checkers, block, overrun());
+    assert_eq!(net.verdict_within(35).alarm, Some(Alarm::NoQuorum));
+    let benched: Vec<_> = (0..900).filter(|&id| net.benched(id).is_some()).collect();
+    assert!(benched.len() <= 1 && benched.iter().all(|id| checkers.contains(id)), "{benched:?}");
+    benched.into_iter().for_each(|opener| net.assert_only_unconfirmed(opener));
+}

@@ -35,6 +35,27 @@ fn late_passes_do_not_free_backers_whom_a_majority_has_refuted() {
 }
 
 #[test]
+fn a_producer_that_starves_an_openers_fellows_costs_it_only_its_right_to_open() {
+    for is_shed in [false, true] {
+        let mut net = Net::new(900, 3, 30);
+        let (block, liars, honest) = cast(&mut net);
+        net.report_all(&liars[3..13], block, valid(1450));
+        net.log(&[report(honest[0], block, overrun())]);
+        let (sample, rest) = honest.split_at(22);
+        net.log(&all_unable(&sample[1..], block));
+        if !is_shed {
+            // Neither the fed nor the starved are more than a third.
+            let (fed, starved) = rest.split_at(299);
+            net.log(&all_unable(starved, block));
+            net.report_all(fed, block, overrun());
+        }
+        assert_eq!(net.verdict_within(35).decision, Decision::Reject);
+        assert_eq!(benched(&net, &honest[1..]), 0, "shed: {is_shed}");
+        net.assert_only_unconfirmed(honest[0]);
+    }
+}
+
+#[test]
 fn a_false_opener_is_benched_though_its_fellows_fill_the_sample_and_the_honest_are_slow() {
     for fellows_pass in [false, true] {
         let mut net = Net::new(900, 3, 30);

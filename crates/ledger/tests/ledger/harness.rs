@@ -142,6 +142,14 @@ impl Net {
         sample.filter(|&validator| !open.has_reported(validator)).collect()
     }
 
+    /// If it is benched at all, it keeps its stake and may still vouch.
+    #[track_caller]
+    pub fn assert_only_unconfirmed(&self, validator: ValidatorId) {
+        let state = self.ledger.validator(validator);
+        assert!(self.benched(validator).is_none_or(|cause| cause == BenchCause::Unconfirmed));
+        assert!(state.may_vouch() && state.stake == lattice_ledger::INITIAL_STAKE);
+    }
+
     pub fn benched(&self, validator: ValidatorId) -> Option<BenchCause> {
         self.ledger.validator(validator).benched.map(|bench| bench.cause)
     }

@@ -21,8 +21,9 @@ pub fn is_lie(plan: &Plan, block: &PlannedBlock, report: &Evidence) -> bool {
             is_good && says(Finding::Invalid, time_us(block.work.as_micros() as u64))
         }
         Kind::Equivocate => says_timeout || says(Finding::Valid, time_us(rules.back_limit_us / 2)),
-        Kind::Misreport { factor } | Kind::CoScale { factor } => factor != 1.0,
-        Kind::RubberStamp => is_good && report.finding == Finding::Valid,
+        // It scales whatever it measures. A co-scaler's estimate stays true, so that is no lie.
+        Kind::Misreport { factor } => factor != 1.0,
+        Kind::RubberStamp => is_good && says(Finding::Valid, marked(time_us(rules.floor_us))),
         _ => false,
     };
     let claim_us = plan.false_claim_us(block, report.validator);

@@ -86,6 +86,8 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
             Some("it slashes on the reports of less than a quorum")
         } else if lacks_quorum && verdict.alarm != Some(Alarm::NoQuorum) {
             Some("less than a quorum reported, and no alarm says so")
+        } else if !has_fitting_backers(rules, verdict) {
+            Some("a backer is over back_limit, though no supporter had to stand in")
         } else if !has_fitting_reason(verdict, lacks_quorum, gives_reasons) {
             Some("its reason does not fit it")
         } else {
@@ -94,6 +96,16 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
     };
     let breach = |verdict: &Verdict| Some(about(verdict.shard, verdict.slot, flaw(verdict)?));
     records.verdicts.iter().filter_map(breach).collect()
+}
+
+/// B4. Supporters stand in only to make up the number, and only if they are more than can lie.
+fn has_fitting_backers(rules: &Rules, verdict: &Verdict) -> bool {
+    let near_us = (rules.back_limit_us * 7 / 5).min(rules.overrun_us);
+    let supports = |it: &&Evidence| it.finding == Finding::Valid && it.estimate_us <= near_us;
+    let backers: Vec<_> = verdict.reports.iter().filter(|it| it.role == Role::Backer).collect();
+    let may_stand_in = backers.len() == usize::from(rules.backers)
+        && verdict.reports.iter().filter(supports).count() > rules.faulty();
+    backers.iter().all(|it| supports(it) && (may_stand_in || it.estimate_us <= rules.back_limit_us))
 }
 
 /// The records of earlier protocols give no reasons.

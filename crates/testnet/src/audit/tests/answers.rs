@@ -158,15 +158,14 @@ fn an_objection_forces_nothing_if_it_is_slashed_or_honest() {
 }
 
 #[test]
-fn only_what_happens_from_the_start_moves_an_unpinned_reference_and_only_so_far() {
+fn only_a_lie_from_the_start_moves_an_unpinned_reference_and_only_so_far() {
     let lie = Kind::CoScale { factor: 3.0 };
     for (kind, from_s, is_pinned, ms, breaches) in [
         (lie, 0, false, 480, 0),
         (lie, 0, false, 470, 1),
         (lie, 0, true, 800, 1),
         (lie, 1, false, 800, 1),
-        (Kind::Pause, 0, false, 700, 0),
-        (Kind::Pause, 0, false, 600, 1),
+        (Kind::Pause, 0, false, 800, 1),
         (Kind::Pause, 1, false, 800, 1),
     ] {
         let found = tally(|records| {
@@ -188,4 +187,31 @@ fn waits_count_from_the_submission_and_from_the_heal() {
     (records.blocks[0].final_s, records.measurements.end_s) = (Some(87.0), 100.0);
     assert_eq!(longest_wait_s(&records), Some(57.0));
     assert_eq!(longest_wait_after_heal_s(&records), Some(7.0));
+}
+
+#[test]
+fn a_backer_may_be_over_the_limit_only_to_make_up_the_number() {
+    let breaks_p3 = |estimate_us, extra_backers| {
+        let mut records = SMALL.clone();
+        let reports = &mut dispute(&mut records, Truth::Good).reports;
+        let others = reports.iter_mut().filter(|it| it.role == Role::Escalation);
+        others.take(extra_backers).for_each(|it| it.role = Role::Backer);
+        reports.iter_mut().find(|it| it.role == Role::Backer).unwrap().estimate_us = estimate_us;
+        Audit::of(&records).broken().contains(&P3)
+    };
+    let cases = [(1_400_000, 0), (1_400_001, 0), (1_000_000, 1), (1_000_001, 1)];
+    assert_eq!(cases.map(|(us, extra)| breaks_p3(us, extra)), [false, true, false, true]);
+}
+
+#[test]
+fn a_rubber_stamp_is_a_lie_only_as_planned_and_a_co_scalers_report_is_none() {
+    let is_excused = |kind, time_us| {
+        let mut records = SMALL.clone();
+        let mut report = dispute(&mut records, Truth::Good).reports[0].clone();
+        (report.finding, report.ratio_ppm, report.time_us) = (Finding::Valid, 1_000_000, time_us);
+        add_event(&mut records, [report.validator].into_iter(), 0, kind);
+        is_lie(&records.plan, &records.plan.blocks[0], &report)
+    };
+    assert!(is_excused(Kind::RubberStamp, 99_777) && !is_excused(Kind::RubberStamp, 300_000));
+    assert!(!is_excused(Kind::CoScale { factor: 3.0 }, 300_000));
 }
