@@ -117,13 +117,15 @@ impl Drift {
     pub fn after(&self, step_us: u64, up: Duration, seen: Instant) -> Self {
         let (step, elapsed) = (Duration::from_micros(step_us), seen - self.seen);
         let credit = elapsed / 20 + self.owed.max(self.lateness);
+        // A short step that undoes a long one leaves nothing to make up, or the two would gain time.
+        let covered = step + self.ahead.min(elapsed.saturating_sub(step));
         Self {
             seen,
             ahead: (self.ahead + step).saturating_sub(elapsed + credit),
             behind: (self.behind * 19 / 20 + elapsed.min(USUAL_STEP)).saturating_sub(step),
-            owed: (self.owed * 19 / 20 + up).saturating_sub(step).min(MAX_STEP),
+            owed: (self.owed * 19 / 20 + up).saturating_sub(covered).min(MAX_STEP),
             lateness: (self.lateness * 19 / 20 + elapsed.min(MAX_STEP))
-                .saturating_sub(step)
+                .saturating_sub(covered)
                 .min(MAX_STEP),
             is_replay: false,
             woke: (elapsed > LONG_ABSENCE).then_some(seen).or(self.woke),
@@ -232,6 +234,20 @@ mod tests {
         };
         assert!(has_missed(85, 4, 20));
         assert!(!has_missed(85, 4, 2) && !has_missed(15, 4, 20) && !has_missed(85, 30, 20));
+    }
+
+    #[test]
+    fn long_and_short_steps_in_turn_gain_nothing_from_honest_leaders() {
+        let (start, gap) = (Instant::now(), Duration::from_millis(950));
+        let (mut drift, mut log_time_us) = (Drift::none(start), 0);
+        for lie_us in [Some(1_900_000), Some(1), None].into_iter().cycle().take(90) {
+            let now = drift.seen + gap;
+            let lie_us = lie_us.filter(|&us| drift.judge(us, Duration::ZERO, now) == Step::Fair);
+            let step_us = lie_us.unwrap_or(drift.step_us(gap, now));
+            (drift, log_time_us) = (drift.after(step_us, gap, now), log_time_us + step_us);
+        }
+        let most = (drift.seen - start) * 21 / 20 + MAX_AHEAD;
+        assert!(Duration::from_micros(log_time_us) <= most, "{log_time_us} µs, not {most:?}");
     }
 
     #[test]

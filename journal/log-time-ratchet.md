@@ -1,0 +1,15 @@
+# Liars could ratchet log time ahead
+
+**Found by** the fault simulation's check of log time, in seed 60464, where it was 45 ms past its limit. That had been left as "not traced".
+
+**Cause.** A node keeps what log time is ahead of its clock, and what it is owed, as two figures. A long step raised the first. A short step then lowered the first, and also raised the second.
+Honest leaders made up what was owed, so the lead stayed and was forgotten, and the next liar could take it again. In a unit test with two lying heights in three, log time ran 32% fast, where 5% is allowed.
+Every window would have shrunk by as much.
+
+**Fix.** A short step first undoes the lead, and only the rest is owed. The same goes for a voter's allowance for a height that reached it late.
+
+**Wrong guess.** The earlier journal took it for a matter of 45 ms. The check only sees the total, and a liar of one in nine seldom leads twice in a row.
+
+**Tests.** `long_and_short_steps_in_turn_gain_nothing_from_honest_leaders`, in `crates/node/src/log_time.rs`, failed before the fix. Seed 60464 passes, and is kept as a written plan.
+
+**Cost.** None. No format changes, and only what a node votes for differs.
