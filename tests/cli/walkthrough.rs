@@ -155,7 +155,9 @@ fn submit_outlasts_a_restart_and_status_waits_for_a_vote() {
         kill -STOP %2 %3
         lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7703 &
         submit=$!
-        sleep 3
+        until lattice status --node 127.0.0.1:7703 --json | grep -q '"entries_pending":[1-9]'; do
+            sleep 0.1
+        done
         kill -KILL $dave
         # Longer than it would wait for a node that had never answered.
         sleep 11

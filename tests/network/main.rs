@@ -92,9 +92,12 @@ impl Run {
         kill_process(Pid::from_child(&self.supervisor), signal).unwrap();
     }
 
+    fn exit_code(&mut self) -> Option<i32> {
+        wait_for("the run's end", || self.supervisor.try_wait().unwrap()).code()
+    }
+
     fn expect_exit(&mut self, code: Option<i32>) {
-        let status = wait_for("the run's end", || self.supervisor.try_wait().unwrap());
-        assert_eq!(status.code(), code, "{}{}", self.printed("stderr"), self.printed("stdout"));
+        assert_eq!(self.exit_code(), code, "{}{}", self.printed("stderr"), self.printed("stdout"));
     }
 
     /// Kills the supervisor, and waits for its validators to follow it.

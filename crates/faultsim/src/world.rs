@@ -104,7 +104,9 @@ pub fn run(plan: &Plan) -> Result<Summary> {
     let mut world = World::new(plan);
     let played = world.play().with_context(|| format!("at {} ms", world.now));
     check_verdicts(plan, &world.load.script, &world.clients.made, &world.history)?;
-    played.and_then(|summary| world.check_lateness().map(|()| summary))
+    let summary = played?;
+    crate::checks::check_calm_waits(plan, &world.clients.made, &world.history)?;
+    world.check_lateness().map(|()| summary)
 }
 
 impl<'a> World<'a> {

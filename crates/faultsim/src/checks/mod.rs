@@ -1,5 +1,6 @@
 //! What must hold throughout a run. Each error starts with the name of its check.
 
+mod calm;
 mod conduct;
 mod durability;
 mod eras;
@@ -7,6 +8,7 @@ mod history;
 mod progress;
 mod verdicts;
 
+pub use calm::check_calm_waits;
 pub use conduct::Conduct;
 pub use durability::check_durable;
 pub use eras::readable_handovers;
