@@ -207,7 +207,7 @@ fn a_backer_may_be_over_the_limit_only_to_make_up_the_number() {
 fn a_rubber_stamp_is_a_lie_only_as_planned_and_a_co_scalers_report_is_none() {
     let is_excused = |kind, time_us| {
         let mut records = SMALL.clone();
-        let mut report = dispute(&mut records, Truth::Good).reports[0].clone();
+        let mut report = dispute(&mut records, Truth::Good).reports[0];
         (report.finding, report.ratio_ppm, report.time_us) = (Finding::Valid, 1_000_000, time_us);
         add_event(&mut records, [report.validator].into_iter(), 0, kind);
         is_lie(&records.plan, &records.plan.blocks[0], &report)
