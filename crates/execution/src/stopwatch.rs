@@ -5,7 +5,7 @@ use crate::{
     noise::{Stretch, noise_among, without_noise},
 };
 use lattice_protocol::{Block, Digest, HexBytes};
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 /// Work is timed in batches of this many equal chunks. A probe is one batch.
 pub const CHUNKS: usize = 16;
@@ -17,6 +17,10 @@ const FEWEST_SLICES: u64 = 4;
 const FINEST_SLICE: Duration = Duration::from_micros(100);
 /// How fast chunks may grow, so that one false reading cannot make the next chunk endless.
 const GROWTH: f64 = 8.0;
+/// The range of the most units in one call, where they are uneven. A call is as long as the test
+/// block at most, since cheap units may be followed by dear ones. It must not depend on the machine,
+/// for calls have a cost of their own.
+const MOST_UNITS_A_CALL: RangeInclusive<u64> = 1 << 10..=1 << 22;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
 const BURST: Duration = Duration::from_millis(3);
 
@@ -39,6 +43,7 @@ pub struct Stopwatch<E> {
     /// The latest batch of even units, which saves each run from finding its chunk size again.
     batch: Batch,
     crowding: f64,
+    most_units: u64,
 }
 
 pub struct TimedRun<R> {
@@ -88,8 +93,13 @@ impl<E: Executor> Stopwatch<E> {
         Self::on(Clock::Thread, executor, share)
     }
 
-    pub fn on(clock: Clock, executor: E, share: CpuShare) -> Self {
-        Self { executor, clock, share, batch: Batch::UNKNOWN, crowding: 1.0 }
+    pub fn on(clock: Clock, mut executor: E, share: CpuShare) -> Self {
+        let (least, most) = MOST_UNITS_A_CALL.into_inner();
+        let most_units = match E::EVEN_UNITS {
+            true => u64::MAX,
+            false => executor.test_block().map_or(most, |block| block.units.clamp(least, most)),
+        };
+        Self { executor, clock, share, batch: Batch::UNKNOWN, crowding: 1.0, most_units }
     }
 
     /// Loads for up to `budget`.
@@ -119,7 +129,8 @@ impl<E: Executor> Stopwatch<E> {
         units: u64,
         budget: Duration,
     ) -> Result<Vec<Stretch>, LocalError> {
-        let (chunk, end) = (units.div_ceil(CHUNKS as u64), timed.units_done + units);
+        let chunk = units.div_ceil(CHUNKS as u64).min(self.most_units);
+        let end = timed.units_done + units;
         let mut chunks = Vec::with_capacity(CHUNKS);
         let start = self.clock.now();
         let mut before = start;

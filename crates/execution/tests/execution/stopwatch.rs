@@ -5,7 +5,13 @@ use lattice_execution::{
     thread_cpu_time,
 };
 use lattice_protocol::{Block, HexBytes};
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 fn block(units: u64) -> Block {
     Block { shard: 0, slot: 0, units, salt: HexBytes([1; 32]), result: HexBytes([0; 32]) }
@@ -153,4 +159,42 @@ fn slices_that_other_lanes_slow_are_not_taken_for_noise_too() {
     }
     // Taken for noise, they would be 40 ms.
     assert!(slice.noise_us < 15_000, "{slice:?}");
+}
+
+/// Its units cost nothing, and it notes the most that one call asked for.
+struct Free {
+    test_units: Option<u64>,
+    largest: Arc<AtomicU64>,
+}
+
+impl Executor for Free {
+    type Run = ();
+
+    fn begin(&mut self, _: &Block) -> Result<(), LocalError> {
+        Ok(())
+    }
+
+    fn advance(&mut self, (): &mut (), units: u64) -> Result<(), LocalError> {
+        self.largest.fetch_max(units, Relaxed);
+        Ok(())
+    }
+
+    fn result(&mut self, (): &()) -> HexBytes<32> {
+        HexBytes([0; 32])
+    }
+
+    fn probe(&mut self) {}
+
+    fn test_block(&mut self) -> Option<Block> {
+        self.test_units.map(block)
+    }
+}
+
+#[test]
+fn cheap_units_do_not_make_a_call_that_dear_ones_would_turn_into_a_hang() {
+    for (test_units, most) in [(Some(30_000), 30_000), (Some(1), 1 << 10), (None, 1 << 22)] {
+        let largest = Arc::<AtomicU64>::default();
+        slices(Free { test_units, largest: largest.clone() }, u64::MAX, 20);
+        assert_eq!(largest.load(Relaxed), most);
+    }
 }
