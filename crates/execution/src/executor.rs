@@ -46,7 +46,7 @@ pub trait Executor: Send + 'static {
 
     /// Where units are uneven: the run's work so far, in steps that take about the same time each.
     /// A chunk that is slow for its fuel is then discounted as noise, but only so far that
-    /// underpriced steps cannot hide more than a quarter of a block.
+    /// underpriced steps cannot hide more than a fifth of a block.
     fn fuel(&self, _run: &Self::Run) -> Option<u64> {
         None
     }

@@ -21,6 +21,8 @@ const GROWTH: f64 = 8.0;
 /// block at most, since cheap units may be followed by dear ones. It must not depend on the machine,
 /// for calls have a cost of their own.
 const MOST_UNITS_A_CALL: RangeInclusive<u64> = 1 << 10..=1 << 22;
+/// Of a run with fuel. An overlong block is 4/3 of `overrun`, so a quarter would let it reach that.
+const MOST_DISCOUNTED_PART: u32 = 5;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
 const BURST: Duration = Duration::from_millis(3);
 
@@ -175,7 +177,11 @@ impl<E: Executor> Stopwatch<E> {
             timed.unfiltered += if steps > 0 { alone(unfiltered) } else { Duration::ZERO };
             let calm: Duration = timed.slices.iter().map(|slice| slice.time).sum();
             let noise = timed.unfiltered - calm + slow_slices;
-            [unfiltered, Duration::ZERO, noise.min(BURST.max(timed.unfiltered / 4))]
+            [
+                unfiltered,
+                Duration::ZERO,
+                noise.min(BURST.max(timed.unfiltered / MOST_DISCOUNTED_PART)),
+            ]
         };
         // A block's last few units are too short a batch to size the next block's by.
         if units == planned && timed.is_running() {

@@ -141,10 +141,11 @@ fn uneven_units_count_in_full_and_only_what_their_fuel_does_not_explain_is_noise
 }
 
 #[test]
-fn underpriced_units_hide_at_most_a_quarter_of_a_block() {
+fn underpriced_units_cannot_bring_an_overlong_block_down_to_overrun() {
     let unit_us = |unit: u64| if unit % 100 == 99 { 9_000 } else { 10 };
     let slices = slices(Burner { unit_us, fuel: Some(|_| 1), ..IDLE }, 400, 999);
-    assert!(time_us(&slices) >= 29_000, "40 ms: {slices:?}");
+    // Overlong is 4/3 of `overrun`.
+    assert!(time_us(&slices) >= 31_500, "40 ms: {slices:?}");
 }
 
 #[test]
