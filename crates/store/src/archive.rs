@@ -7,6 +7,7 @@ mod holes;
 mod index;
 mod packing;
 mod repair;
+mod scrub;
 mod tree;
 mod verdicts;
 
@@ -66,9 +67,9 @@ impl Archive {
         Ok(())
     }
 
-    /// What is known to be damaged now.
+    /// What is known to be damaged now, or is still to be checked after damage.
     pub fn damage(&self) -> Option<String> {
-        self.0.flushed.damage.describe()
+        self.0.flushed.damage.describe().or_else(|| self.0.flushed.describe_unchecked())
     }
 
     /// How often damage has been found since the opening.

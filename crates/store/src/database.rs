@@ -58,7 +58,8 @@ impl Database {
 
     fn over(sealed: Sealed) -> Result<Self, StoreError> {
         let mut builder = redb::Database::builder();
-        builder.set_cache_size(CACHE_BYTES);
+        // A page whose last write was lost has sound sectors. Only its parent's checksum shows it.
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let redb = attempt(&sealed, || Ok(builder.create_with_backend(sealed.clone())?))?;
         Ok(Self { redb, sealed })
     }
@@ -88,8 +89,8 @@ impl Database {
         let checkpoint = postcard::to_stdvec(checkpoint).expect("a checkpoint always encodes");
         attempt(&self.sealed, || {
             let mut tables = self.redb.begin_write()?;
-            // Otherwise opening after a crash walks the whole file.
-            tables.set_quick_repair(true);
+            // Otherwise a damaged commit passes for a torn one, and is silently rolled back.
+            tables.set_two_phase_commit(true);
             write(&tables)?;
             tables.open_table(CHECKPOINT)?.insert((), &*checkpoint)?;
             Ok(tables.commit()?)

@@ -1,10 +1,15 @@
 //! An index's file as redb sees it. redb trusts what it reads, and garbage makes it panic or miss
 //! keys, so every sector carries a checksum and a bad one fails the read. It also panics on some
 //! files that were cut short, so a first page of our own says how long the file must be.
+//!
+//! A write that the disk loses leaves older sectors, which pass. redb checks every page as it opens,
+//! and from then on a page must read as it was last seen.
 
 use crate::{DataFile, Disk, page::PAGE};
+use parking_lot::Mutex;
 use std::{
     io,
+    num::NonZeroU32,
     ops::Range,
     sync::{
         Arc,
@@ -23,6 +28,8 @@ pub struct Sealed {
     disk: Arc<dyn Disk>,
     pub file: DataFile,
     is_broken: Arc<AtomicBool>,
+    /// By redb's page, a checksum of what was last written or read: a thousandth of the file.
+    seen: Arc<Mutex<Vec<Option<NonZeroU32>>>>,
 }
 
 fn checksum(sector: u64, content: &[u8]) -> [u8; CHECKSUM] {
@@ -47,7 +54,7 @@ fn parts(mut offset: u64, len: usize) -> Vec<(u64, Range<usize>)> {
 
 impl Sealed {
     pub fn new(disk: Arc<dyn Disk>, file: DataFile) -> Self {
-        Self { disk, file, is_broken: Arc::default() }
+        Self { disk, file, is_broken: Arc::default(), seen: Arc::default() }
     }
 
     pub fn is_broken(&self) -> bool {
@@ -94,6 +101,20 @@ impl Sealed {
         self.disk()?.write_at(self.file, first * SECTOR as u64, &sectors)
     }
 
+    /// Remembers the whole pages in `bytes`. Returns whether all are as they were last seen.
+    fn see(&self, offset: u64, bytes: &[u8]) -> bool {
+        // The first page is the header, which is written in part and checks itself.
+        let pages = (offset as usize / PAGE..).zip(bytes.chunks_exact(PAGE));
+        let (mut seen, mut is_same) = (self.seen.lock(), true);
+        for (number, page) in pages.filter(|(number, _)| *number > 0) {
+            let len = seen.len().max(number + 1);
+            seen.resize(len, None);
+            let now = NonZeroU32::MIN | crc32fast::hash(page);
+            is_same &= seen[number].replace(now).is_none_or(|before| before == now);
+        }
+        is_same
+    }
+
     fn pages(&self) -> io::Result<u64> {
         Ok(self.disk()?.len(self.file)? / (SECTORS_A_PAGE * SECTOR as u64))
     }
@@ -111,7 +132,12 @@ impl redb::StorageBackend for Sealed {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), redb::BackendError> {
-        Ok(self.unseal(PAGE as u64 + offset, out).inspect_err(|_| self.condemn())?)
+        let read =
+            self.unseal(PAGE as u64 + offset, out).and_then(|()| match self.see(offset, out) {
+                true => Ok(()),
+                false => Err(io::Error::other("a page is not as it was written")),
+            });
+        Ok(read.inspect_err(|_| self.condemn())?)
     }
 
     /// In such an order that no crash leaves the file shorter than it says.
@@ -134,6 +160,7 @@ impl redb::StorageBackend for Sealed {
     /// sector needs keeping.
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), redb::BackendError> {
         assert!(offset.is_multiple_of(PAGE as u64), "redb wrote inside a page");
+        self.see(offset, data);
         Ok(self.seal(PAGE as u64 + offset, data)?)
     }
 }

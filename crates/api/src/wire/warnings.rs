@@ -24,6 +24,11 @@ impl Status {
         self.fork.as_ref().is_some_and(|fork| fork.is_outrun)
     }
 
+    /// Damage counts as a lack: until it is repaired, the node cannot tell how far it reaches.
+    pub fn holds_all_verdicts(&self) -> bool {
+        self.missing_verdicts == 0 && self.damage.is_none()
+    }
+
     pub fn health(&self) -> Health {
         if let Some(Outdated { protocol, view }) = self.outdated {
             return Health::Outdated { protocol, view };
@@ -32,7 +37,7 @@ impl Status {
             _ if self.is_frozen() => Health::Frozen { last_turn_ms: self.process.last_turn_ms },
             Some(conflict) if self.is_outrun() => Health::Forked { conflict },
             // Operators replace one node after another on this signal, and the last copy must not go.
-            conflict if self.ready && self.missing_verdicts == 0 => Health::Ready { conflict },
+            conflict if self.ready && self.holds_all_verdicts() => Health::Ready { conflict },
             _ => Health::CatchingUp { mismatch: self.mismatch.clone() },
         }
     }
@@ -48,7 +53,10 @@ impl Status {
                 )
             }),
             self.damage.as_ref().map(|damage| {
-                format!("{damage}; the node is repairing it, but its disk may be failing")
+                format!(
+                    "{damage}; the node is repairing it, but its disk may be failing: until then, \
+                     wipe or retire no other node"
+                )
             }),
             self.standstill(),
             self.mismatch.clone(),
@@ -161,11 +169,13 @@ mod tests {
     }
 
     #[test]
-    fn damage_is_named_while_the_node_stays_healthy() {
+    fn a_damaged_node_votes_and_is_not_healthy() {
         let damage = Some("verdict 7 does not match its hash".into());
-        let status = Status { ready: true, damage, ..Status::default() };
+        let mut status = Status { ready: true, damage, ..Status::default() };
+        status.node.voting = 1;
+        assert!(status.is_voting());
         assert!(status.diagnose()[0].starts_with("verdict 7 does not match its hash; the node is"));
-        assert_eq!(status.health(), Health::Ready { conflict: None });
+        assert_eq!(status.health(), Health::CatchingUp { mismatch: None });
     }
 
     #[test]

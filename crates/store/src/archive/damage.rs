@@ -2,7 +2,7 @@
 
 use crate::{DataFile, StoreError};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 /// The latest parts are forgotten past this, and found again once the earlier ones are repaired.
 const REMEMBERED_PARTS: usize = 1024;
@@ -67,6 +67,17 @@ impl Damage {
 
     pub fn parts(&self) -> Vec<Part> {
         self.0.lock().parts.iter().copied().collect()
+    }
+
+    /// From the first damaged verdict to past the last, which is unknown once some are forgotten.
+    pub fn span(&self) -> Option<Range<u64>> {
+        let parts = &self.0.lock().parts;
+        let sequences = parts.iter().filter_map(|part| match part {
+            Part::Index => None,
+            Part::Listing(at) | Part::Verdict(at) => Some(*at),
+        });
+        let span = sequences.clone().min()?..sequences.max()? + 1;
+        Some(if parts.len() < REMEMBERED_PARTS { span } else { 0..u64::MAX })
     }
 
     pub fn describe(&self) -> Option<String> {

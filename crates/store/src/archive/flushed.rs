@@ -47,6 +47,8 @@ pub struct Flushed {
     pub(super) damage: Damage,
     /// Listings that could not be rebuilt, because their verdicts are damaged too.
     pub(super) beyond_rebuilding: Mutex<Range<u64>>,
+    /// Runs of verdicts that were put back in their places since the opening.
+    pub(super) mended: Mutex<Vec<Range<u64>>>,
     /// The folder was written before there was a tree file.
     pub(super) is_new_to_tree: bool,
 }
@@ -71,8 +73,17 @@ impl Flushed {
             checkpoint.end = checkpoint.end.max(verdicts.len()?);
         }
         let (index, checkpoint) = (RwLock::new(index), Mutex::new(checkpoint));
-        let beyond_rebuilding = Mutex::default();
-        Ok(Self { verdicts, tree, index, checkpoint, damage, beyond_rebuilding, is_new_to_tree })
+        let (beyond_rebuilding, mended) = <_>::default();
+        Ok(Self {
+            verdicts,
+            tree,
+            index,
+            checkpoint,
+            damage,
+            beyond_rebuilding,
+            mended,
+            is_new_to_tree,
+        })
     }
 
     pub fn frontier(&self) -> Frontier {
@@ -194,5 +205,7 @@ fn checkpoint_of(tree: &Tree, verdicts: &Verdicts) -> Result<Checkpoint, StoreEr
         Ok::<_, ()>(listing.hashes[usize::from(subtree.level)])
     };
     let frontier = Frontier::load(last.sequence + 1, stored).unwrap_or_default();
-    Ok(Checkpoint { frontier, end: verdicts.len()?.max(last.place.end), ..Checkpoint::default() })
+    let (end, unchecked) =
+        (verdicts.len()?.max(tree.end_of(0..last.sequence + 1)), 0..frontier.size());
+    Ok(Checkpoint { frontier, end, unchecked, ..Checkpoint::default() })
 }

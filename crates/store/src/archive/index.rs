@@ -9,7 +9,7 @@ use crate::{DataFile, Disk, StoreError, database::Database};
 use lattice_protocol::merkle::Frontier;
 use redb::{ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 const FILE: DataFile = DataFile::Index;
 const SLOTS: TableDefinition<ShardSlot, u64> = TableDefinition::new("slots");
@@ -24,12 +24,14 @@ pub struct Checkpoint {
     pub indexed: u64,
     /// Oldest first.
     pub holes: Vec<Hole>,
+    /// Verdicts that damage may have reached, and that have not been read since.
+    pub unchecked: Range<u64>,
 }
 
 impl Checkpoint {
-    /// Release 0.2.0 wrote no count of holes, for which the zero stands in.
+    /// Zeros stand in for the fields that earlier releases did not write.
     fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0; 3]].concat()).ok()
     }
 }
 

@@ -17,8 +17,6 @@ use std::ops::Range;
 const LISTINGS_A_STEP: u64 = 8192;
 /// Damage to a verdict seldom ends with it, so its neighbours are fetched too.
 const NEIGHBOURS: u64 = 128;
-const SCRUBBED_VERDICTS: usize = 32;
-const SCRUBBED_BYTES: usize = 64 << 10;
 
 /// Verdicts that only a peer can supply, and the tree in which it must prove them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,15 +32,19 @@ impl Flushed {
         let unlisted = found.frontier.size()..promised.size();
         if !unlisted.is_empty() {
             // Until their places are known, nothing in the file may be written over.
-            let end = found.end.max(self.verdicts.len()?);
+            let end = found.end.max(self.verdicts.len()?).max(self.tree.end_of(unlisted.clone()));
             *self.checkpoint.lock() = Checkpoint { frontier: promised.clone(), end, ..found };
             if self.is_new_to_tree {
                 tracing::info!(verdicts = promised.size(), "indexing the verdicts anew");
                 self.rebuild(unlisted.clone())?;
             }
         }
-        // A file that was cut short shows at its end.
-        _ = self.len().checked_sub(1).map(|last| self.read(last));
+        // A file that was cut short shows at its end, but only until the next flush.
+        let last = self.len().checked_sub(1).map(|last| self.read(last));
+        let end = self.checkpoint.lock().end;
+        if matches!(last, Some(Err(StoreError::Corrupt { .. }))) || self.verdicts.len()? < end {
+            self.suspect(0..self.len())?;
+        }
         let state = || (self.checkpoint.lock().indexed, self.damage.parts());
         let mut before = None;
         while before.replace(state()) != before {
@@ -58,39 +60,21 @@ impl Flushed {
         Ok(())
     }
 
-    pub fn scrub(&self, from: u64) -> u64 {
-        let held = self.held_from(from.checked_rem(self.len()).unwrap_or(0));
-        let (mut next, mut bytes) = (held.start, 0);
-        for sequence in held.take(SCRUBBED_VERDICTS) {
-            if let Ok((verdict, size)) = self.read(sequence) {
-                // One look-up reads a page that many verdicts share, and costs more than the rest.
-                if bytes == 0
-                    && let Ok(None) = self.find((verdict.shard, verdict.slot))
-                {
-                    self.index.read().condemn();
-                    self.damage.note(Part::Index);
-                }
-                bytes += size;
-            }
-            next += 1;
-            if bytes >= SCRUBBED_BYTES {
-                break;
-            }
-        }
-        next
-    }
-
     pub fn repair(&self) -> Result<Option<Lack>, StoreError> {
         self.extend_index()?;
+        if self.damage.span().is_none() {
+            self.check_suspects()?;
+        }
         let sequences = match self.damage.parts().into_iter().find(|&part| part != Part::Index) {
             Some(Part::Listing(sequence)) => self.repair_listings(sequence)?,
             Some(Part::Verdict(sequence)) => self.lacked_around(sequence),
             _ => None,
         };
-        Ok(sequences.map(|sequences| {
-            let tree = self.frontier();
-            Lack { sequences, tree_size: tree.size(), root: tree.root() }
-        }))
+        let Some(sequences) = sequences else { return Ok(None) };
+        self.suspect(sequences.clone())?;
+        self.damage.span().map_or(Ok(()), |span| self.suspect(span))?;
+        let tree = self.frontier();
+        Ok(Some(Lack { sequences, tree_size: tree.size(), root: tree.root() }))
     }
 
     fn extend_index(&self) -> Result<(), StoreError> {
@@ -136,7 +120,7 @@ impl Flushed {
     fn rebuild(&self, run: Range<u64>) -> Result<(), StoreError> {
         // If an earlier listing is damaged, that is now noted and comes first.
         let Ok(before) = Frontier::load(run.start, |at| self.hash(at)) else { return Ok(()) };
-        let (mut tree, len) = (before.clone(), self.verdicts.len()?);
+        let (mut tree, len) = (before.clone(), self.searchable()?);
         self.search(run.clone(), len).for_each(|(verdict, _)| tree.push(verdict.leaf(), |_, _| {}));
         let is_held = run.end < self.held_around(run.start).end;
         let is_proved = match self.tree.listing(run.end).filter(|_| is_held) {
@@ -161,6 +145,11 @@ impl Flushed {
         self.tree.sync()?;
         self.damage.clear(|part| matches!(part, Part::Listing(at) if run.contains(&at)));
         Ok(())
+    }
+
+    /// Whatever lies further in the file is a torn write, which the next one overwrites.
+    fn searchable(&self) -> Result<u64, StoreError> {
+        Ok(self.verdicts.len()?.min(self.checkpoint.lock().end))
     }
 
     /// What the file seems to hold for `run`, for as long as it can be followed.
@@ -190,39 +179,66 @@ impl Flushed {
         Some(start..held.end.min(sequence + NEIGHBOURS))
     }
 
+    /// Gives `row` the verdict's old place, if that holds it still or may be written. Returns whether
+    /// it did.
+    fn put_back(
+        &self,
+        row: &mut Row,
+        verdict: &Verdict,
+        place: Range<u64>,
+        may_write: bool,
+    ) -> bool {
+        let fits = |encoded: &[u8]| place.end - place.start == encoded.len() as u64;
+        // An earlier release may have filled the place.
+        let encoded = if fits(&row.encoded) { row.encoded.clone() } else { plain(verdict).into() };
+        let is_usable = fits(&encoded)
+            && (may_write || self.verdicts.bytes(&place).as_deref() == Some(&encoded));
+        if is_usable {
+            (row.listing.place, row.encoded) = (place, encoded);
+        }
+        is_usable
+    }
+
+    /// A place that is spoiled again is on a bad sector, or is also listed as another verdict's.
+    fn was_mended(&self, sequence: u64) -> bool {
+        self.mended.lock().iter().any(|run| run.contains(&sequence))
+    }
+
     pub fn restore(&self, mut tree: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
         let (start, checkpoint) = (tree.size(), self.checkpoint.lock().clone());
-        let (len, mut end) = (self.verdicts.len()?, next_page(checkpoint.end));
-        let (mut after, mut listings, mut has_mended) = (self.end_before(start), Vec::new(), false);
+        let (len, mut end) = (self.searchable()?, checkpoint.end);
+        let (mut after, mut rows, mut has_mended) = (self.end_before(start), Vec::new(), false);
         for verdict in verdicts.iter().take(self.len().saturating_sub(start) as usize) {
-            let Row { mut listing, mut encoded } = Row::new(verdict, &mut tree);
-            let found = || self.verdicts.search(listing.sequence, after?, len).map(|found| found.1);
-            let place = self.tree.listing(listing.sequence).map(|sound| sound.place).or_else(found);
-            if place.as_ref().is_some_and(|place| place.end - place.start != encoded.len() as u64) {
-                // An earlier release may have filled the place.
-                encoded = plain(verdict).into();
-                listing.place = 0..encoded.len() as u64;
+            let (mut row, sequence) = (Row::new(verdict, &mut tree), verdict.sequence);
+            let found = || self.verdicts.search(sequence, after?, len).map(|found| found.1);
+            let listed = self.tree.listing(sequence).map(|sound| sound.place);
+            // What a search finds is a guess, which may reach into a sound verdict.
+            let may_write = listed.is_some() && !self.was_mended(sequence);
+            let place = listed.or_else(found).filter(|place| place.end <= checkpoint.end);
+            after = place.as_ref().map(|place| place.end);
+            if !place.is_some_and(|place| self.put_back(&mut row, verdict, place, may_write)) {
+                row.listing.move_to(end.max(next_page(checkpoint.end)));
+                end = row.listing.place.end;
+                has_mended |= after.is_some();
             }
-            match place.filter(|place| place.end - place.start == encoded.len() as u64) {
-                Some(place) => listing.move_to(place.start),
-                // Its old place is lost, and a guess could overwrite a sound verdict.
-                None => {
-                    listing.move_to(end);
-                    end = listing.place.end;
-                }
-            }
-            if self.verdicts.bytes(&listing.place).as_deref() != Some(&encoded) {
-                self.verdicts.write(listing.place.start, [&*encoded])?;
-                has_mended |= listing.place.start < checkpoint.end;
-            }
-            after = Some(listing.place.end);
-            listings.push(listing);
+            rows.push(row);
         }
-        self.verdicts.sync()?;
-        if end > next_page(checkpoint.end) {
+        // New places are taken before they are written, so that no crash leaves them to a flush.
+        let old_end = checkpoint.end;
+        if end > old_end {
             self.commit(&[], Checkpoint { end, ..checkpoint })?;
         }
-        self.tree.write(&listings)?;
+        for Row { listing: Listing { place, sequence, .. }, encoded } in &rows {
+            if self.verdicts.bytes(place).as_deref() != Some(encoded) {
+                self.verdicts.write(place.start, [&**encoded])?;
+                if place.start < old_end {
+                    self.note_mended(*sequence);
+                    has_mended = true;
+                }
+            }
+        }
+        self.verdicts.sync()?;
+        self.tree.write(&Vec::from_iter(rows.into_iter().map(|row| row.listing)))?;
         self.tree.sync()?;
 
         let restored = start..tree.size();
@@ -238,5 +254,13 @@ impl Flushed {
             |part| matches!(part, Part::Listing(at) | Part::Verdict(at) if restored.contains(&at)),
         );
         Ok(())
+    }
+
+    fn note_mended(&self, sequence: u64) {
+        let mut runs = self.mended.lock();
+        match runs.last_mut() {
+            Some(run) if run.end == sequence => run.end += 1,
+            _ => runs.push(sequence..sequence + 1),
+        }
     }
 }

@@ -104,6 +104,11 @@ impl Tree {
         Ok((0..at_most).rev().find_map(|sequence| self.listing(sequence)))
     }
 
+    /// Where the last of these verdicts ends. Fetched ones lie out of order, so any may be the last.
+    pub fn end_of(&self, sequences: Range<u64>) -> u64 {
+        sequences.filter_map(|at| Some(self.listing(at)?.place.end)).max().unwrap_or(0)
+    }
+
     /// The listings are consecutive.
     pub fn write(&self, listings: &[Listing]) -> Result<(), StoreError> {
         let Some(first) = listings.first() else { return Ok(()) };

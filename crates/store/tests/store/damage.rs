@@ -129,10 +129,10 @@ fn a_damaged_hash_never_enters_a_proof() {
     assert!(matches!(archive.path(5, 20), Err(StoreError::Corrupt { .. })));
 }
 
-const HELD: u64 = 150;
+pub const HELD: u64 = 150;
 const ARCHIVE_FILES: [DataFile; 3] = [DataFile::Verdicts, DataFile::Tree, DataFile::Index];
 
-fn archived_disk() -> MemoryDisk {
+pub fn archived_disk() -> MemoryDisk {
     let disk = Arc::new(MemoryDisk::new());
     let archive = open(&disk).unwrap().archive;
     for flush in verdicts(0..HELD).chunks(23) {
@@ -141,7 +141,7 @@ fn archived_disk() -> MemoryDisk {
     disk.copy()
 }
 
-fn resumed(disk: &Arc<MemoryDisk>, promised: &Frontier) -> Archive {
+pub fn resumed(disk: &Arc<MemoryDisk>, promised: &Frontier) -> Archive {
     let archive = open(disk).unwrap().archive;
     archive.resume(promised).unwrap();
     archive

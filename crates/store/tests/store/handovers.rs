@@ -1,5 +1,6 @@
 //! A succession on disk answers as one in memory does, after any crash or damage.
 
+use crate::repairs::{content, stale_blocks};
 use lattice_protocol::{
     Certificate, Change, ChangeError, Committee, ERA_VIEWS, Genesis, Handover, Header, Motion,
     Rules, Secret, Succession, Tenure,
@@ -14,9 +15,11 @@ fn genesis(seed: u64) -> Arc<Committee> {
     Committee::new(Genesis::for_test(seed, rules, |seat| format!("a:{seat}"))).unwrap().into()
 }
 
-static WHOLE: LazyLock<Succession> = LazyLock::new(|| {
+static WHOLE: LazyLock<Succession> = LazyLock::new(|| succession(ERAS));
+
+fn succession(eras: u16) -> Succession {
     let mut whole = Succession::new(genesis(0));
-    for era in 0..ERAS {
+    for era in 0..eras {
         let (validator, identity) = (era % 3, Secret::test_newcomer(0, era).identity());
         let rules =
             Rules { window_us: 9_000_000 + u64::from(era), ..whole.first().rules().clone() };
@@ -35,7 +38,7 @@ static WHOLE: LazyLock<Succession> = LazyLock::new(|| {
         whole.push_checked(handover).unwrap();
     }
     whole
-});
+}
 
 fn open(disk: &Arc<MemoryDisk>) -> Result<StoredSuccession, StoreError> {
     StoredSuccession::open(WHOLE.first().clone(), disk.clone())
@@ -150,4 +153,26 @@ fn a_lone_handover_costs_one_write_and_one_sync() {
 #[test]
 fn another_network_s_handovers_are_not_taken() {
     assert_eq!(StoredSuccession::open(genesis(1), whole_disk()).unwrap().current().era(), 0);
+}
+
+#[test]
+fn a_lost_write_to_the_index_hides_no_handover_and_no_key() {
+    let (sound, long, mut versions) = (Arc::new(MemoryDisk::new()), succession(30), Vec::new());
+    let mut stored = open(&sound).unwrap();
+    for handovers in long.handovers().chunks(5) {
+        handovers.iter().for_each(|handover| stored.push_checked(handover.clone()).unwrap());
+        stored.save().unwrap();
+        versions.push(content(&sound, DataFile::HandoverIndex));
+    }
+    let blocks = [2, 4].map(|old| stale_blocks(&versions[old], &versions[5])).concat();
+    assert!(blocks.len() > 20);
+    for (offset, stale) in blocks {
+        let disk = Arc::new(sound.copy());
+        disk.write_at(DataFile::HandoverIndex, offset, &stale).unwrap();
+        let stored = open(&disk).unwrap();
+        assert!(stored.handovers(0..99).map(Result::unwrap).eq(long.handovers().iter().cloned()));
+        for key in (0..30).map(|number| Secret::test_newcomer(0, number).signing_key()) {
+            assert_eq!(stored.seat_of(&key), long.seat_of(&key), "at {offset}");
+        }
+    }
 }

@@ -11,14 +11,14 @@ use std::{ops::Range, sync::Arc};
 
 const ALL: u64 = 120;
 
-fn whole() -> Archive {
+pub fn whole() -> Archive {
     let archive = open(&Arc::new(MemoryDisk::new())).unwrap().archive;
     archive.append(&verdicts(0..ALL)).unwrap();
     archive
 }
 
 /// Fills in up to `most` verdicts, as a peer would prove them.
-fn fill(archive: &Archive, peer: &Archive, most: u64) -> Result<(), StoreError> {
+pub fn fill(archive: &Archive, peer: &Archive, most: u64) -> Result<(), StoreError> {
     let Some(hole) = archive.newest_hole() else { return Ok(()) };
     assert_eq!(hole.root, peer.frontier_at(hole.tree_size)?.root());
     let Range { start, end } = hole.sequences;

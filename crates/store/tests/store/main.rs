@@ -4,6 +4,7 @@ mod damage;
 mod folder;
 mod handovers;
 mod holes;
+mod repairs;
 
 use lattice_protocol::{Decision, Digest, Evidence, Finding, HexBytes, Role, Verdict};
 use lattice_store::{MemoryDisk, Store, StoreError};
