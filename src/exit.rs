@@ -2,12 +2,28 @@
 
 use lattice_api::client::ClientError;
 use lattice_testnet::{run::StartError, tell};
+use rustix::io::Errno;
 use std::{io, process::ExitCode};
 
 const BAD_INPUT: u8 = 2;
 pub const UNAVAILABLE: u8 = 3;
 /// What a shell reports for a program that SIGPIPE ended.
 const OUTPUT_CLOSED: u8 = 128 + 13;
+
+/// Faults of the machine, which may pass. A missing or forbidden file is the input's.
+const PASSING_ERRORS: [Errno; 11] = [
+    Errno::IO,
+    Errno::NOMEM,
+    Errno::MFILE,
+    Errno::NFILE,
+    Errno::NOSPC,
+    Errno::DQUOT,
+    Errno::AGAIN,
+    Errno::STALE,
+    Errno::TIMEDOUT,
+    Errno::NOTCONN,
+    Errno::HOSTDOWN,
+];
 
 /// Marks an error as no fault of the input.
 #[derive(Debug, thiserror::Error)]
@@ -27,6 +43,9 @@ pub fn report(error: anyhow::Error) -> ExitCode {
     }
     tell!("error: {error:#}");
     let is_transient = error.downcast_ref().is_some_and(ClientError::is_transient);
-    let is_unavailable = error.is::<Unavailable>() || error.is::<StartError>();
+    let mut causes = error.chain().filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
+    let is_unavailable = error.is::<Unavailable>()
+        || error.is::<StartError>()
+        || causes.any(|cause| PASSING_ERRORS.contains(&cause));
     ExitCode::from(if is_transient || is_unavailable { UNAVAILABLE } else { BAD_INPUT })
 }

@@ -38,7 +38,13 @@ fn json_error(error: serde_json::Error) -> anyhow::Error {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path, kind: &str) -> anyhow::Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| format!("{} is not {kind}", name(path)))
+    let (text, name) = (read_text(path)?, name(path));
+    // The parser's message quotes a line.
+    let parsed = toml::from_str(&text).map_err(|error| match text.contains("\"secret\"") {
+        true => anyhow!("it seems to be a secret key file"),
+        false => error.into(),
+    });
+    parsed.with_context(|| format!("{name} is not {kind}"))
 }
 
 /// Successive JSON values, however they are laid out, each with the line on which it starts.

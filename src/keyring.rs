@@ -7,7 +7,7 @@
 
 use crate::{files, key_files};
 use anyhow::{Context, bail, ensure};
-use lattice_protocol::{Committee, Identity, Secret, ValidatorId};
+use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use std::{
     collections::BTreeSet,
@@ -36,17 +36,18 @@ impl KeyFiles {
         self.target().with_added_extension(NEXT)
     }
 
-    /// Release 0.2.0 put these, and the staged key, beside a link.
-    fn retired(&self) -> Vec<Secret> {
-        let mut secrets = Vec::new();
+    /// The files named `KEY.` and then `start`. Release 0.2.0 put them, and the staged key, beside a link.
+    fn neighbours(&self, start: &str) -> Vec<PathBuf> {
+        let mut found = Vec::new();
         for key in BTreeSet::from([self.target(), self.0.clone()]) {
-            let stem = key.with_added_extension(RETIRED);
-            let stem = stem.file_name().unwrap_or_default().as_encoded_bytes();
+            let stem =
+                [key.file_name().unwrap_or_default().as_encoded_bytes(), b".", start.as_bytes()]
+                    .concat();
             let entries = fs::read_dir(files::folder_of(&key)).into_iter().flatten().flatten();
-            let files = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(stem));
-            secrets.extend(files.flat_map(|file| key_files::read_secret(&file.path())));
+            let files = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(&stem));
+            found.extend(files.map(|file| file.path()));
         }
-        secrets
+        found
     }
 
     /// The named key first. Only that one must be readable.
@@ -55,13 +56,24 @@ impl KeyFiles {
         let next = [self.next_file(), self.0.with_added_extension(NEXT)];
         let next = next.map(|file| key_files::read_secret(&file).ok()).into_iter().flatten();
         let named = key_files::read_secret(&self.0)?;
-        Ok([named].into_iter().chain(next).chain(self.retired()).collect())
+        let retired =
+            self.neighbours(RETIRED).into_iter().flat_map(|file| key_files::read_secret(&file));
+        Ok([named].into_iter().chain(next).chain(retired).collect())
     }
 
     /// The one that holds a seat in this committee.
     pub fn seated(&self, committee: &Committee) -> anyhow::Result<Option<(ValidatorId, Secret)>> {
         let mut secrets = self.secrets()?.into_iter();
         Ok(secrets.find_map(|secret| Some((committee.validator_of(&secret)?, secret))))
+    }
+
+    /// The first digits of the other networks' ids whose signing records lie beside the key.
+    pub fn other_networks(&self, network: &Digest) -> BTreeSet<String> {
+        let names = self.neighbours("").into_iter().filter_map(|file| {
+            let id = Path::new(file.to_str()?.strip_suffix(".signed")?).extension()?.to_str()?;
+            (id.len() == 8 && id.chars().all(|it| it.is_ascii_hexdigit())).then(|| id.to_owned())
+        });
+        names.filter(|id| !network.to_string().starts_with(id)).collect()
     }
 
     /// Keeps other rotations out while the result lives.

@@ -6,12 +6,13 @@ use crate::{
     signing_record,
     worker::{self, Placement},
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use lattice_execution::{CpuShare, Executor, spawn, spawn_isolated};
-use lattice_node::{Setup, find_seat, stored_succession};
+use lattice_node::{Node, Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
-use lattice_protocol::{Committee, Secret};
-use lattice_store::{DataFile, FolderDisk, SigningFile, StoredSuccession};
+use lattice_process::Process;
+use lattice_protocol::{Committee, Secret, ValidatorId};
+use lattice_store::{DataFile, Disk, FolderDisk, FolderView, Journaled, Known, SigningFile};
 use std::{
     io::{self, Write},
     net::{SocketAddr, ToSocketAddrs},
@@ -35,7 +36,7 @@ use its sockets or data folder, or fails later. It ignores SIGHUP.")]
 pub struct Args {
     #[command(flatten)]
     settings: Sources,
-    /// Check the settings, the key and the genesis, print the settings as TOML, and stop
+    /// Check the settings, the key and the genesis, print the settings as TOML, and change nothing
     #[arg(long)]
     print_config: bool,
     #[command(flatten)]
@@ -50,6 +51,10 @@ pub fn run<E: Executor>(
     if let Some(logs) = args.worker.logs() {
         return worker::run(logs, executor);
     }
+    // First of all, since a large genesis or a new index takes a while.
+    let process = (!args.print_config).then(Process::begin).transpose();
+    let process =
+        process.map_err(|cause| Unavailable(format!("cannot watch for signals: {cause}")))?;
     let config = Config::resolve(args.settings)?;
     let (key, genesis) = (config.key.display(), config.genesis.display());
     let keys = KeyFiles::beside(&config.key);
@@ -59,12 +64,14 @@ pub fn run<E: Executor>(
     let is_testnet = committee.genesis().testnet;
     ensure!(!is_testnet, "{genesis} is a test network's genesis, whose keys anyone can derive");
     lattice_process::init_logs(config.log_format, config.log_level);
-    let (secret, listen) = place(&config, &committee, &secrets)?;
+    let known = consult_folder(&config, &committee, process.is_some());
+    let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
+    let (secret, listen) = place(&config, known, &secrets)?;
     let record = signing_record::place(&config, committee.id())?;
-    if args.print_config {
+    let Some(process) = process else {
         write!(io::stdout(), "{}", config.to_toml(listen, &record)?)?;
         return Ok(ExitCode::SUCCESS);
-    }
+    };
 
     let (lanes, cores) = (config.lanes.get(), std::thread::available_parallelism()?.get());
     if lanes > cores {
@@ -110,39 +117,56 @@ pub fn run<E: Executor>(
             lane,
         ))
     };
-    lattice_process::run(config.api, build).map_err(|error| {
+    process.run(config.api, build).map_err(|error| {
         lattice_process::exit_soon(UNAVAILABLE);
         Unavailable(format!("{error:#}"))
     })?;
     Ok(ExitCode::SUCCESS)
 }
 
+/// The latest committee that the data folder knows of, and the folder's seat if it has lost later ones.
+fn consult_folder(
+    config: &Config,
+    genesis: &Arc<Committee>,
+    may_write: bool,
+) -> anyhow::Result<(Arc<Committee>, Option<ValidatorId>)> {
+    let folder = Arc::new(FolderView::open(&config.data)?);
+    let journal = Journaled::read(&*folder, genesis.id())?;
+    let Known { committee, is_cut_short } = match may_write && folder.len(DataFile::Handovers)? > 0
+    {
+        true => stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?.known(),
+        false => Known::read(genesis.clone(), folder),
+    };
+    let is_ahead = |journal: &_| is_cut_short || Node::era_reached(journal) > committee.era();
+    let seat = journal.filter(is_ahead).map(|journal| journal.validator);
+    Ok((committee, seat))
+}
+
 /// The key to start with, and the socket to listen on. Any key that the seat has had will do, since
 /// the node finds the present one beside it.
 fn place(
     config: &Config,
-    genesis: &Arc<Committee>,
+    (known, seat_of_folder): (Arc<Committee>, Option<ValidatorId>),
     secrets: &[Secret],
 ) -> anyhow::Result<(Secret, SocketAddr)> {
-    let read =
-        || anyhow::Ok(stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?);
-    // Other folders are left alone: --print-config may be asked about an older release's.
-    let handovers = config.data.join(DataFile::Handovers.name()).metadata();
-    let stored = handovers.is_ok_and(|file| file.len() > 0).then(read).transpose();
-    let known = stored.iter().flatten().next().map_or(genesis, StoredSuccession::current);
     let seat_of = |secret| Some((secret, known.seat_of(&Secret::signing_key(secret))?));
-    if let Some((secret, me)) = secrets.iter().find_map(seat_of) {
+    let recalled = || {
+        let seat = seat_of_folder?;
+        let file = DataFile::Handovers;
+        tracing::error!(
+            "the data folder's file `{file}` is damaged, and peers must supply the rest"
+        );
+        Some((&secrets[0], seat))
+    };
+    if let Some((secret, me)) = secrets.iter().find_map(seat_of).or_else(recalled) {
         let advertised = &known.genesis().validators[usize::from(me)].address;
         return Ok((secret.clone(), config.listen.map_or_else(|| loopback(advertised), Ok)?));
     }
     let (key, genesis) = (config.key.display(), config.genesis.display());
-    if !config.join {
-        // The folder might have known the key.
-        stored.map_err(|cause| Unavailable(format!("{cause:#}")))?;
-        bail!(
-            "{key} is not the key of any validator in {genesis}; if it has been or will be given a seat, add --join"
-        );
-    }
+    ensure!(
+        config.join,
+        "{key} is not the key of any validator in {genesis}; if it has been or will be given a seat, add --join"
+    );
     let listen = config.listen.context(
         "a node that joins needs --listen, with the port of its public key file's address",
     )?;

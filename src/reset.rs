@@ -1,21 +1,27 @@
 use crate::{
     config::{Config, Sources},
-    genesis, signing_record,
+    files, genesis,
+    keyring::KeyFiles,
+    signing_record,
 };
-use anyhow::{Context, ensure};
-use lattice_store::{DataFile, FolderDisk};
+use anyhow::{Context, bail, ensure};
+use lattice_protocol::{Committee, Secret, ValidatorId};
+use lattice_store::{DataFile, FolderDisk, FolderView, Journaled, Known, SigningFile};
 use std::{
     fs,
     io::{self, Write},
+    path::Path,
     process::ExitCode,
+    sync::Arc,
 };
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Deletes the node's verdicts, its journal and its signing record. Give it the node's own flags or
 --config. Once a quorum of validators have done so, the network starts again from its genesis, and
-every verdict so far is void, though its proof still passes `lattice verify`. A new genesis with
-another --name starts afresh without that flaw, and needs no reset.
+every verdict so far is void, though its proof still passes `lattice verify`. So is every change:
+the genesis file's keys, seats, producers, addresses and rules hold again, stolen keys too. A new
+genesis with another --name starts afresh without those flaws, and needs no reset.
 
 To mend one node, do not reset it: delete only its data folder, and it catches up from its peers.
 
@@ -28,30 +34,96 @@ pub struct Args {
     /// Confirm that this validator is to forget every verdict and vote
     #[arg(long)]
     forget_history: bool,
+    /// Reset although keys have changed, and the network may lack those that it needs to start again
+    #[arg(long)]
+    undo_changes: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::resolve(args.settings)?;
-    crate::key_files::read_secret(&config.key)?;
-    let network = *genesis::load(&config.genesis)?.id();
+    let secrets = KeyFiles::beside(&config.key).secrets()?;
+    let genesis = Arc::new(genesis::load(&config.genesis)?);
     ensure!(
         args.forget_history,
         "this would delete every verdict in {} and the record of this validator's votes; read \
          `lattice reset --help`, and confirm with --forget-history",
         config.data.display()
     );
-    // Both are held, so that a running node is refused and none can start meanwhile.
-    let (path, record) = signing_record::open_existing(&config, &network)?;
+    // The record and the folder are held, so that a running node is refused and none can start.
+    let (path, record) = signing_record::open_existing(&config, genesis.id())?;
+    let latest = recognise(&config, &genesis, &secrets, &path)?;
+    if !args.undo_changes {
+        check_restart(&genesis, &latest, &secrets)?;
+    }
     let _folder = FolderDisk::open(&config.data)?;
     for file in DataFile::ALL.map(|file| config.data.join(file.name())) {
-        fs::remove_file(&file).with_context(|| format!("cannot delete {}", file.display()))?;
+        let deleted = fs::remove_file(&file).and_then(|()| files::sync_folder(&file));
+        deleted.with_context(|| format!("cannot delete {}", file.display()))?;
     }
     // The record goes last: without it, an interrupted reset would leave a node that may misvote.
-    let (data, path) = (config.data.display(), path.display());
+    let (data, path, network) = (config.data.display(), path.display(), genesis.id());
     record.delete().with_context(|| format!("cannot delete {path}"))?;
     writeln!(
         io::stdout(),
         "This validator has forgotten the history of network {network}: {data} is empty, and {path} is gone."
     )?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fails unless the key, the folder and the record are one validator's. Returns the folder's latest
+/// committee.
+fn recognise(
+    config: &Config,
+    genesis: &Arc<Committee>,
+    secrets: &[Secret],
+    record: &Path,
+) -> anyhow::Result<Arc<Committee>> {
+    let folder = Arc::new(FolderView::open(&config.data)?);
+    ensure!(
+        folder.is_a_node_s(),
+        "no node has run in {}, so nothing was changed. Give the same --data as the node gets, or \
+         start it once if its folder is gone",
+        config.data.display()
+    );
+    let journal = Journaled::read(&*folder, genesis.id())?;
+    let latest = Known::read(genesis.clone(), folder).committee;
+    let owners: [(&Path, Option<ValidatorId>); 3] = [
+        (&config.key, secrets.iter().find_map(|secret| latest.seat_of(&secret.signing_key()))),
+        (&config.data, journal.map(|journal| journal.validator)),
+        (record, SigningFile::signer(record)?.map(|(_, validator)| validator)),
+    ];
+    let owners =
+        Vec::from_iter(owners.iter().filter_map(|(path, of)| Some((path.display(), (*of)?))));
+    for [(one, its), (other, theirs)] in owners.array_windows() {
+        ensure!(
+            its == theirs,
+            "{one} is validator {its}'s, but {other} is validator {theirs}'s, so nothing was changed"
+        );
+    }
+    Ok(latest)
+}
+
+/// Only the genesis file's keys can sign after a reset, and a rotation's old key is usually deleted.
+fn check_restart(
+    genesis: &Committee,
+    latest: &Committee,
+    secrets: &[Secret],
+) -> anyhow::Result<()> {
+    const WAYS_ON: &str = "Nothing was changed. Start afresh with a new genesis of today's keys, or \
+                           confirm with --undo-changes";
+    let Some(me) = secrets.iter().find_map(|secret| genesis.validator_of(secret)) else {
+        bail!(
+            "after a reset this validator would have no seat, since none of its keys is in the \
+             genesis. {WAYS_ON}"
+        );
+    };
+    let seats = (0..).zip(genesis.genesis().validators.iter().zip(&latest.genesis().validators));
+    let kept = seats.filter(|(seat, (then, now))| *seat == me || then.identity == now.identity);
+    let (kept, quorum) = (kept.count(), genesis.rules().quorum());
+    ensure!(
+        kept >= quorum,
+        "after a reset the network needs {quorum} of the genesis file's keys, and all but {kept} \
+         have been replaced. If the old ones are gone, it never starts again. {WAYS_ON}"
+    );
+    Ok(())
 }

@@ -5,7 +5,7 @@ use lattice_api::wire::Holder;
 use lattice_protocol::{Change, Identity, Secret, ValidatorId};
 use lattice_testnet::tell;
 use serde::Serialize;
-use std::{fmt, path::PathBuf, process::ExitCode};
+use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -33,6 +33,8 @@ struct Rotated {
     holder: Holder,
     secret_file: PathBuf,
     retired_file: PathBuf,
+    /// The first digits of their ids. These networks may still need the old key.
+    other_networks: BTreeSet<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -40,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     keys.secrets()?;
     keys.check_replaceable()?;
     let _held = keys.lock()?;
-    let (validator, holder) = args.access.run(async |network| {
+    let (validator, holder, other_networks) = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
         let mut new = keys.stage()?;
         if is_taken(network, operator.validator, &new.identity()) {
@@ -48,10 +50,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             new = keys.stage_another()?;
         }
         let holder = put_in_force(network, &operator, &new).await?;
-        Ok((operator.validator, holder))
+        Ok((operator.validator, holder, keys.other_networks(network.succession.first().id())))
     })?;
     let retired_file = keys.promote()?;
-    args.output.print(&Rotated { validator, holder, secret_file: args.key, retired_file })?;
+    args.output.print(&Rotated {
+        validator,
+        holder,
+        secret_file: args.key,
+        retired_file,
+        other_networks,
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -93,6 +101,18 @@ impl fmt::Display for Rotated {
             self.validator
         )?;
         let (new, old) = (self.secret_file.display(), self.retired_file.display());
-        write!(f, "It is in {new}: back that up again. Then delete the old key, which is in {old}.")
+        write!(f, "It is in {new}: back that up again. ")?;
+        match Vec::from_iter(self.other_networks.iter().map(String::as_str)).join(", ") {
+            // A signing record may lie anywhere, so finding none proves nothing.
+            none if none.is_empty() => write!(
+                f,
+                "Then delete the old key, which is in {old}, unless another network uses it too."
+            ),
+            others => write!(
+                f,
+                "Keep the old key in {old}, and any earlier ones: this key file also serves in \
+                 network {others}, whose node may need them."
+            ),
+        }
     }
 }

@@ -1,1 +1,107 @@
-//! Commands that are given a file or folder that is not theirs.
+//! No command writes to, deletes or shows a file that it has not recognised as its own.
+
+use crate::{
+    Folder,
+    reset::{NODE, start},
+    setup::network,
+};
+use std::{collections::BTreeMap, fs, path::PathBuf};
+
+const RESET: &str = "reset --forget-history";
+
+/// Every file in the folder, and below it.
+pub fn contents(folder: &Folder) -> BTreeMap<PathBuf, Vec<u8>> {
+    let (mut files, mut unvisited) = (BTreeMap::new(), vec![folder.path("")]);
+    while let Some(path) = unvisited.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => unvisited.extend(entries.map(|entry| entry.unwrap().path())),
+            Err(_) => _ = files.insert(path.clone(), fs::read(path).unwrap()),
+        }
+    }
+    files
+}
+
+#[track_caller]
+pub fn refuses(folder: &Folder, arguments: &str, code: i32, reason: &str) {
+    let before = contents(folder);
+    folder.says(arguments, code, reason);
+    assert!(contents(folder) == before, "lattice {arguments} changed files");
+}
+
+#[test]
+fn another_network_s_folder_is_left_as_it_is() {
+    let folder = network();
+    let members = "--validators v0.pub v1.pub v2.pub v3.pub --producers p.pub";
+    folder.run(&format!("genesis --name b {members} --reference-probe-ns 600000 --out b.json"), 0);
+    drop(start(&folder, "--key v0.key"));
+    drop(start(&folder, "--key v0.key --genesis b.json --data b"));
+    for (command, code) in [(RESET, 2), (NODE, 3)] {
+        let command = format!("{command} --key v0.key --genesis b.json");
+        refuses(&folder, &command, code, "data folder belongs to network");
+    }
+    let join = format!("{NODE} --key p.key --join --genesis b.json");
+    refuses(&folder, &join, 3, "data folder belongs to network");
+}
+
+#[test]
+fn a_reset_deletes_nothing_of_another_validator() {
+    let folder = network();
+    for validator in 0..2 {
+        let own = format!("--data {validator} --signing-record {validator}.signed");
+        drop(start(&folder, &format!("--key v{validator}.key {own}")));
+    }
+    for mistake in ["--data 1 --signing-record 0.signed", "--data 0 --signing-record 1.signed"] {
+        refuses(&folder, &format!("{RESET} --key v0.key {mistake}"), 2, "is validator 1's");
+    }
+}
+
+#[test]
+fn a_folder_that_no_node_made_is_neither_overwritten_nor_emptied() {
+    let folder = network();
+    drop(start(&folder, "--key v0.key"));
+    fs::create_dir(folder.path("notes")).unwrap();
+    refuses(&folder, &format!("{RESET} --key v0.key --data notes"), 2, "no node has run");
+    for name in ["verdicts", "tree", "journal-1", "handovers", "index.redb"] {
+        folder.write(&format!("notes/{name}"), "what a user wrote");
+        let reason = format!("`{name}` that no node wrote");
+        refuses(&folder, &format!("{RESET} --key v0.key --data notes"), 2, &reason);
+        refuses(&folder, &format!("{NODE} --key v0.key --data notes"), 3, &reason);
+        fs::remove_file(folder.path(&format!("notes/{name}"))).unwrap();
+    }
+}
+
+#[test]
+fn no_output_replaces_a_key() {
+    let folder = network();
+    let members = "--validators v0.pub v1.pub v2.pub v3.pub --producers p.pub";
+    refuses(&folder, &format!("genesis --name b {members} --out v0.key"), 2, "v0.key");
+    refuses(&folder, &format!("{NODE} --key v0.key --data v0.key"), 3, "v0.key");
+    folder.write("small.toml", "duration = \"1s\"\n[network]\nvalidators = 30\nshards = 1\n");
+    refuses(&folder, "sim small.toml --out v0.key", 2, "v0.key");
+    refuses(&folder, "sim small.toml --out .", 2, "that no run wrote");
+    fs::create_dir(folder.path("out")).unwrap();
+    folder.write("out/scenario.new", "what a user wrote");
+    folder.run("sim small.toml --out out", 0);
+    assert_eq!(folder.read("out/scenario.new"), "what a user wrote");
+}
+
+#[test]
+fn a_key_that_is_given_for_another_file_is_not_shown() {
+    let folder = network();
+    let key = folder.read("v0.key").replace('\n', "");
+    let secret = key.split('"').find(|part| part.len() == 64).unwrap();
+    folder.write("line.key", &key);
+    let genesis = "genesis --name b --out b.json --validators v0.pub v1.pub v2.pub v3.pub";
+    for command in [
+        "node --config",
+        "node --key v0.key --genesis",
+        &format!("{genesis} --producers p.pub --rules"),
+        &format!("{genesis} --producers"),
+        "sim",
+        "judge",
+        "verify",
+    ] {
+        let said = folder.run(&format!("{command} line.key"), 2);
+        assert!(!said.contains(&secret[..16]), "lattice {command}: {said}");
+    }
+}

@@ -8,9 +8,9 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
-const NODE: &str = "node --listen 127.0.0.1:0 --api 127.0.0.1:0";
+pub const NODE: &str = "node --listen 127.0.0.1:0 --api 127.0.0.1:0";
 
-struct Running(Child);
+pub struct Running(Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -20,7 +20,7 @@ impl Drop for Running {
 }
 
 /// Returns once the node has opened its files.
-fn start(folder: &Folder, arguments: &str) -> Running {
+pub fn start(folder: &Folder, arguments: &str) -> Running {
     let mut command = Command::new(LATTICE);
     command.args(NODE.split(' ').chain(arguments.split(' '))).current_dir(&folder.0);
     let mut node = Running(command.stderr(Stdio::piped()).spawn().unwrap());

@@ -1,14 +1,15 @@
 //! Which seat a node holds, and with which keys, when the genesis file no longer says.
 
 use crate::{
-    NodeError,
+    Node, NodeError,
     courier::{Caller, Courier},
     reception::Newcomer,
+    record::Record,
     timers::TICK,
 };
 use lattice_ordering::Socket;
-use lattice_protocol::{Committee, Identity, Secret};
-use lattice_store::{Disk, StoredSuccession};
+use lattice_protocol::{Committee, Identity, Secret, era_of};
+use lattice_store::{Disk, Journaled, StoredSuccession};
 use std::{future::poll_fn, sync::Arc};
 use tokio::time::{Instant, timeout_at};
 
@@ -20,6 +21,18 @@ pub trait Keyring: Send {
 impl Keyring for Vec<Secret> {
     fn find(&mut self, identity: &Identity) -> Option<Secret> {
         self.iter().find(|secret| secret.signing_key() == identity.signing_key).cloned()
+    }
+}
+
+impl Node {
+    /// The latest era of which a node's journal holds a batch or a certificate.
+    pub fn era_reached(journal: &Journaled) -> u64 {
+        let view = |record: &Vec<u8>| match postcard::from_bytes(record).ok()? {
+            Record::Batch(batch) => Some(batch.header.view),
+            Record::Quorum(quorum) => Some(quorum.ballot.view),
+            _ => None,
+        };
+        journal.records.iter().filter_map(view).max().map_or(0, era_of)
     }
 }
 

@@ -1,6 +1,7 @@
 //! How the process ends: on a signal or a panic, whatever its other threads are waiting for.
 
 use crate::{logs, runtime};
+use rustix::process::Signal;
 use std::{io, process, thread, time::Duration};
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -21,6 +22,8 @@ pub fn watch_signals() -> io::Result<oneshot::Receiver<&'static str>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut hangup = signal(SignalKind::hangup())?;
+    // A write past RLIMIT_FSIZE then fails, and is named. The handler outlives its stream.
+    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
     let (stop, stopped) = oneshot::channel();
     let await_end = async move {
         let signal = loop {
@@ -46,7 +49,7 @@ pub fn watch_signals() -> io::Result<oneshot::Receiver<&'static str>> {
     Ok(stopped)
 }
 
-/// Ends a process that has called [`crate::run`] with `status`, in a few seconds. Call it before
+/// Ends a process that has called [`crate::Process::begin`] with `status`, in a few seconds. Call it before
 /// writing a last message straight to standard error, which may never take it. It makes no thread,
 /// since the failure may be that there are none left.
 pub fn exit_soon(status: u8) {

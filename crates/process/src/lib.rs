@@ -16,44 +16,68 @@ use std::{
     sync::Arc,
     thread,
 };
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::oneshot,
+};
 
-/// Runs a validator until SIGTERM or SIGINT, or until it fails. `build` runs inside the runtime of
-/// the calling thread, which then carries the node. HTTP, signals and logs get threads of their
-/// own, so that no client or log reader can hold up a vote, and nothing can hold up a stop.
+/// A process that is to carry a validator.
+pub struct Process {
+    stop: oneshot::Receiver<&'static str>,
+}
+
+impl Process {
+    /// From now on, signals and panics end it as they do a running validator's.
+    pub fn begin() -> io::Result<Self> {
+        ending::exit_on_panic();
+        Ok(Self { stop: ending::watch_signals()? })
+    }
+
+    /// Runs a validator until SIGTERM or SIGINT, or until it fails. `build` runs inside the runtime of
+    /// the calling thread, which then carries the node. HTTP, signals and logs get threads of their
+    /// own, so that no client or log reader can hold up a vote, and nothing can hold up a stop.
+    pub fn run(
+        self,
+        api_address: SocketAddr,
+        build: impl AsyncFnOnce() -> anyhow::Result<(Setup, Arc<LaneStats>)>,
+    ) -> anyhow::Result<()> {
+        let mut stop = self.stop;
+        let runtime = runtime()?;
+        let outcome = runtime.block_on(async {
+            let (setup, lane) = tokio::select! {
+                built = build() => built?,
+                Ok(signal) = &mut stop => {
+                    tracing::info!(signal, "stopped");
+                    return Ok(());
+                }
+            };
+            let listener = TcpListener::bind(api_address)
+                .with_context(|| format!("cannot serve HTTP on {api_address}"))?;
+            let api = listener.local_addr()?;
+            let (handle, node) = lattice_node::start(setup)?;
+            let (validator, network) = (handle.validator(), *handle.committee().id());
+            spawn_http(listener, lattice_api::router(handle, lane, logs::dropped_lines, lattice_pages::routes()))?;
+            tracing::info!(validator, %network, %api, "started");
+            let signal = tokio::select! {
+                error = node.run() => return Err(anyhow::Error::from(error).context("the node stopped")),
+                Ok(signal) = &mut stop => signal,
+            };
+            tracing::info!(signal, "stopped");
+            Ok(())
+        });
+        // Dropping it would wait for the look-ups of peers' names, which can hang.
+        runtime.shutdown_background();
+        logs::flush();
+        outcome
+    }
+}
+
+/// [`Process::run`], for a validator that has nothing to read first.
 pub fn run(
     api_address: SocketAddr,
     build: impl AsyncFnOnce() -> anyhow::Result<(Setup, Arc<LaneStats>)>,
 ) -> anyhow::Result<()> {
-    ending::exit_on_panic();
-    let mut stop = ending::watch_signals()?;
-    let runtime = runtime()?;
-    let outcome = runtime.block_on(async {
-        let (setup, lane) = tokio::select! {
-            built = build() => built?,
-            Ok(signal) = &mut stop => {
-                tracing::info!(signal, "stopped");
-                return Ok(());
-            }
-        };
-        let listener = TcpListener::bind(api_address)
-            .with_context(|| format!("cannot serve HTTP on {api_address}"))?;
-        let api = listener.local_addr()?;
-        let (handle, node) = lattice_node::start(setup)?;
-        let (validator, network) = (handle.validator(), *handle.committee().id());
-        spawn_http(listener, lattice_api::router(handle, lane, logs::dropped_lines, lattice_pages::routes()))?;
-        tracing::info!(validator, %network, %api, "started");
-        let signal = tokio::select! {
-            error = node.run() => return Err(anyhow::Error::from(error).context("the node stopped")),
-            Ok(signal) = &mut stop => signal,
-        };
-        tracing::info!(signal, "stopped");
-        Ok(())
-    });
-    // Dropping it would wait for the look-ups of peers' names, which can hang.
-    runtime.shutdown_background();
-    logs::flush();
-    outcome
+    Process::begin()?.run(api_address, build)
 }
 
 fn runtime() -> io::Result<Runtime> {

@@ -1,6 +1,9 @@
 use crate::{DataFile, FORMAT_VERSION};
 use lattice_protocol::{Digest, ValidatorId};
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 /// A node goes on after [`Self::Corrupt`] and [`Self::Missing`], which pass. After any other it must
 /// stop: it can no longer tell what it has promised.
@@ -8,6 +11,8 @@ use std::{io, path::PathBuf};
 pub enum StoreError {
     #[error("cannot use the data folder {}: {cause}", path.display())]
     Folder { path: PathBuf, cause: io::Error },
+    #[error("{} holds a `{file}` that no node wrote, so it is no data folder", path.display())]
+    Foreign { path: PathBuf, file: DataFile },
     #[error("the data folder {} is in use by another process", .0.display())]
     Locked(PathBuf),
     #[error("the data folder has format version {0}, and this build reads only {FORMAT_VERSION}")]
@@ -41,6 +46,14 @@ pub enum StoreError {
 impl StoreError {
     pub(crate) fn corrupt(file: DataFile, detail: impl ToString) -> Self {
         Self::Corrupt { file, detail: detail.to_string() }
+    }
+
+    /// For a file of the folder that cannot be opened.
+    pub(crate) fn unusable(folder: &Path, name: &str) -> impl Fn(io::Error) -> Self {
+        move |cause| {
+            let cause = io::Error::new(cause.kind(), format!("`{name}`: {cause}"));
+            Self::Folder { path: folder.into(), cause }
+        }
     }
 
     pub(crate) fn io(file: DataFile) -> impl Fn(io::Error) -> Self {

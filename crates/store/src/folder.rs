@@ -1,5 +1,9 @@
 //! A real data folder.
 
+mod view;
+
+pub use view::FolderView;
+
 use crate::{DataFile, Disk, StoreError};
 use std::{
     fs::{self, File, TryLockError},
@@ -7,6 +11,8 @@ use std::{
     os::unix::fs::FileExt,
     path::Path,
 };
+
+const LOCK: &str = "lock";
 
 #[derive(Debug)]
 pub struct FolderDisk {
@@ -22,10 +28,12 @@ impl FolderDisk {
         let unusable = |cause| StoreError::Folder { path: path.into(), cause };
         let open = |name: &str| {
             let mut options = File::options();
-            options.read(true).write(true).create(true).open(path.join(name)).map_err(unusable)
+            let opened = options.read(true).write(true).create(true).open(path.join(name));
+            opened.map_err(StoreError::unusable(path, name))
         };
+        FolderView::open(path)?;
         fs::create_dir_all(path).map_err(unusable)?;
-        let lock = open("lock")?;
+        let lock = open(LOCK)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StoreError::Locked(path.into()),
             TryLockError::Error(cause) => unusable(cause),
@@ -40,10 +48,16 @@ impl FolderDisk {
 
 /// A new name is durable only once the folder that lists it is synced. One that this user may pass
 /// through and not list, such as a parent of mode 0711, cannot be, and is someone else's to keep.
+/// Nor can one on a file system that is never written, such as EROFS, which has no new names.
 pub(crate) fn sync_names(folder: &Path) -> io::Result<()> {
-    match File::open(folder) {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
-        opened => opened?.sync_all(),
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    match File::open(folder).and_then(|folder| folder.sync_all()) {
+        Err(error)
+            if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) =>
+        {
+            Ok(())
+        }
+        synced => synced,
     }
 }
 
@@ -70,5 +84,14 @@ impl Disk for FolderDisk {
 
     fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
         std::thread::spawn(job);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_file_system_that_cannot_sync_a_folder_is_no_failure() {
+        // It answers as EROFS and SquashFS do.
+        super::sync_names("/proc".as_ref()).unwrap();
     }
 }

@@ -3,6 +3,8 @@
 
 mod shelf;
 
+pub(crate) use shelf::begins_with_handover;
+
 use crate::{Disk, StoreError};
 use lattice_protocol::{
     Change, Committee, Handover, HexBytes, ProofError, Rules, Seating, ValidatorId,
@@ -32,6 +34,26 @@ struct Checkpoint {
     seating: Seating,
     milestones: Milestones,
     end: u64,
+}
+
+/// How far a data folder's handovers lead.
+pub struct Known {
+    pub committee: Arc<Committee>,
+    /// More follows them in their file, which is damaged or torn.
+    pub is_cut_short: bool,
+}
+
+impl Known {
+    /// Writes nothing, and so uses no index: it reads every handover.
+    pub fn read(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Self {
+        let (shelf, mut committee, mut end) = (Shelf::new(genesis.clone(), disk), genesis, 0);
+        while let Some((handover, next)) = shelf.record_at(end)
+            && Committee::follow(&mut committee, &handover).is_ok()
+        {
+            end = next;
+        }
+        Self { committee, is_cut_short: shelf.goes_on_after(end) }
+    }
 }
 
 /// Clones share the files, and only one of them may be added to. The others go on reading.
@@ -101,6 +123,10 @@ impl StoredSuccession {
             }
         }
         self.write()
+    }
+
+    pub fn known(&self) -> Known {
+        Known { committee: self.current.clone(), is_cut_short: self.shelf.goes_on_after(self.end) }
     }
 
     /// The genesis file's.

@@ -5,6 +5,8 @@
 
 mod recovery;
 
+pub use recovery::Journaled;
+
 use crate::{
     DataFile, Disk, StoreError,
     page::{Label, PAGE, PAYLOAD},

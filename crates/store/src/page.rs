@@ -6,7 +6,7 @@ use crate::{FORMAT_VERSION, StoreError};
 
 pub const PAGE: usize = 4096;
 pub const PAYLOAD: usize = PAGE - LABEL - 4;
-const MAGIC: &[u8; 6] = b"LATJNL";
+pub const MAGIC: &[u8; 6] = b"LATJNL";
 const LABEL: usize = 32;
 
 /// What every page of a batch carries.

@@ -25,6 +25,22 @@ fn half(digest: &Digest) -> u128 {
     u128::from_be_bytes(*digest.0.first_chunk().expect("a digest is longer"))
 }
 
+/// With the checksum that it should have.
+fn unchecked_record(disk: &dyn Disk, offset: u64) -> Option<(Vec<u8>, u32)> {
+    let mut head = [[0; 4]; 2];
+    disk.read_at(FILE, offset, head.as_flattened_mut()).ok()?;
+    let [len, checksum] = head.map(u32::from_be_bytes);
+    let mut record = vec![0; Some(len).filter(|&len| u64::from(len) <= MAX_RECORD_BYTES)? as usize];
+    disk.read_at(FILE, offset + HEAD_BYTES, &mut record).ok()?;
+    Some((record, checksum))
+}
+
+/// Of any network.
+pub fn begins_with_handover(disk: &dyn Disk) -> bool {
+    unchecked_record(disk, 0)
+        .is_some_and(|(record, _)| postcard::from_bytes::<Handover>(&record).is_ok())
+}
+
 #[derive(Debug)]
 pub struct Shelf {
     disk: Arc<dyn Disk>,
@@ -54,14 +70,14 @@ impl Shelf {
     /// The record that begins at `offset`, and where it ends. `None` if it is torn, damaged or of
     /// another network.
     pub fn record_at(&self, offset: u64) -> Option<(Handover, u64)> {
-        let mut head = [[0; 4]; 2];
-        self.disk.read_at(FILE, offset, head.as_flattened_mut()).ok()?;
-        let [len, checksum] = head.map(u32::from_be_bytes);
-        let mut record =
-            vec![0; Some(len).filter(|&len| u64::from(len) <= MAX_RECORD_BYTES)? as usize];
-        self.disk.read_at(FILE, offset + HEAD_BYTES, &mut record).ok()?;
+        let (record, checksum) = unchecked_record(&*self.disk, offset)?;
         let record = Some(record).filter(|record| self.checksum(record) == checksum)?;
-        Some((postcard::from_bytes(&record).ok()?, offset + HEAD_BYTES + u64::from(len)))
+        Some((postcard::from_bytes(&record).ok()?, offset + HEAD_BYTES + record.len() as u64))
+    }
+
+    /// Whether anything may lie in the file past `end`.
+    pub fn goes_on_after(&self, end: u64) -> bool {
+        self.disk.len(FILE).ok().is_none_or(|len| len > end)
     }
 
     fn checksum(&self, record: &[u8]) -> u32 {

@@ -9,6 +9,7 @@ use crate::{
     DataFile, Disk, StoreError,
     page::{self, Label, PAGE},
 };
+use lattice_protocol::{Digest, ValidatorId};
 use std::{cmp::Reverse, sync::Arc};
 
 type Records = Vec<Vec<u8>>;
@@ -19,6 +20,7 @@ struct Survey<'a> {
     file: DataFile,
     labels: Vec<Option<Label>>,
     begins_wrongly: bool,
+    unreadable: Vec<usize>,
 }
 
 /// A generation, as far as it is whole.
@@ -37,9 +39,14 @@ impl Prefix {
 
 impl<'a> Survey<'a> {
     fn new(disk: &'a dyn Disk, file: DataFile) -> Result<Self, StoreError> {
-        let mut survey = Self { disk, file, labels: Vec::new(), begins_wrongly: false };
+        let mut survey =
+            Self { disk, file, labels: Vec::new(), begins_wrongly: false, unreadable: Vec::new() };
         for index in 0..disk.len(file).map_err(StoreError::io(file))? as usize / PAGE {
-            let page = survey.page(index)?;
+            // Giving a page up loses the batches after it, so a passing error must not.
+            let page = survey.page(index).or_else(|_| survey.page(index)).unwrap_or_else(|_| {
+                survey.unreadable.push(index);
+                [0; PAGE]
+            });
             if index == 0 {
                 survey.begins_wrongly = !page::begins_journal(&page)?;
             }
@@ -93,6 +100,8 @@ impl<'a> Survey<'a> {
         let torn = if file_of(end.0) == self.file { end } else { (end.0 + 1, 0) };
         let detail = if self.labels.is_empty() && end.0 > 0 {
             "it is missing or empty".to_owned()
+        } else if let Some(page) = self.unreadable.first() {
+            format!("page {page} cannot be read")
         } else if self.begins_wrongly {
             "it does not begin like a journal".to_owned()
         } else if self.last_batch() > torn {
@@ -114,17 +123,39 @@ fn split(mut batch: &[u8]) -> Option<Records> {
     batch.is_empty().then_some(records)
 }
 
-fn check_owner(record: Option<&Vec<u8>>, owner: Owner, file: DataFile) -> Result<(), StoreError> {
-    let found = record.and_then(|record| Owner::from_bytes(record));
-    let found = found.ok_or_else(|| StoreError::corrupt(file, "it names no owner"))?;
-    if found.network != owner.network {
-        return Err(StoreError::OtherNetwork { found: found.network, expected: owner.network });
+/// Both files, and the newest generation that begins whole.
+fn survey(disk: &dyn Disk) -> Result<([Survey<'_>; 2], Option<Prefix>), StoreError> {
+    let mut surveys = [Survey::new(disk, file_of(0))?, Survey::new(disk, file_of(1))?];
+    surveys.sort_by_key(|survey| {
+        Reverse(survey.labels.first().copied().flatten().map(|label| label.generation))
+    });
+    let prefix = surveys.iter().find_map(|survey| survey.read().transpose()).transpose()?;
+    Ok((surveys, prefix))
+}
+
+/// What a journal holds, and whose it is.
+pub struct Journaled {
+    pub validator: ValidatorId,
+    pub records: Records,
+}
+
+impl Journaled {
+    /// Writes nothing. `None` if no generation begins whole. Another network's is refused.
+    pub fn read(disk: &dyn Disk, network: &Digest) -> Result<Option<Self>, StoreError> {
+        let of = |prefix: Prefix| Self::of(prefix.records, prefix.last_label.generation, network);
+        survey(disk)?.1.map(of).transpose()
     }
-    if found.validator != owner.validator {
-        let (found, expected) = (found.validator, owner.validator);
-        return Err(StoreError::OtherValidator { found, expected });
+
+    fn of(mut records: Records, generation: u64, network: &Digest) -> Result<Self, StoreError> {
+        let found = records.first().and_then(|record| Owner::from_bytes(record));
+        let found =
+            found.ok_or_else(|| StoreError::corrupt(file_of(generation), "it names no owner"))?;
+        if found.network != *network {
+            return Err(StoreError::OtherNetwork { found: found.network, expected: *network });
+        }
+        records.remove(0);
+        Ok(Self { validator: found.validator, records })
     }
-    Ok(())
 }
 
 impl Journal {
@@ -134,18 +165,18 @@ impl Journal {
         disk: Arc<dyn Disk>,
         owner: Owner,
     ) -> Result<(Self, Records, Option<StoreError>), StoreError> {
-        let mut surveys = [Survey::new(&*disk, file_of(0))?, Survey::new(&*disk, file_of(1))?];
-        surveys.sort_by_key(|survey| {
-            Reverse(survey.labels.first().copied().flatten().map(|label| label.generation))
-        });
-        let prefix = surveys.iter().find_map(|survey| survey.read().transpose()).transpose()?;
+        let (surveys, prefix) = survey(&*disk)?;
         let end @ (generation, _) = prefix.as_ref().map_or((0, 0), Prefix::end);
         let mut damage = surveys.iter().find_map(|survey| survey.damage(end));
         // Past every stale page, and such that the next generation spares the file that was read.
         let newest = surveys[0].last_batch().max(surveys[1].last_batch()).0;
         let past_all = newest + (newest + generation) % 2;
+        let begin_anew = |generation, records: &[Vec<u8>]| {
+            let journal = Self::after(generation, disk.clone(), owner, records)?;
+            surveys.iter().try_for_each(|survey| journal.blank_unreadable(survey)).map(|()| journal)
+        };
 
-        let Some(Prefix { mut records, last_label, last_batch }) = prefix else {
+        let Some(Prefix { records, last_label, last_batch }) = prefix else {
             let verdicts =
                 disk.len(DataFile::Verdicts).map_err(StoreError::io(DataFile::Verdicts))?;
             if verdicts > 0 {
@@ -155,17 +186,32 @@ impl Journal {
                 ));
             }
             let generation = if damage.is_some() { past_all } else { 0 };
-            return Ok((Self::after(generation, disk, owner, &[])?, Vec::new(), damage));
+            return Ok((begin_anew(generation, &[])?, Vec::new(), damage));
         };
-        check_owner(records.first(), owner, file_of(generation))?;
-        records.remove(0);
+        let Journaled { validator, records } = Journaled::of(records, generation, &owner.network)?;
+        if validator != owner.validator {
+            return Err(StoreError::OtherValidator { found: validator, expected: owner.validator });
+        }
         if damage.is_some() {
-            return Ok((Self::after(past_all, disk, owner, &records)?, records, damage));
+            return Ok((begin_anew(past_all, &records)?, records, damage));
         }
         // If its sync failed, the last batch is in the page cache only and marked clean, so that
         // syncing is not enough. Each earlier one was synced before the next was written.
-        let mut journal = Self::at(disk, owner, generation, last_label.first_page);
+        let mut journal = Self::at(disk.clone(), owner, generation, last_label.first_page);
         journal.write(&last_batch).map_err(StoreError::io(file_of(generation)))?;
         Ok((journal, records, None))
+    }
+
+    /// A disk replaces a bad sector when it is written.
+    fn blank_unreadable(&self, survey: &Survey) -> Result<(), StoreError> {
+        let in_use = if survey.file == file_of(self.generation) { self.next_page } else { 0 };
+        for page in survey.unreadable.iter().map(|&page| page as u64).filter(|&page| page >= in_use)
+        {
+            let written = self.disk.write_at(survey.file, page * PAGE as u64, &[0; PAGE]);
+            written
+                .and_then(|()| self.disk.sync(survey.file))
+                .map_err(StoreError::io(survey.file))?;
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Synced data that changes or vanishes afterwards.
 
 use crate::{
+    NETWORK,
     archive::{assert_serves, frontier},
     open, refusal, verdict, verdicts,
 };
@@ -8,7 +9,13 @@ use lattice_protocol::{Verdict, merkle::Frontier};
 use lattice_store::{Archive, DataFile, Disk, MemoryDisk, Store, StoreError};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::sync::Arc;
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
 
 const PAGE: u64 = 4096;
 
@@ -290,4 +297,75 @@ fn verdicts_of_both_protocols_are_found_wherever_a_page_begins_in_them() {
     disk.set_len(DataFile::Tree, 0).unwrap();
     let archive = resumed(&Arc::new(disk.copy()), &archive.frontier());
     assert!(archive.page(0, usize::MAX, usize::MAX).unwrap() == all);
+}
+
+/// One sector fails so many reads, or until it is written.
+#[derive(Debug)]
+struct BadSector {
+    disk: MemoryDisk,
+    place: (DataFile, u64),
+    failures: AtomicU32,
+}
+
+impl BadSector {
+    fn is_in(&self, file: DataFile, offset: u64, len: usize) -> bool {
+        file == self.place.0 && (offset..offset + len as u64).contains(&self.place.1)
+    }
+}
+
+impl Disk for BadSector {
+    fn read_at(&self, file: DataFile, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.is_in(file, offset, buffer.len()) && self.failures.load(Relaxed) > 0 {
+            self.failures.fetch_sub(1, Relaxed);
+            return Err(io::Error::other("a bad sector"));
+        }
+        self.disk.read_at(file, offset, buffer)
+    }
+
+    fn write_at(&self, file: DataFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.is_in(file, offset, bytes.len()) {
+            self.failures.store(0, Relaxed);
+        }
+        self.disk.write_at(file, offset, bytes)
+    }
+
+    fn len(&self, file: DataFile) -> io::Result<u64> {
+        self.disk.len(file)
+    }
+
+    fn set_len(&self, file: DataFile, len: u64) -> io::Result<()> {
+        self.disk.set_len(file, len)
+    }
+
+    fn sync(&self, file: DataFile) -> io::Result<()> {
+        self.disk.sync(file)
+    }
+
+    fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
+}
+
+#[test]
+fn an_unreadable_sector_of_a_journal_is_damage_and_is_written_over() {
+    let (sound, all) = (used_disk(), [&[1; 5_000][..], b"second", b"latest"]);
+    for file in [DataFile::JournalEven, DataFile::JournalOdd] {
+        for page in 0..sound.len(file).unwrap() / PAGE {
+            let bad = |failures| {
+                let (place, failures) = ((file, page * PAGE + 600), AtomicU32::new(failures));
+                Arc::new(BadSector { disk: sound.copy(), place, failures })
+            };
+            let open =
+                |disk: &Arc<BadSector>| lattice_store::open(disk.clone(), &NETWORK, 3).unwrap();
+            assert!(open(&bad(1)).records == all, "a passing error lost records");
+
+            let disk = bad(u32::MAX);
+            let Store { records, journal_damage, .. } = open(&disk);
+            let kept = if file == DataFile::JournalEven { page.clamp(1, 4) - 1 } else { 3 };
+            assert!(records == all[..kept as usize], "{file}, page {page}");
+            assert!(journal_damage.unwrap().contains("cannot be read"), "{file}, page {page}");
+            let again = open(&disk);
+            assert!(again.records == records && again.journal_damage.is_none(), "{file}, {page}");
+        }
+    }
 }

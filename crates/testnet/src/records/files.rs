@@ -179,7 +179,7 @@ impl Records {
 
 /// Replaces the file in one step, since other programs watch for it, and durably.
 fn replace(path: &Path, fill: impl FnOnce(&mut BufWriter<File>) -> Result<()>) -> Result<()> {
-    let draft = path.with_extension("new");
+    let draft = path.with_added_extension("lattice-draft");
     let write = || -> Result<()> {
         let mut file = BufWriter::new(File::create(&draft)?);
         fill(&mut file)?;

@@ -130,6 +130,8 @@ impl Scenario {
         file.and_then(|file| file.into_scenario(text)).map_err(|(span, cause)| {
             let line = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
             let text = text.lines().nth(line).unwrap_or_default().trim();
+            // A key file may have been given by mistake.
+            let text = text.split_inclusive("\"secret\"").next().unwrap_or_default();
             let text = text.chars().take(QUOTED_CHARACTERS).collect();
             ScenarioError { line: line + 1, text, cause }
         })
