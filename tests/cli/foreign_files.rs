@@ -76,7 +76,7 @@ fn no_output_replaces_a_key() {
     let members = "--validators v0.pub v1.pub v2.pub v3.pub --producers p.pub";
     refuses(&folder, &format!("genesis --name b {members} --out v0.key"), 2, "v0.key");
     refuses(&folder, &format!("{NODE} --key v0.key --data v0.key"), 3, "v0.key");
-    folder.write("small.toml", "duration = \"1s\"\n[network]\nvalidators = 30\nshards = 1\n");
+    folder.write("small.toml", "duration = \"1s\"\n[network]\nvalidators = 40\nshards = 1\n");
     refuses(&folder, "sim small.toml --out v0.key", 2, "v0.key");
     refuses(&folder, "sim small.toml --out .", 2, "that no run wrote");
     fs::create_dir(folder.path("out")).unwrap();
