@@ -9,7 +9,7 @@ from checker import formats
 from checker.formats import Json
 
 ERA_VIEWS = 10_000_000_000
-KINDS = ("keys", "address", "seat", "producer", "rules")
+KINDS = ("keys", "address", "seat")
 Operator = tuple[int, int]
 """A seat, and how many operators had left it before."""
 
@@ -22,14 +22,17 @@ def change_bytes(change: Json) -> bytes:
     [(kind, body)] = change.items()
     if kind == "extension":
         return struct.pack(">BH", 5, 0) + bytes.fromhex(body)
-    parts = [struct.pack(">BH", KINDS.index(kind), body.get("validator", body.get("shard", 0)))]
-    if identity := body.get("identity"):
-        parts += [formats.public_keys(identity), bytes.fromhex(identity["possession"])]
-    if "address" in body:
-        parts += [struct.pack(">I", len(body["address"])), body["address"].encode()]
-    parts.append(
-        formats.rules_bytes(body) if kind == "rules" else bytes.fromhex(body.get("key", ""))
-    )
+    if kind == "rules":
+        return struct.pack(">BH", 4, 0) + formats.rules_bytes(body)
+    if kind == "producer":
+        return struct.pack(">BH", 3, body["shard"]) + formats.raw(body["key"])
+    parts = [struct.pack(">BH", KINDS.index(kind), body["validator"])]
+    if kind in ("keys", "seat"):
+        identity = body["identity"]
+        parts += [formats.public_keys(identity), formats.raw(identity["possession"], 48)]
+    if kind in ("address", "seat"):
+        address = body["address"].encode()
+        parts += [struct.pack(">I", len(address)), address]
     return b"".join(parts)
 
 
@@ -42,7 +45,7 @@ def changes_digest(changes: list[Json]) -> bytes:
 
 def snapshot(height: int, stakes: bytes, changes: bytes, state: str) -> str:
     head = b"lattice-snapshot" + struct.pack(">Q", height)
-    return formats.sha256(head + stakes + changes + bytes.fromhex(state)).hex()
+    return formats.sha256(head + stakes + changes + formats.raw(state)).hex()
 
 
 def new_identities(handover: Json) -> list[tuple[str, int, Json]]:

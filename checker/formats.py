@@ -36,6 +36,24 @@ RULES = (
 U64_MAX = 2**64 - 1
 
 
+class Malformed(ValueError):
+    """A field that does not have its size."""
+
+
+def raw(text: str, length: int = 32) -> bytes:
+    """Fields are joined with no separator, so only their lengths keep bytes from changing field."""
+    value = bytes.fromhex(text)
+    if len(value) != length:
+        raise Malformed(f"a field has {len(value)} bytes, and should have {length}")
+    return value
+
+
+def flag(value: Json) -> bool:
+    if not isinstance(value, bool):
+        raise Malformed(f"{value!r} is neither true nor false")
+    return value
+
+
 def sha256(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
 
@@ -64,8 +82,8 @@ def reference(block: Json) -> Json:
 
 
 def public_keys(identity: Json) -> bytes:
-    kinds = ("signing_key", "voting_key", "link_key", "draw_key")
-    return bytes.fromhex("".join(identity[kind] for kind in kinds))
+    lengths = {"signing_key": 32, "voting_key": 96, "link_key": 32, "draw_key": 32}
+    return b"".join(raw(identity[kind], length) for kind, length in lengths.items())
 
 
 def rules_bytes(rules: Json) -> bytes:
@@ -81,14 +99,14 @@ def network_id(genesis: Json) -> bytes:
         + rules_bytes(genesis["rules"])
         + (struct.pack(">I", pinned) if pinned else b"")
         + b"".join(public_keys(validator["identity"]) for validator in genesis["validators"])
-        + bytes.fromhex("".join(genesis["producers"]))
+        + b"".join(map(raw, genesis["producers"]))
         + genesis["name"].encode()
     )
 
 
 def block_bytes(block: Json) -> bytes:
     numbers = struct.pack(">HIQ", *place(block), block["units"])
-    return numbers + bytes.fromhex(block["salt"] + block["result"])
+    return numbers + raw(block["salt"]) + raw(block["result"])
 
 
 def block_digest(block: Json) -> str:
@@ -96,7 +114,7 @@ def block_digest(block: Json) -> str:
 
 
 def reference_bytes(block: Json) -> bytes:
-    return struct.pack(">HI", *place(block)) + bytes.fromhex(block["digest"])
+    return struct.pack(">HI", *place(block)) + raw(block["digest"])
 
 
 def reading_bytes(reading: Json) -> bytes:
@@ -127,7 +145,7 @@ def leaf(verdict: Json) -> bytes:
         struct.pack(">BQ", 0, verdict["sequence"]),
         reference_bytes(verdict),
         bytes([DECISIONS.index(verdict["decision"]), ALARMS.index(verdict["alarm"])]),
-        bytes([verdict["disputed"], verdict["disputed_us"] is not None]),
+        bytes([flag(verdict["disputed"]), verdict["disputed_us"] is not None]),
         struct.pack(">QQ", verdict["logged_us"], verdict["disputed_us"] or 0),
         struct.pack(">QI", verdict["closed_us"], len(verdict["slashed"])),
         *(struct.pack(">H", validator) for validator in verdict["slashed"]),
@@ -138,7 +156,7 @@ def leaf(verdict: Json) -> bytes:
             struct.pack(">HB", report["validator"], ROLES.index(report["role"])),
             reading_bytes(report),
             struct.pack(">Q", report["estimate_us"]),
-            bytes.fromhex(report["signature"]),
+            raw(report["signature"], 64),
         ]
     if verdict.get("penalties") is not None:
         parts.append(struct.pack(">I", len(verdict["penalties"])))
@@ -179,9 +197,9 @@ def header_digest(header: Json) -> bytes:
         b"lattice-header"
         + (struct.pack(">H", version) if version >= 2 else b"")
         + struct.pack(">QQQ", header["height"], header["view"], header["time_us"])
-        + bytes.fromhex(header["parent"] + header["body"] + header["snapshot"])
+        + b"".join(raw(header[key]) for key in ("parent", "body", "snapshot"))
         + struct.pack(">Q", header["verdict_count"])
-        + bytes.fromhex(header["verdict_root"])
+        + raw(header["verdict_root"])
     )
 
 

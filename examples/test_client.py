@@ -69,3 +69,31 @@ class VectorTest(unittest.TestCase):
                 client.verify(VECTORS["genesis"], verdict, era)
         asked = [call.args[0] for call in request.call_args_list]
         self.assertEqual(asked, [f"/v1/handovers?from={era}" for era in (0, 0, 1)])
+
+    def test_bytes_cannot_move_between_fields(self) -> None:
+        forgeries = VECTORS["forgeries"]
+        self.assertEqual(len(forgeries), 5)
+        for name, forged in forgeries.items():
+            with self.subTest(name), self.assertRaises(client.ProofError):
+                client.verify(VECTORS["genesis"], forged)
+
+    def test_retired_keys_prove_nothing_to_a_client_that_has_seen_them_retire(self) -> None:
+        page = {"handovers": VECTORS["verdict_of_era_2"]["proof"]["handovers"]}
+        with (
+            tempfile.TemporaryDirectory() as folder,
+            mock.patch("client.request", return_value=page),
+        ):
+            file = Path(folder) / "era.json"
+            client.follow("", VECTORS["genesis"], file, 2)
+            for name in ("past_its_eras_end", "within_its_era"):
+                forged = VECTORS["forgeries_with_retired_keys"][name]
+                client.verify(VECTORS["genesis"], forged)
+                era = client.follow("", VECTORS["genesis"], file, 0)
+                with self.subTest(name), self.assertRaises(client.ProofError):
+                    client.verify(VECTORS["genesis"], forged, era)
+
+    def test_a_node_that_is_an_era_behind_is_waited_for(self) -> None:
+        answers = [{"status": "repeat"}, VECTORS["verdict"], VECTORS["verdict_of_era_2"]]
+        with mock.patch("client.request", side_effect=answers):
+            verdict = client.await_verdict("", VECTORS["block"]["json"], 2)
+        self.assertEqual(verdict, VECTORS["verdict_of_era_2"])

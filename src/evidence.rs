@@ -1,12 +1,16 @@
 //! Where `verify` and `explain` get verdicts, and what they check before believing one.
 
-use crate::{exit::Unavailable, files, genesis, remote::Remote};
-use anyhow::{Context, ensure};
-use lattice_api::wire::{ProvedVerdict, VerdictPage};
+mod file;
+
+use crate::{exit::Unavailable, genesis, remote::Remote};
+use anyhow::{anyhow, ensure};
+use lattice_api::wire::ProvedVerdict;
 use lattice_protocol::{Rules, SignatureError, StakeProof, Succession, Verdict};
 use lattice_rules::Claim;
-use serde::de::{DeserializeOwned, IgnoredAny};
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 pub const VERDICTS_HELP: &str = "SHARD/SLOT to fetch from a node, or a file of verdicts or API pages with proofs; \"-\" is standard input";
 
@@ -30,12 +34,14 @@ impl Source {
                 Unavailable("stakes are proved every 64 heights, and have not been yet".into());
             return self.remote.ask(async |client| Ok(client.stakes().await?.ok_or(early)?));
         };
-        files::read_json(file, "a proof of stakes")
+        file::stakes(file)
     }
 
     /// At least one.
     pub fn verdicts(&self, named: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
-        let Some((shard, slot)) = shard_and_slot(named) else { return read(Path::new(named)) };
+        let Some((shard, slot)) = shard_and_slot(named) else {
+            return file::verdicts(Path::new(named));
+        };
         self.remote.ask(async |client| {
             let missing = Unavailable(format!("shard {shard}, slot {slot} has no final verdict"));
             let proved = client.verdict(shard, slot).await?.ok_or(missing)?;
@@ -51,23 +57,30 @@ pub fn shard_and_slot(named: &str) -> Option<(u16, u32)> {
     shard.parse().ok().zip(slot.parse().ok())
 }
 
-fn read(path: &Path) -> anyhow::Result<Vec<ProvedVerdict>> {
-    let (text, name) = (files::read_text(path)?, files::name(path));
-    let is_paged =
-        matches!(files::json_values::<VerdictPage<IgnoredAny>>(&text).next(), Some(Ok(_)));
-    let verdicts: Vec<_> = if is_paged {
-        let pages = all::<VerdictPage<ProvedVerdict>>(&text)
-            .with_context(|| format!("{name} does not hold pages fetched with proofs=true"))?;
-        pages.into_iter().flat_map(|page| page.verdicts).collect()
-    } else {
-        all(&text).with_context(|| format!("{name} does not hold verdicts with proofs"))?
-    };
-    ensure!(!verdicts.is_empty(), "{name} is empty");
-    Ok(verdicts)
-}
+/// Checks verdicts that were given together, so that their order makes no difference: each is held
+/// to the handovers of all, and to the other verdicts on its block or with its number.
+pub fn check_all(succession: &mut Succession, all: &[ProvedVerdict]) -> Vec<anyhow::Result<()>> {
+    let mut lines: Vec<_> = all.iter().map(|proved| &proved.proof.handovers).collect();
+    lines.sort_by_key(|handovers| handovers.first().map(|first| first.era()));
+    // A wrong one fails again with its own verdict.
+    lines.into_iter().for_each(|handovers| _ = succession.extend(handovers));
+    let mut outcomes: Vec<_> = all.iter().map(|proved| check(succession, proved)).collect();
 
-fn all<T: DeserializeOwned>(text: &str) -> anyhow::Result<Vec<T>> {
-    files::json_values(text).map(|value| value.map(|(_, value)| value)).collect()
+    let mut by_name = BTreeMap::<_, Vec<usize>>::new();
+    for (at, proved) in all.iter().enumerate().filter(|(at, _)| outcomes[*at].is_ok()) {
+        let Verdict { sequence, shard, slot, .. } = proved.verdict;
+        for name in [format!("on shard {shard}, slot {slot}"), format!("numbered {sequence}")] {
+            by_name.entry(name).or_default().push(at);
+        }
+    }
+    for (name, places) in by_name {
+        if places.iter().any(|&at| all[at].verdict != all[places[0]].verdict) {
+            for at in places {
+                outcomes[at] = Err(anyhow!("a quorum's keys have signed two verdicts {name}"));
+            }
+        }
+    }
+    outcomes
 }
 
 /// Checks the proof, and for a dispute that the verdict follows from rightly signed reports.

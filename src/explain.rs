@@ -6,20 +6,21 @@ use crate::{
     verify::Checked,
 };
 use anyhow::{Context, ensure};
-use lattice_api::wire::{Holder, ProvedVerdict, VerdictSummary, word};
+use lattice_api::wire::{BenchCause, Holder, ProvedVerdict, VerdictSummary, bench_cause, word};
 use lattice_protocol::{Evidence, Succession, Tenure, ValidatorId, Verdict};
 use lattice_rules::{Bounds, Claim, Side, Span};
+use lattice_testnet::tell;
 use serde::Serialize;
-use std::{fmt, process::ExitCode};
+use std::{collections::BTreeSet, fmt, process::ExitCode};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   lattice explain 3/20                       What this block waits or waited for
-  lattice explain 17 3/20                    Why its verdict slashed or spared validator 17
+  lattice explain 17 3/20                    Why its verdict slashed, benched or spared validator 17
   lattice explain 17 out/verdicts.jsonl --genesis out/genesis.json
 
-Of many verdicts it explains those that slash the validator, or if none does, every dispute.
+Of many verdicts it explains those that slash or bench the validator, or else every dispute.
 It checks each proof and every report's signature first, and exits 1 if one is wrong.
 A block's own account is the node's word, with no proof.")]
 pub struct Args {
@@ -41,7 +42,10 @@ struct Explanation {
     holder: Option<Holder>,
     slashed: bool,
     reason: Reason,
-    penalty_percent: u8,
+    /// Why this verdict benched it, slashed or not.
+    benched_as: Option<BenchCause>,
+    /// Null if a later protocol slashed it.
+    penalty_percent: Option<u8>,
     /// Null unless it was slashed under protocol 2 or later.
     lost: Option<u64>,
     report: Option<Evidence>,
@@ -60,6 +64,7 @@ enum Reason {
     WithinBounds,
     TooLow,
     TooHigh,
+    LaterProtocol,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -77,24 +82,34 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let last = succession.first().rules().validators - 1;
     ensure!(validator <= last, "there is no validator {validator}: they are 0 to {last}");
     let verdicts = args.source.verdicts(named)?;
-    // A page may bring handovers with a verdict that is of no interest. Wrong ones show below.
-    verdicts.iter().for_each(|proved| _ = succession.extend(&proved.proof.handovers));
-    for proved in relevant(verdicts, validator) {
-        let checked = Checked::new(&mut succession, &proved);
-        if !checked.valid {
-            args.output.print(&checked)?;
-            return Ok(ExitCode::FAILURE);
-        }
+    let mut checked = Checked::all(&mut succession, &verdicts);
+    checked.retain(|checked| !checked.valid);
+    if !checked.is_empty() {
+        checked.iter().try_for_each(|unproved| args.output.print(unproved))?;
+        return Ok(ExitCode::FAILURE);
+    }
+    let interest = |verdict: &Verdict| {
+        let rules = succession.rules_at(verdict.logged_us);
+        let is_benched = || bench_cause(rules, verdict, validator).is_some();
+        (verdict.slashed.contains(&validator) || is_benched(), verdict.disputed)
+    };
+    let interests: Vec<_> = verdicts.iter().map(|proved| interest(&proved.verdict)).collect();
+    let most = interests.iter().max();
+    for (proved, _) in verdicts.iter().zip(&interests).filter(|(_, it)| Some(*it) == most) {
         args.output.print(&Explanation::new(&succession, &proved.verdict, validator))?;
+    }
+    let (given, all) = coverage(&verdicts);
+    if given < all && verdicts.len() > 1 {
+        tell!("The input has only {given} of the first {all} verdicts, and the others may slash.");
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn relevant(mut verdicts: Vec<ProvedVerdict>, validator: ValidatorId) -> Vec<ProvedVerdict> {
-    let interest = |verdict: &Verdict| (verdict.slashed.contains(&validator), verdict.disputed);
-    let most = verdicts.iter().map(|proved| interest(&proved.verdict)).max();
-    verdicts.retain(|proved| Some(interest(&proved.verdict)) == most);
-    verdicts
+/// How many different verdicts these are, and how many their proofs show to exist.
+fn coverage(verdicts: &[ProvedVerdict]) -> (u64, u64) {
+    let given: BTreeSet<_> = verdicts.iter().map(|proved| proved.verdict.sequence).collect();
+    let counts = verdicts.iter().map(|proved| proved.proof.finality.header.verdict_count);
+    (given.len() as u64, counts.max().unwrap_or_default())
 }
 
 impl Explanation {
@@ -105,9 +120,11 @@ impl Explanation {
         let had_begun =
             |tenure: &Tenure| tenure.after.is_none_or(|after| after.time_us < verdict.closed_us);
         let holder = signer.or_else(|| succession.tenures(validator).into_iter().rfind(had_begun));
-        let span = report.map(|report| Claim::from(report).span(rules));
-        let bounds = lattice_rules::judge(rules, &verdict.reports).bounds;
+        let is_known = verdict.extension.is_empty();
+        let span = report.filter(|_| is_known).map(|report| Claim::from(report).span(rules));
+        let bounds = lattice_rules::judge(rules, &verdict.reports).bounds.filter(|_| is_known);
         let (reason, penalty_percent) = match (span, bounds) {
+            _ if !is_known => (Reason::LaterProtocol, 0),
             _ if !verdict.disputed => (Reason::Undisputed, 0),
             (None, _) => (Reason::NoReport, 0),
             (_, None) => (Reason::NoQuorum, 0),
@@ -117,13 +134,15 @@ impl Explanation {
                 Some(Side::TooHigh) => (Reason::TooHigh, rules.high_penalty_percent),
             },
         };
+        let slashed = verdict.slashed.contains(&validator);
         let mut penalties = verdict.penalties.iter().flatten();
         Self {
             validator,
             holder: holder.map(Into::into),
-            slashed: verdict.slashed.contains(&validator),
+            slashed,
             reason,
-            penalty_percent,
+            benched_as: bench_cause(rules, verdict, validator),
+            penalty_percent: (is_known || !slashed).then_some(penalty_percent),
             lost: penalties.find(|penalty| penalty.validator == validator).map(|p| p.lost),
             report: report.copied(),
             span,
@@ -141,7 +160,19 @@ impl Explanation {
             Reason::WithinBounds => "its report is within the bounds (R3)",
             Reason::TooLow => "its report is below the lower bound (R3)",
             Reason::TooHigh => "its report is above the upper bound (R3)",
+            Reason::LaterProtocol => "a later protocol judged it, by a rule that this build lacks",
         }
+    }
+}
+
+fn benched_for(cause: BenchCause) -> &'static str {
+    match cause {
+        BenchCause::Backer => {
+            "it backed the block, and over half of the validators contradicted it"
+        }
+        BenchCause::Objector => "it objected, and over half of the validators contradicted it",
+        BenchCause::Unconfirmed => "it opened the dispute, and too few others bore it out",
+        BenchCause::Witness => "a quorum refuted its report",
     }
 }
 
@@ -168,11 +199,15 @@ fn write_bounds(f: &mut fmt::Formatter<'_>, bounds: Bounds, quorum: usize) -> fm
 
 impl fmt::Display for Explanation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let fate = match self.slashed {
-            true => format!("was slashed {}% of its stake", self.penalty_percent),
-            false => "was not slashed".into(),
+        let fate = match (self.slashed, self.penalty_percent) {
+            (true, Some(percent)) => format!("was slashed {percent}% of its stake"),
+            (true, None) => "was slashed".into(),
+            (false, _) => "was not slashed".into(),
         };
         writeln!(f, "Validator {} {fate}: {}.", self.validator, self.why())?;
+        if let Some(cause) = self.benched_as.filter(|_| !self.slashed) {
+            writeln!(f, "It was benched: {} (V2).", benched_for(cause))?;
+        }
         writeln!(f, "  verdict      {}", describe(&self.verdict))?;
         if let Some(holder) = self.holder {
             writeln!(f, "  key          {}, {}", holder.signing_key, holder.period())?;

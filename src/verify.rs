@@ -17,7 +17,7 @@ Examples:
   lattice verify --stakes                    Fetch every validator's stake, and check
 
 The first genesis file is enough, whatever has changed since. Exits 0 if everything is proved, and
-1 if something is not.")]
+1 if something is not. A file that holds anything but proofs and what they cover is bad input.")]
 pub struct Args {
     #[arg(help = evidence::VERDICTS_HELP, required_unless_present = "stakes")]
     verdict: Option<String>,
@@ -49,8 +49,12 @@ struct CheckedStakes {
 }
 
 impl Checked {
-    pub fn new(succession: &mut Succession, proved: &ProvedVerdict) -> Self {
-        let error = evidence::check(succession, proved).err().map(|error| error.to_string());
+    pub fn all(succession: &mut Succession, verdicts: &[ProvedVerdict]) -> Vec<Self> {
+        verdicts.iter().zip(evidence::check_all(succession, verdicts)).map(Self::new).collect()
+    }
+
+    fn new((proved, outcome): (&ProvedVerdict, anyhow::Result<()>)) -> Self {
+        let error = outcome.err().map(|error| error.to_string());
         let signers = proved.proof.finality.certificate.signers.count();
         Self { valid: error.is_none(), error, signers, verdict: (&proved.verdict).into() }
     }
@@ -65,19 +69,16 @@ impl CheckedStakes {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (mut succession, mut all_valid) = (args.source.genesis()?, true);
+    let mut succession = args.source.genesis()?;
     let Some(verdicts) = &args.verdict else {
         let proof = args.source.stakes(args.stakes.flatten().as_deref())?;
         let checked = CheckedStakes::new(&mut succession, proof);
         args.output.print(&checked)?;
         return Ok(exit::answer(checked.valid));
     };
-    for proved in args.source.verdicts(verdicts)? {
-        let checked = Checked::new(&mut succession, &proved);
-        all_valid &= checked.valid;
-        args.output.print(&checked)?;
-    }
-    Ok(exit::answer(all_valid))
+    let all = Checked::all(&mut succession, &args.source.verdicts(verdicts)?);
+    all.iter().try_for_each(|checked| args.output.print(checked))?;
+    Ok(exit::answer(all.iter().all(|checked| checked.valid)))
 }
 
 impl fmt::Display for Checked {

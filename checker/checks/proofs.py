@@ -2,6 +2,9 @@
 
 import json
 import struct
+from collections.abc import Callable
+from functools import wraps
+from typing import ParamSpec
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
@@ -13,6 +16,20 @@ from checker.record import Event, Exchange
 
 VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+Arguments = ParamSpec("Arguments")
+
+
+def or_malformed(find_flaw: Callable[Arguments, str | None]) -> Callable[Arguments, str | None]:
+    """Makes a field of the wrong size a flaw like any other."""
+
+    @wraps(find_flaw)
+    def guarded(*args: Arguments.args, **kwargs: Arguments.kwargs) -> str | None:
+        try:
+            return find_flaw(*args, **kwargs)
+        except formats.Malformed as error:
+            return f"is malformed: {error}"
+
+    return guarded
 
 
 def is_bls_signed(key: G2Point, message: bytes, tag: bytes, signature: str) -> bool:
@@ -29,6 +46,7 @@ def voting_keys(genesis: Json) -> list[G2Point]:
     return [G2Point.from_compressed_bytes(bytes.fromhex(key)) for key in keys]
 
 
+@or_malformed
 def certificate_flaw(finality: Json, network: bytes, keys: list[G2Point], q: int) -> str | None:
     certificate = finality["certificate"]
     bits = int.from_bytes(bytes.fromhex(certificate["signers"]), "little")
@@ -44,9 +62,12 @@ def certificate_flaw(finality: Json, network: bytes, keys: list[G2Point], q: int
 def is_under_root(verdict: Json) -> bool:
     header = verdict["proof"]["finality"]["header"]
     index, size = verdict["sequence"], header["verdict_count"]
-    path = [bytes.fromhex(node) for node in verdict["proof"]["path"]]
-    root = bytes.fromhex(header["verdict_root"])
-    return index < size and formats.root_from_path(formats.leaf(verdict), index, size, path) == root
+    try:
+        path = [formats.raw(node) for node in verdict["proof"]["path"]]
+        root, leaf = formats.raw(header["verdict_root"]), formats.leaf(verdict)
+    except formats.Malformed:
+        return False
+    return index < size and formats.root_from_path(leaf, index, size, path) == root
 
 
 def proves_possession(identity: Json) -> bool:
@@ -74,13 +95,14 @@ class Lineage:
             return f"is later than the end of era {era}"
         return certificate_flaw(finality, self._network, self._keys[era], self._quorum)
 
+    @or_malformed
     def handover_flaw(self, handover: Json) -> str | None:
         era, header, changes = (
             eras.era_of(handover["view"]),
             handover["header"],
             handover["changes"],
         )
-        stakes, digest = bytes.fromhex(handover["stakes"]), eras.changes_digest(changes)
+        stakes, digest = formats.raw(handover["stakes"]), eras.changes_digest(changes)
         if not changes or header["snapshot"] != eras.snapshot(
             header["height"], stakes, digest, handover["state"]
         ):
@@ -94,9 +116,10 @@ class Lineage:
                 return f"gives {validator} a key that is used, or has no proof of possession"
         return self.finality_flaw(handover, era)
 
+    @or_malformed
     def stakes_flaw(self, proof: Json) -> str | None:
         stakes = formats.sha256(b"".join(struct.pack(">Q", stake) for stake in proof["stakes"]))
-        changes = bytes.fromhex(proof["changes"])
+        changes = formats.raw(proof["changes"])
         committed = proof["finality"]["header"]["snapshot"]
         if committed != eras.snapshot(proof["height"], stakes, changes, proof["state"]):
             return "has other stakes than its header commits to"

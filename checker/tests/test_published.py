@@ -65,6 +65,30 @@ class VectorsOfLaterEras(unittest.TestCase):
         self.assertTrue(proofs.is_under_root(verdict))
 
 
+class Forgeries(unittest.TestCase):
+    def setUp(self) -> None:
+        self.vectors = json.loads((ROOT / "docs/vectors.json").read_text())
+
+    def holds(self, verdict: formats.Json, known: list[formats.Json]) -> bool:
+        handovers = verdict["proof"].get("handovers", [])
+        lineage = proofs.Lineage(eras.Eras(self.vectors["genesis"], known or handovers))
+        finality_flaw = lineage.finality_flaw(verdict["proof"]["finality"], len(handovers))
+        flaws = [finality_flaw, *map(lineage.handover_flaw, handovers)]
+        return proofs.is_under_root(verdict) and not any(flaws)
+
+    def test_bytes_cannot_move_between_fields(self) -> None:
+        self.assertTrue(self.holds(self.vectors["verdict_of_era_2"], []))
+        self.assertEqual(len(self.vectors["forgeries"]), 5)
+        for name, forged in self.vectors["forgeries"].items():
+            with self.subTest(name):
+                self.assertFalse(self.holds(forged, []))
+
+    def test_retired_keys_prove_nothing_past_their_eras_end(self) -> None:
+        forged = self.vectors["forgeries_with_retired_keys"]["past_its_eras_end"]
+        known = self.vectors["verdict_of_era_2"]["proof"]["handovers"]
+        self.assertEqual([self.holds(forged, []), self.holds(forged, known)], [True, False])
+
+
 class Cases(unittest.TestCase):
     def test_worked_cases(self) -> None:
         lines = (ROOT / "cases/verdicts.jsonl").read_text().splitlines()

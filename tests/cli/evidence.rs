@@ -2,12 +2,12 @@
 
 use crate::{Folder, repository, vectors};
 use lattice_protocol::{
-    Certificate, Digest, Finality, Header, Proof, Secret, Side, Verdict, VoteKind,
+    Certificate, Digest, Finality, Header, Proof, Secret, Side, Verdict, VoteKind, merkle,
 };
 use serde_json::{Value, json};
 use std::fs;
 
-fn folder() -> Folder {
+pub fn folder() -> Folder {
     let folder = Folder::new();
     folder.write("genesis.json", vectors()["genesis"].to_string());
     folder.write("verdict.json", vectors()["verdict"].to_string());
@@ -15,22 +15,26 @@ fn folder() -> Folder {
 }
 
 /// The vectors' verdict after `change`, with a true proof: as if a quorum had signed anything.
-fn certified(change: impl FnOnce(&mut Verdict)) -> String {
+pub fn certified(change: impl FnOnce(&mut Verdict)) -> String {
     let network: Digest = serde_json::from_value(vectors()["network"].take()).unwrap();
     let mut verdict: Verdict = serde_json::from_value(vectors()["verdict"].take()).unwrap();
     verdict.sequence = 0;
     change(&mut verdict);
-    let header = Header { verdict_count: 1, verdict_root: verdict.leaf(), ..Header::default() };
+    // As the last leaf, it has a sibling on its left for each bit of its number.
+    let path = vec![Digest::default(); verdict.sequence.count_ones() as usize];
+    let verdict_count = verdict.sequence + 1;
+    let root = merkle::root_from_path(verdict.leaf(), verdict.sequence, verdict_count, &path);
+    let header = Header { verdict_count, verdict_root: root.unwrap(), ..Header::default() };
     let vote = VoteKind::Finalize.message(header.version, &network, 0, 0, &header.digest());
     let votes = [0, 1, 2].map(|voter| (voter, Secret::test_validator(1, voter).vote(&vote)));
     let certificate = Certificate::aggregate(&votes).unwrap();
     let mut served = json!(verdict);
     let finality = Finality { header, parent_view: 0, certificate };
-    served["proof"] = json!(Proof { finality, path: Vec::new(), handovers: Vec::new() });
+    served["proof"] = json!(Proof { finality, path, handovers: Vec::new() });
     served.to_string()
 }
 
-fn undisputed(verdict: &mut Verdict) {
+pub fn undisputed(verdict: &mut Verdict) {
     (verdict.disputed, verdict.slashed, verdict.reports) = (false, Vec::new(), Vec::new());
     verdict.penalties = Some(Vec::new());
 }
@@ -123,14 +127,24 @@ fn every_way_of_not_being_slashed_has_its_reason() {
 #[test]
 fn of_many_verdicts_the_slash_is_explained() {
     let folder = folder();
-    folder.write("many", [certified(undisputed), certified(|_| ())].join("\n"));
+    let slash = certified(|verdict| verdict.sequence = 1);
+    let before = certified(|verdict| {
+        undisputed(verdict);
+        verdict.slot = 6;
+    });
+    folder.write("many", [before, slash].join("\n"));
     assert_eq!(folder.json("explain 0 many", 0)["reason"], "too-low");
 }
 
 #[test]
 fn pages_from_the_api_are_checked_verdict_by_verdict() {
     let (folder, mut verdict) = (folder(), vectors()["verdict"].take());
-    let page = |verdict: &Value| json!({"verdicts": [verdict, verdict], "next": 2, "total": 4});
+    let next = certified(|verdict| {
+        undisputed(verdict);
+        (verdict.sequence, verdict.slot) = (6, 8);
+    });
+    let next: Value = serde_json::from_str(&next).unwrap();
+    let page = |verdict: &Value| json!({"verdicts": [verdict, next], "next": 7, "total": 7});
     folder.write("pages", page(&verdict).to_string().repeat(2));
     assert_eq!(folder.run("verify pages", 0).matches("final: 3 signed").count(), 4);
     verdict.as_object_mut().unwrap().remove("proof");

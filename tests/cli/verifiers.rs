@@ -1,1 +1,140 @@
-//! Altered and forged verdicts, given to the commands that check them.
+//! `verify` and `explain` on files that someone has tampered with.
+
+use crate::{
+    evidence::{certified, folder, undisputed},
+    vectors,
+};
+use lattice_protocol::{Alarm, Evidence, Finding, Reading, Report, Role, Secret, Verdict};
+use serde_json::{Value, json};
+
+/// The vectors' dispute, which slashes validator 0, between two undisputed verdicts.
+fn three_verdicts() -> [Value; 3] {
+    let numbered = |sequence: u64| {
+        let text = certified(|verdict| {
+            if sequence != 5 {
+                undisputed(verdict);
+            }
+            (verdict.sequence, verdict.slot) = (sequence, verdict.slot + sequence as u32 % 5);
+        });
+        serde_json::from_str(&text).unwrap()
+    };
+    [4, 5, 6].map(numbered)
+}
+
+fn page(verdicts: &[&Value]) -> Value {
+    json!({"verdicts": verdicts, "next": 7, "total": 7})
+}
+
+#[test]
+fn no_edit_of_a_page_clears_a_slashed_validator() {
+    let (folder, [before, slash, after]) = (folder(), three_verdicts());
+    folder.write("page", page(&[&before, &slash, &after]).to_string());
+    folder.says("explain 0 page", 0, "was slashed");
+
+    let mut edited = slash.clone();
+    (edited["slashed"], edited["disputed"]) = (json!([]), json!(false));
+    let other_dispute = certified(|verdict| {
+        unconfirmed(verdict);
+        (verdict.sequence, verdict.slot) = (6, 8);
+    });
+    let other_dispute = serde_json::from_str(&other_dispute).unwrap();
+    folder.write("page", page(&[&before, &edited, &other_dispute]).to_string());
+    let said = folder.run("explain 0 page", 1);
+    assert!(said.contains("NOT PROVED") && !said.contains("not slashed"), "{said}");
+
+    folder.write("page", page(&[&before, &after]).to_string());
+    folder.says("explain 0 page", 2, "leaves a verdict out");
+    folder.write("lines", format!("{before}\n{after}"));
+    folder.says("explain 0 lines", 0, "only 2 of the first 7 verdicts");
+}
+
+#[test]
+fn a_file_may_hold_nothing_that_its_proofs_do_not_cover() {
+    let (folder, [before, slash, after]) = (folder(), three_verdicts());
+    let with = |value: &Value, place: &str, key: &str, extra: Value| {
+        let mut value = value.clone();
+        value.pointer_mut(place).unwrap()[key] = extra;
+        value.to_string()
+    };
+    let page = page(&[&before, &slash, &after]);
+    for (text, place) in [
+        (with(&page, "", "slashed", json!([1, 2])), ".slashed"),
+        (with(&page, "/verdicts/1", "Slashed", json!([])), ".verdicts[1].Slashed"),
+        (with(&slash, "", "verdicts", json!([{"slashed": [1]}])), ".verdicts"),
+        (with(&slash, "/penalties/0", "refund", json!(1)), ".penalties[0].refund"),
+        (with(&slash, "", "decision", json!({"reject": null})), ".decision"),
+    ] {
+        folder.write("file", text);
+        folder.says("verify file", 2, &format!("no proof covers {place:?}"));
+    }
+    folder.write("file", slash.to_string().replacen('{', r#"{"slashed":[],"#, 1));
+    folder.says("verify file", 2, "duplicate field");
+    folder.write("file", with(&slash, "/proof", "handovers", json!([])));
+    folder.run("verify file", 0);
+
+    let stakes = vectors()["stakes_of_era_2"].take();
+    folder.write("file", stakes.to_string());
+    folder.run("verify --stakes file", 0);
+    folder.write("file", with(&stakes, "", "slashed", json!([1])));
+    folder.says("verify --stakes file", 2, "no proof covers");
+}
+
+#[test]
+fn the_published_forgeries_are_refused_in_any_order() {
+    let (folder, vectors) = (folder(), vectors());
+    for forged in vectors["forgeries"].as_object().unwrap().values() {
+        folder.write("file", forged.to_string());
+        folder.says("verify file", 2, "does not hold verdicts with proofs");
+    }
+    let true_one = &vectors["verdict_of_era_2"];
+    for (name, cause) in
+        [("past_its_eras_end", "later than the handover"), ("within_its_era", "two verdicts")]
+    {
+        let forged = &vectors["forgeries_with_retired_keys"][name];
+        for [first, second] in [[forged, true_one], [true_one, forged]] {
+            folder.write("file", format!("{first}\n{second}"));
+            folder.says("verify file", 1, cause);
+            folder.says("explain 0 file", 1, cause);
+        }
+    }
+}
+
+/// Exactly a quorum reports, so no one can be slashed. Validator 2 has objected.
+fn unconfirmed(verdict: &mut Verdict) {
+    let network = serde_json::from_value(vectors()["network"].take()).unwrap();
+    let reports = [
+        (0, Role::Backer, Finding::Valid, 1_400_000),
+        (2, Role::Checker, Finding::Unfinished, 3_000_000),
+        (3, Role::Escalation, Finding::Valid, 1_400_000),
+    ];
+    let signed = reports.map(|(validator, role, finding, time_us)| {
+        let reading = Reading { finding, time_us, ratio_ppm: 1_000_000, probe_ns: 1 };
+        let report = Report { validator, block: verdict.block(), reading };
+        Evidence::new(&Secret::test_validator(1, validator).sign(&network, report), role)
+    });
+    (verdict.reports, verdict.slashed) = (signed.into(), Vec::new());
+    (verdict.penalties, verdict.alarm) = (Some(Vec::new()), Some(Alarm::Inconclusive));
+}
+
+#[test]
+fn a_benching_without_a_slash_is_explained() {
+    let folder = folder();
+    folder.write("verdict.json", certified(unconfirmed));
+    folder.says("explain 2 verdict.json", 0, "It was benched: it opened the dispute");
+    assert_eq!(folder.json("explain 2 verdict.json", 0)["benched_as"], "unconfirmed");
+    assert!(!folder.run("explain 3 verdict.json", 0).contains("bench"));
+}
+
+#[test]
+fn a_later_protocols_verdict_is_not_explained_by_todays_rule() {
+    let folder = folder();
+    let by_another_rule = certified(|verdict| {
+        verdict.extension.0.push(1);
+        verdict.slashed[0] = 1;
+        verdict.penalties.as_mut().unwrap()[0].validator = 1;
+    });
+    folder.write("verdict.json", by_another_rule);
+    folder.says("explain 1 verdict.json", 0, "Validator 1 was slashed: a later protocol");
+    folder.says("explain 0 verdict.json", 0, "Validator 0 was not slashed: a later protocol");
+    assert_eq!(folder.json("explain 0 verdict.json", 0)["bounds"], Value::Null);
+}

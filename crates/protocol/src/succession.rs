@@ -168,6 +168,11 @@ impl Succession {
             if (known.header, &known.changes) != (handover.header, &handover.changes) {
                 return Err(ProofError::RivalHandover(handover.era()));
             }
+            // Nodes may hold different certificates of one handover.
+            if known != handover {
+                let committee = self.committee(handover.era()).expect("it has been followed");
+                handover.verify_head(committee, Change::digest_of(&handover.changes))?;
+            }
         }
         if new.is_empty() {
             return Ok(());

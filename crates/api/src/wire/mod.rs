@@ -1,5 +1,6 @@
 //! The JSON that nodes and clients exchange.
 
+mod bench;
 mod causes;
 mod changes;
 mod event;
@@ -10,6 +11,7 @@ mod status;
 mod verdict;
 mod warnings;
 
+pub use bench::{BenchCause, bench_cause};
 pub use causes::{alarm_cause, verdict_cause};
 pub use changes::{
     HandoverPage, Holder, MotionEntry, MotionPage, PetitionReceipt, Stage, describe_change,

@@ -1,3 +1,4 @@
+mod forgeries;
 mod genesis;
 mod proofs;
 mod statements;

@@ -137,6 +137,18 @@ fn handovers_may_be_left_out_only_where_the_client_has_them() {
 }
 
 #[test]
+fn no_part_of_a_handover_can_change_even_where_the_client_has_it() {
+    let known = succession(&handovers());
+    for (part, changed) in single_changes(&handovers()) {
+        assert!(known.clone().extend(&changed).is_err(), "{part}");
+    }
+    let mut later = handovers().remove(0);
+    later.view += 1;
+    later.certificate = certify(&later.header, later.view, &quorum_in(0));
+    assert_eq!(known.clone().extend(&[later]), Ok(()));
+}
+
+#[test]
 fn a_long_line_is_followed_exactly_to_its_first_false_handover() {
     let rotation = |era: u64| Change::Keys {
         validator: era.min(3) as u16,

@@ -1,7 +1,7 @@
 //! Holds the code to `docs/vectors.json`. A difference is a new protocol version.
 
 use crate::{
-    SEED, block, committee, dispute, prove, report, secret,
+    SEED, block, committee, dispute, forgeries, prove, report, secret,
     succession::{of_a_later_protocol, proof_in, stake_proof},
 };
 use lattice_protocol::{
@@ -44,6 +44,8 @@ fn vectors() -> Value {
         Motion { validator: 2, serial: 1, changes: later_proof.handovers[1].changes.clone() };
     let approval = Approval { validator: 3, motion: motion.id() };
     json!({
+        "forgeries": forgeries::without_keys(&served, &later),
+        "forgeries_with_retired_keys": forgeries::with_retired_keys(),
         "changes_digest": Change::digest_of(&motion.changes),
         "motion": statement(network, secret(2).sign(network, motion)),
         "approval": statement(network, secret(3).sign(network, approval)),

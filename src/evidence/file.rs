@@ -1,0 +1,85 @@
+//! Files of proofs. Whoever runs `verify` goes on to read the file, so it may hold nothing that
+//! the proofs do not cover.
+
+use crate::files;
+use anyhow::{Context, bail, ensure};
+use lattice_api::wire::{ProvedVerdict, VerdictPage};
+use lattice_protocol::StakeProof;
+use serde::{
+    Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
+use serde_json::{Value, json};
+use std::path::Path;
+
+pub fn stakes(path: &Path) -> anyhow::Result<StakeProof> {
+    let (text, name) = (files::read_text(path)?, files::name(path));
+    let all = all(&text).with_context(|| format!("{name} is not a proof of stakes"))?;
+    let Ok([only]) = <[_; 1]>::try_from(all) else { bail!("{name} is not one proof of stakes") };
+    Ok(only)
+}
+
+/// At least one.
+pub fn verdicts(path: &Path) -> anyhow::Result<Vec<ProvedVerdict>> {
+    let (text, name) = (files::read_text(path)?, files::name(path));
+    let is_paged =
+        matches!(files::json_values::<VerdictPage<IgnoredAny>>(&text).next(), Some(Ok(_)));
+    let verdicts = if is_paged {
+        of_pages(&text)
+            .with_context(|| format!("{name} does not hold pages fetched with proofs=true"))?
+    } else {
+        all(&text).with_context(|| format!("{name} does not hold verdicts with proofs"))?
+    };
+    ensure!(!verdicts.is_empty(), "{name} is empty");
+    Ok(verdicts)
+}
+
+fn of_pages(text: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
+    let pages = all::<VerdictPage<ProvedVerdict>>(text)?;
+    for VerdictPage { verdicts, next, .. } in &pages {
+        let sequences = verdicts.iter().map(|proved| proved.verdict.sequence);
+        let is_whole = sequences.eq(next.saturating_sub(verdicts.len() as u64)..*next);
+        ensure!(is_whole, "the page before verdict {next} leaves a verdict out, or repeats one");
+    }
+    Ok(pages.into_iter().flat_map(|page| page.verdicts).collect())
+}
+
+fn all<T: DeserializeOwned + Serialize>(text: &str) -> anyhow::Result<Vec<T>> {
+    let twice = files::json_values::<T>(text).zip(files::json_values::<Value>(text));
+    let whole = twice.map(|(read, given)| {
+        let ((line, read), (_, given)) = (read?, given?);
+        match unread(&given, &json!(read)) {
+            Some(place) => bail!("no proof covers {place:?}, in the value on line {line}"),
+            None => Ok(read),
+        }
+    });
+    whole.collect()
+}
+
+/// The place of something in `given` that was lost in reading it.
+fn unread(given: &Value, read: &Value) -> Option<String> {
+    match (given, read) {
+        (Value::Object(given), Value::Object(read)) => given.iter().find_map(|(key, value)| {
+            let below = match read.get(key) {
+                Some(read) => unread(value, read),
+                None => (!means_left_out(key, value)).then(String::new),
+            };
+            below.map(|below| format!(".{key}{below}"))
+        }),
+        (Value::Array(given), Value::Array(read)) => (given.iter().zip(read).enumerate())
+            .find_map(|(at, (given, read))| Some(format!("[{at}]{}", unread(given, read)?))),
+        // Serde also reads a struct from an array, and a word from an object.
+        (Value::Object(_) | Value::Array(_), _) => Some(String::new()),
+        _ => None,
+    }
+}
+
+fn means_left_out(key: &str, value: &Value) -> bool {
+    match key {
+        "handovers" => *value == json!([]),
+        "extension" => value == "",
+        "penalties" => value.is_null(),
+        "version" => value == 1,
+        _ => false,
+    }
+}
