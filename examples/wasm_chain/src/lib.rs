@@ -3,10 +3,12 @@
 //! A block's `salt` is the SHA-256 of its module, its `units` are its gas limit, and its `result`
 //! is the hash of what `main` returns.
 
+mod follower;
 mod limits;
 mod programs;
 mod vm;
 
+pub use follower::{Fault, Follower};
 pub use programs::Program;
 pub use vm::{Run, Vm};
 

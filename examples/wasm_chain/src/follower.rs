@@ -1,0 +1,224 @@
+//! The chain's books, kept from verdicts that the genesis file proves.
+
+use anyhow::Context;
+use lattice_api::{
+    client::{Client, ClientError},
+    wire::{ErrorCode, ProvedVerdict},
+};
+use lattice_protocol::{
+    Committee, Decision, Genesis, Handover, HexBytes, Succession, ValidatorId, Verdict, era_of,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+use tempfile::NamedTempFile;
+
+const PAGE: usize = 100;
+
+pub struct Follower {
+    succession: Succession,
+    books: Books,
+    books_path: PathBuf,
+    stored_handovers: usize,
+}
+
+/// `next` is stored with what the verdicts before it have done, so each counts exactly once.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Books {
+    next: u64,
+    /// The highest accepted slot of each shard.
+    heads: BTreeMap<u16, u32>,
+    /// What each seat has lost, under all its operators.
+    stake_lost: BTreeMap<ValidatorId, u64>,
+    /// Who pays for that, by the key that signed the slashed report.
+    #[serde(default)]
+    owed_by_key: BTreeMap<HexBytes<32>, u64>,
+}
+
+#[derive(Debug)]
+pub enum Fault {
+    /// Another node may answer, or this one later.
+    Unanswered(ClientError),
+    False(anyhow::Error),
+}
+
+impl Books {
+    fn apply(&mut self, verdict: &Verdict, succession: &Succession) -> anyhow::Result<()> {
+        anyhow::ensure!(verdict.sequence == self.next, "it left out verdict {}", self.next);
+        self.next += 1;
+        if verdict.decision == Decision::Accept {
+            let head = self.heads.entry(verdict.shard).or_default();
+            *head = verdict.slot.max(*head);
+        }
+        for penalty in verdict.penalties.iter().flatten() {
+            let report = verdict.reports.iter().find(|it| it.validator == penalty.validator);
+            let signer = report.and_then(|report| succession.signer_of(verdict, report));
+            let key = signer.context("a slashed report has no signer")?.identity.signing_key;
+            *self.owed_by_key.entry(key).or_default() += penalty.lost;
+            *self.stake_lost.entry(penalty.validator).or_default() += penalty.lost;
+        }
+        Ok(())
+    }
+}
+
+impl Follower {
+    pub fn open(genesis: Genesis, books_path: PathBuf) -> anyhow::Result<Self> {
+        let mut succession = Succession::new(Committee::new(genesis)?.into());
+        let handovers: Vec<Handover> = load(&handovers_path(&books_path))?;
+        succession.extend(&handovers).context("the books are not of this genesis file")?;
+        let books = load(&books_path)?;
+        Ok(Self { succession, books, books_path, stored_handovers: handovers.len() })
+    }
+
+    /// Applies the node's next page, all or nothing. It is empty if the node has nothing new.
+    pub async fn advance(&mut self, node: &Client) -> Result<Vec<Verdict>, Fault> {
+        let page = self.fetch(node).await.map_err(|error| match error {
+            ClientError::Handover(_) => Fault::False(error.into()),
+            _ => Fault::Unanswered(error),
+        })?;
+        self.take(page).map_err(Fault::False)
+    }
+
+    async fn fetch(&mut self, node: &Client) -> Result<Vec<ProvedVerdict>, ClientError> {
+        let next = self.books.next;
+        let ask =
+            |known: &Succession| node.proved_verdicts_beyond(known.handovers().len(), next, PAGE);
+        let page = match ask(&self.succession).await {
+            Err(error) if error.code() == Some(ErrorCode::TooLarge) => {
+                node.follow(&mut self.succession).await?;
+                ask(&self.succession).await
+            }
+            page => page,
+        };
+        Ok(page?.verdicts)
+    }
+
+    fn take(&mut self, page: Vec<ProvedVerdict>) -> anyhow::Result<Vec<Verdict>> {
+        let (mut books, mut taken) = (self.books.clone(), Vec::new());
+        page.iter().try_for_each(|proved| self.succession.extend(&proved.proof.handovers))?;
+        for ProvedVerdict { verdict, proof } in page {
+            self.succession.verify(&proof, &verdict)?;
+            // Retired keys may have made it. A node that is only behind will soon have a later proof.
+            if era_of(proof.finality.header.view) < self.succession.current().era() {
+                break;
+            }
+            books.apply(&verdict, &self.succession)?;
+            taken.push(verdict);
+        }
+        self.books = books;
+        Ok(taken)
+    }
+
+    /// The handovers go first: a follower that forgot one would trust its retired keys again.
+    pub fn store(&mut self) -> anyhow::Result<()> {
+        let handovers = self.succession.handovers();
+        if handovers.len() > self.stored_handovers {
+            store(&handovers_path(&self.books_path), &handovers)?;
+            self.stored_handovers = handovers.len();
+        }
+        store(&self.books_path, &self.books)
+    }
+}
+
+fn handovers_path(books: &Path) -> PathBuf {
+    books.with_added_extension("handovers")
+}
+
+fn load<T: Default + DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let read = || match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
+        bytes => anyhow::Ok(serde_json::from_slice(&bytes?)?),
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn store(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().context("it is no file")?;
+    let file = NamedTempFile::new_in(folder)?;
+    fs::write(&file, serde_json::to_vec(value)?)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    Ok(fs::File::open(folder)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::{Value, json};
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+    use tempfile::TempDir;
+
+    fn vectors() -> Value {
+        serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap()
+    }
+
+    fn read<T: DeserializeOwned>(value: &Value) -> T {
+        serde_json::from_value(value.clone()).unwrap()
+    }
+
+    /// Started in this folder, and about to read the vectors' verdict.
+    fn follower(folder: &TempDir) -> Follower {
+        let books = folder.path().join("books.json");
+        let mut follower = Follower::open(read(&vectors()["genesis"]), books).unwrap();
+        follower.books = Books { next: 5, ..Books::default() };
+        follower
+    }
+
+    #[test]
+    fn the_published_forgeries_are_refused_even_after_a_restart() {
+        let (folder, vectors) = (TempDir::new().unwrap(), vectors());
+        for forged in vectors["forgeries"].as_object().unwrap().values() {
+            assert!(serde_json::from_value::<ProvedVerdict>(forged.clone()).is_err());
+        }
+        let mut first = follower(&folder);
+        assert_eq!(first.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap().len(), 1);
+        first.store().unwrap();
+        for (name, forged) in vectors["forgeries_with_retired_keys"].as_object().unwrap() {
+            let mut restarted = follower(&folder);
+            _ = restarted.take(vec![read(forged)]);
+            assert_eq!(restarted.books.next, 5, "{name}");
+        }
+    }
+
+    #[test]
+    fn a_slash_is_owed_by_the_key_that_signed_and_not_by_the_one_in_the_seat() {
+        let (folder, vectors) = (TempDir::new().unwrap(), vectors());
+        let mut follower = follower(&folder);
+        follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap();
+        let retired = read(&vectors["genesis"]["validators"][0]["identity"]["signing_key"]);
+        assert_eq!(follower.books.owed_by_key, [(retired, 1_000_000_000)].into());
+    }
+
+    #[tokio::test]
+    async fn handovers_that_are_too_many_for_a_proof_are_read_in_pages() {
+        let mut verdict = vectors()["verdict_of_era_2"].take();
+        let handovers = verdict["proof"].as_object_mut().unwrap().remove("handovers");
+        let answers = [
+            (500, json!({"code": "internal", "error": ""})),
+            (413, json!({"code": "too-large", "error": ""})),
+            (200, json!({"handovers": handovers, "next": 2, "total": 2})),
+            (200, json!({"verdicts": [verdict], "next": 6, "total": 7})),
+        ];
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let node = Client::new(&format!("http://{}", listener.local_addr().unwrap()));
+        std::thread::spawn(move || {
+            for ((status, body), stream) in answers.into_iter().zip(listener.incoming()) {
+                let mut stream = stream.unwrap();
+                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                write!(stream, "HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n{body}").unwrap();
+            }
+        });
+        let folder = TempDir::new().unwrap();
+        let mut follower = follower(&folder);
+        assert!(matches!(follower.advance(&node).await, Err(Fault::Unanswered(_))));
+        assert_eq!(follower.advance(&node).await.unwrap().len(), 1);
+    }
+}
