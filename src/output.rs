@@ -2,6 +2,7 @@
 
 use lattice_api::wire::{VerdictSummary, word};
 use lattice_protocol::{Decision, Reason};
+use lattice_testnet::printable;
 use serde::Serialize;
 use std::{
     fmt::Display,
@@ -17,7 +18,10 @@ pub struct Output {
 
 impl Output {
     pub fn print(self, result: &(impl Serialize + Display)) -> io::Result<()> {
-        if self.json { print_json(result) } else { writeln!(io::stdout(), "{result}") }
+        match self.json {
+            true => print_json(result),
+            false => writeln!(io::stdout(), "{}", printable(&result.to_string())),
+        }
     }
 }
 

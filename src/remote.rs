@@ -1,7 +1,12 @@
 //! Reaching a node from the command line.
 
+use crate::exit::Unavailable;
 use anyhow::ensure;
-use lattice_api::client::{Client, ClientError};
+use lattice_api::{
+    client::{Client, ClientError},
+    wire::ErrorCode,
+};
+use lattice_protocol::{Digest, Succession};
 use std::time::{Duration, Instant};
 use url::Url;
 
@@ -37,12 +42,51 @@ pub async fn repeat<T>(
     }
 }
 
+pub async fn persist<T>(
+    request: impl AsyncFn() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    repeat(ClientError::is_transient, async || request().await.map(Some)).await
+}
+
+/// Checks the node's handovers that are new, for as long as it takes the node to give them.
+pub async fn follow(client: &Client, succession: &mut Succession) -> Result<(), ClientError> {
+    loop {
+        match client.follow(succession).await {
+            Err(error) if error.is_transient() => tokio::time::sleep(RETRY_GAP).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Returns once the node has all that was final anywhere when this began. One that is cut off
+/// says nothing of it, and another may be a height behind, so only new heights show that.
+pub async fn await_news(client: &Client) -> Result<(), ClientError> {
+    let height = async || {
+        let status = client.status().await?;
+        match status.fork.filter(|fork| fork.is_outrun) {
+            Some(fork) => Err(ErrorCode::Forked.because(fork).into()),
+            None => Ok(status.ready.then_some(status.height)),
+        }
+    };
+    let first = repeat(ClientError::is_transient, height).await?;
+    let later = async || Ok(height().await?.filter(|&height| height >= first + 2));
+    repeat(ClientError::is_transient, later).await.map(drop)
+}
+
+pub async fn check_network(client: &Client, ours: &Digest) -> anyhow::Result<()> {
+    let theirs = persist(async || client.status().await).await?.network;
+    ensure!(*ours == theirs, "the node is in network {theirs}, and the genesis file is of {ours}");
+    Ok(())
+}
+
 /// A node that has answered once is worth waiting for. One that never has may be restarting, or
 /// the address may be wrong.
 pub async fn await_node(client: &Client) -> Result<(), ClientError> {
     let deadline = Instant::now() + FIRST_ANSWER_PATIENCE;
-    let may_be_restarting = |error: &ClientError| error.is_transient() && Instant::now() < deadline;
-    repeat(may_be_restarting, async || client.health().await.map(Some)).await.map(drop)
+    let may_pass = |error: &ClientError| {
+        error.is_transient() && (error.code().is_some() || Instant::now() < deadline)
+    };
+    repeat(may_pass, async || client.health().await.map(Some)).await.map(drop)
 }
 
 impl Remote {
@@ -52,6 +96,12 @@ impl Remote {
     ) -> anyhow::Result<T> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = Client::new(self.node.as_str());
-        runtime.block_on(request(&client)).map_err(|error| error.context(client.url().to_owned()))
+        runtime.block_on(request(&client)).map_err(|error| {
+            let url = client.url().to_owned();
+            match error.downcast_ref().is_some_and(ClientError::is_node_failure) {
+                true => error.context(Unavailable(url)),
+                false => error.context(url),
+            }
+        })
     }
 }

@@ -38,7 +38,7 @@ struct Overview {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overview = args.remote.ask(async |client| {
         if let Some(patience) = args.wait {
-            let is_done = |status: Status| status.is_voting() && status.missing_verdicts == 0;
+            let is_done = |status: Status| status.is_voting() && status.holds_all_verdicts();
             let caught_up = async || Ok(is_done(client.status().await?).then_some(()));
             // However the wait ends, the status below says how the node is.
             _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, caught_up)).await;
@@ -66,7 +66,7 @@ impl Overview {
 fn flag_warnings(own: &ValidatorEntry) -> impl Iterator<Item = &'static str> + use<> {
     let conditions = [
         (own.benched, "this validator is benched: it was slashed or contradicted"),
-        (own.absent, "this validator counts as absent: its answers are not reaching the log"),
+        (own.absent, "this validator counts as absent: the log has had nothing from it lately"),
         (own.refused_ratio, "a report of this validator had a ratio out of range"),
         (
             own.double_report,

@@ -4,7 +4,7 @@ use crate::{
     genesis, key_files,
     output::{Output, describe},
     producing,
-    remote::{Remote, await_node, repeat},
+    remote::{self, Remote, await_news, await_node, check_network, repeat},
 };
 use anyhow::{Context, bail, ensure};
 use lattice_api::{
@@ -12,10 +12,12 @@ use lattice_api::{
     wire::{ErrorCode, Outcome, ProvedVerdict},
 };
 use lattice_execution::Executor;
-use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Signed, Succession};
+use lattice_protocol::{
+    Block, Change, Committee, Decision, Digest, HexBytes, Secret, Signed, Succession,
+};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
-use std::{fmt, path::PathBuf, process::ExitCode, time::Duration};
+use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -78,15 +80,17 @@ pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
     let answer = args.remote.ask(async |client| {
         let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
         let late = format!("nothing was final in {time}; to try again, give --units {units}");
-        let answer = tokio::time::timeout(args.timeout, follow(client, &block, args.no_wait));
-        match answer.await.map_err(|_| Unavailable(late))? {
-            Err(error) if error.code() == Some(ErrorCode::BadSignature) => {
-                let key = args.key.display();
-                Err(error)
-                    .context(format!("{key} has been replaced, or the node is in another network"))
+        let answer = async {
+            await_node(client).await?;
+            check_network(client, committee.id()).await?;
+            match follow(client, &block, args.no_wait).await {
+                Err(error) if error.code() == Some(ErrorCode::BadSignature) => {
+                    Err(error).context(format!("{} has been replaced", args.key.display()))
+                }
+                answer => Ok(answer?),
             }
-            answer => Ok(answer?),
-        }
+        };
+        tokio::time::timeout(args.timeout, answer).await.map_err(|_| Unavailable(late))?
     })?;
     let mut is_rejected = false;
     if let Answer::Decided(proved) = &answer {
@@ -103,24 +107,35 @@ impl Args {
     /// Asks the node only about a key that the genesis does not give the shard to.
     fn find_shard(&self, succession: &mut Succession, secret: &Secret) -> anyhow::Result<u16> {
         let (key, genesis) = (self.key.display(), self.genesis.display());
+        let is_known = |shards: &[u16]| match self.shard {
+            Some(shard) => shards.contains(&shard),
+            None => !shards.is_empty(),
+        };
         let mut shards = shards_of(succession.current(), secret);
-        let is_anothers =
-            |shard| shard < succession.first().rules().shards && !shards.contains(&shard);
-        if self.shard.map_or(shards.is_empty(), is_anothers) {
-            let followed = self.remote.ask(async |client| {
-                if self.shard.is_some() {
-                    await_node(client).await?;
-                }
-                Ok(client.follow(succession).await?)
-            });
-            match followed {
-                Err(cause) if self.shard.is_none() => bail!(
-                    "{key} is not a producer's key in {genesis}, and the node has not said whether it has \
-                     become one ({cause:#}); to wait for the node, give --shard"
-                ),
-                followed => followed?,
-            }
+        let count = succession.first().rules().shards;
+        if !is_known(&shards) && self.shard.is_none_or(|shard| shard < count) {
+            let unknown = format!(
+                "{key} is not a producer's key in {genesis}, and the node has not said whether it has become one"
+            );
+            self.remote.ask(async |client| {
+                let learn = async {
+                    await_node(client).await.with_context(|| unknown.clone())?;
+                    check_network(client, succession.first().id()).await?;
+                    remote::follow(client, succession).await?;
+                    if !is_known(&shards_of(succession.current(), secret)) {
+                        await_news(client).await?;
+                        remote::follow(client, succession).await?;
+                    }
+                    anyhow::Ok(())
+                };
+                let late = |_| Unavailable(unknown.clone());
+                tokio::time::timeout(self.timeout, learn).await.map_err(late)?
+            })?;
             shards = shards_of(succession.current(), secret);
+            // The block may be in the log from when the key was in force.
+            if shards.is_empty() {
+                shards = former_shards_of(succession, secret);
+            }
         }
         match (self.shard, &shards[..]) {
             (_, []) => bail!("{key} is not a producer's key in {genesis}, and has not become one"),
@@ -156,12 +171,20 @@ fn shards_of(committee: &Committee, secret: &Secret) -> Vec<u16> {
     producers.filter(|(_, key)| **key == secret.signing_key()).map(|(shard, _)| shard).collect()
 }
 
+fn former_shards_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
+    let changes = succession.handovers().iter().flat_map(|handover| &handover.changes);
+    let shards = changes.filter_map(|change| match change {
+        Change::Producer { shard, key } if *key == secret.signing_key() => Some(*shard),
+        _ => None,
+    });
+    BTreeSet::from_iter(shards).into_iter().collect()
+}
+
 async fn follow(
     client: &Client,
     block: &Signed<Block>,
     no_wait: bool,
 ) -> Result<Answer, ClientError> {
-    await_node(client).await?;
     let is_logged = |status| (status != Outcome::Pending).then_some(());
     let submit = async || Ok(is_logged(client.submit_block(block).await?.status));
     repeat(ClientError::is_transient, submit).await?;

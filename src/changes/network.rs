@@ -5,9 +5,9 @@ use crate::{
     exit::Unavailable,
     genesis,
     keyring::KeyFiles,
-    remote::{Remote, await_node, repeat},
+    remote::{Remote, await_news, await_node, check_network, follow, persist, repeat},
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use lattice_api::{
     client::{Client, ClientError},
     wire::{MotionEntry, MotionPage, Outcome},
@@ -50,7 +50,19 @@ impl Access {
         genesis::succession(&self.genesis)
     }
 
+    /// For commands that sign something. What they do or refuse must not rest on an old state.
     pub fn run<T>(
+        &self,
+        work: impl AsyncFnOnce(&mut Network) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.read(async |network| {
+            network.catch_up().await?;
+            work(network).await
+        })
+    }
+
+    /// Takes the node as it is, even while nothing becomes final.
+    pub fn read<T>(
         &self,
         work: impl AsyncFnOnce(&mut Network) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
@@ -62,10 +74,6 @@ impl Access {
             tokio::time::timeout(self.timeout, all).await.map_err(|_| Unavailable(late))?
         })
     }
-}
-
-async fn persist<T>(request: impl AsyncFn() -> Result<T, ClientError>) -> Result<T, ClientError> {
-    repeat(ClientError::is_transient, async || request().await.map(Some)).await
 }
 
 impl Operator {
@@ -82,32 +90,31 @@ impl Operator {
 }
 
 impl Network {
-    async fn open(client: &Client, succession: Succession) -> anyhow::Result<Self> {
+    async fn open(client: &Client, mut succession: Succession) -> anyhow::Result<Self> {
         await_node(client).await?;
-        let (ours, theirs) =
-            (succession.first().id(), persist(async || client.status().await).await?.network);
-        ensure!(
-            *ours == theirs,
-            "the node is in network {theirs}, and the genesis file is of {ours}"
-        );
+        check_network(client, succession.first().id()).await?;
         let pending = persist(async || client.motions().await).await?;
-        let mut network = Self { client: client.clone(), succession, pending };
-        network.follow().await.map(|()| network)
+        follow(client, &mut succession).await?;
+        Ok(Self { client: client.clone(), succession, pending })
     }
 
     /// Motions are read first, so one that has left the list for a handover is not missed.
     pub async fn refresh(&mut self) -> anyhow::Result<()> {
         self.pending = persist(async || self.client.motions().await).await?;
-        self.follow().await
+        Ok(follow(&self.client, &mut self.succession).await?)
     }
 
-    async fn follow(&mut self) -> anyhow::Result<()> {
-        self.succession = persist(async || {
-            let mut succession = self.succession.clone();
-            self.client.follow(&mut succession).await.map(|()| succession)
-        })
-        .await?;
-        Ok(())
+    pub async fn catch_up(&mut self) -> anyhow::Result<()> {
+        await_news(&self.client).await?;
+        self.refresh().await
+    }
+
+    /// A node that lacks the motion may only be behind.
+    pub async fn find_motion(&mut self, id: &Digest) -> anyhow::Result<Motion> {
+        if self.motion(id).is_err() {
+            self.catch_up().await?;
+        }
+        Ok(self.motion(id)?.motion.clone())
     }
 
     pub async fn refresh_until(&mut self, holds: impl Fn(&Self) -> bool) -> anyhow::Result<()> {
@@ -144,12 +151,9 @@ impl Network {
         repeat(ClientError::is_transient, send).await
     }
 
-    /// Logs a motion, unless the operator has one pending that asks for the same.
+    /// Logs a motion, unless the operator has one pending that will have the same effect.
     pub async fn propose(&mut self, by: &Operator, changes: Vec<Change>) -> anyhow::Result<Motion> {
-        let mut motions = self.pending.motions.iter().map(|entry| &entry.motion);
-        if let Some(same) =
-            motions.rfind(|it| it.validator == by.validator && it.changes == changes)
-        {
+        if let Some(same) = standing_motion(&self.pending.motions, by.validator, &changes) {
             return Ok(same.clone());
         }
         let serial = persist(async || self.client.validator(by.validator).await).await?.next_serial;
@@ -180,5 +184,59 @@ impl Network {
             }
         }
         Ok(())
+    }
+}
+
+/// What a change decides. A later change of the same subject undoes it.
+pub fn subjects_of(change: &Change) -> impl Iterator<Item = String> + use<> {
+    let key = change.new_identity().map(|(seat, _)| format!("validator {seat}'s key"));
+    let address = change.new_address().map(|(seat, _)| format!("validator {seat}'s address"));
+    let other = match change {
+        Change::Producer { shard, .. } => Some(format!("shard {shard}'s producer")),
+        Change::Rules(_) => Some("the rules".into()),
+        _ => None,
+    };
+    [key, address, other].into_iter().flatten()
+}
+
+/// The author's motion with these changes, unless one that passed after it undoes any. An open
+/// motion comes after all that have passed.
+fn standing_motion<'a>(
+    pending: &'a [MotionEntry],
+    author: ValidatorId,
+    changes: &[Change],
+) -> Option<&'a Motion> {
+    let is_same = |it: &MotionEntry| it.motion.validator == author && it.motion.changes == changes;
+    let at = pending.iter().rposition(is_same)?;
+    let subjects: Vec<_> = changes.iter().flat_map(subjects_of).collect();
+    let later = pending[at + 1..].iter().filter(|entry| entry.has_passed());
+    let others = later.flat_map(|it| &it.motion.changes).filter(|it| !changes.contains(it));
+    let is_undone = others.flat_map(subjects_of).any(|subject| subjects.contains(&subject));
+    (!is_undone).then_some(&pending[at].motion)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_api::wire::Stage;
+
+    fn moving(validator: ValidatorId, address: &str) -> Vec<Change> {
+        vec![Change::Address { validator, address: address.into() }]
+    }
+
+    #[test]
+    fn a_pending_motion_serves_again_only_if_no_later_one_undoes_it() {
+        let serves = |later: Vec<Change>| {
+            let passed = |changes| {
+                let motion = Motion { validator: 0, serial: 0, changes };
+                MotionEntry { id: motion.id(), motion, stage: Stage::Passed { height: 64 } }
+            };
+            standing_motion(&[moving(0, "a:1"), later].map(passed), 0, &moving(0, "a:1")).is_some()
+        };
+        assert!(serves(moving(1, "b:1")));
+        assert!(!serves(moving(0, "b:1")));
+        let identity = Secret::test_newcomer(1, 0).identity();
+        assert!(serves(vec![Change::Keys { validator: 0, identity: identity.clone() }]));
+        assert!(!serves(vec![Change::Seat { validator: 0, identity, address: "b:1".into() }]));
     }
 }

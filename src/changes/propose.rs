@@ -1,4 +1,4 @@
-use super::network::{Access, Network, Operator};
+use super::network::{Access, Network, Operator, subjects_of};
 use crate::{
     key_files::{PublicFile, parse_reachable},
     keyring::KeyFiles,
@@ -149,16 +149,6 @@ impl Wishes {
         }
         Ok(changes)
     }
-}
-
-fn subjects_of(change: &Change) -> impl Iterator<Item = String> + use<> {
-    let key = change.new_identity().map(|(seat, _)| format!("validator {seat}'s key"));
-    let address = change.new_address().map(|(seat, _)| format!("validator {seat}'s address"));
-    let producer = match change {
-        Change::Producer { shard, .. } => Some(format!("shard {shard}'s producer")),
-        _ => None,
-    };
-    [key, address, producer].into_iter().flatten()
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {

@@ -1,5 +1,5 @@
 use super::network::Access;
-use crate::{files, output::Output};
+use crate::{exit::Unavailable, files, output::Output};
 use anyhow::ensure;
 use futures::{StreamExt, stream};
 use lattice_protocol::{Approval, Petition, Signed};
@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let read = |path: &PathBuf| files::read_json::<Signed<Approval>>(path, "an approval");
     let approvals = args.approvals.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
-    let (outcomes, shown) = args.access.run(async |network| {
+    let (outcomes, shown) = args.access.read(async |network| {
         let send = async |signed| network.send(&Petition::Approval(signed)).await;
         let outcomes: Vec<_> =
             stream::iter(approvals.clone()).map(send).buffered(AT_ONCE).collect().await;
@@ -40,13 +40,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ok((outcomes, pending.map(|entry| network.show(&entry.motion)).collect::<Vec<_>>()))
     })?;
     shown.iter().try_for_each(|motion| args.output.print(motion))?;
-    let mut refused = 0;
+    let (mut refused, mut has_node_failed) = (0, false);
     for (path, outcome) in args.approvals.iter().zip(outcomes) {
         if let Err(cause) = outcome {
             tell!("{}: {cause}", files::name(path));
             refused += 1;
+            has_node_failed |= cause.is_node_failure();
         }
     }
+    ensure!(!has_node_failed, Unavailable("the node has failed; ask another".into()));
     ensure!(refused == 0, "{refused} of {} approvals did not count", approvals.len());
     Ok(ExitCode::SUCCESS)
 }

@@ -1,1 +1,172 @@
-//! What the commands report when nodes restart, lag or refuse.
+//! The commands that ask a node, against one that lags, fails or lies as a script says.
+
+use crate::{Folder, vectors};
+use lattice_api::wire::Status;
+use lattice_protocol::{Digest, Secret};
+use serde_json::{Value, json};
+use std::{
+    collections::BTreeMap,
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpListener,
+    thread,
+};
+
+type Answer = (u16, Value);
+
+fn refusal(status: u16, code: &str) -> Answer {
+    (status, json!({"code": code, "error": format!("it is {code}")}))
+}
+
+/// A node of the vectors' network that gains a height whenever it is asked for its status.
+fn usual(path: &str, times: u64) -> Answer {
+    let network = serde_json::from_value(vectors()["network"].take()).unwrap();
+    let block = json!({"shard": 0, "slot": 1, "digest": Digest::default()});
+    let answer = match path {
+        "/health" => json!({"status": "ready"}),
+        "/v1/status" => json!(Status { network, ready: true, height: times, ..Status::default() }),
+        "/v1/handovers" => json!({"handovers": [], "next": 0, "total": 0}),
+        "/v1/motions" => motions(json!([])),
+        "/v1/blocks" => json!({"status": "counted", "block": block, "conflicting": false}),
+        "/v1/approvals" => json!({"status": "counted", "motion": Digest::default()}),
+        _ => return refusal(404, "not-found"),
+    };
+    (200, answer)
+}
+
+fn motions(all: Value) -> Value {
+    let (count, rules) = (all.as_array().unwrap().len(), vectors()["genesis"]["rules"].take());
+    json!({
+        "height": 1, "time_us": 1, "motions": all, "coming_rules": rules, "next": count, "total": count
+    })
+}
+
+/// `script` gets a path and how often that was asked before. Returns the option that names the node.
+fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let option = format!("--node {}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        let mut asked = BTreeMap::<String, u64>::new();
+        for stream in listener.incoming() {
+            let mut stream = BufReader::new(stream.unwrap());
+            let lines = stream.by_ref().lines().map_while(Result::ok);
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            let Some(path) = head.first().and_then(|it| it.split([' ', '?']).nth(1)) else {
+                continue;
+            };
+            let length =
+                head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+            _ = stream.read_exact(&mut vec![0; length.unwrap_or(0)]);
+            let times = asked.entry(path.into()).or_default();
+            let (status, body) = script(path, *times).unwrap_or_else(|| usual(path, *times));
+            *times += 1;
+            _ = write!(stream.get_mut(), "HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n{body}");
+        }
+    });
+    option
+}
+
+fn folder() -> Folder {
+    let folder = Folder::new();
+    folder.write("genesis.json", vectors()["genesis"].to_string());
+    for (name, secret) in [
+        ("shard0.key", Secret::test_producer(1, 0)),
+        // The vectors' second handover gives it shard 1.
+        ("new.key", Secret::test_newcomer(1, 9)),
+        ("v3.key", Secret::test_validator(1, 3)),
+    ] {
+        folder.write(name, json!({"version": 1, "secret": secret.seed()}).to_string());
+        let private = std::os::unix::fs::PermissionsExt::from_mode(0o600);
+        std::fs::set_permissions(folder.path(name), private).unwrap();
+    }
+    folder
+}
+
+const SUBMIT: &str = "submit --slot 1 --units 5 --no-wait";
+
+#[test]
+fn submit_waits_out_a_rate_limit_on_its_first_request() {
+    let node = node(|_, times| (times < 2).then(|| refusal(429, "rate-limited")));
+    folder().says(&format!("{SUBMIT} --key shard0.key {node}"), 0, "logged");
+}
+
+#[test]
+fn submit_with_a_new_producers_key_outlasts_a_node_that_is_catching_up_or_behind() {
+    for shard in ["", " --shard 1"] {
+        let node = node(|path, times| {
+            let handovers = vectors()["verdict_of_era_2"]["proof"]["handovers"].take();
+            match (path, times) {
+                ("/v1/handovers", 0 | 1) => Some(refusal(503, "catching-up")),
+                ("/v1/handovers", 3..) => {
+                    Some((200, json!({"handovers": handovers, "next": 2, "total": 2})))
+                }
+                _ => None,
+            }
+        });
+        folder().says(
+            &format!("{SUBMIT} --key new.key {node}{shard}"),
+            0,
+            "shard 1, slot 1: logged",
+        );
+    }
+}
+
+#[test]
+fn a_key_is_called_no_producers_only_by_a_node_that_is_up_to_date() {
+    let submit = format!("{SUBMIT} --key new.key");
+    folder().says(&format!("{submit} {}", node(|_, _| None)), 2, "has not become one");
+    let cut_off = node(|path, _| Some(usual(path, 0)));
+    folder().says(&format!("{submit} {cut_off} --timeout 2s"), 3, "has not said whether");
+}
+
+#[test]
+fn approve_waits_for_a_node_that_has_yet_to_see_the_motion() {
+    let id = vectors()["approval"]["json"]["message"]["motion"].take();
+    let entry = json!({
+        "id": id, "motion": vectors()["motion"]["json"]["message"],
+        "stage": "open", "approvals": [2], "expires_us": 9,
+    });
+    let approve = format!("approve {} --key v3.key", id.as_str().unwrap());
+    let behind = node(move |path, times| {
+        (path == "/v1/motions" && times > 0).then(|| (200, motions(json!([entry]))))
+    });
+    folder().run(&format!("{approve} {behind}"), 0);
+    let cut_off = node(|path, _| Some(usual(path, 0)));
+    folder().run(&format!("{approve} {cut_off} --timeout 2s"), 3);
+    folder().says(&format!("{approve} {}", node(|_, _| None)), 2, "is not pending");
+}
+
+#[test]
+fn approve_outlasts_a_request_that_is_lost() {
+    let lossy = node(|_, times| (times == 0).then(|| (502, json!("<html>"))));
+    folder().says(&format!("approve {} --key v3.key {lossy}", Digest::default()), 2, "not pending");
+}
+
+#[test]
+fn a_node_that_has_failed_is_no_bad_input() {
+    for (status, code) in [(500, "internal"), (503, "forked")] {
+        let node = node(move |path, _| {
+            path.starts_with("/v1/verdicts").then(|| refusal(status, code)).or_else(|| {
+                ["/v1/blocks", "/v1/approvals"].contains(&path).then(|| refusal(status, code))
+            })
+        });
+        let folder = folder();
+        folder.write("approval.json", vectors()["approval"]["json"].to_string());
+        for command in ["verify 0/1", &format!("{SUBMIT} --key shard0.key"), "send approval.json"] {
+            folder.says(&format!("{command} {node}"), 3, code);
+        }
+    }
+}
+
+#[test]
+fn a_nodes_text_cannot_drive_the_terminal() {
+    const ESCAPES: &str = "a\u{1b}[2J\r\u{9b}b";
+    let node = node(|path, _| match path {
+        "/v1/status" => {
+            Some((200, json!(Status { warnings: vec![ESCAPES.into()], ..Status::default() })))
+        }
+        _ => Some((404, json!({"code": "not-found", "error": ESCAPES}))),
+    });
+    for (command, code) in [("status", 1), ("explain 0/1", 2)] {
+        folder().says(&format!("{command} {node}"), code, r"a\u{1b}[2J\r\u{9b}b");
+    }
+}

@@ -156,7 +156,7 @@ fn only_a_producer_can_submit() {
     let absent = tokio::net::TcpSocket::new_v4().unwrap();
     absent.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let submit = format!("submit --key v0.key --slot 1 --node {}", absent.local_addr().unwrap());
-    folder.says(&submit, 2, "not a producer's key");
+    folder.says(&submit, 3, "not a producer's key");
     folder.says("submit --key p.key --slot 1 --shard 1", 2, "produces for shards [0]");
 }
 

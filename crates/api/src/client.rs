@@ -1,12 +1,18 @@
 //! The Rust client of a node's HTTP API.
 
-use crate::wire::{
-    AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
-    PetitionReceipt, Progress, ProvedVerdict, Receipt, ReportPage, Status, ValidatorDetail,
-    ValidatorList, VerdictPage, VerdictSummary,
+use crate::{
+    limits::HEAD_BYTES,
+    wire::{
+        AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
+        PetitionReceipt, Progress, ProvedVerdict, Receipt, ReportPage, Status, ValidatorDetail,
+        ValidatorList, VerdictPage, VerdictSummary,
+    },
 };
 use eventsource_stream::{EventStreamError, Eventsource};
-use futures::{StreamExt, stream::BoxStream};
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use lattice_protocol::{
     Block, Finality, Genesis, Handover, Petition, ProofError, Report, Signed, StakeProof,
     Succession, ValidatorId, era_of,
@@ -41,7 +47,12 @@ impl ClientError {
         if let Self::Node(body) = self { Some(body.code) } else { None }
     }
 
-    /// Whether the same request may succeed later, or on another node.
+    /// Whether the node has failed, so that only another can answer.
+    pub fn is_node_failure(&self) -> bool {
+        matches!(self.code(), Some(ErrorCode::Internal | ErrorCode::Forked))
+    }
+
+    /// Whether the same request may succeed later.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Transport(_) | Self::Gateway(_))
             || self.code().is_some_and(ErrorCode::is_transient)
@@ -215,18 +226,29 @@ impl Client {
     }
 
     pub async fn health(&self) -> Result<Health, ClientError> {
-        decode(self.get("/health").send().await?).await
+        let response = self.get("/health").send().await?;
+        match response.status() {
+            StatusCode::OK | StatusCode::SERVICE_UNAVAILABLE => decode(response).await,
+            _ => Err(decode::<ErrorBody>(response).await?.into()),
+        }
     }
 
-    /// The events after `last_id`, or without one, those from now on.
+    /// The events after `last_id`. Without one, [`Event::Opened`] and then those from now on, so
+    /// that a stream which breaks before its first event can be resumed too.
     pub async fn events(&self, last_id: Option<&str>) -> Result<Events, ClientError> {
-        let response = send(self.get("/v1/events").query(&[("after", last_id)])).await?;
-        let events = response.bytes_stream().eventsource().map(|event| match event {
+        let mut response = send(self.get("/v1/events").query(&[("after", last_id)])).await?;
+        let mut head = Vec::new();
+        let opening = match last_id {
+            None => Some(Ok((opening_id(&mut response, &mut head).await?, Event::Opened))),
+            Some(_) => None,
+        };
+        let bytes = stream::iter([Ok(head.into())]).chain(response.bytes_stream());
+        let events = bytes.eventsource().map(|event| match event {
             Ok(event) => Ok((event.id, parse(event.data.as_bytes(), StatusCode::OK)?)),
             Err(EventStreamError::Transport(cause)) => Err(cause.into()),
             Err(cause) => Err(ClientError::Unexpected(cause.to_string())),
         });
-        Ok(events.boxed())
+        Ok(stream::iter(opening).chain(events).boxed())
     }
 
     /// A proof without its handovers, which may be too many for one answer. `None` if it is not final.
@@ -269,6 +291,17 @@ impl Client {
     }
 }
 
+/// Parsers of server-sent events drop a message without data. `read` gets all that was read.
+async fn opening_id(response: &mut Response, read: &mut Vec<u8>) -> Result<String, ClientError> {
+    while !read.contains(&b'\n') && read.len() < HEAD_BYTES {
+        read.extend(response.chunk().await?.ok_or(ClientError::Gateway(response.status()))?);
+    }
+    let text = String::from_utf8_lossy(read);
+    let id = text.lines().next().and_then(|line| line.strip_prefix("id:"));
+    let id = id.ok_or_else(|| ClientError::Unexpected("its stream opens without an id".into()))?;
+    Ok(id.trim().to_owned())
+}
+
 async fn send(request: RequestBuilder) -> Result<Response, ClientError> {
     let response = request.send().await?;
     if response.status().is_success() {
@@ -288,9 +321,10 @@ async fn decode<T: DeserializeOwned>(response: Response) -> Result<T, ClientErro
 
 fn parse<T: DeserializeOwned>(body: &[u8], status: StatusCode) -> Result<T, ClientError> {
     serde_json::from_slice(body).map_err(|cause| match status {
-        StatusCode::BAD_GATEWAY | StatusCode::SERVICE_UNAVAILABLE | StatusCode::GATEWAY_TIMEOUT => {
-            ClientError::Gateway(status)
-        }
+        StatusCode::TOO_MANY_REQUESTS
+        | StatusCode::BAD_GATEWAY
+        | StatusCode::SERVICE_UNAVAILABLE
+        | StatusCode::GATEWAY_TIMEOUT => ClientError::Gateway(status),
         _ => ClientError::Unexpected(format!("status {status}, {cause}")),
     })
 }

@@ -8,10 +8,11 @@ use crate::{
 use lattice_ledger::{Ledger, Refusal, Standing};
 use lattice_node::{Fork, Handle, Settled};
 use lattice_protocol::{
-    Block, Entry, Evidence, Handover, Header, Proof, Signed, Tenure, ValidatorId, Verdict, era_of,
+    Block, Entry, Evidence, Handover, Header, Proof, Signed, Statement, Tenure, ValidatorId,
+    Verdict, era_of, is_signed_by,
 };
 use lattice_store::{Archive, StoreError, StoredSuccession};
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 pub struct History {
     settled: Arc<Settled>,
@@ -121,6 +122,22 @@ impl History {
         let tenures = Tenure::all(self.succession.first().genesis(), validator, &handovers);
         let earlier = tenures.len().saturating_sub(LATEST_HOLDERS);
         Ok(tenures.into_iter().skip(earlier).map(Holder::from).collect())
+    }
+
+    /// Whether a key signed this that held the seat at some time in this span of log time.
+    pub fn is_by_a_holder<T: Statement>(
+        &self,
+        validator: ValidatorId,
+        signed: &Signed<T>,
+        span_us: &RangeInclusive<u64>,
+    ) -> Result<bool, ErrorBody> {
+        let handovers = self.succession.new_keys(validator, LATEST_HOLDERS)?;
+        let first = self.succession.first();
+        Ok(Tenure::all(first.genesis(), validator, &handovers).iter().any(|tenure| {
+            tenure.after.is_none_or(|after| after.time_us < *span_us.end())
+                && tenure.until.is_none_or(|until| until.time_us >= *span_us.start())
+                && is_signed_by(&tenure.identity.signing_key, first.id(), signed)
+        }))
     }
 
     /// Whether the seat has gone to a new operator since this report in this verdict was signed.

@@ -13,6 +13,7 @@ mod margin;
 mod metrics;
 mod overload;
 mod pauses;
+mod producer_keys;
 mod progress;
 mod recent;
 mod routes;

@@ -121,6 +121,8 @@ type Reading = (&'static str, &'static str, Option<f64>);
 fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> Vec<Reading> {
     let Status { rules, node, lane, process, .. } = status;
     let whole = |value: u64| Some(value as f64);
+    // Until the node has caught up, its ledger is an old one, or the genesis.
+    let own = status.ready.then_some(own);
     vec![
         ("lattice_ready", "1 unless the node is catching up.", whole(status.ready.into())),
         ("lattice_height", "The last final height.", whole(status.height)),
@@ -156,8 +158,8 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_validators", "Validators in the network.", whole(rules.validators.into())),
         ("lattice_quorum", "Validators in a quorum.", whole(rules.quorum() as u64)),
         ("lattice_slash_factor", "The network's slash_factor.", Some(rules.slash_factor.into())),
-        ("lattice_own_stake", "This validator's stake.", whole(own.stake)),
-        ("lattice_own_ratio", "This machine's slowness against the reference machine.", own.ratio_ppm.map(|ppm| f64::from(ppm) / 1e6)),
+        ("lattice_own_stake", "This validator's stake.", own.and_then(|own| whole(own.stake))),
+        ("lattice_own_ratio", "This machine's slowness against the reference machine.", own.and_then(|own| own.ratio_ppm).map(|ppm| f64::from(ppm) / 1e6)),
         ("lattice_own_headroom", "The factor from the worst recent estimate to a slashing bound.", status.margin.map(|margin| margin.headroom)),
         ("lattice_lane_queue_depth", "Duties waiting for the execution lane.", whole(lane.queue_depth)),
         ("lattice_lane_executions_total", "Blocks on which the lane began work.", whole(lane.executions)),
@@ -194,11 +196,11 @@ pub fn encode(
     let by_flag = |name, help| register(&now, GaugeVec::new(Opts::new(name, help), &["flag"]));
     let own_flags = by_flag("lattice_own_flag", "1 if this validator has the flag.");
     let flagged = by_flag("lattice_flagged_validators", "Validators that have the flag.");
-    for (flag, is_set) in own.flag_states() {
+    for (flag, is_set) in own.flag_states().into_iter().filter(|_| status.ready) {
         own_flags.with_label_values(&[flag]).set(is_set.into());
         flagged.with_label_values(&[flag]);
     }
-    for flag in validators.iter().flat_map(ValidatorEntry::flags) {
+    for flag in validators.iter().filter(|_| status.ready).flat_map(ValidatorEntry::flags) {
         flagged.with_label_values(&[flag]).inc();
     }
     let faults = Opts::new("lattice_lane_fault", "1 if the lane is silent for this cause.");

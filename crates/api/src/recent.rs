@@ -82,7 +82,9 @@ impl Recent {
         let filling = self.reports.get(start + PAGE_REPORTS - 1);
         let next = filling.map_or(self.height.max(after), |report| report.height);
         let reports = self.reports.range(start..end_of(next)).copied().collect();
-        ReportPage { reports, next, complete: after >= self.complete_after }
+        // Before its first height it cannot tell where the log stands.
+        let complete = self.height > 0 && after >= self.complete_after;
+        ReportPage { reports, next, complete }
     }
 }
 
@@ -111,6 +113,7 @@ mod tests {
 
     #[test]
     fn a_page_admits_to_heights_that_were_skipped_or_forgotten() {
+        assert!(!Recent::default().reports_after(0).complete);
         let skipped = recorded([1, 2, 7], 1);
         assert_eq!([5, 6].map(|after| skipped.reports_after(after).complete), [false, true]);
         let forgetful = recorded(1..=3, REPORTS / 2);

@@ -8,6 +8,7 @@ use crate::{
     metrics::Totals,
     overload,
     pauses::Pauses,
+    producer_keys::ProducerKeys,
     progress::{self, Trace},
     recent::Recent,
     server::{Admission, Leases},
@@ -18,7 +19,7 @@ use crate::{
 use lattice_execution::LaneStats;
 use lattice_ledger::{Effects, OpenBlock};
 use lattice_node::{Applied, Handle};
-use lattice_protocol::{Rules, Verdict};
+use lattice_protocol::{Block, Rules, Signed, Verdict, is_signed_by};
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
@@ -45,6 +46,7 @@ pub struct Shared {
     recent: Mutex<Recent>,
     disputes: Mutex<DisputeIndex>,
     pauses: Mutex<Pauses>,
+    producer_keys: Mutex<ProducerKeys>,
 }
 
 /// Starts following the node on the current runtime. That is the node's own, so a height wakes no
@@ -67,6 +69,7 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         turned_away: Mutex::default(),
         recent: Mutex::default(),
         disputes: Mutex::default(),
+        producer_keys: Mutex::default(),
     });
     tokio::spawn(api.clone().record(heights, shown_us));
     api
@@ -101,6 +104,12 @@ impl Shared {
         })
     }
 
+    /// For submissions, of which a history that a rival has left behind takes none.
+    pub(crate) fn growing_history(&self) -> Result<History, ErrorBody> {
+        let history = self.history()?;
+        history.ensure_growing().map(|()| history)
+    }
+
     /// Closed disputes. This is bulk work.
     pub fn disputes(
         &self,
@@ -122,6 +131,18 @@ impl Shared {
             disputes.retain(|verdict| verdict.closed_us > seated_us);
         }
         Ok(Found { disputes, unsearched })
+    }
+
+    /// Whether the shard's key signed this, as it was at that log time.
+    pub(crate) fn is_by_producer_at(
+        &self,
+        history: &History,
+        block: &Signed<Block>,
+        logged_us: u64,
+    ) -> Result<bool, ErrorBody> {
+        let succession = history.succession();
+        let key = lock(&self.producer_keys).at(succession, block.message.shard, logged_us)?;
+        Ok(is_signed_by(&key, succession.first().id(), block))
     }
 
     /// The real time between two log times, as far as this node has seen the outages between.
@@ -205,6 +226,8 @@ impl Shared {
     }
 
     async fn record(self: Arc<Self>, mut heights: Receiver<Arc<Applied>>, mut last_us: u64) {
+        // What the node replays on its way there is no news.
+        let mut caught_up_at = None;
         loop {
             let applied = match heights.recv().await {
                 Ok(applied) => applied,
@@ -219,7 +242,12 @@ impl Shared {
             }
             let time_us = applied.header.time_us;
             self.note_pause((std::mem::replace(&mut last_us, time_us), time_us));
-            self.totals.record(self.node.validator(), effects);
+            if caught_up_at.is_none() && self.node.is_ready() {
+                caught_up_at = Some(History::of(&self.node).header().height);
+            }
+            if caught_up_at.is_some_and(|caught_up_at| height > caught_up_at) {
+                self.totals.record(self.node.validator(), effects);
+            }
             self.log(height, effects);
         }
     }
@@ -239,6 +267,14 @@ impl Shared {
         }
     }
 
+    /// The seat's last operator may still be slashed after it has left.
+    fn is_slashed_by(&self, verdict: &Verdict) -> bool {
+        let me = self.node.validator();
+        let report = verdict.reports.iter().find(|report| report.validator == me);
+        let has_left = |report| History::of(&self.node).has_left(verdict, report) == Ok(true);
+        verdict.slashed.contains(&me) && !report.is_some_and(has_left)
+    }
+
     fn log(&self, height: u64, effects: &Effects) {
         for block in &effects.opened {
             tracing::info!(height, shard = block.shard, slot = block.slot, "dispute opened");
@@ -248,7 +284,7 @@ impl Shared {
             let decision = word(&verdict.decision);
             let (reports, slashed) = (verdict.reports.len(), verdict.slashed.len());
             tracing::info!(sequence, shard, slot, decision, reports, slashed, "dispute closed");
-            if verdict.slashed.contains(&self.node.validator()) {
+            if self.is_slashed_by(verdict) {
                 tracing::error!(shard, slot, "this validator was slashed");
             }
         }

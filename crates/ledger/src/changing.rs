@@ -7,9 +7,12 @@ use std::sync::Arc;
 impl Ledger {
     /// Ends the height that has just been applied. The petitions have passed
     /// [`lattice_protocol::Committee::verify_petition`], but anything else about them may be hostile.
-    pub fn govern(&mut self, height: u64, petitions: &[Petition]) {
+    /// Returns those that counted.
+    pub fn govern(&mut self, height: u64, petitions: &[Petition]) -> Vec<Petition> {
+        let mut counted = Vec::new();
         for petition in petitions {
             if self.wants_petition(petition) == Ok(true) {
+                counted.push(petition.clone());
                 Arc::make_mut(&mut self.governance).take(
                     petition,
                     &self.rules,
@@ -23,6 +26,7 @@ impl Ledger {
             self.governance.clone().enacted.iter().for_each(|change| self.enact(change));
         }
         self.legacy.prune(&self.blocks);
+        counted
     }
 
     /// Keys and addresses are the committee's business.

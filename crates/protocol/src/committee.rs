@@ -79,7 +79,7 @@ fn decode_signature(signature: &Signature) -> signing::Signature {
     signing::Signature::decode(signature.0.to_vec()).expect("any 64 bytes decode")
 }
 
-pub(crate) fn is_signed_by<T: Statement>(
+pub fn is_signed_by<T: Statement>(
     key: &HexBytes<32>,
     network: &Digest,
     signed: &Signed<T>,

@@ -25,7 +25,9 @@ pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use change::{Approval, Arrival, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Petition};
 pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
-pub use committee::{Committee, KeyRegister, KeyUse, PetitionError, Seating, SignatureError};
+pub use committee::{
+    Committee, KeyRegister, KeyUse, PetitionError, Seating, SignatureError, is_signed_by,
+};
 pub use entry::{
     Block, BlockRef, Entry, Finding, Hello, Pass, PassCause, Reading, Report, Signed, Statement,
 };

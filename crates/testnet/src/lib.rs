@@ -20,3 +20,5 @@ pub mod summary;
 pub mod sweep;
 mod tell;
 pub mod validator;
+
+pub use tell::printable;

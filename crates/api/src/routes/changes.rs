@@ -1,11 +1,13 @@
 //! Motions and approvals from operators, and the proofs of what they have changed.
 
 use super::{
-    extract::{Query, Submission},
+    extract::{NoKeys, Query, Submission},
+    receipts::confirmed,
     verdicts::ProofQuery,
 };
 use crate::{
-    limits::{MOTION_BYTES, PAGE_BYTES, RECEIPT_TIMEOUT},
+    history::History,
+    limits::{MOTION_BYTES, PAGE_BYTES},
     state::Api,
     wire::{ErrorBody, ErrorCode, HandoverPage, MotionEntry, MotionPage, Outcome, PetitionReceipt},
 };
@@ -13,6 +15,7 @@ use axum::{Json, extract::State, http::StatusCode};
 use lattice_ledger::Denial;
 use lattice_protocol::{Approval, Arrival, Digest, Motion, Petition, Signed, StakeProof};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
 /// A page's own keys, the rules among them.
@@ -31,6 +34,7 @@ type Answer = Result<(StatusCode, Json<PetitionReceipt>), ErrorBody>;
 )]
 pub async fn submit_motion(
     State(api): State<Api>,
+    _: Query<NoKeys>,
     Submission(signed): Submission<Signed<Motion>, MOTION_BYTES>,
 ) -> Answer {
     settle(&api, signed.message.id(), Petition::Motion(signed)).await
@@ -47,6 +51,7 @@ pub async fn submit_motion(
 )]
 pub async fn submit_approval(
     State(api): State<Api>,
+    _: Query<NoKeys>,
     Submission(signed): Submission<Signed<Approval>>,
 ) -> Answer {
     settle(&api, signed.message.motion, Petition::Approval(signed)).await
@@ -63,32 +68,76 @@ pub async fn submit_approval(
 )]
 pub async fn submit_arrival(
     State(api): State<Api>,
+    _: Query<NoKeys>,
     Submission(signed): Submission<Signed<Arrival>>,
 ) -> Answer {
     settle(&api, signed.message.motion, Petition::Arrival(signed)).await
 }
 
 async fn settle(api: &Api, motion: Digest, petition: Petition) -> Answer {
-    let answer = |code, status| Ok((code, Json(PetitionReceipt { status, motion })));
+    let status = confirmed(api, |deadline| take(api, &petition, deadline)).await?;
+    let code = if status == Outcome::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
+    Ok((code, Json(PetitionReceipt { status, motion })))
+}
+
+async fn take(api: &Api, petition: &Petition, deadline: Instant) -> Result<Outcome, ErrorBody> {
     {
-        let history = api.history()?;
-        history.ensure_growing()?;
-        let signature = history.succession().current().verify_petitioner(&petition);
-        signature.map_err(|cause| ErrorCode::BadSignature.because(cause))?;
+        let history = api.growing_history()?;
+        let wanted = is_wanted(&history, petition);
+        if let Err(cause) = history.succession().current().verify_petitioner(petition) {
+            // The motion may be the very one that replaced its key.
+            let is_repeat = wanted == Ok(false) && is_by_a_former_key(&history, petition)?;
+            return is_repeat
+                .then_some(Outcome::Repeat)
+                .ok_or(ErrorCode::BadSignature.because(cause));
+        }
         // Anyone can replay one, so what is settled never reaches the node's thread.
-        match history.ledger().wants_petition(&petition) {
-            Ok(false) => return answer(StatusCode::OK, Outcome::Repeat),
+        match wanted {
+            Ok(false) => return Ok(Outcome::Repeat),
             // Its motion may be in a height that is not final here yet.
             Ok(true) | Err(Denial::UnknownMotion) => {}
+            Err(Denial::Serial(next))
+                if serial_of(petition).is_some_and(|serial| serial < next) =>
+            {
+                return Err(ErrorCode::Refused.because(format!(
+                    "this serial is used, by this motion or another; the seat's next is serial {next}"
+                )));
+            }
             Err(denial) => return Err(refusal(denial)),
         }
     }
-    match tokio::time::timeout(RECEIPT_TIMEOUT, api.node.petition(petition)).await {
-        Err(_) => answer(StatusCode::ACCEPTED, Outcome::Pending),
-        Ok(outcome) => {
-            outcome.map_err(|busy| ErrorCode::Busy.because(busy))?.map_err(refusal)?;
-            answer(StatusCode::OK, Outcome::Counted)
-        }
+    let mut heights = api.node.subscribe();
+    let Ok(outcome) = timeout_at(deadline, api.node.petition(petition.clone())).await else {
+        return Ok(Outcome::Pending);
+    };
+    outcome.map_err(|busy| ErrorCode::Busy.because(busy))?.map_err(refusal)?;
+    // Other approvals may have passed the motion without this one.
+    let mut meanwhile = std::iter::from_fn(|| heights.try_recv().ok());
+    let has_counted = meanwhile.any(|applied| applied.effects.petitions.contains(petition));
+    Ok(if has_counted { Outcome::Counted } else { Outcome::Repeat })
+}
+
+/// The ledger recognises only a seat's last motion, though an earlier one may still be pending.
+fn is_wanted(history: &History, petition: &Petition) -> Result<bool, Denial> {
+    let ledger = history.ledger();
+    let passed = ledger.scheduled().iter().map(|passed| passed.id);
+    let pending: Vec<_> = passed.chain(ledger.open_motions().map(|open| open.id)).collect();
+    match petition {
+        Petition::Motion(signed) if pending.contains(&signed.message.id()) => Ok(false),
+        _ => ledger.wants_petition(petition),
+    }
+}
+
+fn serial_of(petition: &Petition) -> Option<u32> {
+    if let Petition::Motion(signed) = petition { Some(signed.message.serial) } else { None }
+}
+
+fn is_by_a_former_key(history: &History, petition: &Petition) -> Result<bool, ErrorBody> {
+    let (validator, ever) = (petition.validator(), &(0..=u64::MAX));
+    match petition {
+        Petition::Motion(signed) => history.is_by_a_holder(validator, signed, ever),
+        Petition::Approval(signed) => history.is_by_a_holder(validator, signed, ever),
+        Petition::Arrival(_) => Ok(false),
     }
 }
 

@@ -25,7 +25,7 @@ use axum::{
 use futures::TryStreamExt;
 use serde::Deserialize;
 use std::convert::identity;
-use tokio::sync::broadcast::error::RecvError;
+use tokio::{sync::broadcast::error::RecvError, time::timeout};
 use utoipa::IntoParams;
 
 const EVENT_STREAM: &str = "text/event-stream";
@@ -57,6 +57,9 @@ pub async fn stream_events(
     let resumed = resumed.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
     let history = api.history()?;
     let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(history.ledger()));
+    if cursor.verdicts_behind(history.verdict_count()) == 0 {
+        history.ensure_growing()?;
+    }
     let lease = api.event_streams.lease(peer, 1);
     let lease = lease.ok_or_else(|| ErrorCode::Busy.because("too many event streams are open"))?;
 
@@ -73,8 +76,12 @@ pub async fn stream_events(
             let turn = api.admission.turn(peer, weight).await;
             let events;
             (cursor, events) = api.admission.perform(turn, weight, step(api.clone(), cursor)).await?;
-            if events.is_empty() && matches!(heights.recv().await, Err(RecvError::Closed)) {
-                break;
+            if events.is_empty() {
+                // No height announces that a rival history has left this one behind.
+                let is_closed = matches!(timeout(EVENT_KEEP_ALIVE, heights.recv()).await, Ok(Err(RecvError::Closed)));
+                if is_closed || History::of(&api.node).ensure_growing().is_err() {
+                    break;
+                }
             }
             for event in events {
                 yield event;

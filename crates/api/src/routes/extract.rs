@@ -9,7 +9,7 @@ use axum::{
     extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request},
     http::StatusCode,
 };
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Path), rejection(ErrorBody))]
@@ -18,6 +18,11 @@ pub struct Path<T>(pub T);
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Query), rejection(ErrorBody))]
 pub struct Query<T>(pub T);
+
+/// Of a route that has no parameters.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoKeys {}
 
 /// A JSON body, whatever its `Content-Type`: the signature, not the browser, guards these routes.
 pub struct Submission<T, const MOST_BYTES: usize = BODY_BYTES>(pub T);

@@ -4,6 +4,7 @@ mod changes;
 mod events;
 pub(crate) mod extract;
 mod node;
+mod receipts;
 mod state;
 mod submit;
 mod verdicts;
@@ -20,6 +21,7 @@ use axum::{
     middleware::{Next, from_fn, from_fn_with_state},
     response::{IntoResponse, Response},
 };
+use extract::{NoKeys, Query};
 use lattice_execution::LaneStats;
 use lattice_node::Handle;
 use std::sync::{Arc, LazyLock};
@@ -86,7 +88,7 @@ pub fn openapi() -> String {
 #[utoipa::path(get, path = "/v1/openapi.json", tag = "node",
     responses((status = 200, description = "OpenAPI 3.1", body = Object)),
 )]
-async fn get_openapi() -> impl IntoResponse {
+async fn get_openapi(_: Query<NoKeys>) -> impl IntoResponse {
     static DESCRIPTION: LazyLock<String> = LazyLock::new(openapi);
     ([(CONTENT_TYPE, "application/json")], DESCRIPTION.as_str())
 }

@@ -1,5 +1,6 @@
 //! What a node says about itself. These answer while it is catching up, too.
 
+use super::extract::{NoKeys, Query};
 use crate::{
     history::History,
     metrics,
@@ -18,7 +19,7 @@ use lattice_protocol::Genesis;
 #[utoipa::path(get, path = "/v1/status", tag = "node",
     responses((status = 200, description = "Ready or not", body = Status)),
 )]
-pub async fn get_status(State(api): State<Api>) -> Json<Status> {
+pub async fn get_status(State(api): State<Api>, _: Query<NoKeys>) -> Json<Status> {
     Json(api.status())
 }
 
@@ -29,7 +30,10 @@ pub async fn get_status(State(api): State<Api>) -> Json<Status> {
         (status = 503, description = "`catching-up`, `frozen`, `forked` or `outdated`", body = HealthReport),
     ),
 )]
-pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<HealthReport>) {
+pub async fn get_health(
+    State(api): State<Api>,
+    _: Query<NoKeys>,
+) -> (StatusCode, Json<HealthReport>) {
     let report = api.health();
     let is_well = matches!(report.health, Health::Ready { .. });
     (if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(report))
@@ -39,7 +43,7 @@ pub async fn get_health(State(api): State<Api>) -> (StatusCode, Json<HealthRepor
 #[utoipa::path(get, path = "/v1/genesis", tag = "node",
     responses((status = 200, description = "Check proofs against a copy that you trust", body = Genesis)),
 )]
-pub async fn get_genesis(State(api): State<Api>) -> Response {
+pub async fn get_genesis(State(api): State<Api>, _: Query<NoKeys>) -> Response {
     Json(api.node.committee().genesis()).into_response()
 }
 
@@ -47,11 +51,13 @@ pub async fn get_genesis(State(api): State<Api>) -> Response {
 #[utoipa::path(get, path = "/metrics", tag = "node",
     responses((status = 200, description = "Text exposition", body = String, content_type = "text/plain")),
 )]
-pub async fn get_metrics(State(api): State<Api>) -> Response {
-    let validators = ValidatorEntry::all(History::of(&api.node).ledger());
+pub async fn get_metrics(State(api): State<Api>, _: Query<NoKeys>) -> Response {
     // So that the counts of peers are fresh by the next scrape.
     api.node.attendance();
     let data_bytes = api.node.archive().disk_bytes().ok();
-    let text = metrics::encode(&api.totals, &api.status(), &validators, data_bytes);
+    // In this order, so that a node that is ready is not shown with the ledger from before.
+    let status = api.status();
+    let validators = ValidatorEntry::all(History::of(&api.node).ledger());
+    let text = metrics::encode(&api.totals, &status, &validators, data_bytes);
     ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }

@@ -1,6 +1,6 @@
 //! Views of the final ledger.
 
-use super::extract::{Path, Query};
+use super::extract::{NoKeys, Path, Query};
 use crate::{
     DisputeQuery,
     limits::LATEST_PENALTIES,
@@ -19,7 +19,10 @@ use utoipa::IntoParams;
 #[utoipa::path(get, path = "/v1/validators", tag = "ledger",
     responses((status = 200, description = "In genesis order", body = ValidatorList)),
 )]
-pub async fn list_validators(State(api): State<Api>) -> Result<Json<ValidatorList>, ErrorBody> {
+pub async fn list_validators(
+    State(api): State<Api>,
+    _: Query<NoKeys>,
+) -> Result<Json<ValidatorList>, ErrorBody> {
     let history = api.history()?;
     let validators = ValidatorEntry::all(history.ledger());
     Ok(Json(ValidatorList { height: history.header().height, validators }))
@@ -35,6 +38,7 @@ pub async fn list_validators(State(api): State<Api>) -> Result<Json<ValidatorLis
 )]
 pub async fn get_validator(
     State(api): State<Api>,
+    _: Query<NoKeys>,
     Path(validator): Path<ValidatorId>,
 ) -> Result<Json<ValidatorDetail>, ErrorBody> {
     let history = api.history()?;
@@ -63,7 +67,10 @@ pub async fn get_validator(
 #[utoipa::path(get, path = "/v1/alarms", tag = "ledger",
     responses((status = 200, description = "Oldest first", body = AlarmList)),
 )]
-pub async fn list_alarms(State(api): State<Api>) -> Result<Json<AlarmList>, ErrorBody> {
+pub async fn list_alarms(
+    State(api): State<Api>,
+    _: Query<NoKeys>,
+) -> Result<Json<AlarmList>, ErrorBody> {
     Ok(Json(AlarmList { alarms: api.history()?.ledger().alarms().to_vec() }))
 }
 
@@ -71,7 +78,10 @@ pub async fn list_alarms(State(api): State<Api>) -> Result<Json<AlarmList>, Erro
 #[utoipa::path(get, path = "/v1/blocks", tag = "ledger",
     responses((status = 200, description = "By shard and slot", body = OpenBlockList)),
 )]
-pub async fn list_open_blocks(State(api): State<Api>) -> Result<Json<OpenBlockList>, ErrorBody> {
+pub async fn list_open_blocks(
+    State(api): State<Api>,
+    _: Query<NoKeys>,
+) -> Result<Json<OpenBlockList>, ErrorBody> {
     let history = api.history()?;
     let blocks = history.ledger().open_blocks().map(OpenBlock::from).collect();
     Ok(Json(OpenBlockList { time_us: history.ledger().now_us(), blocks }))
@@ -87,6 +97,7 @@ pub async fn list_open_blocks(State(api): State<Api>) -> Result<Json<OpenBlockLi
 )]
 pub async fn get_progress(
     State(api): State<Api>,
+    _: Query<NoKeys>,
     Path((shard, slot)): Path<(u16, u32)>,
 ) -> Result<Json<Progress>, ErrorBody> {
     let history = api.history()?;

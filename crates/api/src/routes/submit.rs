@@ -1,9 +1,11 @@
 //! Blocks and reports from clients.
 
-use super::extract::Submission;
+use super::{
+    extract::{NoKeys, Query, Submission},
+    receipts::{confirmed, shown},
+};
 use crate::{
     history::History,
-    limits::RECEIPT_TIMEOUT,
     state::Api,
     wire::{ErrorBody, ErrorCode, Outcome, Receipt},
 };
@@ -15,7 +17,10 @@ use axum::{
 };
 use lattice_ledger::{Refusal, Standing};
 use lattice_protocol::{Block, BlockRef, Entry, Evidence, Report, Signed};
-use std::fmt::Display;
+use std::{fmt::Display, ops::RangeInclusive};
+use tokio::time::{Instant, timeout_at};
+
+type Answer = Result<Receipt, ErrorBody>;
 
 /// Submit a block, signed by its shard's producer
 #[utoipa::path(post, path = "/v1/blocks", tag = "submit", request_body = Signed<Block>,
@@ -29,17 +34,10 @@ use std::fmt::Display;
 )]
 pub async fn submit_block(
     State(api): State<Api>,
+    _: Query<NoKeys>,
     Submission(block): Submission<Signed<Block>>,
 ) -> Result<Receipt, ErrorBody> {
-    let (entry, block) = (Entry::Block(block), block.message.reference());
-    let history = authenticate(&api, &entry)?;
-    // The ledger forgets old slots, and the archive does not.
-    let standing = match history.find(block.shard, block.slot)? {
-        Some(verdict) if verdict.block() == block => Ok(Some(Standing::Repeat)),
-        Some(_) => Ok(Some(Refusal::OtherBlock.into())),
-        None => settle(&api, history, entry).await,
-    };
-    let answer = standing.and_then(|standing| receipt(block, standing));
+    let answer = confirmed(&api, |deadline| take_block(&api, block, deadline)).await;
     if answer.as_ref().is_err_and(|error| error.code == ErrorCode::Busy) {
         api.note_turned_away();
     }
@@ -59,26 +57,79 @@ pub async fn submit_block(
 )]
 pub async fn submit_report(
     State(api): State<Api>,
+    _: Query<NoKeys>,
     Submission(signed): Submission<Signed<Report>>,
 ) -> Result<Receipt, ErrorBody> {
+    confirmed(&api, |deadline| take_report(&api, signed, deadline)).await
+}
+
+async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answer {
+    let (entry, block) = (Entry::Block(signed), signed.message.reference());
+    let history = api.growing_history()?;
+    if let Err(refusal) = authenticate(&history, &entry) {
+        let is_by_its_key = |logged_us| api.is_by_producer_at(&history, &signed, logged_us);
+        let is_logged = life_of(&history, block)?.map(|life_us| is_by_its_key(*life_us.start()));
+        return match is_logged.transpose()? {
+            Some(true) => receipt(block, Some(Standing::Repeat)),
+            _ => Err(refusal),
+        };
+    }
+    // The ledger forgets old slots, and the archive does not.
+    let standing = match history.find(block.shard, block.slot)? {
+        Some(verdict) if verdict.block() == block => Some(Standing::Repeat),
+        Some(_) => Some(Refusal::OtherBlock.into()),
+        None => settle(api, history, entry, deadline).await?,
+    };
+    receipt(block, standing)
+}
+
+async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> Answer {
     let (entry, report) = (Entry::Report(signed), signed.message);
-    let history = authenticate(&api, &entry)?;
+    let history = api.growing_history()?;
     let mut standing = standing_after_verdict(&history, &report)?;
+    if let Err(refusal) = authenticate(&history, &entry) {
+        // A replaced key gets nothing more counted, but hears what became of its report.
+        let standing = standing.unwrap_or_else(|| history.ledger().standing(&entry));
+        return match life_of(&history, report.block)?.filter(|_| is_over(standing)) {
+            Some(life_us) if history.is_by_a_holder(report.validator, &signed, &life_us)? => {
+                receipt(report.block, Some(standing))
+            }
+            _ => Err(refusal),
+        };
+    }
     if standing.is_none() {
-        standing = settle(&api, history, entry).await?;
+        standing = settle(api, history, entry, deadline).await?;
         // The block closed while this report waited, and a copy of it may have counted first.
+        // Or the ledger has forgotten the slot, which never held a block.
         if standing == Some(Standing::Late) {
-            standing = standing_after_verdict(&History::of(&api.node), &report)?.or(standing);
+            let after_verdict = standing_after_verdict(&History::of(&api.node), &report)?;
+            standing = after_verdict.or(Some(Standing::UnknownBlock));
         }
     }
     receipt(report.block, standing)
 }
 
-fn authenticate(api: &Api, entry: &Entry) -> Result<History, ErrorBody> {
-    let checked = api.node.succession().current().verify_entry(entry);
-    checked.map_err(|cause| ErrorCode::BadSignature.because(cause))?;
-    let history = api.history()?;
-    history.ensure_growing().map(|()| history)
+/// By the keys in force.
+fn authenticate(history: &History, entry: &Entry) -> Result<(), ErrorBody> {
+    let checked = history.succession().current().verify_entry(entry);
+    checked.map_err(|cause| ErrorCode::BadSignature.because(cause))
+}
+
+/// The log times at which the block was open, if it is in the log.
+fn life_of(history: &History, block: BlockRef) -> Result<Option<RangeInclusive<u64>>, ErrorBody> {
+    if let Some(open) = history.ledger().open_block(block.shard, block.slot) {
+        return Ok((open.reference == block).then_some(open.logged_us..=u64::MAX));
+    }
+    let verdict = history.find(block.shard, block.slot)?.filter(|found| found.block() == block);
+    Ok(verdict.map(|verdict| verdict.logged_us..=verdict.closed_us))
+}
+
+fn is_over(standing: Standing) -> bool {
+    matches!(standing, Standing::Repeat | Standing::Conflicting | Standing::Late)
+}
+
+fn may_change(standing: Standing) -> bool {
+    standing.may_count() || standing == Standing::UnknownBlock
 }
 
 /// `None` while the block has no verdict. Only a dispute's verdict says which reports counted.
@@ -99,20 +150,28 @@ fn standing_after_verdict(
 }
 
 /// The entry's final standing, or `None` if it has none in time.
-async fn settle(api: &Api, history: History, entry: Entry) -> Result<Option<Standing>, ErrorBody> {
+async fn settle(
+    api: &Api,
+    history: History,
+    entry: Entry,
+    deadline: Instant,
+) -> Result<Option<Standing>, ErrorBody> {
     // Anyone can replay a signed entry, so what is already settled never reaches the node's thread.
     let standing = history.ledger().standing(&entry);
-    let may_change = match standing {
-        Standing::Admissible | Standing::UnknownBlock => true,
-        Standing::Repeat | Standing::Conflicting | Standing::Late => false,
-        Standing::Refused(refusal) => refusal.is_temporary(),
-    };
-    if !may_change && !history.ledger().wants(&entry) {
+    if !may_change(standing) && !history.ledger().wants(&entry) {
         return Ok(Some(standing));
     }
     drop(history);
-    let answer = tokio::time::timeout(RECEIPT_TIMEOUT, api.node.submit(entry)).await;
-    answer.ok().transpose().map_err(|busy| ErrorCode::Busy.because(busy))
+    let settled = async {
+        let standing =
+            api.node.submit(entry).await.map_err(|busy| ErrorCode::Busy.because(busy))?;
+        // The node answers before it shows the height, and at an era's end a whole height before.
+        if standing == Standing::Admissible || !may_change(standing) {
+            shown(api, |history| !may_change(history.ledger().standing(&entry))).await;
+        }
+        Ok(standing)
+    };
+    timeout_at(deadline, settled).await.ok().transpose()
 }
 
 fn receipt(block: BlockRef, standing: Option<Standing>) -> Result<Receipt, ErrorBody> {

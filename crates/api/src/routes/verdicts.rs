@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 const ENVELOPE_BYTES: usize = 80;
 
 #[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ProofQuery {
     /// How many handovers the client has already. The proof brings the others. Without this it
@@ -100,6 +101,10 @@ pub async fn list_verdicts(
         return Err(ErrorCode::BadRequest.because(cause));
     }
     let history = api.history()?;
+    // An empty page would say that there is nothing more.
+    if query.from >= history.verdict_count() {
+        history.ensure_growing()?;
+    }
     let has_proofs = query.proofs && query.from < history.verdict_count() && query.limit > 0;
     let carried = has_proofs.then(|| history.carried(&history.header(), query.known_handovers));
     let carried = carried.transpose()?;

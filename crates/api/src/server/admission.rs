@@ -31,18 +31,24 @@ const REQUESTS_BETWEEN_SWEEPS: u32 = 1024;
 
 pub struct Admission {
     points: DefaultKeyedRateLimiter<Peer>,
+    /// Behind a proxy, the health check shares its address with every client.
+    health_points: DefaultKeyedRateLimiter<Peer>,
     requests: AtomicU32,
     light: Turns,
+    search: Turns,
+    searcher: BulkReader,
     bulk: Turns,
     reader: BulkReader,
     unsent: Leases,
 }
 
-/// An address's work of one weight never waits for its work of the other.
+/// An address's work of one weight never waits for its work of another.
 #[derive(Clone, Copy)]
 pub enum Weight {
     /// Reads one verdict at most. It runs on the HTTP thread.
     Light,
+    /// Looks for one validator's penalties. It has a [`BulkReader`] of its own.
+    Search,
     /// Grows with the history or draws a page. It runs on the [`BulkReader`].
     Bulk,
 }
@@ -66,6 +72,7 @@ fn cost(method: &Method, path: &str) -> u32 {
     match path {
         _ if method == Method::POST => 1,
         "/health" => 1,
+        _ if path.starts_with("/v1/blocks/") => 1,
         "/v1/verdicts" | "/v1/reports" | "/v1/validators" | "/v1/genesis" | "/v1/events" => 20,
         "/v1/motions" | "/v1/handovers" | "/v1/stakes" => 20,
         _ => 4,
@@ -74,11 +81,12 @@ fn cost(method: &Method, path: &str) -> u32 {
 
 /// A route that is not named here counts as bulk, where it can hold up the least.
 fn weight(method: &Method, path: &str) -> Weight {
-    let folders = ["/v1/verdicts/", "/assets/"];
+    let folders = ["/v1/verdicts/", "/v1/blocks/", "/assets/"];
     match path {
         _ if method == Method::POST => Weight::Light,
         "/v1/status" | "/metrics" | "/v1/blocks" | "/v1/alarms" | "/v1/events" => Weight::Light,
         _ if folders.iter().any(|folder| path.starts_with(folder)) => Weight::Light,
+        _ if path.starts_with("/v1/validators/") => Weight::Search,
         _ => Weight::Bulk,
     }
 }
@@ -89,7 +97,10 @@ impl Admission {
             .allow_burst(points(limits::POINTS_BURST));
         Self {
             points: RateLimiter::keyed(quota),
+            health_points: RateLimiter::keyed(quota),
             requests: AtomicU32::new(0),
+            search: Turns::default(),
+            searcher: BulkReader::default(),
             light: Turns::default(),
             bulk: Turns::default(),
             reader: BulkReader::default(),
@@ -97,13 +108,16 @@ impl Admission {
         }
     }
 
-    async fn charge(&self, peer: Peer, cost: u32) -> Result<(), ErrorBody> {
+    async fn charge(&self, peer: Peer, cost: u32, is_health: bool) -> Result<(), ErrorBody> {
         if self.requests.fetch_add(1, Ordering::Relaxed).is_multiple_of(REQUESTS_BETWEEN_SWEEPS) {
             self.points.retain_recent();
+            self.health_points.retain_recent();
             self.light.sweep();
+            self.search.sweep();
             self.bulk.sweep();
         }
-        let Ok(Ok(())) = self.points.check_key_n(&peer, points(cost)) else {
+        let account = if is_health { &self.health_points } else { &self.points };
+        let Ok(Ok(())) = account.check_key_n(&peer, points(cost)) else {
             tokio::time::sleep(limits::REFUSAL_DELAY).await;
             let rate = limits::POINTS_PER_SECOND;
             return Err(ErrorCode::RateLimited.because(format!(
@@ -116,6 +130,7 @@ impl Admission {
     pub async fn turn(&self, peer: Peer, weight: Weight) -> Turn {
         match weight {
             Weight::Light => self.light.wait(peer).await,
+            Weight::Search => self.search.wait(peer).await,
             Weight::Bulk => self.bulk.wait(peer).await,
         }
     }
@@ -127,10 +142,12 @@ impl Admission {
         weight: Weight,
         work: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        match weight {
-            Weight::Light => turn.start(work).await,
-            Weight::Bulk => self.reader.run(turn, || futures::executor::block_on(work)).await,
-        }
+        let reader = match weight {
+            Weight::Light => return turn.start(work).await,
+            Weight::Search => &self.searcher,
+            Weight::Bulk => &self.reader,
+        };
+        reader.run(turn, || futures::executor::block_on(work)).await
     }
 
     async fn account_for(&self, peer: Peer, response: Response) -> Result<Response, ErrorBody> {
@@ -155,9 +172,9 @@ pub async fn admit(
     next: Next,
 ) -> Result<Response, ErrorBody> {
     let (method, path) = (request.method(), request.uri().path());
-    admission.charge(peer, cost(method, path)).await?;
-    // Behind a proxy, the health check shares its address with every client.
-    if path == "/health" {
+    let is_health = path == "/health";
+    admission.charge(peer, cost(method, path), is_health).await?;
+    if is_health {
         return Ok(next.run(request).await);
     }
     let weight = weight(method, path);
@@ -202,7 +219,14 @@ mod tests {
         let mut reads: Vec<_> = (0..20).map(|_| ask(1, "/v1/verdicts?greedy")).collect();
         assert_eq!(begun.recv().await.unwrap(), "greedy");
         reads.push(ask(2, "/?modest"));
-        for path in ["/health", "/v1/status", "/metrics", "/v1/verdicts/0/1"] {
+        for path in [
+            "/health",
+            "/v1/status",
+            "/metrics",
+            "/v1/verdicts/0/1",
+            "/v1/blocks/0/1",
+            "/v1/validators/0",
+        ] {
             for host in [1, 2] {
                 assert_eq!(ask(host, path).await.unwrap().unwrap().status(), 200);
             }
@@ -212,6 +236,21 @@ mod tests {
         assert_eq!(begun.recv().await.unwrap(), "modest");
         for read in reads {
             assert_eq!(read.await.unwrap().unwrap().status(), 200);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_address_that_has_used_its_points_still_gets_its_health_check() {
+        let peer = Peer::from(IpAddr::from([192, 0, 2, 1]));
+        // Points that do not come back while the test runs.
+        let quota = Quota::per_hour(points(1)).allow_burst(points(4));
+        let admission = Admission { points: RateLimiter::keyed(quota), ..Admission::new() };
+        let admission = from_fn_with_state(Arc::new(admission), admit);
+        let service =
+            TowerToHyperService::new(Router::new().fallback(async || ()).layer(admission));
+        for (path, status) in [("/v1/status", 200), ("/v1/status", 429), ("/health", 200)] {
+            let request = Request::get(path).extension(peer).body(Body::empty()).unwrap();
+            assert_eq!(service.call(request).await.unwrap().status(), status, "{path}");
         }
     }
 

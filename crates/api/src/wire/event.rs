@@ -36,6 +36,9 @@ pub enum Event {
     Dispute(DisputeOpened),
     Verdict(VerdictSummary),
     Alarm(AlarmRaised),
+    /// The first message of a stream that starts now. It has only an id, from which to resume.
+    #[serde(skip)]
+    Opened,
 }
 
 impl Event {
@@ -44,6 +47,7 @@ impl Event {
             Self::Dispute(_) => "dispute",
             Self::Verdict(_) => "verdict",
             Self::Alarm(_) => "alarm",
+            Self::Opened => "opened",
         }
     }
 }

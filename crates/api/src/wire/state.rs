@@ -1,7 +1,7 @@
 //! Views of the final ledger.
 
 use super::Holder;
-use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind};
+use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind, PATIENCE_US};
 use lattice_protocol::{Digest, Finding, LaneCount, Role, Side, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -149,7 +149,9 @@ impl ValidatorEntry {
             ratio_ppm: ledger.ratio_ppm(validator),
             benched: state.benched.is_some(),
             benched_until_us: state.benched_until_us(),
-            absent: ledger.is_absent(validator),
+            // One that is only idle says hello once it is absent, and that takes a few heights.
+            absent: ledger.is_absent(validator)
+                && state.heard_us.is_none_or(|at_us| ledger.now_us() >= at_us + 2 * PATIENCE_US),
             refused_ratio: false,
             double_report: false,
             suspected_co_scaler: ledger.is_suspected_co_scaler(validator),

@@ -18,6 +18,7 @@ fn gist((_, event): &(String, Event)) -> (&'static str, u32) {
         Event::Dispute(dispute) => dispute.slot,
         Event::Verdict(verdict) => verdict.slot,
         Event::Alarm(alarm) => alarm.block.unwrap().slot,
+        Event::Opened => 0,
     };
     (event.name(), slot)
 }
@@ -32,6 +33,8 @@ fn unordered(events: &[(String, Event)]) -> Vec<String> {
 async fn any_id_resumes_on_another_node_with_nothing_lost_or_repeated() {
     let network = Network::ready().await;
     let mut stream = network.client(1).events(None).await.unwrap();
+    let (opening_id, opening) = take(&mut stream, 1).await.remove(0);
+    assert_eq!(opening, Event::Opened);
 
     // The first dispute opens first and closes last, and the second ends in an alarm.
     let (first, [_, _, first_rest @ ..]) = network.dispute(1, 300).await;
@@ -50,6 +53,8 @@ async fn any_id_resumes_on_another_node_with_nothing_lost_or_repeated() {
     let mut replay = network.client(2).events(Some(FIRST_EVENT_ID)).await.unwrap();
     let replayed = take(&mut replay, live.len()).await;
     assert_eq!(unordered(&replayed), unordered(&live));
+    let mut cut_short = network.client(3).events(Some(&opening_id)).await.unwrap();
+    assert_eq!(unordered(&take(&mut cut_short, live.len()).await), unordered(&live));
     for seen in [&live, &replayed] {
         for (index, (id, _)) in seen.iter().enumerate() {
             let mut resumed = network.client(3).events(Some(id)).await.unwrap();

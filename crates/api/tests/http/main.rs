@@ -2,6 +2,7 @@
 
 mod changes;
 mod events;
+mod lagging;
 mod limits;
 mod network;
 mod refusals;

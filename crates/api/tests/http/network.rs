@@ -7,13 +7,22 @@ use lattice_api::{
 use lattice_execution::{Output, Worker};
 use lattice_ledger::Ledger;
 use lattice_node::{Handle, Setup};
-use lattice_ordering::UdpSocket;
+use lattice_ordering::{Socket, UdpSocket};
 use lattice_protocol::{
     Block, BlockRef, Committee, Finding, Genesis, HexBytes, Reading, Report, Rules, Secret, Signed,
     ValidatorId,
 };
 use lattice_store::{MemoryDisk, MemorySigningDisk};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinHandle};
 
 pub const SEED: u64 = 7;
@@ -36,11 +45,36 @@ impl Worker for Greeter {
     }
 }
 
+struct Cable {
+    socket: UdpSocket,
+    is_cut: Arc<AtomicBool>,
+}
+
+impl Socket for Cable {
+    fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
+        if !self.is_cut.load(Ordering::Relaxed) {
+            self.socket.send(to, datagrams);
+        }
+    }
+
+    fn poll_receive(
+        &mut self,
+        context: &mut Context<'_>,
+        deliver: &mut dyn FnMut(&[u8]),
+    ) -> Poll<io::Result<()>> {
+        match self.is_cut.load(Ordering::Relaxed) {
+            true => self.socket.poll_receive(context, &mut |_| ()),
+            false => self.socket.poll_receive(context, deliver),
+        }
+    }
+}
+
 pub struct Member {
     pub client: Client,
     pub address: SocketAddr,
     pub handle: Handle,
     pub disk: Arc<MemoryDisk>,
+    is_cut: Arc<AtomicBool>,
     node: JoinHandle<lattice_node::NodeError>,
 }
 
@@ -84,6 +118,7 @@ impl Network {
             drop(reservation);
             let socket = UdpSocket::bind(addresses[usize::from(me)], committee.genesis()).unwrap();
             let (sender, outputs) = mpsc::channel(16);
+            let is_cut = Arc::<AtomicBool>::default();
             let disk = Arc::new(MemoryDisk::new());
             let (handle, node) = lattice_node::start(Setup {
                 keyring: None,
@@ -91,7 +126,7 @@ impl Network {
                 secret: Secret::test_validator(SEED, me),
                 disk: disk.clone(),
                 signing: Arc::new(MemorySigningDisk::default()),
-                socket: Box::new(socket),
+                socket: Box::new(Cable { socket, is_cut: is_cut.clone() }),
                 tap: None,
                 worker: Box::new(Greeter { me, outputs: sender, was_due: false }),
                 outputs,
@@ -104,7 +139,14 @@ impl Network {
                 lattice_api::router(handle.clone(), Arc::default(), || 0, lattice_pages::routes());
             tokio::spawn(lattice_api::serve(listener, router));
             let client = Client::new(&format!("http://{address}"));
-            members.push(Member { client, address, handle, disk, node: tokio::spawn(node.run()) });
+            members.push(Member {
+                client,
+                address,
+                handle,
+                disk,
+                is_cut,
+                node: tokio::spawn(node.run()),
+            });
         }
         Self { committee, members }
     }
@@ -127,6 +169,10 @@ impl Network {
 
     pub fn client(&self, validator: ValidatorId) -> &Client {
         &self.members[usize::from(validator)].client
+    }
+
+    pub fn cut_off(&self, validator: ValidatorId, is_cut: bool) {
+        self.members[usize::from(validator)].is_cut.store(is_cut, Ordering::Relaxed);
     }
 
     pub fn stop(&self, validator: ValidatorId) {

@@ -66,6 +66,21 @@ async fn a_bad_request_gets_its_cause_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn every_route_refuses_a_query_key_that_it_does_not_know() {
+    let network = Network::partly(1).await;
+    let description: Value = serde_json::from_str(&lattice_api::openapi()).unwrap();
+    for (path, methods) in description["paths"].as_object().unwrap() {
+        let parts = path.split('/').map(|part| if part.starts_with('{') { "0" } else { part });
+        let path = Vec::from_iter(parts).join("/");
+        for method in methods.as_object().unwrap().keys() {
+            let request = format!("{} {path}?colour=1", method.to_uppercase());
+            let (status, ErrorBody { error, .. }) = refusal(&network, &request, "").await;
+            assert!(status == 400 && error.contains("colour"), "{request}: {status} {error}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_is_catching_up_speaks_only_of_itself() {
     let network = Network::partly(1).await;
     let block = json!(network.block(0, 1, 1)).to_string();

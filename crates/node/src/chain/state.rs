@@ -133,8 +133,8 @@ impl State {
         let mut ledger = Ledger::clone(&self.ledger);
         let chance =
             Chance { beacon: body.seed(), term: term_of(view), starts_term: starts_term(view) };
-        let effects = ledger.apply(time_us, chance, &body.entries, &body.skipped);
-        ledger.govern(self.header.height + 1, &body.petitions);
+        let mut effects = ledger.apply(time_us, chance, &body.entries, &body.skipped);
+        effects.petitions = ledger.govern(self.header.height + 1, &body.petitions);
         let header =
             Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };
         self.followed_by(header, Hashed::Current(Arc::new(ledger)), effects, body.entries, drift)

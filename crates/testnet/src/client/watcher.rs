@@ -131,6 +131,7 @@ impl Observer {
     fn note(&self, validator: ValidatorId, event: Event) -> Result<()> {
         let seen = match event {
             Event::Dispute(dispute) => Seen::Dispute { shard: dispute.shard, slot: dispute.slot },
+            Event::Opened => return Ok(()),
             Event::Verdict(verdict) => Seen::Verdict(verdict),
             Event::Alarm(alarm) => {
                 if !matches!(alarm.kind, AlarmKind::NoQuorum | AlarmKind::Inconclusive) {

@@ -1,0 +1,206 @@
+//! A node gives the last word only on what it knows, however far it lags and whichever keys have changed.
+
+use crate::network::{Network, SEED, eventually, reading};
+use futures::future::join_all;
+use lattice_api::{
+    client::ClientError,
+    wire::{ErrorCode, Outcome, Stage},
+};
+use lattice_protocol::{Approval, Block, Change, Finding, Motion, Petition, Secret, Signed};
+
+const CUT_OFF: u16 = 3;
+
+type Answer = Result<Outcome, Option<ErrorCode>>;
+
+fn code(error: ClientError) -> Option<ErrorCode> {
+    error.code()
+}
+
+/// What a client that follows the documents ends with.
+async fn last_word(ask: impl AsyncFn() -> Result<Outcome, ClientError>) -> Answer {
+    eventually(async || match ask().await {
+        Ok(Outcome::Pending) => None,
+        Err(error) if error.is_transient() => None,
+        answer => Some(answer.map_err(code)),
+    })
+    .await
+}
+
+async fn petition(network: &Network, petition: &Petition) -> Answer {
+    last_word(async || Ok(network.client(0).petition(petition).await?.status)).await
+}
+
+async fn submit(network: &Network, block: &Signed<Block>) -> Answer {
+    last_word(async || Ok(network.client(0).submit_block(block).await?.status)).await
+}
+
+fn motion(network: &Network, validator: u16, serial: u32, change: Change) -> (Motion, Petition) {
+    let motion = Motion { validator, serial, changes: vec![change] };
+    let signed =
+        Secret::test_validator(SEED, validator).sign(network.committee.id(), motion.clone());
+    (motion, Petition::Motion(signed))
+}
+
+fn approval(network: &Network, validator: u16, of: &Motion) -> Petition {
+    let approval = Approval { validator, motion: of.id() };
+    Petition::Approval(
+        Secret::test_validator(SEED, validator).sign(network.committee.id(), approval),
+    )
+}
+
+fn new_producer(nth: u16) -> Change {
+    Change::Producer { shard: 0, key: Secret::test_newcomer(SEED, nth).signing_key() }
+}
+
+/// Gives shard 0 to newcomer 0, by validator 1's first motion.
+async fn replace_producer(network: &Network) -> Petition {
+    let (motion, signed) = motion(network, 1, 0, new_producer(0));
+    for step in [signed.clone(), approval(network, 0, &motion), approval(network, 2, &motion)] {
+        let first_answer = network.client(0).petition(&step).await.unwrap().status;
+        assert_ne!(first_answer, Outcome::Repeat);
+        petition(network, &step).await.unwrap();
+    }
+    signed
+}
+
+async fn await_all_in_force(network: &Network) {
+    let passed = async || network.client(0).motions().await.unwrap().motions;
+    eventually(async || passed().await.iter().all(|it| !it.has_passed()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_refuses_nothing_that_the_others_would_take() {
+    let network = Network::ready().await;
+    let early = network.open(1).await;
+    let has_it = async || network.client(CUT_OFF).progress(0, 1).await.ok();
+    eventually(has_it).await;
+    network.cut_off(CUT_OFF, true);
+    replace_producer(&network).await;
+    let (second, signed) = motion(&network, 1, 1, new_producer(1));
+    petition(&network, &signed).await.unwrap();
+    await_all_in_force(&network).await;
+
+    let block = network.block(0, 2, 1).message;
+    let block = Secret::test_newcomer(SEED, 0).sign(network.committee.id(), block);
+    let consent = approval(&network, 2, &second);
+    // It would count in a dispute, which this node may have missed.
+    let slow = network.report(2, early, reading(Finding::Valid, 5000));
+    let stale = network.client(CUT_OFF);
+    let answers = tokio::join!(
+        async { stale.submit_block(&block).await.map(|it| it.status).map_err(code) },
+        async { stale.petition(&signed).await.map(|it| it.status).map_err(code) },
+        async { stale.petition(&consent).await.map(|it| it.status).map_err(code) },
+        async { stale.submit_report(&slow).await.map(|it| it.status).map_err(code) },
+    );
+    assert_eq!(<[Answer; 4]>::from(answers), [Err(Some(ErrorCode::CatchingUp)); 4]);
+
+    network.cut_off(CUT_OFF, false);
+    let taken = last_word(async || Ok(stale.submit_block(&block).await?.status)).await;
+    assert!(taken.is_ok(), "{taken:?}");
+}
+
+#[tokio::test]
+async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
+    let network = Network::ready().await;
+    let identity = Secret::test_newcomer(SEED, 3).identity();
+    let (_, rotation) = motion(&network, 3, 0, Change::Keys { validator: 3, identity });
+    let (closed, open) = (network.open(1).await, network.open(5).await);
+    let [_, checker] = network.back(closed, 300).await;
+    network.count(checker, closed, reading(Finding::Valid, 300)).await;
+    network.verdict(0, closed).await;
+    network.count(3, open, reading(Finding::Valid, 300)).await;
+    petition(&network, &rotation).await.unwrap();
+    let first = replace_producer(&network).await;
+    petition(&network, &motion(&network, 1, 1, new_producer(1)).1).await.unwrap();
+    let resent = petition(&network, &first).await;
+    let pending = network.client(0).motions().await.unwrap().motions;
+    let is_in_force = pending.iter().all(|entry| entry.motion.changes != [new_producer(0)]);
+    assert!(resent == Ok(Outcome::Repeat) || is_in_force, "{resent:?}");
+    await_all_in_force(&network).await;
+
+    let forbidden = Err(Some(ErrorCode::BadSignature));
+    assert_eq!(petition(&network, &rotation).await, Ok(Outcome::Repeat));
+    for slot in [1, 5] {
+        let block = network.block(0, slot, 1);
+        assert_eq!(submit(&network, &block).await, Ok(Outcome::Repeat), "{slot}");
+        let forged = Signed { signature: network.block(0, 9, 1).signature, ..block };
+        assert_eq!(submit(&network, &forged).await, forbidden);
+    }
+    assert_eq!(submit(&network, &network.block(0, 9, 1)).await, forbidden);
+
+    let report = async |validator, block| {
+        let report = network.report(validator, block, reading(Finding::Valid, 300));
+        last_word(async || Ok(network.client(0).submit_report(&report).await?.status)).await
+    };
+    assert_eq!(report(3, open).await, Ok(Outcome::Repeat));
+    assert_eq!(report(3, closed).await, Ok(Outcome::Late));
+    // The ledger has forgotten the old key's slots, used or not.
+    let never_sent = network.block(0, 3, 1).message.reference();
+    assert_eq!(report(2, never_sent).await, Err(Some(ErrorCode::UnknownBlock)));
+    assert_eq!(report(3, never_sent).await, forbidden);
+}
+
+#[tokio::test]
+async fn a_block_can_be_read_as_soon_as_it_has_counted_even_at_an_eras_end() {
+    let network = Network::ready().await;
+    replace_producer(&network).await;
+    let client = network.client(0);
+    let Some(Stage::Passed { height: end }) =
+        client.motions().await.unwrap().motions.pop().map(|entry| entry.stage)
+    else {
+        panic!("the motion has passed");
+    };
+    let send_at = async |before_end: u64| {
+        let is_time = || network.members[0].handle.stats().height + before_end >= end;
+        eventually(async || is_time().then_some(())).await;
+        let slot = 10 - before_end as u32;
+        submit(&network, &network.block(1, slot, 1)).await.unwrap();
+        client.progress(1, slot).await.unwrap();
+    };
+    join_all((1..7).map(send_at)).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_caught_up_counts_only_what_is_new() {
+    let network = Network::partly(4).await;
+    network.cut_off(CUT_OFF, true);
+    eventually(async || network.client(0).validators().await.ok()).await;
+    let decide = async |slot| {
+        let block = network.open(slot).await;
+        for validator in 0..4 {
+            let report = network.report(validator, block, reading(Finding::Valid, 300));
+            _ = last_word(async || Ok(network.client(0).submit_report(&report).await?.status))
+                .await;
+        }
+        network.verdict(0, block).await;
+    };
+    let metrics = async || {
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = http.get(format!("{}/metrics", network.client(CUT_OFF).url()));
+        request.send().await.unwrap().text().await.unwrap()
+    };
+    let accepted = |count| {
+        format!("lattice_verdicts_total{{decision=\"accept\",disputed=\"false\"}} {count}\n")
+    };
+    decide(1).await;
+    assert!(!metrics().await.contains("lattice_own_stake"), "that would be the genesis's");
+
+    network.cut_off(CUT_OFF, false);
+    eventually(async || network.client(CUT_OFF).verdict(0, 1).await.ok().flatten()).await;
+    let caught_up = metrics().await;
+    assert!(caught_up.contains(&accepted(0)), "{caught_up}");
+    assert!(caught_up.contains("\nlattice_own_stake 1000000000\n"));
+    decide(2).await;
+    eventually(async || metrics().await.contains(&accepted(1)).then_some(())).await;
+}
+
+#[tokio::test]
+async fn of_approvals_that_are_sent_at_once_only_those_that_were_needed_count() {
+    let network = Network::ready().await;
+    let (motion, signed) = motion(&network, 1, 0, new_producer(0));
+    petition(&network, &signed).await.unwrap();
+    let approvals = [0, 2, 3].map(|validator| approval(&network, validator, &motion));
+    let answers = join_all(approvals.iter().map(|it| petition(&network, it))).await;
+    let counted = answers.iter().filter(|answer| **answer == Ok(Outcome::Counted)).count();
+    assert!(counted <= 2 && answers.iter().all(Result::is_ok), "{answers:?}");
+}
