@@ -137,6 +137,10 @@ fn consult_folder(
         true => stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?.known(),
         false => Known::read(genesis.clone(), folder),
     };
+    if is_cut_short {
+        let (file, era) = (DataFile::Handovers, committee.era());
+        tracing::error!("the data folder's file `{file}` is damaged or torn after {era} handovers");
+    }
     let is_ahead = |journal: &_| is_cut_short || Node::era_reached(journal) > committee.era();
     let seat = journal.filter(is_ahead).map(|journal| journal.validator);
     Ok((committee, seat))
@@ -152,10 +156,7 @@ fn place(
     let seat_of = |secret| Some((secret, known.seat_of(&Secret::signing_key(secret))?));
     let recalled = || {
         let seat = seat_of_folder?;
-        let file = DataFile::Handovers;
-        tracing::error!(
-            "the data folder's file `{file}` is damaged, and peers must supply the rest"
-        );
+        tracing::warn!("the data folder has lost the handover that names this key: asking peers");
         Some((&secrets[0], seat))
     };
     if let Some((secret, me)) = secrets.iter().find_map(seat_of).or_else(recalled) {

@@ -144,8 +144,8 @@ impl Courier {
         let (unchecked, partial, expecting, called, forgers, newcomers) = <_>::default();
         Self {
             me,
+            repairs: succession.known().is_cut_short.into(),
             succession,
-            repairs: 0,
             unchecked,
             partial,
             expecting,

@@ -76,6 +76,11 @@ impl StoredSuccession {
     pub fn open(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
         let mut succession = Self::empty(Arc::new(Shelf::new(genesis, disk)));
         let opened = succession.resume().and_then(|()| succession.read_on());
+        if let Err(damage @ StoreError::Corrupt { .. }) = &opened
+            && succession.shelf.has_index_file()
+        {
+            tracing::error!("{damage}");
+        }
         succession.rebuild_after(opened).map(|()| succession)
     }
 
@@ -232,7 +237,9 @@ impl StoredSuccession {
             return Ok(());
         }
         self.places.extend(self.shelf.write(unsaved, &mut self.end)?);
-        if self.unlisted_parts() < UNLISTED_PARTS {
+        let is_relied_on =
+            (self.listed() + 1..=self.current.era()).contains(&self.shelf.most_listed.lock());
+        if self.unlisted_parts() < UNLISTED_PARTS && !is_relied_on {
             return Ok(());
         }
         let (seating, milestones) = (self.current.seating(), Milestones::clone(&self.milestones));

@@ -47,12 +47,15 @@ pub struct Shelf {
     pub genesis: Arc<Committee>,
     /// With how many handovers it lists. A network that has had few needs none.
     index: RwLock<Option<(Database, u64)>>,
+    /// The most that a forgotten index listed. Readers may rely on that many until the era ends.
+    pub most_listed: Mutex<u64>,
     pub damage: Mutex<Option<String>>,
 }
 
 impl Shelf {
     pub fn new(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Self {
-        Self { disk, genesis, index: RwLock::default(), damage: Mutex::default() }
+        let (index, most_listed, damage) = <_>::default();
+        Self { disk, genesis, index, most_listed, damage }
     }
 
     /// Returns the index's checkpoint, of which `count` says how many handovers it covers.
@@ -64,7 +67,10 @@ impl Shelf {
     }
 
     pub fn forget_index(&self) {
-        *self.index.write() = None;
+        if let Some((_, listed)) = self.index.write().take() {
+            let mut most = self.most_listed.lock();
+            *most = listed.max(*most);
+        }
     }
 
     /// The record that begins at `offset`, and where it ends. `None` if it is torn, damaged or of
@@ -163,6 +169,25 @@ impl Shelf {
         })
     }
 
+    /// Without the index, and so slowly. An honest peer must not be blamed for a key meanwhile.
+    fn search_for(&self, key: &Digest, era: u64) -> KeyUse {
+        let mut offset = 0;
+        for _ in 0..era {
+            let Some((handover, end)) = self.record_at(offset) else { return KeyUse::Unknown };
+            let mut new = handover.changes.iter().filter_map(Change::new_identity);
+            if let Some((seat, _)) = new.find(|(_, it)| it.key_digests().contains(key)) {
+                return KeyUse::Seat(seat);
+            }
+            offset = end;
+        }
+        KeyUse::Never
+    }
+
+    /// Whether an index was ever written.
+    pub fn has_index_file(&self) -> bool {
+        self.disk.len(INDEX).is_ok_and(|len| len > 0)
+    }
+
     /// The latest `most` eras before `era` whose handovers changed the seat's keys, oldest first.
     pub fn new_keys(
         &self,
@@ -192,7 +217,7 @@ impl KeyRegister for Shelf {
             (KeyUse::Seat(seat), _) => KeyUse::Seat(seat),
             (_, Ok(Some((seat, brought)))) if brought < era => KeyUse::Seat(seat),
             (_, Ok(_)) => KeyUse::Never,
-            (_, Err(_)) => KeyUse::Unknown,
+            (_, Err(_)) => self.search_for(key, era),
         }
     }
 }

@@ -176,3 +176,37 @@ fn a_lost_write_to_the_index_hides_no_handover_and_no_key() {
         }
     }
 }
+
+/// A node's committee and its API keep such clones until the era ends.
+#[test]
+fn an_earlier_clone_is_whole_again_once_damaged_handovers_are_fetched() {
+    let (disk, long) = (Arc::new(MemoryDisk::new()), succession(10));
+    let mut stored = open(&disk).unwrap();
+    let add_the_rest = |stored: &mut StoredSuccession| {
+        let rest = &long.handovers()[stored.current().era() as usize..];
+        rest.iter().for_each(|handover| stored.push_checked(handover.clone()).unwrap());
+        stored.save().unwrap();
+    };
+    add_the_rest(&mut stored);
+    let clone = stored.clone();
+    let len = disk.len(DataFile::Handovers).unwrap();
+    disk.write_at(DataFile::Handovers, len - 3, b"rot").unwrap();
+    assert!(clone.handovers(9..10).all(|read| read.is_err()) && stored.repair().unwrap());
+    add_the_rest(&mut stored);
+    assert!(clone.handovers(0..99).map(Result::unwrap).eq(long.handovers().iter().cloned()));
+    assert_eq!(clone.current().check_motion(&reuse(ERAS)), Ok(()));
+}
+
+/// Or the node would take a true motion for a forgery, and shun whoever sent it.
+#[test]
+fn a_new_key_passes_while_the_index_awaits_its_repair() {
+    let (disk, long) = (Arc::new(MemoryDisk::new()), succession(5));
+    let mut stored = open(&disk).unwrap();
+    long.handovers().iter().for_each(|handover| stored.push_checked(handover.clone()).unwrap());
+    stored.save().unwrap();
+    let stored = open(&disk).unwrap();
+    disk.set_len(DataFile::HandoverIndex, 0).unwrap();
+    let check = |key| stored.current().check_motion(&reuse(key));
+    assert_eq!([check(4), check(5)], [Err(ChangeError::UsedKey(3)), Ok(())]);
+    assert!(stored.clone().repair().unwrap());
+}
