@@ -28,7 +28,7 @@ pub fn fill(archive: &Archive, peer: &Archive, most: u64) -> Result<(), StoreErr
 }
 
 /// Each verdict is served or said to be missing, and none is denied. Returns how many are missing.
-fn count_missing(archive: &Archive) -> u64 {
+pub fn count_missing(archive: &Archive) -> u64 {
     let is_missing =
         |expected: &_| match archive.find(verdict(*expected).shard, verdict(*expected).slot) {
             Err(StoreError::Missing) => matches!(archive.get(*expected), Err(StoreError::Missing)),

@@ -1,4 +1,5 @@
 mod archive;
+mod background;
 mod crashes;
 mod damage;
 mod folder;
