@@ -1,7 +1,7 @@
 //! This validator as the author of entries: it signs what its lane finds, never twice, and keeps
 //! each entry in the outbox until it is final.
 
-use crate::{outbox::Outbox, timers::TENDED_AT_LEAST_EVERY};
+use crate::{Message, line::Line, outbox::Outbox, timers::TENDED_AT_LEAST_EVERY};
 use lattice_execution::Output;
 use lattice_ledger::{Answer, Ledger};
 use lattice_planner::Planner;
@@ -28,6 +28,7 @@ pub struct Author {
     secret: Secret,
     network: Digest,
     pub outbox: Outbox,
+    pub line: Line,
     /// What the outbox was last tended for, and when.
     tended: Option<(Situation, Instant)>,
 }
@@ -43,7 +44,7 @@ struct Situation {
 
 impl Author {
     pub fn new(me: ValidatorId, secret: Secret, network: Digest) -> Self {
-        Self { me, secret, network, outbox: Outbox::default(), tended: None }
+        Self { me, secret, network, outbox: Outbox::default(), line: Line::default(), tended: None }
     }
 
     /// What it has said and not seen logged, it says again in the same words under the era's key.
@@ -56,7 +57,9 @@ impl Author {
             Entry::Hello(old) => Entry::Hello(secret.sign(network, old.message)),
             Entry::Lanes(old) => Entry::Lanes(secret.sign(network, old.message)),
         };
-        self.outbox.renew(sign_again, |entry| committee.verify_entry(entry).is_ok());
+        let is_signed = |entry: &Entry| committee.verify_entry(entry).is_ok();
+        self.outbox.renew(sign_again, is_signed);
+        self.line.retain(is_signed);
         self.secret = secret;
     }
 
@@ -128,7 +131,7 @@ impl Author {
         ledgers: Ledgers,
         leader: Option<ValidatorId>,
         now: Instant,
-    ) -> Vec<Entry> {
+    ) -> Vec<Message> {
         let Ledgers { settled, tip, parent, .. } = ledgers;
         let ledgers_us = [settled, tip, parent].map(Ledger::now_us);
         let situation = |outbox: &Outbox| Situation { ledgers_us, leader, pending: outbox.len() };
@@ -138,7 +141,11 @@ impl Author {
             return Vec::new();
         }
         self.outbox.review(ledgers);
+        self.line.review(settled);
         self.tended = Some((situation(&self.outbox), now));
-        leader.map_or_else(Vec::new, |leader| self.outbox.due(leader, parent, now))
+        let Some(leader) = leader else { return Vec::new() };
+        let entries = Some(self.outbox.due(leader, parent, now)).filter(|it| !it.is_empty());
+        let waiting = Some(self.line.due(leader, parent, now)).filter(|it| !it.is_empty());
+        waiting.map(Message::Waiting).into_iter().chain(entries.map(Message::Entries)).collect()
     }
 }

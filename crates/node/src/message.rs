@@ -1,7 +1,7 @@
 //! Everything that validators send one another.
 
 use bytes::Bytes;
-use lattice_protocol::{Digest, Entry, Petition, ValidatorId};
+use lattice_protocol::{Block, Digest, Entry, Petition, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub enum Message {
     Fetched(Fetched),
     /// For the next leader to log. They replace those that the sender offered before.
     Petitions(Vec<Petition>),
+    /// Blocks for the next leader to log, and how many microseconds each has waited at the sender.
+    Waiting(Vec<(Signed<Block>, u64)>),
 }
 
 impl Message {

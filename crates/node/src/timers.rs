@@ -41,6 +41,12 @@ pub const STRANDED_FOR_US: u64 = 12_000_000;
 /// A block waits this long for the lanes and the log to have room, and then its client is told to
 /// send it again. Leaders can give turns only to the blocks that they hold.
 pub const DOOR_WAIT_US: u64 = 2_000_000;
+/// Most blocks are logged sooner, and leaders need not hear of their waits.
+pub const LINE_TOLD_AFTER: Duration = ms(2000);
+/// A client that honours `Retry-After` sends its block again within this.
+pub const LINE_ASKED_WITHIN: Duration = ms(3000);
+/// Between copies to one leader, which keeps them while it leads.
+pub const LINE_TOLD_EVERY: Duration = ms(5000);
 /// A leader looks this often for entries that should not wait for its usual pace.
 pub const POOL_WATCHED_EVERY: Duration = ms(25);
 /// On a slow network a vote waits so long at most for the lane's answers. Most blocks take less.

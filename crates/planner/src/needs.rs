@@ -1,6 +1,6 @@
 //! How much each entry that a leader holds is needed (W11).
 
-use crate::{Planner, Priority, demand::reports_lacking, margins::Goal};
+use crate::{Planner, Priority, demand::reports_lacking, door::Waits, margins::Goal};
 use lattice_ledger::{Ledger, OpenBlock, Standing};
 use lattice_protocol::{Entry, Finding, PassCause, ValidatorId};
 use std::collections::BTreeMap;
@@ -71,12 +71,19 @@ impl Planner {
     }
 
     /// Goes by all that the leader holds, and keeps what goes into the batch, the most needed first.
-    pub(crate) fn weigh(&self, ledger: &Ledger, candidates: &mut Vec<Candidate>, limit: usize) {
+    pub(crate) fn weigh(
+        &self,
+        ledger: &Ledger,
+        candidates: &mut Vec<Candidate>,
+        waits: &Waits,
+        limit: usize,
+    ) {
         let place = |candidate: &Candidate| match candidate.entry {
             Entry::Block(block) => Some((block.message.shard, block.message.slot)),
             _ => None,
         };
-        let admitted = self.admit(ledger, &candidates.iter().filter_map(place).collect());
+        let wait = |place| (place, waits.get(&place).copied().unwrap_or(0));
+        let admitted = self.admit(ledger, &candidates.iter().filter_map(place).map(wait).collect());
         candidates.retain(|it| place(it).is_none_or(|place| admitted.contains(&place)));
         let is_dear = self.forecast.are_heights_dear(&self.settings);
         let is_tight = candidates.len() > limit;

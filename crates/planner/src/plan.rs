@@ -3,6 +3,7 @@
 use crate::{
     Peers, Planner, Settings,
     demand::{self, Depth},
+    door::Ticket,
     forecast::Forecast,
     lateness::Lateness,
     shares::{Share, Shares},
@@ -16,16 +17,13 @@ pub(crate) struct Plan {
     pub block: BlockRef,
     /// Lanes and leaders serve blocks in the order of these log times.
     pub turn_us: u64,
-    /// Its turn if its shard were not often blamed.
-    own_turn_us: u64,
+    ticket: Ticket,
     /// A median machine's time for one answer.
     pub work_us: u64,
     /// From its head start or its dispute on.
     pub crew: Option<Crew>,
     /// W3: most of the answers that are due have come, so the rest are to blame for their silence.
     pub is_answerable: bool,
-    /// W10: its data has been kept from so many that it takes several blocks' runs.
-    is_withheld: bool,
     pub peers: Peers,
     pub shares: Shares,
 }
@@ -50,15 +48,14 @@ pub(crate) fn may_answer(open: &OpenBlock, validator: ValidatorId) -> bool {
 }
 
 impl Plan {
-    fn new(open: &OpenBlock, turn_us: u64, validators: u16) -> Self {
+    fn new(open: &OpenBlock, ticket: Ticket, validators: u16) -> Self {
         Self {
             block: open.reference,
-            turn_us,
-            own_turn_us: turn_us,
+            turn_us: 0,
+            ticket,
             work_us: 0,
             crew: None,
             is_answerable: false,
-            is_withheld: false,
             peers: Peers::default(),
             shares: Shares::new(validators),
         }
@@ -90,15 +87,16 @@ impl Plan {
         [asked, answered, overdue]
     }
 
-    /// A third that passes makes a good block take twice its margin in runs, and hardly ever four times.
-    fn looks_withheld(&self, rules: &Rules, open: &OpenBlock, lateness: &Lateness) -> bool {
-        let is_starved = |&(id, &answer): &(ValidatorId, &Answer)| {
-            answer == Answer::Unable && !lateness.is_written_off(id)
+    /// W10: a median machine's time for the answers that its margins have had. Hedges and rescues
+    /// are not its producer's doing, and the written off may answer without running it.
+    fn cost_us(&self, rules: &Rules, open: &OpenBlock, lateness: &Lateness) -> u64 {
+        let run_us = |share: &Share| match open.answer(share.validator) {
+            _ if !share.was_seated || lateness.is_written_off(share.validator) => 0,
+            Answer::Silent | Answer::Unable => 0,
+            Answer::Refuses => rules.check_depth_us(),
+            _ => self.work_us,
         };
-        let most = 4 * usize::from(accepting_margin(rules));
-        open.evidence.len() > most
-            && open.evidence.iter().filter(|it| self.share(it.validator).was_asked).count() > most
-            && 4 * (0..).zip(&open.answers).filter(is_starved).count() > most
+        self.shares.iter().map(run_us).sum()
     }
 
     fn review_crew(&mut self, settings: &Settings, ledger: &Ledger, open: &OpenBlock, doubt: bool) {
@@ -126,12 +124,14 @@ impl Planner {
         self.plans.reserve(ledger.open_blocks().len());
         let absences = vec![OnceCell::new(); ledger.validators().len()];
         let is_absent = |id| *absences[usize::from(id)].get_or_init(|| ledger.is_absent(id));
+        let hoped = (0..ledger.rules().validators).filter(|&id| !lateness.is_written_off(id));
+        let lanes = hoped.count() as u64;
         for open in ledger.open_blocks() {
             let (rules, BlockRef { shard, slot, .. }) = (ledger.rules_of(open), open.reference);
             while old.next_if(|it| (it.block.shard, it.block.slot) < (shard, slot)).is_some() {}
-            let mut plan = old.next_if(|it| it.block == open.reference).unwrap_or_else(|| {
-                Plan::new(open, door.take_turn(settings, open), rules.validators)
-            });
+            let mut plan = old
+                .next_if(|it| it.block == open.reference)
+                .unwrap_or_else(|| Plan::new(open, door.ticket(settings, open), rules.validators));
             let seat_work_us = |plan: &Plan| demand::seat_work_us(rules, open, plan, self.usual_us);
             let had_crew = plan.crew.is_some_and(|crew| crew.is_wanted);
             if !had_crew {
@@ -157,18 +157,13 @@ impl Planner {
                 None => plan.work_us,
             };
             if open.dispute().is_none() {
-                if !plan.is_withheld && plan.looks_withheld(rules, open, lateness) {
-                    plan.is_withheld = true;
-                    door.blame(settings, shard);
-                }
-                // More than can lie have run it, so it is not like those that its shard is blamed for.
-                let is_sound = approvals > rules.faulty();
-                if is_sound && !plan.is_withheld {
-                    plan.turn_us = plan.own_turn_us;
-                } else if plan.is_withheld || door.is_often_blamed(settings, shard) {
-                    plan.turn_us = open.logged_us + settings.last_turn_us;
-                }
+                let free_us =
+                    settings.free_runs.of(u64::from(accepting_margin(rules)) * rules.back_limit_us);
+                let excess_us = plan.cost_us(rules, open, lateness).saturating_sub(free_us);
+                let surcharge_us = settings.surcharge * excess_us * u64::from(rules.shards) / lanes;
+                door.surcharge(open, &mut plan.ticket, surcharge_us);
             }
+            plan.turn_us = door.turn_us(settings, open, plan.ticket);
             let was_asked = |id| plan.share(id).was_asked;
             plan.peers = plan.peers.follow(ledger, open, asked, was_asked, is_absent);
             plan.shares.clear_tasks();

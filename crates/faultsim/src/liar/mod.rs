@@ -189,7 +189,7 @@ impl Tap for Liar {
         }
         self.heard.push(message.clone());
         let censors = self.plays(Trick::Censor) || self.plays(Trick::Dawdle);
-        let is_censored = censors && matches!(message, Message::Entries(_));
+        let is_censored = censors && matches!(message, Message::Entries(_) | Message::Waiting(_));
         let is_uncollected = self.plays(Trick::NeverFinalize) && is_finalize_vote(&message);
         (!is_censored && !is_uncollected).then_some(message)
     }

@@ -1,12 +1,10 @@
 //! Entries on their way to the log: from the lane, from clients, and from peers to a leader.
 
 use super::Node;
-use crate::{
-    Message, NodeError, author::Ledgers, chain::Chain, handle::Submission, record::Record,
-};
+use crate::{NodeError, author::Ledgers, chain::Chain, handle::Submission, record::Record};
 use lattice_execution::Output;
 use lattice_ordering::{Overlay, TERM_VIEWS};
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{Block, Entry, Signed, ValidatorId};
 use tokio::time::Instant;
 
 pub(super) fn ledgers<'a>(chain: &'a Chain, overlay: &Overlay) -> Ledgers<'a> {
@@ -48,6 +46,9 @@ impl Node {
         if self.seat.committee.era() > 0 && self.seat.committee.verify_entry(&entry).is_err() {
             return;
         }
+        if let Entry::Block(block) = entry {
+            self.author.line.join(block, Instant::now());
+        }
         self.author.outbox.add_from_client(entry, reply, self.chain.tip().header.time_us);
         self.may_advance = true;
     }
@@ -71,9 +72,8 @@ impl Node {
             self.sign_outputs()?;
         }
         let leader = self.overlay.leader(self.overlay.next_proposal());
-        let entries = self.author.tend(ledgers(&self.chain, &self.overlay), leader, now);
-        if !entries.is_empty() {
-            self.network.send(leader.into_iter().collect(), Message::Entries(entries));
+        for message in self.author.tend(ledgers(&self.chain, &self.overlay), leader, now) {
+            self.network.send(leader.into_iter().collect(), message);
         }
         Ok(())
     }
@@ -81,6 +81,12 @@ impl Node {
     pub(super) fn on_entries(&mut self, from: ValidatorId, entries: Vec<Entry>) {
         if self.leads_soon() {
             self.leading.pool.add(from, entries);
+        }
+    }
+
+    pub(super) fn on_waiting(&mut self, from: ValidatorId, blocks: Vec<(Signed<Block>, u64)>) {
+        if self.leads_soon() {
+            self.leading.pool.add_waiting(from, blocks, self.chain.tip().ledger.now_us());
         }
     }
 

@@ -87,6 +87,7 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
     let (ballot, parent) = (secret.sign(COMMITTEE.id(), vote.ballot), Some(quorum.clone()));
     let proposal = Proposal { ticket, ballot, parent, batch: batch.clone() };
     let progress = Progress { view: u64::MAX, notarized: u64::MAX, finalized: u64::MAX };
+    let Entry::Block(waiting) = block(0, 1, 1) else { unreachable!() };
     let ordering = [
         ordering::Message::Proposal { proposal: Box::new(proposal), relay_to: vec![1, 2] },
         ordering::Message::Vote(vote),
@@ -95,6 +96,7 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
     ];
     for message in ordering.map(Message::Ordering).into_iter().chain([
         Message::Entries(longest_entries(1).to_vec()),
+        Message::Waiting(vec![(waiting, u64::MAX)]),
         Message::Fetch(Fetch {
             item: Item::Snapshot { digest },
             transfer: 1,

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod damage;
+mod door;
 mod eras;
 mod rivals;
 mod snapshots;

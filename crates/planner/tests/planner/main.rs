@@ -1,5 +1,6 @@
 mod company;
 mod crews;
+mod door;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
 #[path = "../../../ledger/tests/ledger/harness.rs"]
 mod harness;

@@ -48,43 +48,6 @@ fn a_flood_of_blocks_neither_fills_a_batch_nor_delays_another_peers_entry() {
 }
 
 #[test]
-fn a_shards_new_blocks_overtake_its_backlog_which_then_goes_oldest_first() {
-    let (mut pool, mut net) = (Pool::default(), Planned::new(90, 1, 1));
-    pool.add(0, (0..100).map(|slot| entry(0, slot, 1)).collect());
-    let mut next_batch = || {
-        let entries = select(&mut pool, &net, ROOMY).entries;
-        net.act(|net| net.log(&entries));
-        let open: Vec<_> = net.net.ledger.open_blocks().map(|open| open.reference).collect();
-        open.iter().for_each(|&block| net.report(&net.net.order(block), block, valid(400)));
-        Vec::from_iter(open.iter().map(|block| block.slot))
-    };
-    assert_eq!([next_batch(), next_batch()], [vec![0, 1, 2, 3, 97, 98, 99], vec![4, 5, 6, 7]]);
-}
-
-#[test]
-fn they_overtake_a_heavy_one_of_over_twelve_slots_counting_its_open_blocks() {
-    let is_overtaken = |shards: u16, highest: u32| {
-        let (mut pool, mut net) = (Pool::default(), Planned::new(4, 1, 1));
-        let blocks = |slots: std::ops::Range<u32>| {
-            Vec::from_iter(slots.flat_map(|slot| (0..shards).map(move |at| entry(at, slot, 1))))
-        };
-        net.act(|net| net.log(&blocks(0..4)));
-        pool.add(0, blocks(4..highest + 1));
-        select(&mut pool, &net, ROOMY).entries.contains(&entry(0, highest - 2, 1))
-    };
-    assert!(is_overtaken(20, 13));
-    assert!(!is_overtaken(20, 12) && !is_overtaken(1, 13));
-}
-
-#[test]
-fn a_busy_shards_last_place_goes_to_a_block_that_was_overtaken() {
-    let (mut pool, mut net) = (Pool::default(), Planned::new(90, 1, 1));
-    net.act(|net| net.log(&Vec::from_iter((100..107).map(|slot| entry(0, slot, 1)))));
-    pool.add(0, vec![entry(0, 107, 1), entry(0, 50, 1)]);
-    assert_eq!(select(&mut pool, &net, ROOMY).entries, [entry(0, 50, 1)]);
-}
-
-#[test]
 fn with_the_lanes_full_a_shard_gets_only_its_sure_places() {
     let mut net = Planned::new(4, 1, 1);
     let full: Vec<_> = (0..80).map(|nth| entry(nth / 2, u32::from(nth), 1)).collect();

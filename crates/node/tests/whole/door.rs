@@ -1,0 +1,60 @@
+//! Clients of a full shard. Its blocks are all rejected, so it has a free place every 5 s.
+
+use crate::cluster::{Cluster, pass};
+use lattice_ledger::Standing;
+use lattice_protocol::{Block, Entry, HexBytes, Secret};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{task::JoinSet, time::Instant};
+
+const CLIENTS: usize = 7;
+const BLOCKS: u32 = 24;
+
+/// Each client sends a block until it is logged, and then the next. It tries another node each time if it `hops`.
+async fn longest_wait(slot_of: fn(u32) -> u32, hops: bool) -> Duration {
+    let (cluster, made) = (Cluster::started(1), Arc::new(AtomicU32::new(0)));
+    pass(5).await;
+    let mut clients = JoinSet::new();
+    for mut node in 0..CLIENTS {
+        let nodes = [0, 1, 2, 3].map(|node| cluster.node(node).clone());
+        let (network, made) = (*cluster.committee.id(), made.clone());
+        clients.spawn(async move {
+            let mut longest = Duration::ZERO;
+            while let nth @ ..BLOCKS = made.fetch_add(1, Relaxed) {
+                let (salt, result, start) = (HexBytes([0; 32]), HexBytes([0; 32]), Instant::now());
+                let block = Block { shard: 0, slot: slot_of(nth), units: 1, salt, result };
+                let entry = Entry::Block(Secret::test_producer(0, 0).sign(&network, block));
+                while !matches!(
+                    nodes[node % 4].submit(entry).await,
+                    Ok(Standing::Admissible | Standing::Repeat)
+                ) {
+                    node += usize::from(hops);
+                    pass(1).await;
+                }
+                longest = longest.max(start.elapsed());
+            }
+            longest
+        });
+    }
+    clients.join_all().await.into_iter().max().unwrap()
+}
+
+/// Its own turn and the other clients', and two that may pass it.
+const LONGEST: Duration = Duration::from_secs(5 * (CLIENTS as u64 + 2));
+
+#[tokio::test(start_paused = true)]
+async fn blocks_whose_slots_are_far_apart_get_a_full_shards_places_in_turn() {
+    let wait = longest_wait(|nth| 1500 * nth, false).await;
+    assert!(wait <= LONGEST, "{wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_do_those_whose_slots_fall_and_whose_clients_go_from_node_to_node() {
+    let wait = longest_wait(|nth| 1000 - nth, true).await;
+    assert!(wait <= LONGEST, "{wait:?}");
+}

@@ -1,0 +1,115 @@
+//! W10: the order in which a leader logs waiting blocks.
+
+use crate::{harness::*, planned::Planned};
+use lattice_ledger::OPEN_BLOCKS_MAX;
+use lattice_planner::Pool;
+use lattice_protocol::*;
+
+/// Increasing, far apart, with a stray high one, decreasing, and scattered.
+const NUMBERINGS: [fn(u32) -> u32; 5] = [
+    |nth| nth,
+    |nth| 6000 * nth,
+    |nth| if nth == 1 { u32::MAX } else { nth },
+    |nth| 1000 - nth,
+    |nth| nth.wrapping_mul(2_654_435_761),
+];
+
+/// One shard with a single free place, and a leader's pool.
+struct Full {
+    net: Planned,
+    pool: Pool,
+}
+
+impl Full {
+    fn new() -> Self {
+        let mut net = Planned::new(90, 1, 1);
+        net.planner.settings.sure_places = OPEN_BLOCKS_MAX;
+        let slots = 3_000_001..3_000_000 + OPEN_BLOCKS_MAX as u32;
+        let open = Vec::from_iter(slots.map(|slot| Entry::Block(signed(block(0, slot)))));
+        net.act(|net| net.log(&open));
+        Self { net, pool: Pool::default() }
+    }
+
+    fn offer(&mut self, peer: ValidatorId, slot: u32, waited_us: u64) {
+        let now_us = self.net.net.ledger.now_us();
+        self.pool.add_waiting(peer, vec![(signed(block(0, slot)), waited_us)], now_us);
+    }
+
+    /// Logs the next block and accepts it, which frees the place again.
+    fn next(&mut self) -> u32 {
+        let Planned { net, planner } = &self.net;
+        let entries = self.pool.select(&net.ledger, planner, 100, |_| true).entries;
+        let [Entry::Block(logged)] = entries[..] else { panic!("{entries:?}") };
+        self.net.act(|net| net.log(&entries));
+        let logged = logged.message.reference();
+        self.net.report(&self.net.net.order(logged), logged, valid(400));
+        logged.slot
+    }
+}
+
+#[test]
+fn a_backlog_that_can_keep_its_minute_goes_oldest_first_whatever_its_slots() {
+    for slot_of in NUMBERINGS {
+        let mut full = Full::new();
+        (0..15).for_each(|nth| full.offer(0, slot_of(nth), u64::from(55 - 3 * nth) * SECOND));
+        let logged = [(); 15].map(|()| full.next());
+        // A turn is kept for the lowest slot, so one block may pass the others.
+        let is_in_turn =
+            |nth: usize| logged.iter().take(nth + 2).any(|&it| it == slot_of(nth as u32));
+        assert!((0..15).all(is_in_turn), "{logged:?}");
+    }
+}
+
+#[test]
+fn new_blocks_overtake_one_that_cannot_but_it_keeps_some_turns() {
+    for slot_of in NUMBERINGS {
+        let mut full = Full::new();
+        (0..3).for_each(|nth| full.offer(0, slot_of(nth), u64::from(300 - nth) * SECOND));
+        let mut overtaken = 0;
+        for nth in 3..3 + 3 * 32 {
+            full.offer(1, slot_of(nth), 0);
+            let next = full.next();
+            overtaken += usize::from((0..3).any(|old| slot_of(old) == next));
+            assert!(nth > 3 || next == slot_of(nth));
+        }
+        assert_eq!(overtaken, 3);
+    }
+}
+
+#[test]
+fn a_peer_that_lies_about_waits_cannot_starve_a_block() {
+    for claimed_us in [50 * SECOND, u64::MAX] {
+        let mut full = Full::new();
+        full.offer(0, 0, 10 * SECOND);
+        let mut next = |slot| {
+            full.offer(1, slot, claimed_us);
+            full.next()
+        };
+        assert!((1..=32).any(|slot| next(slot) == 0));
+    }
+}
+
+#[test]
+fn a_leader_keeps_a_waiting_block_until_its_shard_has_a_place() {
+    let Full { mut net, mut pool } = Full::new();
+    let last = block(0, 1);
+    net.act(|net| net.log_one(Entry::Block(signed(last))));
+    pool.add_waiting(0, vec![(signed(block(0, 2)), 0)], 0);
+    let mut select =
+        |net: &Planned| pool.select(&net.net.ledger, &net.planner, 9, |_| true).entries;
+    assert_eq!(select(&net), []);
+    net.report(&net.net.order(last.reference()), last.reference(), valid(400));
+    assert_eq!(select(&net), [Entry::Block(signed(block(0, 2)))]);
+}
+
+#[test]
+fn a_forged_waiting_block_names_its_sender_and_takes_no_place() {
+    let Full { net, mut pool } = Full::new();
+    let forged = Signed { message: block(0, 1), signature: HexBytes([1; 64]) };
+    pool.add_waiting(1, vec![(forged, 50 * SECOND)], 0);
+    pool.add_waiting(2, vec![(signed(block(0, 2)), 0)], 0);
+    let are_signed = |entries: &[Entry]| !entries.contains(&Entry::Block(forged));
+    let selection = pool.select(&net.net.ledger, &net.planner, 9, are_signed);
+    assert_eq!(selection.entries, [Entry::Block(signed(block(0, 2)))]);
+    assert_eq!(selection.forgers, [1]);
+}
