@@ -282,6 +282,7 @@ impl Node {
                 self.overlay.receive(from, message, now);
             }
             Message::Entries(entries) => self.on_entries(from, entries),
+            Message::Waiting(blocks) => self.on_waiting(from, blocks),
             Message::Petitions(petitions) => self.on_petitions(from, petitions),
             Message::Fetch(fetch) => self.on_fetch(from, fetch, now),
             Message::Fetched(fetched) => self.on_fetched(from, fetched, now)?,
