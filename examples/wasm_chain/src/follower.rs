@@ -6,7 +6,8 @@ use lattice_api::{
     wire::{ErrorCode, ProvedVerdict},
 };
 use lattice_protocol::{
-    Committee, Decision, Genesis, Handover, HexBytes, Succession, ValidatorId, Verdict, era_of,
+    Change, Committee, Decision, Genesis, Handover, HexBytes, Succession, ValidatorId, Verdict,
+    era_of,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
@@ -32,9 +33,11 @@ struct Books {
     next: u64,
     /// The highest accepted slot of each shard.
     heads: BTreeMap<u16, u32>,
-    /// What each seat has lost, under all its operators.
+    /// What each seat's present operator has lost.
     stake_lost: BTreeMap<ValidatorId, u64>,
-    /// Who pays for that, by the key that signed the slashed report.
+    /// How many handovers `stake_lost` takes account of. Books of 0.3.0 do not say.
+    era: Option<usize>,
+    /// Every slash, by the key that signed the report, even if it has left its seat since.
     #[serde(default)]
     owed_by_key: BTreeMap<HexBytes<32>, u64>,
 }
@@ -47,6 +50,15 @@ pub enum Fault {
 }
 
 impl Books {
+    /// A new operator starts with a whole stake.
+    fn follow(&mut self, handovers: &[Handover]) {
+        let known = self.era.replace(handovers.len()).unwrap_or(handovers.len());
+        let changes = handovers.iter().skip(known).flat_map(|handover| &handover.changes);
+        for seat in changes.filter(|it| it.gives_a_seat()).filter_map(Change::validator) {
+            self.stake_lost.remove(&seat);
+        }
+    }
+
     fn apply(&mut self, verdict: &Verdict, succession: &Succession) -> anyhow::Result<()> {
         anyhow::ensure!(verdict.sequence == self.next, "it left out verdict {}", self.next);
         self.next += 1;
@@ -59,7 +71,11 @@ impl Books {
             let signer = report.and_then(|report| succession.signer_of(verdict, report));
             let key = signer.context("a slashed report has no signer")?.identity.signing_key;
             *self.owed_by_key.entry(key).or_default() += penalty.lost;
-            *self.stake_lost.entry(penalty.validator).or_default() += penalty.lost;
+            let tenures = succession.tenures(penalty.validator);
+            let mut later = tenures.iter().skip_while(|it| it.identity.signing_key != key).skip(1);
+            if !later.any(|tenure| tenure.is_new_operator) {
+                *self.stake_lost.entry(penalty.validator).or_default() += penalty.lost;
+            }
         }
         Ok(())
     }
@@ -100,6 +116,7 @@ impl Follower {
     fn take(&mut self, page: Vec<ProvedVerdict>) -> anyhow::Result<Vec<Verdict>> {
         let (mut books, mut taken) = (self.books.clone(), Vec::new());
         page.iter().try_for_each(|proved| self.succession.extend(&proved.proof.handovers))?;
+        books.follow(self.succession.handovers());
         for ProvedVerdict { verdict, proof } in page {
             self.succession.verify(&proof, &verdict)?;
             // Retired keys may have made it. A node that is only behind will soon have a later proof.
@@ -195,6 +212,21 @@ mod tests {
         follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap();
         let retired = read(&vectors["genesis"]["validators"][0]["identity"]["signing_key"]);
         assert_eq!(follower.books.owed_by_key, [(retired, 1_000_000_000)].into());
+    }
+
+    #[test]
+    fn a_new_operator_has_lost_nothing_by_its_seats_past() {
+        let (folder, vectors) = (TempDir::new().unwrap(), vectors());
+        let mut follower = follower(&folder);
+        // The second handover gives seat 1 away, and seat 0 has only rotated its keys.
+        (follower.books.era, follower.books.stake_lost) = (Some(0), [(1, 7)].into());
+        let proved: ProvedVerdict = read(&vectors["verdict_of_era_2"]);
+        follower.take(vec![proved.clone()]).unwrap();
+        let mut late_slash = Verdict { sequence: 6, ..proved.verdict };
+        late_slash.penalties.as_mut().unwrap()[0].validator = 1;
+        follower.books.apply(&late_slash, &follower.succession).unwrap();
+        assert_eq!(follower.books.stake_lost, [(0, 1_000_000_000)].into());
+        assert_eq!(follower.books.owed_by_key.len(), 2);
     }
 
     #[tokio::test]

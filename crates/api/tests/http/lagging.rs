@@ -1,12 +1,13 @@
 //! A node gives the last word only on what it knows, however far it lags and whichever keys have changed.
 
 use crate::network::{Network, SEED, eventually, reading};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all};
 use lattice_api::{
     client::ClientError,
-    wire::{ErrorCode, Outcome, Stage},
+    wire::{ErrorCode, Health, Outcome, Stage},
 };
 use lattice_protocol::{Approval, Block, Change, Finding, Motion, Petition, Secret, Signed};
+use std::time::Duration;
 
 const CUT_OFF: u16 = 3;
 
@@ -203,4 +204,27 @@ async fn of_approvals_that_are_sent_at_once_only_those_that_were_needed_count() 
     let answers = join_all(approvals.iter().map(|it| petition(&network, it))).await;
     let counted = answers.iter().filter(|answer| **answer == Ok(Outcome::Counted)).count();
     assert!(counted <= 2 && answers.iter().all(Result::is_ok), "{answers:?}");
+}
+
+#[tokio::test]
+async fn a_forked_node_does_not_pass_the_end_of_its_history_for_the_networks() {
+    let mut network = Network::ready().await;
+    let mut stream = network.client(CUT_OFF).events(None).await.unwrap();
+    network.cut_off(CUT_OFF, true);
+    (0..3).for_each(|validator| network.stop(validator));
+    for validator in 0..3 {
+        network.start_afresh(validator).await;
+    }
+    let view = |node: usize| network.members[node].handle.stats().view;
+    eventually(async || (view(0) > view(CUT_OFF.into()) + 4).then_some(())).await;
+    network.cut_off(CUT_OFF, false);
+    let stray = network.client(CUT_OFF);
+    let is_forked = async || matches!(stray.health().await, Ok(Health::Forked { .. }));
+    eventually(async || is_forked().await.then_some(())).await;
+
+    let forked = Some(Some(ErrorCode::Forked));
+    assert_eq!(stray.verdicts(0, 1).await.err().map(code), forked);
+    assert_eq!(stray.events(None).await.err().map(code), forked);
+    let ended = async { while stream.next().await.is_some() {} };
+    tokio::time::timeout(Duration::from_secs(120), ended).await.expect("the stream goes on");
 }

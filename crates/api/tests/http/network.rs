@@ -98,6 +98,37 @@ pub fn reading(finding: Finding, time_ms: u64) -> Reading {
     Reading { finding, time_us: time_ms * 1000, ratio_ppm: 1_000_000, probe_ns: 1_000_000 }
 }
 
+impl Member {
+    /// With empty disks.
+    async fn start(committee: &Arc<Committee>, me: ValidatorId) -> Self {
+        let address = committee.genesis().validators[usize::from(me)].address.parse().unwrap();
+        let socket = UdpSocket::bind(address, committee.genesis()).unwrap();
+        let (sender, outputs) = mpsc::channel(16);
+        let is_cut = Arc::<AtomicBool>::default();
+        let disk = Arc::new(MemoryDisk::new());
+        let (handle, node) = lattice_node::start(Setup {
+            keyring: None,
+            committee: committee.clone(),
+            secret: Secret::test_validator(SEED, me),
+            disk: disk.clone(),
+            signing: Arc::new(MemorySigningDisk::default()),
+            socket: Box::new(Cable { socket, is_cut: is_cut.clone() }),
+            tap: None,
+            worker: Box::new(Greeter { me, outputs: sender, was_due: false }),
+            outputs,
+            seed: [me as u8; 32],
+        })
+        .unwrap();
+        let listener = TcpListener::bind(ANY_PORT).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let router =
+            lattice_api::router(handle.clone(), Arc::default(), || 0, lattice_pages::routes());
+        tokio::spawn(lattice_api::serve(listener, router));
+        let client = Client::new(&format!("http://{address}"));
+        Self { client, address, handle, disk, is_cut, node: tokio::spawn(node.run()) }
+    }
+}
+
 impl Network {
     /// Starts only the first `running` validators, and does not wait for them.
     pub async fn partly(running: ValidatorId) -> Self {
@@ -116,37 +147,7 @@ impl Network {
         let mut members = Vec::new();
         for (me, reservation) in (0..running).zip(reserved) {
             drop(reservation);
-            let socket = UdpSocket::bind(addresses[usize::from(me)], committee.genesis()).unwrap();
-            let (sender, outputs) = mpsc::channel(16);
-            let is_cut = Arc::<AtomicBool>::default();
-            let disk = Arc::new(MemoryDisk::new());
-            let (handle, node) = lattice_node::start(Setup {
-                keyring: None,
-                committee: committee.clone(),
-                secret: Secret::test_validator(SEED, me),
-                disk: disk.clone(),
-                signing: Arc::new(MemorySigningDisk::default()),
-                socket: Box::new(Cable { socket, is_cut: is_cut.clone() }),
-                tap: None,
-                worker: Box::new(Greeter { me, outputs: sender, was_due: false }),
-                outputs,
-                seed: [me as u8; 32],
-            })
-            .unwrap();
-            let listener = TcpListener::bind(ANY_PORT).await.unwrap();
-            let address = listener.local_addr().unwrap();
-            let router =
-                lattice_api::router(handle.clone(), Arc::default(), || 0, lattice_pages::routes());
-            tokio::spawn(lattice_api::serve(listener, router));
-            let client = Client::new(&format!("http://{address}"));
-            members.push(Member {
-                client,
-                address,
-                handle,
-                disk,
-                is_cut,
-                node: tokio::spawn(node.run()),
-            });
+            members.push(Member::start(&committee, me).await);
         }
         Self { committee, members }
     }
@@ -173,6 +174,13 @@ impl Network {
 
     pub fn cut_off(&self, validator: ValidatorId, is_cut: bool) {
         self.members[usize::from(validator)].is_cut.store(is_cut, Ordering::Relaxed);
+    }
+
+    pub async fn start_afresh(&mut self, validator: ValidatorId) {
+        self.stop(validator);
+        let member = &mut self.members[usize::from(validator)];
+        _ = (&mut member.node).await;
+        *member = Member::start(&self.committee, validator).await;
     }
 
     pub fn stop(&self, validator: ValidatorId) {
