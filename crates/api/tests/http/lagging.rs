@@ -184,7 +184,7 @@ async fn a_node_that_has_caught_up_counts_only_what_is_new() {
         format!("lattice_verdicts_total{{decision=\"accept\",disputed=\"false\"}} {count}\n")
     };
     decide(1).await;
-    assert!(!metrics().await.contains("lattice_own_stake"), "that would be the genesis's");
+    assert!(metrics().await.contains("\nlattice_own_stake NaN\n"), "it has only the genesis");
 
     network.cut_off(CUT_OFF, false);
     eventually(async || network.client(CUT_OFF).verdict(0, 1).await.ok().flatten()).await;
