@@ -143,13 +143,13 @@ groups:
         expr: max by (job) (increase(lattice_alarms_total{kind="overloaded"}[10m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Blocks are coming faster than they get their verdicts"
+          summary: "A shard had no place left for a block, or a block waited for over 55 s"
 
       - alert: LatticeUnchecked
         expr: max by (job) (increase(lattice_alarms_total{kind="unchecked"}[10m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A block was rejected because no validator answered on it"
+          summary: "A block was rejected because it had no new answer for five minutes"
 
       - alert: LatticeQuorumAtRisk
         expr: >-

@@ -207,14 +207,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: lattice, severity: warning}
             exp_annotations:
-              summary: Blocks are coming faster than they get their verdicts
+              summary: A shard had no place left for a block, or a block waited for over 55 s
       - {alertname: LatticeUnchecked, eval_time: 10m}
       - alertname: LatticeUnchecked
         eval_time: 15m
         exp_alerts:
           - exp_labels: {job: lattice, severity: critical}
             exp_annotations:
-              summary: A block was rejected because no validator answered on it
+              summary: A block was rejected because it had no new answer for five minutes
       - {alertname: LatticeFewPeers, eval_time: 10m}
       - alertname: LatticeFewPeers
         eval_time: 15m

@@ -20,6 +20,6 @@ test("900 validators fit a phone, and the legend counts what the table flags", a
     `${900 - count(/absent|benched/)} in good standing`,
     ...["absent", "benched", "slashed"].map((flag) => `${count(new RegExp(flag))} ${flag}`),
   ]);
-  assert.deepEqual([count(/never/), count(/in 50 min/)], [50, 16]);
+  assert.deepEqual([count(/only if the bench is full/), count(/in 50 min/)], [50, 16]);
   await assertFitsAPhone(page);
 });

@@ -63,8 +63,14 @@ test("an undisputed block says what it waits for, and open blocks are listed old
   assert.ok(waiting);
   await page.goto(`${node}/blocks/${name(waiting)}`);
   const text = await page.locator("main").innerText();
-  assert.match(await page.locator("#summary").innerText(), /waits for (backers|checkers): .*[1-9] more/);
-  assert.match(await page.locator("#awaited").innerText(), /^It awaits validators \d/);
+  const summary = await page.locator("#summary").innerText();
+  const { needs } = await getJson(`${node}/v1/blocks/${name(waiting)}`);
+  if (waiting.phase === "backing" && needs === 0) {
+    assert.match(summary, /waits for its tie to be broken: .* in \d+ s at the latest/);
+  } else {
+    assert.match(summary, /waits for (backers|checkers): .*[1-9] more/);
+    assert.match(await page.locator("#awaited").innerText(), /^It awaits validators? \d/);
+  }
   assert.ok(Number(/In the log for\s+([\d.]+) s/.exec(text)?.[1]) >= OUTAGE_S, text);
   assert.doesNotMatch(text, /a quorum is/);
   assert.deepEqual(problems, []);
@@ -100,7 +106,7 @@ test("a dispute that spans an outage shows its real length, and its alarm one ca
     const { page, problems } = await openTab(t, api);
     await eventually(async () => (await fetch(`${api}/v1/verdicts/${name(disputed)}`)).ok || undefined);
     await page.goto(`${api}/blocks/${name(disputed)}`);
-    const shown = Number(/In dispute for\s+([\d.]+) s/.exec(await page.locator("main").innerText())?.[1]);
+    const shown = Number(/in dispute for\s+([\d.]+) s/.exec(await page.locator("main").innerText())?.[1]);
     assert.ok(shown > (closed_us - disputed_us) / 1e6 + OUTAGE_S - 5, `${shown} s at ${api}`);
     await page.goto(api);
     assert.match(await page.locator("#alarms").innerText(), /inconclusive The dispute rejected the block, but/);

@@ -1,6 +1,6 @@
-//! Signs that blocks come faster than they get their verdicts.
+//! Why blocks wait or are turned away: they come faster than their verdicts, or their shard is held.
 
-use lattice_ledger::Ledger;
+use lattice_ledger::{Ledger, OPEN_BLOCKS_MAX};
 use std::time::Duration;
 
 /// Half of P5's minute, and several times what a block takes with a third down.
@@ -8,8 +8,31 @@ const OLD_US: u64 = 30_000_000;
 /// Longer than any `Retry-After`, so the warning does not flicker between a client's tries.
 const LATELY: Duration = Duration::from_secs(15);
 
-/// `turned_away` is how long ago this node last answered a block with `busy`.
+/// Whether bad blocks hold half of the shard's places or more (E1). More lanes would not help it.
+pub fn is_held(ledger: &Ledger, shard: u16) -> bool {
+    let open = ledger.open_blocks().filter(|it| it.block.shard == shard && it.dispute().is_none());
+    ledger.free_places(shard) + open.count() <= OPEN_BLOCKS_MAX / 2
+}
+
+/// `turned_away` is how long ago this node last answered `busy` to a shard that was not held.
 pub fn describe(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
+    let findings = [crowding(ledger, turned_away), holds(ledger)];
+    findings.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+}
+
+fn holds(ledger: &Ledger) -> Option<String> {
+    let mut held = (0..ledger.rules().shards).filter(|&shard| is_held(ledger, shard));
+    let shards = match (held.next()?, held.count()) {
+        (first, 0) => format!("shard {first} is"),
+        (first, more) => format!("shard {first} and {more} more are"),
+    };
+    Some(format!(
+        "{shards} held for bad blocks, so new ones there wait or get 503: reach the producer"
+    ))
+}
+
+fn crowding(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
+    const ADVICE: &str = "send fewer or shorter ones, or add lanes";
     let undisputed = ledger.open_blocks().filter(|open| open.dispute().is_none());
     let oldest = undisputed.min_by_key(|open| open.logged_us);
     let oldest = oldest.filter(|open| open.logged_us + OLD_US < ledger.now_us()).map(|open| {
@@ -19,13 +42,13 @@ pub fn describe(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String
     let signs = [
         turned_away.filter(|ago| *ago < LATELY).map(|_| "new blocks get 503".into()),
         ledger.full_shard().map(|shard| format!("shard {shard} has no place left")),
-        oldest,
     ];
-    let signs: Vec<String> = signs.into_iter().flatten().collect();
-    (!signs.is_empty()).then(|| {
-        format!(
-            "blocks are coming faster than they get verdicts ({}): send fewer or shorter ones, or add lanes",
-            signs.join(", ")
-        )
-    })
+    if signs == [None, None] {
+        // A block can wait beside idle lanes, as when too few validators can get its data.
+        return oldest.map(|oldest| {
+            format!("{oldest}, and `lattice explain` says what for: if many wait, {ADVICE}")
+        });
+    }
+    let signs = signs.into_iter().chain([oldest]).flatten().collect::<Vec<_>>().join(", ");
+    Some(format!("blocks are coming faster than they get verdicts ({signs}): {ADVICE}"))
 }

@@ -4,7 +4,7 @@ use crate::{
     pauses::Pauses,
     wire::{Milestone, Moment, Progress, Step, verdict_cause},
 };
-use lattice_ledger::{Answer, Awaited, Dispute, Ledger, OpenBlock, Phase};
+use lattice_ledger::{Answer, Awaited, Dispute, Ledger, OpenBlock, PATIENCE_US, Phase};
 use lattice_planner::Planner;
 use lattice_protocol::{Rules, ValidatorId, Verdict};
 
@@ -39,14 +39,31 @@ struct Need {
 }
 
 fn backing(ledger: &Ledger, open: &OpenBlock) -> Need {
-    let awaits = Planner::fewest_awaited(ledger, open);
-    let (has, needs) = (open.count_answers(Answer::supports), awaits.len());
+    let has = open.count_answers(Answer::supports);
+    let answered = open.count_answers(|answer| answer != Answer::Silent);
+    let near = open.count_answers(|answer| answer == Answer::Near);
+    let (awaits, wait) = if answered >= ledger.rules_of(open).quorum() {
+        let left_us = (open.answered_us + PATIENCE_US).saturating_sub(ledger.now_us());
+        let wait = format!(
+            "It waits for its tie to be broken: a quorum has answered without deciding. That is in \
+             {} s at the latest, not counting outages, unless another answer comes first.",
+            left_us.div_ceil(1_000_000)
+        );
+        (Vec::new(), wait)
+    } else {
+        let awaits = Planner::fewest_awaited(ledger, open);
+        let wait = format!(
+            "It waits for backers: {} more at the front of its order must find it valid and quick.",
+            awaits.len()
+        );
+        (awaits, wait)
+    };
     let summary = format!(
-        "It waits for backers: {needs} more at the front of its order must find it valid and quick. \
-         So far {has} support it and {} oppose it.",
-        open.count_answers(Answer::opposes)
+        "{wait} So far {} found it quick, {near} just over the limit, and {} would not back it.",
+        has - near,
+        answered - has
     );
-    Need { step: Step::Backing, has, needs, awaits, summary }
+    Need { step: Step::Backing, has, needs: awaits.len(), awaits, summary }
 }
 
 fn checking(ledger: &Ledger, open: &OpenBlock) -> Need {

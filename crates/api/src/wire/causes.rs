@@ -13,12 +13,14 @@ pub fn alarm_cause(kind: AlarmKind) -> &'static str {
             "The median machine is now more than a quarter faster or slower than the reference."
         }
         AlarmKind::BenchFull => "More than a third deserved the bench, so some were let off it.",
-        AlarmKind::Overloaded => "Blocks are coming faster than they get their verdicts.",
+        AlarmKind::Overloaded => {
+            "A shard had no place left for a block, or a block had waited for over 55 s."
+        }
         AlarmKind::BadBlockFlood => "Backers were refusing the blocks of several shards at once.",
         AlarmKind::BadProducer => {
             "The shard's producer sent a block that validators would not back."
         }
-        AlarmKind::Unchecked => "No validator answered on the block for five minutes.",
+        AlarmKind::Unchecked => "The block had no new answer for five minutes.",
     }
 }
 
@@ -37,7 +39,7 @@ pub fn verdict_cause(verdict: &Verdict) -> &'static str {
             "It was rejected, since too many validators could not run it."
         }
         (_, Some(Reason::Unchecked), _) => {
-            "It was rejected, since no validator answered on it for five minutes."
+            "It was rejected, since it had no new answer for five minutes."
         }
         (.., Some(Alarm::NoQuorum)) => "It was rejected, since too few reported in its dispute.",
         _ if verdict.disputed => "It was rejected by its dispute.",

@@ -4,7 +4,8 @@ use lattice_api::Attendance;
 use lattice_protocol::Rules;
 use maud::{Markup, html};
 
-pub fn status_line(rules: &Rules, attendance: Option<&Attendance>) -> Markup {
+/// Validators can all answer while nothing becomes final, so only a node without warnings shows green.
+pub fn status_line(rules: &Rules, attendance: Option<&Attendance>, has_warnings: bool) -> Markup {
     let (all, needed) = (usize::from(rules.validators), rules.quorum());
     let (down, unchecked) =
         attendance.map_or((0, all - 1), |roll| (roll.unreached.len(), roll.unchecked.len()));
@@ -15,6 +16,7 @@ pub fn status_line(rules: &Rules, attendance: Option<&Attendance>) -> Markup {
         Some(0) => ("bad", "One more loss would stop the network.".into()),
         // The same share as in the alert `LatticeQuorumAtRisk`.
         Some(spare) if down > 3 * spare => ("warn", format!("Only {spare} to spare.")),
+        Some(_) if has_warnings => ("warn", "Enough answer, but see the warnings above.".into()),
         Some(spare) => ("good", format!("{spare} to spare.")),
     };
     html! {
@@ -32,7 +34,8 @@ mod tests {
 
     fn line(down: u16, unchecked: u16) -> String {
         let (unreached, unchecked) = ((0..down).collect(), (down..down + unchecked).collect());
-        status_line(&Rules::default(), Some(&Attendance { unreached, unchecked })).into_string()
+        status_line(&Rules::default(), Some(&Attendance { unreached, unchecked }), false)
+            .into_string()
     }
 
     #[test]
@@ -46,5 +49,11 @@ mod tests {
         ] {
             assert!(line(down, unchecked).contains(said), "{}", line(down, unchecked));
         }
+    }
+
+    #[test]
+    fn a_full_roll_call_is_not_green_beside_a_warning() {
+        let line = status_line(&Rules::default(), Some(&Attendance::default()), true).into_string();
+        assert!(line.contains(r#"warn"><b>900 of 900 up"#) && !line.contains("spare"), "{line}");
     }
 }

@@ -114,11 +114,12 @@ fn closed(history: &History, title: &str, verdict: &Verdict, progress: &Progress
     let Verdict { shard, slot, .. } = *verdict;
     let mut facts = vec![
         ("Verdict number", verdict.sequence.to_string()),
-        ("From logging to verdict", duration(progress.age_us)),
+        ("From logging to verdict, in log time", duration(verdict.closed_us - verdict.logged_us)),
+        ("By this node's clock, with outages", duration(progress.age_us)),
     ];
     if let Some(opened) = progress.timeline.iter().find(|it| it.milestone == Milestone::Disputed) {
         facts.extend([
-            ("In dispute for", duration(progress.age_us - opened.after_us)),
+            ("Of that, in dispute for", duration(progress.age_us - opened.after_us)),
             ("Reports", format!("{} of {}", verdict.reports.len(), rules.validators)),
             ("Slashed", verdict.slashed.len().to_string()),
         ]);

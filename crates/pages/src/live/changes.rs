@@ -1,7 +1,7 @@
 //! Motions that are pending, and the handovers so far.
 
 use super::{
-    Content, ago, frame,
+    Clock, Content, frame,
     history::{Paging, ROWS},
     search::no_page,
     validator_link,
@@ -26,7 +26,7 @@ pub async fn page(
     let content = api.history().and_then(|history| {
         Ok(Content::live(html! {
             section #pending { h2 { "Pending" } (pending(history.ledger())) }
-            section #handovers { h2 { "Past changes" } (past(&history, before)?) }
+            section #handovers { h2 { "Past changes" } (past(&Clock::new(&api, &history), &history, before)?) }
         }))
     });
     frame(&api, "Changes", content)
@@ -70,7 +70,7 @@ fn pending(ledger: &Ledger) -> Markup {
     }
 }
 
-fn past(history: &History, before: Option<u64>) -> Result<Markup, ErrorBody> {
+fn past(clock: &Clock, history: &History, before: Option<u64>) -> Result<Markup, ErrorBody> {
     let succession = history.succession();
     let end = succession.current().era().min(before.unwrap_or(u64::MAX));
     let start = end.saturating_sub(ROWS as u64);
@@ -82,7 +82,7 @@ fn past(history: &History, before: Option<u64>) -> Result<Markup, ErrorBody> {
             div data-key=(handover.era()) {
                 p {
                     strong { "Era " (handover.era() + 1) } " began after height " (header.height) ", "
-                    (ago(history.ledger(), header.time_us))
+                    (clock.ago(header.time_us))
                 }
                 (list(&handover.changes, succession.rules_at(header.time_us)))
             }

@@ -62,6 +62,10 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
             "The node is not answering, so this page is stale. It is from " time {} "."
         }
         main data-live[is_live] { @if is_live { (condition(api)) } (body) }
+        footer.muted {
+            "Ages are by this node's clock, with the outages that it has seen. Time left is in log \
+             time, which all nodes share and which nearly stops in an outage."
+        }
     };
     let page = document(&format!("{title} · {name} · Lattice"), head, body);
     let headers = [(CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
@@ -69,10 +73,11 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
 }
 
 fn condition(api: &Api) -> Markup {
+    let warnings = api.health().warnings;
     html! {
         div #condition {
-            @for warning in api.health().warnings { p.notice { (sentence(&warning)) } }
-            (status_line(&api.rules(), api.node.attendance().as_ref()))
+            @for warning in &warnings { p.notice { (sentence(warning)) } }
+            (status_line(&api.rules(), api.node.attendance().as_ref(), !warnings.is_empty()))
         }
     }
 }

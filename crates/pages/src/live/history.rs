@@ -1,6 +1,6 @@
 //! Every verdict and every dispute, in pages from the newest back.
 
-use super::{Content, ago, block_link, frame, search::no_page};
+use super::{Clock, Content, block_link, frame, search::no_page};
 use crate::view::{alarm_badge, decision_badge, duration, headings};
 use axum::{
     extract::State,
@@ -11,7 +11,6 @@ use lattice_api::{
     Api, DisputeQuery, Found, History, Query,
     wire::{ErrorBody, verdict_cause},
 };
-use lattice_ledger::Ledger;
 use lattice_protocol::{ValidatorId, Verdict};
 use maud::{Markup, html};
 use serde::Deserialize;
@@ -54,7 +53,7 @@ fn page_of_verdicts(
     Ok(Content::live(html! {
         section #history {
             h2 { "Verdicts, " (total) " in all" }
-            @if verdicts.is_empty() { p.muted { "None." } } @else { (table(api, history.ledger(), &verdicts)) }
+            @if verdicts.is_empty() { p.muted { "None." } } @else { (table(&Clock::new(api, history), &verdicts)) }
             nav.pager {
                 @if end < total {
                     a href="/history" { "Newest" }
@@ -73,7 +72,7 @@ pub async fn disputes(
 ) -> Response {
     let Ok(Query(Paging { before })) = paging else { return no_page(&api, &uri) };
     let content = api.history().and_then(|history| {
-        let list = |verdicts: &[Verdict]| table(&api, history.ledger(), verdicts);
+        let list = |verdicts: &[Verdict]| table(&Clock::new(&api, &history), verdicts);
         let list = paged_disputes(&api, &history, before, None, list)?;
         Ok(Content::live(html! { section #disputes { h2 { "Closed disputes" } (list) } }))
     });
@@ -110,17 +109,17 @@ pub fn findings(found: &Found<Verdict>, list: impl Fn(&[Verdict]) -> Markup) -> 
     }
 }
 
-pub fn table(api: &Api, ledger: &Ledger, verdicts: &[Verdict]) -> Markup {
+pub fn table(clock: &Clock, verdicts: &[Verdict]) -> Markup {
     html! {
         table {
-            (headings(&["Block", "Verdict", "Slashed", "Took", "Closed"]))
+            (headings(&["Block", "Verdict", "Slashed", "Took, in log time", "Closed"]))
             tbody { @for verdict in verdicts {
                 tr data-key=(verdict.sequence) {
                     td { (block_link(verdict.shard, verdict.slot)) " " span.muted.wide { "verdict " (verdict.sequence) } }
                     td title=(verdict_cause(verdict)) { (decision_badge(verdict.decision)) " " (alarm_badge(verdict.alarm)) }
                     td { @if verdict.disputed { (verdict.slashed.len()) } @else { span.muted { "no dispute" } } }
-                    td.brief { (duration(api.real_time_us(verdict.logged_us, verdict.closed_us))) }
-                    td.brief { (ago(ledger, verdict.closed_us)) }
+                    td.brief { (duration(verdict.closed_us - verdict.logged_us)) }
+                    td.brief { (clock.ago(verdict.closed_us)) }
                 }
             } }
         }

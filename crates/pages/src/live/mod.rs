@@ -3,6 +3,7 @@
 mod attendance;
 mod block;
 mod changes;
+mod clock;
 mod frame;
 mod history;
 mod overview;
@@ -11,11 +12,11 @@ mod search;
 mod validator;
 pub mod validators;
 
-use crate::view::{STYLE, span};
+use crate::view::STYLE;
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
+use clock::Clock;
 use frame::{Content, frame};
 use lattice_api::Api;
-use lattice_ledger::Ledger;
 use lattice_protocol::ValidatorId;
 use maud::{Markup, html};
 
@@ -55,8 +56,4 @@ fn validator_path(validator: ValidatorId) -> String {
 
 fn validator_link(validator: ValidatorId) -> Markup {
     html! { a href=(validator_path(validator)) { (validator) } }
-}
-
-fn ago(ledger: &Ledger, at_us: u64) -> String {
-    format!("{} ago", span(ledger.now_us().saturating_sub(at_us)))
 }

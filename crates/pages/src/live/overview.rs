@@ -1,7 +1,8 @@
 //! The front page: progress, disputes, alarms, shards and ratios.
 
 use super::{
-    Content, ago, block_link, block_path, changes, frame, history, progress::oldest, validator_link,
+    Clock, Content, block_link, block_path, changes, frame, history, progress::oldest,
+    validator_link,
 };
 use crate::{
     plot::{self, colour},
@@ -22,24 +23,25 @@ pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
         let (ledger, status) = (history.ledger(), api.status());
         let (validators, recent) = (ValidatorEntry::all(ledger), api.recent().clone());
+        let clock = Clock::new(&api, &history);
         let body = html! {
             section #progress { (progress(&status, &validators[usize::from(status.validator)])) }
             (changes::notice(ledger))
-            section #open { h2 { "Open disputes" } (open_disputes(&api, &history)) }
+            section #open { h2 { "Open disputes" } (open_disputes(&api, &history, &clock)) }
             section #waiting {
                 h2 { "Oldest open blocks" }
                 (oldest(&api, &history, ROWS / 2))
                 nav.pager { a href="/blocks" { "All open blocks" } }
             }
             div.columns {
-                section #closed { h2 { "Recent disputes" } (closed_disputes(&api, &history)) }
-                section #alarms { h2 { "Alarms" } (alarms(ledger)) }
+                section #closed { h2 { "Recent disputes" } (closed_disputes(&api, &history, &clock)) }
+                section #alarms { h2 { "Alarms" } (alarms(ledger, &clock)) }
             }
             section #shards { h2 { "Recent verdicts by shard" } (shards(ledger, &recent)) }
             section #ratios {
                 h2 { "Ratios" }
                 p.muted {
-                    "How much slower each machine is than the median checker. "
+                    "How much slower each machine is than the reference machine. "
                     a href="/validators" { "See the table." }
                 }
                 (plot::ratios(&validators, status.validator))
@@ -71,7 +73,7 @@ fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
     }
 }
 
-fn open_disputes(api: &Api, history: &History) -> Markup {
+fn open_disputes(api: &Api, history: &History, clock: &Clock) -> Markup {
     let ledger = history.ledger();
     let mut disputes: Vec<_> =
         ledger.open_blocks().filter_map(|open| Some((open, open.dispute()?))).collect();
@@ -91,7 +93,7 @@ fn open_disputes(api: &Api, history: &History) -> Markup {
                                 br; span.muted { (api.progress_of_open(history, open).summary) }
                             }
                         }
-                        td { (duration(api.real_time_us(dispute.opened_us, now_us))) }
+                        td { (duration(clock.since_us(dispute.opened_us))) }
                         td { (duration(dispute.deadline_us.saturating_sub(now_us))) }
                     }
                 } }
@@ -114,18 +116,18 @@ fn quorum_bar(rules: &Rules, reports: usize) -> Markup {
     }
 }
 
-fn closed_disputes(api: &Api, history: &History) -> Markup {
+fn closed_disputes(api: &Api, history: &History, clock: &Clock) -> Markup {
     let query = DisputeQuery { before: u64::MAX, slashing: None, limit: ROWS };
     html! {
         @match api.disputes(history, query) {
-            Ok(found) => (history::findings(&found, |list| history::table(api, history.ledger(), list))),
+            Ok(found) => (history::findings(&found, |list| history::table(clock, list))),
             Err(error) => p.muted { "They cannot be listed: " (error) "." },
         }
         nav.pager { a href="/disputes" { "All disputes" } }
     }
 }
 
-fn alarms(ledger: &Ledger) -> Markup {
+fn alarms(ledger: &Ledger, clock: &Clock) -> Markup {
     html! {
         @if ledger.alarms().is_empty() { p.muted { "None." } } @else {
             table {
@@ -137,7 +139,7 @@ fn alarms(ledger: &Ledger) -> Markup {
                             @if let Some(at) = alarm.block { (block_link(at.shard, at.slot)) }
                             @if let Some(shard) = alarm.shard { "Shard " (shard) }
                         }
-                        td { (ago(ledger, alarm.at_us)) }
+                        td { (clock.ago(alarm.at_us)) }
                     }
                 } }
             }

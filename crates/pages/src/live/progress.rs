@@ -33,7 +33,7 @@ pub fn oldest(api: &Api, history: &History, count: usize) -> Markup {
                         td { (block_link(it.shard, it.slot)) }
                         td title=(it.summary) { (word(&it.step)) }
                         td { (it.has.unwrap_or(0)) }
-                        td { (it.needs) " more" }
+                        td { @if it.step == Step::Backing && it.needs == 0 { "its tie broken" } @else { (it.needs) " more" } }
                         td.brief { (duration(it.age_us)) }
                     }
                 } }
@@ -48,7 +48,7 @@ pub fn timeline(progress: &Progress) -> Markup {
         section #timeline {
             h2 { "Timeline" }
             table {
-                (headings(&["Step", "After"]))
+                (headings(&["Step", "After, by this node's clock"]))
                 tbody { @for moment in &progress.timeline {
                     tr { td { (word(&moment.milestone)) } td { (duration(moment.after_us)) } }
                 } }
@@ -56,7 +56,8 @@ pub fn timeline(progress: &Progress) -> Markup {
             @if !named.is_empty() {
                 p #awaited {
                     @if progress.step == Step::Final { "Its sample had no answer from" } @else { "It awaits" }
-                    " validators" @for &validator in named { " " (validator_link(validator)) }
+                    @if progress.awaits.len() == 1 { " validator" } @else { " validators" }
+                    @for &validator in named { " " (validator_link(validator)) }
                     @if !rest.is_empty() { " and " (rest.len()) " more" } "."
                 }
             }

@@ -9,6 +9,7 @@ use axum::{
 use lattice_api::{Api, Query, no_such_path, wire::ErrorBody};
 use maud::html;
 use serde::Deserialize;
+use std::str::FromStr;
 
 #[derive(Deserialize)]
 pub struct Search {
@@ -24,23 +25,44 @@ enum Wanted {
     Number(u64),
 }
 
-fn parse(text: &str) -> Option<Wanted> {
-    let text = text.to_lowercase().replace('#', " # ");
-    let words = text.split(|c: char| c.is_whitespace() || "/,".contains(c));
-    let words: Vec<_> = words.filter(|word| !["", "block"].contains(word)).collect();
-    Some(match words[..] {
-        // Plots mark validators with a hash.
-        ["validator", .., number] | ["#", number] => Wanted::Validator(number.parse().ok()?),
-        ["verdict", .., number] => Wanted::Verdict(number.parse().ok()?),
+/// Digits, with or without commas between the thousands.
+fn number<T: FromStr>(word: &str) -> Option<T> {
+    let mut groups = word.split(',');
+    let is_grouped = (1..=3).contains(&groups.next()?.len()) && groups.all(|it| it.len() == 3);
+    (is_grouped || !word.contains(',')).then(|| word.replace(',', "").parse().ok())?
+}
+
+fn block(words: &[&str]) -> Option<Wanted> {
+    let (shard, slot) = match *words {
         ["shard", shard, "slot", slot]
-        | ["slot", slot, "of" | "in", "shard", shard]
         | ["slot", slot, "shard", shard]
         | ["shard", shard, slot]
-        | [shard, "slot", slot]
-        | [shard, slot] => Wanted::Block(shard.parse().ok()?, slot.parse().ok()?),
-        [number] => Wanted::Number(number.parse().ok()?),
+        | [shard, "slot" | "/", slot] => (shard, slot),
         _ => return None,
-    })
+    };
+    Some(Wanted::Block(number(shard)?, number(slot)?))
+}
+
+/// Every number in the text is part of the answer, since a guess would show another block.
+fn parse(text: &str) -> Option<Wanted> {
+    const FILLERS: [&str; 7] = ["", "number", "no.", "of", "in", "on", "for"];
+    let text = text.to_lowercase().replace('#', " # ").replace('/', " / ");
+    let words = text.split_whitespace().map(|word| word.trim_matches(','));
+    let words: Vec<_> = words.filter(|word| !FILLERS.contains(word)).collect();
+    match words[..] {
+        // Plots mark validators with a hash.
+        ["validator" | "#", id] | ["validator", "#", id] => number(id).map(Wanted::Validator),
+        ["verdict", id] | ["verdict", "#", id] => number(id).map(Wanted::Verdict),
+        ["verdict", "block", ref rest @ ..] | ["verdict", ref rest @ ..] => block(rest),
+        [word] | ["block", word] if word.contains(',') => {
+            // `3,170` could be a block or a verdict.
+            let (shard, slot) = word.split_once(',').filter(|_| number::<u64>(word).is_none())?;
+            block(&[shard, "/", slot])
+        }
+        [id] => number(id).map(Wanted::Number),
+        [shard, slot] | ["block", shard, slot] => block(&[shard, "/", slot]),
+        ["block", ref rest @ ..] | ref rest => block(rest),
+    }
 }
 
 pub async fn page(State(api): State<Api>, search: Result<Query<Search>, ErrorBody>) -> Response {
@@ -132,6 +154,18 @@ mod tests {
         }
         assert_eq!(parse("7"), Some(Wanted::Number(7)));
         for text in ["", "validator", "-1", "70000/1", "1/2/3", "<b>"] {
+            assert_eq!(parse(text), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn no_number_is_dropped_or_split() {
+        for text in ["verdict 2/16", "verdict of block 2/16", "verdict shard 2, slot 16", "2,16"] {
+            assert_eq!(parse(text), Some(Wanted::Block(2, 16)), "{text}");
+        }
+        assert_eq!(parse("verdict 1,005"), Some(Wanted::Verdict(1005)));
+        assert_eq!(parse("2/1,005"), Some(Wanted::Block(2, 1005)));
+        for text in ["1,005", "verdict 1 005", "verdict 2,16", "validator 2/16", "block 16"] {
             assert_eq!(parse(text), None, "{text}");
         }
     }

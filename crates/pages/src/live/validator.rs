@@ -1,7 +1,7 @@
 //! One validator's page: its standing, and the disputes that went against it.
 
 use super::{
-    Content, ago, block_link, frame,
+    Clock, Content, block_link, frame,
     history::{Paging, paged_disputes},
     search::{missing, no_page},
     validator_link,
@@ -32,10 +32,11 @@ pub async fn page(
         return missing(&api, &format!("There is no validator {validator}."));
     }
     let content = api.history().and_then(|history| {
-        let list = |verdicts: &[Verdict]| slashes(&history, validator, verdicts);
+        let clock = Clock::new(&api, &history);
+        let list = |verdicts: &[Verdict]| slashes(&history, &clock, validator, verdicts);
         let slashes = paged_disputes(&api, &history, before, Some(validator), list)?;
         Ok(Content::live(html! {
-            section #standing { (standing(&api, &history, validator)?) }
+            section #standing { (standing(&api, &history, &clock, validator)?) }
             section #slashes { h2 { "Disputes that slashed it" } (slashes) }
             section #holders { h2 { "Keys that have held this seat" } (holders(history.holders(validator)?)) }
         }))
@@ -43,12 +44,16 @@ pub async fn page(
     frame(&api, &format!("Validator {validator}"), content)
 }
 
-fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Markup, ErrorBody> {
+fn standing(
+    api: &Api,
+    history: &History,
+    clock: &Clock,
+    validator: ValidatorId,
+) -> Result<Markup, ErrorBody> {
     let ledger = history.ledger();
     let entry = ValidatorEntry::all(ledger).swap_remove(validator.into());
     let down = api.node.attendance().unwrap_or_default().unreached;
-    let end = entry.benched.then(|| format!("ends {}", bench_end(&entry, ledger.now_us())));
-    let bench = end.map(|end| if entry.stake == 0 { "for good".into() } else { end });
+    let bench = entry.benched.then(|| format!("ends {}", bench_end(&entry, ledger.now_us())));
     let offences = ledger.offences().filter(|each| each.report.message.validator == validator);
     Ok(html! {
         h2 { "Validator " (validator) " " (badges(&entry, &down)) }
@@ -63,18 +68,20 @@ fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Mark
                 @if ledger.validator(validator).may_vouch() { "It cannot open a dispute" }
                 @else { "It can neither vouch nor open a dispute" }
                 ", because it " (benched_for(bench.cause)) ", "
-                (ago(ledger, bench.since_us))
+                (clock.ago(bench.since_us))
                 @for verdict in disputes_closed_at(history, bench.since_us)? {
                     @if Dispute::new(history.succession().rules_at(verdict.logged_us), &verdict, validator_link).goes_against(validator) {
                         ", in the dispute over " (block_link(verdict.shard, verdict.slot))
                     }
                 }
-                "." @if entry.stake == 0 { " It has no stake to return with." }
+                ". "
+                @if entry.stake == 0 { "It has no stake left, so its stay has no term." }
+                @else { "A full bench may release it sooner." }
             }
         }
         @if entry.absent {
             @match ledger.validator(validator).heard_us {
-                Some(heard_us) => p { "It is absent, and was last heard " (ago(ledger, heard_us)) "." },
+                Some(heard_us) => p { "It is absent, and was last heard " (clock.ago(heard_us)) "." },
                 None => p { "It is absent: it has yet to say hello." },
             }
         }
@@ -82,7 +89,7 @@ fn standing(api: &Api, history: &History, validator: ValidatorId) -> Result<Mark
             @let block = offence.report.message.block;
             p {
                 "The log holds evidence of a " (word(&offence.kind)) " on block "
-                (block_link(block.shard, block.slot)) ", from " (ago(ledger, offence.at_us)) "."
+                (block_link(block.shard, block.slot)) ", from " (clock.ago(offence.at_us)) "."
             }
         }
         p.muted {
@@ -134,7 +141,12 @@ fn disputes_closed_at(history: &History, at_us: u64) -> Result<Vec<Verdict>, Err
     Ok(disputes)
 }
 
-fn slashes(history: &History, validator: ValidatorId, verdicts: &[Verdict]) -> Markup {
+fn slashes(
+    history: &History,
+    clock: &Clock,
+    validator: ValidatorId,
+    verdicts: &[Verdict],
+) -> Markup {
     html! {
         table {
             (headings(&["Block", "Reported", "Why", "Stake lost", "When"]))
@@ -146,7 +158,7 @@ fn slashes(history: &History, validator: ValidatorId, verdicts: &[Verdict]) -> M
                         td { (claim(report)) " " span.muted { (word(&report.role)) } }
                         td { (dispute.slashed_for(report).unwrap_or_default()) }
                         td { (stake_lost(verdict, validator)) }
-                        td { (ago(history.ledger(), verdict.closed_us)) }
+                        td { (clock.ago(verdict.closed_us)) }
                     }
                 }
             } }

@@ -12,11 +12,29 @@ use maud::{Markup, html};
 use std::collections::BTreeSet;
 
 pub async fn page(State(api): State<Api>) -> Response {
-    // Who is down matters most when the node lacks a quorum, and so is not ready.
-    let (settled, down) = (api.node.settled(), api.node.attendance().unwrap_or_default().unreached);
-    let ledger = &settled.ledger;
-    let body = roster(&ValidatorEntry::all(ledger), api.node.validator(), &down, ledger.now_us());
+    let down = api.node.attendance().unwrap_or_default().unreached;
+    let body = match api.history() {
+        Ok(history) => {
+            let ledger = history.ledger();
+            roster(&ValidatorEntry::all(ledger), api.node.validator(), &down, ledger.now_us())
+        }
+        // Who is down matters most when the node lacks a quorum, and needs no ledger.
+        Err(error) => html! {
+            p.notice { "This node has no current state, so it shows no stakes, ratios or flags: " (error) "." }
+            section #validators { h2 { "Validators that are down" } (only_the_down(&down)) }
+        },
+    };
     frame(&api, "Validators", Ok(Content::live(body)))
+}
+
+fn only_the_down(down: &BTreeSet<ValidatorId>) -> Markup {
+    html! {
+        @if down.is_empty() { p.muted { "None so far." } } @else {
+            table { tbody { @for &validator in down {
+                tr data-key=(validator) { td { (validator_link(validator)) } td { span.badge.bad { "down" } } }
+            } } }
+        }
+    }
 }
 
 /// Every validator, as a plot and a table.
@@ -60,5 +78,5 @@ pub(super) fn badges(entry: &ValidatorEntry, down: &BTreeSet<ValidatorId>) -> Ma
 /// `entry` is benched.
 pub(super) fn bench_end(entry: &ValidatorEntry, now_us: u64) -> String {
     let wait = |until_us: u64| format!("in {}", span(until_us.saturating_sub(now_us)));
-    entry.benched_until_us.map_or("never".into(), wait)
+    entry.benched_until_us.map_or("only if the bench is full".into(), wait)
 }

@@ -1,0 +1,153 @@
+//! What the live pages of a small real network tell a reader.
+
+#[path = "http/network.rs"]
+#[expect(dead_code, reason = "the tests of the API use the rest")]
+mod network;
+
+use futures::future::join_all;
+use lattice_api::wire::alarm_cause;
+use lattice_ledger::{AlarmKind, OPEN_BLOCKS_MAX};
+use lattice_protocol::{BlockRef, Finding};
+use network::{Network, eventually, reading};
+use std::time::Duration;
+
+/// A page's words. Each run of tags becomes one `|`.
+fn words(html: &str) -> String {
+    let texts = html.split('<').filter_map(|part| Some(part.split_once('>')?.1));
+    texts.filter(|text| !text.trim().is_empty()).collect::<Vec<_>>().join("|")
+}
+
+/// The number of seconds that comes after `label`, and is followed by `unit`.
+fn seconds(page: &str, label: &str, unit: &str) -> f64 {
+    let (_, rest) = page.split_once(label).unwrap_or_else(|| panic!("no {label}: {page}"));
+    let mut numbers = rest.split('|').filter_map(|cell| cell.strip_suffix(unit)?.parse().ok());
+    numbers.next().unwrap_or_else(|| panic!("no seconds after {label}: {page}"))
+}
+
+#[track_caller]
+fn assert_says(page: &str, said: &[&str], unsaid: &[&str]) {
+    for phrase in said {
+        assert!(page.contains(phrase), "it does not say {phrase:?}: {page}");
+    }
+    for phrase in unsaid {
+        assert!(!page.contains(phrase), "it says {phrase:?}: {page}");
+    }
+}
+
+impl Network {
+    async fn html(&self, path: &str) -> String {
+        self.ask("GET", path, "").await.1
+    }
+
+    async fn page(&self, path: &str) -> String {
+        words(&self.html(path).await)
+    }
+
+    /// Three find it far too long to vouch for.
+    async fn refuse(&self, slot: u32) -> BlockRef {
+        let block = self.open(slot).await;
+        join_all((0..3).map(|id| self.count(id, block, reading(Finding::Valid, 1450)))).await;
+        self.verdict(0, block).await;
+        block
+    }
+}
+
+#[tokio::test]
+async fn a_search_finds_what_was_asked_for_or_nothing() {
+    let network = Network::ready().await;
+    network.refuse(5).await;
+    network.refuse(0).await;
+    let search = async |text| network.page(&format!("/search?q={text}")).await;
+    assert_says(&search("verdict 0/0").await, &["Shard 0, slot 0"], &["slot 5"]);
+    assert_says(&search("verdict 0").await, &["Shard 0, slot 5"], &[]);
+    for text in ["verdict 1,000", "verdict 1 000", "validator 1/2", "block 1"] {
+        assert_says(&search(text).await, &["Nothing matches"], &[]);
+    }
+}
+
+#[tokio::test]
+async fn a_node_without_a_current_state_shows_no_stakes() {
+    let network = Network::partly(1).await;
+    let page = eventually(async || {
+        Some(network.page("/validators").await).filter(|page| page.contains("|1 of 4 up"))
+    });
+    let said = ["no current state", "|1|down|2|down|3|down"];
+    assert_says(&page.await, &said, &["100%", "good standing", "absent"]);
+}
+
+#[tokio::test]
+async fn a_shard_of_bad_blocks_is_held_which_is_no_overload_and_not_green() {
+    let network = Network::ready().await;
+    eventually(async || network.html("/").await.contains("status good").then_some(())).await;
+    join_all((0..OPEN_BLOCKS_MAX as u32).map(|slot| network.refuse(slot))).await;
+    // A shard that was full for a moment raised an alarm, which the overview would list.
+    let html = network.html("/blocks").await;
+    assert_says(&html, &["Shard 0 is held for bad blocks"], &["add lanes", "status good"]);
+    let warnings = network.client(0).status().await.unwrap().warnings.join("\n");
+    assert_says(&warnings, &["shard 0 is held for bad blocks"], &["add lanes"]);
+}
+
+#[tokio::test]
+async fn ages_go_on_while_nothing_becomes_final() {
+    let network = Network::ready().await;
+    network.dispute(0, 500).await;
+    network.refuse(1).await;
+    network.stop(2);
+    network.stop(3);
+    let before = seconds(&network.page("/").await, "|Alarms|", " s ago");
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let page = network.page("/").await;
+    assert!(seconds(&page, "|Open disputes|", " s") >= 6.0, "{page}");
+    assert!(seconds(&page, "|Alarms|", " s ago") >= before + 5.0, "{page}");
+}
+
+#[tokio::test]
+async fn an_outage_counts_in_ages_and_each_duration_names_its_clock() {
+    let network = Network::ready().await;
+    network.refuse(0).await;
+    let block = network.open(1).await;
+    // This is the outage: all four nodes run on this thread.
+    std::thread::sleep(Duration::from_secs(15));
+    network.refuse(2).await;
+    let page = network.page("/").await;
+    let (_, oldest_alarm) = page.rsplit_once("bad-producer").unwrap();
+    assert!(seconds(oldest_alarm, "|", " s ago") >= 13.0, "{page}");
+
+    join_all((0..3).map(|id| network.count(id, block, reading(Finding::Valid, 1450)))).await;
+    let verdict = network.verdict(0, block).await.verdict;
+    let in_log_time = lattice_pages::view::duration(verdict.closed_us - verdict.logged_us);
+    let page = network.page("/blocks/0/1").await;
+    assert!(seconds(&page, "|By this node's clock", " s") >= 13.0, "{page}");
+    assert_says(&page, &[&format!("in log time|{in_log_time}|")], &[]);
+    let history = network.page("/history").await;
+    assert_says(&history, &["Took, in log time", &format!("|{in_log_time}|")], &[]);
+}
+
+#[tokio::test]
+async fn a_block_just_over_the_limit_waits_for_the_tie_and_no_one_is_counted_twice() {
+    let network = Network::ready().await;
+    let block = network.open(0).await;
+    let near = |id| network.count(id, block, reading(Finding::Valid, 1100));
+    near(0).await;
+    let said = ["It waits for backers", "0 found it quick, 1 just over the limit", "It awaits"];
+    assert_says(&network.page("/blocks/0/0").await, &said, &["oppose"]);
+    join_all([1, 2].map(near)).await;
+    let said = ["It waits for its tie to be broken", "3 just over the limit"];
+    assert_says(&network.page("/blocks/0/0").await, &said, &["It awaits", "oppose"]);
+}
+
+#[tokio::test]
+async fn captions_say_what_the_rules_do() {
+    let network = Network::ready().await;
+    let (block, [backer, _, third, fourth]) = network.dispute(0, 100).await;
+    for witness in [third, fourth] {
+        network.count(witness, block, reading(Finding::Timeout, 12_000)).await;
+    }
+    assert_eq!(network.verdict(0, block).await.verdict.slashed, [backer]);
+    assert_says(&network.page("/").await, &["than the reference machine"], &["median"]);
+    for path in ["/validators".into(), format!("/validators/{backer}")] {
+        let said = ["only if the bench is full"];
+        assert_says(&network.page(&path).await, &said, &["for good", "never"]);
+    }
+    assert_says(alarm_cause(AlarmKind::Unchecked), &["no new answer"], &[]);
+}
