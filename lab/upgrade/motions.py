@@ -29,14 +29,15 @@ def give_a_seat_away(nodes: Nodes) -> None:
     seat = nodes.count - 1
     nodes.run(f"keygen newcomer --address {nodes.peer_address(seat)}")
     propose(nodes, 0, f"--seat {seat}=newcomer.pub", quorum(nodes))
-    nodes.run(f"pending --wait --node {nodes.address(0)}")
     nodes.kill(seat)
     shutil.rmtree(nodes.folder / f"data{seat}")
     for record in nodes.folder.glob(f"v{seat}.key.*"):
         record.unlink()
     (nodes.folder / "newcomer.key").replace(nodes.folder / f"v{seat}.key")
     nodes.newcomers.add(seat)
+    # From 0.3.0 on, the seat changes hands only once the newcomer has answered.
     nodes.start(seat)
+    nodes.run(f"pending --wait --node {nodes.address(0)}")
     nodes.get(seat, "/health")
 
 
