@@ -231,6 +231,35 @@ async fn a_snapshot_and_a_handover_of_the_second_release_carry_on() {
     network.finish_motions().await;
 }
 
+/// Seat 3 has changed hands, as above. Most old verdicts have been flushed.
+#[tokio::test]
+async fn an_archive_a_dispute_and_a_motion_of_the_third_release_carry_on() {
+    let folder = unpack("0.3.0-killed-in-a-dispute.tar.gz");
+    // Unpacking has made copies of the records, which no upgrade does.
+    for seat in 0..3 {
+        folder.run(&format!("trust --key v{seat}.key --data data{seat} --accept-loss"), 0);
+    }
+    let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
+    let old = folder.read("verdicts.jsonl").lines().map(parse).collect();
+    let mut network = Upgraded::<3> { nodes: start_nodes(&folder), folder, old };
+    let new = network.carry_on().await;
+    assert_eq!(network.old.len(), 34);
+    assert_eq!(network.outcomes(&new), [(Accept, vec![3]), (Accept, vec![])]);
+    network.assert_stakes([WHOLE, WHOLE, WHOLE, WHOLE / 10 * 9]).await;
+    for node in &network.nodes {
+        let status = node.client.status().await.unwrap();
+        assert_eq!((status.node.damage_found, status.rules.floor_us), (0, 90_000));
+        assert!(status.holds_all_verdicts());
+    }
+
+    let Upgraded { nodes, folder, .. } = &network;
+    let left: MotionPage = serde_json::from_str(&folder.read("motions.json")).unwrap();
+    let node = format!("--node {}", nodes[0].client.url());
+    folder.run(&format!("approve {} --key v2.key {node}", left.motions[0].id), 0);
+    folder.run(&format!("pending --wait {node}"), 0);
+    folder.run(&format!("submit --key successor.key --slot 0 --units 9 {node}"), 0);
+}
+
 /// Validator 3 has no folder, and must fetch heights of both old protocols or a snapshot.
 #[tokio::test]
 async fn a_journal_with_heights_of_both_releases_is_replayed() {
