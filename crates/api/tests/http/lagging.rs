@@ -3,11 +3,17 @@
 use crate::network::{Network, SEED, eventually, reading};
 use futures::{StreamExt, future::join_all};
 use lattice_api::{
-    client::ClientError,
-    wire::{ErrorCode, Health, Outcome, Stage},
+    client::{Client, ClientError},
+    wire::{ErrorCode, Health, Outcome},
 };
-use lattice_protocol::{Approval, Block, Change, Finding, Motion, Petition, Secret, Signed};
-use std::time::Duration;
+use lattice_protocol::{Approval, Block, Change, Entry, Finding, Motion, Petition, Secret, Signed};
+use std::{
+    sync::Arc,
+    task::{Context, Wake, Waker},
+    thread,
+    time::Duration,
+};
+use tokio::{net::TcpListener, sync::mpsc};
 
 const CUT_OFF: u16 = 3;
 
@@ -141,24 +147,47 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
     assert_eq!(report(3, never_sent).await, forbidden);
 }
 
+/// Holds up the node's thread just where it gives a receipt, as a busy machine may.
+struct Stall;
+
+impl Wake for Stall {
+    fn wake(self: Arc<Self>) {
+        thread::sleep(Duration::from_millis(300));
+    }
+}
+
 #[tokio::test]
-async fn a_block_can_be_read_as_soon_as_it_has_counted_even_at_an_eras_end() {
+async fn a_block_can_be_read_as_soon_as_it_has_counted() {
     let network = Network::ready().await;
-    replace_producer(&network).await;
-    let client = network.client(0);
-    let Some(Stage::Passed { height: end }) =
-        client.motions().await.unwrap().motions.pop().map(|entry| entry.stage)
-    else {
-        panic!("the motion has passed");
-    };
-    let send_at = async |before_end: u64| {
-        let is_time = || network.members[0].handle.stats().height + before_end >= end;
-        eventually(async || is_time().then_some(())).await;
-        let slot = 10 - before_end as u32;
-        submit(&network, &network.block(1, slot, 1)).await.unwrap();
-        client.progress(1, slot).await.unwrap();
-    };
-    join_all((1..7).map(send_at)).await;
+    let node = network.members[0].handle.clone();
+    let router = lattice_api::router(node.clone(), Arc::default(), || 0, lattice_pages::routes());
+    let _attention = node.attend().await;
+    let (blocks, others): (Vec<_>, Vec<_>) = (0..4)
+        .map(|slot| [0, 1].map(|nth| network.block((slot as u16 + nth) % 2, slot, 1)).into())
+        .unzip();
+    let (sending, mut sent) = mpsc::unbounded_channel();
+    // As in a real node, HTTP has a thread of its own.
+    let reader = tokio::task::spawn_blocking(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        runtime.unwrap().block_on(async {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()));
+            tokio::spawn(lattice_api::serve(listener, router));
+            for block in blocks {
+                sending.send(()).unwrap();
+                last_word(async || Ok(client.submit_block(&block).await?.status)).await.unwrap();
+                client.progress(block.message.shard, block.message.slot).await.unwrap();
+            }
+        })
+    });
+    let (stall, mut held) = (Waker::from(Arc::new(Stall)), Vec::new());
+    for other in others {
+        sent.recv().await;
+        let mut receipt = Box::pin(node.submit(Entry::Block(other)));
+        _ = receipt.as_mut().poll(&mut Context::from_waker(&stall));
+        held.push(receipt);
+    }
+    reader.await.unwrap();
 }
 
 #[tokio::test]
