@@ -13,7 +13,7 @@ impl fmt::Display for Account {
         let seconds = |micros: u64| format!("{:.1} s", micros as f64 / 1e6);
         write!(
             f,
-            "Shard {shard}, slot {slot}: {} after {}. {summary}",
+            "Shard {shard}, slot {slot}: {} after {} by this node's clock. {summary}",
             word(step),
             seconds(*age_us)
         )?;

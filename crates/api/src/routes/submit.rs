@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{
     history::History,
+    overload,
     state::Api,
     wire::{ErrorBody, ErrorCode, Outcome, Receipt},
 };
@@ -38,7 +39,9 @@ pub async fn submit_block(
     Submission(block): Submission<Signed<Block>>,
 ) -> Result<Receipt, ErrorBody> {
     let answer = confirmed(&api, |deadline| take_block(&api, block, deadline)).await;
-    if answer.as_ref().is_err_and(|error| error.code == ErrorCode::Busy) {
+    if answer.as_ref().is_err_and(|error| error.code == ErrorCode::Busy)
+        && !overload::is_held(&api.node.settled().ledger, block.message.shard)
+    {
         api.note_turned_away();
     }
     answer

@@ -1,7 +1,7 @@
 //! The event stream.
 
 use crate::network::{Network, eventually, reading};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use lattice_api::{
     client::{Events, FIRST_EVENT_ID},
     limits::EVENT_STEP_VERDICTS,
@@ -33,7 +33,8 @@ fn unordered(events: &[(String, Event)]) -> Vec<String> {
 async fn any_id_resumes_on_another_node_with_nothing_lost_or_repeated() {
     let network = Network::ready().await;
     let mut stream = network.client(1).events(None).await.unwrap();
-    let (opening_id, opening) = take(&mut stream, 1).await.remove(0);
+    let (opening_id, opening) =
+        stream.next().now_or_never().flatten().expect("no id to resume from").unwrap();
     assert_eq!(opening, Event::Opened);
 
     // The first dispute opens first and closes last, and the second ends in an alarm.
