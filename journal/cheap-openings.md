@@ -7,18 +7,17 @@ Every honest worker was then ended as hung, the block was rejected as `unavailab
 
 **Cause.** The stopwatch sizes a call by the speed of the last ones, without a bound. The first call into the dear part asked for minutes of work, from an executor that kept its contract.
 
-**Fix.** Where units are uneven, one call is at most as many units as the executor's test block, which takes 10 to 20 ms of ordinary work.
+**Fix.** Where units are uneven, one call is at most a sixteenth of the executor's test block, which is about a millisecond of ordinary work.
 
 | Bound | Why not, or why |
 |---|---|
 | The contract's 1 ms a unit, so a few thousand units | An executor whose gas is a nanosecond and whose calls cost 50 µs would read ten times too long |
 | The dearest unit that this machine has seen | It would differ between machines, and with it the cost of their calls and their estimates |
 | A new constant of the executor | Existing executors would keep the bug |
-| **The test block's units, from 2^10 to 2^22; the latter without one** | Chosen. It is the same everywhere, and ordinary calls of about 1 ms stay as they were |
+| All of the test block's units | Built first. A second tester broke it on the same example, with units of 0.3 ms: 34,501 of them take 10 s |
+| **A sixteenth of them, from 2^10 to 2^20; the latter without a test block** | Chosen. It is the same everywhere, and ordinary calls of about 1 ms stay as they were |
 
-Only the last was built.
-
-**What is left.** A call still hangs where the dearest units cost some hundred times the test block's, or over a microsecond without a test block. The guide says so.
+**What is left.** A call still hangs where the dearest units cost some thousand times the test block's, or several microseconds without a test block. The guide says so.
 
 **Test.** `cheap_units_do_not_make_a_call_that_dear_ones_would_turn_into_a_hang`, in `crates/execution/tests`. It failed before the fix.
 

@@ -11,4 +11,4 @@ We left the ten minutes for a garbled message as they are: a shun that ended wit
 
 **Test.** `messages_change_only_with_their_version`, in `crates/node`, pins the encodings of all messages to the version. `python -m lab.upgrade` upgrades real nodes.
 
-**Cost.** Old and new nodes do not talk, so the log pauses while neither has a quorum.
+**Cost.** Old and new nodes do not talk, so the log pauses while neither has a quorum. A second tester showed that with 0.3.0, whose messages have changed again since, and the changelog now says to restart together.

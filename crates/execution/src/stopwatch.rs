@@ -17,10 +17,10 @@ const FEWEST_SLICES: u64 = 4;
 const FINEST_SLICE: Duration = Duration::from_micros(100);
 /// How fast chunks may grow, so that one false reading cannot make the next chunk endless.
 const GROWTH: f64 = 8.0;
-/// The range of the most units in one call, where they are uneven. A call is as long as the test
-/// block at most, since cheap units may be followed by dear ones. It must not depend on the machine,
-/// for calls have a cost of their own.
-const MOST_UNITS_A_CALL: RangeInclusive<u64> = 1 << 10..=1 << 22;
+/// The range of the most units in one call, where they are uneven. A call has no more than an
+/// ordinary one, a sixteenth of the test block, since cheap units may be followed by dear ones. It
+/// must not depend on the machine, for calls have a cost of their own.
+const MOST_UNITS_A_CALL: RangeInclusive<u64> = 1 << 10..=1 << 20;
 /// Of a run with fuel. An overlong block is 4/3 of `overrun`, so a quarter would let it reach that.
 const MOST_DISCOUNTED_PART: u32 = 5;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
@@ -99,7 +99,9 @@ impl<E: Executor> Stopwatch<E> {
         let (least, most) = MOST_UNITS_A_CALL.into_inner();
         let most_units = match E::EVEN_UNITS {
             true => u64::MAX,
-            false => executor.test_block().map_or(most, |block| block.units.clamp(least, most)),
+            false => executor
+                .test_block()
+                .map_or(most, |block| (block.units / CHUNKS as u64).clamp(least, most)),
         };
         Self { executor, clock, share, batch: Batch::UNKNOWN, crowding: 1.0, most_units }
     }

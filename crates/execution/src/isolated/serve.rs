@@ -18,6 +18,8 @@ use std::{
 
 /// How often a worker looks whether its other threads have come to rest.
 const SETTLING_LOOK: Duration = Duration::from_micros(200);
+/// Before a probe. The threads of a pool spin for less than that after their work.
+const LOOKS_BEFORE_A_PROBE: usize = 25;
 
 /// Serves the lane whose [`Isolated`](super::Isolated) started this process, until it is gone.
 pub fn serve<E: Executor>(executor: impl FnOnce() -> E) -> io::Result<()> {
@@ -64,6 +66,17 @@ fn helpers_time() -> Duration {
     Clock::Process.now().saturating_sub(Clock::Thread.now())
 }
 
+/// Whether all other threads have come to rest within so many looks.
+fn settle(looks: usize) -> io::Result<bool> {
+    for _ in 0..looks {
+        if procfs::runnable_threads(std::process::id())? <= 1 {
+            return Ok(true);
+        }
+        thread::sleep(SETTLING_LOOK);
+    }
+    Ok(false)
+}
+
 struct Desk<E: Executor> {
     runs: HashMap<RunId, <Stopwatch<E> as Meter>::Run>,
     stopwatch: Stopwatch<E>,
@@ -80,6 +93,8 @@ impl<E: Executor> Desk<E> {
     }
 
     fn work(mut self, line: &mut Line) -> io::Result<()> {
+        // What the executor does in the background as it starts is no block's work.
+        settle(usize::MAX)?;
         let (probe_ns, test_block) = (self.stopwatch.probe(), self.stopwatch.test_block());
         answer(line, Reply::Started { probe_ns, test_block, memory_limit: E::MEMORY_LIMIT })?;
         loop {
@@ -97,6 +112,8 @@ impl<E: Executor> Desk<E> {
 
     fn fulfil(&mut self, request: Request) -> Result<Reply, LocalError> {
         match request {
+            // Their time would count as the probe's, and so divide itself out of the block's.
+            Request::Probe if !settle(LOOKS_BEFORE_A_PROBE)? => {}
             Request::Probe => {
                 let before = helpers_time();
                 let probe_ns = self.stopwatch.probe();
@@ -116,11 +133,7 @@ impl<E: Executor> Desk<E> {
                 });
             }
             Request::End(id) => _ = self.runs.remove(&id),
-            Request::Settle => {
-                while procfs::runnable_threads(std::process::id())? > 1 {
-                    thread::sleep(SETTLING_LOOK);
-                }
-            }
+            Request::Settle => _ = settle(usize::MAX)?,
         }
         Ok(Reply::Done)
     }

@@ -1,7 +1,7 @@
 //! Keeps a lane supplied with a worker, and decides which block is to blame when one ends.
 
 use super::{
-    Crash, RunLost,
+    Cause, Crash, RunLost,
     process::{Death, Process},
     suspects::Suspects,
     wire::{Reply, Request, RunId},
@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// For building the executor, which may load a chain's state.
+/// For building the executor, which may load a chain's state, until its threads rest.
 const START_LIMIT: Duration = Duration::from_secs(300);
 /// Until the lane knows its machine's speed.
 const FIRST_CALL_LIMIT: Duration = Duration::from_secs(12);
@@ -177,6 +177,11 @@ impl Supervisor {
         match self.worker()?.call(request, limit) {
             Ok(Reply::Failed(error)) => Err(error.into()),
             Ok(reply) => Ok(reply),
+            // The threads may have been the executor's own, so this gets a second try.
+            Err(Death { cause: Cause::Hang, .. }) if matches!(request, Request::Settle) => {
+                let detail = format!("its threads worked on for over {limit:.1?}");
+                Err(self.bury(&Death { cause: Cause::Abort, detail }, about))
+            }
             Err(death) => Err(self.bury(&death, about)),
         }
     }

@@ -193,7 +193,7 @@ impl Executor for Free {
 
 #[test]
 fn cheap_units_do_not_make_a_call_that_dear_ones_would_turn_into_a_hang() {
-    for (test_units, most) in [(Some(30_000), 30_000), (Some(1), 1 << 10), (None, 1 << 22)] {
+    for (test_units, most) in [(Some(32_000), 2000), (Some(1), 1 << 10), (None, 1 << 20)] {
         let largest = Arc::<AtomicU64>::default();
         slices(Free { test_units, largest: largest.clone() }, u64::MAX, 20);
         assert_eq!(largest.load(Relaxed), most);

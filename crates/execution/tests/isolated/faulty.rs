@@ -31,6 +31,8 @@ pub const STARVES_THE_PROBE: u8 = 14;
 pub const LOADS_IN_THE_BACKGROUND: u8 = 15;
 /// Two of these do not fit in one worker, and the second says so with an error.
 pub const ASKS_FOR_MEMORY: u8 = 16;
+/// `begin` starts a thread that never ends, and that the kernel accounts for at every moment.
+pub const LEAVES_A_THREAD_AT_WORK: u8 = 17;
 
 pub const RESULT: HexBytes<32> = HexBytes([7; 32]);
 pub const OTHER_THREADS_WORK: Duration = Duration::from_millis(50);
@@ -57,7 +59,7 @@ fn recurse(depth: u64) -> u64 {
     if frame[0] == u64::MAX { 0 } else { recurse(depth + 1) + black_box(frame)[1] }
 }
 
-fn burn() {
+pub fn burn() {
     while thread_cpu_time() < OTHER_THREADS_WORK {}
 }
 
@@ -78,6 +80,13 @@ impl Executor for Faulty {
         match bug {
             ASKS_FOR_MEMORY => memory.try_reserve_exact(bytes)?,
             _ => memory.reserve_exact(bytes),
+        }
+        if bug == LEAVES_A_THREAD_AT_WORK {
+            thread::spawn(|| {
+                loop {
+                    thread::yield_now()
+                }
+            });
         }
         let loader = (bug == LOADS_IN_THE_BACKGROUND).then(|| thread::spawn(burn));
         Ok(Run { bug, units: 0, _memory: black_box(memory), loader })

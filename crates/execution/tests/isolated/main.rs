@@ -171,6 +171,32 @@ fn work_that_a_run_leaves_behind_is_done_and_counted_before_another_run_begins()
     assert!(meter.run(&mut run, 5000).unwrap().time_us >= work_ns / 1000 * 9 / 10);
 }
 
+fn no_probe_is_taken_while_other_threads_are_at_work() {
+    let mut meter = start();
+    let quiet_ns = meter.probe();
+    let _run = meter.begin(&block(LEAVES_A_THREAD_AT_WORK)).unwrap();
+    assert_eq!([(); 5].map(|()| meter.probe()), [quiet_ns; 5]);
+}
+
+fn a_worker_serves_once_it_has_warmed_up_and_threads_that_never_rest_get_a_second_try() {
+    let mut meter = Isolated::start(|| this_program("--warming-worker")).unwrap();
+    assert!(figures(&meter).cpu_ns >= OTHER_THREADS_WORK.as_nanos() as u64 * 9 / 10);
+    meter.limit_calls(300_000);
+    for _ in 0..2 {
+        let _run = meter.begin(&block(LEAVES_A_THREAD_AT_WORK)).unwrap();
+        assert_sound(&mut meter);
+    }
+    assert_eq!(
+        (fatal(&mut meter, LEAVES_A_THREAD_AT_WORK).is_some(), figures(&meter).crashes),
+        (true, 2)
+    );
+}
+
+fn warming_up() -> Faulty {
+    thread::spawn(burn);
+    Faulty
+}
+
 fn a_death_in_a_probe_is_laid_on_the_block_that_was_running() {
     let (mut meter, greedy) = (start(), block(STARVES_THE_PROBE));
     for _ in 0..2 {
@@ -259,6 +285,7 @@ macro_rules! trials {
 fn main() {
     match env::args().nth(1).as_deref() {
         Some("--worker") => return serve(|| Faulty).unwrap(),
+        Some("--warming-worker") => return serve(warming_up).unwrap(),
         Some("--broken-worker") => return serve::<Faulty>(|| panic!("no state to load")).unwrap(),
         Some("--node") => return hang_as_a_node(),
         _ => {}
@@ -274,6 +301,8 @@ fn main() {
         work_on_other_threads_counts,
         work_between_calls_counts_for_the_block_that_caused_it,
         work_that_a_run_leaves_behind_is_done_and_counted_before_another_run_begins,
+        no_probe_is_taken_while_other_threads_are_at_work,
+        a_worker_serves_once_it_has_warmed_up_and_threads_that_never_rest_get_a_second_try,
         a_death_in_a_probe_is_laid_on_the_block_that_was_running,
         no_number_of_deaths_bans_the_test_block,
         a_success_clears_a_strike_and_a_stopped_worker_is_no_hang,

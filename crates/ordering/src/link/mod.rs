@@ -159,7 +159,9 @@ impl Link {
             format!("validator {sender} has another genesis: its id starts {theirs}, ours {ours}")
         } else {
             let (theirs, ours) = (theirs.version, ours.version);
-            format!("validator {sender} speaks protocol version {theirs}, and this node {ours}")
+            format!(
+                "validator {sender} runs another release: its messages have version {theirs}, and this node's {ours}"
+            )
         })
     }
 

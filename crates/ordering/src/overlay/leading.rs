@@ -151,7 +151,7 @@ impl Overlay {
         let current = term_of(view);
         if ticket.term == current {
             self.heard_from(from, view, now);
-        } else if ticket.term + 1 == current {
+        } else if Some(ticket.term) == current.checked_sub(1) {
             self.heard_from(from, ticket.term * TERM_VIEWS, now);
         }
         if !(current..=current + 2).contains(&ticket.term) {

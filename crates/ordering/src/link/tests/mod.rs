@@ -325,7 +325,7 @@ fn a_stranger_is_refused_and_both_sides_learn_why() {
     other_version.origin.version = newer;
     let other_genesis = Link::new(committee(5), secret(1), 1, 0);
     let mut now = Instant::now();
-    for (mut stranger, why) in [(other_version, "protocol version"), (other_genesis, "genesis")] {
+    for (mut stranger, why) in [(other_version, "another release"), (other_genesis, "genesis")] {
         let hellos: Datagrams = (0..50).flat_map(|_| send(&mut stranger, "hello")).collect();
         let (messages, replies) = receive(&mut us, &hellos, now);
         assert_eq!((messages.len(), replies.len()), (0, 1));

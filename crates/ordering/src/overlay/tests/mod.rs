@@ -1,4 +1,5 @@
 mod deferred;
+mod extremes;
 mod guards;
 mod liveness;
 mod network;
