@@ -33,6 +33,16 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
     net.wait(3);
     assert_eq!((net.net.ledger.verdict_count(), net.planner.skipped()), (1, &[silent][..]));
 
+    // With the usual settings, and lanes that keep up.
+    for _ in 0..30 {
+        let block = net.act(Net::submit);
+        let holds_a_seat = net.net.order(block)[..15].contains(&silent);
+        let mut seated = net.called(block, Seated);
+        assert_eq!(seated.len(), if holds_a_seat { 17 } else { 15 });
+        seated.retain(|&validator| validator != silent);
+        net.report(&seated, block, valid(400));
+    }
+
     // No one answers these, and their queues would bring stand-ins too.
     net.planner.settings.prompt = Fraction(100, 1);
     let later = std::iter::repeat_with(|| net.act(Net::submit)).take(30).collect::<Vec<_>>();

@@ -83,20 +83,28 @@ fn false_objections_keep_to_their_rate() {
 
 #[test]
 fn only_a_group_vouches_for_its_bad_blocks_and_it_claims_what_it_is_told() {
-    // With one backer a third backs every other block, but few of a shard that has had one refused.
+    // A third backs one block in seven, or every other with one backer, but few of a shard that has
+    // had one refused.
     let text = "duration = '3m'
-        network = { validators = 60, shards = 40, backers = 1, checkers = 12 }
+        network = { validators = 60, shards = 40, SEATS }
         traffic.work = '20ms'
         groups.many = { count = 20 }
         event = [{ at = '10s', kind = 'slow-blocks', group = 'many', per_minute = 15, work = '9s', claim = '400ms' }]";
-    let records = records_of(Scenario::parse(text).unwrap());
-    let slow = records.planned_verdicts().filter(|(block, _)| block.truth == Truth::Slow);
-    let reports = slow.flat_map(|(_, verdict)| &verdict.reports);
-    let vouches: Vec<_> = reports.filter(|report| report.role == Role::Backer).collect();
-    assert!(!vouches.is_empty() && Summary::of(&records).promises_held);
-    for vouch in vouches {
-        assert!(records.plan.groups["many"].contains(&vouch.validator));
-        assert!((390_000..=400_000).contains(&vouch.estimate_us), "{vouch:?}");
+    for (seats, seeds) in [("backers = 1, checkers = 12", 1..2), ("checkers = 10", 1..9)] {
+        let mut vouches = 0;
+        for seed in seeds {
+            let scenario = Scenario::parse(&text.replace("SEATS", seats)).unwrap();
+            let records = records_of(Scenario { seed, ..scenario });
+            assert!(Summary::of(&records).promises_held);
+            let slow = records.planned_verdicts().filter(|(block, _)| block.truth == Truth::Slow);
+            let reports = slow.flat_map(|(_, verdict)| &verdict.reports);
+            for vouch in reports.filter(|report| report.role == Role::Backer) {
+                assert!(records.plan.groups["many"].contains(&vouch.validator));
+                assert!((390_000..=400_000).contains(&vouch.estimate_us), "{vouch:?}");
+                vouches += 1;
+            }
+        }
+        assert!(vouches > 0, "{seats}");
     }
 }
 
@@ -272,4 +280,13 @@ fn a_third_that_claims_lanes_which_it_lacks_delays_disputes_by_under_half() {
     });
     // Until the liars have stalled: twice the forecast, and 3 s.
     assert!(lie[0] < 1.5 * truth[0] && lie[1] < truth[1] + 7.0, "{lie:?} against {truth:?}");
+}
+
+#[test]
+#[should_panic(expected = "claimed lanes delay later disputes too")]
+fn known_issue_a_third_that_claims_lanes_which_it_lacks_delays_only_the_first_disputes() {
+    let [truth, lie] = ["lanes = 1", "lanes = 1, claimed_lanes = 64"]
+        .map(|third| storm("lanes = 4", third, 70).whole.dispute_wait_s.unwrap());
+    let is_brief = lie.max < truth.max + 7.0 && lie.p50 < 1.25 * truth.p50;
+    assert!(is_brief, "claimed lanes delay later disputes too: {lie:?} against {truth:?}");
 }
