@@ -28,5 +28,6 @@ moves to the end of the file. That also gets a verdict off a sector that stays b
 
 **Tests.** `crates/store/tests/store/repairs.rs` cuts a repair short at every disk operation, by a kill and by a power cut, for five sets of cut files. After each
 later step it checks that no verdict that could be read has been lost. Two more tests there cover the filled hole and the overlapping listings.
+Another mixes damage, holes and crashes over five lives; it passed 3,000 seeds, and runs 300.
 
 **Cost.** A kill during a repair can leave one page of verdicts' worth of the file unused. Rebuilding a lost index reads the listings twice. The format is unchanged.

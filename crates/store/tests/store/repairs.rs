@@ -6,7 +6,10 @@ use crate::{
     holes::{fill, whole},
     open, verdict, verdicts,
 };
-use lattice_store::{Archive, DataFile, Disk, MemoryDisk, StoreError};
+use lattice_protocol::Verdict;
+use lattice_store::{Archive, DataFile, Disk, MemoryDisk, Store, StoreError};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, sync::Arc};
 
 const LOSSES: [&[DataFile]; 5] = [
@@ -160,7 +163,7 @@ fn a_lost_write_to_the_index_denies_no_verdict_and_is_repaired() {
 #[test]
 fn a_write_that_is_lost_while_the_node_runs_denies_no_verdict() {
     const FLUSH: u64 = 20_000;
-    let routine = |sequence: u64| lattice_protocol::Verdict {
+    let routine = |sequence: u64| Verdict {
         sequence,
         shard: (sequence % 200) as u16,
         slot: (sequence / 200) as u32,
@@ -180,4 +183,63 @@ fn a_write_that_is_lost_while_the_node_runs_denies_no_verdict() {
         assert!(found.into_iter().all(|found| found.as_ref() == Some(&expected)), "denied");
     }
     assert!(archive.damage().is_some());
+}
+
+/// Cuts a file, garbles a part of it, or loses a write to it.
+fn spoil(disk: &MemoryDisk, earlier: &MemoryDisk, rng: &mut ChaCha8Rng) {
+    let file = [DataFile::Verdicts, DataFile::Tree, DataFile::Index][rng.random_range(0..3)];
+    let at = rng.random_range(0..=disk.len(file).unwrap());
+    let stale = stale_blocks(&content(earlier, file), &content(disk, file));
+    match (rng.random_range(0..4), stale.choose(rng)) {
+        (0, _) => disk.set_len(file, 0),
+        (1, _) => disk.set_len(file, at),
+        (2, Some((offset, block))) => disk.write_at(file, *offset, block),
+        _ => disk.write_at(file, at.saturating_sub(300), &[0; 300]),
+    }
+    .and_then(|()| disk.sync(file))
+    .unwrap();
+}
+
+#[test]
+fn lives_of_damage_holes_and_crashes_deny_no_verdict_and_end_whole() {
+    let peer = open(&Arc::new(MemoryDisk::new())).unwrap().archive;
+    peer.append(&verdicts(0..2000)).unwrap();
+    for seed in 0..300 {
+        let (mut disk, mut rng) = (Arc::new(MemoryDisk::new()), ChaCha8Rng::seed_from_u64(seed));
+        let mut promised = 0;
+        let read_all = |archive: &Archive| {
+            let is_served = |expected: &Verdict| {
+                let found = archive.find(expected.shard, expected.slot);
+                found.map(|found| assert_eq!(found.as_ref(), Some(expected), "seed {seed}")).is_ok()
+            };
+            verdicts(0..archive.len()).into_iter().filter(is_served).count() as u64
+        };
+        for _ in 0..5 {
+            let earlier = disk.copy();
+            disk.fail_after(rng.random_range(0..150));
+            _ = open(&disk).and_then(|Store { archive, .. }| {
+                archive.resume(&frontier(promised))?;
+                (0..8).try_for_each(|_| {
+                    let count = rng.random_range(1..25);
+                    match rng.random_range(0..7) {
+                        0 => archive.skip_to(&frontier(archive.len() + count)),
+                        1 => fill(&archive, &peer, count),
+                        2 | 3 => grow(&archive, count),
+                        4 => Ok(_ = read_all(&archive)),
+                        _ => step(&archive, count),
+                    }
+                    .map(|()| promised = archive.flushed_len())
+                })
+            });
+            disk = Arc::new(if rng.random() { disk.copy() } else { disk.crash(rng.random()) });
+            (0..rng.random_range(0..3)).for_each(|_| spoil(&disk, &earlier, &mut rng));
+        }
+        let archive = resumed(&disk, &frontier(promised));
+        let is_whole = (0..200).any(|_| {
+            step(&archive, 40).and_then(|()| fill(&archive, &peer, 40)).unwrap();
+            grow(&archive, 1).unwrap();
+            read_all(&archive) == archive.len() && archive.damage().is_none()
+        });
+        assert!(is_whole, "seed {seed}: {:?}", archive.damage());
+    }
 }
