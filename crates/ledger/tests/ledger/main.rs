@@ -9,6 +9,7 @@ mod harness;
 mod hostile;
 mod lanes;
 mod margins;
+mod new_keys;
 mod orders;
 mod roster;
 mod upgrade;
