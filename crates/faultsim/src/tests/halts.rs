@@ -3,7 +3,8 @@
 use super::{crash, plan};
 use crate::{
     Outcome, Plan,
-    plan::{Aftermath, FOR_GOOD, Fault, Reform, Style},
+    network::{Line, Weather},
+    plan::{Aftermath, FOR_GOOD, Fault, Reform, Style, Traffic},
     run,
 };
 
@@ -43,4 +44,19 @@ fn a_node_without_a_two_way_neighbour_learns_the_handover_that_it_missed() {
 #[test]
 fn a_handover_goes_round_a_ring_in_which_several_in_a_row_have_missed_it() {
     one_way_ring_after_a_missed_handover(7, 5, &[2, 3]);
+}
+
+/// A queue holds three datagrams, and a line needs several round trips for a proposal's burst.
+#[test]
+fn forty_validators_on_thin_lines_with_short_queues_carry_a_steady_load() {
+    let line = Line::Thin { kbit_s: 1000, queue: 25 };
+    let weather = Weather { loss: 0.03, delay: 60, jitter: 40, ..Weather::default() };
+    let lines = (0..40).map(|machine| Fault::Line { machine, line, lasts: FOR_GOOD });
+    let faults = lines.chain([Fault::Weather(weather)]).map(|fault| (10_000, fault)).collect();
+    let scenario = "traffic = { work = '20ms', hot_shards = 2, hot_slot = '1500ms' }".into();
+    let traffic = Traffic { scenario, liars: Vec::new(), lasts: 60_000 };
+    let plan = Plan { traffic, healed: (0..40).collect(), ..plan(40, 10_000, faults) };
+    let summary = run(&plan).unwrap();
+    assert_eq!(summary.outcome, Outcome::Recovered);
+    assert!(summary.longest_standstill_ms < 10_000, "{summary:?}");
 }

@@ -16,6 +16,11 @@ use lattice_protocol::{Digest, ValidatorId};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
+/// A signed report, about.
+const USUAL_ENTRY_BYTES: usize = 120;
+/// What a leader may log however thin its line is.
+const FEWEST_ENTRIES: usize = 32;
+
 /// Whether this node can work out the ledger after a certified batch.
 enum Reach {
     Held(Arc<State>),
@@ -102,7 +107,10 @@ impl Node {
             self.leading.propose_at = Some(due.min(now + POOL_WATCHED_EVERY));
         } else {
             let batch = self.build(view, parent, now);
-            self.overlay.propose(batch, now);
+            match self.network.link.thin_line_rate() {
+                Some(_) => self.overlay.propose_on_thin_line(batch, now),
+                None => self.overlay.propose(batch, now),
+            }
         }
     }
 
@@ -111,10 +119,11 @@ impl Node {
             return self.chain.batch(&parent.digest).expect("an executed batch is held").clone();
         }
         let petitions = self.select_petitions(view, parent, now);
+        let limit = parent.entry_limit.min(self.entries_that_the_line_carries());
         let (pool, committee) = (&mut self.leading.pool, &self.seat.committee);
         let verify = |entries: &[_]| committee.verify_entries(entries);
         let Selection { mut entries, forgers } =
-            pool.select(&parent.ledger, &parent.planner, parent.entry_limit, verify);
+            pool.select(&parent.ledger, &parent.planner, limit, verify);
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
         let (network, skipped) = (committee.id(), parent.planner.skipped());
         let (body, bytes) = loop {
@@ -135,6 +144,12 @@ impl Node {
             self.chain.insert(parent.child(view, time_us, Digest::of(&[&bytes]), body, drift));
         tracing::debug!(view, height = state.header.height, entries = entries.len(), "proposing");
         Batch { header: state.header, body: bytes }
+    }
+
+    /// A batch that cannot arrive in its view is followed by a larger one, and so on for ever.
+    fn entries_that_the_line_carries(&self) -> usize {
+        let Some(rate) = self.network.link.thin_line_rate() else { return usize::MAX };
+        (self.overlay.room_on_thin_line(rate) / USUAL_ENTRY_BYTES).max(FEWEST_ENTRIES)
     }
 
     fn time_up_since(&self, parent: &Drift, now: Instant) -> Duration {

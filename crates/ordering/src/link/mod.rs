@@ -8,11 +8,14 @@ mod addresses;
 mod admission;
 mod allowance;
 mod frame;
+mod gauge;
 mod kept;
+mod line;
 mod pacer;
 mod reassembly;
 mod routes;
 mod socket;
+mod sounding;
 mod spares;
 #[cfg(test)]
 mod tests;
@@ -29,6 +32,7 @@ use bytes::Bytes;
 use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Path, Place, payload_bytes};
 use kept::Kept;
 use lattice_protocol::{Committee, HexBytes, Secret, Signers, ValidatorId};
+use line::Line;
 use pacer::Pacer;
 use reassembly::{Reassembly, Repair};
 use routes::{Errand, Route, Routes};
@@ -87,6 +91,7 @@ pub struct Link {
     reassembly: Reassembly,
     kept: Kept,
     pacer: Pacer,
+    line: Line,
     /// The doubted runs that have had an echo since the last tick.
     echoed: BTreeSet<(ValidatorId, u32)>,
     /// The last stranger, and when it was told.
@@ -115,6 +120,7 @@ impl Link {
             reassembly: Reassembly::default(),
             kept: Kept::default(),
             pacer: Pacer::new(now),
+            line: Line::new(run.into()),
             echoed: BTreeSet::new(),
             stranger: None,
             unreadable: BTreeSet::new(),
@@ -230,14 +236,16 @@ impl Link {
         None
     }
 
-    /// The median over peers.
+    /// The median over peers, and on a thin line the wait for it. What has not left yet must not be
+    /// taken for lost.
     pub fn usual_round_trip(&self) -> Duration {
-        self.routes.usual_round_trip()
+        self.routes.usual_round_trip() + self.pacer.wait(0)
     }
 
     /// For a while, in case a short queue is dropping them.
     pub fn spread_bursts(&mut self, now: Instant) {
-        self.pacer.begin(self.usual_round_trip(), now);
+        self.pacer.begin(self.routes.usual_round_trip(), now);
+        self.line.note_lost_burst(now);
     }
 
     /// Sends what has waited for its turn, and says when to call again.
@@ -250,12 +258,14 @@ impl Link {
     /// Checks routes, and asks again for overdue fragments. Call it on every tick.
     pub fn tick(&mut self, now: Instant, socket: &mut dyn Socket) {
         self.now = now;
+        self.tend_line(socket);
         self.pacer.release(now, socket);
         self.echoed.clear();
         self.kept.expire(now);
         self.follow_moves(socket);
         let round_trip = |peer| self.routes.round_trip(peer);
         for Repair { peer, id, missing } in self.reassembly.repairs(round_trip, now) {
+            self.line.note_loss(peer, now);
             let seen = self.peers[usize::from(peer)].admission.highest_serial();
             let route = self.routes.choose(peer, now);
             self.say(peer, &route, Control::Repair { id, seen, missing }, socket);
@@ -383,8 +393,12 @@ impl Link {
             Control::Knock { place } => self.on_knock(peer, place, socket),
             Control::Here { place } => self.on_here(peer, place, socket),
             Control::Call { .. } => self.routes.on_call(peer, now),
+            Control::Echo { serial, .. } if self.line.echoed(peer, serial) => {}
             Control::Echo { stamp, relays, .. } => {
                 let round_trip = Duration::from_millis(self.stamp().wrapping_sub(stamp).into());
+                if relays.is_empty() && self.routes.has_missed_a_check(peer, round_trip, now) {
+                    self.line.note_missed_check(now);
+                }
                 self.routes.on_echo(peer, relays, round_trip, now);
             }
             Control::Ask { missed, .. } => self.routes.on_ask(peer, &missed, now),
@@ -404,6 +418,7 @@ impl Link {
         socket: &mut dyn Socket,
     ) {
         let Some((message, sending)) = self.kept.find(id, peer) else { return };
+        self.line.note_loss(peer, self.now);
         let is_early = seen < sending.last_serial;
         let mut indexes: Vec<_> = missing.iter().collect();
         if is_early {
@@ -425,7 +440,7 @@ impl Link {
         self.transmit(peer, route, [Body::Control(what)], socket);
     }
 
-    /// Stamps the first datagram, if the route is to be checked.
+    /// Stamps the first datagram if the route is to be checked, and those that gauge a thin line.
     fn transmit<'a>(
         &mut self,
         peer: ValidatorId,
@@ -433,14 +448,19 @@ impl Link {
         bodies: impl IntoIterator<Item = Body<'a>>,
         socket: &mut dyn Socket,
     ) {
-        let mut stamp = if route.is_checked { self.stamp() } else { 0 };
+        let mut is_check = route.is_checked;
         let first_hop = route.relays.first().copied().unwrap_or(peer);
         let mut burst = Vec::new();
         for body in bodies {
             if !self.book_relays(peer, &route.relays) {
                 break;
             }
-            let (start, stamp) = (burst.len(), std::mem::take(&mut stamp));
+            let start = burst.len();
+            let may_sample =
+                route.relays.is_empty() && !matches!(body, Body::Control(Control::Echo { .. }));
+            let is_stamped =
+                std::mem::take(&mut is_check) || (may_sample && self.sample(peer, start));
+            let stamp = if is_stamped { self.stamp() } else { 0 };
             let write = |out: &mut Vec<u8>| frame::write_delivery(stamp, &route.relays, &body, out);
             self.seal(peer, write, &mut burst);
             self.wrap(peer, &route.relays, start, &mut burst);

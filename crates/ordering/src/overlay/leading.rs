@@ -9,6 +9,7 @@ use crate::{
 };
 use lattice_protocol::{Signers, ValidatorId, VoteKind};
 use rand::seq::{IteratorRandom, SliceRandom};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// Such a proposal is a datagram or two. It is cheap to send again directly, and often lost whole,
@@ -20,6 +21,8 @@ const COPIED_BODY_BYTES: usize = 64 << 10;
 /// A poll lasts until one in so many of a quorum have answered. When links have just become slow,
 /// the measured round trip does not show it yet.
 const POLL_SAMPLE: usize = 4;
+/// A leader's line and then a relay's each take this long for a proposal, and the view must not time out.
+const SPREAD_ON_A_THIN_LINE: Duration = Duration::from_millis(700);
 
 pub struct Poll {
     view: u64,
@@ -92,11 +95,25 @@ impl Overlay {
     /// It leaves
     /// before any sync: a proposal is no vote, and the leader votes on it as the others do.
     pub fn propose(&mut self, batch: Batch, now: Instant) {
-        let view = self.progress().view;
-        let Some((ticket, _)) = self.lottery.won(term_of(view)) else { return };
         let is_worth_a_copy = (self.timeouts.delays.are_slow()
             || self.end_of_failed_term().is_some())
             && batch.body.len() <= COPIED_BODY_BYTES;
+        self.propose_in_copies(batch, 1 + usize::from(is_worth_a_copy), now);
+    }
+
+    /// As [`Self::propose`], where a second copy would only delay the first.
+    pub fn propose_on_thin_line(&mut self, batch: Batch, now: Instant) {
+        self.propose_in_copies(batch, 1, now);
+    }
+
+    /// The largest body that reaches all in time over lines of so many bytes a second.
+    pub fn room_on_thin_line(&self, rate: f64) -> usize {
+        (rate * SPREAD_ON_A_THIN_LINE.as_secs_f64()) as usize / self.relay_width()
+    }
+
+    fn propose_in_copies(&mut self, batch: Batch, copies: usize, now: Instant) {
+        let view = self.progress().view;
+        let Some((ticket, _)) = self.lottery.won(term_of(view)) else { return };
         let ballot = Ballot { view, ..Ballot::notarize(&batch.header, self.progress().notarized) };
         let ballot = self.secret.sign(self.committee.id(), ballot);
         self.hold(Proposal { ticket, ballot, parent: self.notarization().cloned(), batch }, now);
@@ -104,10 +121,7 @@ impl Overlay {
         self.collect((view, VoteKind::Notarize), now);
         // A better ticket's holder can complete the notarization too.
         self.collections.entry((view, VoteKind::Finalize)).or_default();
-        self.spread(view, self.others().collect());
-        if is_worth_a_copy {
-            self.spread(view, self.others().collect());
-        }
+        (0..copies).for_each(|_| self.spread(view, self.others().collect()));
     }
 
     fn is_own(&self, held: &Held) -> bool {

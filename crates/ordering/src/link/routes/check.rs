@@ -11,6 +11,7 @@ pub struct Check {
     /// Stamped datagrams since the last echo.
     pub tries: u32,
     pub tried: Option<Instant>,
+    first_tried: Option<Instant>,
     pub answered: Option<Instant>,
     pub round_trip: Option<Duration>,
 }
@@ -43,7 +44,15 @@ impl Check {
         self.is_wanted || self.tries > 0
     }
 
+    /// Whether an echo that took `round_trip` is for a later try than the first, which is then lost and not late.
+    pub fn has_lost_first_try(&self, round_trip: Duration, now: Instant) -> bool {
+        self.tries > 1 && !is_within(self.first_tried, round_trip + LEAST_PING_GAP, now)
+    }
+
     pub fn note_try(&mut self, now: Instant) {
+        if self.tries == 0 {
+            self.first_tried = Some(now);
+        }
         (self.is_wanted, self.tries, self.tried) = (false, self.tries + 1, Some(now));
     }
 

@@ -143,6 +143,15 @@ impl Routes {
         self.silent.contains(&peer)
     }
 
+    pub fn has_missed_a_check(
+        &self,
+        peer: ValidatorId,
+        round_trip: Duration,
+        now: Instant,
+    ) -> bool {
+        self.peer(peer).direct.has_lost_first_try(round_trip, now)
+    }
+
     pub fn usual_round_trip(&self) -> Duration {
         self.usual_round_trip
     }

@@ -3,6 +3,7 @@ mod mesh;
 mod repair;
 mod replay;
 mod roll_call;
+mod thin;
 
 use super::{
     allowance::{PEER_ALLOWANCE, RELAY_ALLOWANCE},
