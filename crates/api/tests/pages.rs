@@ -80,7 +80,10 @@ async fn a_shard_of_bad_blocks_is_held_which_is_no_overload_and_not_green() {
     let network = Network::ready().await;
     eventually(async || network.html("/").await.contains("status good").then_some(())).await;
     join_all((0..OPEN_BLOCKS_MAX as u32).map(|slot| network.refuse(slot))).await;
-    // A shard that was full for a moment raised an alarm, which the overview would list.
+    let more = (8..60).map(|slot| network.block(0, slot, 1));
+    let bodies = more.map(|block| serde_json::to_vec(&block).unwrap());
+    let answers = join_all(bodies.map(|body| network.ask("POST", "/v1/blocks", body))).await;
+    assert!(answers.iter().any(|(status, _)| *status == 503), "{answers:?}");
     let html = network.html("/blocks").await;
     assert_says(&html, &["Shard 0 is held for bad blocks"], &["add lanes", "status good"]);
     let warnings = network.client(0).status().await.unwrap().warnings.join("\n");
