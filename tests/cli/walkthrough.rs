@@ -155,6 +155,9 @@ fn submit_outlasts_a_restart_and_status_waits_for_a_vote() {
         kill -STOP %2 %3
         lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7703 &
         submit=$!
+        # Until `submit` has a connection, and then the node holds an entry. That alone may be a hello.
+        sockets() { readlink /proc/$submit/fd/* | sed -n 's/^socket:\[\(.*\)\]$/\1/p'; }
+        until grep -qwFf <(sockets) /proc/net/tcp; do kill -0 $submit; sleep 0.1; done
         until lattice status --node 127.0.0.1:7703 --json | grep -q '"entries_pending":[1-9]'; do
             sleep 0.1
         done

@@ -166,8 +166,7 @@ fn known_issue_a_silent_third_and_a_newcomer_on_slow_disks() {
 }
 
 #[test]
-#[should_panic(expected = "late: a wait")]
-fn known_issue_a_newcomer_and_a_liar_among_four_slow_disks() {
+fn a_newcomer_and_a_liar_among_four_slow_disks() {
     let faults = vec![
         (0, weather(0.0, 14, 10)),
         (32256, weather(0.01, 20, 20)),
