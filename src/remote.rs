@@ -7,10 +7,15 @@ use lattice_api::{
     wire::ErrorCode,
 };
 use lattice_protocol::{Digest, Succession};
-use std::time::{Duration, Instant};
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
 use url::Url;
 
 const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(10);
+/// One request that is lost can take longer than that.
+const FIRST_ANSWER_TRIES: u32 = 5;
 const RETRY_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -82,9 +87,11 @@ pub async fn check_network(client: &Client, ours: &Digest) -> anyhow::Result<()>
 /// A node that has answered once is worth waiting for. One that never has may be restarting, or
 /// the address may be wrong.
 pub async fn await_node(client: &Client) -> Result<(), ClientError> {
-    let deadline = Instant::now() + FIRST_ANSWER_PATIENCE;
+    let (deadline, tries) = (Instant::now() + FIRST_ANSWER_PATIENCE, Cell::new(0));
     let may_pass = |error: &ClientError| {
-        error.is_transient() && (error.code().is_some() || Instant::now() < deadline)
+        tries.update(|count| count + 1);
+        let is_early = Instant::now() < deadline || tries.get() < FIRST_ANSWER_TRIES;
+        error.is_transient() && (error.code().is_some() || is_early)
     };
     repeat(may_pass, async || client.health().await.map(Some)).await.map(drop)
 }

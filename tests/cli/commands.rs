@@ -13,6 +13,9 @@ use std::{
 
 type Answer = (u16, Value);
 
+/// In place of a status: the connection stays open, and nothing comes.
+const LOST: u16 = 0;
+
 fn refusal(status: u16, code: &str) -> Answer {
     (status, json!({"code": code, "error": format!("it is {code}")}))
 }
@@ -45,7 +48,7 @@ fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let option = format!("--node {}", listener.local_addr().unwrap());
     thread::spawn(move || {
-        let mut asked = BTreeMap::<String, u64>::new();
+        let (mut asked, mut unanswered) = (BTreeMap::<String, u64>::new(), Vec::new());
         for stream in listener.incoming() {
             let mut stream = BufReader::new(stream.unwrap());
             let lines = stream.by_ref().lines().map_while(Result::ok);
@@ -59,6 +62,10 @@ fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String
             let times = asked.entry(path.into()).or_default();
             let (status, body) = script(path, *times).unwrap_or_else(|| usual(path, *times));
             *times += 1;
+            if status == LOST {
+                unanswered.push(stream);
+                continue;
+            }
             _ = write!(stream.get_mut(), "HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n{body}");
         }
     });
@@ -137,7 +144,8 @@ fn approve_waits_for_a_node_that_has_yet_to_see_the_motion() {
 
 #[test]
 fn approve_outlasts_a_request_that_is_lost() {
-    let lossy = node(|_, times| (times == 0).then(|| (502, json!("<html>"))));
+    let lossy =
+        node(|path, times| (path == "/health" && times == 0).then_some((LOST, Value::Null)));
     folder().says(&format!("approve {} --key v3.key {lossy}", Digest::default()), 2, "not pending");
 }
 
