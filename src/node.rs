@@ -79,7 +79,7 @@ pub fn run<E: Executor>(
     }
     let build = async || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
-        let signing = Arc::new(SigningFile::open(&record)?);
+        let signing = Arc::new(SigningFile::open(&record)?.with_data_folder(&config.data));
         let (data, record) = (std::path::absolute(&config.data)?, record.display());
         tracing::info!(data = %data.display(), signing_record = %record, "opened");
         let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
@@ -87,7 +87,8 @@ pub fn run<E: Executor>(
         if stored_succession(&committee, disk.clone())?.seat_of(&key).is_none() {
             tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address");
         }
-        let succession = find_seat(&committee, &secret, disk.clone(), &mut *socket).await?;
+        let succession =
+            find_seat(&committee, &secret, disk.clone(), signing.clone(), &mut *socket).await?;
         let me = succession.seat_of(&key).expect("it returns once the key has a seat");
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
         let rules = succession.current().rules().clone();

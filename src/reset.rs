@@ -17,7 +17,7 @@ use std::{
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Deletes the node's verdicts, its journal and its signing record. Give it the node's own flags or
+Deletes the node's verdicts and journal, and empties its signing record. Give it the node's own flags or
 --config. Once a quorum of validators have done so, the network starts again from its genesis, and
 every verdict so far is void, though its proof still passes `lattice verify`. So is every change:
 the genesis file's keys, seats, producers, addresses and rules hold again, stolen keys too. A new
@@ -51,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     );
     // The record and the folder are held, so that a running node is refused and none can start.
     let (path, record) = signing_record::open_existing(&config, genesis.id())?;
-    let latest = recognise(&config, &genesis, &secrets, &path)?;
+    let (latest, me) = recognise(&config, &genesis, &secrets, &path)?;
     if !args.undo_changes {
         check_restart(&genesis, &latest, &secrets)?;
     }
@@ -62,22 +62,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     // The record goes last: without it, an interrupted reset would leave a node that may misvote.
     let (data, path, network) = (config.data.display(), path.display(), genesis.id());
-    record.delete().with_context(|| format!("cannot delete {path}"))?;
+    lattice_node::begin_log(Arc::new(record), network, me)?;
     writeln!(
         io::stdout(),
-        "This validator has forgotten the history of network {network}: {data} is empty, and {path} is gone."
+        "This validator has forgotten the history of network {network}: {data} is empty, and {path} holds no vote."
     )?;
     Ok(ExitCode::SUCCESS)
 }
 
 /// Fails unless the key, the folder and the record are one validator's. Returns the folder's latest
-/// committee.
-fn recognise(
+/// committee, and that validator.
+pub fn recognise(
     config: &Config,
     genesis: &Arc<Committee>,
     secrets: &[Secret],
     record: &Path,
-) -> anyhow::Result<Arc<Committee>> {
+) -> anyhow::Result<(Arc<Committee>, ValidatorId)> {
     let folder = Arc::new(FolderView::open(&config.data)?);
     ensure!(
         folder.is_a_node_s(),
@@ -100,7 +100,8 @@ fn recognise(
             "{one} is validator {its}'s, but {other} is validator {theirs}'s, so nothing was changed"
         );
     }
-    Ok(latest)
+    let (_, me) = owners.first().context("nothing says which validator this is; start it once")?;
+    Ok((latest, *me))
 }
 
 /// Only the genesis file's keys can sign after a reset, and a rotation's old key is usually deleted.

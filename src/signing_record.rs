@@ -23,10 +23,13 @@ pub fn place(config: &Config, network: &Digest) -> anyhow::Result<PathBuf> {
     // Named for the network, so that one key can serve in another without a clash.
     let suffix = format!("{}.signed", &network.to_string()[..8]);
     let data = resolved(&config.data)?;
-    let beside_key = path::absolute(config.key.with_added_extension(&suffix))?;
+    // A link to the key may be made anew at every deploy.
+    let key = if config.key.is_symlink() { config.key.canonicalize()? } else { config.key.clone() };
+    let beside_key = path::absolute(key.with_added_extension(&suffix))?;
     let in_data = data.join(format!("record.{suffix}"));
-    // Release 0.2.0 put it beside the data folder if it could not beside the key.
-    let known = [&in_data, &beside_key, &data.with_added_extension(&suffix)];
+    // Earlier releases put it beside the link, or beside the data folder if not beside the key.
+    let beside_link = path::absolute(config.key.with_added_extension(&suffix))?;
+    let known = [&in_data, &beside_key, &beside_link, &data.with_added_extension(&suffix)];
     let new = if is_lasting(files::folder_of(&beside_key), &data) { &beside_key } else { &in_data };
     Ok(known.into_iter().find(|place| place.exists()).unwrap_or(new).clone())
 }
@@ -71,7 +74,7 @@ pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathB
             path.display()
         );
     }
-    let file = SigningFile::open(&record)?;
+    let file = SigningFile::open(&record)?.with_data_folder(&config.data);
     let signer = SigningFile::signer(&record).context("cannot read the signing record")?;
     if let Some((other, _)) = signer.filter(|(of, _)| of != network) {
         bail!(

@@ -2,12 +2,11 @@ use crate::{
     config::{Config, Sources},
     genesis,
     keyring::KeyFiles,
+    reset::recognise,
     signing_record,
 };
-use anyhow::{Context, ensure};
-use lattice_node::stored_succession;
-use lattice_protocol::{Committee, ValidatorId};
-use lattice_store::{FolderDisk, SigningFile, SigningStore};
+use anyhow::ensure;
+use lattice_store::SigningFile;
 use std::{
     io::{self, Write},
     process::ExitCode,
@@ -16,14 +15,17 @@ use std::{
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-A node that was restored, moved or wiped may have forgotten verdicts, so it waits for nodes that were
-not. Start those if you can: then this command is not needed. Use it if they are gone for good, or if
-all nodes were moved at once.
+A node that is new, or was restored, moved or wiped, may have forgotten verdicts. So it waits until over
+a third of all validators answer that are intact. Start those if you can: then this command is not
+needed. Use it if too few are left, or to begin a new network's log while some validators stay down.
 
-It makes a stopped node count as intact. Run it on the nodes with the newest data, with each node's
-own flags or --config, until `lattice status` no longer waits. Any verdict that these nodes lack may
-then be replaced by another, and both proofs will pass `lattice verify`. Nothing is lost if each copy
-was made after its node had stopped for the last time.
+It makes a stopped node count as intact. First start every node that you can, so that they compare
+their histories. Then take one at a time, those with the newest data first: stop it, run this with its
+own flags or --config, and start it, until `lattice status` no longer waits.
+
+Any verdict that all the running nodes lack may then be replaced by another, and both proofs will pass
+`lattice verify`. Nothing is lost if there has been no verdict yet, or if each copy was made after its
+node had stopped for the last time.
 
 Examples:
   lattice trust --key alice.key --accept-loss
@@ -45,25 +47,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
          --accept-loss"
     );
     let (path, record) = signing_record::open_existing(&config, genesis.id())?;
-    let (signer, me) = (SigningFile::signer(&path)?, seat(&config, &genesis)?);
-    let path = path.display();
-    if let Some((_, other)) = signer {
-        let key = config.key.display();
-        ensure!(other == me, "{path} is validator {other}'s record, but {key} is validator {me}'s");
-    }
-    ensure!(
-        SigningStore::trust(Arc::new(record))?,
-        "{path} holds no record; start the node once, so that it makes one"
-    );
+    let secrets = KeyFiles::beside(&config.key).secrets()?;
+    let (_, me) = recognise(&config, &genesis, &secrets, &path)?;
+    let (has_record, path) = (SigningFile::signer(&path)?.is_some(), path.display());
+    ensure!(has_record, "{path} holds no record; start the node once, so that it makes one");
+    lattice_node::trust(Arc::new(record), genesis.id(), me)?;
     writeln!(io::stdout(), "The signing record {path} now counts as intact.")?;
     Ok(ExitCode::SUCCESS)
-}
-
-fn seat(config: &Config, genesis: &Arc<Committee>) -> anyhow::Result<ValidatorId> {
-    let secrets = KeyFiles::beside(&config.key).secrets()?;
-    let known = stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?;
-    secrets.iter().find_map(|secret| known.seat_of(&secret.signing_key())).with_context(|| {
-        let (key, data) = (config.key.display(), config.data.display());
-        format!("{key} is not the key of any validator that the genesis file or {data} names")
-    })
 }

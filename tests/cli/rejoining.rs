@@ -1,7 +1,40 @@
 //! Nodes that come back with an old, copied or missing signing record.
 
-use crate::{restores::Homes, setup::network};
-use std::fs;
+use crate::{
+    Folder,
+    released::{start_nodes, unpack},
+    restores::Homes,
+    setup::network,
+};
+use lattice_node::Wait;
+use std::{fs, time::Duration};
+
+/// Gives unpacked records and journals the times of files that a node has written where they lie.
+pub fn as_if_never_copied(folder: &Folder) {
+    // A copy is written as soon as it is born.
+    std::thread::sleep(Duration::from_secs(1));
+    let script = "find . -name '*.signed' -o -name 'journal-?' | xargs touch";
+    let mut shell = std::process::Command::new("sh");
+    assert!(shell.args(["-ec", script]).current_dir(&folder.0).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn backups_of_earlier_releases_wait_for_all_validators_and_their_originals_do_not() {
+    for archive in ["0.1.0.tar.gz", "0.2.0-killed-early.tar.gz"] {
+        let (restored, original) = (unpack(archive), unpack(archive));
+        let mut nodes = start_nodes::<3>(&restored);
+        as_if_never_copied(&original);
+        let mut upgraded = start_nodes::<3>(&original);
+        upgraded[0]
+            .eventually(&original, async |api| api.status().await.ok()?.ready.then_some(()))
+            .await;
+        let wait = nodes[0].eventually(&restored, async |api| match api.status().await.ok()? {
+            status if status.ready => Some(None),
+            status => status.wait.filter(|it| matches!(it, Wait::Intact { .. })).map(Some),
+        });
+        assert_eq!(wait.await, Some(Wait::Intact { intact: 0, needed: 2, silent: 1 }), "{archive}");
+    }
+}
 
 #[test]
 fn a_file_that_is_no_signing_record_is_left_as_it_is() {
@@ -28,6 +61,40 @@ async fn trust_takes_no_other_validators_record() {
     homes.shell("cp 1/*.signed copy");
     let before = fs::read(homes.folder.path("copy")).unwrap();
     let trust = format!("trust {} --signing-record copy --accept-loss", homes.flags(0));
-    homes.folder.says(&trust, 2, "is validator 1's record");
+    homes.folder.says(&trust, 2, "copy is validator 1's");
     assert_eq!(fs::read(homes.folder.path("copy")).unwrap(), before);
+}
+
+#[tokio::test]
+async fn a_new_network_waits_for_all_validators_or_its_operators_word() {
+    let mut homes = Homes::new();
+    (0..3).for_each(|node| homes.start(node));
+    homes.await_wait(0, 1).await;
+    [1, 2].into_iter().for_each(|node| homes.trust(node));
+    homes.decide(1).await;
+}
+
+#[tokio::test]
+async fn a_restore_in_place_shows_though_it_deletes_the_stamp() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for i in 0 1 2; do cp -a $i $i.old; rm $i.old/*.signed.*; done");
+    (0..4).for_each(|node| homes.start(node));
+    homes.decide(2).await;
+
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for i in 0 1 2; do rm $i/*.signed.*; cp -a $i.old/. $i; done");
+    (0..4).for_each(|node| homes.start(node));
+    homes.await_wait(1, 0).await;
+    let log = homes.folder.read("log0");
+    assert!(log.contains("the signing record is a copy"), "{log}");
+}
+
+#[test]
+fn the_record_lies_beside_a_linked_key_and_not_its_link() {
+    let folder = network();
+    fs::create_dir(folder.path("deploy")).unwrap();
+    std::os::unix::fs::symlink("../v0.key", folder.path("deploy/link.key")).unwrap();
+    folder.says("node --key deploy/link.key --print-config", 0, "/v0.key.");
 }

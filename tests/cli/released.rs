@@ -99,6 +99,9 @@ impl<const UP: usize> Upgraded<UP> {
         let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
         let old: Vec<_> = folder.read("verdicts.jsonl").lines().map(parse).collect();
         assert_eq!(folder.run("verify verdicts.jsonl", 0).matches("(final: ").count(), old.len());
+        if UP < 4 {
+            crate::rejoining::as_if_never_copied(&folder);
+        }
         Self { nodes: start_nodes(&folder), folder, old }
     }
 

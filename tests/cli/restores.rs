@@ -19,8 +19,14 @@ pub struct Homes {
 
 impl Homes {
     pub fn started() -> Self {
+        let mut homes = Self::new();
+        (0..4).for_each(|node| homes.start(node));
+        homes
+    }
+
+    pub fn new() -> Self {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
-        let mut homes = Self { folder: Folder::new(), host, nodes: <_>::default() };
+        let homes = Self { folder: Folder::new(), host, nodes: <_>::default() };
         for node in 0..4 {
             fs::create_dir(homes.folder.path(&node.to_string())).unwrap();
             homes.folder.run(&format!("keygen {node}/v --address {}", homes.address(node)), 0);
@@ -28,7 +34,6 @@ impl Homes {
         homes.folder.run("keygen p", 0);
         let validators = "--validators 0/v.pub 1/v.pub 2/v.pub 3/v.pub";
         homes.folder.run(&format!("genesis --name homes --producers p.pub {validators}"), 0);
-        (0..4).for_each(|node| homes.start(node));
         homes
     }
 
@@ -88,6 +93,16 @@ impl Homes {
         }
     }
 
+    pub fn trust(&mut self, node: usize) {
+        self.kill(node);
+        self.folder.says(
+            &format!("trust {} --accept-loss", self.flags(node)),
+            0,
+            "counts as intact",
+        );
+        self.start(node);
+    }
+
     pub async fn await_wait(&self, intact: u64, silent: u64) {
         let wait = Some(Wait::Intact { intact, needed: 2, silent });
         self.until(0, async |api| Some(api.status().await.ok()?.wait == wait)).await;
@@ -101,7 +116,7 @@ impl Drop for Homes {
 }
 
 #[tokio::test]
-async fn a_restored_quorum_waits_for_the_node_that_remembers() {
+async fn a_restored_quorum_waits_for_the_node_that_remembers_and_its_operators_word() {
     let mut homes = Homes::started();
     homes.decide(1).await;
     (0..3).for_each(|node| homes.kill(node));
@@ -117,6 +132,8 @@ async fn a_restored_quorum_waits_for_the_node_that_remembers() {
     assert!(homes.client(0).verdict(0, 2).await.is_err(), "neither found nor denied");
 
     homes.start(3);
+    homes.await_wait(1, 0).await;
+    homes.trust(1);
     homes.serve(2).await;
     homes.decide(3).await;
 }
@@ -141,6 +158,8 @@ async fn one_node_moves_by_itself_and_all_at_once_on_their_operators_word() {
     homes.folder.says(&trust, 2, "confirm with --accept-loss");
     homes.folder.says(&format!("{trust} --accept-loss"), 0, "now counts as intact");
     homes.start(1);
+    homes.await_wait(1, 0).await;
+    homes.trust(2);
     homes.serve(2).await;
     homes.decide(3).await;
 }

@@ -152,6 +152,11 @@ fn submit_outlasts_a_restart_and_status_waits_for_a_vote() {
         &Folder::new(),
         r#"
         dave=$!
+        # An entry of the node's own would pass for the block.
+        until lattice status --node 127.0.0.1:7703 --json | grep '"ratio_ppm":[1-9]' |
+            grep -q '"entries_pending":0'; do
+            sleep 0.1
+        done
         kill -STOP %2 %3
         lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7703 &
         submit=$!

@@ -52,7 +52,7 @@ fn main() -> ExitCode {
         "{} of {count} seeds passed: {} heights, {} verdicts, {} disputes, {} starts, \
          {} folders lost, {} handovers ({} repeated), \
          {} snapshots installed, {} disks tested, {} liars shunned; \
-         {} waited for a machine that held the history, and {} had none; \
+         {} waited for a machine that held the history, {} for `trust`, and {} had none; \
          {} were late outside the envelope; \
          slowest recovery {} ms",
         passes.len(),
@@ -67,6 +67,7 @@ fn main() -> ExitCode {
         sum(|run| run.disks_tested),
         sum(|run| run.liars_shunned),
         sum(|run| (run.outcome == Outcome::Waited).into()),
+        sum(|run| (run.outcome == Outcome::Trusted).into()),
         sum(|run| (run.outcome == Outcome::WaitsForEver).into()),
         sum(|run| run.was_late.into()),
         passes.iter().map(|run| run.recovery_ms).max().unwrap_or(0),

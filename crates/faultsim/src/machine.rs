@@ -32,6 +32,8 @@ pub struct Machine {
     /// Whether a new operator has taken the seat over.
     pub is_newcomer: bool,
     seeker: Option<Seeker>,
+    /// The machine of the operator who is to have this seat, which shares this one's links.
+    successor: Option<(Drive, Option<Seeker>)>,
     /// When it is next started, if it is down.
     pub start_at: Millis,
     /// Until when it is frozen, and whether its clock runs on meanwhile.
@@ -71,6 +73,7 @@ impl Machine {
             process: None,
             is_newcomer: false,
             seeker: None,
+            successor: None,
             start_at: 0,
             pause: None,
             slow_syncs,
@@ -97,9 +100,18 @@ impl Machine {
         (self.serving().is_some() || self.seeker.is_some()) && self.doom.is_none()
     }
 
-    pub fn cable(&self) -> Option<&Cable> {
-        let seeking = self.seeker.as_ref().map(|seeker| &seeker.cable);
-        self.process.as_ref().map(|process| &process.cable).or(seeking)
+    pub fn cables(&self) -> impl Iterator<Item = &Cable> {
+        let successor = self.successor.iter().flat_map(|(_, seeker)| seeker);
+        let seeking = self.seeker.iter().chain(successor).map(|seeker| &seeker.cable);
+        self.process.iter().map(|process| &process.cable).chain(seeking)
+    }
+
+    pub fn begin_log(&self, keys: &Keys) -> Result<(), NodeError> {
+        lattice_node::begin_log(Arc::new(self.drive.clone()), keys.network(), self.host.validator)
+    }
+
+    pub fn trust(&self, keys: &Keys) -> Result<(), NodeError> {
+        lattice_node::trust(Arc::new(self.drive.clone()), keys.network(), self.host.validator)
     }
 
     pub fn secret(&self, keys: &Keys) -> Secret {
@@ -108,9 +120,17 @@ impl Machine {
     }
 
     /// The seat's new operator starts with nothing but its key and the genesis file.
+    pub fn start_successor(&mut self, keys: &Keys) {
+        // Its record is another file than that of a machine that is wiped later.
+        let drive = Drive::default().restored();
+        let seeker = Seeker::start(keys, keys.newcomer(self.host.validator), drive.clone());
+        self.successor = Some((drive, Some(seeker)));
+    }
+
     pub fn swap(&mut self, now: Millis) {
         (self.is_newcomer, self.process, self.start_at) = (true, None, now);
-        (self.drive, self.backup) = <_>::default();
+        (self.drive, self.seeker) = self.successor.take().expect("it has arrived");
+        self.backup = Drive::default();
     }
 
     pub fn back_up(&mut self) {
@@ -143,7 +163,8 @@ impl Machine {
 
     /// From now on it stays up, or stays down.
     pub fn settle(&mut self, stays_up: bool, now: Millis) {
-        (self.pause, self.seeker) = (None, None);
+        self.pause = None;
+        self.seeker.take_if(|_| !stays_up);
         let down_for = if stays_up { 0 } else { Millis::MAX };
         if let Some((by, crash)) = &mut self.doom {
             (*by, crash.down_for) = (now, down_for);
@@ -154,6 +175,20 @@ impl Machine {
     }
 
     pub fn step(&mut self, keys: &Arc<Keys>, now: Millis, length: Millis) -> Result<Step> {
+        let mut step = self.step_own(keys, now, length)?;
+        if let Some((_, seeking)) = &mut self.successor
+            && let Some(seeker) = seeking
+        {
+            let (sent, ended) = seeker.run_for(Duration::from_millis(length));
+            step.datagrams.extend(sent);
+            if ended.transpose()?.is_some() {
+                *seeking = None;
+            }
+        }
+        Ok(step)
+    }
+
+    fn step_own(&mut self, keys: &Arc<Keys>, now: Millis, length: Millis) -> Result<Step> {
         let mut step = Step::default();
         if self.doom.is_some_and(|(by, _)| now >= by) {
             step.crashed = Some(self.crash(self.drive.copy(), now));

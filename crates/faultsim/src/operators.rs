@@ -81,9 +81,6 @@ impl Operators {
                 petitions.push(Petition::Motion(key(validator).sign(keys.network(), motion)));
                 continue;
             };
-            petitions.extend(open.awaited(ledger.rules()).map(|(arrival, _)| {
-                Petition::Arrival(keys.newcomer(arrival.validator).sign(keys.network(), arrival))
-            }));
             let silent = (0..keys.validators()).filter(|&seat| !open.approvals.contains(seat));
             petitions.extend(silent.map(|validator| {
                 let approval = Approval { validator, motion: open.id };

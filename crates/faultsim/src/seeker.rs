@@ -20,9 +20,9 @@ pub struct Seeker {
 impl Seeker {
     pub fn start(keys: &Keys, secret: Secret, drive: Drive) -> Self {
         let (runtime, (mut socket, cable)) = (paused_runtime(), MemorySocket::new());
-        let genesis = keys.committee.clone();
+        let (genesis, drive) = (keys.committee.clone(), Arc::new(drive));
         let search =
-            async move { find_seat(&genesis, &secret, Arc::new(drive), &mut socket).await };
+            async move { find_seat(&genesis, &secret, drive.clone(), drive, &mut socket).await };
         Self { cable, search: runtime.spawn(search), runtime }
     }
 

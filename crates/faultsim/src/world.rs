@@ -1,6 +1,7 @@
 //! Plays a plan, step by step, under the eyes of the checks.
 
 mod deadlines;
+mod rejoining;
 
 use crate::{
     Millis, Rng,
@@ -12,7 +13,7 @@ use crate::{
     machine::Machine,
     network::Network,
     operators::Operators,
-    plan::{Aftermath, Crash, FOR_GOOD, Fault, Host, Moment, Plan, Style},
+    plan::{Aftermath, Crash, FOR_GOOD, Fault, Host, Moment, Plan, Reform, Style},
     process::{Process, Sent},
 };
 use anyhow::{Context, Result};
@@ -35,6 +36,8 @@ pub enum Outcome {
     Recovered,
     /// Too many of them had lost their data. They did so once all honest machines were back.
     Waited,
+    /// Too few were intact even then. They did so once operators had trusted the others.
+    Trusted,
     /// No honest machine held the history any more, and none made one up.
     WaitsForEver,
 }
@@ -140,6 +143,9 @@ impl<'a> World<'a> {
     }
 
     fn play(&mut self) -> Result<Summary> {
+        if !self.plan.do_all_start() {
+            self.machines.iter().try_for_each(|machine| machine.begin_log(&self.keys))?;
+        }
         while self.now < self.plan.heal_at {
             self.step()?;
         }
@@ -155,9 +161,12 @@ impl<'a> World<'a> {
                     && self.conduct.holds_history(self.plan, machine as ValidatorId)
             };
             let is_held = self.healed.iter().any(holds);
-            let has_recovered = self.await_recovery(is_held)?;
-            self.summary.outcome =
-                if has_recovered { Outcome::Waited } else { Outcome::WaitsForEver };
+            let were_trusted = is_held && self.trust_if_too_few_are_intact()?;
+            self.summary.outcome = match self.await_recovery(is_held)? {
+                true if were_trusted => Outcome::Trusted,
+                true => Outcome::Waited,
+                false => Outcome::WaitsForEver,
+            };
         }
         let (verdicts, handovers) =
             (&self.history.verdicts, self.history.eras.succession.handovers());
@@ -261,8 +270,8 @@ impl<'a> World<'a> {
         self.hunt();
         self.network.replay(self.now, STEP);
         while let Some((to, datagram)) = self.network.next_arrival(self.now) {
-            if let Some(cable) = self.machines[to].cable() {
-                _ = cable.incoming.try_send(datagram);
+            for cable in self.machines[to].cables() {
+                _ = cable.incoming.try_send(datagram.clone());
             }
         }
         for entry in self.clients.due(&self.keys, self.now) {
@@ -287,6 +296,13 @@ impl<'a> World<'a> {
         {
             let faults = self.ambush.faults(&self.machines, &mut self.rng, self.now);
             faults.iter().for_each(|fault| self.inflict(fault));
+        }
+        for &(from, reform) in &self.plan.reforms {
+            if let Reform::Reseat(seat) = reform
+                && self.now == from.next_multiple_of(STEP)
+            {
+                self.machines[usize::from(seat)].start_successor(&self.keys);
+            }
         }
         let honest = || self.machines.iter().filter(|machine| machine.is_honest());
         if self.operators.is_due(self.now)

@@ -1,10 +1,14 @@
 //! What the node must not forget in a crash: its journal and its signing record.
 
+mod claims;
+
+pub use claims::{begin_log, begin_record, trust};
+
 use crate::{
     Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles,
     slack::expected_sync,
 };
-use lattice_ordering::{Quorum, SigningRecord};
+use lattice_ordering::{Claim, Mark, Quorum, SigningRecord};
 use lattice_protocol::{Digest, Entry, ValidatorId};
 use lattice_store::{Found, Journal, Note, SigningDisk, SigningStore, StoreError};
 use std::{sync::Arc, time::Duration};
@@ -35,8 +39,8 @@ pub struct Recovered {
     pub quorums: Vec<Quorum>,
     pub signed: Vec<Entry>,
     pub record: SigningRecord,
-    /// Whether the record covers every vote that this validator has cast.
-    pub is_intact: bool,
+    pub claim: Claim,
+    pub marks: Vec<(ValidatorId, Mark)>,
     pub fork: Option<Fork>,
 }
 
@@ -50,10 +54,20 @@ impl Memory {
         now: Instant,
     ) -> Result<(Self, Recovered), NodeError> {
         let (mut recovered, mut engine_files) = (Recovered::default(), EngineFiles::default());
+        // The latest protocol and view of which the journal knows.
+        let (mut protocol, mut view) = (None, 0);
         for record in records {
             match postcard::from_bytes(&record)? {
                 Record::Snapshot(snapshot) => chain.install(snapshot, now)?,
-                Record::Batch(batch) => _ = chain.hold(batch, now),
+                Record::Batch(batch) => {
+                    protocol = protocol.max(Some(batch.header.version));
+                    view = view.max(batch.header.view);
+                    chain.hold(batch, now);
+                }
+                Record::Marks(marks) => {
+                    protocol = protocol.max(Some(RECORD_KEPT_SINCE_PROTOCOL));
+                    recovered.marks.extend(marks);
+                }
                 Record::ReleasedQuorum(quorum) => recovered.quorums.push(quorum.into()),
                 Record::ReleasedEngine(writes) => {
                     writes.into_iter().for_each(|write| engine_files.apply(write));
@@ -71,24 +85,18 @@ impl Memory {
             note.read().and_then(|bytes| postcard::from_bytes::<(Digest, Quorum)>(&bytes).ok());
         let shown = shown.filter(|(of, _)| of == network).map(|(_, quorum)| quorum);
         recovered.quorums.splice(..0, shown);
+        for Quorum { ballot, .. } in &recovered.quorums {
+            (protocol, view) = (protocol.max(Some(ballot.protocol)), view.max(ballot.opens()));
+        }
+        let is_original = signing.is_original();
         let (signing, found) = SigningStore::open(signing, network, me)?;
-        let protocol = recovered.quorums.iter().map(|quorum| quorum.ballot.protocol).max();
-        if let Found::Record(bytes) | Found::Doubtful(bytes) = &found {
-            recovered.record = postcard::from_bytes(bytes)?;
+        (recovered.record, recovered.claim) = claims::decode(&found)?;
+        let is_released = matches!(protocol, Some(..RECORD_KEPT_SINCE_PROTOCOL));
+        if is_released && found == Found::Nothing {
+            recovered.claim = if is_original { Claim::Own } else { Claim::Inherited };
+            recovered.record.raise(view, None);
         }
-        let doubt = match (found, protocol) {
-            (Found::Record(_), _) | (Found::Nothing, Some(..RECORD_KEPT_SINCE_PROTOCOL)) => None,
-            (Found::Doubtful(_), _) => Some("a copy, or has not been confirmed since it was made"),
-            (Found::Nothing, None) => Some("new"),
-            (Found::Nothing, Some(_)) => Some("missing"),
-            (Found::Damage, _) => Some("damaged"),
-        };
-        match (doubt, protocol) {
-            (Some(doubt), Some(_)) => tracing::warn!("the signing record is {doubt}: {ASKS_FIRST}"),
-            (Some(doubt), None) => tracing::info!("the signing record is {doubt}: {ASKS_FIRST}"),
-            (None, _) => {}
-        }
-        recovered.is_intact = doubt.is_none();
+        log_doubt(&found, recovered.claim, protocol.is_some());
         let released = engine_files.signing_record();
         recovered.record.raise(released.voted, released.lock.as_ref());
         let mut memory = Self {
@@ -103,7 +111,12 @@ impl Memory {
             recent_sync: Duration::ZERO,
         };
         // What was read may be only in the page cache, after a failed sync.
-        memory.save(&recovered.record, recovered.is_intact)?;
+        memory.save(&recovered.record, recovered.claim)?;
+        if is_released {
+            // From now on this journal cannot stand in for a record that goes missing.
+            memory.append(&Record::Marks(Vec::new()));
+            memory.sync()?;
+        }
         Ok((memory, recovered))
     }
 
@@ -125,13 +138,12 @@ impl Memory {
     pub fn prepare_to_vote(
         &mut self,
         view: u64,
-        record: Option<&SigningRecord>,
+        record: Option<&(SigningRecord, Claim)>,
     ) -> Result<(), NodeError> {
         if self.unsynced_view.is_some_and(|unsynced| unsynced <= view) {
             self.sync()?;
         }
-        // Only a node that has joined asks for this.
-        record.map_or(Ok(()), |record| self.save(record, true))
+        record.map_or(Ok(()), |(record, claim)| self.save(record, *claim))
     }
 
     /// After this, a restart comes back to the height that `finalization` names, whatever peers say.
@@ -161,9 +173,8 @@ impl Memory {
         stats.recent_sync_us = self.recent_sync.as_micros() as u64;
     }
 
-    fn save(&mut self, record: &SigningRecord, is_intact: bool) -> Result<(), NodeError> {
-        let bytes = postcard::to_stdvec(record).expect("a signing record is plain data");
-        self.timed(|memory| memory.signing.save(bytes, is_intact))
+    fn save(&mut self, record: &SigningRecord, claim: Claim) -> Result<(), NodeError> {
+        self.timed(|memory| memory.signing.save(claims::encode(record, claim)))
     }
 
     fn timed(
@@ -178,5 +189,22 @@ impl Memory {
         self.time_in_syncs += took;
         self.recent_sync = expected_sync(self.recent_sync, took);
         Ok(())
+    }
+}
+
+fn log_doubt(found: &Found, claim: Claim, has_history: bool) {
+    let doubt = match (claim, found) {
+        (Claim::Own | Claim::Trusted | Claim::First, _) => return,
+        (Claim::Inherited, _) => "an earlier release's, and may be a copy",
+        (Claim::RolledBack, _) => "older than this validator's last vote",
+        (Claim::Lost, Found::Nothing) if has_history => "missing",
+        (Claim::Lost, Found::Nothing) => "new",
+        (Claim::Lost, Found::Damage) => "damaged",
+        (Claim::Lost, _) => "a copy, or has not been confirmed since it was made",
+    };
+    if has_history {
+        tracing::warn!("the signing record is {doubt}: {ASKS_FIRST}");
+    } else {
+        tracing::info!("the signing record is {doubt}: {ASKS_FIRST}");
     }
 }

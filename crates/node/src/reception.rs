@@ -3,11 +3,16 @@
 //! It has no link yet. It *calls* a validator, which sends a *welcome* to the address in the motion,
 //! never to where the call came from. It answers with its signed arrival, which goes into the log.
 //! It first fetches the handovers, so the seat does not stand empty for longer as a network ages.
+//!
+//! It answers only once `f + 1` validators have welcomed it. One of any quorum is among them, so the
+//! seat was not its own before, and it cannot have forgotten a vote.
 
 use crate::courier::Courier;
 use lattice_ledger::Ledger;
-use lattice_ordering::Socket;
-use lattice_protocol::{Arrival, Digest, HexBytes, Petition, Secret, Signed, ValidatorId};
+use lattice_ordering::{Answers, Socket};
+use lattice_protocol::{
+    Arrival, Digest, HexBytes, Petition, Rules, Secret, Signed, Signers, ValidatorId,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -15,6 +20,8 @@ use tokio::time::Instant;
 const MARK: [u8; 2] = [0xff, 0xfe];
 /// Anyone can send them, and each may cost the check of a signature.
 pub const MOST_NOTES: usize = 32;
+/// Once it has been welcomed, a newcomer calls all validators in so many turns.
+const TURNS_FOR_ALL: u16 = 32;
 
 #[derive(Serialize, Deserialize)]
 pub enum Note {
@@ -61,39 +68,58 @@ pub struct Newcomer<'a> {
     network: Digest,
     validators: u16,
     called: ValidatorId,
-    /// Keeps strangers from sending a welcome to where it really is.
-    nonce: Digest,
+    seed: Digest,
+    welcomers: Signers,
+    welcomers_needed: usize,
 }
 
 impl<'a> Newcomer<'a> {
-    /// `seed` is secret.
-    pub fn new(secret: &'a Secret, network: Digest, validators: u16, seed: &[u8]) -> Self {
-        let nonce = Digest::of(&[b"lattice-newcomer", seed]);
-        Self { secret, network, validators, called: 0, nonce }
+    /// `seed` is secret, and new with each signing record.
+    pub fn new(secret: &'a Secret, network: Digest, rules: &Rules, seed: Digest) -> Self {
+        let (validators, welcomers_needed) = (rules.validators, Answers::intact_needed(rules));
+        let welcomers = Signers::default();
+        Self { secret, network, validators, called: 0, seed, welcomers, welcomers_needed }
+    }
+
+    /// Keeps strangers from sending a welcome, and one validator from sending another's.
+    fn nonce(&self, validator: ValidatorId) -> Digest {
+        Digest::of(&[b"lattice-newcomer", &self.seed.0, &validator.to_be_bytes()])
+    }
+
+    /// Whether its key is known to have had no seat when it started.
+    pub fn is_new(&self) -> bool {
+        self.welcomers.count() >= self.welcomers_needed
     }
 
     pub fn call_next(&mut self, socket: &mut dyn Socket) {
-        self.called = (self.called + 1) % self.validators;
-        let call = Note::Call { key: self.secret.signing_key(), nonce: self.nonce };
-        socket.send(self.called, &call.datagram());
+        let is_expected = self.welcomers.count() > 0;
+        for _ in 0..if is_expected { self.validators.div_ceil(TURNS_FOR_ALL) } else { 1 } {
+            self.called = (self.called + 1) % self.validators;
+            let call =
+                Note::Call { key: self.secret.signing_key(), nonce: self.nonce(self.called) };
+            socket.send(self.called, &call.datagram());
+        }
     }
 
     /// Takes any bytes.
     pub fn receive(
-        &self,
+        &mut self,
         datagram: &[u8],
         courier: &mut Courier,
         now: Instant,
         socket: &mut dyn Socket,
     ) {
         if let Some(Note::Welcome { from, era, nonce, arrival }) = Note::read(datagram)
-            && nonce == self.nonce
             && from < self.validators
+            && nonce == self.nonce(from)
         {
+            self.welcomers.insert(from);
             if era > courier.era() {
-                return courier.call(from, now, socket);
+                courier.call(from, now, socket);
+            } else if self.is_new() {
+                let arrived = Note::Arrived(self.secret.sign(&self.network, arrival));
+                socket.send(from, &arrived.datagram());
             }
-            socket.send(from, &Note::Arrived(self.secret.sign(&self.network, arrival)).datagram());
         }
     }
 }

@@ -5,8 +5,8 @@ use crate::{
     chain::Snapshot,
     released_votes::{EngineWrite, ReleasedQuorum},
 };
-use lattice_ordering::{Batch, Quorum};
-use lattice_protocol::Entry;
+use lattice_ordering::{Batch, Mark, Quorum};
+use lattice_protocol::{Entry, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub enum Record {
     Fork(Box<Fork>),
     /// An entry that this validator signed.
     Signed(Entry),
+    /// Peers' notes to themselves, kept for them.
+    Marks(Vec<(ValidatorId, Mark)>),
 }
 
 impl Record {

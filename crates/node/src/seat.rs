@@ -3,13 +3,14 @@
 use crate::{
     Node, NodeError,
     courier::{Caller, Courier},
+    memory::begin_record,
     reception::Newcomer,
     record::Record,
     timers::TICK,
 };
 use lattice_ordering::Socket;
-use lattice_protocol::{Committee, Identity, Secret, era_of};
-use lattice_store::{Disk, Journaled, StoredSuccession};
+use lattice_protocol::{Committee, Digest, Identity, Secret, era_of};
+use lattice_store::{Disk, Journaled, SigningDisk, StoredSuccession};
 use std::{future::poll_fn, sync::Arc};
 use tokio::time::{Instant, timeout_at};
 
@@ -51,17 +52,24 @@ pub async fn find_seat(
     genesis: &Arc<Committee>,
     secret: &Secret,
     disk: Arc<dyn Disk>,
+    signing: Arc<dyn SigningDisk>,
     socket: &mut dyn Socket,
 ) -> Result<StoredSuccession, NodeError> {
     let (succession, key) = (stored_succession(genesis, disk)?, secret.signing_key());
     // No one else can work this out, and a simulation repeats.
     let seed = secret.beacon(genesis.id(), 0).seed().0;
     let mut courier = Courier::new(Caller::Key(key), succession, seed, Instant::now());
-    let mut newcomer = Newcomer::new(secret, *genesis.id(), genesis.rules().validators, &seed);
+    let record_seed = Digest::of(&[&seed, &signing.id()]);
+    let mut newcomer = Newcomer::new(secret, *genesis.id(), genesis.rules(), record_seed);
     let mut next_call = Instant::now();
     loop {
         let now = Instant::now();
-        if let Some(known) = courier.settled(now)?.filter(|known| known.seat_of(&key).is_some()) {
+        if let Some(known) = courier.settled(now)?
+            && let Some(me) = known.seat_of(&key)
+        {
+            if newcomer.is_new() {
+                begin_record(signing, genesis.id(), me)?;
+            }
             return Ok(known.clone());
         }
         if now >= next_call {

@@ -43,17 +43,18 @@ impl fmt::Display for Wait {
             Self::Quorum { answered, needed } => {
                 write!(f, "only {answered} of the {needed} validators that a quorum needs are up")
             }
-            Self::Intact { silent: 0, .. } => write!(
-                f,
-                "every validator was restored, moved or wiped, so none can say that no verdict is \
-                 forgotten: see `lattice trust --help`"
-            ),
-            Self::Intact { intact, needed, silent } => write!(
-                f,
-                "the network waits for nodes whose memory is intact: it has {intact} of {needed}, \
-                 and the others that are up were restored, moved or wiped. Start the {silent} that \
-                 did not answer, or see `lattice trust --help`"
-            ),
+            Self::Intact { intact, needed, silent } => {
+                write!(
+                    f,
+                    "the network waits for nodes whose memory is intact: it has {intact} of \
+                     {needed}, and the others that are up are new, restored, moved or wiped. "
+                )?;
+                match silent {
+                    0 => write!(f, "All have answered, so if this lasts, see"),
+                    _ => write!(f, "Start the {silent} that did not answer, or see"),
+                }?;
+                write!(f, " `lattice trust --help`")
+            }
             Self::Key { era } => write!(
                 f,
                 "in era {era} this seat has a key that the node does not hold: it was rotated, or \

@@ -19,7 +19,7 @@ pub mod timers;
 
 pub use link::{Attendance, DATAGRAM_BYTES, Link, MESSAGES_VERSION, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
-pub use overlay::{Action, Answers, Delays, Overlay};
+pub use overlay::{Action, Answers, Claim, Delays, Mark, Overlay, Standing};
 pub use retry::Retry;
 pub use signing_record::SigningRecord;
 pub use term::{TERM_VIEWS, next_term_start, starts_term, term_of};

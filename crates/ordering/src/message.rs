@@ -1,6 +1,6 @@
 //! What validators send one another to agree on the log.
 
-use crate::{Ticket, next_term_start, term::last_view_of_term, term_of};
+use crate::{Mark, Standing, Ticket, next_term_start, term::last_view_of_term, term_of};
 use bytes::Bytes;
 use lattice_protocol::{
     Certificate, Committee, Digest, Header, Secret, Signed, Statement, ValidatorId, VoteKind,
@@ -180,9 +180,12 @@ pub enum Message {
         nonce: u64,
         progress: Progress,
         quorums: Vec<Quorum>,
-        /// Whether the sender knows all that it has signed. If not, `progress` may understate.
-        is_intact: bool,
+        standing: Standing,
+        /// The last that the asker left with the sender.
+        mark: Option<Mark>,
     },
     /// The best that the sender knows for that term.
     Ticket(Ticket),
+    /// For the recipient to keep, and give back with its answers.
+    Mark(Mark),
 }

@@ -5,6 +5,7 @@
 //! file that it was written to, so one that has come back from a backup is known for what it is.
 
 mod file;
+mod stamp;
 
 pub use file::SigningFile;
 
@@ -26,9 +27,21 @@ pub trait SigningDisk: fmt::Debug + Send + Sync {
     /// Overwrites it from the start, and returns once that is durable. `saves` counts such calls.
     fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()>;
     fn id(&self) -> FileId;
+    /// The same from inside a container and from its host.
+    fn portable_id(&self) -> FileId {
+        self.id()
+    }
     /// Whether contents of so many saves were put back over later ones.
     fn was_overwritten(&self, _saves: u64) -> bool {
         false
+    }
+    /// Whether the evidence by which [`Self::was_overwritten`] goes is there.
+    fn is_sealed(&self) -> bool {
+        true
+    }
+    /// Whether anything shows that what an earlier release left, with no seal, is no copy.
+    fn is_original(&self) -> bool {
+        true
     }
 }
 
@@ -67,12 +80,15 @@ impl SigningDisk for MemorySigningDisk {
 
 #[derive(Serialize, Deserialize)]
 enum Origin {
-    /// Release 0.2.0 left zeros here. All nodes upgrade at once, so its records are believed.
+    /// Release 0.2.0 left zeros here.
     Unnamed,
-    /// The record covers every vote for as long as it is in this file.
-    File(FileId),
-    /// It may lack votes.
+    /// Release 0.3.0 wrote this and the next, and made no seal.
+    Unsealed(FileId),
     Doubtful,
+    /// What the record says of itself holds for as long as it is in this file.
+    File(FileId),
+    /// The same, from a command that may have run outside the node's container.
+    Portable(FileId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,13 +111,25 @@ impl Saved {
         newest.ok_or(if is_blank { Found::Nothing } else { Found::Damage })
     }
 
-    fn is_intact_in(&self, disk: &dyn SigningDisk) -> bool {
+    fn is_released(&self) -> bool {
+        !matches!(self.origin, Origin::File(_) | Origin::Portable(_))
+    }
+
+    fn found_in(self, disk: &dyn SigningDisk) -> Found {
         let is_its_file = match self.origin {
             Origin::Unnamed => true,
-            Origin::File(id) => id == disk.id(),
+            Origin::Unsealed(id) => id == disk.id(),
             Origin::Doubtful => false,
+            Origin::File(id) => id == disk.id() && disk.is_sealed(),
+            Origin::Portable(id) => id == disk.portable_id() && disk.is_sealed(),
         };
-        is_its_file && !disk.was_overwritten(self.saves)
+        if !is_its_file || disk.was_overwritten(self.saves) {
+            Found::Doubtful(self.record)
+        } else if self.is_released() && !disk.is_original() {
+            Found::Unproven(self.record)
+        } else {
+            Found::Record(self.record)
+        }
     }
 
     fn to_sector(&self) -> [u8; SECTOR] {
@@ -124,7 +152,9 @@ impl Saved {
 pub enum Found {
     Nothing,
     Record(Vec<u8>),
-    /// Its votes were cast, and maybe later ones too: it is a copy, or was saved as not intact.
+    /// An earlier release left it, and it may or may not be a copy.
+    Unproven(Vec<u8>),
+    /// Its votes were cast, and maybe later ones too: it is a copy.
     Doubtful(Vec<u8>),
     /// Neither copy is whole.
     Damage,
@@ -146,8 +176,7 @@ impl SigningStore {
                 let Saved { network, validator, .. } = saved;
                 return Err(StoreError::OtherSigner { network, validator });
             }
-            Ok(saved) if saved.is_intact_in(&*disk) => (saved.saves, Found::Record(saved.record)),
-            Ok(saved) => (saved.saves, Found::Doubtful(saved.record)),
+            Ok(saved) => (saved.saves, saved.found_in(&*disk)),
             Err(found) => (0, found),
         };
         let (record, origin) = (Vec::new(), Origin::Doubtful);
@@ -155,16 +184,17 @@ impl SigningStore {
         Ok((Self { disk, latest }, found))
     }
 
-    /// Marks the record in `disk` as intact, on its operator's word. Returns whether there is one.
-    pub fn trust(disk: Arc<dyn SigningDisk>) -> Result<bool, StoreError> {
-        let Ok(latest) = Saved::read(&*disk)? else { return Ok(false) };
-        let record = latest.record.clone();
-        Self { disk, latest }.save(record, true).map(|()| true)
+    /// `record` has at most 450 bytes. It is next found as [`Found::Record`], unless it is copied.
+    pub fn save(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
+        self.save_as(record, Origin::File(self.disk.id()))
     }
 
-    /// `record` has at most 450 bytes.
-    pub fn save(&mut self, record: Vec<u8>, is_intact: bool) -> Result<(), StoreError> {
-        let origin = if is_intact { Origin::File(self.disk.id()) } else { Origin::Doubtful };
+    /// For a command that acts on a stopped node, perhaps from its container's host.
+    pub fn save_for_node(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
+        self.save_as(record, Origin::Portable(self.disk.portable_id()))
+    }
+
+    fn save_as(&mut self, record: Vec<u8>, origin: Origin) -> Result<(), StoreError> {
         let saves = self.latest.saves + 1;
         self.latest = Saved { saves, record, origin, ..self.latest };
         self.disk.write(&self.latest.to_sector().repeat(2), saves).map_err(StoreError::Signing)
@@ -187,7 +217,7 @@ mod tests {
         assert_eq!(first, Found::Nothing);
         store.latest.saves = u64::MAX / 2;
         let [old, new] = [1, 2].map(|byte| {
-            store.save(vec![byte; 450], true).unwrap();
+            store.save(vec![byte; 450]).unwrap();
             disk.read().unwrap()
         });
         let newest = Found::Record(vec![2; 450]);
@@ -205,23 +235,20 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_is_doubtful_through_restarts_until_it_is_saved_as_intact() {
+    fn a_copy_is_doubtful_whoever_saved_it() {
         let open = |disk: &Arc<MemorySigningDisk>| {
             SigningStore::open(disk.clone(), &Digest::default(), 3).unwrap()
         };
-        let first = Arc::default();
-        open(&first).0.save(vec![1], true).unwrap();
-        let copy = Arc::new(first.restored());
-        let (mut store, found) = open(&copy);
-        assert_eq!(found, Found::Doubtful(vec![1]));
-        store.save(vec![2], false).unwrap();
-        assert_eq!(open(&copy).1, Found::Doubtful(vec![2]));
-        assert!(SigningStore::trust(copy.clone()).unwrap());
-        assert_eq!(open(&copy).1, Found::Record(vec![2]));
+        for save in [SigningStore::save, SigningStore::save_for_node] {
+            let first = Arc::default();
+            save(&mut open(&first).0, vec![1]).unwrap();
+            assert_eq!(open(&first).1, Found::Record(vec![1]));
+            assert_eq!(open(&Arc::new(first.restored())).1, Found::Doubtful(vec![1]));
+        }
     }
 
     #[test]
-    fn a_record_that_names_no_file_is_believed() {
+    fn a_record_that_names_no_file_is_read() {
         let mut sector = [0; SECTOR];
         let released = (7_u64, Digest::default(), 3_u16, vec![1_u8, 2]);
         postcard::to_slice(&released, &mut sector[CHECKSUM..]).unwrap();

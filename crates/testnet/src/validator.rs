@@ -14,10 +14,10 @@ use crate::{clock::ScenarioClock, conduct, plan::Plan, records::files};
 use anyhow::{Result, ensure};
 use keys::SeatKeys;
 use lattice_execution::CpuShare;
-use lattice_node::Setup;
+use lattice_node::{Setup, begin_log};
 use lattice_ordering::UdpSocket;
 use lattice_protocol::{Committee, Genesis, ValidatorId};
-use lattice_store::{FolderDisk, SigningFile};
+use lattice_store::{FolderDisk, SigningDisk, SigningFile};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, process::ExitCode, sync::Arc};
 
@@ -88,12 +88,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // Each vote renews a stamp beside the record, and in one folder all would queue for its lock.
         let signing = args.data.with_extension("signing");
         std::fs::create_dir_all(&signing)?;
+        let signing = Arc::new(SigningFile::open(signing.join("record"))?);
+        // No block is submitted before the start, and some validators may never come up.
+        if !args.run.join(files::START).exists() && signing.read()?.is_empty() {
+            begin_log(signing.clone(), committee.id(), me)?;
+        }
         let setup = Setup {
             secret: keys.in_use(),
             keyring: Some(Box::new(keys)),
             committee,
             disk: Arc::new(FolderDisk::open(&args.data)?),
-            signing: Arc::new(SigningFile::open(signing.join("record"))?),
+            signing,
             socket: Box::new(FaultySocket::new(socket, plan, me, clock)),
             tap: liar.map(|liar| Box::new(liar) as _),
             worker,

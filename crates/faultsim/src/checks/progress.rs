@@ -18,16 +18,34 @@ pub struct Losses {
     behind: BTreeSet<usize>,
     /// Those that were rolled back unawares. They stay among the faulty.
     forgetful: BTreeSet<usize>,
+    /// Those of `behind` that lost their signing records too.
+    in_doubt: BTreeSet<usize>,
 }
 
 impl Losses {
     pub fn crashed(&mut self, machine: usize, aftermath: Aftermath) {
         self.behind.extend(aftermath.loses_folder().then_some(machine));
+        self.in_doubt.extend(aftermath.loses_record().then_some(machine));
         self.forgetful.extend((aftermath == Aftermath::RestoredMachine).then_some(machine));
     }
 
     pub fn caught_up(&mut self, machine: usize) {
         self.behind.remove(&machine);
+        self.in_doubt.remove(&machine);
+    }
+
+    pub fn in_doubt(&self) -> &BTreeSet<usize> {
+        &self.in_doubt
+    }
+
+    fn rolled_back(&self) -> usize {
+        self.in_doubt.intersection(&self.forgetful).count()
+    }
+
+    /// Whether the machines with their own records leave a quorum among the rest.
+    pub fn needs_trust(&self, plan: &Plan, honest: &[usize]) -> bool {
+        let spare = usize::from(plan.validators) - quorum_of(plan.validators);
+        honest.len() <= spare + self.in_doubt.len() + self.rolled_back()
     }
 
     pub fn behind(&self) -> &BTreeSet<usize> {
@@ -35,9 +53,12 @@ impl Losses {
     }
 
     /// A node that has lost its data counts as up once it has caught up, or while such nodes and
-    /// the faulty together number under `2q - n`.
-    pub fn is_quorum_up(&self, plan: &Plan, running: &[usize]) -> bool {
-        let faulty = plan.liars() + self.behind.union(&self.forgetful).count();
+    /// the faulty together number under `2q - n`. One that was rolled back counts twice, unless over a
+    /// third are `serving`: nothing tells it from two, of which one has gone unseen.
+    pub fn is_quorum_up(&self, plan: &Plan, running: &[usize], serving: usize) -> bool {
+        let spare = usize::from(plan.validators) - quorum_of(plan.validators);
+        let unseen = if serving > spare { 0 } else { self.rolled_back() };
+        let faulty = plan.liars() + self.behind.union(&self.forgetful).count() + unseen;
         let all_count = faulty <= fault_budget(plan.validators);
         let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
         up.count() >= quorum_of(plan.validators)

@@ -2,10 +2,13 @@
 
 use super::Liar;
 use lattice_node::{Fetch, Fetched, Item, Message, Piece};
-use lattice_ordering::{self as ordering, Ballot, Progress};
+use lattice_ordering::{self as ordering, Ballot, Mark, Progress, Standing};
 use lattice_protocol::{Entry, HexBytes, Report, VoteKind};
 use lattice_testnet::conduct::false_version;
 use rand::{RngExt, seq::IndexedRandom};
+
+const STANDINGS: [Standing; 5] =
+    [Standing::First, Standing::Doubtful, Standing::RolledBack, Standing::Intact, Standing::Sure];
 
 impl Liar {
     pub(super) fn forge(&mut self, mut message: Message) -> Message {
@@ -36,9 +39,14 @@ impl Liar {
         let coin = self.rng.random();
         match &mut message {
             Message::Ordering(ordering::Message::Answer {
-                progress, quorums, is_intact, ..
+                progress,
+                quorums,
+                standing,
+                mark,
+                ..
             }) => {
-                *is_intact = self.rng.random();
+                *standing = *STANDINGS.choose(&mut self.rng).expect("standings");
+                *mark = Some(Mark { voted: u64::MAX, tag: mark.map_or([0; 16], |own| own.tag) });
                 let view = if coin { 1 } else { u64::MAX };
                 (*progress, *quorums) =
                     (Progress { view, notarized: view - 1, finalized: view - 1 }, Vec::new());
@@ -99,7 +107,8 @@ impl Liar {
                 nonce: other,
                 progress,
                 quorums: Vec::new(),
-                is_intact: true,
+                standing: Standing::Sure,
+                mark: None,
             },
             5 => return fetch(Item::Batches { newest: digest, above: view }),
             6 => return fetch(Item::Verdicts { from: view, to: u64::MAX, size: other }),

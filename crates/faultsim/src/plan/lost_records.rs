@@ -8,8 +8,12 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 
-/// By then every machine has seen a height, so no quorum takes the network for a new one.
-const HISTORY_BY: Millis = 5000;
+/// By then every machine has seen a height, so the network cannot pass for a new one.
+pub const HISTORY_BY: Millis = 5000;
+/// From this seed on, records are lost or rolled back on any number of machines.
+pub const ANY_LOSS_FROM_SEED: u64 = 10_000_000;
+/// Each machine that is rolled back has then seen the one before it vote again.
+const BACKUPS_APART: Millis = 15_000;
 const LOSSES: [Aftermath; 6] = {
     use Aftermath::{CopiedMachine, EmptyMachine, LostRecord, MovedMachine};
     [CopiedMachine, CopiedMachine, EmptyMachine, EmptyMachine, LostRecord, MovedMachine]
@@ -21,6 +25,10 @@ impl Plan {
         let mut rng = Rng::seed_from_u64(self.seed.rotate_left(32) ^ 2);
         self.put_off(HISTORY_BY);
         let is_honest = self.liars() == 0;
+        let is_any_loss = is_honest && self.seed >= ANY_LOSS_FROM_SEED;
+        if is_any_loss && self.style != Style::Hunt && rng.random_bool(0.5) {
+            return self.with_one_disaster(&mut rng);
+        }
         if is_honest && self.style == Style::Amnesia && rng.random_bool(0.3) {
             return self.with_most_restored(&mut rng);
         }
@@ -29,7 +37,9 @@ impl Plan {
             // One of every quorum remembers. A seat's new operator does not.
             let reseats = self.reforms.iter().filter(|(_, it)| matches!(it, Reform::Reseat(_)));
             losers.shuffle(&mut rng);
-            losers.truncate(quorum_of(self.validators) - 1 - reseats.count());
+            // Or else one of all has seen a height.
+            let some = quorum_of(self.validators) - 1 - reseats.count();
+            losers.truncate(if is_any_loss { losers.len() - 1 } else { some });
         } else {
             losers.retain(|&machine| self.hosts[machine].may_forget);
         }
@@ -41,6 +51,51 @@ impl Plan {
                 *aftermath = Aftermath::RestoredFolder;
             }
         }
+        self
+    }
+
+    /// Some machines lag. Then all stop, any number come back wiped, copied or on an old disk, and
+    /// those that saw the last height stay away.
+    fn with_one_disaster(mut self, rng: &mut Rng) -> Self {
+        use Aftermath::{CopiedMachine, EmptyMachine, Kill, LostRecord, MovedMachine, PowerCut};
+        let mut machines: Vec<usize> = (0..self.hosts.len()).collect();
+        machines.shuffle(rng);
+        let spare = machines.len() - quorum_of(self.validators);
+        let (laggards, rest) = machines.split_at(rng.random_range(0..=2 * spare).min(spare));
+        let keepers =
+            rng.random_range(0..=2 * spare).min(spare).max(usize::from(laggards.is_empty()));
+        let (keepers, losers) = rest.split_at(keepers);
+        let crash = |machine, aftermath, down_for| {
+            Fault::Crash(machine, Crash { moment: Moment::Now, aftermath, down_for })
+        };
+        let (lag_from, is_rollback) = (2 * HISTORY_BY, rng.random() && losers.len() <= 6);
+        let (mut faults, mut at) = (Vec::new(), lag_from + rng.random_range(0..5000));
+        for &machine in losers {
+            faults.push((at, Fault::Backup(machine)));
+            if is_rollback {
+                faults
+                    .push((at, crash(machine, *[Kill, MovedMachine].choose(rng).expect("two"), 0)));
+                at += BACKUPS_APART;
+            }
+        }
+        at += rng.random_range(5000..15_000);
+        for &machine in losers {
+            let lost = *[CopiedMachine, EmptyMachine, LostRecord].choose(rng).expect("three");
+            let aftermath = if is_rollback { Aftermath::RestoredMachine } else { lost };
+            faults.push((at, crash(machine, aftermath, 2000)));
+        }
+        faults.extend(
+            laggards.iter().map(|&it| (lag_from, crash(it, PowerCut, at + 2000 - lag_from))),
+        );
+        faults.extend(
+            keepers.iter().map(|&it| (at, crash(it, PowerCut, rng.random_range(10_000..40_000)))),
+        );
+        self.faults.retain(|&(time, _)| time == 0 || time >= self.heal_at);
+        self.faults.retain(|(time, fault)| *time > 0 || matches!(fault, Fault::Weather(_)));
+        self.reforms.retain(|(_, reform)| !matches!(reform, Reform::Reseat(_)));
+        self.put_off((at + 20_000).saturating_sub(self.heal_at));
+        self.faults.extend(faults);
+        self.faults.sort_by_key(|&(at, _)| at);
         self
     }
 

@@ -7,6 +7,7 @@ mod reforms;
 mod shrinking;
 mod traffic;
 
+use lost_records::{ANY_LOSS_FROM_SEED, HISTORY_BY};
 pub use reforms::Reform;
 pub use traffic::Traffic;
 
@@ -229,13 +230,22 @@ impl Plan {
             reforms: Vec::new(),
         };
         let plan = if seed % 128 < 64 { plan } else { plan.with_reforms() };
-        let plan = if seed % 256 < 128 { plan } else { plan.with_lost_records() };
+        let loses_records = seed % 256 >= 128 || seed >= ANY_LOSS_FROM_SEED;
+        let plan = if loses_records { plan.with_lost_records() } else { plan };
         let may_be_late = plan.is_past_envelope();
         Self { may_be_late, ..plan.with_traffic() }
     }
 
     pub fn style(&self) -> Style {
         self.style
+    }
+
+    /// Whether every validator is there for the first start, so that no operator need begin the log.
+    pub(crate) fn do_all_start(&self) -> bool {
+        let mut early = self.faults.iter().filter(|(at, _)| *at < HISTORY_BY);
+        self.liars() == 0
+            && self.heal_at >= HISTORY_BY
+            && early.all(|(_, fault)| matches!(fault, Fault::Weather(_) | Fault::Backup(_)))
     }
 
     pub(crate) fn liars(&self) -> usize {

@@ -8,7 +8,7 @@ use super::{
 use crate::{
     Outcome, Plan,
     plan::{
-        Aftermath::{CopiedMachine, EmptyMachine, Kill, LostRecord, MovedMachine},
+        Aftermath::{CopiedMachine, EmptyMachine, Kill, LostRecord, MovedMachine, RestoredMachine},
         FOR_GOOD, Fault,
     },
     run,
@@ -33,9 +33,55 @@ fn restore(validators: u16, restored: usize) -> Plan {
 }
 
 #[test]
-fn a_restored_quorum_waits_for_the_rest_and_then_goes_on() {
+fn a_restored_quorum_waits_for_the_rest_and_its_operators_word() {
     for (validators, restored) in [(4, 3), (7, 5), (7, 6)] {
-        assert_eq!(run(&restore(validators, restored)).unwrap().outcome, Outcome::Waited);
+        assert_eq!(run(&restore(validators, restored)).unwrap().outcome, Outcome::Trusted);
+    }
+}
+
+#[test]
+fn an_intact_laggard_does_not_speak_for_a_restored_quorum() {
+    let mut plan = restore(4, 3);
+    plan.faults.pop();
+    plan.faults.insert(4, (9000, crash(3, Kill, 12_000)));
+    assert_eq!(run(&plan).unwrap().outcome, Outcome::WaitsForEver);
+}
+
+#[test]
+fn a_wiped_quorum_does_not_begin_the_log_again() {
+    let fate = |machine| match machine {
+        3 => (20_000, crash(machine, Kill, FOR_GOOD)),
+        _ => (20_000, crash(machine, EmptyMachine, 1000)),
+    };
+    assert_eq!(
+        run(&plan(4, 40_000, (0..4).map(fate).collect())).unwrap().outcome,
+        Outcome::Trusted
+    );
+}
+
+/// Machine 2 lags. Machines 0 and 1 are moved in turn, and later go back to their old disks while 3
+/// is down. Nothing that is up has seen machine 1 vote again.
+#[test]
+fn moves_that_are_called_off_replace_no_verdict() {
+    for change in [MovedMachine, Kill] {
+        let faults = vec![
+            (6000, crash(2, Kill, 44_000)),
+            (8000, Fault::Backup(0)),
+            (8000, crash(0, change, 0)),
+            (25_000, Fault::Backup(1)),
+            (25_000, crash(1, change, 0)),
+            (49_000, crash(0, RestoredMachine, 1000)),
+            (49_000, crash(1, RestoredMachine, 1000)),
+            (49_000, crash(3, Kill, FOR_GOOD)),
+        ];
+        assert_eq!(run(&plan(4, 70_000, faults)).unwrap().outcome, Outcome::Trusted);
+    }
+}
+
+#[test]
+fn seeds_that_lose_any_number_of_records_keep_every_promise() {
+    for seed in [10_000_003, 10_000_006, 10_000_009] {
+        run(&Plan::new(seed)).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
     }
 }
 

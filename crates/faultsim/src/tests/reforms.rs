@@ -37,6 +37,16 @@ fn exactly_a_quorum_goes_on_when_one_of_its_seats_changes_hands() {
 }
 
 #[test]
+fn exactly_a_quorum_goes_on_when_half_of_its_seats_change_hands() {
+    let dead = [4, 5].map(|dead| (6000, crash(dead, Aftermath::Kill, Millis::MAX)));
+    let mut plan = plan(6, 100_000, dead.into());
+    plan.reforms = vec![(8000, Reform::Reseat(0)), (8000, Reform::Reseat(1))];
+    let summary = run(&plan).unwrap();
+    let seen = (summary.handovers, summary.folders_lost, summary.outcome);
+    assert_eq!(seen, (1, 2, crate::Outcome::Recovered));
+}
+
+#[test]
 fn a_handover_reaches_machines_that_hear_of_it_only_through_others() {
     let is_cut = |&(a, b): &(usize, usize)| a.abs_diff(b) > 1;
     let cut = (0..7).flat_map(|a| (0..7).map(move |b| (a, b))).filter(is_cut).collect();

@@ -21,17 +21,22 @@ impl World<'_> {
     /// from the start if `is_owed`, and otherwise once a quorum counts as up.
     pub(super) fn await_recovery(&mut self, is_owed: bool) -> Result<bool> {
         let (start, mut debt) = (self.now, Debt::default());
-        let mut last_owed = start;
         while !self.has_recovered() {
-            // It stops if seats go to new operators, who cannot be told from wiped ones.
-            if is_owed || self.losses.is_quorum_up(self.plan, &self.healed) {
-                last_owed = self.now;
+            let serves = |&&index: &&usize| {
+                self.machines[index].serving().is_some_and(|process| process.handle.is_ready())
+            };
+            let serving = self.healed.iter().filter(serves).count();
+            // Once they are owed they stay so, whichever seats go to new operators.
+            if is_owed
+                || debt.has_begun()
+                || self.losses.is_quorum_up(self.plan, &self.healed, serving)
+            {
                 if !debt.has_begun() {
                     self.summary.backlog_ms = self.backlog();
                 }
                 debt.run(self.now, STEP);
                 self.check_progress(&debt)?;
-            } else if self.now >= last_owed + WATCHED_FOR {
+            } else if self.now >= start + WATCHED_FOR {
                 return Ok(false);
             }
             self.step()?;

@@ -44,6 +44,7 @@ impl Node {
         let records = (self.chain.snapshots().take(1).cloned().map(Record::Snapshot))
             .chain(self.chain.batches_since_snapshot().cloned().map(Record::Batch))
             .chain(quorums.cloned().map(Record::Quorum))
+            .chain([Record::Marks(self.overlay.marks())])
             .chain(self.forks.fork().cloned().map(Box::new).map(Record::Fork))
             .chain(self.author.outbox.own().copied().map(Record::Signed));
         let records: Vec<_> = records.map(|record| record.encode()).collect();

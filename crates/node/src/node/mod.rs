@@ -96,7 +96,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (memory, Recovered { quorums, signed, record, is_intact, fork }) =
+    let (memory, Recovered { quorums, signed, record, claim, marks, fork }) =
         Memory::recover((journal, records, note), signing, (committee.id(), me), &mut chain, now)?;
     archive.resume(chain.settled().verdicts())?;
     let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
@@ -110,9 +110,10 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     }
     let standstill = Standstill::new(forgotten, now);
     let committee = succession.current().clone();
-    let record = (record, is_intact);
-    let overlay =
+    let record = (record, claim);
+    let mut overlay =
         Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
+    overlay.recall_marks(marks);
     let author = Author::new(me, secret.clone(), *committee.id());
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random());
     let ledger = chain.settled().ledger.clone();
@@ -311,6 +312,7 @@ impl Node {
                 Action::MakeDurable(view, record) => {
                     self.memory.prepare_to_vote(view, record.as_ref())?
                 }
+                Action::Keep(peer, mark) => self.memory.append(&Record::Marks(vec![(peer, mark)])),
                 Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
             }
         }

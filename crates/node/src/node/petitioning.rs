@@ -25,8 +25,11 @@ impl Node {
             self.leading.offers.clear();
         }
         let ledgers = ledgers(&self.chain, &self.overlay);
-        for arrival in self.network.welcome(ledgers.settled) {
-            self.petitions.add_unasked(arrival, &self.seat.committee);
+        // A welcome is this node's word that the key has had no seat yet, so it must be up to date.
+        if self.is_ready() {
+            for arrival in self.network.welcome(ledgers.tip) {
+                self.petitions.add_unasked(arrival, &self.seat.committee);
+            }
         }
         // A client who is told that its petition counts must find it in its next read.
         self.petitions.review(&self.clients.handle.settled().ledger, ledgers.tip);

@@ -91,7 +91,13 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
     let ordering = [
         ordering::Message::Proposal { proposal: Box::new(proposal), relay_to: vec![1, 2] },
         ordering::Message::Vote(vote),
-        ordering::Message::Answer { nonce: 1, progress, quorums: vec![quorum], is_intact: true },
+        ordering::Message::Answer {
+            nonce: 1,
+            progress,
+            quorums: vec![quorum],
+            standing: ordering::Standing::Sure,
+            mark: None,
+        },
         ordering::Message::Ticket(ticket),
     ];
     for message in ordering.map(Message::Ordering).into_iter().chain([

@@ -3,14 +3,14 @@
 
 use lattice_execution::{Output, Worker};
 use lattice_ledger::Ledger;
-use lattice_node::{Handle, NodeError, Setup, Tap};
+use lattice_node::{Handle, NodeError, Setup, Tap, begin_log};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_planner::Planner;
 use lattice_protocol::{
     Block, Committee, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret,
     ValidatorId, Verdict, era_of,
 };
-use lattice_store::{MemoryDisk, MemorySigningDisk};
+use lattice_store::{MemoryDisk, MemorySigningDisk, SigningDisk};
 use std::{
     collections::HashMap,
     io,
@@ -76,7 +76,7 @@ pub struct Machine {
     /// Where it listens, if not where the genesis file says.
     pub address: Option<String>,
     pub spare_keys: Vec<Secret>,
-    signing: Arc<MemorySigningDisk>,
+    pub signing: Arc<MemorySigningDisk>,
     process: Option<(Handle, JoinHandle<NodeError>)>,
 }
 
@@ -124,9 +124,10 @@ impl Cluster {
         let (newcomer, address) = (Some(secret.clone()), Some(address.into()));
         self.machines[node] = Machine { newcomer, address, ..Machine::default() };
         let (mut socket, disk) = (self.plug_in(node), self.machines[node].disk.clone());
-        let genesis = self.committee.clone();
+        let (genesis, signing) = (self.committee.clone(), self.machines[node].signing.clone());
         tokio::spawn(async move {
-            let found = lattice_node::find_seat(&genesis, &secret, disk, &mut socket).await;
+            let found =
+                lattice_node::find_seat(&genesis, &secret, disk, signing, &mut socket).await;
             found.unwrap().seat_of(&secret.signing_key())
         })
     }
@@ -135,6 +136,10 @@ impl Cluster {
         let (socket, (lane, outputs)) = (Box::new(self.plug_in(node)), mpsc::channel(256));
         self.starts += 1;
         let machine = &mut self.machines[node];
+        // As `reset` leaves it, so that some may begin the log without the rest.
+        if machine.newcomer.is_none() && machine.signing.read().unwrap().is_empty() {
+            begin_log(machine.signing.clone(), self.committee.id(), node as ValidatorId).unwrap();
+        }
         let (handle, running) = lattice_node::start(Setup {
             committee: self.committee.clone(),
             secret: machine

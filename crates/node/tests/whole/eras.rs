@@ -1,9 +1,9 @@
-use crate::cluster::{Cluster, pass};
+use crate::cluster::{Cluster, Machine, pass};
 use lattice_ledger::{Denial, INITIAL_STAKE};
 use lattice_node::{Busy, Message, Tap, Wait};
 use lattice_ordering as ordering;
 use lattice_protocol::*;
-use lattice_store::{DataFile, Disk};
+use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk};
 use std::{
     sync::{Arc, Mutex},
     time::Duration,
@@ -411,4 +411,66 @@ async fn voters_take_no_child_of_an_eras_last_batch_and_no_repeat_of_any_other()
         assert_eq!(voted.lock().unwrap().contains(&swapped), is_taken, "{above} {repeats}");
         assert_eq!(cluster.era(0), 1);
     }
+}
+
+/// Keeps a machine's disks as they were when it last voted to finalize.
+struct LastVote {
+    disks: (Arc<MemoryDisk>, Arc<MemorySigningDisk>),
+    kept: Arc<Mutex<Machine>>,
+}
+
+impl Tap for LastVote {
+    fn outbound(
+        &mut self,
+        to: Vec<ValidatorId>,
+        message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        if let Message::Ordering(ordering::Message::Vote(vote)) = &message
+            && vote.ballot.kind == VoteKind::Finalize
+        {
+            let mut kept = self.kept.lock().unwrap();
+            (kept.disk, kept.signing) = (self.disks.0.copy().into(), self.disks.1.copy().into());
+        }
+        vec![(to, message)]
+    }
+}
+
+/// The old operator of seat 3 and a laggard are both intact, and neither knows that era 0 has ended.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_rejoins_as_an_era_ends_is_in_doubt_about_the_next() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    [2, 3].into_iter().for_each(|node| cluster.kill(node));
+    let (kept, Machine { disk, signing, .. }) = (Arc::<Mutex<_>>::default(), &cluster.machines[3]);
+    let tap = LastVote { disks: (disk.clone(), signing.clone()), kept: kept.clone() };
+    cluster.start(3, Some(Box::new(tap)));
+    pass(10).await;
+    let (identity, address) = (newcomer(0).identity(), "new:1".into());
+    cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+    let leaver = cluster.node(3).clone();
+    let found = cluster.seek(3, newcomer(0), "new:1");
+    soon(found).await.unwrap();
+    cluster.start(3, None);
+    pass(10).await;
+    cluster.assert_grows(&[0, 1, 3]).await;
+    assert_eq!(leaver.wait(), Some(Wait::Key { era: 1 }));
+    let served = cluster.served(0);
+
+    // Node 1 alone remembers era 1, and is down. The leaver is back as if it had died at its last vote.
+    [0, 1, 3].into_iter().for_each(|node| cluster.kill(node));
+    cluster.machines[0] = Machine::default();
+    cluster.machines[3] = std::mem::take(&mut kept.lock().unwrap());
+    [0, 2, 3].into_iter().for_each(|node| cluster.start(node, None));
+    pass(60).await;
+    assert_eq!(cluster.era(0), 1);
+    cluster.kill(3);
+    soon(cluster.seek(3, newcomer(0), "new:1")).await.unwrap();
+    cluster.start(3, None);
+    pass(60).await;
+    assert!(!cluster.node(0).is_ready(), "it has begun era 1 again");
+
+    cluster.start(1, None);
+    pass(60).await;
+    cluster.assert_grows(&[0, 1, 2, 3]).await;
+    assert!(cluster.served(0).starts_with(&served));
 }

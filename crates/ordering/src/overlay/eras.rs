@@ -1,7 +1,7 @@
 //! From one committee to the next. An era's views are above all earlier ones, and its first batch
 //! builds on a final one, so no vote or lock from before can stand in its way.
 
-use super::Overlay;
+use super::{Action, Overlay};
 use crate::{Quorum, SigningRecord};
 use lattice_protocol::{Committee, Digest, Secret, era_of};
 use rand::RngExt;
@@ -23,13 +23,16 @@ impl Overlay {
         let lock = self.record.lock.take().filter(is_new).or_else(|| Some(ending.clone()));
         let record = SigningRecord { voted: self.record.voted.max(self.saved_voted), lock };
         let proofs: Vec<Quorum> = self.proofs().cloned().collect();
-        let (record, seed) = ((record, self.is_intact), self.rng.random());
+        let (record, seed) = ((record, self.claim), self.rng.random());
         let next = Self::new(committee, (self.me, secret), record, &proofs, seed, now);
         let old = std::mem::replace(self, next);
         self.timeouts = old.timeouts;
         self.timeouts.view_was_notarized(now);
         self.timeouts.begin_term(now);
-        if old.rejoin.joined().is_some() {
+        self.marks = old.marks;
+        self.actions.splice(..0, old.actions.into_iter().filter(Action::is_for_the_disk));
+        // Those who told it that the old era went no further may hold no seat in this one.
+        if old.rejoin.joined().is_some() && old.joined_at.is_none() {
             self.rejoin = old.rejoin;
         }
     }

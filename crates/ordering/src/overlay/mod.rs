@@ -14,6 +14,7 @@ mod eras;
 mod giving_up;
 mod leading;
 mod lottery;
+mod marks;
 mod proposals;
 mod rejoin;
 mod sync;
@@ -30,13 +31,15 @@ use certificates::Certificates;
 use collecting::Collection;
 use deferred::Deferred;
 use giving_up::GivenUp;
-use lattice_protocol::{Committee, Secret, ValidatorId, VoteKind, era_of};
+use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind, era_of};
 use leading::Poll;
 use lottery::Lottery;
+pub use marks::Mark;
+use marks::Marks;
 use proposals::Held;
 use rand::{SeedableRng, rngs::StdRng};
-pub use rejoin::Answers;
 use rejoin::Rejoin;
+pub use rejoin::{Answers, Claim, Standing};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use sync::Asking;
 pub use timeouts::Delays;
@@ -57,11 +60,19 @@ pub enum Action {
     Advanced(Quorum),
     /// A vote in this view follows. Every held batch up to it must be on disk first, and so must
     /// this record, if any.
-    MakeDurable(u64, Option<SigningRecord>),
+    MakeDurable(u64, Option<(SigningRecord, Claim)>),
+    /// A peer's mark belongs in the journal.
+    Keep(ValidatorId, Mark),
     Misbehaved {
         peer: ValidatorId,
         how: &'static str,
     },
+}
+
+impl Action {
+    fn is_for_the_disk(&self) -> bool {
+        matches!(self, Self::MakeDurable(..) | Self::Keep(..))
+    }
 }
 
 /// Finalize votes for older views are no longer collected.
@@ -78,8 +89,12 @@ pub struct Overlay {
     record: SigningRecord,
     /// The `voted` of the record on disk, which can be a view ahead of the truth.
     saved_voted: u64,
-    /// Whether the record covers every vote that this validator has cast. Joining makes it so.
-    is_intact: bool,
+    /// As on disk. Joining makes the record this node's own.
+    claim: Claim,
+    /// The newest batch when this node joined from doubt, until a later one is notarized. It may be
+    /// the last of its era, and then the node may have forgotten votes in the next.
+    joined_at: Option<Digest>,
+    marks: Marks,
     rejoin: Rejoin,
     asking: Asking,
     certificates: Certificates,
@@ -105,7 +120,7 @@ impl Overlay {
     pub fn new(
         committee: Arc<Committee>,
         (me, secret): (ValidatorId, Secret),
-        (record, is_intact): (SigningRecord, bool),
+        (record, claim): (SigningRecord, Claim),
         quorums: &[Quorum],
         seed: [u8; 32],
         now: Instant,
@@ -118,15 +133,18 @@ impl Overlay {
             .chain(&record.lock)
             .filter(is_of_era)
             .for_each(|quorum| certificates.add(quorum));
-        Self {
+        let known: Vec<_> = quorums.iter().filter(is_of_era).collect();
+        let mut overlay = Self {
             lottery: Lottery::new(&committee),
+            marks: Marks::new(record.voted.max(record.locked_view()), now),
             me,
             secret,
             committee,
             saved_voted: record.voted,
             record,
-            is_intact,
-            rejoin: Rejoin::new(me, is_intact),
+            claim,
+            joined_at: None,
+            rejoin: Rejoin::new(),
             asking: Asking::new(&mut rng, now),
             rng,
             certificates,
@@ -140,7 +158,9 @@ impl Overlay {
             life_shown: now,
             is_fit_to_lead: false,
             actions: Vec::new(),
-        }
+        };
+        known.into_iter().for_each(|quorum| overlay.check_own_vote(quorum));
+        overlay
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
@@ -172,7 +192,7 @@ impl Overlay {
 
     /// While too few have said.
     pub fn answers(&self) -> Option<Answers> {
-        self.rejoin.answers()
+        self.rejoin.answers(self.claim, self.outlook())
     }
 
     /// As far as this node knows.
@@ -224,10 +244,12 @@ impl Overlay {
             Message::Quorum(quorum) => self.on_lone_quorum(from, quorum, now),
             Message::Prod { kind, view } => self.on_prod(from, kind, view, now),
             Message::WantProposal { view } => self.on_want_proposal(from, view),
-            Message::Ask { nonce, progress } => self.on_ask(from, nonce, progress),
-            Message::Answer { nonce, progress, quorums, is_intact } => {
-                self.on_answer((from, is_intact, progress), nonce, quorums, now);
+            Message::Ask { nonce, progress } => self.on_ask(from, nonce, progress, now),
+            Message::Answer { nonce, progress, quorums, standing, mark } => {
+                mark.into_iter().for_each(|mark| self.check_own_mark(mark));
+                self.on_answer((from, standing, progress), nonce, quorums, now);
             }
+            Message::Mark(mark) => self.on_mark(from, mark),
             Message::Ticket(ticket) => self.on_ticket(from, ticket, now),
         }
     }
@@ -235,8 +257,10 @@ impl Overlay {
     /// Call it on every tick.
     pub fn tick(&mut self, now: Instant) {
         self.check_deferred_if_due(now);
+        self.stop_listening_if_due(now);
         self.ask_if_due(now);
         if self.joined().is_some() {
+            self.leave_mark_if_due(now);
             self.show_tickets(now);
             self.poll_for_locks(now);
             self.give_up_if_overdue(now);
@@ -249,10 +273,10 @@ impl Overlay {
         }
     }
 
-    /// Before it joins, a node that is not intact helps to end the term that it may have voted in.
+    /// Before it joins, a node in doubt helps to end the term that it may have voted in.
     /// That promises nothing, and the network may have no quorum without it.
     fn takes_part(&self) -> bool {
-        self.rejoin.answers().is_none()
+        !self.rejoin.is_in_first_round()
     }
 
     fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
@@ -295,7 +319,9 @@ impl Overlay {
         }
         let (ballot, before) = (quorum.ballot, self.progress());
         self.certificates.add(&quorum);
+        self.check_own_vote(&quorum);
         self.actions.push(Action::Advanced(quorum));
+        self.confirm_joining();
         let progress = self.progress();
         if ballot.kind != VoteKind::Nullify {
             self.timeouts.note_life(ballot.view);

@@ -1,16 +1,51 @@
-//! How far the network was when this node started.
+//! Whom a node believes about how far the network is, as it starts (`docs/ordering.md`).
 //!
-//! A finalization rests on a quorum's locks, which outlive their data folders. A node is *intact* if
-//! it has its own signing record, and not a copy or a new one. Only intact nodes can say that the
-//! log got no further, so the answers must include one from every possible quorum.
+//! A finalization rests on a quorum's locks. Only a node that has all of its own can say that the log
+//! got no further, so the answers must include such a node from every possible quorum. No node is
+//! taken for one without evidence, and a node that lacks it waits.
 
 use crate::{Progress, term::last_view_of_term};
-use lattice_protocol::{Rules, Signers, ValidatorId};
+use lattice_protocol::{Rules, ValidatorId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What a node knows of its signing record from its own disk. It is saved with the record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// It is missing, damaged or a copy.
+    #[default]
+    Lost,
+    /// It is in the file that this node wrote, though an old disk that comes back looks the same.
+    Own,
+    /// It looked so, but a peer has shown a signature of this node's that it does not cover.
+    RolledBack,
+    /// An earlier release left it, and nothing says whether it is a copy.
+    Inherited,
+    /// Its operator has said that the log is to begin.
+    First,
+    /// Its operator has said that it will do.
+    Trusted,
+}
+
+/// What a node's answer is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It may understate.
+    Doubtful,
+    RolledBack,
+    /// It is to begin the log, and is believed only by those who know no height either.
+    First,
+    /// It has its own record, and no peer that it has heard knows better.
+    Intact,
+    /// It has joined and run ever since, so no disk can have been swapped under it. Or it is trusted.
+    Sure,
+}
 
 /// Who has answered, this node included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Answers {
     pub all: usize,
+    /// Those that are believed.
     pub intact: usize,
 }
 
@@ -19,21 +54,22 @@ impl Answers {
     pub fn intact_needed(rules: &Rules) -> usize {
         rules.faulty() + 1
     }
+}
 
-    fn suffice(self, rules: &Rules, has_history: bool) -> bool {
-        // Once all have answered, no one is left who could know more than the intact ones.
-        let is_everyone = self.all == usize::from(rules.validators);
-        let needed = if is_everyone { 1 } else { Self::intact_needed(rules) };
-        self.all >= rules.quorum() && (self.intact >= needed || !has_history)
-    }
+/// What a node goes by, besides its claim and the answers.
+#[derive(Clone, Copy)]
+pub struct Outlook<'a> {
+    pub rules: &'a Rules,
+    pub ours: Progress,
+    /// Whether distant peers have had the time to answer.
+    pub has_listened: bool,
 }
 
 pub enum Rejoin {
     Asking {
-        answered: Signers,
-        intact: Signers,
-        /// A node that is not intact may have cast a finalize vote up to this view, which a leader
-        /// may still hold. So it asks again, of peers that are past it and will add none of theirs.
+        answers: BTreeMap<ValidatorId, Standing>,
+        /// A node in doubt may have cast a finalize vote up to this view, which a leader may still
+        /// hold. So it asks again, of peers that are past it and will add none of theirs.
         forgotten: Option<u64>,
     },
     Joined {
@@ -42,58 +78,100 @@ pub enum Rejoin {
 }
 
 impl Rejoin {
-    pub fn new(me: ValidatorId, is_intact: bool) -> Self {
-        let intact = Signers::from_iter(is_intact.then_some(me));
-        Self::Asking { answered: Signers::from_iter([me]), intact, forgotten: None }
+    pub fn new() -> Self {
+        Self::Asking { answers: BTreeMap::new(), forgotten: None }
     }
 
     pub fn is_asking(&self, ours: Progress) -> bool {
         matches!(self, Self::Asking { forgotten, .. } if *forgotten < Some(ours.view))
     }
 
-    /// A peer that was not intact is asked again, since it becomes so by joining.
-    pub fn awaits(&self, peer: ValidatorId) -> bool {
-        matches!(self, Self::Asking { intact, .. } if !intact.contains(peer))
+    /// In this round, this node included.
+    pub fn heard(&self) -> usize {
+        let Self::Asking { answers, .. } = self else { return 0 };
+        answers.len() + 1
     }
 
-    /// Records a fresh answer, once we have come as far (`ours`) as it claims. If it ends a
-    /// round of asking, returns the last view in which this node must not vote.
-    pub fn answered(
-        &mut self,
-        me: ValidatorId,
-        (peer, is_intact, theirs): (ValidatorId, bool, Progress),
-        ours: Progress,
-        rules: &Rules,
-    ) -> Option<u64> {
-        let Self::Asking { answered, intact, forgotten } = self else { return None };
-        if Some(theirs.view) <= *forgotten {
-            return None;
-        }
-        answered.insert(peer);
-        if is_intact {
-            intact.insert(peer);
-        }
-        let has_history = ours.notarized > 0;
-        if !(Answers { all: answered.count(), intact: intact.count() }).suffice(rules, has_history)
+    pub fn answer_of(&self, peer: ValidatorId) -> Option<Standing> {
+        let Self::Asking { answers, .. } = self else { return None };
+        answers.get(&peer).copied()
+    }
+
+    /// Takes a fresh answer, once we have come as far as it claims.
+    pub fn note(&mut self, peer: ValidatorId, standing: Standing, theirs: Progress) {
+        if let Self::Asking { answers, forgotten } = self
+            && Some(theirs.view) > *forgotten
         {
+            answers.insert(peer, standing);
+        }
+    }
+
+    /// This node's own.
+    pub fn standing(&self, claim: Claim, outlook: Outlook) -> Standing {
+        let Self::Asking { answers, forgotten } = self else { return Standing::Sure };
+        let (rules, heard) = (outlook.rules, answers.len() + 1);
+        let has_heard_all = heard == usize::from(rules.validators);
+        let has_heard_enough = has_heard_all || (heard >= rules.quorum() && outlook.has_listened);
+        match claim {
+            Claim::RolledBack => Standing::RolledBack,
+            _ if forgotten.is_some() => Standing::Doubtful,
+            Claim::Trusted if has_heard_enough => Standing::Sure,
+            Claim::Own if has_heard_enough => Standing::Intact,
+            Claim::Inherited if has_heard_all => Standing::Intact,
+            Claim::First => Standing::First,
+            _ => Standing::Doubtful,
+        }
+    }
+
+    fn count(&self, own: Standing, ours: Progress) -> Option<Answers> {
+        let Self::Asking { answers, .. } = self else { return None };
+        let count = |of| answers.values().chain([&own]).filter(|&&it| it == of).count();
+        // Disks go back together, and the last to have stopped has no witness among the others. So
+        // for each that is found out, one that looks intact is taken to have gone back unseen.
+        let intact = count(Standing::Intact).saturating_sub(count(Standing::RolledBack));
+        let first = if ours.notarized == 0 { count(Standing::First) } else { 0 };
+        Some(Answers { all: answers.len() + 1, intact: count(Standing::Sure) + intact + first })
+    }
+
+    /// During the first round.
+    pub fn answers(&self, claim: Claim, outlook: Outlook) -> Option<Answers> {
+        self.count(self.standing(claim, outlook), outlook.ours).filter(|_| self.is_in_first_round())
+    }
+
+    pub fn is_in_first_round(&self) -> bool {
+        matches!(self, Self::Asking { forgotten: None, .. })
+    }
+
+    /// Ends the round of asking if the answers allow, and then returns the last view in which this
+    /// node must not vote.
+    pub fn end_round(&mut self, claim: Claim, outlook: Outlook) -> Option<u64> {
+        let (Outlook { rules, ours, .. }, own) = (outlook, self.standing(claim, outlook));
+        let Answers { all, intact } = self.count(own, ours)?;
+        let Self::Asking { answers, forgotten } = self else { return None };
+        // Nothing tells a new network from one that has lost every trace of its log.
+        let is_new = all == usize::from(rules.validators) && ours.notarized == 0;
+        if !is_new && (all < rules.quorum() || intact < Answers::intact_needed(rules)) {
             return None;
         }
-        if intact.contains(me) || forgotten.is_some() || !has_history {
+        let knows_its_votes = match claim {
+            Claim::Own | Claim::Trusted => true,
+            Claim::First => ours.notarized == 0,
+            Claim::Inherited | Claim::Lost | Claim::RolledBack => own == Standing::Intact,
+        };
+        if is_new || knows_its_votes || forgotten.is_some() {
             let voted = forgotten.unwrap_or(ours.view);
             *self = Self::Joined { view: ours.view };
             return Some(voted);
         }
+        // The rest of a new network is most often about to answer, which spares the second round.
+        if ours.notarized == 0 && !outlook.has_listened {
+            return None;
+        }
         // One who answered has been in every view that was notarized. This node may also have cast a
         // notarize vote in the next term's first view, but a second one there cannot fork the log.
+        answers.clear();
         *forgotten = Some(last_view_of_term(ours.view));
-        (*answered, *intact) = (Signers::from_iter([me]), Signers::default());
         *forgotten
-    }
-
-    /// During the first round.
-    pub fn answers(&self) -> Option<Answers> {
-        let Self::Asking { answered, intact, forgotten: None } = self else { return None };
-        Some(Answers { all: answered.count(), intact: intact.count() })
     }
 
     pub fn joined(&self) -> Option<u64> {

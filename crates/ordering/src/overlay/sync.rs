@@ -1,12 +1,12 @@
 //! Comparing certificates with peers: with a quorum at start-up, and with one at a time whenever
 //! the view stands still, which spreads a certificate that its collector gave to only a few.
 
-use super::{Action, Overlay};
+use super::{Claim, Overlay, Standing, rejoin::Outlook};
 use crate::{
     Message, Progress, Quorum,
-    timers::{ASK_RETRY, STILL_AFTER},
+    timers::{ASK_RETRY, LISTENED_FOR, STILL_AFTER},
 };
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Digest, ValidatorId};
 use rand::{Rng, seq::IteratorRandom};
 use tokio::time::Instant;
 
@@ -20,11 +20,18 @@ pub struct Asking {
     pub nonce: u64,
     next: Instant,
     rounds: u32,
+    /// Until when a peer that is slow to answer may yet show that our record is old.
+    listens_until: Option<Instant>,
 }
 
 impl Asking {
     pub fn new(rng: &mut impl Rng, now: Instant) -> Self {
-        Self { nonce: rng.next_u64(), next: now, rounds: 0 }
+        Self {
+            nonce: rng.next_u64(),
+            next: now,
+            rounds: 0,
+            listens_until: Some(now + LISTENED_FOR),
+        }
     }
 }
 
@@ -42,8 +49,7 @@ impl Overlay {
             return;
         }
         if self.rejoin.is_asking(self.progress()) {
-            let awaited = self.others().filter(|&peer| self.rejoin.awaits(peer));
-            let peers = awaited.sample(&mut self.rng, ASKED_AT_ONCE);
+            let peers = self.peers_to_ask();
             self.ask(peers);
             self.asking.rounds += 1;
             self.asking.next = now + ASK_RETRY.after(self.asking.rounds);
@@ -54,15 +60,53 @@ impl Overlay {
         }
     }
 
-    pub(super) fn on_ask(&mut self, from: ValidatorId, nonce: u64, theirs: Progress) {
+    /// The silent, and those whose standing may have changed since they answered.
+    fn peers_to_ask(&mut self) -> Vec<ValidatorId> {
+        let [silent, in_doubt, intact] = [0, 1, 2].map(|rank| {
+            let rank_of = |peer| match self.rejoin.answer_of(peer) {
+                None => 0,
+                Some(Standing::Doubtful | Standing::RolledBack) => 1,
+                Some(Standing::First | Standing::Intact) => 2,
+                Some(Standing::Sure) => 3,
+            };
+            self.others().filter(|&peer| rank_of(peer) == rank).sample(&mut self.rng, ASKED_AT_ONCE)
+        });
+        // However many are down, they take only half of the round.
+        let (first, spare) = silent.split_at(silent.len().min(ASKED_AT_ONCE / 2));
+        let lacks_quorum = self.rejoin.heard() < self.committee.rules().quorum();
+        let (early, late) = if lacks_quorum { (spare, &[][..]) } else { (&[][..], spare) };
+        let all = [first, early, &in_doubt, &intact, late];
+        all.into_iter().flatten().copied().take(ASKED_AT_ONCE).collect()
+    }
+
+    pub(super) fn outlook(&self) -> Outlook<'_> {
+        let has_listened = self.asking.listens_until.is_none();
+        Outlook { rules: self.committee.rules(), ours: self.progress(), has_listened }
+    }
+
+    pub(super) fn stop_listening_if_due(&mut self, now: Instant) {
+        if self.asking.listens_until.take_if(|until| now >= *until).is_some() {
+            // Peers that started with this node have just stopped too.
+            self.asking.rounds = 0;
+            self.end_round_if_due(now);
+        }
+    }
+
+    pub(super) fn on_ask(&mut self, from: ValidatorId, nonce: u64, theirs: Progress, now: Instant) {
         let quorums = self.certificates.beyond(theirs).into_iter().cloned().collect();
-        let (progress, is_intact) = (self.progress(), self.is_intact);
-        self.send(vec![from], Message::Answer { nonce, progress, quorums, is_intact });
+        let (progress, mark) = (self.progress(), self.marks.of(from));
+        let standing = self.rejoin.standing(self.claim, self.outlook());
+        self.send(vec![from], Message::Answer { nonce, progress, quorums, standing, mark });
+        // In a new network this may be the last validator, for whom all have been waiting.
+        let awaits_all = self.claim == Claim::Lost && progress.notarized == 0;
+        if awaits_all && self.rejoin.is_in_first_round() && self.rejoin.answer_of(from).is_none() {
+            self.asking.next = self.asking.next.min(now);
+        }
     }
 
     pub(super) fn on_answer(
         &mut self,
-        answer @ (from, _, theirs): (ValidatorId, bool, Progress),
+        (from, standing, theirs): (ValidatorId, Standing, Progress),
         nonce: u64,
         quorums: Vec<Quorum>,
         now: Instant,
@@ -79,23 +123,39 @@ impl Overlay {
             let lacking: Vec<_> = self.certificates.beyond(theirs).into_iter().cloned().collect();
             lacking.into_iter().for_each(|quorum| self.send(vec![from], Message::Quorum(quorum)));
         }
-        let ours = self.progress();
-        if !theirs.is_ahead_of(&ours)
-            && let Some(voted) = self.rejoin.answered(self.me, answer, ours, self.committee.rules())
-        {
-            self.end_round(voted, now);
+        if !theirs.is_ahead_of(&self.progress()) && from != self.me {
+            self.rejoin.note(from, standing, theirs);
+            self.end_round_if_due(now);
         }
     }
 
-    fn end_round(&mut self, voted: u64, now: Instant) {
+    fn end_round_if_due(&mut self, now: Instant) {
+        let (committee, was_in_doubt) = (self.committee.clone(), !self.rejoin.is_in_first_round());
+        let Outlook { ours, has_listened, .. } = self.outlook();
+        let outlook = Outlook { rules: committee.rules(), ours, has_listened };
+        let Some(voted) = self.rejoin.end_round(self.claim, outlook) else { return };
         (self.asking.rounds, self.asking.next) = (0, now);
         self.timeouts.begin_term(now);
-        let Some(view) = self.joined() else { return };
-        // An intact node does so too, in case its disk was rolled back beneath the file system.
-        self.record.raise(voted, self.certificates.notarization());
-        if !std::mem::replace(&mut self.is_intact, true) {
-            let record = self.record_to_save(self.record.voted);
-            self.actions.push(Action::MakeDurable(view, Some(record)));
+        if self.joined().is_none() {
+            return;
         }
+        // An intact node does so too, in case its disk was rolled back and no one could tell.
+        self.record.raise(voted, self.certificates.notarization());
+        self.joined_at = self.newest_batch().filter(|_| was_in_doubt);
+        if self.joined_at.is_none() && self.claim != Claim::Own {
+            self.save_claim(Claim::Own);
+        }
+    }
+
+    /// No batch follows the last of an era, so one that is new shows that the era had not ended.
+    pub(super) fn confirm_joining(&mut self) {
+        if self.joined_at.is_some() && self.joined_at != self.newest_batch() {
+            self.joined_at = None;
+            self.save_claim(Claim::Own);
+        }
+    }
+
+    fn newest_batch(&self) -> Option<Digest> {
+        self.notarization().map(|quorum| quorum.ballot.header)
     }
 }

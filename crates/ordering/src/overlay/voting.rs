@@ -1,6 +1,6 @@
 //! This node's notarize and finalize votes. The node asks for each once it has done its part.
 
-use super::{Action, Overlay};
+use super::{Action, Claim, Overlay};
 use crate::{Ballot, Message, Proposal, SigningRecord};
 use lattice_protocol::{ValidatorId, VoteKind};
 use tokio::time::Instant;
@@ -47,14 +47,20 @@ impl Overlay {
         self.cast(ballot, Some(record), proposer.or(self.leader(view)));
     }
 
-    pub(super) fn record_to_save(&mut self, voted: u64) -> SigningRecord {
+    pub(super) fn save_claim(&mut self, claim: Claim) {
+        self.claim = claim;
+        let record = self.record_to_save(self.record.voted);
+        self.actions.push(Action::MakeDurable(0, Some((record, claim))));
+    }
+
+    fn record_to_save(&mut self, voted: u64) -> SigningRecord {
         self.saved_voted = self.saved_voted.max(voted);
         SigningRecord { voted: self.saved_voted, lock: self.record.lock.clone() }
     }
 
     fn cast(&mut self, ballot: Ballot, record: Option<SigningRecord>, to: Option<ValidatorId>) {
         let vote = ballot.sign(self.committee.id(), &self.secret);
-        self.actions.push(Action::MakeDurable(ballot.view, record));
+        self.actions.push(Action::MakeDurable(ballot.view, record.map(|it| (it, self.claim))));
         self.own_votes.insert((ballot.view, ballot.kind), vote);
         self.send(to.into_iter().collect(), Message::Vote(vote));
     }

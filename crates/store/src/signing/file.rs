@@ -1,40 +1,50 @@
 //! The signing record on a real file system, where no tool can copy a file's number and birth time.
-//!
-//! A restore may also write old contents into the very file that the node used. So every save makes
-//! a new *stamp* beside it, which holds the count of saves and the stamp's own id. A restore either
-//! leaves a stamp that is ahead of the record, or puts back one that names another file. The time of
-//! a file's last change would show the same, but `chown` moves it, as containers do at every start.
 
-use super::{FileId, Found, SECTOR, Saved, SigningDisk};
-use crate::{StoreError, folder::sync_names};
+use super::{
+    FileId, Found, SECTOR, Saved, SigningDisk,
+    stamp::{self, SEAL, STAMP},
+};
+use crate::{DataFile, StoreError, folder::sync_names};
 use lattice_protocol::{Digest, ValidatorId};
 use std::{
-    fs::{self, File, TryLockError},
-    io::{self, Read, Write},
+    fs::{self, File, Metadata, TryLockError},
+    io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    sync::OnceLock,
+    time::{Duration, UNIX_EPOCH},
 };
 
-const STAMP_BYTES: u64 = 16;
+/// A copy of a small file is written within this time of its birth.
+const COPIED_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct SigningFile {
     path: PathBuf,
     file: File,
     id: FileId,
+    portable_id: FileId,
+    /// What stamps and seals may be named after, in the order in which they are tried.
+    homes: Vec<PathBuf>,
+    /// The one that this run has sealed.
+    home: OnceLock<PathBuf>,
+    is_untouched: bool,
 }
 
 impl SigningFile {
     /// The network and validator whose record lies at `path`, or `None` if it is missing, blank or
     /// damaged. Any other file is refused as [`io::ErrorKind::InvalidData`]. It changes nothing.
     pub fn signer(path: &Path) -> io::Result<Option<(Digest, ValidatorId)>> {
-        let stamp = path.with_added_extension("stamp");
-        let has_stamp = read_small(&stamp, STAMP_BYTES)?.is_some();
-        let Some(bytes) = read_small(path, 2 * SECTOR as u64)? else { return Ok(None) };
+        let mut has_stamp = false;
+        for stamp in stamp::paths(path) {
+            has_stamp |= exists_within(&stamp, stamp::BYTES)?;
+        }
+        if !exists_within(path, 2 * SECTOR as u64)? {
+            return Ok(None);
+        }
         // Nothing in a damaged record says what it is, so its name or its stamp must.
         let is_marked = has_stamp || path.extension().is_some_and(|it| it == "signed");
-        match Saved::parse(&bytes) {
+        match Saved::parse(&fs::read(path)?) {
             Ok(saved) => Ok(Some((saved.network, saved.validator))),
             Err(Found::Damage) if !is_marked => Err(foreign(path)),
             Err(_) => Ok(None),
@@ -56,43 +66,60 @@ impl SigningFile {
         // A disk's snapshot keeps numbers and times, so it shows only on another machine.
         let machine = fs::read("/etc/machine-id").unwrap_or_default();
         let id = id_of(&file, &machine).map_err(unusable)?;
-        Ok(Self { path, file, id })
+        let portable_id = id_of(&file, &[]).map_err(unusable)?;
+        let is_untouched = file.metadata().is_ok_and(is_untouched);
+        let (homes, home) = (vec![path.clone()], OnceLock::new());
+        Ok(Self { path, file, id, portable_id, homes, home, is_untouched })
     }
 
-    pub fn delete(self) -> io::Result<()> {
-        _ = fs::remove_file(self.stamp_path());
-        fs::remove_file(&self.path)
+    /// Names the node's data folder, before anything is written there. It takes the seal if the
+    /// record's folder cannot, and speaks for a release that left no record.
+    pub fn with_data_folder(mut self, data: &Path) -> Self {
+        self.homes.push(data.join("record"));
+        if self.file.metadata().is_ok_and(|record| record.len() == 0) {
+            let journals = [DataFile::JournalEven, DataFile::JournalOdd];
+            let mut journals = journals.iter().flat_map(|it| data.join(it.name()).metadata());
+            self.is_untouched = journals.any(is_untouched);
+        }
+        self
     }
 
-    fn stamp_path(&self) -> PathBuf {
-        self.path.with_added_extension("stamp")
+    /// What each file of this kind says of a record of so many saves.
+    fn opinions(&self, kind: &str, saves: u64) -> Vec<bool> {
+        self.homes.iter().filter_map(|home| stamp::agrees(home, kind, saves)).collect()
     }
 
-    /// It is not synced: after a power cut an older stamp, or none, accuses no one.
-    fn stamp(&self, saves: u64) -> io::Result<()> {
-        _ = fs::remove_file(self.stamp_path());
-        let mut stamp = File::create_new(self.stamp_path())?;
-        let id = id_of(&stamp, &[])?;
-        stamp.write_all([saves.to_be_bytes(), id].as_flattened())
-    }
-
-    fn is_stamp_against(&self, saves: u64) -> io::Result<bool> {
-        let (mut stamp, mut words) = (File::open(self.stamp_path())?, [[0; 8]; 2]);
-        stamp.read_exact(words.as_flattened_mut())?;
-        let stamped = u64::from_be_bytes(words[0]);
-        Ok(stamped > 0 && (stamped > saves || words[1] != id_of(&stamp, &[])?))
+    /// An old seal that stayed behind in another place would hide the loss of the new one.
+    fn seal(&self, saves: u64) -> io::Result<&PathBuf> {
+        let mut homes = Vec::from_iter(&self.homes);
+        homes.sort_by_key(|home| !home.with_added_extension(SEAL).exists());
+        let mut causes = Vec::new();
+        for home in homes {
+            match stamp::seal(home, saves) {
+                Ok(()) => return Ok(home),
+                Err(cause) => causes.push(format!("{}.{SEAL}: {cause}", home.display())),
+            }
+        }
+        let causes = causes.join("; ");
+        Err(io::Error::other(format!("cannot make the seal by which a restore shows: {causes}")))
     }
 }
 
-/// `None` if there is no such file.
-fn read_small(path: &Path, most_bytes: u64) -> io::Result<Option<Vec<u8>>> {
-    let read = path.metadata().and_then(|file| match file.is_file() && file.len() <= most_bytes {
-        true => fs::read(path),
-        false => Err(foreign(path)),
-    });
-    match read {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        read => read.map(Some),
+/// Whether it was written over some time, and nothing has changed it since. A tool that copies
+/// either sets the time of the last write, which counts as a change, or writes all at once.
+fn is_untouched(file: Metadata) -> bool {
+    let in_use = file.modified().ok().zip(file.created().ok());
+    let in_use = in_use.and_then(|(written, born)| written.duration_since(born).ok());
+    in_use > Some(COPIED_WITHIN)
+        && (file.mtime(), file.mtime_nsec()) == (file.ctime(), file.ctime_nsec())
+}
+
+fn exists_within(path: &Path, most_bytes: u64) -> io::Result<bool> {
+    match path.metadata() {
+        Ok(file) if file.is_file() && file.len() <= most_bytes => Ok(true),
+        Ok(_) => Err(foreign(path)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(error),
     }
 }
 
@@ -102,7 +129,7 @@ fn foreign(path: &Path) -> io::Error {
 }
 
 /// Device numbers are left out, since they change from one boot or container to the next.
-fn id_of(file: &File, machine: &[u8]) -> io::Result<FileId> {
+pub(super) fn id_of(file: &File, machine: &[u8]) -> io::Result<FileId> {
     let metadata = file.metadata()?;
     let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
     let born = born.unwrap_or_default().as_nanos().to_be_bytes();
@@ -116,10 +143,19 @@ impl SigningDisk for SigningFile {
     }
 
     fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()> {
+        // A crash must not leave a new or upgraded record without a seal. Any other that lacks one is in
+        // doubt, and must say so itself before it gets one.
+        if !self.is_sealed() && Saved::parse(&self.read()?).ok().is_none_or(|it| it.is_released()) {
+            self.seal(saves - 1)?;
+        }
         self.file.write_all_at(bytes, 0)?;
         self.file.sync_data()?;
-        // The record may be the one writable file in its folder.
-        _ = self.stamp(saves);
+        let home = match self.home.get() {
+            Some(home) => home,
+            None => self.seal(saves).map(|home| self.home.get_or_init(|| home.clone()))?,
+        };
+        // It only adds to the seal, for backups that were made during this run.
+        _ = stamp::stamp(home, saves);
         Ok(())
     }
 
@@ -127,8 +163,20 @@ impl SigningDisk for SigningFile {
         self.id
     }
 
+    fn portable_id(&self) -> FileId {
+        self.portable_id
+    }
+
     fn was_overwritten(&self, saves: u64) -> bool {
-        self.is_stamp_against(saves).unwrap_or(false)
+        [SEAL, STAMP].iter().any(|kind| self.opinions(kind, saves).contains(&false))
+    }
+
+    fn is_sealed(&self) -> bool {
+        self.home.get().is_some() || !self.opinions(SEAL, u64::MAX).is_empty()
+    }
+
+    fn is_original(&self) -> bool {
+        self.is_untouched || self.opinions(STAMP, u64::MAX).contains(&true)
     }
 }
 
@@ -153,9 +201,9 @@ mod tests {
         };
         shell("mkdir live");
         let (mut store, _) = open();
-        store.save(vec![1], true).unwrap();
+        store.save(vec![1]).unwrap();
         shell("cp -a live backup; tar -cf backup.tar live");
-        store.save(vec![2], true).unwrap();
+        store.save(vec![2]).unwrap();
         drop(store);
         shell(script);
         matches!(open().1, Found::Record(_))
@@ -191,6 +239,7 @@ mod tests {
             "cp -a backup/. live",
             "cp backup/record live",
             "rm live/*; cp backup/record live",
+            "rm live/record.*; cp backup/record live",
         ] {
             assert!(!is_intact_after(restore), "{restore}");
         }
@@ -200,6 +249,7 @@ mod tests {
             "mv live moved; mkdir live; mv moved/* live",
             "cp -al live linked",
             ": > live/record.stamp",
+            "rm live/record.stamp",
         ] {
             assert!(is_intact_after(harmless), "{harmless}");
         }

@@ -2,7 +2,7 @@
 
 use super::network::{Network, PEERS, sent};
 use crate::{
-    Action, Ballot, Message, Overlay, Progress, TERM_VIEWS, Vote,
+    Action, Ballot, Message, Overlay, Progress, Standing, TERM_VIEWS, Vote,
     fixtures::{certify, vote},
 };
 use lattice_protocol::{ValidatorId, VoteKind};
@@ -41,7 +41,13 @@ fn a_forgery_is_blamed_on_its_sender_and_goes_no_further() {
         Message::Ticket(stolen),
         Message::Vote(vote(&network.committee, liar, odd_nullify)),
         Message::Quorum(too_few.clone()),
-        Message::Answer { nonce: 0, progress, quorums: vec![too_few; 1000], is_intact: true },
+        Message::Answer {
+            nonce: 0,
+            progress,
+            quorums: vec![too_few; 1000],
+            standing: Standing::Sure,
+            mark: None,
+        },
     ] {
         assert!(is_only_blame(&network.receive(liar, message.clone()), liar), "{message:?}");
         assert_eq!((network.overlay.progress(), network.overlay.leader(1)), (progress, None));
@@ -149,7 +155,13 @@ fn an_answer_counts_only_if_it_is_fresh_and_proves_its_claim() {
             assert_eq!(network.overlay.joined(), None);
             network.receive(
                 peer,
-                Message::Answer { nonce, progress, quorums: quorums.clone(), is_intact: true },
+                Message::Answer {
+                    nonce,
+                    progress,
+                    quorums: quorums.clone(),
+                    standing: Standing::Sure,
+                    mark: None,
+                },
             );
         }
         assert_eq!(network.overlay.joined(), joined);
@@ -180,7 +192,13 @@ fn a_flood_about_any_view_leaves_the_tables_within_two_terms() {
             2..15 => Message::Prod { kind, view },
             15..30 => Message::WantProposal { view },
             30..45 => Message::Ask { nonce, progress },
-            45..60 => Message::Answer { nonce, progress, quorums: Vec::new(), is_intact: true },
+            45..60 => Message::Answer {
+                nonce,
+                progress,
+                quorums: Vec::new(),
+                standing: Standing::Sure,
+                mark: None,
+            },
             _ => {
                 Message::Vote(Vote { ballot: Ballot { kind, ..Ballot::nullify(view) }, signature })
             }

@@ -2,7 +2,7 @@
 
 use super::network::{ME, Network, sent};
 use crate::{
-    Ballot, Batch, Message, Progress, TERM_VIEWS, Ticket,
+    Ballot, Batch, Message, Progress, Standing, TERM_VIEWS, Ticket,
     fixtures::{certify, secret, vote},
 };
 use lattice_protocol::{Certificate, Digest, Header, Signers, ValidatorId, VoteKind};
@@ -42,8 +42,16 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
                 assert!(!may_lock_again);
                 let progress = Progress { view: 5, notarized: 1, finalized: 0 };
                 let quorums = vec![hidden.clone()];
-                network
-                    .receive(locked, Message::Answer { nonce, progress, quorums, is_intact: true });
+                network.receive(
+                    locked,
+                    Message::Answer {
+                        nonce,
+                        progress,
+                        quorums,
+                        standing: Standing::Sure,
+                        mark: None,
+                    },
+                );
             }
         }
         on_their_way = network.step();
@@ -110,7 +118,13 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
             if let Message::Ask { nonce, progress } = message {
                 network.receive(
                     peer,
-                    Message::Answer { nonce, progress, quorums: Vec::new(), is_intact: true },
+                    Message::Answer {
+                        nonce,
+                        progress,
+                        quorums: Vec::new(),
+                        standing: Standing::Sure,
+                        mark: None,
+                    },
                 );
             }
         }

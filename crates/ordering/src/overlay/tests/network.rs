@@ -1,7 +1,8 @@
 //! One overlay, and the test in the place of all its peers.
 
 use crate::{
-    Action, Ballot, Batch, Message, Overlay, Progress, Proposal, Quorum, SigningRecord, Ticket,
+    Action, Ballot, Batch, Claim, Message, Overlay, Progress, Proposal, Quorum, SigningRecord,
+    Standing, Ticket,
     fixtures::{certify, committee, secret},
     term_of,
 };
@@ -23,14 +24,14 @@ pub struct Network {
 impl Network {
     /// The node has an empty journal, and has heard from no one.
     pub fn starting(saved: SigningRecord) -> Self {
-        Self::starting_among(4, saved, true)
+        Self::starting_among(4, saved, Claim::Own)
     }
 
-    pub fn starting_among(validators: u16, saved: SigningRecord, is_intact: bool) -> Self {
+    pub fn starting_among(validators: u16, saved: SigningRecord, claim: Claim) -> Self {
         let (committee, now) = (committee(validators), Instant::now());
         let me = (ME, secret(ME));
         let overlay =
-            Overlay::new(committee.clone(), me, (saved.clone(), is_intact), &[], [0; 32], now);
+            Overlay::new(committee.clone(), me, (saved.clone(), claim), &[], [0; 32], now);
         Self { committee, overlay, now, saved }
     }
 
@@ -40,13 +41,19 @@ impl Network {
     }
 
     pub fn joined_among(validators: u16, saved: SigningRecord) -> Self {
-        let mut network = Self::starting_among(validators, saved, true);
+        let mut network = Self::starting_among(validators, saved, Claim::Own);
         let progress = Progress { view: 1, notarized: 0, finalized: 0 };
         for peer in 1..validators {
             let nonce = network.overlay.asking.nonce;
             network.receive(
                 peer,
-                Message::Answer { nonce, progress, quorums: Vec::new(), is_intact: true },
+                Message::Answer {
+                    nonce,
+                    progress,
+                    quorums: Vec::new(),
+                    standing: Standing::Sure,
+                    mark: None,
+                },
             );
         }
         network
@@ -114,7 +121,7 @@ impl Network {
         for action in self.overlay.take_actions() {
             match action {
                 Action::MakeDurable(_, record) => {
-                    self.saved = record.unwrap_or(self.saved.clone());
+                    self.saved = record.map_or(self.saved.clone(), |(record, _)| record);
                     is_synced = true;
                 }
                 Action::Send { message: Message::Vote(vote), .. } => {

@@ -1,56 +1,172 @@
 //! Whose answers let a node join, when some have lost their signing records.
 
-use super::network::{Network, finalize};
-use crate::{Action, Answers, Ballot, Message};
+use super::network::{ME, Network, PEERS, finalize};
+use crate::{
+    Action, Answers, Ballot, Claim, Mark, Message, SigningRecord,
+    Standing::{self, Doubtful, First, Intact, RolledBack, Sure},
+    fixtures::secret,
+};
 use lattice_protocol::{ValidatorId, VoteKind};
 
-/// One of four that is not intact, and knows that view 1 was notarized.
-fn restored() -> Network {
-    let mut network = Network::starting_among(4, <_>::default(), false);
+const VOTED: u64 = 1;
+
+/// One of four that knows that view 1 was notarized, and has that vote in its record.
+fn started(claim: Claim) -> Network {
+    let mut network = Network::starting_among(4, SigningRecord { voted: VOTED, lock: None }, claim);
     let ballot = *network.proposal(network.tickets(1)[0], 1, None, 1).ballot();
     network.certify(ballot);
     network
 }
 
 /// The peers are as far as the node. Returns what it does about the last of them.
-fn answer(network: &mut Network, peers: &[(ValidatorId, bool)]) -> Vec<Action> {
+fn answer(network: &mut Network, peers: &[(ValidatorId, Standing)]) -> Vec<Action> {
+    let answers = peers.iter().map(|&(peer, standing)| answer_with(network, peer, standing, None));
+    Vec::from_iter(answers).pop().unwrap()
+}
+
+fn answer_with(
+    network: &mut Network,
+    peer: ValidatorId,
+    standing: Standing,
+    mark: Option<Mark>,
+) -> Vec<Action> {
     let (nonce, progress) = (network.overlay.asking.nonce, network.overlay.progress());
-    let mut actions = Vec::new();
-    for &(peer, is_intact) in peers {
-        let answer = Message::Answer { nonce, progress, quorums: Vec::new(), is_intact };
-        actions = network.receive(peer, answer);
+    network.receive(peer, Message::Answer { nonce, progress, quorums: Vec::new(), standing, mark })
+}
+
+/// What the node tells a peer of itself, and the peer's mark.
+fn told(network: &mut Network) -> (Standing, Option<Mark>) {
+    let progress = network.overlay.progress();
+    match &network.receive(1, Message::Ask { nonce: 0, progress })[..] {
+        [Action::Send { message: Message::Answer { standing, mark, .. }, .. }] => {
+            (*standing, *mark)
+        }
+        other => panic!("{other:?}"),
     }
-    actions
+}
+
+fn pass_seconds(network: &mut Network, seconds: u32) -> Vec<(ValidatorId, Message)> {
+    (0..20 * seconds).flat_map(|_| network.step()).collect()
 }
 
 #[test]
 fn a_quorum_does_not_do_while_the_others_could_be_one_without_the_intact() {
-    let mut network = restored();
-    answer(&mut network, &[(1, true), (2, false)]);
+    let mut network = started(Claim::Lost);
+    answer(&mut network, &[(1, Intact), (2, Doubtful)]);
     assert_eq!(network.overlay.answers(), Some(Answers { all: 3, intact: 1 }));
-    answer(&mut network, &[(2, true)]);
+    answer(&mut network, &[(2, Sure)]);
     assert_eq!(network.overlay.answers(), None);
 }
 
 #[test]
-fn once_all_have_answered_one_intact_node_will_do_but_none_will_not() {
-    let mut network = restored();
-    answer(&mut network, &[(1, false), (2, false), (3, false)]);
-    assert_eq!(network.overlay.answers(), Some(Answers { all: 4, intact: 0 }));
-    answer(&mut network, &[(3, true)]);
-    assert_eq!(network.overlay.answers(), None);
+fn one_intact_node_will_not_do_though_all_have_answered() {
+    let mut network = started(Claim::Lost);
+    answer(&mut network, &[(1, Doubtful), (2, Doubtful), (3, Sure)]);
+    assert_eq!(network.overlay.answers(), Some(Answers { all: 4, intact: 1 }));
 }
 
 #[test]
-fn a_new_network_starts_with_a_quorum_of_new_records() {
-    let mut network = Network::starting_among(4, <_>::default(), false);
-    answer(&mut network, &[(1, false), (2, false)]);
+fn an_empty_log_begins_once_all_have_answered_or_on_operators_word() {
+    let mut network = Network::starting_among(4, <_>::default(), Claim::Lost);
+    answer(&mut network, &[(1, Doubtful), (2, Doubtful)]);
+    pass_seconds(&mut network, 60);
+    assert_eq!(network.overlay.joined(), None);
+    answer(&mut network, &[(3, Doubtful)]);
     assert_eq!(network.overlay.joined(), Some(1));
+
+    let mut network = Network::starting_among(4, <_>::default(), Claim::First);
+    answer(&mut network, &[(1, Doubtful), (2, First)]);
+    assert_eq!(network.overlay.joined(), Some(1));
+
+    let mut network = started(Claim::First);
+    answer(&mut network, &[(1, First), (2, First)]);
+    assert_eq!(network.overlay.answers(), Some(Answers { all: 3, intact: 0 }), "it knows a height");
+}
+
+#[test]
+fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
+    for (claim, after_a_quorum, after_all) in [
+        (Claim::Own, Intact, Intact),
+        (Claim::Trusted, Sure, Sure),
+        (Claim::Inherited, Doubtful, Intact),
+    ] {
+        let mut network = started(claim);
+        answer(&mut network, &[(1, Doubtful), (2, Doubtful)]);
+        assert_eq!(told(&mut network).0, Doubtful);
+        pass_seconds(&mut network, 4);
+        assert_eq!(told(&mut network).0, after_a_quorum);
+        answer(&mut network, &[(3, Doubtful)]);
+        assert_eq!(told(&mut network).0, after_all);
+    }
+}
+
+#[test]
+fn only_its_own_later_signature_shows_a_node_that_it_was_rolled_back() {
+    let mut network = started(Claim::Own);
+    let mark = |maker, voted| Some(Mark::new(network.committee.id(), &secret(maker), voted));
+    let [forged, old, later] = [mark(1, VOTED + 1), mark(ME, VOTED), mark(ME, VOTED + 1)];
+    for harmless in [forged, old] {
+        PEERS.iter().for_each(|&peer| _ = answer_with(&mut network, peer, Doubtful, harmless));
+        assert_eq!(told(&mut network).0, Intact);
+    }
+    let actions = answer_with(&mut network, 1, Doubtful, later);
+    assert!(matches!(actions[..], [Action::MakeDurable(_, Some((_, Claim::RolledBack)))]));
+    assert_eq!(told(&mut network).0, RolledBack);
+
+    let mut network = started(Claim::Own);
+    network.certify(Ballot::nullify(VOTED + 1));
+    assert_eq!(told(&mut network).0, Doubtful);
+    let ballot = *network.proposal(network.tickets(5)[0], 5, None, 1).ballot();
+    network.certify(ballot);
+    assert_eq!(told(&mut network).0, RolledBack);
+}
+
+#[test]
+fn a_node_leaves_a_mark_once_it_has_voted_and_keeps_one_of_each_peer_in_a_view() {
+    let mut network = Network::joined(<_>::default());
+    let marks = |network: &mut Network| {
+        let sent = pass_seconds(network, 1).into_iter();
+        Vec::from_iter(sent.filter(|(_, message)| matches!(message, Message::Mark(_))))
+    };
+    assert_eq!(marks(&mut network), []);
+    network.certify(Ballot::nullify(1));
+    network.propose(5, None, 1);
+    network.votes();
+    let own = Mark::new(network.committee.id(), &secret(ME), network.saved.voted);
+    assert_eq!(marks(&mut network), PEERS.map(|peer| (peer, Message::Mark(own))));
+
+    let [first, second] = [7, 8].map(|voted| Mark { voted, tag: [0; 16] });
+    assert!(matches!(network.receive(1, Message::Mark(first))[..], [Action::Keep(1, _)]));
+    assert!(network.receive(1, Message::Mark(second)).is_empty());
+    assert_eq!(told(&mut network).1, Some(first));
+}
+
+#[test]
+fn each_rollback_that_shows_casts_doubt_on_one_node_that_has_been_stopped() {
+    let mut network = started(Claim::Lost);
+    answer(&mut network, &[(1, RolledBack), (2, Intact), (3, Sure)]);
+    assert_eq!(network.overlay.answers(), Some(Answers { all: 4, intact: 1 }));
+    answer(&mut network, &[(2, Sure)]);
+    assert_eq!(network.overlay.answers(), None);
+}
+
+#[test]
+fn liars_within_the_budget_hold_no_one_up_by_confessing_a_rollback() {
+    for validators in 4..40 {
+        let mut network = Network::starting_among(validators, <_>::default(), Claim::Own);
+        let quorum = network.committee.rules().quorum() as u16;
+        let liars = (quorum..validators).take((2 * quorum - validators - 1).into());
+        let answers =
+            liars.map(|liar| (liar, RolledBack)).chain((1..quorum).map(|it| (it, Intact)));
+        answer(&mut network, &Vec::from_iter(answers));
+        pass_seconds(&mut network, 4);
+        assert!(network.overlay.joined().is_some(), "{validators} validators");
+    }
 }
 
 #[test]
 fn a_restored_node_only_nullifies_until_intact_peers_have_left_the_term() {
-    let (mut network, intact) = (restored(), [(1, true), (2, true)]);
+    let (mut network, intact) = (started(Claim::Lost), [(1, Sure), (2, Sure)]);
     let lock = network.overlay.notarization().cloned();
     answer(&mut network, &intact.repeat(2));
     network.propose(2, lock.as_ref(), 2);
@@ -58,11 +174,14 @@ fn a_restored_node_only_nullifies_until_intact_peers_have_left_the_term() {
     network.receive(1, Message::Prod { kind: VoteKind::Nullify, view: Ballot::nullify(2).view });
     assert!(network.overlay.has_given_up());
     network.certify(Ballot::nullify(2));
-    let actions = answer(&mut network, &intact);
-    let [Action::MakeDurable(_, Some(record))] = &actions[..] else { panic!("{actions:?}") };
+    answer(&mut network, &intact);
+    let record = &network.overlay.record;
     assert_eq!((network.overlay.joined(), record.voted, &record.lock), (Some(5), 4, &lock));
     let ballot = network.propose(5, lock.as_ref(), 3);
     assert_eq!(network.votes(), [ballot]);
+    assert_eq!((&network.saved.lock, network.overlay.claim), (&lock, Claim::Lost));
+    network.certify(ballot);
+    assert_eq!(network.overlay.claim, Claim::Own);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! The voting rules, also across a restart with nothing but the signing record.
 
-use super::network::{Network, finalize};
-use crate::{Ballot, Message, Quorum};
+use super::network::{Network, PEERS, finalize};
+use crate::{Ballot, Message, Quorum, Standing, fixtures::vote};
+use lattice_protocol::Certificate;
 
 /// A node that has notarized view 5, and the certificate.
 fn notarized() -> (Network, Quorum) {
@@ -62,13 +63,22 @@ fn nothing_is_signed_before_a_quorum_has_said_how_far_it_is() {
 
 #[test]
 fn a_node_without_its_record_takes_its_view_and_lock_from_the_answers() {
-    let (peer, lock) = notarized();
+    let (peer, Quorum { ballot, .. }) = notarized();
+    // Its own vote would show it that its record is old, and it would then ask twice.
+    let votes = PEERS.map(|voter| (voter, vote(&peer.committee, voter, ballot).signature));
+    let lock = Quorum { ballot, certificate: Certificate::aggregate(&votes).unwrap() };
     let mut network = Network::starting(<_>::default());
     for from in [1, 2] {
         let (nonce, progress) = (network.overlay.asking.nonce, peer.overlay.progress());
         network.receive(
             from,
-            Message::Answer { nonce, progress, quorums: vec![lock.clone()], is_intact: true },
+            Message::Answer {
+                nonce,
+                progress,
+                quorums: vec![lock.clone()],
+                standing: Standing::Sure,
+                mark: None,
+            },
         );
     }
     network.propose(6, Some(&lock), 2);

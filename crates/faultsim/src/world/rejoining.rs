@@ -1,0 +1,41 @@
+//! What operators do when a network waits for nodes that are intact, as `lattice trust --help` says.
+
+use super::World;
+use crate::{
+    Millis,
+    plan::{Aftermath, Crash, Moment},
+};
+use anyhow::Result;
+
+/// For nodes that have been started to compare their histories.
+const WATCHED_FOR: Millis = 15_000;
+const TRUSTED_APART: Millis = 6000;
+
+impl World<'_> {
+    /// Does nothing, and returns false, if the network must go on without it.
+    pub(super) fn trust_if_too_few_are_intact(&mut self) -> Result<bool> {
+        if !self.losses.needs_trust(self.plan, &self.healed) {
+            return Ok(false);
+        }
+        self.pass(WATCHED_FOR)?;
+        for index in self.losses.in_doubt().clone() {
+            if self.losses.in_doubt().contains(&index) && self.machines[index].serving().is_some() {
+                tracing::info!(ms = self.now, machine = index, "trusted");
+                let stop = Crash { moment: Moment::Now, aftermath: Aftermath::Kill, down_for: 100 };
+                self.machines[index].doom(stop, self.now);
+                self.step()?;
+                self.machines[index].trust(&self.keys)?;
+                self.pass(TRUSTED_APART)?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn pass(&mut self, time: Millis) -> Result<()> {
+        let until = self.now + time;
+        while self.now < until {
+            self.step()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,57 @@
+//! What a node may claim of the signing record that it finds, and what its operator may.
+
+use crate::NodeError;
+use lattice_ordering::{Claim, SigningRecord};
+use lattice_protocol::{Digest, ValidatorId};
+use lattice_store::{Found, SigningDisk, SigningStore};
+use std::sync::Arc;
+
+pub fn encode(record: &SigningRecord, claim: Claim) -> Vec<u8> {
+    postcard::to_stdvec(&(record, claim)).expect("a signing record is plain data")
+}
+
+pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
+    let (Found::Record(bytes) | Found::Unproven(bytes) | Found::Doubtful(bytes)) = found else {
+        return Ok(<_>::default());
+    };
+    let (record, rest) = postcard::take_from_bytes(bytes)?;
+    // Up to release 0.3.0 no claim followed.
+    let saved = if rest.is_empty() { Claim::Own } else { postcard::from_bytes(rest)? };
+    let claim = match found {
+        Found::Record(_) => saved,
+        Found::Unproven(_) => Claim::Inherited,
+        _ => Claim::Lost,
+    };
+    Ok((record, claim))
+}
+
+/// Makes a stopped node's record count as intact, on its operator's word.
+pub fn trust(
+    signing: Arc<dyn SigningDisk>,
+    network: &Digest,
+    me: ValidatorId,
+) -> Result<(), NodeError> {
+    let (mut store, found) = SigningStore::open(signing, network, me)?;
+    Ok(store.save_for_node(encode(&decode(&found)?.0, Claim::Trusted))?)
+}
+
+/// Empties a stopped node's record, and lets it begin the log without hearing from all. It is in
+/// doubt again as soon as anyone shows it a height.
+pub fn begin_log(
+    signing: Arc<dyn SigningDisk>,
+    network: &Digest,
+    me: ValidatorId,
+) -> Result<(), NodeError> {
+    let (mut store, _) = SigningStore::open(signing, network, me)?;
+    Ok(store.save_for_node(encode(&SigningRecord::default(), Claim::First))?)
+}
+
+/// For a key that is known never to have had a seat.
+pub fn begin_record(
+    signing: Arc<dyn SigningDisk>,
+    network: &Digest,
+    me: ValidatorId,
+) -> Result<(), NodeError> {
+    let (mut store, found) = SigningStore::open(signing, network, me)?;
+    Ok(store.save(encode(&decode(&found)?.0, Claim::Own))?)
+}

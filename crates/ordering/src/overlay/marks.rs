@@ -1,0 +1,107 @@
+//! Finding out that this node's signing record has gone back in time, which its disk cannot show.
+//!
+//! The evidence is always a signature of the node's own, so no peer can accuse it falsely: its vote
+//! in a certificate, or a *mark* that it left with its peers in an earlier run. A node that is too
+//! slow ever to be in a certificate still leaves marks.
+
+use super::{Action, Claim, Overlay};
+use crate::{Message, Quorum, timers::MARK_REPEATED_AFTER};
+use lattice_protocol::{Digest, Secret, ValidatorId, VoteKind};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tokio::time::Instant;
+
+/// One datagram may be lost.
+const TIMES_SENT: u8 = 2;
+
+/// A validator's note to itself: its record on disk has reached this view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub voted: u64,
+    /// Only its maker can make or check it.
+    pub tag: [u8; 16],
+}
+
+impl Mark {
+    pub fn new(network: &Digest, secret: &Secret, voted: u64) -> Self {
+        let parts = [b"lattice-mark", &secret.seed().0[..], &network.0, &voted.to_be_bytes()];
+        Self { voted, tag: *Digest::of(&parts).0.first_chunk().expect("32 bytes") }
+    }
+}
+
+pub struct Marks {
+    /// No vote or mark that this node made before it started is for a later view, if its record is right.
+    covered: u64,
+    /// Each peer's last, and the view in which it came.
+    held: BTreeMap<ValidatorId, (Mark, u64)>,
+    sent: u8,
+    next: Instant,
+}
+
+impl Marks {
+    pub fn new(covered: u64, now: Instant) -> Self {
+        Self { covered, held: BTreeMap::new(), sent: 0, next: now }
+    }
+
+    pub fn of(&self, peer: ValidatorId) -> Option<Mark> {
+        self.held.get(&peer).map(|&(mark, _)| mark)
+    }
+}
+
+impl Overlay {
+    /// Those that peers have left here, for the journal.
+    pub fn marks(&self) -> Vec<(ValidatorId, Mark)> {
+        self.marks.held.iter().map(|(&peer, &(mark, _))| (peer, mark)).collect()
+    }
+
+    /// Takes those of the journal, oldest first.
+    pub fn recall_marks(&mut self, marks: Vec<(ValidatorId, Mark)>) {
+        self.marks.held.extend(marks.into_iter().map(|(peer, mark)| (peer, (mark, 0))));
+    }
+
+    /// Once this run has saved a vote, so that the mark tells it from every earlier run.
+    pub(super) fn leave_mark_if_due(&mut self, now: Instant) {
+        let Marks { covered, sent, next, .. } = &mut self.marks;
+        if *sent < TIMES_SENT && now >= *next && self.saved_voted > *covered {
+            (*sent, *next) = (*sent + 1, now + MARK_REPEATED_AFTER);
+            let mark = Mark::new(self.committee.id(), &self.secret, self.saved_voted);
+            self.send(self.others().collect(), Message::Mark(mark));
+        }
+    }
+
+    /// One in a view, so that no peer can fill the journal.
+    pub(super) fn on_mark(&mut self, from: ValidatorId, mark: Mark) {
+        let view = self.progress().view;
+        if self.marks.held.get(&from).is_none_or(|&(held, since)| held != mark && since < view) {
+            self.marks.held.insert(from, (mark, view));
+            self.actions.push(Action::Keep(from, mark));
+        }
+    }
+
+    pub(super) fn check_own_mark(&mut self, mark: Mark) {
+        if mark == Mark::new(self.committee.id(), &self.secret, mark.voted) {
+            self.note_own_signature(mark.voted);
+        }
+    }
+
+    /// Takes a valid certificate of this era. A nullify vote leaves no trace in the record.
+    pub(super) fn check_own_vote(&mut self, Quorum { ballot, certificate }: &Quorum) {
+        if ballot.kind != VoteKind::Nullify && certificate.signers.contains(self.me) {
+            self.note_own_signature(ballot.view);
+        }
+    }
+
+    /// It is saved, since the witness may be gone at the next start.
+    fn note_own_signature(&mut self, view: u64) {
+        let was_believed = matches!(self.claim, Claim::Own | Claim::Inherited);
+        if was_believed && self.joined().is_none() && view > self.marks.covered {
+            tracing::warn!(
+                signed = view,
+                recorded = self.marks.covered,
+                "the signing record is older than this validator's last vote: an old disk or folder \
+                 has come back. The node votes once its peers have said how far the network is"
+            );
+            self.save_claim(Claim::RolledBack);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Small files beside the record, which show that old contents were written back into its very file.
+//!
+//! Each holds a count of saves and its own id, and is made anew rather than changed. So a restore
+//! leaves one that is ahead of the record, puts back one that names another file, or deletes it.
+//!
+//! - The *stamp* is made at every save and never synced, so after a power cut it may be missing.
+//! - The *seal* is made once in a run and synced, so it is never missing without a cause.
+//!
+//! The time of the record's last change would show the same, but `chown` moves it, as containers do
+//! at every start.
+
+use super::file::id_of;
+use crate::folder::sync_names;
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Read, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+pub const STAMP: &str = "stamp";
+pub const SEAL: &str = "seal";
+const NEXT_SEAL: &str = "seal.next";
+pub const BYTES: u64 = 16;
+
+pub fn paths(record: &Path) -> [PathBuf; 3] {
+    [STAMP, SEAL, NEXT_SEAL].map(|kind| record.with_added_extension(kind))
+}
+
+pub fn stamp(record: &Path, saves: u64) -> io::Result<()> {
+    make(&record.with_added_extension(STAMP), saves).map(drop)
+}
+
+pub fn seal(record: &Path, saves: u64) -> io::Result<()> {
+    let next = record.with_added_extension(NEXT_SEAL);
+    make(&next, saves)?.sync_all()?;
+    fs::rename(next, record.with_added_extension(SEAL))?;
+    sync_names(&record.with_file_name("."))
+}
+
+fn make(path: &Path, saves: u64) -> io::Result<File> {
+    _ = fs::remove_file(path);
+    let mut file = File::create_new(path)?;
+    // Root may make it for a service. A file system without modes lets anyone read it anyway.
+    _ = file.set_permissions(Permissions::from_mode(0o644));
+    let id = id_of(&file, &[])?;
+    file.write_all([saves.to_be_bytes(), id].as_flattened())?;
+    Ok(file)
+}
+
+/// Whether the file of this kind agrees with a record of so many saves. `None` if it says nothing.
+pub fn agrees(record: &Path, kind: &str, saves: u64) -> Option<bool> {
+    let mut file = File::open(record.with_added_extension(kind)).ok()?;
+    let mut words = [[0; 8]; 2];
+    file.read_exact(words.as_flattened_mut()).ok().filter(|()| words != [[0; 8]; 2])?;
+    Some(u64::from_be_bytes(words[0]) <= saves && words[1] == id_of(&file, &[]).ok()?)
+}
