@@ -42,10 +42,12 @@ impl Losses {
         self.in_doubt.intersection(&self.forgetful).count()
     }
 
-    /// Whether the machines with their own records leave a quorum among the rest.
+    /// Whether the machines with their own records leave a quorum among the rest, or those that were
+    /// not rolled back are no quorum.
     pub fn needs_trust(&self, plan: &Plan, honest: &[usize]) -> bool {
         let spare = usize::from(plan.validators) - quorum_of(plan.validators);
         honest.len() <= spare + self.in_doubt.len() + self.rolled_back()
+            || honest.len() - self.rolled_back() < quorum_of(plan.validators)
     }
 
     pub fn behind(&self) -> &BTreeSet<usize> {
@@ -53,8 +55,9 @@ impl Losses {
     }
 
     /// A node that has lost its data counts as up once it has caught up, or while such nodes and
-    /// the faulty together number under `2q - n`. One that was rolled back counts twice, unless over a
-    /// third are `serving`: nothing tells it from two, of which one has gone unseen.
+    /// the faulty together number under `2q - n`. One that was rolled back counts twice there, and
+    /// not as up, unless over a third are `serving`: nothing tells it from several, of which some have
+    /// gone unseen.
     pub fn is_quorum_up(&self, plan: &Plan, running: &[usize], serving: usize) -> bool {
         let spare = usize::from(plan.validators) - quorum_of(plan.validators);
         let unseen = if serving > spare { 0 } else { self.rolled_back() };
@@ -62,6 +65,7 @@ impl Losses {
         let all_count = faulty <= fault_budget(plan.validators);
         let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
         up.count() >= quorum_of(plan.validators)
+            && running.len() >= quorum_of(plan.validators) + unseen
     }
 }
 

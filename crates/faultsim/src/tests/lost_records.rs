@@ -79,6 +79,13 @@ fn moves_that_are_called_off_replace_no_verdict() {
 }
 
 #[test]
+fn the_last_of_a_running_quorum_goes_on_after_it_is_rolled_back() {
+    let mut plan = brink(20_000, 0, RestoredMachine);
+    plan.faults.insert(1, (8000, Fault::Backup(0)));
+    assert_eq!(run(&plan).unwrap().outcome, Outcome::Recovered);
+}
+
+#[test]
 fn seeds_that_lose_any_number_of_records_keep_every_promise() {
     for seed in [10_000_003, 10_000_006, 10_000_009] {
         run(&Plan::new(seed)).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));

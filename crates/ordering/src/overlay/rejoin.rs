@@ -123,19 +123,23 @@ impl Rejoin {
         }
     }
 
-    fn count(&self, own: Standing, ours: Progress) -> Option<Answers> {
+    fn count(&self, own: Standing, Outlook { rules, ours, .. }: Outlook) -> Option<Answers> {
         let Self::Asking { answers, .. } = self else { return None };
         let count = |of| answers.values().chain([&own]).filter(|&&it| it == of).count();
-        // Disks go back together, and the last to have stopped has no witness among the others. So
-        // for each that is found out, one that looks intact is taken to have gone back unseen.
-        let intact = count(Standing::Intact).saturating_sub(count(Standing::RolledBack));
+        let (all, rolled_back) = (answers.len() + 1, count(Standing::RolledBack));
+        // Disks go back together, and the last to have stopped have no witness among the others. So
+        // those that merely look intact count only in a quorum that has no need of the ones that
+        // were found out, and less one for each of those.
+        let is_consistent = rolled_back == 0 || all - rolled_back >= rules.quorum();
+        let intact =
+            count(Standing::Intact).saturating_sub(rolled_back) * usize::from(is_consistent);
         let first = if ours.notarized == 0 { count(Standing::First) } else { 0 };
-        Some(Answers { all: answers.len() + 1, intact: count(Standing::Sure) + intact + first })
+        Some(Answers { all, intact: count(Standing::Sure) + intact + first })
     }
 
     /// During the first round.
     pub fn answers(&self, claim: Claim, outlook: Outlook) -> Option<Answers> {
-        self.count(self.standing(claim, outlook), outlook.ours).filter(|_| self.is_in_first_round())
+        self.count(self.standing(claim, outlook), outlook).filter(|_| self.is_in_first_round())
     }
 
     pub fn is_in_first_round(&self) -> bool {
@@ -146,7 +150,7 @@ impl Rejoin {
     /// node must not vote.
     pub fn end_round(&mut self, claim: Claim, outlook: Outlook) -> Option<u64> {
         let (Outlook { rules, ours, .. }, own) = (outlook, self.standing(claim, outlook));
-        let Answers { all, intact } = self.count(own, ours)?;
+        let Answers { all, intact } = self.count(own, outlook)?;
         let Self::Asking { answers, forgotten } = self else { return None };
         // Nothing tells a new network from one that has lost every trace of its log.
         let is_new = all == usize::from(rules.validators) && ours.notarized == 0;

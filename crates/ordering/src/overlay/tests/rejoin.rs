@@ -151,6 +151,16 @@ fn each_rollback_that_shows_casts_doubt_on_one_node_that_has_been_stopped() {
 }
 
 #[test]
+fn a_quorum_of_stopped_nodes_does_not_do_if_it_needs_one_that_was_rolled_back() {
+    let mut network = Network::starting_among(7, <_>::default(), Claim::Own);
+    answer(&mut network, &[(1, RolledBack), (2, Intact), (3, Intact), (4, Intact)]);
+    pass_seconds(&mut network, 4);
+    assert_eq!(network.overlay.answers(), Some(Answers { all: 5, intact: 0 }));
+    answer(&mut network, &[(5, Intact)]);
+    assert!(network.overlay.joined().is_some());
+}
+
+#[test]
 fn liars_within_the_budget_hold_no_one_up_by_confessing_a_rollback() {
     for validators in 4..40 {
         let mut network = Network::starting_among(validators, <_>::default(), Claim::Own);
