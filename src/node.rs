@@ -12,7 +12,7 @@ use lattice_node::{Node, Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
-use lattice_store::{DataFile, Disk, FolderDisk, FolderView, Journaled, Known, SigningFile};
+use lattice_store::{DataFile, Disk, FolderDisk, FolderView, Journaled, Known};
 use std::{
     io::{self, Write},
     net::{SocketAddr, ToSocketAddrs},
@@ -79,7 +79,7 @@ pub fn run<E: Executor>(
     }
     let build = async || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
-        let signing = Arc::new(SigningFile::open(&record)?.with_data_folder(&config.data));
+        let signing = Arc::new(signing_record::open(&config, committee.id(), &record)?);
         let (data, record) = (std::path::absolute(&config.data)?, record.display());
         tracing::info!(data = %data.display(), signing_record = %record, "opened");
         let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);

@@ -20,18 +20,45 @@ pub fn place(config: &Config, network: &Digest) -> anyhow::Result<PathBuf> {
         check_chosen(chosen, &config.data)?;
         return Ok(path::absolute(chosen)?);
     }
-    // Named for the network, so that one key can serve in another without a clash.
-    let suffix = format!("{}.signed", &network.to_string()[..8]);
+    let suffix = suffix(network);
     let data = resolved(&config.data)?;
-    // A link to the key may be made anew at every deploy.
-    let key = if config.key.is_symlink() { config.key.canonicalize()? } else { config.key.clone() };
-    let beside_key = path::absolute(key.with_added_extension(&suffix))?;
+    let (beside_key, beside_link) = beside_key_and_link(config, network)?;
     let in_data = data.join(format!("record.{suffix}"));
     // Earlier releases put it beside the link, or beside the data folder if not beside the key.
-    let beside_link = path::absolute(config.key.with_added_extension(&suffix))?;
     let known = [&in_data, &beside_key, &beside_link, &data.with_added_extension(&suffix)];
     let new = if is_lasting(files::folder_of(&beside_key), &data) { &beside_key } else { &in_data };
     Ok(known.into_iter().find(|place| place.exists()).unwrap_or(new).clone())
+}
+
+/// Named for the network, so that one key can serve in another without a clash.
+fn suffix(network: &Digest) -> String {
+    format!("{}.signed", &network.to_string()[..8])
+}
+
+/// They differ if the key file is a link, which may be made anew at every deploy.
+fn beside_key_and_link(config: &Config, network: &Digest) -> io::Result<(PathBuf, PathBuf)> {
+    let key = if config.key.is_symlink() { config.key.canonicalize()? } else { config.key.clone() };
+    let beside = |key: &Path| path::absolute(key.with_added_extension(suffix(network)));
+    Ok((beside(&key)?, beside(&config.key)?))
+}
+
+/// Opens the record for a node, and moves one that lies beside the key's link to where it will last.
+pub fn open(config: &Config, network: &Digest, record: &Path) -> anyhow::Result<SigningFile> {
+    let mut file = SigningFile::open(record)?;
+    let (beside_key, beside_link) = beside_key_and_link(config, network)?;
+    if config.signing_record.is_none() && record == beside_link && record != beside_key {
+        let (data, in_data) = (&config.data, format!("record.{}", suffix(network)));
+        let is_key_folder_fit = is_lasting(files::folder_of(&beside_key), data);
+        let places =
+            is_key_folder_fit.then_some(beside_key).into_iter().chain([data.join(in_data)]);
+        match places.into_iter().find(|place| file.move_to(place).is_ok()) {
+            Some(place) => tracing::info!(to = %place.display(), "moved the signing record"),
+            None => tracing::warn!(
+                "the signing record lies beside a link to the key, and is lost with it"
+            ),
+        }
+    }
+    Ok(file.with_data_folder(&config.data))
 }
 
 fn check_chosen(record: &Path, data: &Path) -> anyhow::Result<()> {

@@ -98,3 +98,19 @@ fn the_record_lies_beside_a_linked_key_and_not_its_link() {
     std::os::unix::fs::symlink("../v0.key", folder.path("deploy/link.key")).unwrap();
     folder.says("node --key deploy/link.key --print-config", 0, "/v0.key.");
 }
+
+#[tokio::test]
+async fn a_record_beside_a_link_moves_to_the_key_and_outlives_the_deploy() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    for deploy in [
+        "mkdir vault$i; mv $i/v.key vault$i; ln -s ../vault$i/v.key $i",
+        "rm -f $i/v.key*; ln -s ../vault$i/v.key $i",
+    ] {
+        (0..4).for_each(|node| homes.kill(node));
+        homes.shell(&format!("for i in 0 1 2 3; do {deploy}; done"));
+        (0..4).for_each(|node| homes.start(node));
+        homes.serve(1).await;
+    }
+    homes.decide(2).await;
+}

@@ -84,6 +84,26 @@ impl SigningFile {
         self
     }
 
+    /// Renames the record, within its file system. It replaces no record, and is whole under one
+    /// of the two names wherever this stops.
+    pub fn move_to(&mut self, path: &Path) -> io::Result<()> {
+        if Self::signer(path)?.is_some() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        for (old, new) in stamp::paths(&self.path).iter().zip(stamp::paths(path)) {
+            _ = fs::remove_file(&new);
+            if old.exists() {
+                fs::hard_link(old, new)?;
+            }
+        }
+        sync_names(&path.with_file_name("."))?;
+        fs::rename(&self.path, path)?;
+        let old = std::mem::replace(&mut self.path, path.into());
+        self.homes[0] = path.into();
+        stamp::paths(&old).into_iter().for_each(|stamp| _ = fs::remove_file(stamp));
+        sync_names(&path.with_file_name("."))
+    }
+
     /// What each file of this kind says of a record of so many saves.
     fn opinions(&self, kind: &str, saves: u64) -> Vec<bool> {
         self.homes.iter().filter_map(|home| stamp::agrees(home, kind, saves)).collect()
