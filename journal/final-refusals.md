@@ -45,7 +45,7 @@ A motion that is neither pending nor its seat's last is still a 422. The ledger 
 
 ## Tests
 
-`crates/api/tests/http/lagging.rs` and `tests/cli/commands.rs`. My first test for the 404 aimed blocks at an era's last height, and passed without the fix: with the node and HTTP on one thread, the gap never shows.
+`crates/api/tests/http/lagging.rs` and `tests/cli/commands.rs`. The false `late` takes over 1,024 gaps in a shard's slots, so only a unit test covers it, beside the tester's two-minute script. My first test for the 404 aimed blocks at an era's last height, and passed without the fix: with the node and HTTP on one thread, the gap never shows.
 The present one gives HTTP its own thread, and stalls the node's where it sends a receipt. It failed 3 of 3 without the fix.
 
 ## Cost

@@ -17,7 +17,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use lattice_ledger::{Refusal, Standing};
-use lattice_protocol::{Block, BlockRef, Entry, Evidence, Report, Signed};
+use lattice_protocol::{Block, BlockRef, Entry, Evidence, Report, Signed, Verdict};
 use std::{fmt::Display, ops::RangeInclusive};
 use tokio::time::{Instant, timeout_at};
 
@@ -89,7 +89,8 @@ async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answ
 async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> Answer {
     let (entry, report) = (Entry::Report(signed), signed.message);
     let history = api.growing_history()?;
-    let mut standing = standing_after_verdict(&history, &report)?;
+    let verdict = history.find(report.block.shard, report.block.slot)?;
+    let mut standing = verdict.map(|verdict| standing_in_closed_slot(Some(&verdict), &report));
     if let Err(refusal) = authenticate(&history, &entry) {
         // A replaced key gets nothing more counted, but hears what became of its report.
         let standing = standing.unwrap_or_else(|| history.ledger().standing(&entry));
@@ -103,10 +104,9 @@ async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> An
     if standing.is_none() {
         standing = settle(api, history, entry, deadline).await?;
         // The block closed while this report waited, and a copy of it may have counted first.
-        // Or the ledger has forgotten the slot, which never held a block.
         if standing == Some(Standing::Late) {
-            let after_verdict = standing_after_verdict(&History::of(&api.node), &report)?;
-            standing = after_verdict.or(Some(Standing::UnknownBlock));
+            let verdict = History::of(&api.node).find(report.block.shard, report.block.slot)?;
+            standing = Some(standing_in_closed_slot(verdict.as_ref(), &report));
         }
     }
     receipt(report.block, standing)
@@ -135,21 +135,17 @@ fn may_change(standing: Standing) -> bool {
     standing.may_count() || standing == Standing::UnknownBlock
 }
 
-/// `None` while the block has no verdict. Only a dispute's verdict says which reports counted.
-fn standing_after_verdict(
-    history: &History,
-    report: &Report,
-) -> Result<Option<Standing>, ErrorBody> {
-    let Some(verdict) = history.find(report.block.shard, report.block.slot)? else {
-        return Ok(None);
-    };
+/// The ledger calls a report late in any slot that takes no more blocks, even one that it gave up
+/// unused. Only a dispute's verdict says which reports counted.
+fn standing_in_closed_slot(verdict: Option<&Verdict>, report: &Report) -> Standing {
+    let Some(verdict) = verdict else { return Standing::UnknownBlock };
     let counted = verdict.reports.iter().find(|counted| counted.validator == report.validator);
-    Ok(Some(match counted.map(Evidence::reading) {
+    match counted.map(Evidence::reading) {
         _ if verdict.block() != report.block => Refusal::OtherBlock.into(),
         Some(reading) if reading == report.reading => Standing::Repeat,
         Some(_) => Standing::Conflicting,
         None => Standing::Late,
-    }))
+    }
 }
 
 /// The entry's final standing, or `None` if it has none in time.
@@ -206,5 +202,20 @@ impl IntoResponse for Receipt {
     fn into_response(self) -> Response {
         let is_pending = self.status == Outcome::Pending;
         (if is_pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(self)).into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{valid, verdict};
+    use lattice_protocol::Role;
+
+    #[test]
+    fn a_report_is_late_only_if_its_block_has_a_verdict() {
+        let verdict = verdict(0, 0);
+        let report = valid(0, Role::Checker, 1).report(verdict.block()).message;
+        assert_eq!(standing_in_closed_slot(Some(&verdict), &report), Standing::Late);
+        assert_eq!(standing_in_closed_slot(None, &report), Standing::UnknownBlock);
     }
 }

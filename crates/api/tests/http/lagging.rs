@@ -141,7 +141,6 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
     };
     assert_eq!(report(3, open).await, Ok(Outcome::Repeat));
     assert_eq!(report(3, closed).await, Ok(Outcome::Late));
-    // The ledger has forgotten the old key's slots, used or not.
     let never_sent = network.block(0, 3, 1).message.reference();
     assert_eq!(report(2, never_sent).await, Err(Some(ErrorCode::UnknownBlock)));
     assert_eq!(report(3, never_sent).await, forbidden);
