@@ -18,7 +18,7 @@ A peer can lie about a wait. It can then reorder a shard's line or have it overt
 
 ## When new blocks overtake
 
-Oldest first gives the least longest wait. After a long outage it would also make every new block late, so a hopeless backlog is served newest first.
+Oldest first gives the least longest wait. After a long outage it would also make every new block late, so new blocks overtake a hopeless backlog.
 
 | Longest wait with a quorum | Before | The oldest has waited 80 s | **Its wait and the waiting work make 115 s** |
 |---|---|---|---|
@@ -29,6 +29,9 @@ Oldest first gives the least longest wait. After a long outage it would also mak
 
 In the second row the lanes have a fifth to spare. Keeping every 8th turn for the backlog made one new block of 1,499 late on three seeds, and every 16th none.
 More of that row's backlog is late than before, about 400 blocks against 207, since it is now overtaken from the heal on.
+
+Those figures are for plain newest first, which failed a test. After a two-minute outage of 0.8 s blocks, each shard gathers two or three new blocks before its door opens, and the first stayed buried for 72 s (44 s before).
+Now higher slots follow the first that overtakes, in order. New blocks then took at most 26 s there and 32 s in the second row, on three seeds each. A producer whose slots do not rise gets plain newest first.
 
 ## The charge
 

@@ -1,7 +1,7 @@
 //! Which lanes run a dispute or a head start, and which disputes are given up (W5 to W8).
 
 use crate::{DutyKind, Priority, demand::reports_lacking, plan::may_answer, round::Round};
-use lattice_ledger::PATIENCE_US;
+use lattice_ledger::{Answer, PATIENCE_US};
 use lattice_protocol::{Evidence, Finding, Role, ValidatorId};
 
 impl Round<'_> {
@@ -41,8 +41,17 @@ impl Round<'_> {
         self.plans[block].work_us > self.ledger.rules_of(self.blocks[block]).back_limit_us
     }
 
+    /// Whether its block is quick, and most who have run it besides its backers support it.
+    pub fn looks_good(&self, block: usize) -> bool {
+        let open = self.blocks[block];
+        let supporters = open.count_answers(Answer::supports);
+        !self.is_long(block)
+            && 2 * supporters > open.evidence.len() + usize::from(open.backing_margin)
+    }
+
     /// W5: whether a dispute no longer waits behind the seats of younger blocks. Its window ends in
     /// time whatever happens, and theirs do not, so it gets only a share of lanes that are behind.
+    /// But the end of its window would reject a good block, so one that looks good may borrow more.
     pub fn is_overdue(&self, block: usize) -> bool {
         let (open, now_us, settings) = (self.blocks[block], self.ledger.now_us(), self.settings);
         let Some(dispute) = open.dispute() else { return false };
@@ -59,7 +68,17 @@ impl Round<'_> {
         is_old
             && (is_admitted || !self.is_flood)
             && (self.disputes <= settings.few_disputes_max || !self.is_long(block))
-            && (!self.are_seats_behind || has_turn)
+            && (!self.are_seats_behind || has_turn || (self.may_borrow && self.looks_good(block)))
+    }
+
+    /// W5: what disputes owe the seats after this height, if they owed `before_us`.
+    pub fn borrowed_us(&self, before_us: u64) -> u64 {
+        let step_us = self.forecast.last_step_us;
+        if !self.are_seats_behind {
+            return before_us.saturating_sub(self.settings.repayment.of(step_us));
+        }
+        let borrows = |block| self.may_borrow && self.is_overdue(block) && self.looks_good(block);
+        before_us + if (0..self.blocks.len()).any(borrows) { step_us } else { 0 }
     }
 
     /// The sample goes first until most of it is against the block, which tells a long dispute from a

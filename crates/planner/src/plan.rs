@@ -94,7 +94,8 @@ impl Plan {
             _ if !share.was_seated || lateness.is_written_off(share.validator) => 0,
             Answer::Silent | Answer::Unable => 0,
             Answer::Refuses => rules.check_depth_us(),
-            _ => self.work_us,
+            // A head start raises that guess, and censors can cause one.
+            _ => self.work_us.min(rules.back_limit_us),
         };
         self.shares.iter().map(run_us).sum()
     }

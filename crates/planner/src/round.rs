@@ -21,6 +21,8 @@ pub(crate) struct Round<'a> {
     pub is_flood: bool,
     /// Seats fill the lanes, or an undisputed block is old.
     pub are_seats_behind: bool,
+    /// Those seats can still be kept waiting for disputes about good blocks.
+    pub may_borrow: bool,
     /// By validator: it is not late, and no urgent dispute will keep it from its seats for a while.
     pub are_available: Vec<bool>,
     /// How many more disputes that lack a quorum may get crews, and when the last would finish.
@@ -44,12 +46,14 @@ impl Planner {
                     open.dispute().is_none()
                         && ledger.now_us() >= open.logged_us + self.settings.old_seats_us
                 }),
+            may_borrow: self.borrowed_us < self.settings.loan_us,
             is_flood: false,
             are_available: Vec::new(),
             crews_left: self.settings.crews_max,
             booked_us: 0,
         };
         round.is_flood = round.find_flood();
+        self.borrowed_us = round.borrowed_us(self.borrowed_us);
         let mut by_turn: Vec<usize> = (0..round.blocks.len()).collect();
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
         let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());
@@ -66,7 +70,7 @@ impl Planner {
                 calls.extend((calls.len() < seated_max).then(|| (block, round.seat(block))));
             } else if round.is_overdue(block) {
                 round.staff(block, Priority::Seated);
-            } else if !round.are_seats_behind {
+            } else if !round.are_seats_behind || (round.may_borrow && !round.looks_good(block)) {
                 round.seat_sample(block);
             }
         }

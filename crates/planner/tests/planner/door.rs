@@ -77,6 +77,18 @@ fn new_blocks_overtake_one_that_cannot_but_it_keeps_some_turns() {
 }
 
 #[test]
+fn those_that_overtake_keep_their_order() {
+    let mut full = Full::new();
+    full.offer(0, 4_000_000, 300 * SECOND);
+    full.offer(0, 4_000_001, 0);
+    assert_eq!(full.next(), 4_000_001);
+    [(4_000_002, 20), (4_000_003, 10), (4_000_004, 0)]
+        .into_iter()
+        .for_each(|(slot, s)| full.offer(0, slot, s * SECOND));
+    assert_eq!([(); 3].map(|()| full.next()), [4_000_002, 4_000_003, 4_000_004]);
+}
+
+#[test]
 fn a_peer_that_lies_about_waits_cannot_starve_a_block() {
     for claimed_us in [50 * SECOND, u64::MAX] {
         let mut full = Full::new();

@@ -1,0 +1,43 @@
+//! Floods of false objections against good blocks, at full size.
+
+use lattice_testnet::{
+    plan::Plan,
+    scenario::{BuiltIn, Scenario},
+    sim::{Timing, simulate},
+    summary::Summary,
+};
+use std::time::Duration;
+
+fn cut_short(name: &str, seconds: u64) -> Scenario {
+    let mut scenario = BuiltIn::find(name).unwrap().scenario();
+    scenario.end_at(Duration::from_secs(seconds));
+    scenario
+}
+
+#[track_caller]
+fn assert_none_rejected(scenario: Scenario, timing: Timing) {
+    let summary = Summary::of(&simulate(Plan::new(scenario), timing));
+    assert!(summary.promises_held && summary.false_objections > 0, "{summary}");
+    assert_eq!(summary.whole.good_rejected, 0, "good blocks were rejected\n{summary}");
+}
+
+#[test]
+fn lanes_that_are_behind_still_report_on_disputes_about_good_blocks() {
+    let mut scenario = cut_short("objector-flood", 70);
+    scenario.traffic.work = Duration::from_millis(500);
+    let height_interval = Some(Duration::from_millis(1200));
+    assert_none_rejected(scenario, Timing { height_interval, ..Timing::default() });
+}
+
+#[test]
+fn a_third_that_objects_and_reports_rejects_no_good_block() {
+    let scenario = Scenario { seed: 5000, ..cut_short("objector-third", 100) };
+    assert_none_rejected(scenario, Timing::default());
+}
+
+/// Every dispute then needs the slowest lane, and they bring it more work than their windows hold.
+#[test]
+#[should_panic(expected = "good blocks were rejected")]
+fn known_issue_nor_does_one_that_objects_and_withholds_its_reports() {
+    assert_none_rejected(cut_short("silent-objectors", 30), Timing::default());
+}
