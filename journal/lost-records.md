@@ -1,5 +1,7 @@
 # Nodes that have lost their signing record
 
+[A later rule](rejoining.md) replaced the exceptions and the limits below.
+
 ## Problem
 
 [Locks](locks.md) made a lost data folder harmless, as long as the signing record survived. Two ordinary deployments

@@ -65,8 +65,11 @@ impl SigningFile {
         sync_names(&path.with_file_name(".")).map_err(unusable)?;
         // A disk's snapshot keeps numbers and times, so it shows only on another machine.
         let machine = fs::read("/etc/machine-id").unwrap_or_default();
-        let id = id_of(&file, &machine).map_err(unusable)?;
-        let portable_id = id_of(&file, &[]).map_err(unusable)?;
+        Self::on_machine(path.clone(), file, &machine).map_err(unusable)
+    }
+
+    fn on_machine(path: PathBuf, file: File, machine: &[u8]) -> io::Result<Self> {
+        let (id, portable_id) = (id_of(&file, machine)?, id_of(&file, &[])?);
         let is_untouched = file.metadata().is_ok_and(is_untouched);
         let (homes, home) = (vec![path.clone()], OnceLock::new());
         Ok(Self { path, file, id, portable_id, homes, home, is_untouched })
@@ -238,6 +241,26 @@ mod tests {
         };
         assert!(!opens("v.key", 80) && !opens("sectors", 1024) && !opens("long.signed", 1025));
         assert!(opens("empty", 0) && opens("cut.signed", 80) && opens("garbled.signed", 1024));
+    }
+
+    #[test]
+    fn a_commands_word_holds_in_the_nodes_container_but_not_in_a_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |name: &str, machine: &[u8]| {
+            // Unlike `open` it takes no lock, which another test's child might hold for a moment.
+            let path = folder.path().join(name);
+            let file =
+                File::options().write(true).create(true).truncate(false).open(&path).unwrap();
+            let file = SigningFile::on_machine(path, file, machine).unwrap();
+            SigningStore::open(Arc::new(file), &Digest::default(), 0).unwrap()
+        };
+        open("record", b"host").0.save(vec![1]).unwrap();
+        assert_eq!(open("record", b"").1, Found::Doubtful(vec![1]));
+        open("record", b"host").0.save_for_node(vec![2]).unwrap();
+        assert_eq!(open("record", b"").1, Found::Record(vec![2]));
+        fs::copy(folder.path().join("record"), folder.path().join("copy")).unwrap();
+        fs::hard_link(folder.path().join("record.seal"), folder.path().join("copy.seal")).unwrap();
+        assert_eq!(open("copy", b"").1, Found::Doubtful(vec![2]));
     }
 
     // One test, since a child of another thread would hold this one's lock until its `exec`.
