@@ -36,6 +36,7 @@ Only the chosen two were built.
   has seen the first one's later life, but nothing that is up has seen the second's. That leaves two nodes that look intact, which is `f + 1`. So a rollback that shows must cast doubt on nodes against which there is no evidence.
 - **Each one that shows cancels one that looks intact.** That was the first build. It holds for machines that went back in turn, but of seven, one early mover and two that moved together pass it.
   Now the stopped nodes must also be a quorum without those that were found out. This came from writing the limit down, and not from a seed.
+- **That doubt can apply always.** Seed 10000119 then halted with all six up: two were rolled back, and cancelled two of an intact quorum, which would have gone on had they stayed down. A whole intact quorum is now exempt.
 - **Once all have answered, the doubt can be dropped.** That is the rule which let an intact laggard replace a verdict. It was not built.
 - **A reset node may call itself intact while it knows no height.** An asker with a history then counted it. It has a standing of its own, which only askers without a height believe.
 - **`keygen` could leave a token that says the key has never signed**, so that two-thirds can begin a network. But whoever ships copies of the keys and later starts the originals begins the log again. It was not built.

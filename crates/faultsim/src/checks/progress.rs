@@ -46,8 +46,9 @@ impl Losses {
     /// not rolled back are no quorum.
     pub fn needs_trust(&self, plan: &Plan, honest: &[usize]) -> bool {
         let spare = usize::from(plan.validators) - quorum_of(plan.validators);
-        honest.len() <= spare + self.in_doubt.len() + self.rolled_back()
-            || honest.len() - self.rolled_back() < quorum_of(plan.validators)
+        let (quorum, intact) = (quorum_of(plan.validators), honest.len() - self.in_doubt.len());
+        intact < quorum
+            && (intact <= spare + self.rolled_back() || honest.len() - self.rolled_back() < quorum)
     }
 
     pub fn behind(&self) -> &BTreeSet<usize> {

@@ -127,14 +127,19 @@ impl Rejoin {
         let Self::Asking { answers, .. } = self else { return None };
         let count = |of| answers.values().chain([&own]).filter(|&&it| it == of).count();
         let (all, rolled_back) = (answers.len() + 1, count(Standing::RolledBack));
+        let (sure, intact) = (count(Standing::Sure), count(Standing::Intact));
         // Disks go back together, and the last to have stopped have no witness among the others. So
-        // those that merely look intact count only in a quorum that has no need of the ones that
-        // were found out, and less one for each of those.
-        let is_consistent = rolled_back == 0 || all - rolled_back >= rules.quorum();
-        let intact =
-            count(Standing::Intact).saturating_sub(rolled_back) * usize::from(is_consistent);
+        // a rollback casts doubt on those that merely look intact, unless they are what a power cut
+        // leaves: a whole quorum.
+        let intact = if rolled_back == 0 || sure + intact >= rules.quorum() {
+            intact
+        } else if all - rolled_back >= rules.quorum() {
+            intact.saturating_sub(rolled_back)
+        } else {
+            0
+        };
         let first = if ours.notarized == 0 { count(Standing::First) } else { 0 };
-        Some(Answers { all, intact: count(Standing::Sure) + intact + first })
+        Some(Answers { all, intact: sure + intact + first })
     }
 
     /// During the first round.

@@ -20,18 +20,15 @@ pub struct Asking {
     pub nonce: u64,
     next: Instant,
     rounds: u32,
-    /// Until when a peer that is slow to answer may yet show that our record is old.
-    listens_until: Option<Instant>,
+    /// Recovery may have taken long, so the node listens from its first question.
+    first_asked: Option<Instant>,
+    /// Until then a peer that is slow to answer may yet show that our record is old.
+    has_listened: bool,
 }
 
 impl Asking {
     pub fn new(rng: &mut impl Rng, now: Instant) -> Self {
-        Self {
-            nonce: rng.next_u64(),
-            next: now,
-            rounds: 0,
-            listens_until: Some(now + LISTENED_FOR),
-        }
+        Self { nonce: rng.next_u64(), next: now, rounds: 0, first_asked: None, has_listened: false }
     }
 }
 
@@ -80,12 +77,14 @@ impl Overlay {
     }
 
     pub(super) fn outlook(&self) -> Outlook<'_> {
-        let has_listened = self.asking.listens_until.is_none();
+        let has_listened = self.asking.has_listened;
         Outlook { rules: self.committee.rules(), ours: self.progress(), has_listened }
     }
 
     pub(super) fn stop_listening_if_due(&mut self, now: Instant) {
-        if self.asking.listens_until.take_if(|until| now >= *until).is_some() {
+        let first_asked = *self.asking.first_asked.get_or_insert(now);
+        if !self.asking.has_listened && now >= first_asked + LISTENED_FOR {
+            self.asking.has_listened = true;
             // Peers that started with this node have just stopped too.
             self.asking.rounds = 0;
             self.end_round_if_due(now);

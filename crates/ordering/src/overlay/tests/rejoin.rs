@@ -7,6 +7,7 @@ use crate::{
     fixtures::secret,
 };
 use lattice_protocol::{ValidatorId, VoteKind};
+use std::time::Duration;
 
 const VOTED: u64 = 1;
 
@@ -91,6 +92,9 @@ fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
         (Claim::Inherited, Doubtful, Intact),
     ] {
         let mut network = started(claim);
+        // It has spent this on its journal, and not on listening.
+        network.now += Duration::from_secs(10);
+        network.step();
         answer(&mut network, &[(1, Doubtful), (2, Doubtful)]);
         assert_eq!(told(&mut network).0, Doubtful);
         pass_seconds(&mut network, 4);
@@ -157,6 +161,16 @@ fn a_quorum_of_stopped_nodes_does_not_do_if_it_needs_one_that_was_rolled_back() 
     pass_seconds(&mut network, 4);
     assert_eq!(network.overlay.answers(), Some(Answers { all: 5, intact: 0 }));
     answer(&mut network, &[(5, Intact)]);
+    assert!(network.overlay.joined().is_some());
+}
+
+#[test]
+fn a_whole_quorum_of_intact_nodes_goes_on_however_many_others_were_rolled_back() {
+    let mut network = Network::starting_among(6, <_>::default(), Claim::Own);
+    answer(
+        &mut network,
+        &[(1, RolledBack), (2, RolledBack), (3, Intact), (4, Intact), (5, Intact)],
+    );
     assert!(network.overlay.joined().is_some());
 }
 
