@@ -93,6 +93,10 @@ impl Plan {
         self.faults.retain(|&(time, _)| time == 0 || time >= self.heal_at);
         self.faults.retain(|(time, fault)| *time > 0 || matches!(fault, Fault::Weather(_)));
         self.reforms.retain(|(_, reform)| !matches!(reform, Reform::Reseat(_)));
+        // The checks of these styles take it that the log never had to wait.
+        if matches!(self.style, Style::Calm | Style::Outage | Style::Rolling) {
+            self.style = Style::Amnesia;
+        }
         self.put_off((at + 20_000).saturating_sub(self.heal_at));
         self.faults.extend(faults);
         self.faults.sort_by_key(|&(at, _)| at);
