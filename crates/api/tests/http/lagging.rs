@@ -191,9 +191,9 @@ async fn a_block_can_be_read_as_soon_as_it_has_counted() {
 
 #[tokio::test]
 async fn a_node_that_has_caught_up_counts_only_what_is_new() {
-    let network = Network::partly(4).await;
+    let mut network = Network::ready().await;
+    network.start_afresh(CUT_OFF).await;
     network.cut_off(CUT_OFF, true);
-    eventually(async || network.client(0).validators().await.ok()).await;
     let decide = async |slot| {
         let block = network.open(slot).await;
         for validator in 0..4 {

@@ -99,8 +99,12 @@ pub fn reading(finding: Finding, time_ms: u64) -> Reading {
 }
 
 impl Member {
-    /// With empty disks.
-    async fn start(committee: &Arc<Committee>, me: ValidatorId) -> Self {
+    /// With an empty data folder.
+    async fn start(
+        committee: &Arc<Committee>,
+        me: ValidatorId,
+        signing: Arc<MemorySigningDisk>,
+    ) -> Self {
         let address = committee.genesis().validators[usize::from(me)].address.parse().unwrap();
         let socket = UdpSocket::bind(address, committee.genesis()).unwrap();
         let (sender, outputs) = mpsc::channel(16);
@@ -111,7 +115,7 @@ impl Member {
             committee: committee.clone(),
             secret: Secret::test_validator(SEED, me),
             disk: disk.clone(),
-            signing: Arc::new(MemorySigningDisk::default()),
+            signing,
             socket: Box::new(Cable { socket, is_cut: is_cut.clone() }),
             tap: None,
             worker: Box::new(Greeter { me, outputs: sender, was_due: false }),
@@ -147,7 +151,7 @@ impl Network {
         let mut members = Vec::new();
         for (me, reservation) in (0..running).zip(reserved) {
             drop(reservation);
-            members.push(Member::start(&committee, me).await);
+            members.push(Member::start(&committee, me, Arc::default()).await);
         }
         Self { committee, members }
     }
@@ -176,11 +180,14 @@ impl Network {
         self.members[usize::from(validator)].is_cut.store(is_cut, Ordering::Relaxed);
     }
 
+    /// As after `lattice reset`.
     pub async fn start_afresh(&mut self, validator: ValidatorId) {
         self.stop(validator);
         let member = &mut self.members[usize::from(validator)];
         _ = (&mut member.node).await;
-        *member = Member::start(&self.committee, validator).await;
+        let signing = Arc::<MemorySigningDisk>::default();
+        lattice_node::begin_log(signing.clone(), self.committee.id(), validator).unwrap();
+        *member = Member::start(&self.committee, validator, signing).await;
     }
 
     pub fn stop(&self, validator: ValidatorId) {
