@@ -24,4 +24,9 @@ Only the last was built.
 **Tests.** In `crates/execution/tests`: `a_run_begins_again_after_an_error_or_a_restart` (which replaces the test that pinned the bug),
 `a_run_that_has_its_result_holds_no_memory`, `a_run_that_the_lane_holds_gives_way_once_to_a_block_that_lacks_memory` and `a_worker_tells_when_its_runs_hold_memory`. Each failed before the fix.
 
-**Cost.** A passing error in mid-run now costs the run so far.
+**What a second tester broke** (also a model that wrote none of the code). Beginning again made a block that lacks only its last record cost a whole run every 2 s. Beside eight such shards,
+7 of another shard's 10 good blocks missed their minute, where 0.3.0 took 4 s. Such a block is now retried in spare time, and once in its turn when its data is overdue.
+Passing without that last try would be cheaper, but a busy network would then reject a good block whose data had come.
+`a_block_that_fails_late_in_its_run_is_retried_in_spare_time_and_once_when_overdue` failed before this.
+
+**Cost.** A passing error in mid-run costs the run so far, and a block that fails at its end takes two runs of a busy lane, where it took one.

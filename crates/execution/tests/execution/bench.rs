@@ -86,6 +86,8 @@ pub struct Script {
     pub fatal: Vec<u32>,
     /// How many of the next slices find their worker gone.
     pub restarts: u32,
+    /// The slots whose blocks lack the end of their data.
+    pub cut_short: Vec<u32>,
     /// How many runs its memory has room for.
     pub room: Option<usize>,
     /// Each run has a clone.
@@ -179,6 +181,9 @@ impl Meter for Scripted {
         }
         if take_one(&mut script.restarts) {
             return Err(RunLost.into());
+        }
+        if script.cut_short.contains(&run.block.slot) && 2 * run.units_done > run.block.units {
+            return Err("the rest of its data has not come".into());
         }
         let slowness = script.slowness * script.hidden * run.factor;
         let units = (budget_us as f64 / slowness).ceil() as u64;

@@ -143,3 +143,19 @@ fn errors_are_shown_as_a_fault_once_they_have_cost_five_blocks_in_a_row() {
     });
     assert_eq!(faults, [None, None, None, None, Some(Fault::Executor)]);
 }
+
+#[test]
+fn a_block_that_fails_late_in_its_run_is_retried_in_spare_time_and_once_when_overdue() {
+    let [cut, other] =
+        [0, 1].map(|slot| Duty { logged_us: 60 * SECOND, ..duty(Check, slot, 900_000) });
+    let mut bench = Bench::with(&[cut, other]);
+    bench.script().cut_short = vec![0];
+    let first = (0..20).find_map(|_| bench.run_for(1).pop());
+    assert!(matches!(first, Some(Output::Report(block, _)) if block.slot == 1), "{first:?}");
+    assert_eq!(bench.script().begun, [0, 1]);
+
+    bench.now_us += 30 * SECOND;
+    bench.assign(&[cut, Duty { logged_us: 90 * SECOND, ..duty(Check, 2, 900_000) }]);
+    assert_eq!(bench.drain()[0], Output::Pass(cut.reference, Unavailable));
+    assert_eq!(bench.script().begun, [0, 1, 0, 2]);
+}

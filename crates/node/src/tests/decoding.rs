@@ -9,8 +9,8 @@ use crate::{
 use lattice_ledger::max_entries;
 use lattice_ordering::{self as ordering, Ballot, Progress, Proposal, Quorum, Ticket};
 use lattice_protocol::{
-    BlockRef, Certificate, Entry, Finality, Finding, Hello, HexBytes, Pass, PassCause, Proof,
-    Reading, Report, Secret, Signed, Verdict, VoteKind,
+    Approval, BlockRef, Certificate, Change, Entry, Finality, Finding, Hello, HexBytes, Motion,
+    Pass, PassCause, Petition, Proof, Reading, Report, Secret, Signed, Verdict, VoteKind,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -78,8 +78,7 @@ pub fn proved_verdict() -> (Verdict, Proof, Quorum) {
     )
 }
 
-#[test]
-fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
+pub fn one_of_each_message() -> Vec<Message> {
     let (quorum, batch) = (proved_verdict().2, grow(&mut empty_chain()));
     let (secret, digest) = (Secret::test_validator(0, 0), quorum.ballot.header);
     let vote = quorum.ballot.sign(COMMITTEE.id(), &secret);
@@ -88,7 +87,15 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
     let proposal = Proposal { ticket, ballot, parent, batch: batch.clone() };
     let progress = Progress { view: u64::MAX, notarized: u64::MAX, finalized: u64::MAX };
     let Entry::Block(waiting) = block(0, 1, 1) else { unreachable!() };
+    let fetch = |item| Fetch { item, transfer: 1, stamp: 2, pieces: vec![3] };
+    let (identity, address) = (secret.identity(), "a:1".into());
+    let changes = vec![Change::Seat { validator: 1, identity, address }];
     let ordering = [
+        ordering::Message::Quorum(quorum.clone()),
+        ordering::Message::Prod { kind: VoteKind::Notarize, view: 1 },
+        ordering::Message::WantProposal { view: 1 },
+        ordering::Message::Mark(ordering::Mark { voted: 1, tag: [2; 16] }),
+        ordering::Message::Ask { nonce: 1, progress },
         ordering::Message::Proposal { proposal: Box::new(proposal), relay_to: vec![1, 2] },
         ordering::Message::Vote(vote),
         ordering::Message::Answer {
@@ -100,21 +107,32 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
         },
         ordering::Message::Ticket(ticket),
     ];
-    for message in ordering.map(Message::Ordering).into_iter().chain([
+    let others = [
         Message::Entries(longest_entries(1).to_vec()),
         Message::Waiting(vec![(waiting, u64::MAX)]),
-        Message::Fetch(Fetch {
-            item: Item::Snapshot { digest },
-            transfer: 1,
-            stamp: 2,
-            pieces: vec![3],
-        }),
+        Message::Fetch(fetch(Item::Snapshot { digest })),
         Message::Fetched(Fetched {
             transfer: 1,
             stamp: 2,
             piece: Some(Piece { index: 0, count: 1, bytes: batch.body }),
         }),
-    ]) {
+        Message::Fetch(fetch(Item::Batches { newest: digest, above: 1 })),
+        Message::Fetch(fetch(Item::Verdicts { from: 1, to: 2, size: 3 })),
+        Message::Petitions(vec![
+            Petition::Motion(
+                secret.sign(COMMITTEE.id(), Motion { validator: 0, serial: 1, changes }),
+            ),
+            Petition::Approval(
+                secret.sign(COMMITTEE.id(), Approval { validator: 0, motion: digest }),
+            ),
+        ]),
+    ];
+    ordering.map(Message::Ordering).into_iter().chain(others).collect()
+}
+
+#[test]
+fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
+    for message in one_of_each_message() {
         let valid = message.encode();
         assert_eq!(Message::decode(&valid), Ok(message));
         assert!((0..valid.len()).all(|len| Message::decode(&valid[..len]).is_err()));

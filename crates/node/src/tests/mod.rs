@@ -4,6 +4,7 @@ mod catch_up;
 mod chain;
 mod courier;
 mod decoding;
+mod encodings;
 mod line;
 mod links;
 mod outbox;

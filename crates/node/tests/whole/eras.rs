@@ -40,7 +40,7 @@ impl Cluster {
         secrets.find(|secret| committee.validator_of(secret) == Some(seat)).unwrap()
     }
 
-    async fn propose(&self, validator: ValidatorId, changes: Vec<Change>) -> Digest {
+    pub async fn propose(&self, validator: ValidatorId, changes: Vec<Change>) -> Digest {
         let serial = self.node(0).settled().ledger.next_serial(validator);
         let motion =
             self.key(validator).sign(self.committee.id(), Motion { validator, serial, changes });
@@ -68,7 +68,7 @@ impl Cluster {
         self.await_changes().await;
     }
 
-    async fn await_changes(&self) {
+    pub async fn await_changes(&self) {
         for _ in 0..120 {
             pass(1).await;
             if self.node(0).settled().ledger.scheduled().is_empty() {

@@ -4,5 +4,6 @@ mod cluster;
 mod damage;
 mod door;
 mod eras;
+mod left_out;
 mod rivals;
 mod snapshots;
