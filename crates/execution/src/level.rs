@@ -18,13 +18,14 @@ impl Level {
         Self { usual, variance: 0.0 }
     }
 
-    /// Follows a reading. If it shows a change, it becomes the usual one, and the step is returned.
-    pub fn follow(&mut self, reading: f64) -> Option<f64> {
+    /// Follows a reading, and says whether it shows a change by so many `deviations`. If so, it
+    /// becomes the usual one.
+    pub fn follow(&mut self, reading: f64, deviations: f64) -> bool {
         let gap = reading - self.usual;
-        let step = LEAST_STEP.max(SURPRISE * self.variance.sqrt());
+        let step = LEAST_STEP.max(deviations * self.variance.sqrt());
         let is_change = gap.abs() > step;
         self.variance += (gap.abs().min(step).powi(2) - self.variance) / MEMORY;
         self.usual += if is_change { gap } else { gap / MEMORY };
-        is_change.then_some(gap)
+        is_change
     }
 }

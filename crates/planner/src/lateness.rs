@@ -8,7 +8,7 @@ use crate::{
     forecast::{Forecast, blocks_of},
     plan::Plan,
 };
-use lattice_ledger::{Accepted, Answer, Effects, Ledger, Validator};
+use lattice_ledger::{Accepted, Answer, Effects, Ledger, OpenBlock, Validator};
 use lattice_protocol::{Role, ValidatorId};
 use std::cmp::Reverse;
 
@@ -177,6 +177,9 @@ impl Lateness {
             self.records.iter().zip(ledger.validators()).map(unpaid).collect();
         let (blocks, mut are_far_behind) = (blocks_of(ledger, plans), vec![false; debts.len()]);
         let mut backlogs_us = vec![0; debts.len()];
+        let are_hinted: Vec<bool> = (plans.iter().zip(&blocks))
+            .map(|(plan, open)| open.is_some_and(|open| is_mostly_hinted(plan, open)))
+            .collect();
         let needed = forecast.tasks.iter().filter(|task| task.priority <= Priority::Booked);
         for task in needed.filter(|task| task.unanswered(&blocks).is_some()) {
             let (plan, id) = (&plans[task.plan as usize], usize::from(task.validator));
@@ -187,7 +190,9 @@ impl Lateness {
             if task.kind != DutyKind::Dispute && plan.crew.is_none() {
                 backlogs_us[id] += forecast.load_left_us(plan, task.validator);
             }
-            if plan.is_answerable {
+            let has_hinted =
+                blocks[task.plan as usize].is_some_and(|it| it.hints.contains_key(&task.validator));
+            if plan.is_answerable || (are_hinted[task.plan as usize] && !has_hinted) {
                 let Debt { seat_us, dispute_us, answers } = &mut debts[id];
                 *answers += usize::from(owed_us > settings.lag_us);
                 let longest_us = if task.kind == DutyKind::Dispute { dispute_us } else { seat_us };
@@ -213,4 +218,11 @@ impl Lateness {
         self.records.iter_mut().for_each(|record| record.is_written_off = false);
         written_off.into_iter().for_each(|id| self.records[usize::from(id)].is_written_off = true);
     }
+}
+
+/// Most of its seats have hinted, and sign nothing until the others speak or are replaced.
+fn is_mostly_hinted(plan: &Plan, open: &OpenBlock) -> bool {
+    let seated = || plan.shares.iter().filter(|share| share.was_seated);
+    let hinted = seated().filter(|share| open.hints.contains_key(&share.validator));
+    plan.crew.is_none() && 2 * hinted.count() > seated().count()
 }

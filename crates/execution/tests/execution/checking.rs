@@ -4,7 +4,7 @@ use crate::bench::{Bench, SECOND, duty, front, rounded};
 use lattice_execution::{Fault, Output, Runner};
 use lattice_planner::{Duty, DutyKind::*, FRONT, Peers};
 use lattice_protocol::{Factor, Finding, HexBytes, PassCause::*, Reading};
-use lattice_rules::Bounds;
+use lattice_rules::{Bounds, Span};
 
 const ENDLESS: u64 = u64::MAX;
 
@@ -15,6 +15,18 @@ fn seat(slot: u32, units: u64) -> Duty {
 
 fn backing(slot: u32, units: u64) -> Duty {
     Duty { reach_us: 1_400_000, peers: Peers::default(), ..duty(Back, slot, units) }
+}
+
+/// The whole sample has found the block's true time.
+fn borne_out(duty: Duty) -> Duty {
+    among(duty, FRONT, &[duty.block.units; 35])
+}
+
+/// So many others, from the first position on, find the block invalid.
+fn seconded(mut duty: Duty, others: usize) -> Duty {
+    let voices = duty.peers.front.0.iter_mut().take(others);
+    voices.for_each(|voice| *voice = Span { lower_us: 12 * SECOND, upper_us: None }.into());
+    duty
 }
 
 fn invalid(mut duty: Duty) -> Duty {
@@ -72,11 +84,10 @@ fn assert_gives_up(bench: &mut Bench, duty: Duty, fault: Fault) {
 }
 
 #[test]
-fn a_steady_machine_runs_a_block_once_and_signs_at_once_with_company_or_as_a_backer() {
+fn a_steady_machine_runs_a_block_once_and_signs_at_once_in_company() {
     let mut bench = Bench::seasoned();
-    let accompanied = vouched(&bench, seat(0, 400_000), 300_000);
-    for duty in [accompanied, backing(1, 400_000)] {
-        let (waited_s, reading) = report(&mut bench, duty);
+    for duty in [seat(0, 400_000), backing(1, 400_000)] {
+        let (waited_s, reading) = report(&mut bench, among(duty, FRONT, &[300_000; 6]));
         assert_within(reading, 1.001, 400_000);
         assert_eq!(waited_s, 0);
     }
@@ -85,8 +96,24 @@ fn a_steady_machine_runs_a_block_once_and_signs_at_once_with_company_or_as_a_bac
 }
 
 #[test]
-fn a_checker_waits_for_a_vouch_but_not_for_ever() {
-    assert_eq!(report(&mut Bench::seasoned(), seat(0, 400_000)).0, 2);
+fn however_sure_and_however_long_it_waits_a_lane_only_hints_without_company() {
+    let against: [&[u64]; 3] = [&[], &[0, 434_000], &[0, 434_000, 133_000, 434_000]];
+    for (duty, times_us) in [seat(0, 133_000), backing(0, 133_000)]
+        .into_iter()
+        .flat_map(|duty| against.map(|it| (duty, it)))
+    {
+        for mut bench in [Bench::seasoned(), noisy()] {
+            assert_eq!(bench.wait(60 * SECOND, &[among(duty, 0, times_us)]), []);
+            assert_eq!(bench.hints.len(), 1);
+        }
+    }
+}
+
+#[test]
+fn little_company_is_enough_after_a_wait_but_not_for_a_lane_in_great_doubt() {
+    let duty = among(seat(0, 400_000), FRONT, &[400_000; 3]);
+    assert_eq!(report(&mut Bench::seasoned(), duty).0, 9);
+    assert_eq!(Bench::with(&[]).wait(60 * SECOND, &[duty]), []);
 }
 
 #[test]
@@ -94,7 +121,7 @@ fn an_unsure_backer_hints_and_signs_the_same_once_the_first_positions_agree() {
     for mut bench in [Bench::with(&[]), noisy()] {
         let first = among(backing(0, 400_000), 0, &[]);
         assert_eq!(bench.wait(3 * SECOND, &[first]), []);
-        let (waited_s, reading) = report(&mut bench, among(first, 0, &[500_000; 11]));
+        let (waited_s, reading) = report(&mut bench, among(first, 0, &[500_000; 15]));
         assert_within(reading, 1.03, 400_000);
         assert_eq!((waited_s, &bench.hints[..]), (0, &[reading.estimate_us()][..]));
         assert_eq!(bench.script().begun, [0]);
@@ -117,26 +144,43 @@ fn forgers_who_copy_an_outlier_are_no_company_beside_the_honest() {
     bench.script().run_factors = vec![0.48];
     let front = [200_000, 200_000, 400_000, 400_000, 400_000, 400_000].repeat(16);
     let duty = among(seat(0, 400_000), 50, &front);
-    assert_eq!(bench.wait(30 * SECOND, &[duty]), []);
+    assert_within(report(&mut bench, duty).1, 1.45, 400_000);
+    let mut hasty = noisy();
+    assert_eq!(hasty.wait(60 * SECOND, &[among(seat(0, 192_000), 50, &front)]), []);
 }
 
 #[test]
-fn between_two_camps_an_unsure_lane_leans_toward_the_one_that_could_slash_it() {
-    let signed_us = |bench: &mut Bench, time_us, camps: [u64; 2]| {
-        report(bench, among(seat(0, time_us), FRONT, &camps.repeat(48))).1.estimate_us()
-    };
-    for (time_us, camps, least_us, most_us) in [
-        (195_000, [200_000, 400_000], 225_000, 240_000),
-        (280_000, [200_000, 400_000], 275_000, 285_000),
-        (410_000, [400_000, 200_000], 335_000, 370_000),
-    ] {
-        let signed_us = signed_us(&mut noisy(), time_us, camps);
-        assert!((least_us..most_us).contains(&signed_us), "{time_us} became {signed_us}");
+fn an_evenly_split_front_delays_a_report_and_does_not_move_it() {
+    for time_us in [150_000, 400_000] {
+        let mut bench = Bench::seasoned();
+        let duty = among(seat(0, time_us), FRONT, &[150_000, 400_000, 400_000, 150_000].repeat(24));
+        let (waited_s, reading) = report(&mut bench, duty);
+        assert_within(reading, 1.001, time_us);
+        assert_eq!((waited_s, &bench.script().begun[..]), (12, &[0, 0][..]));
     }
-    assert!(signed_us(&mut Bench::seasoned(), 410_000, [400_000, 200_000]).abs_diff(410_000) < 410);
-    // Leaning toward either would put it within reach of the other.
-    let front = [280_000, 110_000, 280_000, 480_000].repeat(24);
-    assert_within(report(&mut noisy(), among(seat(0, 280_000), FRONT, &front)).1, 1.03, 280_000);
+}
+
+#[test]
+fn an_outvoted_backer_passes_in_the_end_so_that_a_tie_can_be_broken() {
+    let duty = among(backing(0, 133_000), FRONT, &[434_000; 60]);
+    assert_eq!(
+        Bench::seasoned().answer(duty),
+        (20 * SECOND, Output::Pass(duty.reference, Refused))
+    );
+}
+
+#[test]
+fn an_outvoted_lane_that_is_still_needed_signs_the_nearest_estimate_that_cannot_be_slashed() {
+    let factor = Factor::try_from(2.0).unwrap();
+    for (time_us, safe_us) in [(133_000, 217_000), (1_300_000, 868_000)] {
+        let mut duty = outvoted(seat(0, time_us), 434_000);
+        let bounds = Bounds { low_us: 434_000, high_us: Some(434_000), factor };
+        duty.peers.safe = Some(bounds);
+        let (waited_s, reading) = report(&mut Bench::seasoned(), duty);
+        assert!((217_000..=868_000).contains(&reading.estimate_us()), "{reading:?}");
+        assert_within(reading, 1.001, safe_us);
+        assert_eq!((waited_s, rounded(reading.time_us)), (20, rounded(time_us)));
+    }
 }
 
 #[test]
@@ -149,18 +193,9 @@ fn a_camp_that_trails_in_the_order_moves_no_one() {
 
 #[test]
 fn a_little_company_does_not_settle_a_great_doubt_while_a_camp_could_slash() {
-    let waited_s = |other_us| {
-        let front = [&[200_000; 3][..], &[other_us, 200_000].repeat(40)].concat();
-        report(&mut Bench::with(&[]), among(seat(0, 200_000), FRONT, &front)).0
-    };
-    let (harmless_s, threatened_s) = (waited_s(315_000), waited_s(480_000));
-    assert!(harmless_s <= 7 && threatened_s >= 12, "{harmless_s} s and {threatened_s} s");
-}
-
-#[test]
-fn an_unsure_lane_without_company_signs_in_the_end_after_a_second_run() {
-    let mut bench = noisy();
-    assert_eq!(report(&mut bench, seat(0, 400_000)).0, 15);
+    let front = [&[200_000; 3][..], &[480_000, 200_000].repeat(40)].concat();
+    let mut bench = Bench::with(&[]);
+    assert!(report(&mut bench, among(seat(0, 200_000), FRONT, &front)).0 >= 12);
     assert_eq!(bench.script().begun, [0, 0]);
 }
 
@@ -171,15 +206,20 @@ fn a_very_noisy_machine_or_one_with_a_cold_first_test_block_approves_in_company(
     wild.learn(1000..1040);
     assert_eq!(report(&mut wild, duty(Check, 0, 400_000)).0, 0);
     cold.script().hidden = 0.25;
-    assert_within(report(&mut cold, backing(0, 1_600_000)).1, 1.01, 400_000);
-    assert_eq!(report(&mut cold, among(seat(1, 1_600_000), 20, &[400_000; 10])).0, 0);
+    assert_within(
+        report(&mut cold, among(backing(0, 1_600_000), 20, &[400_000; 14])).1,
+        1.01,
+        400_000,
+    );
+    assert_eq!(report(&mut cold, among(seat(1, 1_600_000), 20, &[400_000; 14])).0, 0);
 }
 
 #[test]
 fn a_lone_approval_of_a_block_that_may_be_overlong_gives_others_time_to_object() {
     let mut bench = Bench::seasoned();
     let duty = vouched(&bench, seat(0, 2_900_000), 2_900_000);
-    assert_eq!(report(&mut bench, duty).0, 7);
+    assert_eq!(report(&mut bench, duty).0, 9);
+    assert_eq!(report(&mut bench, among(seat(1, 2_900_000), FRONT, &[2_900_000; 6])).0, 4);
 }
 
 #[test]
@@ -208,7 +248,7 @@ fn accepted_blocks_correct_a_bias_that_the_probe_hides_and_none_is_run_again() {
 fn false_lengths_move_an_estimate_by_less_than_half() {
     let mut bench = Bench::seasoned();
     for slot in 0..100 {
-        let forged = vouched(&bench, seat(slot, 500_000), 500_000);
+        let forged = borne_out(seat(slot, 500_000));
         assert_within(report(&mut bench, forged).1, 1.45, 500_000);
         bench.lengths.add(forged.reference, Some(lattice_rules::Log2::of_fraction(1, 10)));
     }
@@ -218,19 +258,19 @@ fn false_lengths_move_an_estimate_by_less_than_half() {
 fn lying_backers_cost_a_wait_and_one_more_run_and_cannot_move_the_figure() {
     for claim_us in [100_000, 1_000_000] {
         let mut bench = Bench::seasoned();
-        let duty = vouched(&bench, seat(0, 400_000), claim_us);
-        let (waited_s, reading) = report(&mut bench, duty);
+        let front = [&[claim_us; 3][..], &[400_000; 7]].concat();
+        let (waited_s, reading) = report(&mut bench, among(seat(0, 400_000), FRONT, &front));
         assert_within(reading, 1.001, 400_000);
-        assert_eq!((waited_s, &bench.script().begun[..]), (5, &[0, 0][..]));
+        assert_eq!((waited_s, &bench.script().begun[..]), (11, &[0, 0][..]));
     }
 }
 
 #[test]
 fn liars_cannot_take_checks_to_a_tenth() {
     let mut bench = Bench::seasoned();
+    let front = [&[100_000; 3][..], &[500_000; 7]].concat();
     for slot in 0..1000 {
-        let duty = vouched(&bench, seat(slot, 500_000), 100_000);
-        report(&mut bench, duty);
+        report(&mut bench, among(seat(slot, 500_000), FRONT, &front));
     }
     let figures = bench.lane.figures();
     assert!((7..10).contains(&(100 * figures.check_us / figures.busy_us)), "{figures:?}");
@@ -239,10 +279,11 @@ fn liars_cannot_take_checks_to_a_tenth() {
 #[test]
 fn a_lane_that_waits_signs_as_soon_as_company_comes_and_does_other_work_meanwhile() {
     let mut bench = Bench::seasoned();
-    let (doubted, other) = (vouched(&bench, seat(0, 400_000), 100_000), backing(1, 400_000));
+    let (doubted, other) =
+        (vouched(&bench, seat(0, 400_000), 100_000), borne_out(backing(1, 400_000)));
     bench.assign(&[doubted, other]);
     assert!(matches!(bench.drain()[..], [Output::Report(block, _)] if block.slot == 1));
-    let confirmed = vouched(&bench, doubted, 350_000);
+    let confirmed = among(doubted, FRONT, &[350_000; 6]);
     assert_eq!(report(&mut bench, confirmed).0, 0);
     assert_eq!(bench.script().begun, [0, 1]);
 }
@@ -267,6 +308,16 @@ fn a_first_backer_waits_for_company_if_its_probe_or_its_test_block_shows_a_chang
         assert_eq!(bench.wait(2 * SECOND, &[among(backing(0, 400_000), 0, &[])]), []);
         assert_eq!(bench.hints.len(), 1);
     }
+}
+
+#[test]
+fn an_upgrade_that_the_probe_misses_does_not_leave_a_stale_bias() {
+    let mut bench = Bench::with(&[]);
+    bench.script().hidden = 1.35;
+    bench.learn(1000..1040);
+    bench.script().hidden = 0.81;
+    let duty = among(seat(0, 800_000), FRONT, &[600_000; 35]);
+    assert_within(report(&mut bench, duty).1, 1.001, 648_000);
 }
 
 #[test]
@@ -300,11 +351,13 @@ fn a_lane_that_a_majority_contradicts_never_signs_unless_its_report_is_safe() {
 #[test]
 fn a_sound_machine_objects_to_a_runaway_block_at_once_after_one_run() {
     let mut bench = Bench::seasoned();
+    let checked_us = bench.lane.figures().check_us;
     let duty = vouched(&bench, seat(0, ENDLESS), 300_000);
     let (waited_s, reading) = report(&mut bench, duty);
     assert_eq!((waited_s, reading.finding), (0, Finding::Unfinished));
     assert!(reading.estimate_us() >= 3 * SECOND);
-    assert_eq!((bench.script().begun.len(), bench.lane.figures().check_us < 20_000), (1, true));
+    let check_us = bench.lane.figures().check_us - checked_us;
+    assert_eq!((bench.script().begun.len(), check_us < 20_000), (1, true));
 }
 
 #[test]
@@ -351,8 +404,8 @@ fn an_invalid_block_takes_two_runs_unless_ten_object_and_the_machine_has_never_e
     for (flips, objections, runs) in [(0, 9, 2), (0, 10, 1), (1, 10, 2)] {
         let mut bench = Bench::seasoned();
         bench.script().flips = flips;
-        bench.answer(seat(0, 300_000));
-        let duty = opposed(invalid(duty(Dispute, 1, 300_000)), objections);
+        bench.answer(borne_out(seat(0, 300_000)));
+        let duty = seconded(opposed(invalid(duty(Dispute, 1, 300_000)), objections), 30);
         let (waited_s, reading) = report(&mut bench, duty);
         assert_eq!((waited_s, reading.finding), (0, Finding::Invalid));
         assert_eq!(bench.script().begun.iter().filter(|&&slot| slot == 1).count(), runs);
@@ -362,7 +415,7 @@ fn an_invalid_block_takes_two_runs_unless_ten_object_and_the_machine_has_never_e
 #[test]
 fn a_flipped_bit_is_no_objection_and_no_refusal() {
     let dispute = outvoted(duty(Dispute, 0, 300_000), 300_000);
-    for duty in [opposed(seat(0, 300_000), 9), backing(0, 300_000), dispute] {
+    for duty in [opposed(seat(0, 300_000), 9), backing(0, 300_000), dispute].map(borne_out) {
         let mut bench = Bench::seasoned();
         bench.script().flips = 1;
         assert_within(report(&mut bench, duty).1, 1.01, 300_000);
@@ -385,7 +438,7 @@ fn a_wrong_executor_passes_in_every_role_and_says_why_until_it_is_mended() {
         assert_gives_up(&mut bench, duty, Fault::Unreproduced);
     }
     bench.script().is_wrong = false;
-    assert_within(report(&mut bench, seat(3, 300_000)).1, 1.01, 300_000);
+    assert_within(report(&mut bench, borne_out(seat(3, 300_000))).1, 1.01, 300_000);
     assert_eq!(bench.lane.figures().fault, None);
 }
 
@@ -401,16 +454,27 @@ fn an_outdated_executor_holds_its_objections_until_accepted_blocks_show_it_up() 
 }
 
 #[test]
-fn where_no_block_has_been_right_yet_an_objection_is_only_delayed() {
-    let (waited_s, reading) = report(&mut Bench::with(&[]), invalid(seat(0, 300_000)));
-    assert_eq!((waited_s, reading.finding), (8, Finding::Invalid));
+fn an_executor_that_is_wrong_on_one_block_twice_alike_does_not_object_alone() {
+    let mut bench = Bench::seasoned();
+    bench.script().is_outdated = true;
+    let duty = vouched(&bench, seat(0, 300_000), 300_000);
+    assert_eq!(bench.wait(60 * SECOND, &[duty]), []);
+}
+
+#[test]
+fn where_no_block_has_been_right_yet_an_objection_waits_only_for_company() {
+    for (others, due_s) in [(1, 8), (6, 0)] {
+        let duty = seconded(invalid(seat(0, 300_000)), others);
+        let (waited_s, reading) = report(&mut Bench::with(&[]), duty);
+        assert_eq!((waited_s, reading.finding), (due_s, Finding::Invalid));
+    }
 }
 
 #[test]
 fn one_noisy_run_makes_no_backer_refuse_a_good_block() {
     let mut bench = Bench::seasoned();
     bench.script().run_factors = vec![1.7];
-    assert_within(report(&mut bench, backing(0, 800_000)).1, 1.01, 800_000);
+    assert_within(report(&mut bench, borne_out(backing(0, 800_000))).1, 1.01, 800_000);
 }
 
 #[test]
@@ -439,6 +503,6 @@ fn what_liars_have_taught_a_backer_does_not_deny_a_good_block_its_vouch() {
         bench.answer(duty);
         bench.lengths.add(duty.reference, Some(lattice_rules::Log2::of_fraction(40, 100)));
     }
-    assert!(report(&mut bench, backing(50, 400_000)).1.estimate_us() > 500_000);
-    assert!(report(&mut bench, backing(51, 800_000)).1.estimate_us() <= SECOND);
+    assert!(report(&mut bench, borne_out(backing(50, 400_000))).1.estimate_us() > 500_000);
+    assert!(report(&mut bench, borne_out(backing(51, 800_000))).1.estimate_us() <= SECOND);
 }

@@ -117,14 +117,18 @@ fn calls_are_served_in_order_whatever_their_rank() {
 }
 
 #[test]
-fn hardware_that_changes_in_mid_execution_leaves_a_lone_vouch_near_the_truth() {
-    for (slowness, change_at_us) in [(0.25, 200_000), (4.0, 200_000), (4.0, 600_000), (2.0, 0)] {
-        let lone = lattice_planner::Duty { peers: <_>::default(), ..duty(Back, 0, 800_000) };
-        let mut bench = Bench::with(&[lone]);
+fn hardware_that_changes_in_mid_execution_leaves_the_estimate_near_the_truth() {
+    let changes = [(0.25, 200_000), (4.0, 200_000), (4.0, 600_000), (2.0, 0)];
+    for (kind, (slowness, change_at_us)) in
+        changes.into_iter().flat_map(|it| [(Back, it), (Check, it)])
+    {
+        let mut bench = Bench::with(&[duty(kind, 0, 800_000)]);
         bench.run_for(change_at_us);
         bench.script().slowness = slowness;
-        let (_, Output::Report(_, reading)) = bench.answer(lone) else { panic!("no report") };
+        let answer = bench.answer(duty(kind, 0, 800_000));
+        let (waited_us, Output::Report(_, reading)) = answer else { panic!("no report") };
         assert!(reading.estimate_us().abs_diff(800_000) <= 100_000, "{reading:?}");
+        assert!(waited_us <= 2 * SECOND, "{waited_us}");
     }
 }
 

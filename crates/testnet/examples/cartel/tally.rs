@@ -3,6 +3,7 @@
 use crate::liars::times_off;
 use lattice_ledger::{Effects, INITIAL_STAKE, Ledger};
 use lattice_protocol::{Decision, Finding, ValidatorId};
+use lattice_rules::{Claim, judge};
 use lattice_testnet::{
     plan::{Plan, Truth},
     records::Records,
@@ -23,6 +24,10 @@ pub struct Tally {
     forged: usize,
     /// Honest approvals of good blocks: all, and those over 1.5, 1.75 and 2 times off.
     approvals: [usize; 4],
+    /// How many times off the worst of them is.
+    farthest: f64,
+    /// The least factor by which an honest report was clear of a slash.
+    headroom: Option<f64>,
 }
 
 impl Tally {
@@ -36,6 +41,11 @@ impl Tally {
             let is_free = !verdict.reports.iter().any(|it| has_paid(it.validator));
             let is_good =
                 plan.block(verdict.shard, verdict.slot).is_some_and(|it| it.truth == Truth::Good);
+            let bounds = judge(plan.rules(), &verdict.reports).bounds;
+            let honest = verdict.reports.iter().filter(|it| !liars.contains(&it.validator));
+            let headrooms =
+                honest.filter_map(|it| bounds?.headroom(Claim::from(it).span(plan.rules())));
+            self.headroom = headrooms.map(|(_, by)| by).chain(self.headroom).reduce(f64::min);
             self.disputes += 1;
             self.free += usize::from(is_free);
             self.free_rejections +=
@@ -58,6 +68,7 @@ impl Tally {
             let floored = |us: u64| us.max(plan.rules().floor_us);
             let off =
                 times_off(floored(report.estimate_us), floored(block.work.as_micros() as u64));
+            self.farthest = self.farthest.max(off);
             for (count, least) in self.approvals.iter_mut().zip([0.0, 1.5, 1.75, 2.0]) {
                 *count += usize::from(off > least);
             }
@@ -70,8 +81,8 @@ impl Tally {
 
     /// The first so many shards' `producers` are liars.
     pub fn line(&self, records: &Records, producers: u16) -> String {
-        let Self { ledger, disputes, free, free_rejections, suspects, lengths, forged, approvals } =
-            self;
+        let Self { ledger, disputes, free, free_rejections, suspects, lengths, forged, .. } = self;
+        let Self { approvals, farthest, .. } = self;
         let (ledger, liars) = (ledger.as_ref().expect("it ran"), &records.plan.groups["liars"]);
         let (mut waits_s, mut rejected, mut undisputed) = (Vec::new(), 0, 0);
         let (mut theirs, mut accepted, mut longest_s) = (0, 0, 0f64);
@@ -104,13 +115,14 @@ impl Tally {
             "good {} rejected {rejected} (undisputed {undisputed}) late {late} wait {median:.1}/{longest:.1} s | \
              theirs {theirs} accepted {accepted} longest {longest_s:.0} s | disputes {disputes} free {free} (good rejected {free_rejections}) | \
              liars benched {} stakes {:.1} | honest benched {} stakes {:.1} suspects {suspects} trim {}% | \
-             lengths {lengths} forged {forged} | approvals {approvals:?}",
+             lengths {lengths} forged {forged} | approvals {approvals:?} farthest {farthest:.2} headroom {:.2}",
             waits_s.len(),
             benched[1],
             stakes[1],
             benched[0],
             stakes[0],
             trims[trims.len() / 2],
+            self.headroom.unwrap_or(f64::INFINITY),
         )
     }
 }

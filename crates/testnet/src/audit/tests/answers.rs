@@ -193,7 +193,10 @@ fn waits_count_from_the_submission_and_from_the_heal() {
 fn a_backer_may_be_over_the_limit_only_to_make_up_the_number() {
     let breaks_p3 = |estimate_us, extra_backers| {
         let mut records = SMALL.clone();
+        let backers = records.plan.rules().backers.into();
         let reports = &mut dispute(&mut records, Truth::Good).reports;
+        let surplus = reports.iter_mut().filter(|it| it.role == Role::Backer).skip(backers);
+        surplus.for_each(|it| it.role = Role::Checker);
         let others = reports.iter_mut().filter(|it| it.role == Role::Escalation);
         others.take(extra_backers).for_each(|it| it.role = Role::Backer);
         reports.iter_mut().find(|it| it.role == Role::Backer).unwrap().estimate_us = estimate_us;
