@@ -92,7 +92,8 @@ impl Plan {
     fn cost_us(&self, rules: &Rules, open: &OpenBlock, lateness: &Lateness) -> u64 {
         let run_us = |share: &Share| match open.answer(share.validator) {
             _ if !share.was_seated || lateness.is_written_off(share.validator) => 0,
-            Answer::Silent | Answer::Unable => 0,
+            Answer::Silent if !open.hints.contains_key(&share.validator) => 0,
+            Answer::Unable => 0,
             Answer::Refuses => rules.check_depth_us(),
             // A head start raises that guess, and censors can cause one.
             _ => self.work_us.min(rules.back_limit_us),
