@@ -10,6 +10,9 @@ Every window would have shrunk by as much.
 
 **Wrong guess.** The earlier journal took it for a matter of 45 ms. The check only sees the total, and a liar of one in nine seldom leads twice in a row.
 
-**Tests.** `long_and_short_steps_in_turn_gain_nothing_from_honest_leaders`, in `crates/node/src/log_time.rs`, failed before the fix. Seed 60464 passes, and is kept as a written plan.
+**Tests.** `long_and_short_steps_in_turn_gain_nothing_from_honest_leaders`, in `crates/node/src/log_time.rs`, failed before the fix. Seed 60464 passed with it, and is kept as a written plan.
+
+**Not closed.** Once other fixes had moved that plan's trace, log time was 2.2 s ahead after 16 s, which is 97 ms past the check: `known_issue_a_leader_that_lies_about_log_time`.
+Our guess, not traced: a voter that is still waiting when the certificate comes forgets all but 0.5 s of the lead (`after_certified`), and different voters forget at different heights.
 
 **Cost.** None. No format changes, and only what a node votes for differs.
