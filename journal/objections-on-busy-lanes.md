@@ -17,7 +17,7 @@ Simulated at 900 validators for 100 s. Cells are good blocks rejected, and the l
 | Such disputes always go first | 0; 30 s | 0; 29 s | One seed: 97 against 74; 90 s, and 76 late against 4 |
 | And the sample always runs | 0; 30 s | | 98; 172 s, and 218 late |
 | A loan of 10 s | 0; 40 s | 0; 30 s | Four seeds: 555; 77 s, and 125 late |
-| **Of 15 s** | 0; 30 s | | 468; 94 s, and 38 late |
+| **Of 15 s** | 0; 30 s | 0 on 16 whole runs; 33 s | 468; 94 s, and 38 late |
 
 Ending the loan when over 64 disputes are open, or when an undisputed block is 25 s old, changed nothing in the last column. Its seeds differ more than its rows do.
 

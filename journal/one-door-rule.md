@@ -15,6 +15,7 @@ Now a shard's line goes by waits, and shards are charged by lane time. Figures a
 The wait is by the node's own clock, so it includes an outage. That is what tells a minute's backlog from a longer one, since log time stands still in both.
 
 A peer can lie about a wait. It can then reorder a shard's line or have it overtaken, which can cost a backlog its minute. It cannot starve a block whose producer counts upward, since one turn in 32 is the lowest slot's.
+Slots could not be forged, so this weakness is new. Taking the least of the peers' claims fails for clients that change nodes, and trusting rising slots first lets one false wait still start the overtaking. We built neither. A time that the producer signs would end it.
 
 ## When new blocks overtake
 

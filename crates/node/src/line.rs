@@ -16,6 +16,9 @@ const MAX_PER_SHARD: usize = 256;
 /// from node to node leaves a copy at each.
 const OLDEST_TOLD: usize = 1024;
 
+/// A leader keeps no more from one peer, and three times as many would not fit a message.
+const MAX_PER_MESSAGE: usize = 1024;
+
 struct Waiting {
     block: Signed<Block>,
     since: Instant,
@@ -84,6 +87,7 @@ impl Line {
             it.told = Some((leader, now));
             (it.block, (now - it.since).as_micros() as u64)
         };
-        oldest.into_iter().chain(asked).filter(is_news).filter(is_unlogged).map(tell).collect()
+        let news = oldest.into_iter().chain(asked).filter(is_news).filter(is_unlogged);
+        news.take(MAX_PER_MESSAGE).map(tell).collect()
     }
 }

@@ -1,7 +1,7 @@
 use super::{SECOND, block, ledger};
-use crate::line::Line;
+use crate::{Message, line::Line};
 use lattice_ledger::Ledger;
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{Block, Entry, Rules, Signed, ValidatorId};
 use tokio::time::Instant;
 
 fn join(line: &mut Line, slot: u32, now: Instant) {
@@ -44,4 +44,16 @@ fn of_a_long_line_leaders_hear_the_oldest_and_those_that_are_asked_for() {
     [200, 900].into_iter().for_each(|slot| join(&mut line, slot, start + 9 * SECOND));
     let slots = told(&mut line, 1, &empty, start + 10 * SECOND).into_iter().map(|it| it.0);
     assert_eq!(Vec::from_iter(slots), [0, 1, 2, 3, 4, 5, 6, 7, 200]);
+}
+
+#[test]
+fn the_lines_of_many_shards_are_told_in_messages_that_a_link_can_carry() {
+    let rules = Rules { validators: 4, shards: 40, backers: 1, checkers: 1, ..Rules::default() };
+    let (mut line, start) = (Line::default(), Instant::now());
+    let Entry::Block(Signed { message, signature }) = block(0, 0, 1) else { unreachable!() };
+    for (shard, slot) in (0..40).flat_map(|shard| (0..256).map(move |slot| (shard, slot))) {
+        line.join(Signed { message: Block { shard, slot, ..message }, signature }, start);
+    }
+    let due = line.due(1, &Ledger::new(&rules), start + 2 * SECOND);
+    assert!((1 << 10..512 << 10).contains(&Message::Waiting(due).encode().len()));
 }

@@ -102,6 +102,15 @@ fn a_peer_that_lies_about_waits_cannot_starve_a_block() {
 }
 
 #[test]
+#[should_panic(expected = "a lie about a wait put the oldest block back")]
+fn known_issue_nor_can_it_reorder_a_backlog() {
+    let mut full = Full::new();
+    full.offer(0, 1, 30 * SECOND);
+    full.offer(1, 2, 50 * SECOND);
+    assert_eq!(full.next(), 1, "a lie about a wait put the oldest block back");
+}
+
+#[test]
 fn a_leader_keeps_a_waiting_block_until_its_shard_has_a_place() {
     let Full { mut net, mut pool } = Full::new();
     let last = block(0, 1);
