@@ -21,6 +21,18 @@ Simulated at 900 validators for 100 s. Cells are good blocks rejected, and the l
 
 Ending the loan when over 64 disputes are open, or when an undisputed block is 25 s old, changed nothing in the last column. Its seeds differ more than its rows do.
 
+Lanes that cannot carry even the undisputed blocks never pay the loan back. So with up to eight disputes open, one that looks good also goes first in the last 18 s of its window.
+
+| | 34 validators, all eight times slower: rejected on 12 seeds | 300 validators, 0.8 s blocks, a silent third with three objections open at a time: late of 520, on 3 seeds |
+|---|---|---|
+| Before | 12 | 0 |
+| The loan alone | 12 | 0 |
+| A few need no loan at all | 1 | 110 to 186 |
+| None in their last 10 s | 4 | 0 |
+| **In their last 18 s** | 1 | 0 |
+
+With eight objections open at a time, that attack makes 50 to 210 blocks late in every row. The longest wait was 120 s before the door's new rule and is up to 190 s with it, since such a backlog is overtaken sooner.
+
 **Cost.** In such a flood undisputed blocks wait longer: a p99 of 29 s in place of 20 s in the first column. In the last, where the lanes were already full, more are late. A right verdict comes before a prompt one.
 
 **Tests.** `crates/testnet/tests/objections.rs`.

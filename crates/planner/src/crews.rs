@@ -65,6 +65,12 @@ impl Round<'_> {
         let has_turn = now_us % settings.disputes_period_us
             < settings.disputes_share.of(settings.disputes_period_us);
         let is_admitted = self.plans[block].crew.is_some_and(|crew| crew.is_admitted);
+        // A few come so near their end only on lanes that are overloaded, and there time must give.
+        let is_last_chance = self.disputes <= settings.few_disputes_max
+            && now_us + settings.last_chance_us >= dispute.deadline_us;
+        if is_last_chance && self.looks_good(block) {
+            return true;
+        }
         is_old
             && (is_admitted || !self.is_flood)
             && (self.disputes <= settings.few_disputes_max || !self.is_long(block))

@@ -1,4 +1,4 @@
-//! Floods of false objections against good blocks, at full size.
+//! Floods of false objections against good blocks.
 
 use lattice_testnet::{
     plan::Plan,
@@ -33,6 +33,20 @@ fn lanes_that_are_behind_still_report_on_disputes_about_good_blocks() {
 fn a_third_that_objects_and_reports_rejects_no_good_block() {
     let scenario = Scenario { seed: 5000, ..cut_short("objector-third", 100) };
     assert_none_rejected(scenario, Timing::default());
+}
+
+/// Every machine becomes eight times slower, so verdicts are minutes late. They must still be right.
+#[test]
+fn overloaded_lanes_report_on_a_few_disputes_before_their_windows_end() {
+    let text = "duration = '90s'\nnetwork = { validators = 34, shards = 14, checkers = 11 }\n\
+        hardware.spread = 1.0\ntraffic.work = '500ms'\ngroups.objectors = { count = 11 }\n\
+        [[event]]\nat = '0s'\nuntil = '1s'\nkind = 'hardware-change'\ngroup = 'all'\nfactor = 8.0\n\
+        [[event]]\nat = '10s'\nkind = 'false-timeouts'\ngroup = 'objectors'\nper_minute = 8";
+    for seed in 1..=4 {
+        let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
+        let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));
+        assert!(summary.false_objections > 0 && summary.whole.good_rejected == 0, "{summary}");
+    }
 }
 
 /// Every dispute then needs the slowest lane, and they bring it more work than their windows hold.
