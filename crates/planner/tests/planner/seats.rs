@@ -128,3 +128,17 @@ fn the_checkers_of_an_opposed_block_that_stalls_are_asked_to_back_it_so_that_the
         assert_eq!(kind_of_last(&net), kind);
     }
 }
+
+#[test]
+fn a_validator_whom_leaders_skip_says_hello_while_nothing_else_can_show_that_it_is_back() {
+    let mut net = net();
+    net.net.skipped = vec![7];
+    net.wait(15);
+    let is_due = |net: &Planned, id| net.planner.agenda(&net.net.ledger, id).hello_due;
+    assert!(net.net.ledger.is_absent(7) && is_due(&net, 7) && !is_due(&net, 8));
+    net.act(|net| net.greet([7]));
+    assert!(!net.net.ledger.is_absent(7) && !is_due(&net, 7));
+    net.wait(15);
+    net.act(Net::submit);
+    assert!(net.net.ledger.is_absent(7) && !is_due(&net, 7));
+}
