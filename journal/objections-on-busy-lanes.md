@@ -45,4 +45,5 @@ They open within 45 s, so their windows span 80 s. No order of work saves them. 
 Closing the door would slow the objections, but lying leaders log blocks anyway, and other blocks would wait for minutes. Only a window that does not run while a dispute waits for lanes would mend it, and that is a rule of the ledger.
 The test is `known_issue_nor_does_one_that_objects_and_withholds_its_reports`.
 
-**Lanes that cannot carry even the undisputed blocks** use the loan up. The tester's 34 nodes on 7 cores are sent over twice what those can run.
+**Overloaded lanes** still lose a few: 3 blocks on 48 seeds of the eightfold slowdown, which we did not trace. A dispute that opens when its block is nearly 55 s old has only seconds, whatever the plan.
+The tester's 34 nodes on 7 shared cores rejected 4 good blocks before, at least 1 and 2 in two runs with the loan alone, and none in one run with the last 18 s too. One of its disputes then closed at 54 s, so that may not repeat.

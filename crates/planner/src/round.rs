@@ -58,6 +58,7 @@ impl Planner {
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
         let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());
         crews.iter().for_each(|&block| round.ask_the_urgent(block));
+        by_turn.iter().for_each(|&block| round.ask_before_it_is_abandoned(block));
         round.are_available = round.everyone().map(|id| round.is_available(id)).collect();
         by_turn.iter().for_each(|&block| round.ask_openers(block));
         if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {
@@ -128,6 +129,19 @@ impl Round<'_> {
         let idle: Vec<_> = self.everyone().filter(|&id| self.forecast.free_us(id) == 0).collect();
         for block in stalled {
             idle.iter().for_each(|&id| self.ask(block, id, self.kind(block), Priority::Spare));
+        }
+    }
+
+    /// W9: five minutes without an answer reject a block (B7), however good it is. On overloaded
+    /// lanes its turn may not come in that time, and a long run is put off again and again.
+    fn ask_before_it_is_abandoned(&mut self, block: usize) {
+        let open = self.blocks[block];
+        if self.ledger.now_us() >= open.answered_us + self.settings.longest_silence_us {
+            let silent = open.order.validators.iter().filter(|&&id| may_answer(open, id));
+            let hoped = silent.filter(|&&id| !self.lateness.is_silent(self.settings, id));
+            for &id in hoped.take(self.settings.openers).collect::<Vec<_>>() {
+                self.ask(block, id, self.kind(block), Priority::Urgent);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Floods of false objections against good blocks.
 
 use lattice_testnet::{
+    audit::Promise,
     plan::Plan,
     scenario::{BuiltIn, Scenario},
     sim::{Timing, simulate},
@@ -36,15 +37,25 @@ fn a_third_that_objects_and_reports_rejects_no_good_block() {
 }
 
 /// Every machine becomes eight times slower, so verdicts are minutes late. They must still be right.
-#[test]
-fn overloaded_lanes_report_on_a_few_disputes_before_their_windows_end() {
+fn overloaded(seed: u64) -> Summary {
     let text = "duration = '90s'\nnetwork = { validators = 34, shards = 14, checkers = 11 }\n\
         hardware.spread = 1.0\ntraffic.work = '500ms'\ngroups.objectors = { count = 11 }\n\
         [[event]]\nat = '0s'\nuntil = '1s'\nkind = 'hardware-change'\ngroup = 'all'\nfactor = 8.0\n\
         [[event]]\nat = '10s'\nkind = 'false-timeouts'\ngroup = 'objectors'\nper_minute = 8";
-    for seed in 1..=4 {
-        let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
-        let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));
+    let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
+    Summary::of(&simulate(Plan::new(scenario), Timing::default()))
+}
+
+#[test]
+fn overloaded_lanes_leave_no_good_block_unanswered_until_it_is_rejected() {
+    for summary in (12..=18).map(overloaded) {
+        assert_eq!(summary.promises.broken(), [Promise::P5], "{summary}");
+    }
+}
+
+#[test]
+fn overloaded_lanes_report_on_a_few_disputes_before_their_windows_end() {
+    for summary in (1..=4).map(overloaded) {
         assert!(summary.false_objections > 0 && summary.whole.good_rejected == 0, "{summary}");
     }
 }
