@@ -5,6 +5,7 @@ mod errors;
 #[path = "../../../ledger/tests/ledger/harness.rs"]
 mod harness;
 mod lane;
+mod long_checks;
 mod stopwatch;
 mod team;
 mod thread;
