@@ -3,7 +3,7 @@
 use lattice_testnet::{
     plan::Plan,
     scenario::{BuiltIn, Scenario},
-    sim::{Timing, simulate},
+    sim::{Timing, simulate, simulate_with},
     summary::Summary,
 };
 use std::time::Duration;
@@ -70,4 +70,31 @@ fn it_moves_a_free_reference_and_only_blocks_that_are_too_long_by_that_are_rejec
         let is_too_long = block.work.as_secs_f64() * bias > 1.0;
         assert!(verdict.reason.is_none() || is_too_long, "{block:?} at a bias of {bias}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a third moved the reference")]
+fn known_issue_a_third_cannot_move_a_free_reference() {
+    let summary = run("cold-start-cartel", |scenario| {
+        (scenario.pin_reference, scenario.duration) = (false, Duration::from_secs(60));
+    });
+    assert!(summary.estimate_bias.unwrap() < 1.05, "a third moved the reference");
+}
+
+/// The ledger takes a probe that noise has moved, or a ratio that a lane has corrected, for a lie.
+#[test]
+#[should_panic(expected = "honest validators were suspected")]
+fn known_issue_noise_makes_no_honest_validator_a_suspect() {
+    let text = "duration = '300s'\nhardware.jitter = 0.3\n\
+        network = { validators = 60, shards = 4, checkers = 10 }";
+    let (plan, mut has_suspects) = (Plan::new(Scenario::parse(text).unwrap()), false);
+    simulate_with(
+        plan,
+        Timing::default(),
+        |_, _| {},
+        |ledger, _| {
+            has_suspects |= (0..60).any(|id| ledger.is_suspected_co_scaler(id));
+        },
+    );
+    assert!(!has_suspects, "honest validators were suspected");
 }

@@ -2,8 +2,8 @@
 
 use crate::bench::{Bench, SECOND, duty, front, rounded};
 use lattice_execution::{Fault, Output, Runner};
-use lattice_planner::{Duty, DutyKind::*, FRONT, Peers};
-use lattice_protocol::{Factor, Finding, HexBytes, PassCause::*, Reading};
+use lattice_planner::{Agenda, Duty, DutyKind::*, FRONT, Peers};
+use lattice_protocol::{Factor, Finding, HexBytes, PassCause::*, Reading, Rules};
 use lattice_rules::{Bounds, Span};
 
 const ENDLESS: u64 = u64::MAX;
@@ -505,4 +505,24 @@ fn what_liars_have_taught_a_backer_does_not_deny_a_good_block_its_vouch() {
     }
     assert!(report(&mut bench, borne_out(backing(50, 400_000))).1.estimate_us() > 500_000);
     assert!(report(&mut bench, borne_out(backing(51, 800_000))).1.estimate_us() <= SECOND);
+}
+
+/// Seven validators give a block three seats, and two of them may lie.
+#[test]
+#[should_panic(expected = "it signed on the word of those who may all be liars")]
+fn known_issue_liars_who_copy_an_outlier_in_a_small_network_are_no_company() {
+    let rules = Rules { validators: 7, backers: 1, checkers: 2, ..Rules::default() };
+    let mut bench = Bench::seasoned();
+    bench.lane.observe(Agenda { rules: Some(rules.into()), ..Agenda::default() });
+    let outputs = bench.wait(SECOND, &[among(backing(0, 133_000), 0, &[133_000; 3])]);
+    assert!(outputs.is_empty(), "it signed on the word of those who may all be liars");
+}
+
+#[test]
+#[should_panic(expected = "one liar's hint made it object")]
+fn known_issue_one_liar_cannot_make_a_wrong_executor_object() {
+    let mut bench = Bench::seasoned();
+    bench.script().is_outdated = true;
+    let duty = seconded(among(seat(0, 300_000), FRONT, &[300_000; 8]), 1);
+    assert!(bench.wait(10 * SECOND, &[duty]).is_empty(), "one liar's hint made it object");
 }

@@ -108,3 +108,23 @@ fn the_unconfirmed_return_once_as_many_are_slashed_as_can_lie() {
         assert_eq!(net.benched(opener).is_none(), slashed == 3);
     }
 }
+
+/// A backer is benched only by a verdict, and may back any number of blocks before the first.
+#[test]
+#[should_panic(expected = "one lying backer got two good blocks rejected")]
+fn known_issue_a_lying_backer_forces_at_most_one_rejection() {
+    let mut net = Net::new(10, 1, 2);
+    let blocks: Vec<_> = (0..11).map(|_| net.submit()).collect();
+    let led_by =
+        |liar| Vec::from_iter(blocks.iter().copied().filter(|&it| net.order(it)[0] == liar));
+    let (liar, led) = (0..10).map(|it| (it, led_by(it))).find(|it| it.1.len() > 1).unwrap();
+    for (&block, fellow) in led[..2].iter().zip(1..) {
+        net.log(&[report(liar, block, valid(100))]);
+        net.log(&[report((liar + fellow) % 10, block, timeout())]);
+    }
+    let verdicts = led[..2]
+        .iter()
+        .flat_map(|&block| net.report_all(&net.unreported(block), block, valid(500)).verdicts);
+    let rejected = verdicts.filter(|it| it.decision == Decision::Reject).count();
+    assert!(rejected <= 1, "one lying backer got two good blocks rejected");
+}
