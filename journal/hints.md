@@ -99,3 +99,5 @@ A test of steal time that slows the thread named `lane` no longer tests anything
 |---|---|---|---|
 | `modest-upgrade` | 1.30 | 0 of 217 million | 0.6% |
 | `noisy-upgrade` | 1.29 | 0 of 240 million | 0.3% |
+
+The lean and the longer wait have since been replaced: see [signing-against-the-voices.md](signing-against-the-voices.md).
