@@ -2,7 +2,7 @@
 
 use crate::bench::{Bench, SECOND, duty, front, rounded};
 use lattice_execution::{Fault, Output, Runner};
-use lattice_planner::{Agenda, Duty, DutyKind::*, FRONT, Peers};
+use lattice_planner::{Agenda, Duty, DutyKind::*, FRONT, Peers, Voice};
 use lattice_protocol::{Factor, Finding, HexBytes, PassCause::*, Reading, Rules};
 use lattice_rules::{Bounds, Span};
 
@@ -525,4 +525,15 @@ fn known_issue_one_liar_cannot_make_a_wrong_executor_object() {
     bench.script().is_outdated = true;
     let duty = seconded(among(seat(0, 300_000), FRONT, &[300_000; 8]), 1);
     assert!(bench.wait(10 * SECOND, &[duty]).is_empty(), "one liar's hint made it object");
+}
+
+/// Censors keep most honest voices out, and the forgers are two-thirds of the rest.
+#[test]
+#[should_panic(expected = "it took the forgers for one side of a split")]
+fn known_issue_forgers_beside_a_few_honest_voices_are_no_split() {
+    let mut duty = among(seat(0, 150_000), FRONT, &[315_000, 150_000, 315_000].repeat(32));
+    duty.peers.front.0[24..].iter_mut().step_by(3).for_each(|voice| *voice = Voice::Silent);
+    duty.peers.front.0[26..].iter_mut().step_by(3).for_each(|voice| *voice = Voice::Silent);
+    let outputs = Bench::with(&[]).wait(30 * SECOND, &[duty]);
+    assert!(outputs.is_empty(), "it took the forgers for one side of a split");
 }
