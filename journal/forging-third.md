@@ -44,6 +44,22 @@ At `--percent 30` the old lane had a slash in 2 of 20 runs and a median of 22 s.
 - Whatever slows the verdicts delays the lessons, and so makes more wild readings. Stricter rules were often no safer.
 - A lean that counts voices drags ordinary lanes toward the liars, which brings more disputes and then overload. Liars can also lure it.
 
+## New seeds, on the lane as it landed
+
+| Attack | Old lane | New lane |
+|---|---|---|
+| The cartel: runs with a slash | 17 of 200 | 0 of 147, headroom 1.06 |
+| Its late blocks, of each 80,000 | 42 | 50, and up to 106 s |
+| With `--hints lure` | 1 of 100 | 0 of 40, headroom 1.14 |
+| `forge ×0.5 from the first block`, the same 15 seeds | 0, headroom 1.10 | **1**, headroom 0.98 |
+| Its approvals beyond the factor, and those still at risk | 5 and 0 | 65 and 2 |
+| Its good blocks rejected with a lying backer | 77 | 169 |
+| 80 more seeds of that, a minute each | Not run | 0, headroom 1.00; 79 and 6 beyond |
+
+So the last attack looks worse than before. I measured the deleted lean only against the cartel, and this is the attack that it was built for.
+The slash was on slot 0, at 150 ms of 315, and is not traced. The likely way in is L5: 32 forgers and 16 honest voices count as a split, which an expected-to-fail test shows.
+Next to try: ask L5 for about 80 voices unless the rest are absent, and bring back the old lean for the signatures of L5 alone.
+
 ## What is left
 
 The promise is still statistical: the worst readings that were signed came within a few percent of a slash. A wider `slash_factor` was not measured on this lane. The wild readings fall about 25-fold from 0.6 to 0.5 of the true time, so 2.5 should gain at least as much.
