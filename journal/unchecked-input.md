@@ -29,6 +29,8 @@ Looking for the same mistake found three more:
 - A handover that the client had already was compared only by header and changes. Its certificate, `stakes` and `state` could be anything. They are checked now, if they differ.
 - `explain` applied today's rule to a verdict with an `extension`, and could say "slashed 0%: within the bounds". It now names the later protocol.
 
+A second tester then hid content in the first of two `version` keys: plain JSON keeps the last, and `"version": 1` was excused anywhere as a default. A default is now excused only in the type that has it, where serde refuses a repeat. A page's `total` may not be below its `next`.
+
 ## Tests
 
 `tests/cli/verifiers.rs`, whose five tests all fail on 0.3.0, and `no_part_of_a_handover_can_change_even_where_the_client_has_it`.

@@ -9,7 +9,7 @@ use serde::{
     Serialize,
     de::{DeserializeOwned, IgnoredAny},
 };
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use std::path::Path;
 
 pub fn stakes(path: &Path) -> anyhow::Result<StakeProof> {
@@ -36,7 +36,8 @@ pub fn verdicts(path: &Path) -> anyhow::Result<Vec<ProvedVerdict>> {
 
 fn of_pages(text: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
     let pages = all::<VerdictPage<ProvedVerdict>>(text)?;
-    for VerdictPage { verdicts, next, .. } in &pages {
+    for VerdictPage { verdicts, next, total } in &pages {
+        ensure!(verdicts.is_empty() || next <= total, "a page has verdicts beyond its total");
         let sequences = verdicts.iter().map(|proved| proved.verdict.sequence);
         let is_whole = sequences.eq(next.saturating_sub(verdicts.len() as u64)..*next);
         ensure!(is_whole, "the page before verdict {next} leaves a verdict out, or repeats one");
@@ -62,7 +63,7 @@ fn unread(given: &Value, read: &Value) -> Option<String> {
         (Value::Object(given), Value::Object(read)) => given.iter().find_map(|(key, value)| {
             let below = match read.get(key) {
                 Some(read) => unread(value, read),
-                None => (!means_left_out(key, value)).then(String::new),
+                None => (!means_left_out(key, value, read)).then(String::new),
             };
             below.map(|below| format!(".{key}{below}"))
         }),
@@ -74,12 +75,14 @@ fn unread(given: &Value, read: &Value) -> Option<String> {
     }
 }
 
-fn means_left_out(key: &str, value: &Value) -> bool {
+/// Only in an object whose type has this key. There serde refuses to read it twice, and elsewhere
+/// a first value could hide behind this one.
+fn means_left_out(key: &str, value: &Value, read: &Map<String, Value>) -> bool {
     match key {
-        "handovers" => *value == json!([]),
-        "extension" => value == "",
-        "penalties" => value.is_null(),
-        "version" => value == 1,
+        "handovers" => read.contains_key("finality") && *value == json!([]),
+        "extension" => read.contains_key("sequence") && value == "",
+        "penalties" => read.contains_key("sequence") && value.is_null(),
+        "version" => read.contains_key("verdict_root") && value == 1,
         _ => false,
     }
 }

@@ -69,6 +69,11 @@ fn a_file_may_hold_nothing_that_its_proofs_do_not_cover() {
     }
     folder.write("file", slash.to_string().replacen('{', r#"{"slashed":[],"#, 1));
     folder.says("verify file", 2, "duplicate field");
+    let twice = r#"{"version":{"decision":"accept"},"version":1,"#;
+    folder.write("file", slash.to_string().replacen('{', twice, 1));
+    folder.says("verify file", 2, "no proof covers");
+    folder.write("file", with(&page, "", "total", json!(0)));
+    folder.says("verify file", 2, "beyond its total");
     folder.write("file", with(&slash, "/proof", "handovers", json!([])));
     folder.run("verify file", 0);
 
