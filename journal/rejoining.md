@@ -37,6 +37,8 @@ Only the chosen two were built.
 - **Each one that shows cancels one that looks intact.** That was the first build. It holds for machines that went back in turn, but of seven, one early mover and two that moved together pass it.
   Now the stopped nodes must also be a quorum without those that were found out. This came from writing the limit down, and not from a seed.
 - **That doubt can apply always.** Seed 10000119 then halted with all six up: two were rolled back, and cancelled two of an intact quorum, which would have gone on had they stayed down. A whole intact quorum is now exempt.
+- **Only this era's certificates and this key's marks need checking.** Seeds 10000716 and 10000733 forked: the last machine went back to the first moment of an era, so it held no certificate of that era, and the others had rotated their keys.
+  A node now also looks for its vote in the era's ending, and checks marks under the keys with which it started. A mark under a key that it has passed over or deleted is still lost on it.
 - **Once all have answered, the doubt can be dropped.** That is the rule which let an intact laggard replace a verdict. It was not built.
 - **A reset node may call itself intact while it knows no height.** An asker with a history then counted it. It has a standing of its own, which only askers without a height believe.
 - **`keygen` could leave a token that says the key has never signed**, so that two-thirds can begin a network. But whoever ships copies of the keys and later starts the originals begins the log again. It was not built.

@@ -35,6 +35,7 @@ impl Overlay {
         if old.rejoin.joined().is_some() && old.joined_at.is_none() {
             self.rejoin = old.rejoin;
         }
+        self.check_last_era(old.secret, ending);
     }
 
     /// Until it has the seed of its era, it knows no leader, and only follows certificates.

@@ -34,13 +34,15 @@ pub struct Marks {
     covered: u64,
     /// Each peer's last, and the view in which it came.
     held: BTreeMap<ValidatorId, (Mark, u64)>,
+    /// Those that this run has had before its present one, with which it may have made marks.
+    former_keys: Vec<Secret>,
     sent: u8,
     next: Instant,
 }
 
 impl Marks {
     pub fn new(covered: u64, now: Instant) -> Self {
-        Self { covered, held: BTreeMap::new(), sent: 0, next: now }
+        Self { covered, held: BTreeMap::new(), former_keys: Vec::new(), sent: 0, next: now }
     }
 
     pub fn of(&self, peer: ValidatorId) -> Option<Mark> {
@@ -79,12 +81,24 @@ impl Overlay {
     }
 
     pub(super) fn check_own_mark(&mut self, mark: Mark) {
-        if mark == Mark::new(self.committee.id(), &self.secret, mark.voted) {
+        let mut keys = self.marks.former_keys.iter().chain(std::iter::once(&self.secret));
+        if keys.any(|key| mark == Mark::new(self.committee.id(), key, mark.voted)) {
             self.note_own_signature(mark.voted);
         }
     }
 
-    /// Takes a valid certificate of this era. A nullify vote leaves no trace in the record.
+    /// As an era begins, all the evidence that peers hold is of the one before.
+    pub(super) fn check_last_era(&mut self, secret: Secret, ending: &Quorum) {
+        if secret.seed() != self.secret.seed() {
+            self.marks.former_keys.push(secret);
+        }
+        // A new operator has no vote yet, and the seat's signature is its predecessor's.
+        if self.marks.covered > 0 {
+            self.check_own_vote(ending);
+        }
+    }
+
+    /// Takes a valid certificate. A nullify vote leaves no trace in the record.
     pub(super) fn check_own_vote(&mut self, Quorum { ballot, certificate }: &Quorum) {
         if ballot.kind != VoteKind::Nullify && certificate.signers.contains(self.me) {
             self.note_own_signature(ballot.view);

@@ -4,7 +4,7 @@ use super::network::{ME, Network, PEERS, finalize};
 use crate::{
     Action, Answers, Ballot, Claim, Mark, Message, SigningRecord,
     Standing::{self, Doubtful, First, Intact, RolledBack, Sure},
-    fixtures::secret,
+    fixtures::{certify, secret},
 };
 use lattice_protocol::{ValidatorId, VoteKind};
 use std::time::Duration;
@@ -122,6 +122,25 @@ fn only_its_own_later_signature_shows_a_node_that_it_was_rolled_back() {
     assert_eq!(told(&mut network).0, Doubtful);
     let ballot = *network.proposal(network.tickets(5)[0], 5, None, 1).ballot();
     network.certify(ballot);
+    assert_eq!(told(&mut network).0, RolledBack);
+}
+
+#[test]
+fn an_eras_ending_and_a_mark_under_a_former_key_show_a_rollback_too() {
+    let enter = |ended_in, key| {
+        let mut network = started(Claim::Own);
+        let ballot = *network.proposal(network.tickets(ended_in)[0], ended_in, None, 1).ballot();
+        let ending = certify(&network.committee, 3, finalize(ballot));
+        network.overlay.enter(network.committee.clone(), secret(key), &ending, network.now);
+        network.overlay.take_actions();
+        network
+    };
+    assert_eq!(told(&mut enter(VOTED + 4, ME)).0, RolledBack);
+
+    let mut network = enter(VOTED, 9);
+    assert_eq!(told(&mut network).0, Doubtful);
+    let mark = Mark::new(network.committee.id(), &secret(ME), VOTED + 1);
+    answer_with(&mut network, 1, Doubtful, Some(mark));
     assert_eq!(told(&mut network).0, RolledBack);
 }
 
