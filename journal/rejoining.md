@@ -62,3 +62,16 @@ The same holds for all `n` wiped, which is a first start. These two are the limi
 | Formats | | Two messages, one journal record and the signing record gained fields. 0.3.0 cannot read them |
 
 The fault simulation's judge changed with the rule. It plays the operator's `trust` only when, by its own count, too few are intact. A rolled-back machine counts as up only beside `f + 1` that serve, or a quorum of others.
+
+## Results
+
+785 seeds from 10,000,000 on were run, on four successive builds. None was run on the last build but the two that had forked.
+
+| Failures | Seeds | Since |
+|---|---|---|
+| A fork | 10000716, 10000733 | Mended, as above |
+| A halt | 10000119 | Mended; it is now only late, at 87 s |
+| Late by 1 to 21 s after an outage, mostly on slow heights | 10000085, 10000407, 10000567, 10000727, 10000866 | Open |
+| Held to the checks of a calm run, though the plan had an outage | Five | The plan's label was wrong |
+
+Those plans roll machines back one after another, since snapshots of one moment are past what any design can see.
