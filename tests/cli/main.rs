@@ -75,6 +75,12 @@ impl Folder {
         text
     }
 
+    fn exit_code(&self, arguments: &str) -> i32 {
+        let mut command = Command::new(LATTICE);
+        let output = command.args(arguments.split(' ')).current_dir(&self.0).output().unwrap();
+        output.status.code().unwrap()
+    }
+
     #[track_caller]
     fn json(&self, arguments: &str, code: i32) -> Value {
         serde_json::from_str(&self.run(&format!("{arguments} --json"), code)).unwrap()

@@ -143,3 +143,13 @@ fn a_later_protocols_verdict_is_not_explained_by_todays_rule() {
     folder.says("explain 0 verdict.json", 0, "Validator 0 was not slashed: a later protocol");
     assert_eq!(folder.json("explain 0 verdict.json", 0)["bounds"], Value::Null);
 }
+
+#[test]
+#[should_panic(expected = "verify passed text that no proof covers")]
+fn known_issue_a_repeated_key_is_refused() {
+    let (folder, [verdict, ..]) = (folder(), three_verdicts());
+    let rest = verdict.to_string().split_off(1);
+    let rest = rest.strip_suffix('}').unwrap();
+    folder.write("twice", format!(r#"{{"version":{{"decision":"reject"}},{rest},"version":1}}"#));
+    assert_ne!(folder.exit_code("verify twice"), 0, "verify passed text that no proof covers");
+}
