@@ -5,7 +5,7 @@
 | Check | What it hid | Now | What then failed |
 |---|---|---|---|
 | The audit gave a backlog as long as its outage | "P5 held" after 83 s | A flat 60 s | `long-outage` and `long-split` |
-| The fault simulation gave a backlog time in proportion | A slower product got more time | A flat 60 s; 180 s outside the envelope, where there was no limit; a deadline before the healing in calm and rolling runs | Seeds 214 and 614, of 800 |
+| The fault simulation gave a backlog time in proportion | A slower product got more time | A flat 60 s; 180 s outside the envelope, where there was no limit; a deadline before the healing in calm and rolling runs | Seeds 214 and 614, of 800. Both pass since the door and the lane changed |
 | An outage that spanned a block's life made everyone count as faulty | Any rejection in it | No one counts | Nothing |
 | The reference's shift was read from the run's own estimates | A calibration bug excused itself | Only co-scaling from the start moves it, in both audits | Nothing |
 | The Python audit went by the genesis's rules, knew no rubber stamp, and took near backers on any network; the Rust audit never looked at backers | They disagreed | The same, with doctored records for each | Nothing |

@@ -38,6 +38,3 @@ A second tester then hid content in the first of two `version` keys: plain JSON 
 ## Cost
 
 A file with keys of one's own, or a page filtered in place, is now bad input. Verdicts, pages and proofs can never gain a key.
-
-**Still open.** A second tester (a model that wrote none of the code) found that of a repeated key only the last value is compared with what was read, so `verify` passes a file whose first `version` holds any text.
-A page's `total` is not checked either. No verdict's meaning could be changed so. Refusing repeated keys at any depth would mend the first; not tried. Test: `known_issue_a_repeated_key_is_refused`.

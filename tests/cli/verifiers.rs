@@ -145,8 +145,7 @@ fn a_later_protocols_verdict_is_not_explained_by_todays_rule() {
 }
 
 #[test]
-#[should_panic(expected = "verify passed text that no proof covers")]
-fn known_issue_a_repeated_key_is_refused() {
+fn a_repeated_key_is_refused() {
     let (folder, [verdict, ..]) = (folder(), three_verdicts());
     let rest = verdict.to_string().split_off(1);
     let rest = rest.strip_suffix('}').unwrap();
