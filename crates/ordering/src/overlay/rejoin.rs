@@ -39,6 +39,8 @@ pub enum Standing {
     Intact,
     /// It has joined and run ever since, so no disk can have been swapped under it. Or it is trusted.
     Sure,
+    /// It has its own record, and may yet hear that this was rolled back.
+    Listening,
 }
 
 /// Who has answered, this node included.
@@ -117,6 +119,7 @@ impl Rejoin {
             _ if forgotten.is_some() => Standing::Doubtful,
             Claim::Trusted if has_heard_enough => Standing::Sure,
             Claim::Own if has_heard_enough => Standing::Intact,
+            Claim::Own => Standing::Listening,
             Claim::Inherited if has_heard_all => Standing::Intact,
             Claim::First => Standing::First,
             _ => Standing::Doubtful,
@@ -131,9 +134,10 @@ impl Rejoin {
         // Disks go back together, and the last to have stopped have no witness among the others. So
         // a rollback casts doubt on those that merely look intact, unless they are what a power cut
         // leaves: a whole quorum.
-        let intact = if rolled_back == 0 || sure + intact >= rules.quorum() {
+        // Those that still listen may be about to own up to one, so they make up no quorum here.
+        let intact = if sure + intact >= rules.quorum() {
             intact
-        } else if all - rolled_back >= rules.quorum() {
+        } else if all - rolled_back - count(Standing::Listening) >= rules.quorum() {
             intact.saturating_sub(rolled_back)
         } else {
             0

@@ -62,7 +62,7 @@ impl Overlay {
         let [silent, in_doubt, intact] = [0, 1, 2].map(|rank| {
             let rank_of = |peer| match self.rejoin.answer_of(peer) {
                 None => 0,
-                Some(Standing::Doubtful | Standing::RolledBack) => 1,
+                Some(Standing::Doubtful | Standing::RolledBack | Standing::Listening) => 1,
                 Some(Standing::First | Standing::Intact) => 2,
                 Some(Standing::Sure) => 3,
             };

@@ -3,7 +3,7 @@
 use super::network::{ME, Network, PEERS, finalize};
 use crate::{
     Action, Answers, Ballot, Claim, Mark, Message, SigningRecord,
-    Standing::{self, Doubtful, First, Intact, RolledBack, Sure},
+    Standing::{self, Doubtful, First, Intact, Listening, RolledBack, Sure},
     fixtures::{certify, secret},
 };
 use lattice_protocol::{ValidatorId, VoteKind};
@@ -96,11 +96,22 @@ fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
         network.now += Duration::from_secs(10);
         network.step();
         answer(&mut network, &[(1, Doubtful), (2, Doubtful)]);
-        assert_eq!(told(&mut network).0, Doubtful);
+        assert_eq!(told(&mut network).0, if claim == Claim::Own { Listening } else { Doubtful });
         pass_seconds(&mut network, 4);
         assert_eq!(told(&mut network).0, after_a_quorum);
         answer(&mut network, &[(3, Doubtful)]);
         assert_eq!(told(&mut network).0, after_all);
+    }
+}
+
+#[test]
+fn peers_that_still_listen_make_up_no_quorum_beside_those_that_look_intact() {
+    for (later, joins) in [(RolledBack, false), (Intact, true)] {
+        let mut network = started(Claim::Own);
+        answer(&mut network, &[(1, Listening), (2, Listening), (3, Intact)]);
+        assert_eq!(network.overlay.joined(), None);
+        answer(&mut network, &[(1, later)]);
+        assert_eq!(network.overlay.joined().is_some(), joins);
     }
 }
 
@@ -119,7 +130,7 @@ fn only_its_own_later_signature_shows_a_node_that_it_was_rolled_back() {
 
     let mut network = started(Claim::Own);
     network.certify(Ballot::nullify(VOTED + 1));
-    assert_eq!(told(&mut network).0, Doubtful);
+    assert_eq!(told(&mut network).0, Listening);
     let ballot = *network.proposal(network.tickets(5)[0], 5, None, 1).ballot();
     network.certify(ballot);
     assert_eq!(told(&mut network).0, RolledBack);
@@ -138,7 +149,7 @@ fn an_eras_ending_and_a_mark_under_a_former_key_show_a_rollback_too() {
     assert_eq!(told(&mut enter(VOTED + 4, ME)).0, RolledBack);
 
     let mut network = enter(VOTED, 9);
-    assert_eq!(told(&mut network).0, Doubtful);
+    assert_eq!(told(&mut network).0, Listening);
     let mark = Mark::new(network.committee.id(), &secret(ME), VOTED + 1);
     answer_with(&mut network, 1, Doubtful, Some(mark));
     assert_eq!(told(&mut network).0, RolledBack);
