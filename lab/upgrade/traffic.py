@@ -50,9 +50,7 @@ class Traffic:
         if any(block["phase"] == "disputed" for block in served["blocks"]):
             return served
         for block in served["blocks"]:
-            # An objection to a block that is not yet backed only uses up the liar's turn.
-            is_due = block["phase"] == "checking" or not self.lies_about_good
-            if is_due and self.is_good[formats.place(block)] == self.lies_about_good:
+            if self.is_good[formats.place(block)] == self.lies_about_good:
                 lie = self.lie(self.rng.choice(self.liars), block)
                 threading.Thread(target=self.nodes.ask, args=(via, "/v1/reports", lie)).start()
         return None

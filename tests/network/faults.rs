@@ -90,6 +90,10 @@ fn none_of_a_backlog_of_more_than_a_minute_of_work_is_rejected() {
         promises.filter(|it| it["held"] == false).map(|it| &it["promise"]).collect();
     assert_eq!(broken, &["P5"][..is_late.into()], "{summary}");
     assert_eq!((&summary["verdicts"], &summary["good_rejected"]), (&240.into(), &0.into()));
+    // Each of those takes 0.4 s on three of the four lanes.
+    let blocks = run.lines("blocks.jsonl");
+    let backlog = blocks.iter().filter(|block| block["final_s"].as_f64().unwrap() > 12.0);
+    assert!(backlog.count() > 200, "{summary}");
 }
 
 #[test]

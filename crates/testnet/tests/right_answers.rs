@@ -2,6 +2,7 @@
 
 use lattice_testnet::{
     audit::Promise,
+    availability::time_with_quorum,
     plan::Plan,
     scenario::{BuiltIn, Scenario},
     sim::{Timing, simulate},
@@ -103,6 +104,10 @@ fn after_a_long_outage_new_blocks_keep_their_minute_and_no_good_one_is_rejected(
         let outage_s = heal_s as f64 - records.outages()[0].start;
         if work_ms == 450 {
             assert!(summary.longest_wait_after_heal_s.unwrap() < outage_s, "{summary}");
+            for block in &records.blocks {
+                let taken = block.taken_s.unwrap()..block.final_s.unwrap();
+                assert!(time_with_quorum(&records.outages(), taken) <= 60.0, "{block:?}");
+            }
         }
         assert_eq!(
             (summary.whole.verdicts, summary.whole.good_rejected),

@@ -200,6 +200,14 @@ fn a_little_company_does_not_settle_a_great_doubt_while_a_camp_could_slash() {
 }
 
 #[test]
+#[should_panic(expected = "it waited long beside a harmless camp")]
+fn known_issue_beside_a_harmless_camp_it_waits_less() {
+    let front = [&[200_000; 3][..], &[315_000, 200_000].repeat(40)].concat();
+    let waited_s = report(&mut Bench::with(&[]), among(seat(0, 200_000), FRONT, &front)).0;
+    assert!(waited_s <= 7, "it waited long beside a harmless camp: {waited_s} s");
+}
+
+#[test]
 fn a_very_noisy_machine_or_one_with_a_cold_first_test_block_approves_in_company() {
     let (mut wild, mut cold) = (Bench::with(&[]), Bench::with(&[]));
     wild.script().run_factors = [1.8, 0.55].repeat(20);

@@ -55,3 +55,24 @@ pub fn begin_record(
     let (mut store, found) = SigningStore::open(signing, network, me)?;
     Ok(store.save(encode(&decode(&found)?.0, Claim::Own))?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_store::MemorySigningDisk;
+
+    #[test]
+    fn a_copy_stays_in_doubt_through_saves_and_restarts_until_it_is_trusted() {
+        let (disk, network) = (Arc::<MemorySigningDisk>::default(), Digest::default());
+        let copy = Found::Doubtful(encode(&SigningRecord { voted: 7, lock: None }, Claim::Own));
+        let reopen = || SigningStore::open(disk.clone(), &network, 0).unwrap();
+        let mut kept = decode(&copy).unwrap();
+        for _ in 0..2 {
+            reopen().0.save(encode(&kept.0, kept.1)).unwrap();
+            kept = decode(&reopen().1).unwrap();
+            assert_eq!((kept.0.voted, kept.1), (7, Claim::Lost));
+        }
+        trust(disk.clone(), &network, 0).unwrap();
+        assert_eq!(decode(&reopen().1).unwrap().1, Claim::Trusted);
+    }
+}

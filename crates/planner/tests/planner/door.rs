@@ -77,6 +77,26 @@ fn new_blocks_overtake_one_that_cannot_but_it_keeps_some_turns() {
 }
 
 #[test]
+fn an_overtaken_backlog_goes_oldest_first_in_one_turn_of_sixteen() {
+    let mut full = Full::new();
+    (0..3).for_each(|slot| full.offer(0, slot, u64::from(300 - slot) * SECOND));
+    let next = |slot| {
+        full.offer(1, slot, 0);
+        full.next()
+    };
+    assert_eq!(Vec::from_iter((3..3 + 3 * 16).map(next).filter(|&slot| slot < 3)), [0, 1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "the last place went to a new block")]
+fn known_issue_a_busy_shards_last_place_goes_to_a_block_that_was_overtaken() {
+    let mut full = Full::new();
+    full.offer(0, 50, 300 * SECOND);
+    full.offer(0, 4_000_000, 0);
+    assert_eq!(full.next(), 50, "the last place went to a new block");
+}
+
+#[test]
 fn those_that_overtake_keep_their_order() {
     let mut full = Full::new();
     full.offer(0, 4_000_000, 300 * SECOND);
