@@ -233,6 +233,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "passes as the original")]
+    fn known_issue_a_file_that_is_overwritten_in_place_is_no_original() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("record");
+        fs::write(&path, b"later").unwrap();
+        std::thread::sleep(2 * COPIED_WITHIN);
+        fs::write(&path, b"older").unwrap();
+        assert!(!is_untouched(path.metadata().unwrap()), "a backup passes as the original");
+    }
+
+    #[test]
     fn only_a_record_is_opened_however_damaged() {
         let folder = tempfile::tempdir().unwrap();
         let opens = |name: &str, length: usize| {
