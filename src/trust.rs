@@ -16,8 +16,9 @@ use std::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 A node that is new, or was restored, moved or wiped, may have forgotten verdicts. So it waits until over
-a third of all validators answer that are intact. Start those if you can: then this command is not
-needed. Use it if too few are left, or to begin a new network's log while some validators stay down.
+a third of all validators answer that are intact: they have kept running, or are among two-thirds that
+have their own signing records. Start those if you can: then this command is not needed. Use it if too
+few are left, or to begin a new network's log while some validators stay down.
 
 It makes a stopped node count as intact. First start every node that you can, so that they compare
 their histories. Then take one at a time, those with the newest data first: stop it, run this with its

@@ -86,7 +86,7 @@ async fn a_restore_in_place_shows_though_it_deletes_the_stamp() {
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("for i in 0 1 2; do rm $i/*.signed.*; cp -a $i.old/. $i; done");
     (0..4).for_each(|node| homes.start(node));
-    homes.await_wait(1, 0).await;
+    homes.await_wait(0, 0).await;
     let log = homes.folder.read("log0");
     assert!(log.contains("the signing record is a copy"), "{log}");
 }

@@ -132,8 +132,10 @@ async fn a_restored_quorum_waits_for_the_node_that_remembers_and_its_operators_w
     assert!(homes.client(0).verdict(0, 2).await.is_err(), "neither found nor denied");
 
     homes.start(3);
-    homes.await_wait(1, 0).await;
+    homes.await_wait(0, 0).await;
     homes.trust(1);
+    homes.await_wait(1, 0).await;
+    homes.trust(2);
     homes.serve(2).await;
     homes.decide(3).await;
 }

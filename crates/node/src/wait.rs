@@ -47,7 +47,8 @@ impl fmt::Display for Wait {
                 write!(
                     f,
                     "the network waits for nodes whose memory is intact: it has {intact} of \
-                     {needed}, and the others that are up are new, restored, moved or wiped. "
+                     {needed}. Those that are new, restored, moved or wiped do not count, and those \
+                     that have restarted count only as a whole quorum. "
                 )?;
                 match silent {
                     0 => write!(f, "All have answered, so if this lasts, see"),

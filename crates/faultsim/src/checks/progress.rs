@@ -38,17 +38,12 @@ impl Losses {
         &self.in_doubt
     }
 
-    fn rolled_back(&self) -> usize {
-        self.in_doubt.intersection(&self.forgetful).count()
-    }
-
-    /// Whether the machines with their own records leave a quorum among the rest, or those that were
-    /// not rolled back are no quorum.
-    pub fn needs_trust(&self, plan: &Plan, honest: &[usize]) -> bool {
-        let spare = usize::from(plan.validators) - quorum_of(plan.validators);
-        let (quorum, intact) = (quorum_of(plan.validators), honest.len() - self.in_doubt.len());
-        intact < quorum
-            && (intact <= spare + self.rolled_back() || honest.len() - self.rolled_back() < quorum)
+    /// Whether the machines with their own records are no quorum, and those that have gone on
+    /// `serving` leave one among the rest. Nothing tells that from a rollback whose witnesses are gone.
+    pub fn needs_trust(&self, plan: &Plan, running: &[usize], serving: usize) -> bool {
+        let quorum = quorum_of(plan.validators);
+        let intact = running.iter().filter(|machine| !self.in_doubt.contains(machine));
+        intact.count() < quorum && serving <= usize::from(plan.validators) - quorum
     }
 
     pub fn behind(&self) -> &BTreeSet<usize> {
@@ -56,17 +51,12 @@ impl Losses {
     }
 
     /// A node that has lost its data counts as up once it has caught up, or while such nodes and
-    /// the faulty together number under `2q - n`. One that was rolled back counts twice there, and
-    /// not as up, unless over a third are `serving`: nothing tells it from several, of which some have
-    /// gone unseen.
+    /// the faulty together number under `2q - n`. If it has lost its record too, others must vouch.
     pub fn is_quorum_up(&self, plan: &Plan, running: &[usize], serving: usize) -> bool {
-        let spare = usize::from(plan.validators) - quorum_of(plan.validators);
-        let unseen = if serving > spare { 0 } else { self.rolled_back() };
-        let faulty = plan.liars() + self.behind.union(&self.forgetful).count() + unseen;
+        let faulty = plan.liars() + self.behind.union(&self.forgetful).count();
         let all_count = faulty <= fault_budget(plan.validators);
         let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
-        up.count() >= quorum_of(plan.validators)
-            && running.len() >= quorum_of(plan.validators) + unseen
+        up.count() >= quorum_of(plan.validators) && !self.needs_trust(plan, running, serving)
     }
 }
 

@@ -8,7 +8,7 @@ use lattice_testnet::conduct::false_version;
 use rand::{RngExt, seq::IndexedRandom};
 
 const STANDINGS: [Standing; 5] =
-    [Standing::First, Standing::Doubtful, Standing::RolledBack, Standing::Intact, Standing::Sure];
+    [Standing::First, Standing::Doubtful, Standing::Own, Standing::Intact, Standing::Sure];
 
 impl Liar {
     pub(super) fn forge(&mut self, mut message: Message) -> Message {

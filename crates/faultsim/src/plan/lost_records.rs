@@ -12,6 +12,8 @@ use rand::{
 pub const HISTORY_BY: Millis = 5000;
 /// From this seed on, records are lost or rolled back on any number of machines.
 pub const ANY_LOSS_FROM_SEED: u64 = 10_000_000;
+/// From this one on, rollbacks and other losses come together.
+pub const MIXED_FROM_SEED: u64 = ANY_LOSS_FROM_SEED + 1000;
 /// Each machine that is rolled back has then seen the one before it vote again.
 const BACKUPS_APART: Millis = 15_000;
 const LOSSES: [Aftermath; 6] = {
@@ -70,9 +72,13 @@ impl Plan {
         };
         let (lag_from, is_rollback) = (2 * HISTORY_BY, rng.random() && losers.len() <= 6);
         let (mut faults, mut at) = (Vec::new(), lag_from + rng.random_range(0..5000));
+        let mut rolled_back = if is_rollback { losers } else { &[] };
+        if self.seed >= MIXED_FROM_SEED {
+            rolled_back = &losers[..rng.random_range(0..=losers.len().min(6))];
+        }
         for &machine in losers {
             faults.push((at, Fault::Backup(machine)));
-            if is_rollback {
+            if rolled_back.contains(&machine) {
                 faults
                     .push((at, crash(machine, *[Kill, MovedMachine].choose(rng).expect("two"), 0)));
                 at += BACKUPS_APART;
@@ -81,7 +87,8 @@ impl Plan {
         at += rng.random_range(5000..15_000);
         for &machine in losers {
             let lost = *[CopiedMachine, EmptyMachine, LostRecord].choose(rng).expect("three");
-            let aftermath = if is_rollback { Aftermath::RestoredMachine } else { lost };
+            let aftermath =
+                if rolled_back.contains(&machine) { Aftermath::RestoredMachine } else { lost };
             faults.push((at, crash(machine, aftermath, 2000)));
         }
         faults.extend(

@@ -78,6 +78,23 @@ fn moves_that_are_called_off_replace_no_verdict() {
     }
 }
 
+/// Machine 2 lags, and 1 goes back to an old disk. Of those that have seen it vote since, 0 loses its
+/// record and 3 is down.
+#[test]
+fn an_old_disk_beside_a_lost_record_and_a_laggard_replaces_no_verdict() {
+    for loss in [EmptyMachine, CopiedMachine] {
+        let faults = vec![
+            (6000, crash(2, Kill, 24_000)),
+            (8000, Fault::Backup(0)),
+            (8000, Fault::Backup(1)),
+            (29_000, crash(0, loss, 1000)),
+            (29_000, crash(1, RestoredMachine, 1000)),
+            (29_000, crash(3, Kill, FOR_GOOD)),
+        ];
+        assert_eq!(run(&plan(4, 50_000, faults)).unwrap().outcome, Outcome::Trusted);
+    }
+}
+
 #[test]
 fn the_last_of_a_running_quorum_goes_on_after_it_is_rolled_back() {
     let mut plan = brink(20_000, 0, RestoredMachine);

@@ -14,7 +14,11 @@ const TRUSTED_APART: Millis = 6000;
 impl World<'_> {
     /// Does nothing, and returns false, if the network must go on without it.
     pub(super) fn trust_if_too_few_are_intact(&mut self) -> Result<bool> {
-        if !self.losses.needs_trust(self.plan, &self.healed) {
+        let is_ready = |&&index: &&usize| {
+            self.machines[index].serving().is_some_and(|process| process.handle.is_ready())
+        };
+        let serving = self.healed.iter().filter(is_ready).count();
+        if !self.losses.needs_trust(self.plan, &self.healed, serving) {
             return Ok(false);
         }
         self.pass(WATCHED_FOR)?;

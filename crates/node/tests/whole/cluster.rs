@@ -159,6 +159,11 @@ impl Cluster {
         machine.process = Some((handle, tokio::spawn(running.run())));
     }
 
+    pub fn trust(&self, node: usize) {
+        let signing = self.machines[node].signing.clone();
+        lattice_node::trust(signing, self.committee.id(), node as ValidatorId).unwrap();
+    }
+
     pub fn kill(&mut self, node: usize) {
         let machine = &mut self.machines[node];
         let (_, task) = machine.process.take().unwrap();

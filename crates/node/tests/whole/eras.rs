@@ -460,6 +460,8 @@ async fn a_node_that_rejoins_as_an_era_ends_is_in_doubt_about_the_next() {
     [0, 1, 3].into_iter().for_each(|node| cluster.kill(node));
     cluster.machines[0] = Machine::default();
     cluster.machines[3] = std::mem::take(&mut kept.lock().unwrap());
+    // Their records are whole, so the word is true. Two that were stopped do not count without it.
+    [2, 3].into_iter().for_each(|node| cluster.trust(node));
     [0, 2, 3].into_iter().for_each(|node| cluster.start(node, None));
     pass(60).await;
     assert_eq!(cluster.era(0), 1);
@@ -469,6 +471,7 @@ async fn a_node_that_rejoins_as_an_era_ends_is_in_doubt_about_the_next() {
     pass(60).await;
     assert!(!cluster.node(0).is_ready(), "it has begun era 1 again");
 
+    cluster.trust(1);
     cluster.start(1, None);
     pass(60).await;
     cluster.assert_grows(&[0, 1, 2, 3]).await;

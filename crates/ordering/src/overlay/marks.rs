@@ -61,10 +61,12 @@ impl Overlay {
         self.marks.held.extend(marks.into_iter().map(|(peer, mark)| (peer, (mark, 0))));
     }
 
-    /// Once this run has saved a vote, so that the mark tells it from every earlier run.
+    /// Once this run has saved a vote, so that the mark tells it from every earlier run. And anew under
+    /// each key, since a disk that goes back may never hold those in between.
     pub(super) fn leave_mark_if_due(&mut self, now: Instant) {
         let Marks { covered, sent, next, .. } = &mut self.marks;
-        if *sent < TIMES_SENT && now >= *next && self.saved_voted > *covered {
+        let has_voted = self.saved_voted > (*covered).max(self.committee.first_view() - 1);
+        if *sent < TIMES_SENT && now >= *next && has_voted {
             (*sent, *next) = (*sent + 1, now + MARK_REPEATED_AFTER);
             let mark = Mark::new(self.committee.id(), &self.secret, self.saved_voted);
             self.send(self.others().collect(), Message::Mark(mark));
@@ -91,6 +93,7 @@ impl Overlay {
     pub(super) fn check_last_era(&mut self, secret: Secret, ending: &Quorum) {
         if secret.seed() != self.secret.seed() {
             self.marks.former_keys.push(secret);
+            self.marks.sent = 0;
         }
         // A new operator has no vote yet, and the seat's signature is its predecessor's.
         if self.marks.covered > 0 {

@@ -3,6 +3,10 @@
 //! A finalization rests on a quorum's locks. Only a node that has all of its own can say that the log
 //! got no further, so the answers must include such a node from every possible quorum. No node is
 //! taken for one without evidence, and a node that lacks it waits.
+//!
+//! A disk that has gone back in time looks like any other, and its witnesses may be down or wiped. So
+//! a node that has been stopped is believed only if it is one of what a power cut leaves: a whole
+//! quorum with their own records, which have checked theirs against its disk, as it has against theirs.
 
 use crate::{Progress, term::last_view_of_term};
 use lattice_protocol::{Rules, ValidatorId};
@@ -32,15 +36,24 @@ pub enum Claim {
 pub enum Standing {
     /// It may understate.
     Doubtful,
-    RolledBack,
     /// It is to begin the log, and is believed only by those who know no height either.
     First,
-    /// It has its own record, and no peer that it has heard knows better.
+    /// It has its own record, and neither the asker nor any other that it has heard knows better.
+    Own,
+    /// The same, and a whole quorum has said as much to it.
     Intact,
     /// It has joined and run ever since, so no disk can have been swapped under it. Or it is trusted.
     Sure,
-    /// It has its own record, and may yet hear that this was rolled back.
-    Listening,
+}
+
+impl Standing {
+    fn is_believed(self, ours: Progress) -> bool {
+        match self {
+            Self::Doubtful | Self::Own => false,
+            Self::First => ours.notarized == 0,
+            Self::Intact | Self::Sure => true,
+        }
+    }
 }
 
 /// Who has answered, this node included.
@@ -109,41 +122,43 @@ impl Rejoin {
     }
 
     /// This node's own.
-    pub fn standing(&self, claim: Claim, outlook: Outlook) -> Standing {
+    fn standing(&self, claim: Claim, outlook: Outlook) -> Standing {
         let Self::Asking { answers, forgotten } = self else { return Standing::Sure };
         let (rules, heard) = (outlook.rules, answers.len() + 1);
         let has_heard_all = heard == usize::from(rules.validators);
         let has_heard_enough = has_heard_all || (heard >= rules.quorum() && outlook.has_listened);
+        let is_backing = |it: &&Standing| **it == Standing::Own || it.is_believed(outlook.ours);
+        let is_backed = answers.values().filter(is_backing).count() + 1 >= rules.quorum();
+        let own = if is_backed { Standing::Intact } else { Standing::Own };
         match claim {
-            Claim::RolledBack => Standing::RolledBack,
             _ if forgotten.is_some() => Standing::Doubtful,
             Claim::Trusted if has_heard_enough => Standing::Sure,
-            Claim::Own if has_heard_enough => Standing::Intact,
-            Claim::Own => Standing::Listening,
-            Claim::Inherited if has_heard_all => Standing::Intact,
+            Claim::Own if has_heard_enough => own,
+            Claim::Inherited if has_heard_all => own,
             Claim::First => Standing::First,
             _ => Standing::Doubtful,
         }
     }
 
-    fn count(&self, own: Standing, Outlook { rules, ours, .. }: Outlook) -> Option<Answers> {
+    /// What this node tells `asker`. One that it has not heard, or that has come further since, may
+    /// hold the very signature that shows its record to be old.
+    pub fn standing_before(
+        &self,
+        (asker, theirs): (ValidatorId, Progress),
+        claim: Claim,
+        outlook: Outlook,
+    ) -> Standing {
+        let has_heard = self.answer_of(asker).is_some() && !theirs.is_ahead_of(&outlook.ours);
+        match self.standing(claim, outlook) {
+            Standing::Own | Standing::Intact if !has_heard => Standing::Doubtful,
+            standing => standing,
+        }
+    }
+
+    fn count(&self, own: Standing, Outlook { ours, .. }: Outlook) -> Option<Answers> {
         let Self::Asking { answers, .. } = self else { return None };
-        let count = |of| answers.values().chain([&own]).filter(|&&it| it == of).count();
-        let (all, rolled_back) = (answers.len() + 1, count(Standing::RolledBack));
-        let (sure, intact) = (count(Standing::Sure), count(Standing::Intact));
-        // Disks go back together, and the last to have stopped have no witness among the others. So
-        // a rollback casts doubt on those that merely look intact, unless they are what a power cut
-        // leaves: a whole quorum.
-        // Those that still listen may be about to own up to one, so they make up no quorum here.
-        let intact = if sure + intact >= rules.quorum() {
-            intact
-        } else if all - rolled_back - count(Standing::Listening) >= rules.quorum() {
-            intact.saturating_sub(rolled_back)
-        } else {
-            0
-        };
-        let first = if ours.notarized == 0 { count(Standing::First) } else { 0 };
-        Some(Answers { all, intact: sure + intact + first })
+        let intact = answers.values().chain([&own]).filter(|it| it.is_believed(ours)).count();
+        Some(Answers { all: answers.len() + 1, intact })
     }
 
     /// During the first round.
@@ -169,7 +184,7 @@ impl Rejoin {
         let knows_its_votes = match claim {
             Claim::Own | Claim::Trusted => true,
             Claim::First => ours.notarized == 0,
-            Claim::Inherited | Claim::Lost | Claim::RolledBack => own == Standing::Intact,
+            Claim::Inherited | Claim::Lost | Claim::RolledBack => own != Standing::Doubtful,
         };
         if is_new || knows_its_votes || forgotten.is_some() {
             let voted = forgotten.unwrap_or(ours.view);

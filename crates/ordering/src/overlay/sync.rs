@@ -62,7 +62,7 @@ impl Overlay {
         let [silent, in_doubt, intact] = [0, 1, 2].map(|rank| {
             let rank_of = |peer| match self.rejoin.answer_of(peer) {
                 None => 0,
-                Some(Standing::Doubtful | Standing::RolledBack | Standing::Listening) => 1,
+                Some(Standing::Doubtful | Standing::Own) => 1,
                 Some(Standing::First | Standing::Intact) => 2,
                 Some(Standing::Sure) => 3,
             };
@@ -94,7 +94,7 @@ impl Overlay {
     pub(super) fn on_ask(&mut self, from: ValidatorId, nonce: u64, theirs: Progress, now: Instant) {
         let quorums = self.certificates.beyond(theirs).into_iter().cloned().collect();
         let (progress, mark) = (self.progress(), self.marks.of(from));
-        let standing = self.rejoin.standing(self.claim, self.outlook());
+        let standing = self.rejoin.standing_before((from, theirs), self.claim, self.outlook());
         self.send(vec![from], Message::Answer { nonce, progress, quorums, standing, mark });
         // In a new network this may be the last validator, for whom all have been waiting.
         let awaits_all = self.claim == Claim::Lost && progress.notarized == 0;

@@ -3,6 +3,7 @@ mod extremes;
 mod guards;
 mod liveness;
 mod network;
+mod pasts;
 mod rejoin;
 mod safety;
 mod tally;

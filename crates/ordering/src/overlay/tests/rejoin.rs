@@ -3,7 +3,7 @@
 use super::network::{ME, Network, PEERS, finalize};
 use crate::{
     Action, Answers, Ballot, Claim, Mark, Message, SigningRecord,
-    Standing::{self, Doubtful, First, Intact, Listening, RolledBack, Sure},
+    Standing::{self, Doubtful, First, Intact, Own, Sure},
     fixtures::{certify, secret},
 };
 use lattice_protocol::{ValidatorId, VoteKind};
@@ -86,17 +86,15 @@ fn an_empty_log_begins_once_all_have_answered_or_on_operators_word() {
 
 #[test]
 fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
-    for (claim, after_a_quorum, after_all) in [
-        (Claim::Own, Intact, Intact),
-        (Claim::Trusted, Sure, Sure),
-        (Claim::Inherited, Doubtful, Intact),
-    ] {
+    for (claim, after_a_quorum, after_all) in
+        [(Claim::Own, Own, Own), (Claim::Trusted, Sure, Sure), (Claim::Inherited, Doubtful, Own)]
+    {
         let mut network = started(claim);
         // It has spent this on its journal, and not on listening.
         network.now += Duration::from_secs(10);
         network.step();
         answer(&mut network, &[(1, Doubtful), (2, Doubtful)]);
-        assert_eq!(told(&mut network).0, if claim == Claim::Own { Listening } else { Doubtful });
+        assert_eq!(told(&mut network).0, Doubtful);
         pass_seconds(&mut network, 4);
         assert_eq!(told(&mut network).0, after_a_quorum);
         answer(&mut network, &[(3, Doubtful)]);
@@ -106,13 +104,23 @@ fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
 
 #[test]
 fn peers_that_still_listen_make_up_no_quorum_beside_those_that_look_intact() {
-    for (later, joins) in [(RolledBack, false), (Intact, true)] {
+    for (later, joins) in [(Doubtful, false), (Own, true)] {
         let mut network = started(Claim::Own);
-        answer(&mut network, &[(1, Listening), (2, Listening), (3, Intact)]);
+        answer(&mut network, &[(1, Doubtful), (2, Doubtful), (3, Intact)]);
         assert_eq!(network.overlay.joined(), None);
         answer(&mut network, &[(1, later)]);
         assert_eq!(network.overlay.joined().is_some(), joins);
     }
+}
+
+#[test]
+fn a_node_vouches_for_its_record_only_to_a_peer_whose_evidence_it_has_seen() {
+    let mut network = started(Claim::Own);
+    answer(&mut network, &[(2, Own), (3, Own)]);
+    pass_seconds(&mut network, 4);
+    assert_eq!(told(&mut network).0, Doubtful);
+    answer(&mut network, &[(1, Doubtful)]);
+    assert_eq!(told(&mut network).0, Intact);
 }
 
 #[test]
@@ -122,18 +130,18 @@ fn only_its_own_later_signature_shows_a_node_that_it_was_rolled_back() {
     let [forged, old, later] = [mark(1, VOTED + 1), mark(ME, VOTED), mark(ME, VOTED + 1)];
     for harmless in [forged, old] {
         PEERS.iter().for_each(|&peer| _ = answer_with(&mut network, peer, Doubtful, harmless));
-        assert_eq!(told(&mut network).0, Intact);
+        assert_eq!(told(&mut network).0, Own);
     }
     let actions = answer_with(&mut network, 1, Doubtful, later);
     assert!(matches!(actions[..], [Action::MakeDurable(_, Some((_, Claim::RolledBack)))]));
-    assert_eq!(told(&mut network).0, RolledBack);
+    assert_eq!(told(&mut network).0, Doubtful);
 
     let mut network = started(Claim::Own);
     network.certify(Ballot::nullify(VOTED + 1));
-    assert_eq!(told(&mut network).0, Listening);
+    assert_eq!(network.overlay.claim, Claim::Own);
     let ballot = *network.proposal(network.tickets(5)[0], 5, None, 1).ballot();
     network.certify(ballot);
-    assert_eq!(told(&mut network).0, RolledBack);
+    assert_eq!(network.overlay.claim, Claim::RolledBack);
 }
 
 #[test]
@@ -146,13 +154,13 @@ fn an_eras_ending_and_a_mark_under_a_former_key_show_a_rollback_too() {
         network.overlay.take_actions();
         network
     };
-    assert_eq!(told(&mut enter(VOTED + 4, ME)).0, RolledBack);
+    assert_eq!(enter(VOTED + 4, ME).overlay.claim, Claim::RolledBack);
 
     let mut network = enter(VOTED, 9);
-    assert_eq!(told(&mut network).0, Listening);
+    assert_eq!(network.overlay.claim, Claim::Own);
     let mark = Mark::new(network.committee.id(), &secret(ME), VOTED + 1);
     answer_with(&mut network, 1, Doubtful, Some(mark));
-    assert_eq!(told(&mut network).0, RolledBack);
+    assert_eq!(network.overlay.claim, Claim::RolledBack);
 }
 
 #[test]
@@ -176,46 +184,28 @@ fn a_node_leaves_a_mark_once_it_has_voted_and_keeps_one_of_each_peer_in_a_view()
 }
 
 #[test]
-fn each_rollback_that_shows_casts_doubt_on_one_node_that_has_been_stopped() {
-    let mut network = started(Claim::Lost);
-    answer(&mut network, &[(1, RolledBack), (2, Intact), (3, Sure)]);
-    assert_eq!(network.overlay.answers(), Some(Answers { all: 4, intact: 1 }));
-    answer(&mut network, &[(2, Sure)]);
-    assert_eq!(network.overlay.answers(), None);
+fn a_node_leaves_its_mark_anew_under_a_new_key() {
+    let mut network = Network::joined(<_>::default());
+    network.certify(Ballot::nullify(1));
+    let ballot = network.propose(5, None, 1);
+    network.votes();
+    pass_seconds(&mut network, 5);
+    let ending = certify(&network.committee, 3, finalize(ballot));
+    network.overlay.enter(network.committee.clone(), secret(9), &ending, network.now);
+    let mark = Message::Mark(Mark::new(network.committee.id(), &secret(9), network.saved.voted));
+    assert!(pass_seconds(&mut network, 1).contains(&(1, mark)));
 }
 
 #[test]
-fn a_quorum_of_stopped_nodes_does_not_do_if_it_needs_one_that_was_rolled_back() {
+fn nodes_that_were_stopped_are_believed_only_as_a_whole_quorum() {
     let mut network = Network::starting_among(7, <_>::default(), Claim::Own);
-    answer(&mut network, &[(1, RolledBack), (2, Intact), (3, Intact), (4, Intact)]);
+    answer(&mut network, &[(1, Doubtful), (2, Own), (3, Own), (4, Own)]);
     pass_seconds(&mut network, 4);
     assert_eq!(network.overlay.answers(), Some(Answers { all: 5, intact: 0 }));
-    answer(&mut network, &[(5, Intact)]);
+    answer(&mut network, &[(5, Own)]);
+    assert_eq!(network.overlay.answers(), Some(Answers { all: 6, intact: 1 }));
+    answer(&mut network, &[(2, Intact), (3, Intact)]);
     assert!(network.overlay.joined().is_some());
-}
-
-#[test]
-fn a_whole_quorum_of_intact_nodes_goes_on_however_many_others_were_rolled_back() {
-    let mut network = Network::starting_among(6, <_>::default(), Claim::Own);
-    answer(
-        &mut network,
-        &[(1, RolledBack), (2, RolledBack), (3, Intact), (4, Intact), (5, Intact)],
-    );
-    assert!(network.overlay.joined().is_some());
-}
-
-#[test]
-fn liars_within_the_budget_hold_no_one_up_by_confessing_a_rollback() {
-    for validators in 4..40 {
-        let mut network = Network::starting_among(validators, <_>::default(), Claim::Own);
-        let quorum = network.committee.rules().quorum() as u16;
-        let liars = (quorum..validators).take((2 * quorum - validators - 1).into());
-        let answers =
-            liars.map(|liar| (liar, RolledBack)).chain((1..quorum).map(|it| (it, Intact)));
-        answer(&mut network, &Vec::from_iter(answers));
-        pass_seconds(&mut network, 4);
-        assert!(network.overlay.joined().is_some(), "{validators} validators");
-    }
 }
 
 #[test]
