@@ -159,10 +159,10 @@ def serve(args: argparse.Namespace) -> None:
     """Runs one validator. It stands in for the chain's data layer too: it hands the validator each
     module when the block's case says so, and deletes it after the verdict."""
     plan, home = read_plan(args.dir), args.dir / str(args.index)
-    host, is_liar = plan["hosts"][args.index], args.index < plan["liars"]
+    host = plan["hosts"][args.index]
     api = api_of(host)
     listen = host if api == host else f"0.0.0.0:{host.rpartition(':')[2]}"
-    node = [args.bin / ("wasm-liar" if is_liar else "wasm-chain"), "node", "--key", "validator.key"]
+    node = [args.bin / "wasm-chain", "node", "--key", "validator.key"]
     genesis = ["--genesis", "../genesis.json"]
     blocks = {(block["shard"], block["slot"]): block for block in plan["blocks"]}
     first_seen: dict[tuple[int, int], float] = {}
@@ -173,8 +173,6 @@ def serve(args: argparse.Namespace) -> None:
     for block in blocks.values():
         if CASES[block["case"]].data == "early":
             module(block).write_bytes(bytes.fromhex(block["module"]))
-        if CASES[block["case"]].lie and is_liar:
-            module(block).with_suffix(".lie").touch()
     follow = [args.bin / "wasm-follow", f"http://{api}", *genesis]
     with (
         running(
@@ -219,7 +217,15 @@ def produce(args: argparse.Namespace) -> None:
     def decide(block: Json) -> None:
         began, place = time.monotonic(), (block["shard"], block["slot"])
         flags = [f"--{key}={block[key]}" for key in ("shard", "slot", "units", "salt", "result")]
-        run(chain, "submit", "--key=producer.key", "--no-wait", "--node", api, *flags, cwd=args.dir)
+        submit = [chain, "submit", "--key=producer.key", "--no-wait", "--node", api]
+        vouches = [
+            [args.bin / "wasm-liar", f"--node=http://{api}", f"--validator={liar}"]
+            + [f"--key={liar}/validator.key"]
+            for liar in (liars if CASES[block["case"]].lie else [])
+        ]
+        # The liars are in league with the producer, so their vouches go with its block.
+        with ThreadPoolExecutor() as league:
+            list(league.map(lambda words: run(*words, *flags, cwd=args.dir), [*vouches, submit]))
         while not (verdict := read_verdicts(args.dir / str(index) / "verdicts.jsonl").get(place)):
             if time.monotonic() - began > PATIENCE_S:
                 sys.exit(f"{block['case']} {place}: no verdict")

@@ -1,53 +1,78 @@
-//! For tests: a validator that vouches for a block without running it, if the producer has left it
-//! a `.lie` file beside the module.
+//! For tests: signs a vouch for a block without running it, and sends it until the log has an
+//! answer. A node cannot be made to do that, since its lane signs only what other voices bear out.
 
-use lattice::{Block, Digest, Executor, LocalError, RunState};
-use wasm_chain::{Run, Vm, module_path};
+use anyhow::Context;
+use clap::Parser;
+use lattice::{Block, Digest};
+use lattice_api::{
+    client::Client,
+    wire::{ErrorCode, Outcome},
+};
+use lattice_protocol::{Committee, Finding, HexBytes, Reading, Report, Secret};
+use serde::{Deserialize, de::DeserializeOwned};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-#[derive(Default)]
-struct Liar(Vm);
+const LIE: Reading = Reading {
+    finding: Finding::Valid,
+    time_us: 200_000,
+    ratio_ppm: 1_000_000,
+    probe_ns: 1_000_000,
+};
+/// Short, so that the vouch is logged before the honest validators have refused the block.
+const POLL: Duration = Duration::from_millis(25);
 
-impl Executor for Liar {
-    /// With the result to pretend.
-    type Run = (Run, Option<Digest>);
-
-    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
-        if module_path(&block.salt).with_extension("lie").exists() {
-            let stand_in = self.0.test_block().ok_or("no test block")?;
-            return Ok((self.0.begin(&Block { units: u64::MAX, ..stand_in })?, Some(block.result)));
-        }
-        Ok((self.0.begin(block)?, None))
-    }
-
-    fn load(&mut self, (run, _): &mut Self::Run) -> Result<bool, LocalError> {
-        self.0.load(run)
-    }
-
-    fn advance(&mut self, (run, _): &mut Self::Run, units: u64) -> Result<(), LocalError> {
-        self.0.advance(run, units)
-    }
-
-    fn fuel(&self, (run, _): &Self::Run) -> Option<u64> {
-        self.0.fuel(run)
-    }
-
-    fn state(&self, (run, _): &Self::Run) -> RunState {
-        self.0.state(run)
-    }
-
-    fn result(&mut self, (run, lie): &Self::Run) -> Digest {
-        lie.unwrap_or_else(|| self.0.result(run))
-    }
-
-    fn probe(&mut self) {
-        self.0.probe();
-    }
-
-    fn test_block(&mut self) -> Option<Block> {
-        self.0.test_block()
-    }
+#[derive(Parser)]
+struct Args {
+    #[arg(long)]
+    node: String,
+    #[arg(long)]
+    validator: u16,
+    #[arg(long)]
+    key: PathBuf,
+    #[arg(long, default_value = "genesis.json")]
+    genesis: PathBuf,
+    #[arg(long)]
+    shard: u16,
+    #[arg(long)]
+    slot: u32,
+    #[arg(long)]
+    units: u64,
+    #[arg(long)]
+    salt: Digest,
+    #[arg(long)]
+    result: Digest,
 }
 
-fn main() -> std::process::ExitCode {
-    lattice::main_with(Liar::default)
+#[derive(Deserialize)]
+struct KeyFile {
+    secret: HexBytes<32>,
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(serde_json::from_slice(&bytes)?)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    let Args { node, validator, key, genesis, shard, slot, units, salt, result } = Args::parse();
+    let (committee, client) = (Committee::new(read(&genesis)?)?, Client::new(&node));
+    let block = Block { shard, slot, units, salt, result }.reference();
+    let secret = Secret::from_seed(read::<KeyFile>(&key)?.secret);
+    let vouch = secret.sign(committee.id(), Report { validator, block, reading: LIE });
+    loop {
+        match client.submit_report(&vouch).await {
+            Ok(receipt) if receipt.status != Outcome::Pending => return Ok(()),
+            Err(error)
+                if !error.is_transient() && error.code() != Some(ErrorCode::UnknownBlock) =>
+            {
+                return Err(error.into());
+            }
+            _ => tokio::time::sleep(POLL).await,
+        }
+    }
 }
