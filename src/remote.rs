@@ -2,10 +2,7 @@
 
 use crate::exit::Unavailable;
 use anyhow::ensure;
-use lattice_api::{
-    client::{Client, ClientError},
-    wire::ErrorCode,
-};
+use lattice_api::client::{Client, ClientError};
 use lattice_protocol::{Digest, Succession};
 use std::{
     cell::Cell,
@@ -63,19 +60,9 @@ pub async fn follow(client: &Client, succession: &mut Succession) -> Result<(), 
     }
 }
 
-/// Returns once the node has all that was final anywhere when this began. One that is cut off
-/// says nothing of it, and another may be a height behind, so only new heights show that.
+/// Returns once the node has all that was final anywhere when this began.
 pub async fn await_news(client: &Client) -> Result<(), ClientError> {
-    let height = async || {
-        let status = client.status().await?;
-        match status.fork.filter(|fork| fork.is_outrun) {
-            Some(fork) => Err(ErrorCode::Forked.because(fork).into()),
-            None => Ok(status.ready.then_some(status.height)),
-        }
-    };
-    let first = repeat(ClientError::is_transient, height).await?;
-    let later = async || Ok(height().await?.filter(|&height| height >= first + 2));
-    repeat(ClientError::is_transient, later).await.map(drop)
+    persist(async || client.current_status().await).await.map(drop)
 }
 
 pub async fn check_network(client: &Client, ours: &Digest) -> anyhow::Result<()> {

@@ -221,6 +221,11 @@ impl Client {
         json(self.get("/v1/status")).await
     }
 
+    /// Given once the node has all that was final anywhere when it was asked.
+    pub async fn current_status(&self) -> Result<Status, ClientError> {
+        json(self.get("/v1/status?current=true")).await
+    }
+
     pub async fn genesis(&self) -> Result<Genesis, ClientError> {
         json(self.get("/v1/genesis")).await
     }

@@ -14,8 +14,6 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a receipt is held back in the hope of a final answer.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A node that was paused first reads what came meanwhile, and the heights in that are old ones.
-pub const BACKLOG_TIME: Duration = Duration::from_millis(250);
 pub const EVENT_KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 /// Each address's allowance. Points bound its requests, and the CPU share their work.

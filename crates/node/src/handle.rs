@@ -3,6 +3,7 @@
 use crate::{
     Fork, Outdated, Wait,
     chain::Stakes,
+    horizon::Horizon,
     petitions,
     timers::{LONGEST_REFRESH, ROLL_CALL_LASTS},
 };
@@ -136,6 +137,8 @@ pub struct Handle {
     /// Each of its receivers is an [`Attention`].
     is_deferring: watch::Sender<bool>,
     awaited: Arc<Notify>,
+    /// The node asks its peers for a new one while this has receivers.
+    horizon: watch::Sender<Option<Horizon>>,
 }
 
 impl Handle {
@@ -173,6 +176,7 @@ impl Handle {
             submissions,
             is_deferring: watch::Sender::new(false),
             awaited: Arc::default(),
+            horizon: watch::Sender::new(None),
         };
         (handle, inbox)
     }
@@ -270,6 +274,26 @@ impl Handle {
     /// Resolves when a client waits in [`Self::attend`].
     pub(crate) async fn awaited(&self) {
         self.awaited.notified().await;
+    }
+
+    /// A view above which nothing was final anywhere when this was called. It takes answers from a
+    /// quorum, and so as long as an outage.
+    pub async fn horizon(&self) -> u64 {
+        let (called, mut found) = (Instant::now(), self.horizon.subscribe());
+        loop {
+            found.changed().await.expect("the handle keeps the channel open");
+            if let Some(horizon) = found.borrow().filter(|horizon| horizon.at >= called) {
+                return horizon.view;
+            }
+        }
+    }
+
+    pub(crate) fn is_horizon_awaited(&self) -> bool {
+        self.horizon.receiver_count() > 0
+    }
+
+    pub(crate) fn show_horizon(&self, horizon: Horizon) {
+        self.horizon.send_replace(Some(horizon));
     }
 
     pub fn settled(&self) -> Arc<Settled> {

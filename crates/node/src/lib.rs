@@ -13,6 +13,7 @@ mod courier;
 mod error;
 mod fork;
 mod handle;
+mod horizon;
 mod line;
 mod log_time;
 mod memory;

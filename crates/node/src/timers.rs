@@ -52,6 +52,13 @@ pub const POOL_WATCHED_EVERY: Duration = ms(25);
 /// On a slow network a vote waits so long at most for the lane's answers. Most blocks take less.
 pub const LONGEST_FOR_LANE: Duration = secs(1);
 
+// Asking how far the log has got.
+
+/// Between questions to one peer. Any client can make a node ask.
+pub const QUESTIONS_APART: Duration = ticks(3);
+/// The same for each validator, so that a large network's questions cost no more a second.
+pub const QUESTIONS_APART_EACH: Duration = ms(2);
+
 // Eras and seats.
 
 /// Between comparisons of eras with one peer.

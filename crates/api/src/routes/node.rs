@@ -1,11 +1,15 @@
 //! What a node says about itself. These answer while it is catching up, too.
 
-use super::extract::{NoKeys, Query};
+use super::{
+    extract::{NoKeys, Query},
+    receipts::{UNSURE, current},
+};
 use crate::{
     history::History,
+    limits::RECEIPT_TIMEOUT,
     metrics,
     state::Api,
-    wire::{Health, HealthReport, Status, ValidatorEntry},
+    wire::{ErrorBody, ErrorCode, Health, HealthReport, Status, ValidatorEntry},
 };
 use axum::{
     Json,
@@ -14,13 +18,34 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use lattice_protocol::Genesis;
+use serde::Deserialize;
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StatusQuery {
+    /// Answer only once the node has all that was final anywhere when the request came.
+    #[serde(default)]
+    #[param(default = false)]
+    current: bool,
+}
 
 /// Progress, resource use, and the margin to a slashing bound
-#[utoipa::path(get, path = "/v1/status", tag = "node",
+#[utoipa::path(get, path = "/v1/status", tag = "node", params(StatusQuery),
     responses((status = 200, description = "Ready or not", body = Status)),
 )]
-pub async fn get_status(State(api): State<Api>, _: Query<NoKeys>) -> Json<Status> {
-    Json(api.status())
+pub async fn get_status(
+    State(api): State<Api>,
+    Query(query): Query<StatusQuery>,
+) -> Result<Json<Status>, ErrorBody> {
+    if query.current {
+        api.growing_history()?;
+        let unsure = |_| ErrorCode::CatchingUp.because(UNSURE);
+        timeout(RECEIPT_TIMEOUT, current(&api)).await.map_err(unsure)?;
+    }
+    Ok(Json(api.status()))
 }
 
 /// Whether the node is ready

@@ -3,16 +3,18 @@
 
 use crate::{
     history::History,
-    limits::{BACKLOG_TIME, RECEIPT_TIMEOUT},
+    limits::RECEIPT_TIMEOUT,
     state::Api,
     wire::{ErrorBody, ErrorCode},
 };
 use tokio::{
     sync::broadcast::error::RecvError,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, timeout_at},
 };
 
-/// Gives a refusal only if it still holds in a height that became final after the request came.
+pub const UNSURE: &str = "this node could not make sure that it has the newest height";
+
+/// Gives a refusal only if it holds beside all that was final anywhere when the request came.
 /// A node that lags or is cut off may not know the key, the motion or the dispute that would
 /// make the request count. `attempt` gets the moment by which it must answer.
 pub async fn confirmed<T, Attempt: Future<Output = Result<T, ErrorBody>>>(
@@ -24,14 +26,18 @@ pub async fn confirmed<T, Attempt: Future<Output = Result<T, ErrorBody>>>(
         Err(error) if matches!(error.code, ErrorCode::BadSignature | ErrorCode::Refused) => error,
         answer => return answer,
     };
-    sleep(BACKLOG_TIME).await;
-    let view = api.node.stats().view;
-    match timeout_at(deadline, shown(api, |history| history.header().view >= view)).await {
+    match timeout_at(deadline, current(api)).await {
         Ok(()) => attempt(deadline).await,
-        Err(_) => Err(ErrorCode::CatchingUp.because(format!(
-            "this node has no new final height, so it may be behind; by what it has, {refusal}"
-        ))),
+        Err(_) => {
+            Err(ErrorCode::CatchingUp.because(format!("{UNSURE}; by what it has, {refusal}")))
+        }
     }
+}
+
+/// Resolves once the node serves all that was final anywhere when this began.
+pub async fn current(api: &Api) {
+    let view = api.node.horizon().await;
+    shown(api, |history| history.header().view >= view).await;
 }
 
 /// Resolves once this holds of what the node serves.

@@ -107,6 +107,29 @@ async fn a_node_that_is_cut_off_refuses_nothing_that_the_others_would_take() {
 }
 
 #[tokio::test]
+async fn nor_does_one_whose_heights_keep_arriving_late() {
+    let network = Network::ready().await;
+    let stale = network.client(CUT_OFF);
+    network.delay(CUT_OFF, 2500);
+    // Its heights stop for a while whenever it leads, so one try may not show the lag.
+    for serial in 0..5 {
+        let (motion, signed) = motion(&network, 1, serial, new_producer(0));
+        petition(&network, &signed).await.unwrap();
+        let height = network.client(0).status().await.unwrap().height;
+        let consent = approval(&network, 2, &motion);
+        let (answer, status) = tokio::join!(stale.petition(&consent), stale.current_status());
+        assert!(answer.as_ref().err().is_none_or(ClientError::is_transient), "{answer:?}");
+        let shown = status.map(|status| status.height);
+        assert!(shown.as_ref().map_or_else(|it| it.is_transient(), |it| *it >= height), "{shown:?}");
+    }
+
+    network.delay(CUT_OFF, 500);
+    let forged = Signed { signature: network.block(0, 2, 1).signature, ..network.block(0, 1, 1) };
+    let refused = last_word(async || Ok(stale.submit_block(&forged).await?.status)).await;
+    assert_eq!(refused, Err(Some(ErrorCode::BadSignature)));
+}
+
+#[tokio::test]
 async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
     let network = Network::ready().await;
     let identity = Secret::test_newcomer(SEED, 3).identity();

@@ -14,14 +14,15 @@ use lattice_protocol::{
 };
 use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{
+    collections::VecDeque,
     io,
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     task::{Context, Poll},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{net::TcpListener, sync::mpsc, task::JoinHandle};
 
@@ -48,6 +49,9 @@ impl Worker for Greeter {
 struct Cable {
     socket: UdpSocket,
     is_cut: Arc<AtomicBool>,
+    delay_ms: Arc<AtomicU64>,
+    /// Each with the moment at which it arrives. The node looks at least once a tick.
+    under_way: VecDeque<(Instant, Vec<u8>)>,
 }
 
 impl Socket for Cable {
@@ -62,10 +66,18 @@ impl Socket for Cable {
         context: &mut Context<'_>,
         deliver: &mut dyn FnMut(&[u8]),
     ) -> Poll<io::Result<()>> {
-        match self.is_cut.load(Ordering::Relaxed) {
-            true => self.socket.poll_receive(context, &mut |_| ()),
-            false => self.socket.poll_receive(context, deliver),
+        let now = Instant::now();
+        let arrival = now + Duration::from_millis(self.delay_ms.load(Ordering::Relaxed));
+        let mut polled = self.socket.poll_receive(context, &mut |datagram| {
+            if !self.is_cut.load(Ordering::Relaxed) {
+                self.under_way.push_back((arrival, datagram.to_vec()));
+            }
+        })?;
+        while let Some((_, datagram)) = self.under_way.pop_front_if(|(due, _)| *due <= now) {
+            deliver(&datagram);
+            polled = Poll::Ready(());
         }
+        polled.map(Ok)
     }
 }
 
@@ -75,6 +87,7 @@ pub struct Member {
     pub handle: Handle,
     pub disk: Arc<MemoryDisk>,
     is_cut: Arc<AtomicBool>,
+    delay_ms: Arc<AtomicU64>,
     node: JoinHandle<lattice_node::NodeError>,
 }
 
@@ -108,7 +121,13 @@ impl Member {
         let address = committee.genesis().validators[usize::from(me)].address.parse().unwrap();
         let socket = UdpSocket::bind(address, committee.genesis()).unwrap();
         let (sender, outputs) = mpsc::channel(16);
-        let is_cut = Arc::<AtomicBool>::default();
+        let (is_cut, delay_ms) = (Arc::<AtomicBool>::default(), Arc::<AtomicU64>::default());
+        let cable = Cable {
+            socket,
+            is_cut: is_cut.clone(),
+            delay_ms: delay_ms.clone(),
+            under_way: VecDeque::new(),
+        };
         let disk = Arc::new(MemoryDisk::new());
         let (handle, node) = lattice_node::start(Setup {
             keyring: None,
@@ -116,7 +135,7 @@ impl Member {
             secret: Secret::test_validator(SEED, me),
             disk: disk.clone(),
             signing,
-            socket: Box::new(Cable { socket, is_cut: is_cut.clone() }),
+            socket: Box::new(cable),
             tap: None,
             worker: Box::new(Greeter { me, outputs: sender, was_due: false }),
             outputs,
@@ -129,7 +148,7 @@ impl Member {
             lattice_api::router(handle.clone(), Arc::default(), || 0, lattice_pages::routes());
         tokio::spawn(lattice_api::serve(listener, router));
         let client = Client::new(&format!("http://{address}"));
-        Self { client, address, handle, disk, is_cut, node: tokio::spawn(node.run()) }
+        Self { client, address, handle, disk, is_cut, delay_ms, node: tokio::spawn(node.run()) }
     }
 }
 
@@ -178,6 +197,11 @@ impl Network {
 
     pub fn cut_off(&self, validator: ValidatorId, is_cut: bool) {
         self.members[usize::from(validator)].is_cut.store(is_cut, Ordering::Relaxed);
+    }
+
+    /// Holds up all that comes to the validator.
+    pub fn delay(&self, validator: ValidatorId, delay_ms: u64) {
+        self.members[usize::from(validator)].delay_ms.store(delay_ms, Ordering::Relaxed);
     }
 
     /// As after `lattice reset`.

@@ -4,6 +4,7 @@ mod entries;
 mod eras;
 mod fetching;
 mod forks;
+mod inquiring;
 mod journal;
 mod network;
 mod parts;
@@ -19,6 +20,7 @@ use crate::{
     courier::{Caller, Courier},
     fork::ForkWatch,
     handle::Request,
+    horizon::Inquiry,
     log_time::Uptime,
     memory::{Memory, Recovered},
     petitions::Waiting,
@@ -120,6 +122,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let (handle, requests) = Handle::new(succession.clone(), me, archive.clone(), ledger);
 
     let courier = Courier::new(Caller::Seat(me), succession, rng.random(), now);
+    let inquiry = Inquiry::new(me, rng.random(), now);
 
     let mut node = Node {
         seat: Seat { me, committee, ending: None, secret, keyring, lacks_key: false },
@@ -131,6 +134,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
             finalization: None,
             unannounced: Vec::new(),
             standstill,
+            inquiry,
             was_journal_damaged: journal_damage.is_some(),
             stats: Stats::default(),
         },
@@ -263,6 +267,7 @@ impl Node {
         self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });
         self.overlay.tick(now);
+        self.inquire(now);
         // A short queue can drop all that a burst holds for a peer, which then asks for no repair.
         let Progress { view, notarized, .. } = self.overlay.progress();
         if view > notarized.max(self.seat.committee.first_view()) + 2 * TERM_VIEWS {
@@ -280,7 +285,9 @@ impl Node {
             _ if self.forks.is_deaf(now) => {}
             Message::Ordering(message) => {
                 self.check_old_finalizations(from, &message, now)?;
+                let claim = self.clients.inquiry.claim_in(&message);
                 self.overlay.receive(from, message, now);
+                claim.into_iter().for_each(|notarized| self.on_claim(from, notarized));
             }
             Message::Entries(entries) => self.on_entries(from, entries),
             Message::Waiting(blocks) => self.on_waiting(from, blocks),

@@ -1,8 +1,8 @@
 //! Parts of a [`super::Node`] that have one job each, and need no other part for it.
 
 use crate::{
-    Applied, Handle, Keyring, Stats, chain::State, handle::Request, petitions::Offers,
-    wait::Standstill,
+    Applied, Handle, Keyring, Stats, chain::State, handle::Request, horizon::Inquiry,
+    petitions::Offers, wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
 use lattice_ordering::Quorum;
@@ -80,6 +80,7 @@ pub struct Clients {
     /// Final heights that wait for a certificate which they can be shown.
     pub unannounced: Vec<Applied>,
     pub standstill: Standstill,
+    pub inquiry: Inquiry,
     pub was_journal_damaged: bool,
     pub stats: Stats,
 }
