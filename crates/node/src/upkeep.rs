@@ -8,20 +8,31 @@ use crate::{
     timers::{LONGEST_REST, SCRUBS_APART},
 };
 use lattice_store::{Archive, Lack, Page, StoreError, StoredSuccession};
+use std::time::Duration;
 use tokio::{
     sync::oneshot::{self, error::TryRecvError},
     time::Instant,
 };
 
-/// After writing old verdicts, the disk is left to votes for this many times as long.
+/// After writing skipped verdicts, the disk is left to votes for this many times as long. After
+/// putting damaged ones back it is left only as long, since clients have been served those.
 const REST_AFTER_FILL: u32 = 4;
+
+enum Job {
+    Flush,
+    /// With what it will leave of the hole that it fills.
+    Fill(Lack),
+    Repair {
+        restores: bool,
+    },
+}
 
 /// A write that is under way in the background.
 struct Write {
+    job: Job,
     began: Instant,
-    ended: oneshot::Receiver<Result<Instant, StoreError>>,
-    /// What it will leave of the hole that it fills.
-    leaves: Option<Lack>,
+    /// With the verdicts that a repair needs from peers.
+    ended: oneshot::Receiver<Result<(Option<Lack>, Instant), StoreError>>,
 }
 
 pub struct Upkeep {
@@ -29,6 +40,10 @@ pub struct Upkeep {
     next_handover: u64,
     scrub_due: Instant,
     fill_due: Instant,
+    repair_due: Instant,
+    /// What the last repair needs from peers, until they have sent it.
+    lack: Option<Lack>,
+    supplied: Option<Page>,
     write: Option<Write>,
 }
 
@@ -40,13 +55,16 @@ impl Upkeep {
             next_handover: first,
             scrub_due: now,
             fill_due: now,
+            repair_due: now,
+            lack: None,
+            supplied: None,
             write: None,
         }
     }
 
     /// Reads a little of both, to find damage while peers still have sound copies.
     pub fn scrub(&mut self, archive: &Archive, succession: &StoredSuccession, now: Instant) {
-        if now >= self.scrub_due {
+        if now >= self.scrub_due && !self.is_writing() {
             self.next_verdict = archive.scrub(self.next_verdict);
             self.next_handover = succession.scrub(self.next_handover);
             self.scrub_due = now + SCRUBS_APART;
@@ -61,14 +79,21 @@ impl Upkeep {
     /// Takes the outcome of the write, if that has ended.
     pub fn collect(&mut self, archive: &Archive) -> Result<(), NodeError> {
         let Some(write) = &mut self.write else { return Ok(()) };
-        let ended = match write.ended.try_recv() {
-            Ok(ended) => ended?,
+        let (lack, ended) = match write.ended.try_recv() {
+            Ok(outcome) => outcome?,
             Err(TryRecvError::Empty) => return Ok(()),
             Err(TryRecvError::Closed) => return Err(NodeError::TaskDied("archive's writer")),
         };
-        // A later hole owes nothing for a job that is done.
-        if write.leaves.is_some() && archive.missing() > 0 {
-            self.fill_due = ended + LONGEST_REST.min(REST_AFTER_FILL * (ended - write.began));
+        let rest = |times: u32| LONGEST_REST.min(times * (ended - write.began));
+        match write.job {
+            Job::Flush => {}
+            // A later hole owes nothing for a job that is done.
+            Job::Fill(_) if archive.missing() == 0 => {}
+            Job::Fill(_) => self.fill_due = ended + rest(REST_AFTER_FILL),
+            Job::Repair { restores } => {
+                self.repair_due = ended + rest(restores.into());
+                self.lack = lack.filter(|_| self.supplied.is_none());
+            }
         }
         self.write = None;
         Ok(())
@@ -76,40 +101,75 @@ impl Upkeep {
 
     /// The newest, less the pages that are being written.
     pub fn hole(&self, archive: &Archive) -> Option<Lack> {
-        let filled = self.write.as_ref().and_then(|write| write.leaves.clone());
-        filled.or_else(|| archive.newest_hole())
+        match &self.write {
+            Some(Write { job: Job::Fill(left), .. }) => Some(left.clone()),
+            _ => archive.newest_hole(),
+        }
+    }
+
+    pub fn lack(&self) -> Option<Lack> {
+        self.lack.clone()
+    }
+
+    /// `page` is proved to be a start of [`Self::lack`].
+    pub fn supply(&mut self, page: Page) {
+        (self.lack, self.supplied) = (None, Some(page));
     }
 
     pub fn flush(&mut self, archive: &Archive, now: Instant) {
         if !self.is_writing() {
-            self.begin(archive, None, now, Archive::flush);
+            self.begin(archive, Job::Flush, now, |archive| archive.flush().map(|()| None));
         }
     }
 
-    pub fn fill(
+    /// Begins a repair or the filling of a hole. They take turns, since either may need the other.
+    pub fn mend(
         &mut self,
         archive: &Archive,
         take_pages: impl FnOnce() -> Vec<Page>,
         now: Instant,
     ) {
+        if self.repair_due <= self.fill_due {
+            self.repair(archive, now);
+        }
+        self.fill(archive, take_pages, now);
+        self.repair(archive, now);
+    }
+
+    fn repair(&mut self, archive: &Archive, now: Instant) {
+        // While peers are silent, other damage may have shown that needs none of them.
+        let pause = if self.lack.is_some() { SCRUBS_APART } else { Duration::ZERO };
+        let has_work = self.lack.is_some() || self.supplied.is_some() || archive.needs_repair();
+        if has_work && now >= self.repair_due + pause && !self.is_writing() {
+            let supplied = self.supplied.take();
+            self.begin(archive, Job::Repair { restores: supplied.is_some() }, now, |archive| {
+                supplied.map_or(Ok(()), |page| archive.restore(page.before, &page.verdicts))?;
+                archive.repair()
+            });
+        }
+    }
+
+    fn fill(&mut self, archive: &Archive, take_pages: impl FnOnce() -> Vec<Page>, now: Instant) {
         let is_due = now >= self.fill_due && !self.is_writing();
         if let Some(pages) = is_due.then(take_pages).filter(|all| !all.is_empty())
             && let Some(mut hole) = archive.newest_hole()
         {
             hole.sequences.start += pages.iter().map(|it| it.verdicts.len() as u64).sum::<u64>();
-            self.begin(archive, Some(hole), now, |archive| archive.fill(pages));
+            self.begin(archive, Job::Fill(hole), now, |archive| archive.fill(pages).map(|()| None));
         }
     }
 
     fn begin(
         &mut self,
         archive: &Archive,
-        leaves: Option<Lack>,
+        job: Job,
         began: Instant,
-        write: impl FnOnce(&Archive) -> Result<(), StoreError> + Send + 'static,
+        write: impl FnOnce(&Archive) -> Result<Option<Lack>, StoreError> + Send + 'static,
     ) {
         let (outcome, ended) = oneshot::channel();
-        archive.in_background(|archive| _ = outcome.send(write(archive).map(|()| Instant::now())));
-        self.write = Some(Write { began, ended, leaves });
+        archive.in_background(|archive| {
+            _ = outcome.send(write(archive).map(|lack| (lack, Instant::now())));
+        });
+        self.write = Some(Write { job, began, ended });
     }
 }

@@ -83,6 +83,12 @@ impl Archive {
         self.0.flushed.scrub(from)
     }
 
+    /// Whether [`Self::repair`] has anything to do.
+    pub fn needs_repair(&self) -> bool {
+        let flushed = &self.0.flushed;
+        self.damage().is_some() || !flushed.is_indexed() || flushed.index.read().is_condemned()
+    }
+
     /// Does a step of repair from the other files, and says what only a peer can supply.
     pub fn repair(&self) -> Result<Option<Lack>, StoreError> {
         let _flushing = self.0.flushing.lock();

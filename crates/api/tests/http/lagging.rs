@@ -120,7 +120,10 @@ async fn nor_does_one_whose_heights_keep_arriving_late() {
         let (answer, status) = tokio::join!(stale.petition(&consent), stale.current_status());
         assert!(answer.as_ref().err().is_none_or(ClientError::is_transient), "{answer:?}");
         let shown = status.map(|status| status.height);
-        assert!(shown.as_ref().map_or_else(|it| it.is_transient(), |it| *it >= height), "{shown:?}");
+        assert!(
+            shown.as_ref().map_or_else(|it| it.is_transient(), |it| *it >= height),
+            "{shown:?}"
+        );
     }
 
     network.delay(CUT_OFF, 500);

@@ -132,3 +132,16 @@ fn thin_lines_with_short_queues_carry_a_steady_load() {
         assert_recovers(&Plan { traffic, healed: (0..20).collect(), ..plan });
     }
 }
+
+#[test]
+fn repairs_on_a_slow_disk_that_is_needed_hold_up_no_vote() {
+    let heights = |flips: Millis| {
+        let slow = (90_000, Fault::SlowSyncs { machine: 0, each: 2000, lasts: FOR_GOOD });
+        let rot = (0..flips).map(|flip| (95_000 + 1000 * flip, Fault::Rot(0, DataFile::Verdicts)));
+        // The backup only makes the run last.
+        let faults = [slow].into_iter().chain(rot).chain([(290_000, Fault::Backup(0))]).collect();
+        run(&Plan { last_blocks: Vec::new(), ..plan(4, 90_000, faults) }).unwrap().heights
+    };
+    let (sound, rotting) = (heights(0), heights(190));
+    assert!(rotting + 5 >= sound, "{rotting} heights, and {sound} without damage");
+}

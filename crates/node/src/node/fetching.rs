@@ -26,13 +26,11 @@ impl Node {
     pub(super) fn tend_archive(&mut self, now: Instant) -> Result<(), NodeError> {
         self.uploads.prune(now);
         self.upkeep.collect(&self.archive)?;
-        if !self.upkeep.is_writing() {
-            self.upkeep.scrub(&self.archive, self.network.courier.succession(), now);
-            self.catch_up.plan_repair(self.archive.repair()?, now);
-        }
+        self.upkeep.scrub(&self.archive, self.network.courier.succession(), now);
         self.restart_journal_if_due(now)?;
+        self.catch_up.plan_repair(self.upkeep.lack(), now);
         self.catch_up.plan_history(self.upkeep.hole(&self.archive), now);
-        self.upkeep.fill(&self.archive, || self.catch_up.take_pages(), now);
+        self.upkeep.mend(&self.archive, || self.catch_up.take_pages(), now);
         Ok(())
     }
 
@@ -67,8 +65,8 @@ impl Node {
             Some(Arrival::Batches(batches)) => self.take_batches(batches, now)?,
             Some(Arrival::Continuation(page)) => self.continue_archive(page)?,
             Some(Arrival::Snapshot(bytes)) => self.install(bytes, now)?,
-            Some(Arrival::Repair(Page { before, verdicts, .. })) => {
-                self.archive.restore(before, &verdicts)?;
+            Some(Arrival::Repair(page)) => {
+                self.upkeep.supply(page);
                 self.tend_archive(now)?;
             }
         }
@@ -98,6 +96,7 @@ impl Node {
     }
 
     fn install(&mut self, bytes: Bytes, now: Instant) -> Result<(), NodeError> {
+        self.upkeep.collect(&self.archive)?;
         let Some(anchor) = self.catch_up.anchor() else { return Ok(()) };
         let (header, is_ahead) = (anchor.header, anchor.header.verdict_count > self.archive.len());
         if header.verdict_count < self.chain.settled().header.verdict_count

@@ -15,8 +15,8 @@ use std::ops::Range;
 
 /// Keeps one step of indexing to tens of milliseconds.
 const LISTINGS_A_STEP: u64 = 8192;
-/// Damage to a verdict seldom ends with it, so its neighbours are fetched too.
-const NEIGHBOURS: u64 = 128;
+/// Damage to a verdict seldom ends with it, and each fetch costs syncs, so it takes a whole page.
+const NEIGHBOURS: u64 = 2000;
 
 /// Verdicts that only a peer can supply, and the tree in which it must prove them.
 #[derive(Clone, Debug, PartialEq, Eq)]
