@@ -107,8 +107,7 @@ fn a_key_that_is_given_for_another_file_is_not_shown() {
 }
 
 #[test]
-#[should_panic(expected = "reset deleted a user's file")]
-fn known_issue_an_empty_lock_file_does_not_make_a_folder_a_node_s() {
+fn an_empty_lock_file_does_not_make_a_folder_a_node_s() {
     let folder = network();
     drop(start(&folder, "--key v0.key"));
     fs::create_dir(folder.path("notes")).unwrap();

@@ -13,6 +13,8 @@ use std::{
 };
 
 const LOCK: &str = "lock";
+/// An empty file that says whose folder this is, however damaged the others are.
+const LABEL: &str = "lattice-data";
 
 #[derive(Debug)]
 pub struct FolderDisk {
@@ -38,6 +40,7 @@ impl FolderDisk {
             TryLockError::WouldBlock => StoreError::Locked(path.into()),
             TryLockError::Error(cause) => unusable(cause),
         })?;
+        open(LABEL)?;
         let files = DataFile::ALL.iter().map(|file| open(file.name())).collect::<Result<_, _>>()?;
         for folder in [path, &path.join("..")] {
             sync_names(folder).map_err(unusable)?;

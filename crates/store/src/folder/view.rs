@@ -1,6 +1,6 @@
 //! A data folder to look at: it takes no lock and changes nothing, so a node may be running on it.
 
-use super::LOCK;
+use super::LABEL;
 use crate::{DataFile, Disk, StoreError, handovers::begins_with_handover, page::MAGIC};
 use std::{
     fs::File,
@@ -32,14 +32,14 @@ impl FolderView {
         }
     }
 
-    /// Whether a node has run here. Damage may spoil any file, but hardly both of these marks.
+    /// Whether a node has run here. Damage may spoil any file, and earlier releases left no label.
     pub fn is_a_node_s(&self) -> bool {
         let is_journal = |file| {
             let mut start = [0; MAGIC.len()];
             self.read_at(file, 0, &mut start).is_ok() && start == *MAGIC
         };
-        let lock = self.path.join(LOCK).metadata();
-        lock.is_ok_and(|lock| lock.is_file() && lock.len() == 0)
+        let label = self.path.join(LABEL).metadata();
+        label.is_ok_and(|label| label.is_file() && label.len() == 0)
             || [DataFile::JournalEven, DataFile::JournalOdd].into_iter().any(is_journal)
     }
 
