@@ -34,7 +34,7 @@ A wrong signature and a key that one has not heard of look the same, so the node
 | Wait for a height that is final after the request, and judge again (chosen) | No threshold, and one function for all five routes: `receipts::confirmed` |
 
 It waits 250 ms first, since a node that was paused finalizes old heights from its socket's buffer. Then it waits for its present view to be shown. Without that in 5 s, the answer is 503.
-This is evidence and not proof: a node that is fed heights late, at a steady delay, is behind by that delay.
+This is evidence and not proof: a node that is fed heights late, at a steady delay, is behind by that delay. A tester showed it, and [a question to a quorum](old-heights-on-a-slow-link.md) has replaced the wait.
 
 - What is in the log is a `repeat` under the key that it was logged with. Skipping the signature there would have been simpler, but would tell a forger 200.
 - A 200 waits until the served ledger has the entry.

@@ -20,13 +20,15 @@ fn refusal(status: u16, code: &str) -> Answer {
     (status, json!({"code": code, "error": format!("it is {code}")}))
 }
 
-/// A node of the vectors' network that gains a height whenever it is asked for its status.
-fn usual(path: &str, times: u64) -> Answer {
+const CURRENT: &str = "/v1/status?current=true";
+
+/// A node of the vectors' network that is up to date.
+fn usual(path: &str) -> Answer {
     let network = serde_json::from_value(vectors()["network"].take()).unwrap();
     let block = json!({"shard": 0, "slot": 1, "digest": Digest::default()});
     let answer = match path {
         "/health" => json!({"status": "ready"}),
-        "/v1/status" => json!(Status { network, ready: true, height: times, ..Status::default() }),
+        "/v1/status" | CURRENT => json!(Status { network, ready: true, ..Status::default() }),
         "/v1/handovers" => json!({"handovers": [], "next": 0, "total": 0}),
         "/v1/motions" => motions(json!([])),
         "/v1/blocks" => json!({"status": "counted", "block": block, "conflicting": false}),
@@ -53,14 +55,14 @@ fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String
             let mut stream = BufReader::new(stream.unwrap());
             let lines = stream.by_ref().lines().map_while(Result::ok);
             let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-            let Some(path) = head.first().and_then(|it| it.split([' ', '?']).nth(1)) else {
-                continue;
-            };
+            let Some(target) = head.first().and_then(|it| it.split(' ').nth(1)) else { continue };
+            let path =
+                target.split_once('?').filter(|_| target != CURRENT).map_or(target, |it| it.0);
             let length =
                 head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
             _ = stream.read_exact(&mut vec![0; length.unwrap_or(0)]);
             let times = asked.entry(path.into()).or_default();
-            let (status, body) = script(path, *times).unwrap_or_else(|| usual(path, *times));
+            let (status, body) = script(path, *times).unwrap_or_else(|| usual(path));
             *times += 1;
             if status == LOST {
                 unanswered.push(stream);
@@ -70,6 +72,11 @@ fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String
         }
     });
     option
+}
+
+/// It answers as usual, and cannot make sure that this is the network's state.
+fn cut_off(path: &str, _: u64) -> Option<Answer> {
+    (path == CURRENT).then(|| refusal(503, "catching-up"))
 }
 
 fn folder() -> Folder {
@@ -121,7 +128,7 @@ fn submit_with_a_new_producers_key_outlasts_a_node_that_is_catching_up_or_behind
 fn a_key_is_called_no_producers_only_by_a_node_that_is_up_to_date() {
     let submit = format!("{SUBMIT} --key new.key");
     folder().says(&format!("{submit} {}", node(|_, _| None)), 2, "has not become one");
-    let cut_off = node(|path, _| Some(usual(path, 0)));
+    let cut_off = node(cut_off);
     folder().says(&format!("{submit} {cut_off} --timeout 2s"), 3, "has not said whether");
 }
 
@@ -137,7 +144,7 @@ fn approve_waits_for_a_node_that_has_yet_to_see_the_motion() {
         (path == "/v1/motions" && times > 0).then(|| (200, motions(json!([entry]))))
     });
     folder().run(&format!("{approve} {behind}"), 0);
-    let cut_off = node(|path, _| Some(usual(path, 0)));
+    let cut_off = node(cut_off);
     folder().run(&format!("{approve} {cut_off} --timeout 2s"), 3);
     folder().says(&format!("{approve} {}", node(|_, _| None)), 2, "is not pending");
 }

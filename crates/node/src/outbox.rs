@@ -117,10 +117,9 @@ impl Outbox {
             let is_stranded = is_refused && standing == Refusal::NotDisputed.into();
             pending.stranded_us =
                 is_stranded.then(|| pending.stranded_us.unwrap_or(settled.now_us()));
-            // A client that is told of a refusal may rely on its report never counting.
-            let is_under_way = matches!(pending.entry, Entry::Report(_))
-                && standing.may_count()
-                && (pending.sent.is_some() || settled.wants(&pending.entry));
+            // A client that is told of a refusal may rely on its report never counting, and any
+            // node may hold an earlier copy.
+            let is_under_way = matches!(pending.entry, Entry::Report(_)) && standing.may_count();
             if let Some(reply) = pending.reply.take_if(|_| is_over || (is_refused && !is_under_way))
             {
                 _ = reply.send(standing);

@@ -99,7 +99,8 @@ async fn a_node_that_is_cut_off_refuses_nothing_that_the_others_would_take() {
         async { stale.petition(&consent).await.map(|it| it.status).map_err(code) },
         async { stale.submit_report(&slow).await.map(|it| it.status).map_err(code) },
     );
-    assert_eq!(<[Answer; 4]>::from(answers), [Err(Some(ErrorCode::CatchingUp)); 4]);
+    let unsure = Err(Some(ErrorCode::CatchingUp));
+    assert_eq!(answers, (unsure, unsure, unsure, Ok(Outcome::Pending)));
 
     network.cut_off(CUT_OFF, false);
     let taken = last_word(async || Ok(stale.submit_block(&block).await?.status)).await;

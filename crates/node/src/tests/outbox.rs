@@ -46,6 +46,13 @@ fn an_objection_that_may_yet_open_a_dispute_is_not_answered_as_refused() {
     let passed = ledger(2, &[logged, objection]);
     review(&mut outbox, &passed, &passed);
     assert_eq!((client.try_recv(), outbox.len()), (Err(TryRecvError::Empty), 1));
+
+    // The first copy is logged once the block is backed, wherever the client has sent the second.
+    for outbox in [&mut outbox, &mut Outbox::default()] {
+        let mut again = submit(outbox, objection);
+        review(outbox, &passed, &passed);
+        assert_eq!(again.try_recv(), Err(TryRecvError::Empty));
+    }
 }
 
 #[test]
