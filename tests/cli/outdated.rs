@@ -32,9 +32,9 @@ async fn announce(folder: &Folder, to: u16, signers: &[u16]) {
 }
 
 async fn assert_outdated(folder: &Folder, node: &mut Node) {
-    let is_outdated = |health: &Health| matches!(health, Health::Outdated { protocol: 4, .. });
+    let is_outdated = |health: &Health| matches!(health, Health::Outdated { protocol: 5, .. });
     node.eventually(folder, async |api| api.health().await.ok().filter(is_outdated)).await;
-    let said = "the network runs protocol 4 in view 9000";
+    let said = "the network runs protocol 5 in view 9000";
     folder.says(&format!("status --node {}", node.client.url()), 1, said);
     node.eventually(folder, async |_| folder.read("log0").contains(said).then_some(())).await;
     let status = node.client.status().await.unwrap();

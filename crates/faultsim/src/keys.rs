@@ -30,7 +30,10 @@ impl Keys {
     pub fn new(seed: u64, validators: u16) -> Self {
         let (backers, checkers) = (1 + validators / 8, 1 + validators / 4);
         let rules = Rules { validators, shards: SHARDS, backers, checkers, ..Rules::default() };
-        let mut genesis = Genesis::for_test(seed, rules, |_| String::new());
+        // The version is part of the network's id, from which leaders and orders follow. Held at 3,
+        // it lets a seed keep its run, and each begins with an upgrade.
+        let mut genesis =
+            Genesis { version: 3, ..Genesis::for_test(seed, rules, |_| String::new()) };
         genesis.reference_probe_ns = Some(MEDIAN_PROBE_NS as u32);
         let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));
         Self {

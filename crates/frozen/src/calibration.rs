@@ -98,9 +98,18 @@ pub(crate) fn block_length(mut lengths: Vec<Log2>) -> Option<Log2> {
 }
 
 /// C4: what all trims have in common. Those that far-off lies have driven out are left out.
-pub(crate) fn median_trim(trims: impl Iterator<Item = Log2>) -> Log2 {
-    Log2::median(trims.filter(|&trim| trim.within(LESSON_MAX) == trim).collect())
-        .unwrap_or_default()
+pub(crate) fn median_trim(trims: Vec<Log2>) -> Log2 {
+    median_trim_around(Log2::default(), trims)
+}
+
+/// As protocol 3 had it: the far-off are told by the median, and not by 1.
+pub(crate) fn median_trim_v3(trims: Vec<Log2>) -> Log2 {
+    median_trim_around(Log2::median(trims.clone()).unwrap_or_default(), trims)
+}
+
+fn median_trim_around(rough: Log2, mut trims: Vec<Log2>) -> Log2 {
+    trims.retain(|trim| trim.distance(rough) <= LESSON_MAX);
+    Log2::median(trims).unwrap_or(rough)
 }
 
 /// C3: whether an honest machine could measure this length for a block.

@@ -1,28 +1,35 @@
-//! The ledgers of protocols 1 and 2, as releases 0.1.0 and 0.2.0 ran them. **What they compute may
+//! The ledgers of protocols 1 to 3, as releases 0.1.0 to 0.3.0 ran them. **What they compute may
 //! not change**, faults included: a quorum has signed it, down to the encoding of their state.
 //!
 //! A [`FrozenLedger`] replays the old heights that a journal or a peer still holds, and leaves an
 //! [`Inheritance`] to today's ledger. From other crates this one takes only what clients' proofs fix
 //! for good, and `Log2`. The numbers in comments (B1, D2, ...) are those of each release's docs.
+//! What two protocols had in common is in the modules beside `v1`, `v2` and `v3`.
 
 mod calibration;
-pub mod inheritance;
+mod governance;
+mod legacy;
 mod offences;
+mod ratios;
 mod sampling;
+mod suspicion;
 #[cfg(test)]
 mod tests;
 mod v1;
 mod v2;
+mod v3;
+mod verdict;
 mod wire;
 
-pub use inheritance::Inheritance;
 pub use v1::follows_from_reports as follows_protocol_1;
+pub use v2::bequest as protocol_2;
+pub use v3::{Ledger as Inheritance, inheritance};
 pub use wire::StoredEntry;
 
-use inheritance::AlarmRecord;
 use lattice_protocol::{
     BlockRef, Change, Checkpoint, Evidence, Genesis, Header, Verdict, merkle::Frontier,
 };
+use v2::{alarms::AlarmRecord, bequest::Bequest};
 use wire::Body;
 
 const SECOND_US: u64 = 1_000_000;
@@ -35,6 +42,7 @@ pub struct FrozenLedger(Protocol);
 enum Protocol {
     First(Box<v1::Ledger>),
     Second(Box<v2::Ledger>),
+    Third(Box<v3::Ledger>),
 }
 
 /// What one height did.
@@ -54,6 +62,7 @@ impl FrozenLedger {
         Some(Self(match version {
             1 => Protocol::First(v1::Ledger::new(rules).into()),
             2 => Protocol::Second(v2::Ledger::new(rules, *reference_probe_ns).into()),
+            3 => Protocol::Third(v3::Ledger::new(rules, *reference_probe_ns).into()),
             _ => return None,
         }))
     }
@@ -63,6 +72,7 @@ impl FrozenLedger {
         let read = match version {
             1 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::First(old), tree)),
             2 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Second(old), tree)),
+            3 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Third(old), tree)),
             _ => return None,
         };
         read.ok().map(|(ledger, verdicts)| (Self(ledger), verdicts))
@@ -70,16 +80,19 @@ impl FrozenLedger {
 
     /// The bytes that the header of this height names, if it is a snapshot height.
     pub fn snapshot(&self, height: u64, verdicts: &Frontier) -> Vec<u8> {
+        let head = |stakes: Vec<u64>, enacted| {
+            let stakes = Checkpoint::digest_of_stakes(stakes);
+            Checkpoint::head(height, &stakes, &Change::digest_of(enacted))
+        };
         let encoded = match &self.0 {
             Protocol::First(ledger) => postcard::to_stdvec(&(ledger, verdicts)),
             Protocol::Second(ledger) => {
-                let stakes = ledger.roster.validators().iter().map(|validator| validator.stake);
-                let stakes = Checkpoint::digest_of_stakes(stakes);
-                let changes = Change::digest_of(&ledger.governance.enacted);
-                postcard::to_extend(
-                    &(ledger, verdicts),
-                    Checkpoint::head(height, &stakes, &changes),
-                )
+                let stakes = ledger.roster.validators().iter().map(|it| it.stake).collect();
+                postcard::to_extend(&(ledger, verdicts), head(stakes, &ledger.governance.enacted))
+            }
+            Protocol::Third(ledger) => {
+                let stakes = ledger.roster.validators().iter().map(|it| it.stake).collect();
+                postcard::to_extend(&(ledger, verdicts), head(stakes, &ledger.governance.enacted))
             }
         };
         encoded.expect("a ledger is plain data")
@@ -88,32 +101,44 @@ impl FrozenLedger {
     /// Executes the next height, which a quorum has certified. `None` if its protocol cannot follow
     /// this one's, or the body is not of that protocol.
     pub fn replay(&self, header: &Header, body: &[u8]) -> Option<(Self, Replayed)> {
-        let Body { seed, entries, petitions } = Body::decode(body)?;
-        let mut ledger = match (&self.0, header.version) {
+        let (ledger, replayed) = match (&self.0, header.version) {
             (Protocol::First(ledger), 1) => {
-                let mut ledger = ledger.clone();
+                let (Body { seed, entries, .. }, mut ledger) =
+                    (Body::decode(body)?, ledger.clone());
                 let v1::Effects { counted, opened, verdicts, alarms } =
                     ledger.apply(header.time_us, &seed, &entries);
                 let alarms = alarms.iter().map(AlarmRecord::from).collect();
-                let replayed = Replayed { counted, opened, verdicts, alarms };
-                return Some((Self(Protocol::First(ledger)), replayed));
+                (Protocol::First(ledger), Replayed { counted, opened, verdicts, alarms })
             }
-            (_, 2) => self.as_second(),
+            (_, 2) => {
+                let Body { seed, entries, petitions } = Body::decode(body)?;
+                let mut ledger = match &self.0 {
+                    Protocol::First(ledger) => Box::new(ledger.as_ref().into()),
+                    Protocol::Second(ledger) => ledger.clone(),
+                    Protocol::Third(_) => return None,
+                };
+                let replayed = v2::Ledger::apply(&mut ledger, header.time_us, &seed, &entries);
+                ledger.govern(header.height, &petitions);
+                (Protocol::Second(ledger), replayed)
+            }
+            (_, 3) => {
+                let v3::Body { seed, entries, petitions, skipped } = v3::Body::decode(body)?;
+                let (mut ledger, chance) = (self.inheritance(), v3::Chance::new(seed, header.view));
+                let replayed = ledger.apply(header.time_us, chance, &entries, &skipped);
+                ledger.govern(header.height, &petitions);
+                (Protocol::Third(ledger.into()), replayed)
+            }
             _ => return None,
         };
-        let replayed = ledger.apply(header.time_us, &seed, &entries);
-        ledger.govern(header.height, &petitions);
-        Some((Self(Protocol::Second(ledger.into())), replayed))
+        Some((Self(ledger), replayed))
     }
 
+    /// The state as the last frozen protocol has it, or would take it over.
     pub fn inheritance(&self) -> Inheritance {
-        self.as_second().into()
-    }
-
-    fn as_second(&self) -> v2::Ledger {
         match &self.0 {
-            Protocol::First(ledger) => ledger.as_ref().into(),
-            Protocol::Second(ledger) => ledger.as_ref().clone(),
+            Protocol::First(ledger) => Bequest::from(v2::Ledger::from(ledger.as_ref())).into(),
+            Protocol::Second(ledger) => Bequest::from(ledger.as_ref().clone()).into(),
+            Protocol::Third(ledger) => ledger.as_ref().clone(),
         }
     }
 }

@@ -28,7 +28,7 @@ pub struct Offence {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Offences(BTreeMap<(ValidatorId, OffenceKind), Offence>);
+pub struct Offences(BTreeMap<(ValidatorId, OffenceKind), Offence>);
 
 impl Offences {
     pub(crate) fn has_room(&self, validator: ValidatorId, kind: OffenceKind, now_us: u64) -> bool {

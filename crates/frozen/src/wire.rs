@@ -1,7 +1,8 @@
-//! Entries, petitions and bodies as protocols 1 and 2 encoded them. The first knew only a part.
+//! Entries, petitions and bodies as protocols 1 and 2 encoded them. The first knew only a part,
+//! and protocol 3 had the same but for its passes and its bodies.
 
 use lattice_protocol::{
-    Block, BlockRef, Change, Digest, Reading, Report, Signature, Signed, ValidatorId,
+    Block, BlockRef, Change, Digest, HexBytes, Reading, Report, Signature, Signed, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -79,17 +80,26 @@ pub(crate) struct Approval {
     pub motion: Digest,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub(crate) struct Arrival {
+    pub validator: ValidatorId,
+    pub motion: Digest,
+    pub signing_key: HexBytes<32>,
+}
+
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) enum Petition {
     Motion(Signed<Motion>),
     Approval(Signed<Approval>),
+    /// From protocol 3 on.
+    Arrival(Signed<Arrival>),
 }
 
 impl Petition {
-    /// Whether it has only the kinds of change that protocol 2 knew.
+    /// Whether protocol 2 knew its kind, and those of its changes.
     fn was_readable(&self) -> bool {
         use Change::*;
-        let Self::Motion(signed) = self else { return true };
+        let Self::Motion(signed) = self else { return matches!(self, Self::Approval(_)) };
         let was_known = |change: &Change| {
             matches!(
                 change,
@@ -123,27 +133,36 @@ pub(crate) struct Body {
     pub petitions: Vec<Petition>,
 }
 
+/// How every body begins.
 #[derive(Deserialize)]
-struct Packed {
+pub(crate) struct Packed<E> {
     /// The beacon's output and its proof.
     beacon: (Digest, Signature),
-    others: Vec<Entry>,
+    others: Vec<E>,
     reports: BTreeMap<BlockRef, Vec<(ValidatorId, Reading, Signature)>>,
+}
+
+impl<E> Packed<E> {
+    /// Its seed and its entries.
+    pub fn unpack(self, entry: fn(Signed<Report>) -> E) -> (Digest, Vec<E>) {
+        let Self { beacon: (output, _), others: mut entries, reports } = self;
+        for (block, reports) in reports {
+            entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
+                entry(Signed { message: Report { validator, block, reading }, signature })
+            }));
+        }
+        (Digest::of(&[&output.0]), entries)
+    }
 }
 
 impl Body {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (Packed { beacon: (output, _), others: mut entries, reports }, rest) =
-            postcard::take_from_bytes(bytes).ok()?;
+        let (packed, rest) = postcard::take_from_bytes::<Packed<Entry>>(bytes).ok()?;
+        let (seed, entries) = packed.unpack(Entry::Report);
         // What follows the entries was ignored unless it read as petitions.
         let petitions = postcard::from_bytes::<Vec<Petition>>(rest).ok();
         let petitions =
             petitions.filter(|all| all.iter().all(Petition::was_readable)).unwrap_or_default();
-        for (block, reports) in reports {
-            entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
-                Entry::Report(Signed { message: Report { validator, block, reading }, signature })
-            }));
-        }
-        Some(Self { seed: Digest::of(&[&output.0]), entries, petitions })
+        Some(Self { seed, entries, petitions })
     }
 }

@@ -90,17 +90,9 @@ pub(crate) struct Governance {
     pub scheduled: Vec<Scheduled>,
     /// The changes with which the last height ended its era.
     pub enacted: Vec<Change>,
-    /// The beacons up to the end of the last era. `None` until an era has ended under this protocol.
+    /// The beacons up to the end of the last era. `None` until an era has ended under protocol 3 or later.
     pub ticket_seed: Option<Digest>,
 }
-
-/// Its authors, open motions, scheduled ones and last changes.
-pub(crate) type GovernanceOfProtocol2 = (
-    BTreeMap<ValidatorId, Authorship>,
-    BTreeMap<ValidatorId, (Digest, Arc<Motion>, Signers, u64)>,
-    Vec<Scheduled>,
-    Vec<Change>,
-);
 
 fn identities(motion: &Motion) -> impl Iterator<Item = (ValidatorId, &Identity)> {
     motion.changes.iter().filter_map(Change::new_identity)
@@ -115,13 +107,6 @@ fn seats_given(motion: &Motion) -> usize {
 }
 
 impl Governance {
-    pub fn of_protocol_2((authors, open, scheduled, enacted): GovernanceOfProtocol2) -> Self {
-        let open = open.into_iter().map(|(author, (id, motion, approvals, expires_us))| {
-            (author, OpenMotion { id, motion, approvals, expires_us, arrived: Signers::default() })
-        });
-        Self { authors, open: open.collect(), scheduled, enacted, ticket_seed: None }
-    }
-
     pub fn next_serial(&self, validator: ValidatorId) -> u32 {
         self.authorship(validator).next_serial
     }

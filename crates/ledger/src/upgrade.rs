@@ -1,37 +1,39 @@
 //! The state that this protocol takes over from an earlier one.
 
 use crate::{
-    AlarmRecord, Answer, Bench, BenchCause, Dispute, Effects, Ledger, OpenBlock, Phase, Validator,
-    alarms::Alarms, governance::Governance, roster::Roster, shard::Shard,
+    AlarmRecord, Dispute, Effects, Ledger, OpenBlock, Phase, Validator, blocks::Blocks,
+    roster::Roster,
 };
 use lattice_frozen::{Inheritance, Replayed, inheritance as old};
-use lattice_protocol::{Evidence, Role, ValidatorId};
-use lattice_rules::Claim;
+use lattice_protocol::Rules;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 
 impl From<Inheritance> for Ledger {
     fn from(old: Inheritance) -> Self {
+        let validators = old.roster.validators.iter().map(|it| validator(it, old.now_us));
         let mut ledger = Self {
+            rules: old.rules,
             now_us: old.now_us,
             verdict_count: old.verdict_count,
             dispute_count: old.dispute_count,
-            roster: Roster {
-                validators: old.validators.iter().map(|it| validator(it, old.now_us)).collect(),
+            orders: recode(&old.orders),
+            blocks: Blocks {
+                shards: recode(&old.blocks.shards),
+                producers: recode(&old.blocks.producers),
+                open: <_>::default(),
             },
+            roster: Roster { validators: validators.collect() },
             ratios: recode(&old.ratios),
-            alarms: Arc::new(Alarms { recent: recode(&old.alarms), ..Alarms::default() }),
-            governance: Arc::new(Governance::of_protocol_2(recode(&old.governance))),
+            offences: recode(&old.offences),
+            alarms: recode(&old.alarms),
+            governance: recode(&(old.governance, old.ticket_seed)),
             legacy: recode(&old.legacy),
-            ..Self::new(&old.rules)
         };
-        (ledger.orders.beacon, ledger.orders.seed) = (old.beacon, old.beacon);
-        ledger.blocks.shards =
-            old.shards.iter().map(|old| Arc::new(Shard::of_protocol_2(recode(old)))).collect();
-        old.offences.iter().for_each(|it| Arc::make_mut(&mut ledger.offences).keep(recode(it)));
-        for (nth, old) in old.open_blocks.iter().enumerate() {
-            let open = Arc::new(block(&ledger, old, nth));
-            ledger.blocks.open.insert((old.block.shard, old.block.slot), open);
+        let rulebook = ledger.rulebook();
+        for (&slot, open) in &old.blocks.open {
+            let open = block(open, rulebook.at(open.logged_us), old.now_us);
+            ledger.blocks.open.insert(slot, Arc::new(open));
         }
         ledger
     }
@@ -44,62 +46,56 @@ impl From<Replayed> for Effects {
     }
 }
 
-/// Earlier protocols heard nothing from an idle validator, and nodes return one by one after an
-/// upgrade. So all but the absent count as just heard, and open disputes wait for them.
+/// Those who upgraded first have gone unheard for longest, and the rest return one by one. So all who
+/// have ever spoken count as just heard, and open blocks wait for them.
 fn validator(old: &old::Validator, now_us: u64) -> Validator {
-    let bench = |bench: old::Bench| Bench {
-        cause: match bench.cause {
-            old::BenchCause::Backer => BenchCause::Backer,
-            old::BenchCause::Witness => BenchCause::Witness,
-            old::BenchCause::Unconfirmed => BenchCause::Unconfirmed,
-            old::BenchCause::Objector => BenchCause::Objector,
-        },
-        since_us: bench.since_us,
-        is_for_slash: old.slashes > 0,
-    };
     Validator {
         stake: old.stake,
         slashes: old.slashes,
-        benched: old.benched.map(bench),
+        benched: recode(&old.benched),
         benchings: old.benchings,
-        heard_us: old.greeted_us.map(|_| old.absent.map_or(now_us, |absence| absence.since_us)),
+        heard_us: old.heard_us.map(|_| now_us),
         lanes: recode(&old.lanes),
     }
 }
 
-/// Its answers stand, in a new order. A dispute gets a whole window, since the upgrade has cost the
-/// lanes their work on it.
-fn block(ledger: &Ledger, old: &old::OpenBlock, nth: usize) -> OpenBlock {
-    let mut open = OpenBlock { logged_us: old.logged_us, ..ledger.open(old.block, nth) };
-    let (rules, now_us) = (ledger.rules_of(&open), ledger.now_us);
-    open.reference_probe = old.reference_probe.or(open.reference_probe);
-    old.passed.iter().for_each(|&validator| open.note(validator, Answer::Refuses, now_us));
-    // Protocol 1 let in an approval above `overrun`, which must not help a block now.
-    let stands = |it: &&Evidence| old.dispute.is_some() || Claim::from(*it).is_in_time(rules);
-    for &report in old.evidence.iter().filter(stands) {
-        let role = if old.is_backed { report.role } else { Role::Checker };
-        open.count(rules, Evidence { role, ..report }, now_us);
+/// Its order and answers stand. Its waits begin again, since the upgrade has cost the lanes their
+/// work on it.
+fn block(old: &old::OpenBlock, rules: &Rules, now_us: u64) -> OpenBlock {
+    let phase = match old.phase {
+        old::Phase::Backing => Phase::Backing,
+        old::Phase::Checking => Phase::Checking,
+        old::Phase::Disputed(old::Dispute { number, opener, opened_us, quorum_us, .. }) => {
+            Phase::Disputed(Dispute {
+                number,
+                opener,
+                opened_us,
+                deadline_us: now_us + rules.window_us,
+                quorum_us: quorum_us.map(|_| now_us),
+                decided_us: None,
+            })
+        }
+    };
+    OpenBlock {
+        block: old.block,
+        reference: old.reference,
+        logged_us: old.logged_us,
+        backed_us: old.backed_us,
+        answered_us: now_us,
+        phase,
+        backing_margin: old.backing_margin,
+        order: recode(&old.order),
+        answers: recode(&old.answers),
+        evidence: old.evidence.clone(),
+        hints: old.hints.clone(),
+        backed_estimate_us: old.backed_estimate_us,
+        reference_probe: old.reference_probe,
     }
-    if old.is_backed {
-        let backers: Vec<ValidatorId> =
-            open.reports_as(Role::Backer).map(|it| it.validator).collect();
-        open.back(&backers, now_us);
-    }
-    if let Some(old::Dispute { number, opener, opened_us }) = old.dispute {
-        open.phase = Phase::Disputed(Dispute {
-            number,
-            opener,
-            opened_us,
-            deadline_us: now_us + rules.window_us,
-            quorum_us: (open.evidence.len() >= rules.quorum()).then_some(now_us),
-            decided_us: None,
-        });
-    }
-    open
 }
 
-/// For the parts whose encoding has not changed.
+/// For the parts whose encoding has not changed. One that gains a field must name its value here.
 fn recode<T: DeserializeOwned>(old: &impl Serialize) -> T {
     let bytes = postcard::to_stdvec(old).expect("a ledger is plain data");
-    postcard::from_bytes(&bytes).expect("both protocols encode this part alike")
+    let whole = postcard::take_from_bytes(&bytes).ok().filter(|(_, rest)| rest.is_empty());
+    whole.expect("both protocols encode this part alike").0
 }

@@ -106,7 +106,8 @@ impl Genesis {
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {
         match self.version {
             1 | 2 => self.rules.validate_v1()?,
-            PROTOCOL_VERSION => self.rules.validate_v3()?,
+            3 => self.rules.validate_v3()?,
+            PROTOCOL_VERSION => self.rules.validate()?,
             unknown => return Err(GenesisError::Version(unknown)),
         }
         if self.reference_probe_ns.is_some_and(|probe_ns| probe_ns == 0 || self.version == 1) {

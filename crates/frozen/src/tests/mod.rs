@@ -4,6 +4,7 @@
 mod conversion;
 mod v1;
 mod v2;
+mod v3;
 
 use lattice_protocol::{Signature, Signed};
 

@@ -6,13 +6,13 @@ use crate::{
 use lattice_protocol::*;
 use std::fmt::Write;
 
-const SECOND: u64 = 1_000_000;
+pub const SECOND: u64 = 1_000_000;
 pub const PROBE_NS: u32 = 1_000_000;
-const VALIDATORS: ValidatorId = 900;
-const HEIGHTS: u32 = 448;
-const HEIGHTS_PER_LINE: u32 = 32;
+pub const VALIDATORS: ValidatorId = 900;
+pub const HEIGHTS: u32 = 448;
+pub const HEIGHTS_PER_LINE: u32 = 32;
 /// The height before which the bench's first term passes.
-const LEAP: u32 = 400;
+pub const LEAP: u32 = 400;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Truth {
@@ -32,7 +32,7 @@ enum Truth {
 }
 
 /// A number below `bound` that depends only on `parts`. No generator's version can change it.
-fn lot(parts: &[u32], bound: u32) -> u32 {
+pub fn lot(parts: &[u32], bound: u32) -> u32 {
     let bytes: Vec<u8> = parts.iter().flat_map(|part| part.to_be_bytes()).collect();
     let [a, b, c, d, ..] = Digest::of(&[&bytes]).0;
     u32::from_be_bytes([a, b, c, d]) % bound
@@ -52,7 +52,7 @@ fn truth(Block { shard, slot, .. }: Block) -> Truth {
 }
 
 /// A fifth are down for a while, and for part of it so are most others.
-fn is_up(validator: ValidatorId, height: u32) -> bool {
+pub fn is_up(validator: ValidatorId, height: u32) -> bool {
     match height {
         100..180 => !validator.is_multiple_of(5),
         240..320 => validator % 3 == 1,
@@ -61,7 +61,7 @@ fn is_up(validator: ValidatorId, height: u32) -> bool {
 }
 
 /// Speeds differ fourfold, and most machines are upgraded at one height.
-fn probe_ns(validator: ValidatorId, height: u32) -> u32 {
+pub fn probe_ns(validator: ValidatorId, height: u32) -> u32 {
     let probe_ns = PROBE_NS / 2 + lot(&[validator.into()], 3 * PROBE_NS / 2);
     if height > 340 && !validator.is_multiple_of(4) { probe_ns / 2 } else { probe_ns }
 }
@@ -139,7 +139,7 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
 }
 
 /// One motion stays open, and the others take effect at the last height.
-fn petitions(height: u32) -> Vec<Petition> {
+pub fn petitions(height: u32) -> Vec<Petition> {
     if height != LEAP + 1 {
         return Vec::new();
     }
@@ -186,7 +186,7 @@ pub fn block(shard: u16, slot: u32) -> Block {
     Block { shard, slot, units: 1, salt: Digest::default(), result: Digest::default() }
 }
 
-fn reading(finding: Finding, time_ms: u64) -> Reading {
+pub fn reading(finding: Finding, time_ms: u64) -> Reading {
     Reading { finding, time_us: time_ms * 1000, ratio_ppm: 1_000_000, probe_ns: PROBE_NS }
 }
 
@@ -198,7 +198,7 @@ pub fn timeout() -> Reading {
     reading(Finding::Timeout, 12_000)
 }
 
-fn overrun() -> Reading {
+pub fn overrun() -> Reading {
     reading(Finding::Unfinished, 3000)
 }
 

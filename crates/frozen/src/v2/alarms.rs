@@ -25,12 +25,15 @@ pub enum AlarmKind {
     BadBlockFlood,
     /// Backers refused a shard's block as invalid or too long.
     BadProducer,
+    /// From protocol 3 on: no one had answered on a block for five minutes.
+    Unchecked,
 }
 
 impl From<Alarm> for AlarmKind {
     fn from(alarm: Alarm) -> Self {
         match alarm {
             Alarm::NoQuorum => Self::NoQuorum,
+            Alarm::Unchecked => Self::Unchecked,
             _ => Self::Inconclusive,
         }
     }
@@ -72,24 +75,24 @@ impl Alarms {
             }
             self.raised_us.insert(kind, at_us);
         }
-        Some(self.keep(kind, block, None, at_us))
+        Some(keep(&mut self.recent, kind, block, None, at_us))
     }
 
     pub(crate) fn name_producer(&mut self, shard: u16, at_us: u64) -> AlarmRecord {
-        self.keep(AlarmKind::BadProducer, None, Some(shard), at_us)
+        keep(&mut self.recent, AlarmKind::BadProducer, None, Some(shard), at_us)
     }
+}
 
-    fn keep(
-        &mut self,
-        kind: AlarmKind,
-        block: Option<BlockRef>,
-        shard: Option<u16>,
-        at_us: u64,
-    ) -> AlarmRecord {
-        let sequence = self.recent.last().map_or(0, |last| last.sequence + 1);
-        if self.recent.len() == ALARMS_KEPT {
-            self.recent.remove(0);
-        }
-        *self.recent.push_mut(AlarmRecord { sequence, at_us, kind, block, shard })
+pub(crate) fn keep(
+    recent: &mut Vec<AlarmRecord>,
+    kind: AlarmKind,
+    block: Option<BlockRef>,
+    shard: Option<u16>,
+    at_us: u64,
+) -> AlarmRecord {
+    let sequence = recent.last().map_or(0, |last| last.sequence + 1);
+    if recent.len() == ALARMS_KEPT {
+        recent.remove(0);
     }
+    *recent.push_mut(AlarmRecord { sequence, at_us, kind, block, shard })
 }

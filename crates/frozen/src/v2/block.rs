@@ -1,6 +1,7 @@
 //! A block that has no verdict yet: its seats and its counted reports.
 
 use super::{BLOCK_LIFE_US, sampling::Draw};
+use crate::ratios::Measured;
 use lattice_protocol::{Block, BlockRef, Evidence, Role, ValidatorId};
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
@@ -87,6 +88,16 @@ pub enum Answer {
 }
 
 impl OpenBlock {
+    pub(crate) fn measured(&self) -> Measured {
+        Measured { block: self.reference, reference_probe: self.reference_probe }
+    }
+
+    /// The log time since the validator was first drawn for this block, if it was.
+    pub(crate) fn since_draw_us(&self, validator: ValidatorId, now_us: u64) -> Option<u64> {
+        let mut seats = self.backers.iter().chain(&self.checkers);
+        seats.find(|seat| seat.validator == validator).map(|seat| now_us - seat.drawn_us)
+    }
+
     pub(crate) fn new(block: Block, logged_us: u64) -> Self {
         Self {
             block,

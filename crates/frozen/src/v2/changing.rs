@@ -9,7 +9,7 @@ impl Ledger {
     /// Ends the height that has just been applied.
     pub(crate) fn govern(&mut self, height: u64, petitions: &[Petition]) {
         for petition in petitions {
-            if self.governance.wants(petition, self.now_us) {
+            if self.governance.wants(petition, &self.rules, self.now_us) {
                 Arc::make_mut(&mut self.governance).take(
                     petition,
                     &self.rules,
@@ -21,14 +21,17 @@ impl Ledger {
             Arc::make_mut(&mut self.governance).end_height(height, self.now_us);
             self.governance.clone().enacted.iter().for_each(|change| self.enact(change));
         }
-        self.legacy.prune(&self.blocks);
+        let oldest_us = self.blocks.iter().map(|open| open.logged_us).min();
+        self.legacy.prune(oldest_us, |block| self.blocks.get(block.shard, block.slot).is_some());
     }
 
     /// Keys and addresses are the committee's business.
     fn enact(&mut self, change: &Change) {
         match *change {
             Change::Seat { validator, .. } => {
-                self.legacy.keep_leaver(validator, self.roster.get(validator).stake, &self.blocks);
+                let reported = self.blocks.iter().filter(|open| open.has_reported(validator));
+                let reported = reported.map(|open| open.reference).collect();
+                self.legacy.keep_leaver(validator, self.roster.get(validator).stake, reported);
                 self.roster.reseat(validator, self.now_us);
                 self.ratios.forget(validator);
                 Arc::make_mut(&mut self.offences).forget(validator);
@@ -45,8 +48,7 @@ impl Ledger {
 
     /// Those that were in force when it was logged.
     pub(crate) fn rules_of(&self, open: &OpenBlock) -> &Rules {
-        let former = self.legacy.rules.iter().find(|(until_us, _)| open.logged_us <= *until_us);
-        former.map_or(&self.rules, |(_, rules)| rules)
+        self.legacy.former_rules(open.logged_us).unwrap_or(&self.rules)
     }
 
     /// The present ones, unless the block is open and older than they are.

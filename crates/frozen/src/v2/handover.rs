@@ -131,7 +131,7 @@ fn seats(old: &[v1::Seat]) -> Vec<Seat> {
 }
 
 /// For the parts whose encoding has not changed.
-fn recode<T: DeserializeOwned>(old: &impl Serialize) -> T {
+pub(crate) fn recode<T: DeserializeOwned>(old: &impl Serialize) -> T {
     let bytes = postcard::to_stdvec(old).expect("a ledger is plain data");
     postcard::from_bytes(&bytes).expect("both protocols encode this part alike")
 }

@@ -24,10 +24,12 @@ use super::{
     timetable,
 };
 use crate::Replayed;
+use crate::calibration::{block_length, median_trim};
 use crate::wire::Entry;
 use lattice_protocol::{
     Alarm, BlockRef, Decision, Digest, Evidence, Penalty, Rules, Side, ValidatorId, Verdict,
 };
+use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -49,7 +51,7 @@ pub struct Ledger {
     pub(crate) ratios: Ratios,
     pub(crate) offences: Arc<Offences>,
     pub(crate) alarms: Arc<Alarms>,
-    pub(crate) governance: Arc<Governance>,
+    pub(crate) governance: Arc<Governance<()>>,
     pub(crate) legacy: Legacy,
 }
 
@@ -115,7 +117,9 @@ impl Ledger {
             Action::Count(report, role) => {
                 let (block, evidence) = (report.message.block, Evidence::new(report, role));
                 self.roster.note_answer(evidence.validator, self.now_us);
-                self.ratios.note_reading(&self.blocks[&block], &evidence, self.now_us);
+                let open = &self.blocks[&block];
+                let elapsed_us = open.since_draw_us(evidence.validator, self.now_us);
+                self.ratios.note_reading(open.measured(), &evidence, elapsed_us, self.now_us);
                 let objects = Claim::from(&evidence).is_objection(self.rules_for(&block));
                 if self
                     .seating_of(&self.blocks[&block])
@@ -367,7 +371,11 @@ impl Ledger {
         if accepted.is_well_answered()
             && 6 * self.roster.absent_count() <= usize::from(self.rules.validators)
         {
-            self.ratios.learn_trims(&self.rules, accepted);
+            let lengths = self.ratios.lengths(&accepted.evidence);
+            if let Some(agreed) = block_length(lengths.iter().map(|it| it.1).collect()) {
+                let reach = Log2(i32::MAX);
+                self.ratios.learn_trims(&self.rules, accepted.measured(), &lengths, agreed, reach);
+            }
         }
     }
 
@@ -376,7 +384,7 @@ impl Ledger {
             if self.ratios.try_to_start(&self.rules, self.now_us) {
                 self.roster.mark_strangers_absent(self.now_us);
             }
-        } else if self.ratios.review_reference(self.now_us) {
+        } else if self.ratios.review_reference(self.now_us, median_trim) {
             self.raise(AlarmKind::ReferenceAdrift, None, effects);
         }
     }

@@ -1,7 +1,7 @@
 //! What liars can do with keys that they see early, or choose.
 
 use crate::harness::*;
-use lattice_frozen::{FrozenLedger, Inheritance};
+use lattice_frozen::{Inheritance, protocol_2::Bequest};
 use lattice_ledger::Ledger;
 use lattice_protocol::*;
 
@@ -37,10 +37,12 @@ fn known_issue_a_leader_spoils_a_rotation_by_copying_its_keys() {
 #[should_panic(expected = "keys that were chosen before the upgrade keep their tickets")]
 fn known_issue_an_upgrade_keeps_the_seed_that_keys_were_chosen_for() {
     let genesis = Genesis { version: 2, ..genesis() };
-    let old = FrozenLedger::genesis(&genesis).unwrap();
+    let old = Bequest::new(&genesis.rules);
     let ticket_after_upgrade = |beacons: &[u8]| {
-        let ledger =
-            Ledger::from(Inheritance { beacon: Digest::of(&[beacons]), ..old.inheritance() });
+        let ledger = Ledger::from(Inheritance::from(Bequest {
+            beacon: Digest::of(&[beacons]),
+            ..old.clone()
+        }));
         let seed = ledger.ticket_seed().unwrap_or(genesis.id());
         Secret::test_validator(0, 2).beacon(&seed, 1000).seed()
     };

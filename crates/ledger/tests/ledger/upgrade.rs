@@ -1,7 +1,10 @@
 //! Blocks that an earlier protocol left open, at any age and with a third still down.
 
 use crate::harness::*;
-use lattice_frozen::{FrozenLedger, Inheritance, inheritance as old};
+use lattice_frozen::{
+    Inheritance,
+    protocol_2::{self as old, Bequest},
+};
 use lattice_protocol::{Decision::*, *};
 use lattice_rules::Log2;
 
@@ -21,17 +24,8 @@ fn vouches(rules: &Rules) -> Vec<Evidence> {
 }
 
 /// One open block with these reports. The last opens a dispute if it objects.
-fn inherit(rules: &Rules, age_s: u64, evidence: Vec<Evidence>) -> Inheritance {
-    let genesis = Genesis {
-        version: 2,
-        name: String::new(),
-        testnet: true,
-        rules: rules.clone(),
-        reference_probe_ns: None,
-        validators: Vec::new(),
-        producers: Vec::new(),
-    };
-    let mut old = FrozenLedger::genesis(&genesis).unwrap().inheritance();
+fn inherit(rules: &Rules, age_s: u64, evidence: Vec<Evidence>) -> Bequest {
+    let mut old = Bequest::new(rules);
     let (probe, logged_us) = (Log2::of(PROBE_NS.into()), UPGRADE_US - age_s * SECOND);
     let objection = evidence.last().filter(|last| last.finding.is_objection());
     old.open_blocks.push(old::OpenBlock {
@@ -50,14 +44,14 @@ fn inherit(rules: &Rules, age_s: u64, evidence: Vec<Evidence>) -> Inheritance {
     old.ratios.reference =
         Some(old::Reference { probe, started_us: 0, reviewed_us: 0, adrift: false });
     old.validators.iter_mut().for_each(|it| it.greeted_us = Some(0));
-    Inheritance { now_us: UPGRADE_US, beacon: Digest::of(&[&age_s.to_be_bytes()]), ..old }
+    Bequest { now_us: UPGRADE_US, beacon: Digest::of(&[&age_s.to_be_bytes()]), ..old }
 }
 
 /// The highest seats, a bare quorum, come back over ten seconds and report the truth.
-fn carry_on(old: Inheritance, truth: Reading) -> (Decision, Vec<ValidatorId>) {
+fn carry_on(old: Bequest, truth: Reading) -> (Decision, Vec<ValidatorId>) {
     let (rules, logged_us) = (old.rules.clone(), old.open_blocks[0].logged_us);
     let mut net = Net::cold(rules.clone());
-    net.ledger = old.into();
+    net.ledger = Inheritance::from(old).into();
     let up = (0..rules.validators).rev().take(rules.quorum());
     let verdict = (0..60).find_map(|second| {
         let back = up.clone().filter(|validator| 3 + validator % 10 <= second);

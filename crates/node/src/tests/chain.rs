@@ -82,14 +82,16 @@ fn earlier_protocols_are_only_replayed_and_never_follow_later_ones() {
     let old = certify(&mut chain, genesis, 1).unwrap();
 
     let (parent, empty) = (chain.tip(), Body::decode(&body(2, &[])).unwrap());
-    assert_eq!(parent.child(2, 2, Digest::default(), empty, parent.drift).header.version, 3);
+    assert_eq!(parent.child(2, 2, Digest::default(), empty, parent.drift).header.version, 4);
 
     let second = certify(&mut chain, old, 2).unwrap();
-    for (parent, version) in [(second, 1), (certify(&mut chain, second, 3).unwrap(), 2)] {
+    let third = certify(&mut chain, second, 3).unwrap();
+    let fourth = certify(&mut chain, third, 4).unwrap();
+    for (parent, version) in [(second, 1), (third, 1), (third, 2), (fourth, 2), (fourth, 3)] {
         assert!(matches!(certify(&mut chain, parent, version), Err(NodeError::Diverged(_))));
         assert!(certify(&mut chain, parent, parent.version).is_ok());
     }
-    assert!(certify(&mut chain, old, 3).is_ok() && certify(&mut chain, old, 1).is_ok());
+    assert!([4, 3, 1].iter().all(|&version| certify(&mut chain, old, version).is_ok()));
 
     let mut born_new = empty_chain();
     let genesis = born_new.settled().header;

@@ -34,7 +34,7 @@ fn an_old_genesis_verdict_and_proof_keep_their_id_json_and_stored_bytes() {
 }
 
 #[test]
-fn proofs_of_protocol_2_hold_and_old_verdicts_take_no_reason() {
+fn proofs_of_earlier_protocols_hold_and_old_verdicts_take_no_reason() {
     for version in [1, 2] {
         let (vectors, committee, verdict, proof) = published(version);
         assert_eq!(json!(committee.id()), vectors["network"]);
@@ -42,10 +42,12 @@ fn proofs_of_protocol_2_hold_and_old_verdicts_take_no_reason() {
         let with_reason = Verdict { reason: Some(Reason::Disputed), ..verdict };
         assert_eq!(proof.verify(&committee, &with_reason), Err(ProofError::NotIncluded));
     }
-    let (vectors, committee, ..) = published(2);
-    let served = &vectors["verdict_of_era_2"];
-    let proof: Proof = from_value(served["proof"].clone()).unwrap();
-    assert_eq!(proof.verify(&committee, &from_value(served.clone()).unwrap()), Ok(()));
+    for version in [2, 3] {
+        let (vectors, committee, ..) = published(version);
+        let served = &vectors["verdict_of_era_2"];
+        let proof: Proof = from_value(served["proof"].clone()).unwrap();
+        assert_eq!(proof.verify(&committee, &from_value(served.clone()).unwrap()), Ok(()));
+    }
 }
 
 #[test]

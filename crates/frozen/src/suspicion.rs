@@ -1,8 +1,8 @@
 //! Signs that a validator scales its time and ratio together (C6). Such a lie leaves its estimate
 //! true and can look like new hardware, so it costs only its say in the reference, never stake.
 
-use super::{Calibration, OpenBlock, SECOND_US};
-use lattice_protocol::{Evidence, ValidatorId};
+use crate::{SECOND_US, calibration::Calibration};
+use lattice_protocol::Evidence;
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
 
@@ -30,24 +30,16 @@ impl Suspicion {
     }
 
     /// Whether the ratio does not follow from the probe, or the time is more than has passed since
-    /// its author was drawn. The quarter to spare is for log time, which can fall behind.
+    /// its author could begin. The quarter to spare is for log time, which can fall behind.
     pub(crate) fn is_implausible(
-        open: &OpenBlock,
         report: &Evidence,
         calibration: Option<Calibration>,
-        now_us: u64,
+        elapsed_us: Option<u64>,
     ) -> bool {
         let claimed = Log2::of_fraction(report.ratio_ppm.into(), 1_000_000);
         let due =
             calibration.map(|calibration| calibration.ratio(Log2::of(report.probe_ns.into())));
         due.is_some_and(|due| due.distance(claimed) > RATIO_SLACK)
-            || since_draw_us(open, report.validator, now_us)
-                .is_some_and(|elapsed_us| report.time_us / 5 > elapsed_us / 4)
+            || elapsed_us.is_some_and(|elapsed_us| report.time_us / 5 > elapsed_us / 4)
     }
-}
-
-/// The log time since the validator was first drawn for this block, if it was.
-pub(crate) fn since_draw_us(open: &OpenBlock, validator: ValidatorId, now_us: u64) -> Option<u64> {
-    let mut seats = open.backers.iter().chain(&open.checkers);
-    seats.find(|seat| seat.validator == validator).map(|seat| now_us - seat.drawn_us)
 }

@@ -1,28 +1,26 @@
-//! What the next protocol takes over, as plain data. Draws, seats and forecasts are left behind.
+//! What protocol 3 takes over, as plain data. Draws, seats and forecasts are left behind.
 
-pub use crate::v2::{
-    alarms::{AlarmKind, AlarmRecord},
-    governance::{Authorship, Governance, OpenMotion, Scheduled},
-    lanes::LaneClaim,
-    legacy::{Leaver, Legacy},
-    ratios::{FirstProbe, Ratios, Reference},
-    roster::{Absence, Bench, BenchCause},
-    shard::Shard,
-    suspicion::Suspicion,
-};
-pub use crate::{
-    calibration::Profile,
-    offences::{Offence, OffenceKind},
-    wire::Motion,
-};
+pub use crate::ratios::Reference;
 
-use crate::v2::{self, Answer, Phase};
+use crate::{
+    governance::Governance,
+    legacy::Legacy,
+    offences::Offence,
+    ratios::Ratios,
+    v2::{
+        self, Answer, Phase,
+        alarms::AlarmRecord,
+        lanes::LaneClaim,
+        roster::{Absence, Bench},
+        shard::Shard,
+    },
+};
 use lattice_protocol::{Block, Digest, Evidence, Rules, ValidatorId};
 use lattice_rules::Log2;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 #[derive(Clone, Debug)]
-pub struct Inheritance {
+pub struct Bequest {
     pub rules: Rules,
     pub now_us: u64,
     /// Every beacon so far, hashed together.
@@ -39,9 +37,7 @@ pub struct Inheritance {
     pub offences: Vec<Offence>,
     /// Oldest first.
     pub alarms: Vec<AlarmRecord>,
-    /// When each alarm about a lasting condition was last raised.
-    pub alarms_raised_us: BTreeMap<AlarmKind, u64>,
-    pub governance: Governance,
+    pub governance: Governance<()>,
     pub legacy: Legacy,
 }
 
@@ -82,7 +78,14 @@ pub struct Dispute {
     pub opened_us: u64,
 }
 
-impl From<v2::Ledger> for Inheritance {
+impl Bequest {
+    /// That of a network in which nothing has happened.
+    pub fn new(rules: &Rules) -> Self {
+        v2::Ledger::new(rules, None).into()
+    }
+}
+
+impl From<v2::Ledger> for Bequest {
     fn from(ledger: v2::Ledger) -> Self {
         let alarms = Arc::unwrap_or_clone(ledger.alarms);
         Self {
@@ -97,7 +100,6 @@ impl From<v2::Ledger> for Inheritance {
             shards: ledger.blocks.shards.into_iter().map(Arc::unwrap_or_clone).collect(),
             offences: ledger.offences.iter().copied().collect(),
             alarms: alarms.recent,
-            alarms_raised_us: alarms.raised_us,
             governance: Arc::unwrap_or_clone(ledger.governance),
             legacy: ledger.legacy,
         }

@@ -1,13 +1,11 @@
 //! The reference probe and every validator's profile, as the log shows them (C2 to C6).
 
-use super::{
-    Calibration, OpenBlock, SECOND_US,
-    calibration::{
-        Profile, block_length, is_near_length, is_same_hardware, median_trim, reference_step,
-    },
-    suspicion::{self, Suspicion},
+use crate::{
+    SECOND_US,
+    calibration::{Calibration, Profile, is_near_length, is_same_hardware, reference_step},
+    suspicion::Suspicion,
 };
-use lattice_protocol::{Evidence, Finding, Rules, ValidatorId};
+use lattice_protocol::{BlockRef, Evidence, Finding, Rules, ValidatorId};
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +49,13 @@ pub struct FirstProbe {
     /// The shard and slot of its last report that came sooner than a machine so slow could send it.
     pub too_soon_on: Option<(u16, u32)>,
     pub is_refuted: bool,
+}
+
+/// What the ratios read of a block.
+#[derive(Clone, Copy)]
+pub(crate) struct Measured {
+    pub block: BlockRef,
+    pub reference_probe: Option<Log2>,
 }
 
 impl Reference {
@@ -111,41 +116,57 @@ impl Ratios {
         }
     }
 
-    pub(crate) fn note_reading(&mut self, open: &OpenBlock, report: &Evidence, now_us: u64) {
+    /// `elapsed_us` is the log time since the report's author could begin, if that is known.
+    pub(crate) fn note_reading(
+        &mut self,
+        open: Measured,
+        report: &Evidence,
+        elapsed_us: Option<u64>,
+        now_us: u64,
+    ) {
         let calibration = self.calibration(report.validator, open.reference_probe);
-        if Suspicion::is_implausible(open, report, calibration, now_us) {
+        if Suspicion::is_implausible(report, calibration, elapsed_us) {
             self.suspicions[usize::from(report.validator)].strike(now_us);
         }
-        self.note_haste(open, report, now_us);
+        self.note_haste(open, report, elapsed_us);
         self.note_probe(report.validator, report.probe_ns, now_us);
     }
 
-    /// C3 and C4. Each `time ÷ probe` measures the block in probes, whatever the hardware and
+    /// C3. Each `time ÷ probe` measures the block in probes, whatever the hardware and
     /// however its author scales time and probe together.
-    pub(crate) fn learn_trims(&mut self, rules: &Rules, accepted: &OpenBlock) {
+    pub(crate) fn lengths(&self, evidence: &[Evidence]) -> Vec<(usize, Log2)> {
         let profiles = &self.profiles;
         let measure = |report: &Evidence| {
             let (index, probe) = (usize::from(report.validator), Log2::of(report.probe_ns.into()));
             profiles[index]?.trim_at(probe).map(|_| (index, Log2::of(report.time_us) - probe))
         };
-        let finished = accepted.evidence.iter().filter(|report| report.finding == Finding::Valid);
-        let lengths: Vec<(usize, Log2)> = finished.filter_map(measure).collect();
-        let agreed = block_length(lengths.iter().map(|&(_, length)| length).collect());
-        let Some((agreed, reference)) = agreed.zip(accepted.reference_probe) else { return };
-        self.refute_first_probes(accepted, &lengths, agreed);
+        let finished = evidence.iter().filter(|report| report.finding == Finding::Valid);
+        finished.filter_map(measure).collect()
+    }
+
+    /// C4, for a block whose `agreed` length is in probes. Lengths further off than `reach` teach nothing.
+    pub(crate) fn learn_trims(
+        &mut self,
+        rules: &Rules,
+        accepted: Measured,
+        lengths: &[(usize, Log2)],
+        agreed: Log2,
+        reach: Log2,
+    ) {
+        let Some(reference) = accepted.reference_probe else { return };
+        self.refute_first_probes(accepted, lengths, agreed);
         if agreed + reference < Log2::of(rules.floor_us) {
             return;
         }
-        for (index, length) in lengths {
+        for &(index, length) in lengths.iter().filter(|it| it.1.distance(agreed) <= reach) {
             self.profiles[index].iter_mut().for_each(|profile| profile.learn(length - agreed));
         }
     }
 
     /// C5. Only a claim of slowness can be refuted, and only in a validator's first reports. Else
     /// liars could move the reference at will, by refuting probes that were true.
-    fn note_haste(&mut self, open: &OpenBlock, report: &Evidence, now_us: u64) {
+    fn note_haste(&mut self, open: Measured, report: &Evidence, elapsed_us: Option<u64>) {
         let is_new = self.profiles[usize::from(report.validator)].is_some_and(|p| !p.is_settled());
-        let elapsed_us = suspicion::since_draw_us(open, report.validator, now_us);
         if !is_new || elapsed_us.is_none_or(|elapsed_us| report.time_us <= elapsed_us) {
             return;
         }
@@ -163,12 +184,7 @@ impl Ratios {
 
     /// C5. A report that came too soon and yet has the block's length right was measured on a
     /// faster machine than it claims. One is enough: a false reference rejects good blocks.
-    fn refute_first_probes(
-        &mut self,
-        accepted: &OpenBlock,
-        lengths: &[(usize, Log2)],
-        agreed: Log2,
-    ) {
+    fn refute_first_probes(&mut self, accepted: Measured, lengths: &[(usize, Log2)], agreed: Log2) {
         let is_refuted = |first: &FirstProbe| {
             first.too_soon_on == Some((accepted.block.shard, accepted.block.slot))
                 && lengths.iter().any(|&(index, length)| {
@@ -182,9 +198,9 @@ impl Ratios {
 
     /// C4. Liars who choose which blocks teach could otherwise push all honest trims one way, and
     /// with them every estimate.
-    fn recentre_trims(&mut self) {
+    fn recentre_trims(&mut self, median_trim: fn(Vec<Log2>) -> Log2) {
         let trims = self.profiles.iter().flatten().map(|profile| profile.trim);
-        let median = median_trim(trims);
+        let median = median_trim(trims.collect());
         self.profiles.iter_mut().flatten().for_each(|profile| profile.recentre(median));
     }
 
@@ -218,7 +234,11 @@ impl Ratios {
     }
 
     /// C5: whether the reference has just come adrift.
-    pub(crate) fn review_reference(&mut self, now_us: u64) -> bool {
+    pub(crate) fn review_reference(
+        &mut self,
+        now_us: u64,
+        median_trim: fn(Vec<Log2>) -> Log2,
+    ) -> bool {
         let Some(mut reference) = self.reference else { return false };
         if !reference.is_warming_up(now_us) {
             self.first_probes.clear();
@@ -228,7 +248,7 @@ impl Ratios {
         if !resets && elapsed_us < REVIEW_INTERVAL_US {
             return false;
         }
-        self.recentre_trims();
+        self.recentre_trims(median_trim);
         let probes = self.trusted_probes(now_us);
         let median = Log2::median(probes.clone()).unwrap_or(reference.probe);
         let followed = reference.probe

@@ -1,10 +1,10 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5).
 
-use super::SECOND_US;
-use crate::wire::{Approval, Motion, Petition};
-use lattice_protocol::{
-    Change, Digest, Identity, Rules, SNAPSHOT_HEIGHTS, Signed, Signers, ValidatorId,
+use crate::{
+    SECOND_US,
+    wire::{Approval, Arrival, Motion, Petition},
 };
+use lattice_protocol::{Change, Digest, Identity, Rules, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,13 +17,72 @@ const OWN_MOTION_EVERY_US: u64 = 7 * DAY_US;
 /// So that its height is final, and can be read, before it takes effect.
 const NOTICE_HEIGHTS: u64 = 16;
 
+/// What a motion keeps of its new operators, with the other ways in which the protocols differ.
+pub trait Arrivals: Clone + Default {
+    const KEY_NOTICE_HEIGHTS: u64;
+
+    fn awaits(&self, seat: ValidatorId) -> bool;
+    fn note(&mut self, seat: ValidatorId);
+    fn may_approve(rules: &Rules) -> bool;
+}
+
+/// Protocol 2 waited for no one.
+impl Arrivals for () {
+    const KEY_NOTICE_HEIGHTS: u64 = NOTICE_HEIGHTS;
+
+    fn awaits(&self, _: ValidatorId) -> bool {
+        false
+    }
+
+    fn note(&mut self, _: ValidatorId) {}
+
+    fn may_approve(_: &Rules) -> bool {
+        true
+    }
+}
+
+/// Protocol 3 kept the seats whose new operators had answered.
+impl Arrivals for Signers {
+    const KEY_NOTICE_HEIGHTS: u64 = 48;
+
+    fn awaits(&self, seat: ValidatorId) -> bool {
+        !self.contains(seat)
+    }
+
+    fn note(&mut self, seat: ValidatorId) {
+        self.insert(seat);
+    }
+
+    fn may_approve(rules: &Rules) -> bool {
+        rules.validate_v3().is_ok()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpenMotion {
+pub struct OpenMotion<A> {
     pub id: Digest,
     pub motion: Arc<Motion>,
     /// With its author's.
     pub approvals: Signers,
     pub expires_us: u64,
+    pub arrived: A,
+}
+
+impl<A: Arrivals> OpenMotion<A> {
+    fn is_approved(&self, rules: &Rules) -> bool {
+        self.approvals.count() >= rules.quorum()
+    }
+
+    /// The new operators who have yet to answer.
+    fn awaited(&self) -> impl Iterator<Item = Arrival> {
+        let seats = self.motion.changes.iter().filter(|change| change.gives_a_seat());
+        let awaited = seats.filter_map(Change::new_identity).filter(|it| self.arrived.awaits(it.0));
+        awaited.map(|(validator, new)| Arrival {
+            validator,
+            motion: self.id,
+            signing_key: new.signing_key,
+        })
+    }
 }
 
 /// A motion that has passed.
@@ -45,10 +104,10 @@ pub struct Authorship {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Governance {
+pub struct Governance<A> {
     pub authors: BTreeMap<ValidatorId, Authorship>,
     /// By author.
-    pub open: BTreeMap<ValidatorId, OpenMotion>,
+    pub open: BTreeMap<ValidatorId, OpenMotion<A>>,
     /// In the order in which they passed, which is that of their heights.
     pub scheduled: Vec<Scheduled>,
     /// The changes with which the last height ended its era.
@@ -67,26 +126,30 @@ fn seats_given(motion: &Motion) -> usize {
     motion.changes.iter().filter(|change| change.gives_a_seat()).count()
 }
 
-impl Governance {
+impl<A: Arrivals> Governance<A> {
     fn authorship(&self, validator: ValidatorId) -> Authorship {
         self.authors.get(&validator).copied().unwrap_or_default()
     }
 
     /// The quorum that logged it has checked its signer and that its changes fit the rules.
-    pub(crate) fn wants(&self, petition: &Petition, now_us: u64) -> bool {
+    pub(crate) fn wants(&self, petition: &Petition, rules: &Rules, now_us: u64) -> bool {
+        let find = |id| self.open.values().find(|open| open.id == id);
         match petition {
             Petition::Motion(signed) => self.wants_motion(&signed.message, now_us),
-            Petition::Approval(Signed { message: Approval { validator, motion }, .. }) => {
-                let open = self.open.values().find(|open| open.id == *motion);
-                open.is_some_and(|open| !open.approvals.contains(*validator))
-            }
+            Petition::Approval(signed) => find(signed.message.motion).is_some_and(|open| {
+                !open.approvals.contains(signed.message.validator)
+                    && open.motion.changes.iter().filter_map(Change::new_rules).all(A::may_approve)
+            }),
+            Petition::Arrival(signed) => find(signed.message.motion).is_some_and(|open| {
+                open.is_approved(rules) && open.awaited().any(|awaited| awaited == signed.message)
+            }),
         }
     }
 
     /// G1
     fn wants_motion(&self, motion: &Motion, now_us: u64) -> bool {
         let is_replaced =
-            |open: &OpenMotion| open.motion.validator == motion.validator && !motion.is_own();
+            |open: &OpenMotion<A>| open.motion.validator == motion.validator && !motion.is_own();
         let open = self.open.values().filter(|open| !is_replaced(open)).map(|open| &open.motion);
         let others = open.chain(self.scheduled.iter().map(|passed| &passed.motion));
         let mut taken = others.flat_map(|other| identities(other));
@@ -113,7 +176,14 @@ impl Governance {
     ) {
         let passed = match petition {
             Petition::Motion(signed) => self.take_motion(&signed.message, now_us),
-            Petition::Approval(signed) => self.take_approval(&signed.message, rules),
+            Petition::Approval(signed) => {
+                let Approval { validator, motion } = signed.message;
+                self.advance(&motion, rules, |open| open.approvals.insert(validator))
+            }
+            Petition::Arrival(signed) => {
+                let Arrival { validator, motion, .. } = signed.message;
+                self.advance(&motion, rules, |open| open.arrived.note(validator))
+            }
         };
         passed.into_iter().for_each(|motion| self.schedule(motion, rules, height));
     }
@@ -131,22 +201,30 @@ impl Governance {
         if !motion.changes.is_empty() {
             let (approvals, expires_us) =
                 (Signers::from_iter([motion.validator]), now_us + OPEN_FOR_US);
-            self.open.insert(motion.validator, OpenMotion { id, motion, approvals, expires_us });
+            let open = OpenMotion { id, motion, approvals, expires_us, arrived: A::default() };
+            self.open.insert(open.motion.validator, open);
         }
         None
     }
 
-    /// G3. Returns the motion if this completes its quorum.
-    fn take_approval(&mut self, approval: &Approval, rules: &Rules) -> Option<Arc<Motion>> {
-        let (&author, open) = self.open.iter_mut().find(|(_, open)| open.id == approval.motion)?;
-        open.approvals.insert(approval.validator);
-        let has_passed = open.approvals.count() >= rules.quorum();
+    /// G3. Returns the motion if it passes by this step.
+    fn advance<T>(
+        &mut self,
+        id: &Digest,
+        rules: &Rules,
+        step: impl FnOnce(&mut OpenMotion<A>) -> T,
+    ) -> Option<Arc<Motion>> {
+        let (&author, open) = self.open.iter_mut().find(|(_, open)| open.id == *id)?;
+        step(open);
+        let has_passed = open.is_approved(rules) && open.awaited().next().is_none();
         has_passed.then(|| self.open.remove(&author))?.map(|open| open.motion)
     }
 
     /// G4
     fn schedule(&mut self, motion: Arc<Motion>, rules: &Rules, now: u64) {
-        let soonest = (now + NOTICE_HEIGHTS).next_multiple_of(SNAPSHOT_HEIGHTS);
+        let has_keys = identities(&motion).next().is_some();
+        let notice = if has_keys { A::KEY_NOTICE_HEIGHTS } else { NOTICE_HEIGHTS };
+        let soonest = (now + notice).next_multiple_of(SNAPSHOT_HEIGHTS);
         let mut height = soonest.max(self.scheduled.last().map_or(0, |last| last.height));
         let together = self.scheduled.iter().filter(|passed| passed.height == height);
         let given: usize = together.map(|passed| seats_given(&passed.motion)).sum();

@@ -1,6 +1,6 @@
 //! What blocks that were open at a handover began with, kept until they have their verdicts (G6).
 
-use super::{blocks::Blocks, roster::take_share};
+use crate::v2::roster::take_share;
 use lattice_protocol::{BlockRef, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -30,9 +30,17 @@ impl Legacy {
         self.rules.push((now_us, rules));
     }
 
-    pub(crate) fn keep_leaver(&mut self, validator: ValidatorId, stake: u64, blocks: &Blocks) {
-        let reported = blocks.iter().filter(|open| open.has_reported(validator));
-        let reported = reported.map(|open| open.reference).collect();
+    /// Those that were in force when an open block was logged, if others are now.
+    pub(crate) fn former_rules(&self, logged_us: u64) -> Option<&Rules> {
+        self.rules.iter().find(|(until_us, _)| logged_us <= *until_us).map(|(_, rules)| rules)
+    }
+
+    pub(crate) fn keep_leaver(
+        &mut self,
+        validator: ValidatorId,
+        stake: u64,
+        reported: Vec<BlockRef>,
+    ) {
         self.leavers.push(Leaver { validator, stake, reported });
     }
 
@@ -52,9 +60,12 @@ impl Legacy {
         Some(take_share(&mut leaver.stake, percent))
     }
 
-    pub(crate) fn prune(&mut self, blocks: &Blocks) {
-        self.rules.retain(|(until_us, _)| blocks.iter().any(|open| open.logged_us <= *until_us));
-        let is_open = |block: &BlockRef| blocks.get(block.shard, block.slot).is_some();
-        self.leavers.retain(|leaver| leaver.reported.iter().any(is_open));
+    pub(crate) fn prune(
+        &mut self,
+        oldest_logged_us: Option<u64>,
+        is_open: impl Fn(&BlockRef) -> bool,
+    ) {
+        self.rules.retain(|&(until_us, _)| oldest_logged_us.is_some_and(|us| us <= until_us));
+        self.leavers.retain(|leaver| leaver.reported.iter().any(&is_open));
     }
 }

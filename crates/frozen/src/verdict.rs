@@ -1,4 +1,4 @@
-//! The verdict rule, R1 to R5.
+//! The verdict rule, R1 to R5, as protocols 2 and 3 had it.
 
 use lattice_protocol::{
     Alarm, Decision, Evidence, Factor, Finding, Role, Rules, Side, ValidatorId,

@@ -1,0 +1,148 @@
+//! What a block's answers amount to, short of a dispute's verdict (B2 to B7).
+
+use super::{Answer, OpenBlock, PATIENCE_US, Phase, SECOND_US, accepting_margin, roster::Roster};
+use lattice_protocol::{Reason, Rules, ValidatorId};
+
+/// What it takes to reject a block without a dispute.
+pub const REJECTING_MARGIN: u16 = 33;
+/// The last resort for a block that no one answers.
+const ABANDONED_AFTER_US: u64 = 300 * SECOND_US;
+
+/// B2: the shortest prefix that would back the block with these answers. Liars could otherwise let
+/// the drawn among them merely support it, and choose who risks a stake.
+pub(crate) fn backing_prefix<'a>(
+    rules: &Rules,
+    roster: &Roster,
+    open: &'a OpenBlock,
+    answer: impl Fn(ValidatorId) -> Answer,
+) -> Option<&'a [ValidatorId]> {
+    let order = &open.order;
+    let places = (1..).zip(order.validators.iter());
+    let mut vouchers = places.filter(|&(_, &id)| may_vouch(roster, id, answer(id)));
+    let (least, _) = vouchers.nth(usize::from(rules.backers) - 1)?;
+    order.with_margin_from(least, open.backing_margin, |id| answer(id).supports())
+}
+
+fn may_vouch(roster: &Roster, validator: ValidatorId, answer: Answer) -> bool {
+    answer == Answer::Within && roster.get(validator).may_vouch()
+}
+
+/// B2 and B4: its backers, if it is backed now.
+pub(crate) fn backers(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    now_us: u64,
+) -> Option<Vec<ValidatorId>> {
+    let vouchers = |prefix: &[ValidatorId]| -> Vec<ValidatorId> {
+        prefix.iter().copied().filter(|&id| may_vouch(roster, id, open.answer(id))).collect()
+    };
+    if open.evidence.len() < rules.backers.into() {
+        return None;
+    }
+    match backing_prefix(rules, roster, open, |id| open.answer(id)) {
+        Some(prefix) => Some(vouchers(prefix)),
+        None if is_split(rules, open, now_us)
+            || awaits_only_the_dead(rules, roster, open, now_us) =>
+        {
+            let mut willing = vouchers(&open.order.validators);
+            willing.extend(nearest_supporters(rules, roster, open));
+            willing.get(..rules.backers.into()).map(Vec::from)
+        }
+        None => None,
+    }
+}
+
+/// B4: those who make up for missing vouches, lowest estimate first. A few machines can all read a
+/// good block as just over the limit. Among over `f` supporters one is honest, so it is not overlong.
+fn nearest_supporters(rules: &Rules, roster: &Roster, open: &OpenBlock) -> Vec<ValidatorId> {
+    if open.count_answers(Answer::supports) <= rules.faulty() {
+        return Vec::new();
+    }
+    let is_near = |id| open.answer(id) == Answer::Near && roster.get(id).may_vouch();
+    let mut reports: Vec<_> = open.evidence.iter().filter(|it| is_near(it.validator)).collect();
+    reports.sort_by_key(|report| report.estimate_us);
+    reports.iter().map(|report| report.validator).collect()
+}
+
+/// B4. Liars answer first, so a quorum's answers alone are not enough.
+fn is_split(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
+    let is_quiet = now_us >= open.answered_us + PATIENCE_US;
+    let needed = if is_quiet { rules.quorum() } else { rules.validators.into() };
+    open.count_answers(|answer| answer != Answer::Silent) >= needed
+}
+
+/// B4. On a slow log the quiet after the last answer would cost the block its minute. This can only
+/// back a block, which puts its vouchers' stakes at risk and lets objections open a dispute.
+fn awaits_only_the_dead(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+    let mut states = roster.validators().iter().zip(&open.answers);
+    now_us >= open.logged_us + PATIENCE_US
+        && open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+        && states.all(|(it, &answer)| answer != Answer::Silent || !it.is_heard_lately(now_us))
+}
+
+/// B3. Where a bare majority has the margin, a few machines that read high could refuse a good
+/// block that the rest would vouch for. So there an answer that supports it is not held against it.
+pub(crate) fn helps_refuse(rules: &Rules, answer: Answer) -> bool {
+    answer.opposes() && !(answer.supports() && rules.majority() <= REJECTING_MARGIN.into())
+}
+
+/// B3 and D1: liars cannot bring this about on a good block.
+pub(crate) fn is_opposed(rules: &Rules, open: &OpenBlock) -> bool {
+    has_rejecting_margin(rules, open, |answer| helps_refuse(rules, answer))
+}
+
+/// D1. With a third down and a lying backer, the honest are no majority of all. A censor can shrink
+/// the living, but not to where liars alone would do.
+pub(crate) fn is_opposed_by_the_living(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    now_us: u64,
+) -> bool {
+    let living = || roster.validators().iter().filter(|it| it.is_heard_lately(now_us)).count();
+    let opposers = open.count_answers(|answer| answer.opposes() && !answer.supports());
+    open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+        && opposers > rules.faulty()
+        && 2 * opposers > living()
+}
+
+/// B5. An objection would have opened a dispute, so every report approves.
+pub(crate) fn is_accepted(rules: &Rules, open: &OpenBlock) -> bool {
+    let margin = accepting_margin(rules);
+    open.phase == Phase::Checking
+        && open.evidence.len() >= rules.majority().min(margin.into())
+        && open.order.with_margin(margin, |id| open.has_reported(id)).is_some()
+}
+
+/// B6: more than can be faulty are unable to run it, for certain or by the margin.
+pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
+    let is_unable = |answer| answer == Answer::Unable;
+    open.count_answers(is_unable) > rules.faulty() || has_rejecting_margin(rules, open, is_unable)
+}
+
+/// B3, B4, B6 and B7, for an undisputed block that has had its chance to be backed and accepted.
+pub(crate) fn rejection(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    now_us: u64,
+) -> Option<Reason> {
+    let is_refused = || {
+        is_opposed(rules, open)
+            // An early objection may have been the last answer, after this height's backing.
+            || (is_split(rules, open, now_us) && backers(rules, roster, open, now_us).is_none())
+    };
+    if is_unavailable(rules, open) {
+        Some(Reason::Unavailable)
+    } else if open.phase == Phase::Backing && is_refused() {
+        Some(Reason::Refused)
+    } else {
+        (now_us >= open.answered_us + ABANDONED_AFTER_US).then_some(Reason::Unchecked)
+    }
+}
+
+fn has_rejecting_margin(rules: &Rules, open: &OpenBlock, is_for: impl Fn(Answer) -> bool) -> bool {
+    open.count_answers(&is_for) >= rules.majority().min(REJECTING_MARGIN.into())
+        && open.order.prefix(0, REJECTING_MARGIN, |id| is_for(open.answer(id))).is_some()
+}

@@ -1,0 +1,171 @@
+//! A block's public order of validators, and margins in it (O1 to O3).
+
+use lattice_protocol::{Digest, Rules, ValidatorId};
+use lattice_rules::Log2;
+use serde::{Deserialize, Serialize};
+use std::{ops::RangeInclusive, sync::Arc};
+
+/// What a position that is for a block weighs. Any other weighs at least as much, the other way.
+pub const APPROVAL_WEIGHT: u32 = 16;
+
+/// At most `n − q` validators, whom one walk skips. Any list is safe, since it pays for its length.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkipList {
+    /// A bit for each validator.
+    bits: Arc<[u8]>,
+    len: u16,
+    /// `n − q`
+    most: u16,
+    silence_weight: u32,
+}
+
+impl SkipList {
+    /// Unknown names, and those beyond the first `n − q`, are ignored.
+    pub(crate) fn new(rules: &Rules, names: impl IntoIterator<Item = ValidatorId>) -> Self {
+        let most = rules.faulty() as u16;
+        let mut bits = vec![0u8; rules.validators.div_ceil(8).into()];
+        for id in names.into_iter().filter(|&id| id < rules.validators).take(most.into()) {
+            bits[usize::from(id / 8)] |= 1 << (id % 8);
+        }
+        let len: u16 = bits.iter().map(|byte| byte.count_ones() as u16).sum();
+        let silence_weight = silence_weight(most.into(), (rules.validators - len).into(), len > 0);
+        Self { bits: bits.into(), len, most, silence_weight }
+    }
+
+    pub(crate) fn skips(&self, validator: ValidatorId) -> bool {
+        self.bits[usize::from(validator / 8)] & (1 << (validator % 8)) != 0
+    }
+
+    /// The lead in weight that this walk needs. With a full list liars may be half of those who
+    /// are left, and no weight on silence makes their unbroken run rare enough.
+    pub(crate) fn lead_for(&self, margin: u16) -> u32 {
+        let sixfold = 6 * u32::from(self.most);
+        u32::from(margin) * APPROVAL_WEIGHT * (sixfold + u32::from(self.len)) / sixfold
+    }
+}
+
+/// With liars a share `p` of the `pool`, the least `w` for which `p z + (1 - p) z^-w <= 1` at
+/// `z` = 15/8, so that they reach a lead `m` with probability at most `z^-m`. A list adds a
+/// sixteenth, which makes its walk no likelier than the one that skips no one.
+fn silence_weight(liars: u64, pool: u64, has_list: bool) -> u32 {
+    let needed = Log2::of_fraction(8 * (pool - liars), 8 * pool - 15 * liars);
+    let weight = needed.0 * APPROVAL_WEIGHT as i32 / Log2::of_fraction(15, 8).0 + 1;
+    (weight as u32).max(APPROVAL_WEIGHT) + u32::from(has_list)
+}
+
+/// All that an [`Order`] follows from, and all of it that is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draw {
+    pub seed: Digest,
+    pub validators: u16,
+    /// Those who come after all others, where no margin can need them.
+    pub last: SkipList,
+    /// The first skips no one.
+    pub walks: [SkipList; 3],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Draw", into = "Draw")]
+pub struct Order {
+    /// All of them, first position first.
+    pub validators: Arc<[ValidatorId]>,
+    /// The first skips no one.
+    pub walks: [SkipList; 3],
+    seed: Digest,
+    last: SkipList,
+}
+
+impl From<Draw> for Order {
+    fn from(Draw { seed, validators, last, walks }: Draw) -> Self {
+        let mut order: Vec<ValidatorId> = (0..validators).collect();
+        let mut stream = vec![0; 8 * order.len()];
+        blake3::Hasher::new_keyed(&seed.0).finalize_xof().fill(&mut stream);
+        for (place, word) in stream.as_chunks().0.iter().enumerate() {
+            let further = u64::from_be_bytes(*word) % (order.len() - place) as u64;
+            order.swap(place, place + further as usize);
+        }
+        let skipped: Vec<_> = order.extract_if(.., |id| last.skips(*id)).collect();
+        order.extend(skipped);
+        Self { validators: order.into(), walks, seed, last }
+    }
+}
+
+impl From<Order> for Draw {
+    fn from(Order { validators, walks, seed, last }: Order) -> Self {
+        Self { seed, validators: validators.len() as u16, last, walks }
+    }
+}
+
+impl Order {
+    pub(crate) fn first(&self, count: usize) -> &[ValidatorId] {
+        &self.validators[..count.min(self.validators.len())]
+    }
+
+    /// The walks, less those whose list an earlier one has.
+    pub(crate) fn distinct_walks(&self) -> impl DoubleEndedIterator<Item = usize> {
+        let walks = &self.walks;
+        (0..walks.len()).filter(|&walk| !walks[..walk].contains(&walks[walk]))
+    }
+
+    /// The length of the shortest prefix, among these `lengths`, in which those who are for have
+    /// `margin` in one walk or are over half of all validators.
+    pub(crate) fn prefix_among(
+        &self,
+        lengths: RangeInclusive<usize>,
+        walk: usize,
+        margin: u16,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> Option<usize> {
+        let (list, one) = (&self.walks[walk], i64::from(APPROVAL_WEIGHT));
+        let (mut short, mut lacking) = (i64::from(list.lead_for(margin)), self.majority());
+        let longest = self.first(*lengths.end());
+        for (len, &validator) in (1..).zip(longest) {
+            let is_for = is_for(validator);
+            lacking -= i64::from(is_for);
+            if !list.skips(validator) {
+                short += if is_for { -one } else { list.silence_weight.into() };
+            }
+            let left = (longest.len() - len) as i64;
+            if (short <= 0 || lacking <= 0) && len >= *lengths.start() {
+                return Some(len);
+            } else if short > left * one && lacking > left {
+                break;
+            }
+        }
+        None
+    }
+
+    fn majority(&self) -> i64 {
+        self.validators.len() as i64 / 2 + 1
+    }
+
+    pub(crate) fn prefix(
+        &self,
+        walk: usize,
+        margin: u16,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> Option<usize> {
+        self.prefix_among(0..=usize::MAX, walk, margin, is_for)
+    }
+
+    /// The shortest prefix of `least` or more that has the margin in any walk.
+    pub(crate) fn with_margin_from(
+        &self,
+        least: usize,
+        margin: u16,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> Option<&[ValidatorId]> {
+        let shorter = |best: Option<usize>, walk| {
+            self.prefix_among(least..=best.unwrap_or(usize::MAX), walk, margin, &is_for).or(best)
+        };
+        self.distinct_walks().rev().fold(None, shorter).map(|len| self.first(len))
+    }
+
+    pub(crate) fn with_margin(
+        &self,
+        margin: u16,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> Option<&[ValidatorId]> {
+        self.with_margin_from(0, margin, is_for)
+    }
+}

@@ -1,0 +1,44 @@
+//! Entries and bodies as protocol 3 encoded them.
+
+use crate::wire::{Hello, Lanes, Packed, Petition};
+use lattice_protocol::{Block, BlockRef, Digest, Report, Signed, Signers, ValidatorId};
+use serde::Deserialize;
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) enum PassCause {
+    Refused,
+    Unavailable,
+    Unsure { estimate_us: u32 },
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) struct Pass {
+    pub validator: ValidatorId,
+    pub block: BlockRef,
+    pub cause: PassCause,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) enum Entry {
+    Block(Signed<Block>),
+    Report(Signed<Report>),
+    Pass(Signed<Pass>),
+    Hello(Signed<Hello>),
+    Lanes(Signed<Lanes>),
+}
+
+pub(crate) struct Body {
+    pub seed: Digest,
+    pub entries: Vec<Entry>,
+    pub petitions: Vec<Petition>,
+    pub skipped: Vec<ValidatorId>,
+}
+
+impl Body {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (packed, petitions, skipped): (Packed<Entry>, _, Signers) =
+            postcard::from_bytes(bytes).ok()?;
+        let (seed, entries) = packed.unpack(Entry::Report);
+        Some(Self { seed, entries, petitions, skipped: skipped.iter().collect() })
+    }
+}
