@@ -122,9 +122,14 @@ impl Machine {
     /// The seat's new operator starts with nothing but its key and the genesis file.
     pub fn start_successor(&mut self, keys: &Keys) {
         // Its record is another file than that of a machine that is wiped later.
-        let drive = Drive::default().restored();
-        let seeker = Seeker::start(keys, keys.newcomer(self.host.validator), drive.clone());
-        self.successor = Some((drive, Some(seeker)));
+        self.successor = Some((Drive::default().restored(), None));
+        self.restart_successor(keys);
+    }
+
+    pub fn restart_successor(&mut self, keys: &Keys) {
+        if let Some((drive, seeker)) = &mut self.successor {
+            *seeker = Some(Seeker::start(keys, keys.newcomer(self.host.validator), drive.clone()));
+        }
     }
 
     pub fn swap(&mut self, now: Millis) {

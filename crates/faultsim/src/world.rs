@@ -211,6 +211,9 @@ impl<'a> World<'a> {
             Fault::Hunt { .. } => self.hunt = Some(fault.clone()),
             Fault::Crash(machine, crash) => self.machines[machine].doom(crash, now),
             Fault::Backup(machine) => self.machines[machine].back_up(),
+            Fault::RestartSuccessor(machine) => {
+                self.machines[machine].restart_successor(&self.keys)
+            }
         }
     }
 

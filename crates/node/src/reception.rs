@@ -5,7 +5,8 @@
 //! It first fetches the handovers, so the seat does not stand empty for longer as a network ages.
 //!
 //! It answers only once `f + 1` validators have welcomed it. One of any quorum is among them, so the
-//! seat was not its own before, and it cannot have forgotten a vote.
+//! seat was not its own before, and it cannot have forgotten a vote. Its record says so first, since
+//! no one welcomes it again once it has arrived.
 
 use crate::courier::Courier;
 use lattice_ledger::Ledger;
@@ -71,6 +72,8 @@ pub struct Newcomer<'a> {
     seed: Digest,
     welcomers: Signers,
     welcomers_needed: usize,
+    /// Whether it has stored that it is new.
+    pub may_arrive: bool,
 }
 
 impl<'a> Newcomer<'a> {
@@ -78,7 +81,16 @@ impl<'a> Newcomer<'a> {
     pub fn new(secret: &'a Secret, network: Digest, rules: &Rules, seed: Digest) -> Self {
         let (validators, welcomers_needed) = (rules.validators, Answers::intact_needed(rules));
         let welcomers = Signers::default();
-        Self { secret, network, validators, called: 0, seed, welcomers, welcomers_needed }
+        Self {
+            secret,
+            network,
+            validators,
+            called: 0,
+            seed,
+            welcomers,
+            welcomers_needed,
+            may_arrive: false,
+        }
     }
 
     /// Keeps strangers from sending a welcome, and one validator from sending another's.
@@ -116,7 +128,7 @@ impl<'a> Newcomer<'a> {
             self.welcomers.insert(from);
             if era > courier.era() {
                 courier.call(from, now, socket);
-            } else if self.is_new() {
+            } else if self.may_arrive {
                 let arrived = Note::Arrived(self.secret.sign(&self.network, arrival));
                 socket.send(from, &arrived.datagram());
             }

@@ -10,7 +10,7 @@ use crate::{
 };
 use lattice_ordering::Socket;
 use lattice_protocol::{Committee, Digest, Identity, Secret, era_of};
-use lattice_store::{Disk, Journaled, SigningDisk, StoredSuccession};
+use lattice_store::{Disk, Journaled, NO_SEAT, SigningDisk, StoreError, StoredSuccession};
 use std::{future::poll_fn, sync::Arc};
 use tokio::time::{Instant, timeout_at};
 
@@ -71,6 +71,14 @@ pub async fn find_seat(
                 begin_record(signing, genesis.id(), me)?;
             }
             return Ok(known.clone());
+        }
+        if newcomer.is_new() && !newcomer.may_arrive {
+            match begin_record(signing.clone(), genesis.id(), NO_SEAT) {
+                // It may be that of the seat's last key, which is known only with the seat.
+                Err(NodeError::Store(StoreError::OtherSigner { .. })) => {}
+                saved => saved?,
+            }
+            newcomer.may_arrive = true;
         }
         if now >= next_call {
             next_call = now + TICK;

@@ -22,7 +22,9 @@ pub use handovers::{Known, StoredSuccession};
 pub use journal::{Journal, Journaled};
 pub use memory::MemoryDisk;
 pub use note::Note;
-pub use signing::{FileId, Found, MemorySigningDisk, SigningDisk, SigningFile, SigningStore};
+pub use signing::{
+    FileId, Found, MemorySigningDisk, NO_SEAT, SigningDisk, SigningFile, SigningStore,
+};
 
 use journal::Owner;
 use lattice_protocol::{Digest, ValidatorId};

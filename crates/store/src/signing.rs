@@ -18,6 +18,9 @@ use std::{fmt, io, sync::Arc};
 const SECTOR: usize = 512;
 const CHECKSUM: usize = 4;
 
+/// In place of a validator, in the record of a new operator that has yet to learn its seat.
+pub const NO_SEAT: ValidatorId = ValidatorId::MAX;
+
 /// Tells a file from every copy of it.
 pub type FileId = [u8; 8];
 
@@ -172,7 +175,10 @@ impl SigningStore {
         validator: ValidatorId,
     ) -> Result<(Self, Found), StoreError> {
         let (saves, found) = match Saved::read(&*disk)? {
-            Ok(saved) if (saved.network, saved.validator) != (*network, validator) => {
+            Ok(saved)
+                if saved.network != *network
+                    || ![validator, NO_SEAT].contains(&saved.validator) =>
+            {
                 let Saved { network, validator, .. } = saved;
                 return Err(StoreError::OtherSigner { network, validator });
             }

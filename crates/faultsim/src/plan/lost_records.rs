@@ -12,7 +12,7 @@ use rand::{
 pub const HISTORY_BY: Millis = 5000;
 /// From this seed on, records are lost or rolled back on any number of machines.
 pub const ANY_LOSS_FROM_SEED: u64 = 10_000_000;
-/// From this one on, rollbacks and other losses come together.
+/// From this one on, rollbacks and other losses come together, and new operators restart as they wait.
 pub const MIXED_FROM_SEED: u64 = ANY_LOSS_FROM_SEED + 1000;
 /// Each machine that is rolled back has then seen the one before it vote again.
 const BACKUPS_APART: Millis = 15_000;

@@ -116,6 +116,8 @@ pub enum Fault {
     },
     Crash(usize, Crash),
     Backup(usize),
+    /// The machine of the operator who waits for this one's seat.
+    RestartSuccessor(usize),
     Rot(usize, DataFile),
     /// The next honest leaders are killed or frozen, each as soon as any node names it.
     Hunt {

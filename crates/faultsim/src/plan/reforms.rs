@@ -1,6 +1,6 @@
 //! Draws the changes of keys, seats and rules that operators ask for during a run.
 
-use super::{Fault, Plan};
+use super::{Fault, Plan, lost_records::MIXED_FROM_SEED};
 use crate::{Millis, Rng, keys::SHARDS};
 use lattice_protocol::ValidatorId;
 use lattice_store::DataFile;
@@ -42,6 +42,13 @@ impl Plan {
         self.reforms =
             reforms.into_iter().map(|reform| (rng.random_range(0..latest), reform)).collect();
 
+        for &(from, reform) in self.reforms.iter().filter(|_| self.seed >= MIXED_FROM_SEED) {
+            if let Reform::Reseat(seat) = reform {
+                let at = rng.random_range(from..self.heal_at);
+                self.faults.push((at.max(1), Fault::RestartSuccessor(seat.into())));
+            }
+        }
+        self.faults.sort_by_key(|&(at, _)| at);
         for (_, fault) in &mut self.faults {
             if let Fault::Rot(_, file @ DataFile::Tree) = fault {
                 *file = DataFile::Handovers;

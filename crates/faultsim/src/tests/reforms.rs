@@ -47,6 +47,16 @@ fn exactly_a_quorum_goes_on_when_half_of_its_seats_change_hands() {
 }
 
 #[test]
+fn new_operators_that_restart_before_their_handover_are_intact_after_it() {
+    let dead = [4, 5].map(|dead| (6000, crash(dead, Aftermath::Kill, Millis::MAX)));
+    let restarts = [0, 1].map(|seat| (20_000, Fault::RestartSuccessor(seat)));
+    let mut plan = plan(6, 100_000, [dead, restarts].concat());
+    plan.reforms = vec![(8000, Reform::Reseat(0)), (8000, Reform::Reseat(1))];
+    let summary = run(&plan).unwrap();
+    assert_eq!((summary.handovers, summary.outcome), (1, crate::Outcome::Recovered));
+}
+
+#[test]
 fn a_handover_reaches_machines_that_hear_of_it_only_through_others() {
     let is_cut = |&(a, b): &(usize, usize)| a.abs_diff(b) > 1;
     let cut = (0..7).flat_map(|a| (0..7).map(move |b| (a, b))).filter(is_cut).collect();
