@@ -11,8 +11,9 @@ use std::{fs, time::Duration};
 
 /// Gives unpacked records and journals the times of files that a node has written where they lie.
 pub fn as_if_never_copied(folder: &Folder) {
-    // A copy is written as soon as it is born.
-    std::thread::sleep(Duration::from_secs(1));
+    // A copy is written about as soon as its files are born.
+    let unpacking = folder.0.path().metadata().unwrap().created().unwrap().elapsed().unwrap();
+    std::thread::sleep(Duration::from_secs(1) + 2 * unpacking);
     let script = "find . -name '*.signed' -o -name 'journal-?' | xargs touch";
     let mut shell = std::process::Command::new("sh");
     assert!(shell.args(["-ec", script]).current_dir(&folder.0).status().unwrap().success());

@@ -12,7 +12,7 @@ use std::{
     path::Path,
 };
 
-const LOCK: &str = "lock";
+pub(crate) const LOCK: &str = "lock";
 /// An empty file that says whose folder this is, however damaged the others are.
 const LABEL: &str = "lattice-data";
 

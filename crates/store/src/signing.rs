@@ -5,6 +5,7 @@
 //! file that it was written to, so one that has come back from a backup is known for what it is.
 
 mod file;
+mod released;
 mod stamp;
 
 pub use file::SigningFile;

@@ -1,22 +1,20 @@
 //! The signing record on a real file system, where no tool can copy a file's number and birth time.
 
 use super::{
-    FileId, Found, SECTOR, Saved, SigningDisk,
+    FileId, Found, SECTOR, Saved, SigningDisk, released,
     stamp::{self, SEAL, STAMP},
 };
-use crate::{DataFile, StoreError, folder::sync_names};
+use crate::{StoreError, folder::sync_names};
 use lattice_protocol::{Digest, ValidatorId};
+use rustix::fs::{AtFlags, StatxAttributes, StatxFlags, statx};
 use std::{
-    fs::{self, File, Metadata, TryLockError},
+    fs::{self, File, TryLockError},
     io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::OnceLock,
-    time::{Duration, UNIX_EPOCH},
+    time::UNIX_EPOCH,
 };
-
-/// A copy of a small file is written within this time of its birth.
-const COPIED_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct SigningFile {
@@ -24,9 +22,10 @@ pub struct SigningFile {
     file: File,
     id: FileId,
     portable_id: FileId,
-    /// What stamps and seals may be named after, in the order in which they are tried.
-    homes: Vec<PathBuf>,
-    /// The one that this run has sealed.
+    /// The file itself, past any link, if its folder will last as long as it does.
+    own_home: Option<PathBuf>,
+    data_home: Option<PathBuf>,
+    /// The home that this run has sealed.
     home: OnceLock<PathBuf>,
     is_untouched: bool,
 }
@@ -36,7 +35,7 @@ impl SigningFile {
     /// damaged. Any other file is refused as [`io::ErrorKind::InvalidData`]. It changes nothing.
     pub fn signer(path: &Path) -> io::Result<Option<(Digest, ValidatorId)>> {
         let mut has_stamp = false;
-        for stamp in stamp::paths(path) {
+        for stamp in [path.into()].into_iter().chain(path.canonicalize()).flat_map(stamp::paths) {
             has_stamp |= exists_within(&stamp, stamp::BYTES)?;
         }
         if !exists_within(path, 2 * SECTOR as u64)? {
@@ -70,20 +69,24 @@ impl SigningFile {
 
     fn on_machine(path: PathBuf, file: File, machine: &[u8]) -> io::Result<Self> {
         let (id, portable_id) = (id_of(&file, machine)?, id_of(&file, &[])?);
-        let is_untouched = file.metadata().is_ok_and(is_untouched);
-        let (homes, home) = (vec![path.clone()], OnceLock::new());
-        Ok(Self { path, file, id, portable_id, homes, home, is_untouched })
+        let (own_home, home) = (lasting_home(&path)?, OnceLock::new());
+        Ok(Self {
+            path,
+            file,
+            id,
+            portable_id,
+            own_home,
+            data_home: None,
+            home,
+            is_untouched: false,
+        })
     }
 
     /// Names the node's data folder, before anything is written there. It takes the seal if the
-    /// record's folder cannot, and speaks for a release that left no record.
+    /// record's folder cannot, and speaks for a release that named no file.
     pub fn with_data_folder(mut self, data: &Path) -> Self {
-        self.homes.push(data.join("record"));
-        if self.file.metadata().is_ok_and(|record| record.len() == 0) {
-            let journals = [DataFile::JournalEven, DataFile::JournalOdd];
-            let mut journals = journals.iter().flat_map(|it| data.join(it.name()).metadata());
-            self.is_untouched = journals.any(is_untouched);
-        }
+        self.data_home = Some(data.join("record"));
+        self.is_untouched = self.file.metadata().is_ok_and(|it| released::is_original(&it, data));
         self
     }
 
@@ -92,6 +95,13 @@ impl SigningFile {
     pub fn move_to(&mut self, path: &Path) -> io::Result<()> {
         if Self::signer(path)?.is_some() {
             return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        // The move is a change, after which its times would no longer speak for it.
+        if let Ok(saved) = Saved::parse(&self.read()?)
+            && self.is_untouched
+            && self.opinions(STAMP, saved.saves).is_empty()
+        {
+            stamp::stamp(&self.path, saved.saves)?.sync_all()?;
         }
         for (old, new) in stamp::paths(&self.path).iter().zip(stamp::paths(path)) {
             _ = fs::remove_file(&new);
@@ -102,19 +112,25 @@ impl SigningFile {
         sync_names(&path.with_file_name("."))?;
         fs::rename(&self.path, path)?;
         let old = std::mem::replace(&mut self.path, path.into());
-        self.homes[0] = path.into();
+        self.own_home = Some(path.into());
         stamp::paths(&old).into_iter().for_each(|stamp| _ = fs::remove_file(stamp));
         sync_names(&path.with_file_name("."))
     }
 
+    /// What stamps and seals may be named after, the best first.
+    fn homes(&self) -> impl Iterator<Item = &PathBuf> {
+        let as_named = Some(&self.path).filter(|&path| Some(path) != self.own_home.as_ref());
+        self.own_home.iter().chain(&self.data_home).chain(as_named)
+    }
+
     /// What each file of this kind says of a record of so many saves.
     fn opinions(&self, kind: &str, saves: u64) -> Vec<bool> {
-        self.homes.iter().filter_map(|home| stamp::agrees(home, kind, saves)).collect()
+        self.homes().filter_map(|home| stamp::agrees(home, kind, saves)).collect()
     }
 
     /// An old seal that stayed behind in another place would hide the loss of the new one.
     fn seal(&self, saves: u64) -> io::Result<&PathBuf> {
-        let mut homes = Vec::from_iter(&self.homes);
+        let mut homes = Vec::from_iter(self.homes());
         homes.sort_by_key(|home| !home.with_added_extension(SEAL).exists());
         let mut causes = Vec::new();
         for home in homes {
@@ -128,13 +144,14 @@ impl SigningFile {
     }
 }
 
-/// Whether it was written over some time, and nothing has changed it since. A tool that copies
-/// either sets the time of the last write, which counts as a change, or writes all at once.
-fn is_untouched(file: Metadata) -> bool {
-    let in_use = file.modified().ok().zip(file.created().ok());
-    let in_use = in_use.and_then(|(written, born)| written.duration_since(born).ok());
-    in_use > Some(COPIED_WITHIN)
-        && (file.mtime(), file.mtime_nsec()) == (file.ctime(), file.ctime_nsec())
+/// The folder of a link may be made anew at each deploy, and that of a mounted file with its container.
+fn lasting_home(record: &Path) -> io::Result<Option<PathBuf>> {
+    let record = record.canonicalize()?;
+    let found = statx(rustix::fs::CWD, &record, AtFlags::empty(), StatxFlags::empty());
+    // Kernels before 5.8 do not say, and then only a mount from another device shows.
+    let is_mounted = found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        || record.metadata()?.dev() != record.with_file_name(".").metadata()?.dev();
+    Ok((!is_mounted).then_some(record))
 }
 
 fn exists_within(path: &Path, most_bytes: u64) -> io::Result<bool> {
@@ -175,7 +192,12 @@ impl SigningDisk for SigningFile {
         self.file.sync_data()?;
         let home = match self.home.get() {
             Some(home) => home,
-            None => self.seal(saves).map(|home| self.home.get_or_init(|| home.clone()))?,
+            None => {
+                let home = self.seal(saves)?;
+                // One that stays behind in another home is never made anew, and may come to accuse.
+                self.homes().for_each(|any| _ = fs::remove_file(any.with_added_extension(STAMP)));
+                self.home.get_or_init(|| home.clone())
+            }
         };
         // It only adds to the seal, for backups that were made during this run.
         _ = stamp::stamp(home, saves);
@@ -232,15 +254,47 @@ mod tests {
         matches!(open().1, Found::Record(_))
     }
 
+    /// Unlike `open` it takes no lock, which another test's child might hold for a moment.
+    fn open_unlocked(path: PathBuf, machine: &[u8]) -> SigningFile {
+        let file = File::options().write(true).create(true).truncate(false).open(&path).unwrap();
+        SigningFile::on_machine(path, file, machine).unwrap()
+    }
+
+    fn store_in(file: SigningFile) -> (SigningStore, Found) {
+        SigningStore::open(Arc::new(file), &Digest::default(), 0).unwrap()
+    }
+
     #[test]
-    #[should_panic(expected = "passes as the original")]
-    fn known_issue_a_file_that_is_overwritten_in_place_is_no_original() {
+    fn the_seal_outlives_the_folder_of_a_link_to_the_record() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("record");
-        fs::write(&path, b"later").unwrap();
-        std::thread::sleep(2 * COPIED_WITHIN);
-        fs::write(&path, b"older").unwrap();
-        assert!(!is_untouched(path.metadata().unwrap()), "a backup passes as the original");
+        let deploy = || {
+            let deploy = tempfile::tempdir().unwrap();
+            let link = deploy.path().join("link");
+            std::os::unix::fs::symlink(folder.path().join("record"), &link).unwrap();
+            (store_in(open_unlocked(link, b"")), deploy)
+        };
+        deploy().0.0.save(vec![1]).unwrap();
+        assert_eq!(deploy().0.1, Found::Record(vec![1]));
+    }
+
+    #[test]
+    fn what_is_mounted_by_itself_has_no_folder_of_its_own() {
+        assert_eq!(lasting_home(Path::new("/proc")).unwrap(), None);
+    }
+
+    #[test]
+    fn an_earlier_releases_record_stays_the_original_if_its_node_stops_just_after_moving_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| folder.path().join(name));
+        let open = |path: &Path| open_unlocked(path.into(), b"").with_data_folder(folder.path());
+        let (network, origin) = (Digest::default(), super::super::Origin::Unnamed);
+        let saved = Saved { saves: 9, network, validator: 0, record: vec![1], origin };
+        File::create(&old).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        fs::write(&old, saved.to_sector().repeat(2)).unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+        open(&old).move_to(&new).unwrap();
+        assert_eq!(store_in(open(&new)).1, Found::Record(vec![1]));
     }
 
     #[test]
@@ -257,14 +311,8 @@ mod tests {
     #[test]
     fn a_commands_word_holds_in_the_nodes_container_but_not_in_a_copy() {
         let folder = tempfile::tempdir().unwrap();
-        let open = |name: &str, machine: &[u8]| {
-            // Unlike `open` it takes no lock, which another test's child might hold for a moment.
-            let path = folder.path().join(name);
-            let file =
-                File::options().write(true).create(true).truncate(false).open(&path).unwrap();
-            let file = SigningFile::on_machine(path, file, machine).unwrap();
-            SigningStore::open(Arc::new(file), &Digest::default(), 0).unwrap()
-        };
+        let open =
+            |name, machine: &[u8]| store_in(open_unlocked(folder.path().join(name), machine));
         open("record", b"host").0.save(vec![1]).unwrap();
         assert_eq!(open("record", b"").1, Found::Doubtful(vec![1]));
         open("record", b"host").0.save_for_node(vec![2]).unwrap();

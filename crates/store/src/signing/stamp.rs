@@ -23,12 +23,12 @@ pub const SEAL: &str = "seal";
 const NEXT_SEAL: &str = "seal.next";
 pub const BYTES: u64 = 16;
 
-pub fn paths(record: &Path) -> [PathBuf; 3] {
-    [STAMP, SEAL, NEXT_SEAL].map(|kind| record.with_added_extension(kind))
+pub fn paths(record: impl AsRef<Path>) -> [PathBuf; 3] {
+    [STAMP, SEAL, NEXT_SEAL].map(|kind| record.as_ref().with_added_extension(kind))
 }
 
-pub fn stamp(record: &Path, saves: u64) -> io::Result<()> {
-    make(&record.with_added_extension(STAMP), saves).map(drop)
+pub fn stamp(record: &Path, saves: u64) -> io::Result<File> {
+    make(&record.with_added_extension(STAMP), saves)
 }
 
 pub fn seal(record: &Path, saves: u64) -> io::Result<()> {

@@ -1,0 +1,98 @@
+//! Whether what release 0.1.0 or 0.2.0 left is the original. It names no file, so only times can tell.
+//!
+//! All validators upgrade together, and the log must go on with two-thirds of them. Otherwise every
+//! such record would be taken for a copy, and this file deleted (`journal/backups-in-place.md`).
+
+use crate::{DataFile, folder::LOCK};
+use std::{
+    fs::Metadata,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+/// A copy of a small file is written within this time of its birth.
+const COPIED_WITHIN: Duration = Duration::from_millis(500);
+const JOURNALS: [DataFile; 2] = [DataFile::JournalEven, DataFile::JournalOdd];
+
+/// If the record is empty, the journals speak for a release that kept none.
+pub fn is_original(record: &Metadata, data: &Path) -> bool {
+    let of = |file: DataFile| data.join(file.name()).metadata().ok();
+    // No node writes to its lock, so whatever has done so has written over the whole folder.
+    let lock = data.join(LOCK).metadata();
+    if lock.is_ok_and(|lock| written_after(&lock, lock.created().ok()) > COPIED_WITHIN) {
+        return false;
+    }
+    if record.len() > 0 {
+        return is_unchanged(record)
+            && written_after(record, record.created().ok()) > COPIED_WITHIN;
+    }
+    // A node makes its files at once and writes them for long. A copy makes each in its turn.
+    let made = JOURNALS.into_iter().chain([DataFile::Verdicts]).filter_map(of);
+    let births = Vec::from_iter(made.filter_map(|file| file.created().ok()));
+    let (first, last) = (births.iter().min().copied(), births.iter().max().copied());
+    let in_use_after = COPIED_WITHIN.max(2 * between(first, last));
+    let mut journals = JOURNALS.into_iter().filter_map(of);
+    journals.any(|journal| is_unchanged(&journal) && written_after(&journal, last) > in_use_after)
+}
+
+/// A tool that sets the time of the last write changes the file after it.
+fn is_unchanged(file: &Metadata) -> bool {
+    (file.mtime(), file.mtime_nsec()) == (file.ctime(), file.ctime_nsec())
+}
+
+fn written_after(file: &Metadata, then: Option<SystemTime>) -> Duration {
+    between(then, file.modified().ok())
+}
+
+fn between(from: Option<SystemTime>, to: Option<SystemTime>) -> Duration {
+    from.zip(to).and_then(|(from, to)| to.duration_since(from).ok()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{fs, thread};
+
+    const FILES: [&str; 5] = ["lock", "record", "verdicts", "journal-0", "journal-1"];
+
+    /// A node has made its files and written some of them for a while. Then `restore` runs.
+    fn is_original_after(written: &[&str], restore: fn(&Path)) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path();
+        FILES.iter().for_each(|name| fs::write(data.join(name), "").unwrap());
+        thread::sleep(8 * COPIED_WITHIN);
+        written.iter().for_each(|name| fs::write(data.join(name), "a vote").unwrap());
+        restore(data);
+        is_original(&data.join("record").metadata().unwrap(), data)
+    }
+
+    /// As `cp -r` does.
+    fn overwrite(data: &Path) {
+        for path in FILES.map(|name| data.join(name)) {
+            fs::write(&path, fs::read(&path).unwrap()).unwrap();
+        }
+    }
+
+    fn download(data: &Path) {
+        for path in FILES[2..].iter().map(|name| data.join(name)) {
+            fs::remove_file(&path).unwrap();
+            fs::write(&path, "a").unwrap();
+            thread::sleep(COPIED_WITHIN * 3 / 2);
+            fs::write(&path, "a vote").unwrap();
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_overwritten_in_place_is_no_original() {
+        for written in [&["journal-1"][..], &["journal-1", "record"]] {
+            assert!(is_original_after(written, |_| ()));
+            assert!(!is_original_after(written, overwrite), "a backup passes as the original");
+        }
+    }
+
+    #[test]
+    fn a_journal_that_is_copied_slowly_is_no_original() {
+        assert!(!is_original_after(&["journal-1"], download));
+    }
+}
