@@ -11,6 +11,6 @@ and saw no rollback among them. So two that merely looked intact were believed.
 
 We first left the listening out of every quorum. That would make each restart in a bare quorum wait 3 s for nothing.
 
-**Test.** Seed 10000000, which CI runs. It forked before the fix. `peers_that_still_listen_make_up_no_quorum_beside_those_that_look_intact` has the rule. A tester (a model that wrote none of the code) showed the same fork on real processes, 5 times of 5, and its script comes out right with the fix. No tester has attacked this change. A node with an inherited record still answers "doubtful" at once.
+**Test.** Seed 10000000, which CI runs. It forked before the fix. `peers_that_still_listen_make_up_no_quorum_beside_those_that_look_intact` has the rule. A tester (a model that wrote none of the code) showed the same fork on real processes, 5 times of 5, and its script comes out right with the fix. No tester has attacked this change. [A later rule](stopped-quorums.md) counts no doubtful answer toward a stopped quorum, which covers inherited records too and needs no such standing.
 
 **Cost.** After all have stopped, a start can take one more round of asking.

@@ -17,4 +17,4 @@ The fault simulation now runs the newcomer's machine from the motion on, and ver
 
 **Test.** `exactly_a_quorum_goes_on_when_half_of_its_seats_change_hands`.
 
-**Cost.** A newcomer must reach `f + 1` validators, where one did. One that restarts between its arrival and its seat, or whose arrival is posted to the API, starts in doubt as before.
+**Cost.** A newcomer must reach `f + 1` validators, where one did. One whose arrival is posted to the API starts in doubt as before. So did one that [restarted before its handover](newcomers-that-restarted.md).

@@ -1,5 +1,7 @@
 # One rule for rejoining
 
+[A later change](stopped-quorums.md) replaced the doubt that a rollback casts, and narrowed the limit.
+
 ## Problem
 
 [Lost records](lost-records.md) made a node say whether its signing record was its own, and believed it. Where evidence was missing the record was

@@ -9,6 +9,8 @@
 **Fix.** They are believed at once only if the file's times show that it was written where it lies: over more than 0.5 s, and with no change since. `tar`, `rsync` and `cp -a` set the time of the last write, which is a change, and plain `cp` writes at once.
 Otherwise they count once all `n` have answered, so that any peer that has seen a later vote is heard. The first start syncs a record into the journal, which then never stands in for a signing record again.
 
+That test of the times missed [restores in place](backups-in-place.md).
+
 **Test.** `backups_of_earlier_releases_wait_for_all_validators_and_their_originals_do_not`.
 
 **Cost.** An upgrade on copied or `chown`ed files needs all validators, or `trust`. Two tests that started three of four from an archive did exactly what the bug did, and now give the files the times of originals first.
