@@ -92,6 +92,8 @@ pub(crate) struct Governance {
     pub enacted: Vec<Change>,
     /// The beacons up to the end of the last era. `None` until an era has ended under protocol 3 or later.
     pub ticket_seed: Option<Digest>,
+    /// What ends this era at the next snapshot height, unless a motion does.
+    owed_change: Option<Change>,
 }
 
 fn identities(motion: &Motion) -> impl Iterator<Item = (ValidatorId, &Identity)> {
@@ -107,6 +109,16 @@ fn seats_given(motion: &Motion) -> usize {
 }
 
 impl Governance {
+    /// For an upgrade. Protocol 2 kept one public seed for all eras, so a key that came by a motion may
+    /// have been chosen to win terms. A handover that changes nothing brings a new seed.
+    pub fn replace_public_seed(&mut self, rules: &Rules) {
+        let logged: u64 = self.authors.values().map(|it| u64::from(it.next_serial)).sum();
+        let pending = (self.open.len() + self.scheduled.len()) as u64;
+        if self.ticket_seed.is_none() && logged > pending {
+            self.owed_change = Some(Change::Rules(rules.clone()));
+        }
+    }
+
     pub fn next_serial(&self, validator: ValidatorId) -> u32 {
         self.authorship(validator).next_serial
     }
@@ -263,6 +275,7 @@ impl Governance {
         !self.enacted.is_empty()
             || self.scheduled.first().is_some_and(|first| first.height <= height)
             || self.open.values().any(|open| open.expires_us <= now_us)
+            || (self.owed_change.is_some() && height.is_multiple_of(SNAPSHOT_HEIGHTS))
     }
 
     /// G5
@@ -270,6 +283,8 @@ impl Governance {
         self.open.retain(|_, open| now_us < open.expires_us);
         let due = self.scheduled.extract_if(.., |passed| passed.height <= height);
         self.enacted = due.flat_map(|passed| passed.motion.changes.clone()).collect();
+        let owed = self.owed_change.take_if(|_| height.is_multiple_of(SNAPSHOT_HEIGHTS));
+        self.enacted.extend(owed.filter(|_| self.enacted.is_empty()));
         if !self.enacted.is_empty() {
             self.ticket_seed = Some(beacon);
         }

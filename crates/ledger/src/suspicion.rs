@@ -3,7 +3,7 @@
 
 use crate::{OpenBlock, SECOND_US};
 use lattice_protocol::Evidence;
-use lattice_rules::{Calibration, Log2};
+use lattice_rules::{Calibration, Log2, calibration::is_same_hardware};
 use serde::{Deserialize, Serialize};
 
 /// Strikes wear off one after another, each in this time.
@@ -12,17 +12,36 @@ const STRIKES_TOLERATED: u64 = 2;
 const STRIKES_KEPT: u64 = 6;
 /// More than a trim can move while a report is on its way.
 const RATIO_SLACK: Log2 = Log2::of_fraction(3, 2);
+/// A leap takes a probe further than this from the usual one. Noise shows in lesser steps first.
+const LEAP: Log2 = Log2::of_fraction(2, 1);
+/// So many usual probes in a row show a steady machine.
+const STEADY_PROBES: u8 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Suspicion {
     /// The log time at which its last strike will have worn off.
     clear_us: u64,
+    /// How many more usual probes it must give before it counts as steady.
+    unsteady_for: u8,
 }
 
 impl Suspicion {
     pub(crate) fn strike(&mut self, now_us: u64) {
         let clear_us = self.clear_us.max(now_us) + STRIKE_US;
         self.clear_us = clear_us.min(now_us + STRIKES_KEPT * STRIKE_US);
+    }
+
+    /// Noise resets a profile often, so only a steady machine's leap is held against it.
+    pub(crate) fn note_probe(&mut self, usual: Log2, probe: Log2, is_reset: bool, now_us: u64) {
+        let is_leap = usual.distance(probe) > LEAP;
+        if is_reset && is_leap && self.unsteady_for == 0 {
+            self.strike(now_us);
+        }
+        if is_same_hardware(usual, probe) {
+            self.unsteady_for = self.unsteady_for.saturating_sub(1);
+        } else if is_reset || !is_leap {
+            self.unsteady_for = STEADY_PROBES;
+        }
     }
 
     pub(crate) fn is_raised(&self, now_us: u64) -> bool {

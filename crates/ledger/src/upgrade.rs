@@ -2,7 +2,7 @@
 
 use crate::{
     AlarmRecord, Dispute, Effects, Ledger, OpenBlock, Phase, Validator, blocks::Blocks,
-    roster::Roster,
+    ratios::Ratios, roster::Roster, suspicion::Suspicion,
 };
 use lattice_frozen::{Inheritance, Replayed, inheritance as old};
 use lattice_protocol::Rules;
@@ -24,12 +24,13 @@ impl From<Inheritance> for Ledger {
                 open: <_>::default(),
             },
             roster: Roster { validators: validators.collect() },
-            ratios: recode(&old.ratios),
+            ratios: ratios(&old.ratios),
             offences: recode(&old.offences),
             alarms: recode(&old.alarms),
-            governance: recode(&(old.governance, old.ticket_seed)),
+            governance: recode(&(old.governance, old.ticket_seed, None::<()>)),
             legacy: recode(&old.legacy),
         };
+        Arc::make_mut(&mut ledger.governance).replace_public_seed(&ledger.rules);
         let rulebook = ledger.rulebook();
         for (&slot, open) in &old.blocks.open {
             let open = block(open, rulebook.at(open.logged_us), old.now_us);
@@ -44,6 +45,13 @@ impl From<Replayed> for Effects {
         let alarms: Vec<AlarmRecord> = recode(&alarms);
         Self { counted, opened, verdicts, alarms, ..Self::default() }
     }
+}
+
+/// Earlier protocols gave strikes for noise, so all begin without any.
+fn ratios(old: &old::Ratios) -> Ratios {
+    let old::Ratios { reference, profiles, suspicions, has_news, first_probes, pinned } = old;
+    let suspicions = vec![Suspicion::default(); suspicions.len()];
+    recode(&(reference, profiles, suspicions, has_news, first_probes, pinned))
 }
 
 /// Those who upgraded first have gone unheard for longest, and the rest return one by one. So all who

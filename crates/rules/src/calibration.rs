@@ -121,19 +121,20 @@ pub fn is_near_length(length: Log2, agreed: Log2) -> bool {
     length.distance(agreed) <= TRIM_MAX
 }
 
-/// C5: how far the reference moves toward `median`, the median of `probes`, in `elapsed_us`. It
-/// hurries only for two-thirds of all `validators`, so leaving some out cannot make it.
+/// C5: how far the reference moves in `elapsed_us`. It moves only while the `probes` of two-thirds of all
+/// `validators` lie to one side. Beside a lying third those are half of the honest, so it never
+/// moves away from their median.
 pub fn reference_step(
     reference: Log2,
-    median: Log2,
-    probes: &[Log2],
+    mut probes: Vec<Log2>,
     validators: usize,
     elapsed_us: u64,
 ) -> Log2 {
-    let side = median.cmp(&reference);
-    let on_that_side = probes.iter().filter(|&probe| probe.cmp(&reference) == side).count();
-    let period_s = if 3 * on_that_side >= 2 * validators { 60 } else { 3600 };
+    let needed = (2 * validators).div_ceil(3).max(1);
+    let Some(spare) = probes.len().checked_sub(needed) else { return Log2::default() };
+    probes.sort_unstable();
+    let target = reference.max(probes[spare]).min(probes[needed - 1]);
     let two_percent = Log2::of_fraction(102, 100).0 as u64;
-    let limit = two_percent * elapsed_us.min(3_600_000_000) / (period_s * 1_000_000);
-    (median - reference).within(Log2(limit as i32))
+    let limit = two_percent * elapsed_us.min(3_600_000_000) / 60_000_000;
+    (target - reference).within(Log2(limit as i32))
 }

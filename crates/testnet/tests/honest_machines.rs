@@ -81,10 +81,8 @@ fn known_issue_a_third_cannot_move_a_free_reference() {
     assert!(summary.estimate_bias.unwrap() < 1.05, "a third moved the reference");
 }
 
-/// The ledger takes a probe that noise has moved, or a ratio that a lane has corrected, for a lie.
 #[test]
-#[should_panic(expected = "honest validators were suspected")]
-fn known_issue_noise_makes_no_honest_validator_a_suspect() {
+fn noise_makes_no_honest_validator_a_suspect() {
     let text = "duration = '300s'\nhardware.jitter = 0.3\n\
         network = { validators = 60, shards = 4, checkers = 10 }";
     let (plan, mut has_suspects) = (Plan::new(Scenario::parse(text).unwrap()), false);

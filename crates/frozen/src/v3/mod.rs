@@ -24,6 +24,7 @@ pub mod inheritance {
         block::{Dispute, OpenBlock, Phase},
         roster::Validator,
     };
+    pub use crate::ratios::Ratios;
 }
 
 use crate::{

@@ -116,6 +116,42 @@ fn a_co_scaling_minority_is_flagged_and_barely_moves_the_reference() {
     assert!(!net.ledger.is_suspected_co_scaler(1));
 }
 
+/// The liars wait out the times that they claim, so nothing refutes them.
+#[test]
+fn a_third_moves_a_running_reference_no_further_than_to_the_median_of_the_others() {
+    let cases: [(Group, f64, f64); 4] = [
+        (|v| v % 3 == 1, 8.0, 1.0),
+        (|v| v % 3 == 1, 0.125, 1.0),
+        (|v| v < 10, 8.0, spread(20)),
+        (|v| v >= 20, 0.125, spread(9)),
+    ];
+    for (lies, factor, limit) in cases {
+        let mut net = spread_network();
+        for _ in 0..3 * 24 * 6 {
+            net.wait(600);
+            let probe_ns = |v| f64::from(PROBE_NS) * spread(v) * if lies(v) { factor } else { 1.0 };
+            net.log(&Vec::from_iter((0..VALIDATORS).map(|v| net.hello(v, probe_ns(v) as u32))));
+        }
+        let moved = reference(&net);
+        assert!(moved.ln().abs() < f64::ln(limit).abs() + 0.03, "a third moved it to {moved}");
+    }
+}
+
+#[test]
+fn probes_that_scatter_widely_make_no_suspect() {
+    let mut net = network();
+    for round in 0..3000u32 {
+        let probe_ns = |v: ValidatorId| {
+            let lots = Digest::of(&[&round.to_be_bytes(), &v.to_be_bytes()]).0;
+            let normal = lots[..12].iter().map(|&lot| f64::from(lot) / 255.0 - 0.5).sum::<f64>();
+            (f64::from(PROBE_NS) * (normal * f64::from(v) / 50.0).exp()) as u32
+        };
+        net.wait(12);
+        net.log(&Vec::from_iter((0..VALIDATORS).map(|v| net.hello(v, probe_ns(v)))));
+        assert_eq!((0..VALIDATORS).find(|&v| net.ledger.is_suspected_co_scaler(v)), None);
+    }
+}
+
 #[test]
 fn a_ratio_that_does_not_follow_from_the_probe_is_flagged() {
     let mut net = network();

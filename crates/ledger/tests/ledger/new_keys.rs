@@ -32,23 +32,25 @@ fn known_issue_a_leader_spoils_a_rotation_by_copying_its_keys() {
 }
 
 /// Under protocol 2 the seed of all tickets was the network's id, and a liar could rotate to a key
-/// that wins terms under it. Nodes fall back on that seed while the ledger has none.
+/// that wins terms under it. Nodes take a new seed only with a new era.
 #[test]
-#[should_panic(expected = "keys that were chosen before the upgrade keep their tickets")]
-fn known_issue_an_upgrade_keeps_the_seed_that_keys_were_chosen_for() {
+fn an_upgrade_ends_the_era_if_keys_may_have_been_chosen_for_its_seed() {
     let genesis = Genesis { version: 2, ..genesis() };
-    let old = Bequest::new(&genesis.rules);
-    let ticket_after_upgrade = |beacons: &[u8]| {
-        let ledger = Ledger::from(Inheritance::from(Bequest {
-            beacon: Digest::of(&[beacons]),
-            ..old.clone()
-        }));
-        let seed = ledger.ticket_seed().unwrap_or(genesis.id());
-        Secret::test_validator(0, 2).beacon(&seed, 1000).seed()
+    let handovers = |has_rotated: bool, beacons: &[u8]| {
+        let mut old = Bequest { beacon: Digest::of(&[beacons]), ..Bequest::new(&genesis.rules) };
+        old.governance.authors.entry(2).or_default().next_serial = has_rotated.into();
+        let mut ledger = Ledger::from(Inheritance::from(old));
+        let ends_era = |height| {
+            ledger.govern(height, &[]);
+            let changes = ledger.handover()?.to_vec();
+            Some((height, changes, ledger.ticket_seed().unwrap_or(genesis.id())))
+        };
+        Vec::from_iter((130..400).filter_map(ends_era))
     };
-    assert_ne!(
-        ticket_after_upgrade(b"one history"),
-        ticket_after_upgrade(b"another"),
-        "keys that were chosen before the upgrade keep their tickets"
-    );
+    let [(height, changes, seed)] = &handovers(true, b"one history")[..] else {
+        panic!("keys that were chosen before the upgrade keep their tickets")
+    };
+    assert_eq!((*height, &changes[..]), (192, &[Change::Rules(genesis.rules.clone())][..]));
+    assert!(*seed != genesis.id() && *seed != handovers(true, b"another")[0].2);
+    assert_eq!(handovers(false, b"one history"), []);
 }
