@@ -44,12 +44,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let _held = keys.lock()?;
     let (validator, holder, other_networks) = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
-        let mut new = keys.stage()?;
-        if is_taken(network, operator.validator, &new.identity()) {
-            tell!("Another motion has taken the new key, so a fresh one is made.");
-            new = keys.stage_another()?;
-        }
-        let holder = put_in_force(network, &operator, &new).await?;
+        let new = log_new_key(network, &operator, &keys).await?;
+        let holder = await_key(network, &operator, &new).await?;
         Ok((operator.validator, holder, keys.other_networks(network.succession.first().id())))
     })?;
     let retired_file = keys.promote()?;
@@ -63,7 +59,37 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Whoever saw an earlier try before it was logged may have put its keys into a motion.
+/// A leader that is offered the motion can log a copy of its keys first. That gains it no more than
+/// dropping the motion would, since fresh keys then go to the next.
+async fn log_new_key(
+    network: &mut Network,
+    by: &Operator,
+    keys: &KeyFiles,
+) -> anyhow::Result<Secret> {
+    let mut new = keys.stage()?;
+    loop {
+        if is_taken(network, by.validator, &new.identity()) {
+            tell!("Another motion has taken the new key, so a fresh one is made.");
+            new = keys.stage_another()?;
+        }
+        if network.committee().validator_of(&new).is_some() {
+            return Ok(new);
+        }
+        let change = Change::Keys { validator: by.validator, identity: new.identity() };
+        let refusal = match network.propose(by, vec![change]).await {
+            Ok(motion) => {
+                tell!("{}", network.show(&motion));
+                return Ok(new);
+            }
+            Err(refusal) => refusal,
+        };
+        network.refresh().await?;
+        if !is_taken(network, by.validator, &new.identity()) {
+            return Err(refusal);
+        }
+    }
+}
+
 fn is_taken(network: &Network, validator: ValidatorId, new: &Identity) -> bool {
     let made = || network.succession.handovers().iter().flat_map(|handover| &handover.changes);
     let is_ours = |change: &Change| change.new_identity() == Some((validator, new));
@@ -73,20 +99,13 @@ fn is_taken(network: &Network, validator: ValidatorId, new: &Identity) -> bool {
         && others.any(|(_, other)| other.shares_a_key_with(new))
 }
 
-async fn put_in_force(
-    network: &mut Network,
-    by: &Operator,
-    new: &Secret,
-) -> anyhow::Result<Holder> {
+async fn await_key(network: &mut Network, by: &Operator, new: &Secret) -> anyhow::Result<Holder> {
     let validator = by.validator;
-    if network.committee().validator_of(new).is_none() {
-        let change = Change::Keys { validator, identity: new.identity() };
-        let motion = network.propose(by, vec![change]).await?;
-        tell!("{}", network.show(&motion));
-        let is_replaced =
-            |network: &Network| network.committee().validator_of(&by.secret).is_none();
-        network.refresh_until(is_replaced).await?;
-    }
+    let is_replaced = |network: &Network| {
+        let committee = network.committee();
+        committee.validator_of(new).is_some() || committee.validator_of(&by.secret).is_none()
+    };
+    network.refresh_until(is_replaced).await?;
     let holder = network.succession.tenures(validator).pop().map(Holder::from);
     let own = holder.filter(|holder| holder.signing_key == new.signing_key());
     own.with_context(|| format!("seat {validator} has gone to another key meanwhile"))

@@ -2,6 +2,7 @@
 
 mod changes;
 mod commands;
+mod copied_keys;
 mod evidence;
 mod foreign_files;
 mod help;

@@ -2,18 +2,12 @@
 
 use crate::{
     Folder,
-    released::{Node, start_nodes, unpack},
+    released::{Node, secret, start_nodes, unpack},
 };
 use lattice_api::{client::Client, wire::Health};
 use lattice_ordering::{Ballot, Link, Message, Quorum, Socket, UdpSocket};
-use lattice_protocol::{Certificate, Committee, Header, PROTOCOL_VERSION, Secret, VoteKind};
-use serde_json::Value;
+use lattice_protocol::{Certificate, Committee, Header, PROTOCOL_VERSION, VoteKind};
 use std::{future::poll_fn, sync::Arc};
-
-fn secret(folder: &Folder, validator: u16) -> Secret {
-    let mut file: Value = serde_json::from_str(&folder.read(&format!("v{validator}.key"))).unwrap();
-    Secret::from_seed(serde_json::from_value(file["secret"].take()).unwrap())
-}
 
 /// As validator 3, shows validator `to` a finalization of the next protocol by `signers`.
 async fn announce(folder: &Folder, to: u16, signers: &[u16]) {

@@ -9,9 +9,10 @@ use lattice_ordering::SigningRecord;
 use lattice_protocol::{
     Committee,
     Decision::{self, Accept, Reject},
-    Side, ValidatorId, Verdict,
+    Secret, Side, ValidatorId, Verdict,
 };
 use lattice_store::{Found, SigningFile, SigningStore};
+use serde_json::Value;
 use std::{
     fs::File,
     net::{Ipv4Addr, TcpListener, UdpSocket},
@@ -83,6 +84,11 @@ pub fn unpack(archive: &str) -> Folder {
     let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&folder.0).status();
     assert!(unpacked.unwrap().success());
     folder
+}
+
+pub fn secret(folder: &Folder, validator: u16) -> Secret {
+    let mut file: Value = serde_json::from_str(&folder.read(&format!("v{validator}.key"))).unwrap();
+    Secret::from_seed(serde_json::from_value(file["secret"].take()).unwrap())
 }
 
 /// A release's folders, with today's nodes started on them.
