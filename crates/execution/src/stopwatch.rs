@@ -17,10 +17,12 @@ const FEWEST_SLICES: u64 = 4;
 const FINEST_SLICE: Duration = Duration::from_micros(100);
 /// How fast chunks may grow, so that one false reading cannot make the next chunk endless.
 const GROWTH: f64 = 8.0;
-/// The range of the most units in one call, where they are uneven. A call has no more than an
-/// ordinary one, a sixteenth of the test block, since cheap units may be followed by dear ones. It
-/// must not depend on the machine, for calls have a cost of their own.
+/// The range of the most units in an ordinary call, where they are uneven. That is a sixteenth of
+/// the test block, since cheap units may be followed by dear ones.
 const MOST_UNITS_A_CALL: RangeInclusive<u64> = 1 << 10..=1 << 20;
+/// Where units are so cheap that an ordinary call is shorter, calls are lengthened to this. Their
+/// own cost would otherwise pass for the block's.
+const SHORTEST_CALL: Duration = Duration::from_micros(250);
 /// Of a run with fuel. An overlong block is 4/3 of `overrun`, so a quarter would let it reach that.
 const MOST_DISCOUNTED_PART: u32 = 5;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
@@ -57,6 +59,7 @@ pub struct TimedRun<R> {
     /// Time outside whole chunks that no slice has reported yet. It counts in full.
     unchunked: Duration,
     is_loaded: bool,
+    may_lengthen_calls: bool,
     batch: Batch,
     slices: Vec<Stretch>,
     /// The time of all chunks, with their noise.
@@ -67,6 +70,12 @@ impl<R> TimedRun<R> {
     /// Adds CPU time that it has caused outside the stopwatch's calls.
     pub(crate) fn charge(&mut self, time: Duration) {
         self.unchunked += time;
+    }
+
+    /// For a block that has hung the executor in a lengthened call. It is overlong, so it does no
+    /// harm if it reads longer still.
+    pub fn keep_calls_ordinary(&mut self) {
+        self.may_lengthen_calls = false;
     }
 
     fn is_running(&self) -> bool {
@@ -106,6 +115,12 @@ impl<E: Executor> Stopwatch<E> {
         Self { executor, clock, share, batch: Batch::UNKNOWN, crowding: 1.0, most_units }
     }
 
+    /// The most units in one call of the run's next slice, if that is more than is ordinary.
+    pub(crate) fn lengthened_call(&self, timed: &TimedRun<E::Run>) -> Option<u64> {
+        let units = timed.batch.units_in(SHORTEST_CALL);
+        (timed.may_lengthen_calls && units > self.most_units).then_some(units)
+    }
+
     /// Loads for up to `budget`.
     fn load(&mut self, timed: &mut TimedRun<E::Run>, budget: Duration) -> Result<(), LocalError> {
         if timed.is_loaded {
@@ -133,7 +148,8 @@ impl<E: Executor> Stopwatch<E> {
         units: u64,
         budget: Duration,
     ) -> Result<Vec<Stretch>, LocalError> {
-        let chunk = units.div_ceil(CHUNKS as u64).min(self.most_units);
+        let most_units = self.lengthened_call(timed).unwrap_or(self.most_units);
+        let chunk = units.div_ceil(CHUNKS as u64).min(most_units);
         let end = timed.units_done + units;
         let mut chunks = Vec::with_capacity(CHUNKS);
         let start = self.clock.now();
@@ -235,6 +251,7 @@ impl<E: Executor> Meter for Stopwatch<E> {
             claimed: block.result,
             unchunked: self.clock.now() - start,
             is_loaded: false,
+            may_lengthen_calls: true,
             batch: self.batch,
             slices: Vec::new(),
             unfiltered: Duration::ZERO,

@@ -121,15 +121,22 @@ impl<E: Executor> Desk<E> {
                 self.counted += meanwhile.min(Duration::from_nanos(probe_ns.into()));
                 return Ok(Reply::Probed(probe_ns));
             }
-            Request::Begin(id, block) => {
-                let run = self.timed(id, |desk| desk.stopwatch.begin(&block))?;
+            Request::Begin { run: id, block, may_lengthen_calls } => {
+                let mut run = self.timed(id, |desk| desk.stopwatch.begin(&block))?;
+                if !may_lengthen_calls {
+                    run.keep_calls_ordinary();
+                }
                 self.runs.insert(id, run);
             }
             Request::Run { run: id, budget_us, crowding } => {
                 self.stopwatch.expect_crowding(crowding);
                 return self.timed(id, |Self { runs, stopwatch, .. }| {
                     let run = runs.get_mut(&id).expect("the lane knows which runs are here");
-                    stopwatch.run(run, budget_us).map(Reply::Ran)
+                    let slice = stopwatch.run(run, budget_us)?;
+                    Ok(Reply::Ran {
+                        slice,
+                        lengthens_calls: stopwatch.lengthened_call(run).is_some(),
+                    })
                 });
             }
             Request::End(id) => _ = self.runs.remove(&id),

@@ -28,6 +28,7 @@ const WARNING_TIME: Duration = Duration::from_secs(600);
 pub struct Ticket {
     run: RunId,
     block: BlockRef,
+    has_long_calls: bool,
 }
 
 pub struct Supervisor {
@@ -87,21 +88,26 @@ impl Supervisor {
     }
 
     pub fn begin(&mut self, block: &Block) -> Result<Ticket, LocalError> {
-        let ticket = Ticket { run: self.runs_begun, block: block.reference() };
+        let ticket =
+            Ticket { run: self.runs_begun, block: block.reference(), has_long_calls: false };
         if let Some(fatal) = self.suspects.finding_on(ticket.block) {
             return Err(fatal.into());
         }
         self.runs_begun += 1;
         self.leave_for(ticket);
         self.served = Some(ticket);
-        self.ask(&Request::Begin(ticket.run, *block), Some(ticket))?;
+        let may_lengthen_calls = !self.suspects.has_hung(ticket.block);
+        self.ask(
+            &Request::Begin { run: ticket.run, block: *block, may_lengthen_calls },
+            Some(ticket),
+        )?;
         self.runs.insert(ticket.run);
         Ok(ticket)
     }
 
     pub fn run(
         &mut self,
-        ticket: &Ticket,
+        ticket: &mut Ticket,
         budget_us: u64,
         crowding: f64,
     ) -> Result<Slice, LocalError> {
@@ -111,7 +117,8 @@ impl Supervisor {
         }
         self.served = Some(*ticket);
         match self.ask(&Request::Run { run: ticket.run, budget_us, crowding }, Some(*ticket))? {
-            Reply::Ran(slice) => {
+            Reply::Ran { slice, lengthens_calls } => {
+                ticket.has_long_calls = lengthens_calls;
                 if slice.result.is_some() {
                     self.suspects.note_success(ticket.block);
                 }
@@ -193,14 +200,16 @@ impl Supervisor {
         let (cause, detail) = (death.cause, death.detail.as_str());
         // Without its test block a lane could neither vouch alone nor object, so nothing bans that.
         let test_block = self.test_block.map(|block| block.reference());
-        let Some(Ticket { run, block }) = under.filter(|it| Some(it.block) != test_block) else {
+        let Some(Ticket { run, block, has_long_calls }) =
+            under.filter(|it| Some(it.block) != test_block)
+        else {
             tracing::warn!(detail, "the executor {cause} outside any block; restarting its worker");
             return RunLost.into();
         };
         let BlockRef { shard, slot, .. } = block;
         self.last_crash = Some((Crash { shard, slot, cause }, Instant::now()));
         let was_alone = lost.iter().all(|&other| other == run);
-        if let Some(fatal) = self.suspects.note_death(block, cause, was_alone) {
+        if let Some(fatal) = self.suspects.note_death(block, cause, was_alone, has_long_calls) {
             tracing::error!(shard, slot, detail, "the executor {cause}; giving up on the block");
             return fatal.into();
         }

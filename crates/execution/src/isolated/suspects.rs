@@ -12,6 +12,7 @@ const MOST_DEATHS: u8 = 4;
 struct Suspect {
     block: BlockRef,
     deaths: u8,
+    has_hung: bool,
     finding: Option<Fatal>,
 }
 
@@ -21,13 +22,24 @@ pub struct Suspects(VecDeque<Suspect>);
 
 impl Suspects {
     /// A block gets a second try, and that with the worker to itself, since the memory may have
-    /// gone to other runs, or the signal have come from outside. A hang costs too much to see twice.
-    pub fn note_death(&mut self, block: BlockRef, cause: Cause, was_alone: bool) -> Option<Fatal> {
+    /// gone to other runs, or the signal have come from outside. A hang costs too much to see twice,
+    /// unless the call was a lengthened one.
+    pub fn note_death(
+        &mut self,
+        block: BlockRef,
+        cause: Cause,
+        was_alone: bool,
+        was_call_long: bool,
+    ) -> Option<Fatal> {
+        let has_hung = cause == Cause::Hang || self.has_hung(block);
         let deaths = self.take(block).map_or(1, |suspect| suspect.deaths.saturating_add(1));
-        let is_to_blame = cause == Cause::Hang || deaths >= if was_alone { 2 } else { MOST_DEATHS };
+        let is_to_blame = match cause {
+            Cause::Hang => !was_call_long,
+            Cause::Panic | Cause::Abort => deaths >= if was_alone { 2 } else { MOST_DEATHS },
+        };
         let finding = is_to_blame.then_some(Fatal(cause));
         self.0.truncate(REMEMBERED - 1);
-        self.0.push_front(Suspect { block, deaths, finding });
+        self.0.push_front(Suspect { block, deaths, has_hung, finding });
         finding
     }
 
@@ -37,6 +49,10 @@ impl Suspects {
 
     pub fn finding_on(&self, block: BlockRef) -> Option<Fatal> {
         self.0.iter().find(|suspect| suspect.block == block)?.finding
+    }
+
+    pub fn has_hung(&self, block: BlockRef) -> bool {
+        self.0.iter().any(|suspect| suspect.block == block && suspect.has_hung)
     }
 
     fn take(&mut self, block: BlockRef) -> Option<Suspect> {

@@ -20,7 +20,11 @@ pub type RunId = u64;
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Probe,
-    Begin(RunId, Block),
+    Begin {
+        run: RunId,
+        block: Block,
+        may_lengthen_calls: bool,
+    },
     Run {
         run: RunId,
         budget_us: u64,
@@ -41,7 +45,11 @@ pub enum Reply {
         memory_limit: u64,
     },
     Probed(u32),
-    Ran(Slice),
+    Ran {
+        slice: Slice,
+        /// In the next slice.
+        lengthens_calls: bool,
+    },
     /// The executor's own [`LocalError`](crate::LocalError).
     Failed(String),
     Panicked(String),

@@ -195,7 +195,18 @@ impl Executor for Free {
 fn cheap_units_do_not_make_a_call_that_dear_ones_would_turn_into_a_hang() {
     for (test_units, most) in [(Some(32_000), 2000), (Some(1), 1 << 10), (None, 1 << 20)] {
         let largest = Arc::<AtomicU64>::default();
-        slices(Free { test_units, largest: largest.clone() }, u64::MAX, 20);
+        let free = Free { test_units, largest: largest.clone() };
+        let mut stopwatch = Stopwatch::new(free, CpuShare::FULL);
+        let mut run = stopwatch.begin(&block(u64::MAX)).unwrap();
+        run.keep_calls_ordinary();
+        (0..20).for_each(|_| _ = stopwatch.run(&mut run, 5000).unwrap());
         assert_eq!(largest.load(Relaxed), most);
     }
+}
+
+#[test]
+fn nor_does_the_cost_of_calls_pass_for_a_cheap_blocks_time() {
+    // In calls of a sixteenth of the test block, it would take 500 million of them.
+    let slices = slices(Free { test_units: Some(32_000), largest: Arc::default() }, 1 << 40, 200);
+    assert!(slices.last().unwrap().result.is_some(), "{:?}", slices.last());
 }

@@ -33,7 +33,10 @@ pub const LOADS_IN_THE_BACKGROUND: u8 = 15;
 pub const ASKS_FOR_MEMORY: u8 = 16;
 /// `begin` starts a thread that never ends, and that the kernel accounts for at every moment.
 pub const LEAVES_A_THREAD_AT_WORK: u8 = 17;
+/// Its first `FREE_UNITS` cost nothing, and each further one 10 µs.
+pub const OPENS_CHEAPLY: u8 = 18;
 
+pub const FREE_UNITS: u64 = 1 << 26;
 pub const RESULT: HexBytes<32> = HexBytes([7; 32]);
 pub const OTHER_THREADS_WORK: Duration = Duration::from_millis(50);
 
@@ -107,6 +110,10 @@ impl Executor for Faulty {
                 thread::sleep(Duration::from_millis(10));
             },
             WORKS_ON_ANOTHER_THREAD => thread::spawn(burn).join().unwrap(),
+            OPENS_CHEAPLY => {
+                let dear = units.min((run.units + units).saturating_sub(FREE_UNITS));
+                thread::sleep(Duration::from_micros(10 * dear));
+            }
             _ => {}
         }
         run.units += units;

@@ -96,6 +96,15 @@ fn a_call_that_never_returns_is_ended_once() {
     }
 }
 
+fn a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls() {
+    let (mut meter, endless) = (start(), Block { units: u64::MAX, ..block(OPENS_CHEAPLY) });
+    meter.limit_calls(2_000_000);
+    assert!(execute(&mut meter, &endless).unwrap_err().is::<RunLost>());
+    meter.limit_calls(60_000_000);
+    let mut run = meter.begin(&endless).unwrap();
+    while meter.run(&mut run, 1000).unwrap().units_done <= FREE_UNITS {}
+}
+
 fn a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block() {
     let mut meter = start();
     meter.limit_calls(300_000);
@@ -293,6 +302,7 @@ fn main() {
     let trials = trials![
         a_block_that_crashes_two_workers_is_named_and_never_run_again,
         a_call_that_never_returns_is_ended_once,
+        a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls,
         a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block,
         runs_that_shared_a_worker_with_a_crash_can_begin_again,
         a_worker_that_is_killed_from_outside_costs_no_block_and_no_probe,
