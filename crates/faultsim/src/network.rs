@@ -31,6 +31,8 @@ pub struct Weather {
 pub enum Line {
     /// It carries this much each way, and drops what would wait longer than its queue.
     Thin { kbit_s: u64, queue: Millis },
+    /// It delays each packet, each way. While there is such a machine, clients send only to it.
+    Long { delay: Millis },
     /// It drops larger packets without a word.
     Narrow { mtu: usize },
     /// Someone on it sends the machine old datagrams again.
@@ -51,6 +53,7 @@ impl Queue {
     fn pass(&mut self, line: Option<Line>, datagram: &[u8], now: Millis) -> Option<Millis> {
         let bytes = datagram.len() + HEADER_BYTES;
         match line {
+            Some(Line::Long { delay }) => Some(now + delay),
             Some(Line::Narrow { mtu }) => (bytes <= mtu).then_some(now),
             Some(Line::Thin { kbit_s, queue }) if self.free_at_us <= (now + queue) * 1000 => {
                 self.free_at_us = self.free_at_us.max(now * 1000) + bytes as u64 * 8000 / kbit_s;
@@ -108,6 +111,10 @@ impl Network {
     /// A hash of every datagram sent so far, with its time and its ends.
     pub fn trace(&self) -> u64 {
         self.trace.finish()
+    }
+
+    pub fn far_machine(&self, now: Millis) -> Option<usize> {
+        self.ports.iter().position(|port| matches!(port.line(now), Some(Line::Long { .. })))
     }
 
     pub fn mend(&mut self) {

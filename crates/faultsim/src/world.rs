@@ -278,7 +278,9 @@ impl<'a> World<'a> {
             }
         }
         for entry in self.clients.due(&self.keys, self.now) {
-            let honest = self.machines.iter().filter(|machine| machine.is_honest());
+            let far = self.network.far_machine(self.now);
+            let doors = far.map_or(&self.machines[..], |far| &self.machines[far..=far]);
+            let honest = doors.iter().filter(|machine| machine.is_honest());
             if let Some(process) = honest.filter_map(Machine::serving).choose(&mut self.rng) {
                 process.submit(&self.keys, entry);
             }

@@ -1,4 +1,4 @@
-//! How much catching up a node does for others, in pieces.
+//! How much work a node does for others, in pieces of catching up.
 
 use crate::timers::SECOND;
 use lattice_protocol::ValidatorId;

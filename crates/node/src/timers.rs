@@ -47,6 +47,11 @@ pub const LINE_TOLD_AFTER: Duration = ms(2000);
 pub const LINE_ASKED_WITHIN: Duration = ms(3000);
 /// Between copies to one leader, which keeps them while it leads.
 pub const LINE_TOLD_EVERY: Duration = ms(5000);
+/// What reaches a leader this long after its term is passed on. Nearer peers send it again themselves,
+/// and a far one's copies are further apart than this.
+pub const FORWARDED_AFTER: Duration = ms(400);
+/// Longer than any round trip at which a validator can follow the log. No one else can be made to forward.
+pub const FORWARDED_UNTIL: Duration = secs(10);
 /// A leader looks this often for entries that should not wait for its usual pace.
 pub const POOL_WATCHED_EVERY: Duration = ms(25);
 /// On a slow network a vote waits so long at most for the lane's answers. Most blocks take less.

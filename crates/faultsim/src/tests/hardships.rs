@@ -145,3 +145,13 @@ fn repairs_on_a_slow_disk_that_is_needed_hold_up_no_vote() {
     let (sound, rotting) = (heights(0), heights(190));
     assert!(rotting + 5 >= sound, "{rotting} heights, and {sound} without damage");
 }
+
+/// The others are a quorum, so each term is over before it has heard of it and answered.
+#[test]
+fn blocks_that_are_sent_to_a_validator_on_a_long_line_keep_their_minute() {
+    let far = Fault::Line { machine: 45, line: Line::Long { delay: 1200 }, lasts: FOR_GOOD };
+    let traffic = Traffic { lasts: 60_000, ..Traffic::default() };
+    let plan = Plan { healed: (0..46).collect(), traffic, ..lasting(46, [far]) };
+    let waited_ms = run(&plan).unwrap().longest_wait_ms;
+    assert!(waited_ms < 30_000, "{waited_ms} ms");
+}

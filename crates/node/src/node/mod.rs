@@ -4,6 +4,7 @@ mod entries;
 mod eras;
 mod fetching;
 mod forks;
+mod forwarding;
 mod inquiring;
 mod journal;
 mod network;
@@ -144,7 +145,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
             stats: Stats::default(),
         },
         overlay,
-        leading: Leading::default(),
+        leading: Leading::new(now),
         slack: Slack::default(),
         uptime: Uptime::new(now),
         chain,
@@ -277,6 +278,7 @@ impl Node {
         self.overlay.set_delays(Delays { sync, round_trip });
         self.overlay.tick(now);
         self.inquire(now);
+        self.note_leading(now);
         // A short queue can drop all that a burst holds for a peer, which then asks for no repair.
         let Progress { view, notarized, .. } = self.overlay.progress();
         if view > notarized.max(self.seat.committee.first_view()) + 2 * TERM_VIEWS {
@@ -297,6 +299,11 @@ impl Node {
                 let claim = self.clients.inquiry.claim_in(&message);
                 self.overlay.receive(from, message, now);
                 claim.into_iter().for_each(|notarized| self.on_claim(from, notarized));
+            }
+            Message::Entries(_) | Message::Waiting(_) | Message::Petitions(_)
+                if !self.leads_soon() =>
+            {
+                self.forward(from, message, now);
             }
             Message::Entries(entries) => self.on_entries(from, entries),
             Message::Waiting(blocks) => self.on_waiting(from, blocks),

@@ -1,8 +1,8 @@
 //! Parts of a [`super::Node`] that have one job each, and need no other part for it.
 
 use crate::{
-    Applied, Handle, Keyring, Stats, chain::State, handle::Request, horizon::Inquiry,
-    petitions::Offers, wait::Standstill,
+    Applied, Handle, Keyring, Stats, budget::Budget, chain::State, handle::Request,
+    horizon::Inquiry, petitions::Offers, wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
 use lattice_ordering::Quorum;
@@ -41,11 +41,20 @@ impl Seat {
 }
 
 /// What the node gathers for its next proposal.
-#[derive(Default)]
 pub struct Leading {
     pub pool: Pool,
     pub offers: Offers,
     pub propose_at: Option<Instant>,
+    /// When it last led, or was about to.
+    pub led_at: Option<Instant>,
+    pub forwarding: Budget,
+}
+
+impl Leading {
+    pub fn new(now: Instant) -> Self {
+        let (pool, offers, propose_at, led_at) = <_>::default();
+        Self { pool, offers, propose_at, led_at, forwarding: Budget::new(now) }
+    }
 }
 
 /// The node's end of its execution lane.

@@ -1,0 +1,71 @@
+//! What was meant for this node as a leader, and came after its term.
+//!
+//! A peer whose round trip is longer than a term reaches every leader too late. So each passes on
+//! what it gets, for a while. It checks that first, since the next leader would shun it for a forgery.
+
+use super::Node;
+use crate::{
+    Message, petitions,
+    timers::{FORWARDED_AFTER, FORWARDED_UNTIL},
+};
+use lattice_protocol::{Entry, ValidatorId};
+use tokio::time::Instant;
+
+/// Of one message. A far peer sends the rest again.
+const MOST_FORWARDED: usize = 128;
+/// What checking costs, in pieces of a [`crate::budget::Budget`].
+const SIGNATURE_COST: usize = 16;
+const CHANGE_COST: usize = 1000;
+
+impl Node {
+    pub(super) fn note_leading(&mut self, now: Instant) {
+        if self.leads_soon() {
+            self.leading.led_at = Some(now);
+        }
+    }
+
+    pub(super) fn forward(&mut self, from: ValidatorId, offer: Message, now: Instant) {
+        let is_due = |led_at| (FORWARDED_AFTER..FORWARDED_UNTIL).contains(&(now - led_at));
+        let leader = self.overlay.leader(self.overlay.next_proposal());
+        if let Some(leader) = leader.filter(|&leader| leader != from && from != self.seat.me)
+            && self.leading.led_at.is_some_and(is_due)
+            && self.leading.forwarding.allows(from, now)
+            && let Some(offer) = self.worth_forwarding(from, offer, now)
+        {
+            self.network.send(vec![leader], offer);
+        }
+    }
+
+    fn worth_forwarding(
+        &mut self,
+        from: ValidatorId,
+        mut offer: Message,
+        now: Instant,
+    ) -> Option<Message> {
+        let (ledger, committee) = (&self.chain.tip().ledger, &self.seat.committee);
+        let (count, changes, is_signed) = match &mut offer {
+            Message::Entries(entries) => {
+                entries.retain(|entry| ledger.wants(entry));
+                entries.truncate(MOST_FORWARDED);
+                (entries.len(), 0, committee.verify_entries(entries))
+            }
+            Message::Waiting(blocks) => {
+                blocks.retain(|&(block, _)| ledger.standing(&Entry::Block(block)).may_count());
+                blocks.truncate(MOST_FORWARDED);
+                let entries = Vec::from_iter(blocks.iter().map(|&(block, _)| Entry::Block(block)));
+                (blocks.len(), 0, committee.verify_entries(&entries))
+            }
+            Message::Petitions(all) if petitions::fit_a_batch(all) => {
+                all.retain(|petition| ledger.wants_petition(petition) == Ok(true));
+                let changes = all.iter().map(|petition| petition.changes().len()).sum();
+                (all.len(), changes, all.iter().all(|it| petitions::check(committee, it).is_ok()))
+            }
+            _ => return None,
+        };
+        self.leading.forwarding.spend(from, SIGNATURE_COST * count + CHANGE_COST * changes);
+        if !is_signed {
+            self.network.shun(from, "forged an entry", now);
+        }
+        (is_signed && count > 0).then_some(offer)
+    }
+}
