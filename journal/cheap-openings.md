@@ -17,7 +17,7 @@ Every honest worker was then ended as hung, the block was rejected as `unavailab
 | All of the test block's units | Built first. A second tester broke it on the same example, with units of 0.3 ms: 34,501 of them take 10 s |
 | **A sixteenth of them, from 2^10 to 2^20; the latter without a test block** | Chosen. It is the same everywhere, and ordinary calls of about 1 ms stay as they were |
 
-**What is left.** A call still hangs where the dearest units cost some thousand times the test block's, or several microseconds without a test block. The guide says so.
+**What was left** is in [lengths-of-calls.md](lengths-of-calls.md). A call still hangs where the dearest units cost some thousand times the test block's, or several microseconds without a test block. The guide says so.
 
 **Test.** `cheap_units_do_not_make_a_call_that_dear_ones_would_turn_into_a_hang`, in `crates/execution/tests`. It failed before the fix.
 

@@ -23,6 +23,8 @@ const MOST_UNITS_A_CALL: RangeInclusive<u64> = 1 << 10..=1 << 20;
 /// Where units are so cheap that an ordinary call is shorter, calls are lengthened to this. Their
 /// own cost would otherwise pass for the block's.
 const SHORTEST_CALL: Duration = Duration::from_micros(250);
+/// A block that has hung the executor is run again in calls of this part of an ordinary one.
+const SHORT_CALL_PART: u64 = 64;
 /// Of a run with fuel. An overlong block is 4/3 of `overrun`, so a quarter would let it reach that.
 const MOST_DISCOUNTED_PART: u32 = 5;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
@@ -59,7 +61,7 @@ pub struct TimedRun<R> {
     /// Time outside whole chunks that no slice has reported yet. It counts in full.
     unchunked: Duration,
     is_loaded: bool,
-    may_lengthen_calls: bool,
+    has_short_calls: bool,
     batch: Batch,
     slices: Vec<Stretch>,
     /// The time of all chunks, with their noise.
@@ -72,10 +74,10 @@ impl<R> TimedRun<R> {
         self.unchunked += time;
     }
 
-    /// For a block that has hung the executor in a lengthened call. It is overlong, so it does no
-    /// harm if it reads longer still.
-    pub fn keep_calls_ordinary(&mut self) {
-        self.may_lengthen_calls = false;
+    /// For a block that has hung the executor in a long call. Unless that was this machine's fault
+    /// it is overlong, so it does no harm if it reads longer still.
+    pub fn keep_calls_short(&mut self) {
+        self.has_short_calls = true;
     }
 
     fn is_running(&self) -> bool {
@@ -115,10 +117,18 @@ impl<E: Executor> Stopwatch<E> {
         Self { executor, clock, share, batch: Batch::UNKNOWN, crowding: 1.0, most_units }
     }
 
-    /// The most units in one call of the run's next slice, if that is more than is ordinary.
-    pub(crate) fn lengthened_call(&self, timed: &TimedRun<E::Run>) -> Option<u64> {
-        let units = timed.batch.units_in(SHORTEST_CALL);
-        (timed.may_lengthen_calls && units > self.most_units).then_some(units)
+    /// The most units in one call of the run's next slice.
+    fn call_limit(&self, timed: &TimedRun<E::Run>) -> u64 {
+        match timed.has_short_calls {
+            true => self.most_units / SHORT_CALL_PART,
+            false => self.most_units.max(timed.batch.units_in(SHORTEST_CALL)),
+        }
+    }
+
+    /// Whether [`TimedRun::keep_calls_short`] would shorten those of the run's next slice.
+    pub(crate) fn has_long_calls(&self, timed: &TimedRun<E::Run>) -> bool {
+        let chunk = timed.batch.units_in(LONGEST_SLICE).div_ceil(CHUNKS as u64);
+        chunk.min(self.call_limit(timed)) > self.most_units / SHORT_CALL_PART
     }
 
     /// Loads for up to `budget`.
@@ -148,8 +158,7 @@ impl<E: Executor> Stopwatch<E> {
         units: u64,
         budget: Duration,
     ) -> Result<Vec<Stretch>, LocalError> {
-        let most_units = self.lengthened_call(timed).unwrap_or(self.most_units);
-        let chunk = units.div_ceil(CHUNKS as u64).min(most_units);
+        let chunk = units.div_ceil(CHUNKS as u64).min(self.call_limit(timed));
         let end = timed.units_done + units;
         let mut chunks = Vec::with_capacity(CHUNKS);
         let start = self.clock.now();
@@ -251,7 +260,7 @@ impl<E: Executor> Meter for Stopwatch<E> {
             claimed: block.result,
             unchunked: self.clock.now() - start,
             is_loaded: false,
-            may_lengthen_calls: true,
+            has_short_calls: false,
             batch: self.batch,
             slices: Vec::new(),
             unfiltered: Duration::ZERO,

@@ -21,7 +21,7 @@ use std::{
 };
 use supervisor::{Supervisor, Ticket};
 
-/// The block has crashed the executor twice or hung it in an ordinary call, and will not be run here again. That may
+/// The block has crashed the executor twice or hung it in a short call, and will not be run here again. That may
 /// be this machine's fault, so it is a reason to pass and never to object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the executor {0} on this block")]

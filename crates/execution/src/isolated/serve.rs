@@ -121,10 +121,10 @@ impl<E: Executor> Desk<E> {
                 self.counted += meanwhile.min(Duration::from_nanos(probe_ns.into()));
                 return Ok(Reply::Probed(probe_ns));
             }
-            Request::Begin { run: id, block, may_lengthen_calls } => {
+            Request::Begin { run: id, block, keeps_calls_short } => {
                 let mut run = self.timed(id, |desk| desk.stopwatch.begin(&block))?;
-                if !may_lengthen_calls {
-                    run.keep_calls_ordinary();
+                if keeps_calls_short {
+                    run.keep_calls_short();
                 }
                 self.runs.insert(id, run);
             }
@@ -133,10 +133,7 @@ impl<E: Executor> Desk<E> {
                 return self.timed(id, |Self { runs, stopwatch, .. }| {
                     let run = runs.get_mut(&id).expect("the lane knows which runs are here");
                     let slice = stopwatch.run(run, budget_us)?;
-                    Ok(Reply::Ran {
-                        slice,
-                        lengthens_calls: stopwatch.lengthened_call(run).is_some(),
-                    })
+                    Ok(Reply::Ran { slice, has_long_calls: stopwatch.has_long_calls(run) })
                 });
             }
             Request::End(id) => _ = self.runs.remove(&id),

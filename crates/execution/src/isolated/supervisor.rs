@@ -96,9 +96,9 @@ impl Supervisor {
         self.runs_begun += 1;
         self.leave_for(ticket);
         self.served = Some(ticket);
-        let may_lengthen_calls = !self.suspects.has_hung(ticket.block);
+        let keeps_calls_short = self.suspects.has_hung(ticket.block);
         self.ask(
-            &Request::Begin { run: ticket.run, block: *block, may_lengthen_calls },
+            &Request::Begin { run: ticket.run, block: *block, keeps_calls_short },
             Some(ticket),
         )?;
         self.runs.insert(ticket.run);
@@ -117,8 +117,8 @@ impl Supervisor {
         }
         self.served = Some(*ticket);
         match self.ask(&Request::Run { run: ticket.run, budget_us, crowding }, Some(*ticket))? {
-            Reply::Ran { slice, lengthens_calls } => {
-                ticket.has_long_calls = lengthens_calls;
+            Reply::Ran { slice, has_long_calls } => {
+                ticket.has_long_calls = has_long_calls;
                 if slice.result.is_some() {
                     self.suspects.note_success(ticket.block);
                 }

@@ -23,7 +23,7 @@ pub struct Suspects(VecDeque<Suspect>);
 impl Suspects {
     /// A block gets a second try, and that with the worker to itself, since the memory may have
     /// gone to other runs, or the signal have come from outside. A hang costs too much to see twice,
-    /// unless the call was a lengthened one.
+    /// unless shorter calls may avoid it.
     pub fn note_death(
         &mut self,
         block: BlockRef,

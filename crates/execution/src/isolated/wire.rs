@@ -23,7 +23,7 @@ pub enum Request {
     Begin {
         run: RunId,
         block: Block,
-        may_lengthen_calls: bool,
+        keeps_calls_short: bool,
     },
     Run {
         run: RunId,
@@ -48,7 +48,7 @@ pub enum Reply {
     Ran {
         slice: Slice,
         /// In the next slice.
-        lengthens_calls: bool,
+        has_long_calls: bool,
     },
     /// The executor's own [`LocalError`](crate::LocalError).
     Failed(String),

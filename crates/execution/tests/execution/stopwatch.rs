@@ -198,9 +198,9 @@ fn cheap_units_do_not_make_a_call_that_dear_ones_would_turn_into_a_hang() {
         let free = Free { test_units, largest: largest.clone() };
         let mut stopwatch = Stopwatch::new(free, CpuShare::FULL);
         let mut run = stopwatch.begin(&block(u64::MAX)).unwrap();
-        run.keep_calls_ordinary();
+        run.keep_calls_short();
         (0..20).for_each(|_| _ = stopwatch.run(&mut run, 5000).unwrap());
-        assert_eq!(largest.load(Relaxed), most);
+        assert_eq!(largest.load(Relaxed), most / 64);
     }
 }
 

@@ -35,8 +35,10 @@ pub const ASKS_FOR_MEMORY: u8 = 16;
 pub const LEAVES_A_THREAD_AT_WORK: u8 = 17;
 /// Its first `FREE_UNITS` cost nothing, and each further one 10 µs.
 pub const OPENS_CHEAPLY: u8 = 18;
+/// Its first 4,096 units take 2 µs each. After them, a call of over 100 units does not end.
+pub const TURNS_DEAR: u8 = 19;
 
-pub const FREE_UNITS: u64 = 1 << 26;
+pub const FREE_UNITS: u64 = 1 << 22;
 pub const RESULT: HexBytes<32> = HexBytes([7; 32]);
 pub const OTHER_THREADS_WORK: Duration = Duration::from_millis(50);
 
@@ -110,6 +112,10 @@ impl Executor for Faulty {
                 thread::sleep(Duration::from_millis(10));
             },
             WORKS_ON_ANOTHER_THREAD => thread::spawn(burn).join().unwrap(),
+            TURNS_DEAR => {
+                let until = thread_cpu_time() + Duration::from_micros(2 * units);
+                while thread_cpu_time() < until || (run.units > 4096 && black_box(units) > 100) {}
+            }
             OPENS_CHEAPLY => {
                 let dear = units.min((run.units + units).saturating_sub(FREE_UNITS));
                 thread::sleep(Duration::from_micros(10 * dear));

@@ -97,12 +97,14 @@ fn a_call_that_never_returns_is_ended_once() {
 }
 
 fn a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls() {
-    let (mut meter, endless) = (start(), Block { units: u64::MAX, ..block(OPENS_CHEAPLY) });
-    meter.limit_calls(2_000_000);
-    assert!(execute(&mut meter, &endless).unwrap_err().is::<RunLost>());
-    meter.limit_calls(60_000_000);
-    let mut run = meter.begin(&endless).unwrap();
-    while meter.run(&mut run, 1000).unwrap().units_done <= FREE_UNITS {}
+    for (bug, opening) in [(OPENS_CHEAPLY, FREE_UNITS), (TURNS_DEAR, 8192)] {
+        let (mut meter, endless) = (start(), Block { units: u64::MAX, ..block(bug) });
+        meter.limit_calls(2_000_000);
+        assert!(execute(&mut meter, &endless).unwrap_err().is::<RunLost>(), "bug {bug}");
+        meter.limit_calls(60_000_000);
+        let mut run = meter.begin(&endless).unwrap();
+        while meter.run(&mut run, 1000).unwrap().units_done <= opening {}
+    }
 }
 
 fn a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block() {
