@@ -5,10 +5,12 @@ use lattice_api::{
     client::{Client, ClientError},
     wire::{ErrorCode, ProvedVerdict},
 };
+use lattice_ledger::INITIAL_STAKE;
 use lattice_protocol::{
-    Change, Committee, Decision, Genesis, Handover, HexBytes, Succession, ValidatorId, Verdict,
-    era_of,
+    Change, Committee, Decision, Digest, Evidence, Genesis, Handover, HexBytes, Penalty, Side,
+    Succession, ValidatorId, Verdict, era_of,
 };
+use lattice_rules::{Claim, judge};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
@@ -31,6 +33,10 @@ pub struct Follower {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Books {
     next: u64,
+    /// Books of 0.3.0 have neither this nor `last`.
+    network: Option<Digest>,
+    /// The leaf of the verdict before `next`. A network that is reset keeps its id.
+    last: Option<Digest>,
     /// The highest accepted slot of each shard.
     heads: BTreeMap<u16, u32>,
     /// What each seat's present operator has lost.
@@ -60,13 +66,20 @@ impl Books {
     }
 
     fn apply(&mut self, verdict: &Verdict, succession: &Succession) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            verdict.sequence >= self.next,
+            "it has another history than the books, as after a reset: verdict {} differs",
+            verdict.sequence
+        );
         anyhow::ensure!(verdict.sequence == self.next, "it left out verdict {}", self.next);
-        self.next += 1;
+        (self.next, self.last) = (self.next + 1, Some(verdict.leaf()));
         if verdict.decision == Decision::Accept {
             let head = self.heads.entry(verdict.shard).or_default();
             *head = verdict.slot.max(*head);
         }
-        for penalty in verdict.penalties.iter().flatten() {
+        for penalty in
+            verdict.penalties.clone().unwrap_or_else(|| self.work_out(verdict, succession))
+        {
             let report = verdict.reports.iter().find(|it| it.validator == penalty.validator);
             let signer = report.and_then(|report| succession.signer_of(verdict, report));
             let key = signer.context("a slashed report has no signer")?.identity.signing_key;
@@ -79,6 +92,25 @@ impl Books {
         }
         Ok(())
     }
+
+    /// Protocol 1 named the slashed and no amounts. Its keys and rules were the genesis file's.
+    fn work_out(&self, verdict: &Verdict, succession: &Succession) -> Vec<Penalty> {
+        let Genesis { rules, validators, .. } = succession.first().genesis();
+        let bounds = judge(rules, &verdict.reports).bounds;
+        let penalty = |report: &Evidence| {
+            let side = bounds?.excludes(Claim::from(report).span(rules))?;
+            let percent = match side {
+                Side::TooLow => rules.low_penalty_percent,
+                Side::TooHigh => rules.high_penalty_percent,
+            };
+            let key = validators[usize::from(report.validator)].identity.signing_key;
+            let stake = INITIAL_STAKE - self.owed_by_key.get(&key).unwrap_or(&0);
+            let lost = stake * u64::from(percent) / 100;
+            Some(Penalty { validator: report.validator, side, lost })
+        };
+        let slashed = verdict.reports.iter().filter(|it| verdict.slashed.contains(&it.validator));
+        slashed.filter_map(penalty).collect()
+    }
 }
 
 impl Follower {
@@ -86,7 +118,13 @@ impl Follower {
         let mut succession = Succession::new(Committee::new(genesis)?.into());
         let handovers: Vec<Handover> = load(&handovers_path(&books_path))?;
         succession.extend(&handovers).context("the books are not of this genesis file")?;
-        let books = load(&books_path)?;
+        let mut books: Books = load(&books_path)?;
+        let network = *books.network.get_or_insert(*succession.first().id());
+        anyhow::ensure!(
+            network == *succession.first().id(),
+            "{} is of network {network}, and the genesis file is not",
+            books_path.display()
+        );
         Ok(Self { succession, books, books_path, stored_handovers: handovers.len() })
     }
 
@@ -100,7 +138,8 @@ impl Follower {
     }
 
     async fn fetch(&mut self, node: &Client) -> Result<Vec<ProvedVerdict>, ClientError> {
-        let next = self.books.next;
+        // With the last that was applied, which shows that this is still the same history.
+        let next = self.books.next - u64::from(self.books.last.is_some());
         let ask =
             |known: &Succession| node.proved_verdicts_beyond(known.handovers().len(), next, PAGE);
         let page = match ask(&self.succession).await {
@@ -113,7 +152,11 @@ impl Follower {
         Ok(page?.verdicts)
     }
 
-    fn take(&mut self, page: Vec<ProvedVerdict>) -> anyhow::Result<Vec<Verdict>> {
+    fn take(&mut self, mut page: Vec<ProvedVerdict>) -> anyhow::Result<Vec<Verdict>> {
+        page.retain(|ProvedVerdict { verdict, .. }| Some(verdict.leaf()) != self.books.last);
+        if page.is_empty() {
+            return Ok(Vec::new());
+        }
         let (mut books, mut taken) = (self.books.clone(), Vec::new());
         page.iter().try_for_each(|proved| self.succession.extend(&proved.proof.handovers))?;
         books.follow(self.succession.handovers());
@@ -185,7 +228,7 @@ mod tests {
     fn follower(folder: &TempDir) -> Follower {
         let books = folder.path().join("books.json");
         let mut follower = Follower::open(read(&vectors()["genesis"]), books).unwrap();
-        follower.books = Books { next: 5, ..Books::default() };
+        follower.books = Books { next: 5, network: follower.books.network, ..Books::default() };
         follower
     }
 
@@ -212,6 +255,44 @@ mod tests {
         follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap();
         let retired = read(&vectors["genesis"]["validators"][0]["identity"]["signing_key"]);
         assert_eq!(follower.books.owed_by_key, [(retired, 1_000_000_000)].into());
+    }
+
+    #[test]
+    fn a_slash_of_protocol_1_is_booked_though_it_names_no_amount() {
+        let vectors: Value =
+            serde_json::from_str(include_str!("../../../docs/vectors-v1.json")).unwrap();
+        let books = TempDir::new().unwrap().path().join("books.json");
+        let mut follower = Follower::open(read(&vectors["genesis"]), books).unwrap();
+        follower.books.next = 5;
+        follower.take(vec![read(&vectors["verdict"])]).unwrap();
+        assert_eq!(follower.books.stake_lost, [(0, 1_000_000_000)].into());
+    }
+
+    #[test]
+    fn books_go_on_only_in_the_history_that_they_were_kept_for() {
+        let (folder, vectors) = (TempDir::new().unwrap(), vectors());
+        let (mut follower, last) = (follower(&folder), || read(&vectors["verdict_of_era_2"]));
+        follower.take(vec![last()]).unwrap();
+        assert_eq!(follower.take(vec![last()]).unwrap(), []);
+        follower.books.last = Some(Digest::default());
+        let refusal = follower.take(vec![last()]).unwrap_err().to_string();
+        assert!(refusal.contains("another history"), "{refusal}");
+
+        follower.store().unwrap();
+        fs::remove_file(handovers_path(&follower.books_path)).unwrap();
+        let renamed = Genesis { name: "other".into(), ..read(&vectors["genesis"]) };
+        assert!(Follower::open(renamed, follower.books_path).is_err());
+    }
+
+    #[test]
+    fn an_empty_page_does_not_make_old_handovers_news() {
+        let (folder, vectors) = (TempDir::new().unwrap(), vectors());
+        let mut follower = follower(&folder);
+        // As 0.3.0 left them, after a slash of the operator who came with the second handover.
+        follower.books.stake_lost = [(1, 7)].into();
+        follower.take(Vec::new()).unwrap();
+        follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap();
+        assert_eq!(follower.books.stake_lost[&1], 7);
     }
 
     #[test]
