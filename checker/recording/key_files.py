@@ -40,6 +40,6 @@ class KeyFiles:
 
 def _read(path: Path) -> Ed25519PrivateKey:
     try:
-        return formats.signing_key(bytes.fromhex(json.loads(path.read_text())["secret"]))
+        return formats.signing_key(bytes.fromhex(json.loads(path.read_bytes())["secret"]))
     except (ValueError, KeyError, TypeError) as error:
         raise BadInput(f"{path} is not a secret key file of `lattice keygen`") from error

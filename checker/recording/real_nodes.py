@@ -1,5 +1,7 @@
 """Records a network of `lattice node` processes, under a load of the checker's own."""
 
+import codecs
+import io
 import json
 import re
 import time
@@ -26,11 +28,13 @@ def record(genesis: Path, folder: Path, urls: Path, target: Path, traffic: Traff
         raise BadInput(
             f"{folder} lacks {len(missing)} of the key files, first that of {missing[0]}"
         )
+    # Before the target is emptied, since an earlier record cannot be made again.
+    statuses = _fresh_statuses(Client(setup, time.monotonic(), Writer(io.StringIO())))
+    probes_ns = [status["lane"]["probe_ns"] for status in statuses]
     with target.open("w", encoding="utf-8") as file:
         writer = Writer(file)
         writer.write(setup)
         client = Client(setup, time.monotonic(), writer)
-        probes_ns = [status["lane"]["probe_ns"] for status in _fresh_statuses(client)]
         reference_ns = setup.genesis.get("reference_probe_ns") or median_high(probes_ns)
         readers = Readers(client)
         senders = Senders(
@@ -52,11 +56,13 @@ def record(genesis: Path, folder: Path, urls: Path, target: Path, traffic: Traff
 
 def _read_setup(genesis_file: Path, urls: Path, traffic: Traffic) -> Setup:
     try:
-        genesis = json.loads(genesis_file.read_text())
+        genesis = json.loads(genesis_file.read_bytes())
         count = len(genesis["validators"])
     except (ValueError, KeyError, TypeError) as error:
         raise BadInput(f"{genesis_file} is not a genesis file: {error!r}") from error
-    apis = urls.read_text().split()
+    listed = urls.read_bytes()
+    is_wide = listed.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    apis = listed.decode("utf-16" if is_wide else "utf-8-sig", errors="replace").split()
     if len(apis) != count:
         raise BadInput(f"{urls} has {len(apis)} URLs, and the genesis {count} validators")
     for api in apis:

@@ -1,4 +1,5 @@
 import json
+import socket
 import unittest
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -11,6 +12,7 @@ from checker.recording import lengths, real_nodes
 from checker.recording.key_files import KeyFiles
 from checker.recording.load import Traffic
 
+VECTORS = Path(__file__).parents[2] / "docs/vectors.json"
 REPORT = {"validator": 0, "reading": {}}
 
 
@@ -57,13 +59,25 @@ class RealNodes(unittest.TestCase):
         self.assertEqual(work["result"], formats.workload_result(work["units"], lengths.SALT).hex())
         self.assertTrue(0.0007 < seconds <= 0.001)
 
-    def assert_refused(self, cause: str, urls: str, liar: int = 0) -> None:
+    def assert_refused(self, cause: str, urls: str, liar: int = 0, encoding: str = "utf-8") -> None:
         genesis, listed = self.folder / "genesis.json", self.folder / "urls"
-        genesis.write_text(json.dumps(self.genesis))
-        listed.write_text(urls)
+        genesis.write_text(json.dumps(self.genesis), encoding)
+        listed.write_text(urls, encoding)
         with self.assertRaisesRegex(BadInput, cause):
             traffic = Traffic(40, 0.3, [liar])
             real_nodes.record(genesis, self.folder, listed, self.folder / "record", traffic)
+
+    def test_files_read_as_windows_saves_them(self) -> None:
+        for encoding in ("utf-8-sig", "utf-16"):
+            self.assert_refused("no validator 1", "http://host.invalid:7700\r\n", 1, encoding)
+
+    def test_a_load_that_is_refused_leaves_an_earlier_record(self) -> None:
+        (self.folder / "record").write_text("earlier")
+        self.genesis["rules"] = json.loads(VECTORS.read_text())["genesis"]["rules"] | {"shards": 1}
+        with socket.socket() as deaf:
+            deaf.bind(("127.0.0.1", 0))
+            self.assert_refused("is not ready", f"http://127.0.0.1:{deaf.getsockname()[1]}")
+        self.assertEqual((self.folder / "record").read_text(), "earlier")
 
     def test_bad_input_is_refused_before_any_request(self) -> None:
         url = "http://host.invalid:7700"
