@@ -85,7 +85,15 @@ pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
             check_network(client, committee.id()).await?;
             match follow(client, &block, args.no_wait).await {
                 Err(error) if error.code() == Some(ErrorCode::BadSignature) => {
-                    Err(error).context(format!("{} has been replaced", args.key.display()))
+                    let mut latest = succession.clone();
+                    remote::follow(client, &mut latest).await?;
+                    let key = args.key.display();
+                    Err(error).context(match shards_of(latest.current(), &secret)[..] {
+                        [] => format!("{key} has been replaced"),
+                        ref shards => format!(
+                            "{key} now produces for shards {shards:?}; choose one with --shard"
+                        ),
+                    })
                 }
                 answer => Ok(answer?),
             }

@@ -2,7 +2,9 @@
 
 use crate::{Folder, vectors};
 use lattice_api::wire::Status;
-use lattice_protocol::{Digest, Secret};
+use lattice_protocol::{
+    Certificate, Change, Checkpoint, Digest, Handover, Header, Secret, VoteKind,
+};
 use serde_json::{Value, json};
 use std::{
     collections::BTreeMap,
@@ -79,6 +81,17 @@ fn cut_off(path: &str, _: u64) -> Option<Answer> {
     (path == CURRENT).then(|| refusal(503, "catching-up"))
 }
 
+fn first_handover(changes: Vec<Change>) -> Handover {
+    let (stakes, state, view) = (Digest::default(), Digest::default(), 64);
+    let end = Checkpoint { height: view, stakes, changes: Change::digest_of(&changes), state };
+    let header = Header { height: view, view, snapshot: end.digest(), ..Header::default() };
+    let network = serde_json::from_value(vectors()["network"].take()).unwrap();
+    let vote = VoteKind::Finalize.message(header.version, &network, view, 0, &header.digest());
+    let votes = [0, 1, 2].map(|voter| (voter, Secret::test_validator(1, voter).vote(&vote)));
+    let certificate = Certificate::aggregate(&votes).unwrap();
+    Handover { header, view, parent_view: 0, certificate, stakes, state, changes }
+}
+
 fn folder() -> Folder {
     let folder = Folder::new();
     folder.write("genesis.json", vectors()["genesis"].to_string());
@@ -122,6 +135,19 @@ fn submit_with_a_new_producers_key_outlasts_a_node_that_is_catching_up_or_behind
             "shard 1, slot 1: logged",
         );
     }
+}
+
+#[test]
+fn submit_names_the_shard_that_a_key_has_moved_to() {
+    let moves = [(0, Secret::test_newcomer(1, 9)), (1, Secret::test_producer(1, 0))];
+    let changes = moves.map(|(shard, it)| Change::Producer { shard, key: it.signing_key() });
+    let handovers = [first_handover(changes.into())];
+    let node = node(move |path, times| match (path, times) {
+        ("/v1/blocks", _) => Some(refusal(403, "bad-signature")),
+        ("/v1/handovers", 0) => Some((200, json!({"handovers": handovers, "next": 1, "total": 1}))),
+        _ => None,
+    });
+    folder().says(&format!("{SUBMIT} --key shard0.key {node}"), 2, "now produces for shards [1]");
 }
 
 #[test]
