@@ -1,6 +1,6 @@
 # A report was refused, and then counted
 
-**Found by** a tester (a model that wrote none of the code). It needs no fault.
+**Found by** two testers (models that wrote none of the code), each alone. It needs no fault.
 
 ## How it showed
 

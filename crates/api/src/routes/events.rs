@@ -77,9 +77,9 @@ pub async fn stream_events(
             let events;
             (cursor, events) = api.admission.perform(turn, weight, step(api.clone(), cursor)).await?;
             if events.is_empty() {
-                // No height announces that a rival history has left this one behind.
+                // No height announces that the node has lost its seat, or that a rival history has left it behind.
                 let is_closed = matches!(timeout(EVENT_KEEP_ALIVE, heights.recv()).await, Ok(Err(RecvError::Closed)));
-                if is_closed || History::of(&api.node).ensure_growing().is_err() {
+                if is_closed || api.growing_history().is_err() {
                     break;
                 }
             }

@@ -173,6 +173,18 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
     assert_eq!(report(3, never_sent).await, forbidden);
 }
 
+#[tokio::test]
+async fn a_stream_ends_when_its_node_loses_its_seat() {
+    let network = Network::ready().await;
+    let mut stream = network.client(3).events(None).await.unwrap();
+    let identity = Secret::test_newcomer(SEED, 3).identity();
+    let (_, rotation) = motion(&network, 3, 0, Change::Keys { validator: 3, identity });
+    petition(&network, &rotation).await.unwrap();
+    await_all_in_force(&network).await;
+    let ended = async { while stream.next().await.is_some() {} };
+    tokio::time::timeout(Duration::from_secs(60), ended).await.expect("the stream goes on");
+}
+
 /// Holds up the node's thread just where it gives a receipt, as a busy machine may.
 struct Stall;
 
