@@ -32,6 +32,7 @@ pub enum Line {
     /// It carries this much each way, and drops what would wait longer than its queue.
     Thin { kbit_s: u64, queue: Millis },
     /// It delays each packet, each way. While there is such a machine, clients send only to it.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     Long { delay: Millis },
     /// It drops larger packets without a word.
     Narrow { mtu: usize },
