@@ -92,6 +92,10 @@ class VectorTest(unittest.TestCase):
                 with self.subTest(name), self.assertRaises(client.ProofError):
                     client.verify(VECTORS["genesis"], forged, era)
 
+    def test_a_node_that_is_away_is_asked_again(self) -> None:
+        with mock.patch("urllib.request.urlopen", side_effect=ConnectionResetError("restarting")):
+            self.assertIsNone(client.request("http://node.invalid/v1/status"))
+
     def test_a_node_that_is_an_era_behind_is_waited_for(self) -> None:
         answers = [{"status": "repeat"}, VECTORS["verdict"], VECTORS["verdict_of_era_2"]]
         with mock.patch("client.request", side_effect=answers):

@@ -28,7 +28,13 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
-use tokio::sync::broadcast::{Receiver, error::RecvError};
+use tokio::{
+    sync::{
+        broadcast::{Receiver, error::RecvError},
+        watch,
+    },
+    time::timeout,
+};
 
 pub type Api = Arc<Shared>;
 
@@ -44,6 +50,8 @@ pub struct Shared {
     turned_away: Mutex<Option<Instant>>,
     /// The node's thread writes here, so readers copy what they need and let go.
     recent: Mutex<Recent>,
+    /// The last height in `recent`.
+    recorded: watch::Sender<u64>,
     disputes: Mutex<DisputeIndex>,
     pauses: Mutex<Pauses>,
     producer_keys: Mutex<ProducerKeys>,
@@ -68,6 +76,7 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         last_final: Mutex::default(),
         turned_away: Mutex::default(),
         recent: Mutex::default(),
+        recorded: watch::Sender::new(0),
         disputes: Mutex::default(),
         producer_keys: Mutex::default(),
     });
@@ -87,6 +96,14 @@ impl Shared {
 
     pub fn recent(&self) -> MutexGuard<'_, Recent> {
         lock(&self.recent)
+    }
+
+    /// A height is shown a moment before [`Self::recent`] has it.
+    pub(crate) async fn await_recorded(&self, height: u64) -> Result<(), ErrorBody> {
+        let mut recorded = self.recorded.subscribe();
+        let reached = timeout(limits::RECEIPT_TIMEOUT, recorded.wait_for(|&last| last >= height));
+        let late = |_| ErrorCode::CatchingUp.because("the node has yet to list its last height");
+        reached.await.map(drop).map_err(late)
     }
 
     /// Fails while the node is catching up, when a missing verdict could pass for an open one.
@@ -240,6 +257,7 @@ impl Shared {
             for open in &effects.closed {
                 self.recent().keep_trace(open.reference, Trace::of(&self.rules(), open));
             }
+            self.recorded.send_replace(height);
             let time_us = applied.header.time_us;
             self.note_pause((std::mem::replace(&mut last_us, time_us), time_us));
             if caught_up_at.is_none() && self.node.is_ready() {

@@ -125,6 +125,6 @@ pub async fn list_reports(
     State(api): State<Api>,
     Query(query): Query<ReportQuery>,
 ) -> Result<Json<ReportPage>, ErrorBody> {
-    api.history()?;
+    api.await_recorded(api.history()?.header().height).await?;
     Ok(Json(api.recent().reports_after(query.after)))
 }

@@ -229,6 +229,25 @@ async fn a_block_can_be_read_as_soon_as_it_has_counted() {
 }
 
 #[tokio::test]
+async fn reports_are_not_listed_by_a_node_that_has_yet_to_record_one_that_has_counted() {
+    let network = Network::ready().await;
+    // The router's own task never gets to run, as if the machine were very busy.
+    let idle = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let router = {
+        let (_inside, node) = (idle.enter(), network.members[0].handle.clone());
+        lattice_api::router(node, Arc::default(), || 0, lattice_pages::routes())
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap()));
+    tokio::spawn(lattice_api::serve(listener, router));
+    network.back(network.open(1).await, 300).await;
+    let listed = client.reports(0).await.map(|page| page.reports.len()).map_err(code);
+    idle.shutdown_background();
+    assert_eq!(listed, Err(Some(ErrorCode::CatchingUp)));
+    assert_eq!(network.client(0).reports(0).await.unwrap().reports.len(), 1);
+}
+
+#[tokio::test]
 async fn a_node_that_has_caught_up_counts_only_what_is_new() {
     let mut network = Network::ready().await;
     network.start_afresh(CUT_OFF).await;
