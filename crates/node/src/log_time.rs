@@ -133,14 +133,15 @@ impl Drift {
     }
 
     /// The drift at a child that a quorum approved without us. It may have reached us late, so
-    /// only part of the error is held against later leaders.
+    /// no more error is kept than its voters can have allowed. Any less, and liars could take the
+    /// lead anew from voters whom they leave out in turn.
     pub fn after_certified(&self, step_us: u64, seen: Instant) -> Self {
         if self.is_replay {
             return Self::unknown(seen);
         }
         let up = (seen - self.seen).min(Duration::from_micros(step_us));
         let drift = self.after(step_us, up, seen);
-        let (ahead, behind) = (MAX_AHEAD / 2, MAX_BEHIND - USUAL_STEP);
+        let (ahead, behind) = (MAX_AHEAD, MAX_BEHIND - USUAL_STEP);
         Self { ahead: drift.ahead.min(ahead), behind: drift.behind.min(behind), ..drift }
     }
 }
@@ -247,6 +248,23 @@ mod tests {
             (drift, log_time_us) = (drift.after(step_us, gap, now), log_time_us + step_us);
         }
         let most = (drift.seen - start) * 21 / 20 + MAX_AHEAD;
+        assert!(Duration::from_micros(log_time_us) <= most, "{log_time_us} µs, not {most:?}");
+    }
+
+    /// Liars need only half of the honest for a quorum, and can show each half every other batch.
+    #[test]
+    fn voters_who_are_left_out_in_turn_forget_no_lead() {
+        let (start, gap) = (Instant::now(), Duration::from_millis(250));
+        let live = Drift::none(start).after(1, Duration::ZERO, start);
+        let (mut halves, mut log_time_us) = ([live; 2], 0);
+        for _ in 0..100 {
+            let ([voter, left_out], now) = (halves, halves[0].seen + gap);
+            let is_fair = |&us: &u64| voter.judge(us, Duration::ZERO, now) == Step::Fair;
+            let step_us = (1..3000).rev().map(|ms| ms * 1000).find(is_fair).unwrap();
+            halves = [left_out.after_certified(step_us, now), voter.after(step_us, gap, now)];
+            log_time_us += step_us;
+        }
+        let most = (halves[0].seen - start) * 21 / 20 + MAX_AHEAD;
         assert!(Duration::from_micros(log_time_us) <= most, "{log_time_us} µs, not {most:?}");
     }
 

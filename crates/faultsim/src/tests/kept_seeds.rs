@@ -203,8 +203,7 @@ fn a_newcomer_and_a_liar_among_four_slow_disks() {
 }
 
 #[test]
-#[should_panic(expected = "is in the future")]
-fn known_issue_a_leader_that_lies_about_log_time() {
+fn a_leader_that_lies_about_log_time() {
     let thin = |machine| {
         (11876, Fault::Line { machine, line: Thin { kbit_s: 2000, queue: 200 }, lasts: 3709 })
     };

@@ -136,6 +136,12 @@ impl Chain {
         is_new
     }
 
+    /// A batch that is ahead of its time counts as seen only when the wait for it ends, as it does
+    /// for those who vote. Else this node would add that wait to log time when it leads.
+    pub fn note_early(&mut self, digest: &Digest, now: Instant) {
+        self.held.entry(*digest).and_modify(|(_, seen)| *seen = now);
+    }
+
     /// Forgets batches from before `view`, which a snapshot is about to replace.
     pub fn forget_before(&mut self, view: u64) {
         self.held.retain(|_, (batch, _)| batch.header.view >= view);

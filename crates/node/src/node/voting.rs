@@ -195,7 +195,10 @@ impl Node {
         let before = credited(parent.drift);
         match before.judge(step_us, self.overlay.allowance(), now) {
             Step::Fair => {}
-            Step::Early => return Check::Pending,
+            Step::Early => {
+                self.chain.note_early(&digest, now);
+                return Check::Pending;
+            }
             Step::Unfair => return Check::Invalid,
         }
         let drift = credited(before.after(step_us, self.time_up_since(&before, now), now));
