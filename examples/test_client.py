@@ -34,11 +34,11 @@ class VectorTest(unittest.TestCase):
                 client.verify(VECTORS["genesis"], forged)
 
     def test_proofs_of_earlier_protocols_still_verify(self) -> None:
-        for version in (1, 2):
+        for version, false_reason in ((1, "disputed"), (2, "disputed"), (3, "refused")):
             old = json.loads((DOCS / f"vectors-v{version}.json").read_bytes())
             client.verify(old["genesis"], old["verdict"])
             with self.assertRaises(client.ProofError):
-                client.verify(old["genesis"], old["verdict"] | {"reason": "disputed"})
+                client.verify(old["genesis"], old["verdict"] | {"reason": false_reason})
 
     def test_a_later_protocol_needs_no_new_verifier(self) -> None:
         verdict = VECTORS["verdict_of_a_later_protocol"]

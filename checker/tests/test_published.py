@@ -46,6 +46,10 @@ class VectorsOfProtocol2(Vectors):
     file = "vectors-v2.json"
 
 
+class VectorsOfProtocol3(Vectors):
+    file = "vectors-v3.json"
+
+
 class VectorsOfLaterEras(unittest.TestCase):
     def test_handovers_lead_to_the_verdict_and_the_stakes(self) -> None:
         vectors = json.loads((ROOT / "docs/vectors.json").read_text())

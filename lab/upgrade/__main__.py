@@ -31,6 +31,11 @@ def parser() -> argparse.ArgumentParser:
     top.add_argument("--validators", type=int, default=4)
     top.add_argument("--seed", type=int, default=1, help="for the moments of the kills and starts")
     top.add_argument("--calm", type=float, help="seconds before the lies [default: 2 to 60]")
+    top.add_argument(
+        "--pace",
+        type=float,
+        help="upgrade the running nodes one by one, this many seconds apart [default: kill all]",
+    )
     return top
 
 
@@ -47,19 +52,33 @@ def without_proofs(verdicts: list[Json]) -> list[Json]:
     return [{"reason": None} | verdict | {"proof": None} for verdict in verdicts]
 
 
-def kill_in_a_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random) -> list[Json]:
-    """Returns the verdicts that the old build had served."""
-    open_blocks = traffic.lie_until_disputed()
+def await_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random) -> list[Json]:
+    """Returns the verdicts that the old build has served."""
+    (nodes.folder / "blocks.json").write_text(json.dumps(traffic.lie_until_disputed()))
     time.sleep(rng.uniform(0, 0.5) ** 2 * 4)
     (nodes.folder / "motions.json").write_text(json.dumps(nodes.ask(0, "/v1/motions")))
-    served, gap_s = nodes.history(0), rng.choice([0, 0, 0.01, 1]) / nodes.count
+    served = nodes.history(0)
+    write_lines(nodes.folder / "verdicts.jsonl", served)
+    return served
+
+
+def kill_all(nodes: Nodes, rng: random.Random) -> None:
+    gap_s = rng.choice([0, 0, 0.01, 1]) / nodes.count
     for validator in rng.sample(range(nodes.count), nodes.count):
         nodes.kill(validator)
         time.sleep(gap_s)
-    write_lines(nodes.folder / "verdicts.jsonl", served)
-    (nodes.folder / "blocks.json").write_text(json.dumps(open_blocks))
     shutil.copytree(nodes.folder, nodes.folder.parent / "stored")
-    return served
+
+
+def upgrade_one_by_one(nodes: Nodes, pace_s: float, rng: random.Random) -> float:
+    """The first loses its data, and so needs an old snapshot. Returns the last start."""
+    for turn, validator in enumerate(rng.sample(range(nodes.count), nodes.count)):
+        time.sleep(pace_s if turn else 0)
+        nodes.kill(validator)
+        if turn == 0:
+            shutil.rmtree(nodes.folder / f"data{validator}")
+        nodes.start(validator)
+    return time.monotonic()
 
 
 def upgrade_one_too_early(nodes: Nodes, new: str) -> None:
@@ -144,10 +163,14 @@ def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Js
         motions.leave_pending(nodes)
     if rng.random() < 0.3:
         upgrade_one_too_early(nodes, new)
-    served = kill_in_a_dispute(nodes, traffic, rng)
+    served = await_dispute(nodes, traffic, rng)
 
     nodes.lattice = new
-    started = restart(nodes, rng)
+    if arguments.pace is None:
+        kill_all(nodes, rng)
+        started = restart(nodes, rng)
+    else:
+        started = upgrade_one_by_one(nodes, arguments.pace, rng)
     for validator in everyone:
         nodes.get(validator, "/health")
     ready_s = time.monotonic() - started
