@@ -190,7 +190,7 @@ impl Governance {
         let Some(open) = self.find_open(&approval.motion)? else { return Ok(false) };
         // It may have been logged under an earlier protocol, which asked less.
         let mut new_rules = open.motion.changes.iter().filter_map(Change::new_rules);
-        new_rules.try_for_each(Rules::validate).map_err(ChangeError::Rules)?;
+        new_rules.try_for_each(Rules::validate_v3).map_err(ChangeError::Rules)?;
         Ok(!open.approvals.contains(approval.validator))
     }
 

@@ -135,7 +135,7 @@ impl Change {
             (Self::Producer { shard, key }, _) if !points::is_signing_key(key) => {
                 Err(ChangeError::ProducerKey(*shard))
             }
-            (Self::Rules(new), _) => new.validate().map_err(ChangeError::Rules),
+            (Self::Rules(new), _) => new.validate_v3().map_err(ChangeError::Rules),
             (Self::Extension(_), _) => Err(ChangeError::Extension),
             _ => Ok(()),
         }

@@ -98,7 +98,7 @@ fn rules_that_break_a_promise_are_refused_in_a_new_genesis_and_a_motion_but_old_
         (factor, 1600, 1599, "slash_factor must"),
         (factor, 3000, 3001, "overrun must"),
         (|rules, us| rules.floor_us = us.into(), 10_000, 9_999, "floor must"),
-        (|rules, count| rules.backers = count as u16, 3, 7, "backers must"),
+        (|rules, count| rules.backers = count as u16, 6, 7, "backers must"),
     ];
     for (edit, taken, refused, cause) in limits {
         for (value, is_taken) in [(taken, true), (refused, false)] {
@@ -127,21 +127,12 @@ fn later_limits_refuse_new_rules_and_leave_a_released_genesis_valid() {
         let [taken, refused] = [taken, refused].map(|value| {
             let mut genesis = genesis(9);
             edit(&mut genesis.rules, value);
-            let verdict = Committee::new(Genesis { version: 3, ..genesis.clone() })
-                .unwrap()
-                .rules()
-                .validate();
-            let changes = vec![Change::Rules(genesis.rules.clone())];
-            let motion = committee(9).check_motion(&Motion { validator: 0, serial: 0, changes });
-            assert_eq!([motion.is_ok(), Committee::new(genesis).is_ok()], [verdict.is_ok(); 2]);
-            verdict
+            let real = |version| Genesis { version, testnet: false, ..genesis.clone() };
+            assert!(Committee::new(real(3)).is_ok());
+            assert_eq!(Committee::new(real(4)).is_ok(), value == taken);
+            Committee::new(genesis).unwrap().rules().validate()
         });
         assert_eq!(taken, Ok(()));
         assert!(refused.is_err_and(|why| why.0.contains(cause)), "{cause}");
-    }
-    for (backers, is_taken) in [(6, true), (7, false)] {
-        let mut released = Genesis { version: 3, ..genesis(9) };
-        released.rules.backers = backers;
-        assert_eq!(Committee::new(released).is_ok(), is_taken);
     }
 }
