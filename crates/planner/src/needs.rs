@@ -1,6 +1,6 @@
 //! How much each entry that a leader holds is needed (W11).
 
-use crate::{Planner, Priority, demand::reports_lacking, door::Waits, margins::Goal};
+use crate::{Planner, Priority, demand::reports_lacking, line::Waits, margins::Goal};
 use lattice_ledger::{Ledger, OpenBlock, Standing};
 use lattice_protocol::{Entry, Finding, PassCause, ValidatorId};
 use std::collections::BTreeMap;
@@ -82,7 +82,7 @@ impl Planner {
             Entry::Block(block) => Some((block.message.shard, block.message.slot)),
             _ => None,
         };
-        let wait = |place| (place, waits.get(&place).copied().unwrap_or(0));
+        let wait = |place| (place, waits.get(&place).cloned().unwrap_or_default());
         let admitted = self.admit(ledger, &candidates.iter().filter_map(place).map(wait).collect());
         candidates.retain(|it| place(it).is_none_or(|place| admitted.contains(&place)));
         let is_dear = self.forecast.are_heights_dear(&self.settings);

@@ -47,7 +47,7 @@ impl Node {
             return;
         }
         if let Entry::Block(block) = entry {
-            self.author.line.join(block, Instant::now());
+            self.author.line.join(block, &self.chain.settled().ledger, Instant::now());
         }
         self.author.outbox.add_from_client(entry, reply, self.chain.tip().header.time_us);
         self.may_advance = true;

@@ -1,12 +1,15 @@
 use super::{SECOND, block, ledger};
 use crate::{Message, line::Line};
-use lattice_ledger::Ledger;
-use lattice_protocol::{Block, Entry, Rules, Signed, ValidatorId};
+use lattice_ledger::{Chance, Ledger, Refusal, Standing};
+use lattice_planner::{Planner, Pool};
+use lattice_protocol::{
+    Block, Digest, Entry, Finding, Hello, Reading, Report, Rules, Signed, ValidatorId,
+};
 use tokio::time::Instant;
 
 fn join(line: &mut Line, slot: u32, now: Instant) {
     let Entry::Block(block) = block(0, slot, 1) else { unreachable!() };
-    line.join(block, now);
+    line.join(block, &ledger(0, &[]), now);
 }
 
 /// Slots, and their waits in seconds.
@@ -49,11 +52,82 @@ fn of_a_long_line_leaders_hear_the_oldest_and_those_that_are_asked_for() {
 #[test]
 fn the_lines_of_many_shards_are_told_in_messages_that_a_link_can_carry() {
     let rules = Rules { validators: 4, shards: 40, backers: 1, checkers: 1, ..Rules::default() };
-    let (mut line, start) = (Line::default(), Instant::now());
+    let (mut line, start, empty) = (Line::default(), Instant::now(), Ledger::new(&rules));
     let Entry::Block(Signed { message, signature }) = block(0, 0, 1) else { unreachable!() };
     for (shard, slot) in (0..40).flat_map(|shard| (0..256).map(move |slot| (shard, slot))) {
-        line.join(Signed { message: Block { shard, slot, ..message }, signature }, start);
+        line.join(Signed { message: Block { shard, slot, ..message }, signature }, &empty, start);
     }
-    let due = line.due(1, &Ledger::new(&rules), start + 2 * SECOND);
+    let due = line.due(1, &empty, start + 2 * SECOND);
     assert!((1 << 10..512 << 10).contains(&Message::Waiting(due).encode().len()));
+}
+
+/// One node's line before an ever new leader. `backlog` blocks wait out a long outage, and then the
+/// producer keeps the shard full with 2,000 more. Returns how many blocks are refused for good.
+fn lost_after_an_outage(backlog: u32, slot_of: fn(u32) -> u32) -> usize {
+    let Entry::Block(Signed { message, signature }) = block(0, 0, 1) else { unreachable!() };
+    let made = |nth| Signed { message: Block { slot: slot_of(nth), ..message }, signature };
+    let (mut line, mut ledger, start) = (Line::default(), ledger(0, &[]), Instant::now());
+    let hello = |validator| Hello { validator, seen_us: 0, probe_ns: 1_000_000 };
+    let mut entries =
+        [0, 1, 2, 3].map(|id| Entry::Hello(Signed { message: hello(id), signature })).to_vec();
+    let (mut planner, mut next, mut lost) = (Planner::default(), backlog, 0);
+    let mut waiting = Vec::from_iter((0..backlog).map(|nth| (nth, made(nth))));
+    waiting.iter().for_each(|&(_, block)| line.join(block, &ledger, start));
+    for height in 1..2000 {
+        let now = start + 300 * SECOND + height * SECOND / 2;
+        let chance = Chance { beacon: Digest::default(), term: height.into(), starts_term: true };
+        let effects = ledger.apply(u64::from(height) * 500_000, chance, &entries, &[]);
+        planner.follow(&ledger, &effects);
+        line.review(&ledger);
+        waiting.retain(|&(_, block)| {
+            let standing = ledger.standing(&Entry::Block(block));
+            lost += usize::from(matches!(standing, Standing::Refused(Refusal::SlotTooOld(_))));
+            standing.may_count() && effects.logged.iter().all(|it| it.slot != block.message.slot)
+        });
+        if waiting.iter().all(|&(nth, _)| nth >= backlog) {
+            return lost;
+        }
+        let is_flooding = |next| height > 8 && next < backlog + 2000;
+        while is_flooding(next) && waiting.iter().filter(|&&(nth, _)| nth >= backlog).count() < 14 {
+            waiting.push((next, made(next)));
+            next += 1;
+        }
+        // The backlog's clients come back every 3 s, in no order.
+        waiting.sort_by_key(|&(nth, _)| (nth + height).wrapping_mul(2_654_435_761));
+        let mut pool = Pool::default();
+        for &(nth, block) in waiting.iter().filter(|it| it.0 >= backlog || (it.0 + height) % 6 == 0)
+        {
+            line.join(block, &ledger, now);
+            pool.add(0, Vec::from_iter((nth >= backlog).then_some(Entry::Block(block))));
+        }
+        pool.add_waiting(0, line.due(height as u16 % 4, &ledger, now), ledger.now_us());
+        entries = pool.select(&ledger, &planner, 1000, |_| true).entries;
+        let reading = Reading {
+            finding: Finding::Valid,
+            time_us: 1,
+            ratio_ppm: 1_000_000,
+            probe_ns: 1_000_000,
+        };
+        for (block, validator) in
+            effects.logged.iter().flat_map(|&it| (0..4).map(move |id| (it, id)))
+        {
+            entries.push(Entry::Report(Signed {
+                message: Report { validator, block, reading },
+                signature,
+            }));
+        }
+    }
+    panic!("the backlog was passed over for 1,000 s");
+}
+
+#[test]
+fn no_block_of_an_overtaken_backlog_is_lost_whatever_the_gaps_between_its_slots() {
+    let numberings: [fn(u32) -> u32; 4] =
+        [|nth| nth, |nth| 2 * nth, |nth| 6000 * nth + nth * nth % 5000, |nth| 1_000_000 - 3 * nth];
+    assert_eq!(numberings.map(|slot_of| lost_after_an_outage(250, slot_of)), [0; 4]);
+}
+
+#[test]
+fn nor_of_one_that_is_far_longer_than_a_nodes_line() {
+    assert_eq!(lost_after_an_outage(3000, |nth| 2 * nth), 0);
 }

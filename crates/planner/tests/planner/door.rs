@@ -22,9 +22,19 @@ struct Full {
 
 impl Full {
     fn new() -> Self {
+        Self::at_place(OPEN_BLOCKS_MAX)
+    }
+
+    /// The lanes leave room for all its places but the last, into which no block overtakes.
+    fn all_but() -> Self {
+        Self::at_place(OPEN_BLOCKS_MAX - 1)
+    }
+
+    fn at_place(place: usize) -> Self {
         let mut net = Planned::new(90, 1, 1);
-        net.planner.settings.sure_places = OPEN_BLOCKS_MAX;
-        let slots = 3_000_001..3_000_000 + OPEN_BLOCKS_MAX as u32;
+        let settings = &mut net.planner.settings;
+        (settings.sure_places, settings.door_us, settings.door_heights) = (place, 0, 0);
+        let slots = 3_000_001..3_000_000 + place as u32;
         let open = Vec::from_iter(slots.map(|slot| Entry::Block(signed(block(0, slot)))));
         net.act(|net| net.log(&open));
         Self { net, pool: Pool::default() }
@@ -63,7 +73,7 @@ fn a_backlog_that_can_keep_its_minute_goes_oldest_first_whatever_its_slots() {
 #[test]
 fn new_blocks_overtake_one_that_cannot_but_it_keeps_some_turns() {
     for slot_of in NUMBERINGS {
-        let mut full = Full::new();
+        let mut full = Full::all_but();
         (0..3).for_each(|nth| full.offer(0, slot_of(nth), u64::from(300 - nth) * SECOND));
         let mut overtaken = 0;
         for nth in 3..3 + 3 * 32 {
@@ -78,7 +88,7 @@ fn new_blocks_overtake_one_that_cannot_but_it_keeps_some_turns() {
 
 #[test]
 fn an_overtaken_backlog_goes_oldest_first_in_one_turn_of_sixteen() {
-    let mut full = Full::new();
+    let mut full = Full::all_but();
     (0..3).for_each(|slot| full.offer(0, slot, u64::from(300 - slot) * SECOND));
     let next = |slot| {
         full.offer(1, slot, 0);
@@ -88,8 +98,7 @@ fn an_overtaken_backlog_goes_oldest_first_in_one_turn_of_sixteen() {
 }
 
 #[test]
-#[should_panic(expected = "the last place went to a new block")]
-fn known_issue_a_busy_shards_last_place_goes_to_a_block_that_was_overtaken() {
+fn a_busy_shards_last_place_goes_to_a_block_that_was_overtaken() {
     let mut full = Full::new();
     full.offer(0, 50, 300 * SECOND);
     full.offer(0, 4_000_000, 0);
@@ -98,7 +107,7 @@ fn known_issue_a_busy_shards_last_place_goes_to_a_block_that_was_overtaken() {
 
 #[test]
 fn those_that_overtake_keep_their_order() {
-    let mut full = Full::new();
+    let mut full = Full::all_but();
     full.offer(0, 4_000_000, 300 * SECOND);
     full.offer(0, 4_000_001, 0);
     assert_eq!(full.next(), 4_000_001);
@@ -110,8 +119,10 @@ fn those_that_overtake_keep_their_order() {
 
 #[test]
 fn a_peer_that_lies_about_waits_cannot_starve_a_block() {
-    for claimed_us in [50 * SECOND, u64::MAX] {
-        let mut full = Full::new();
+    let fulls = || [Full::new(), Full::all_but()];
+    for (claimed_us, mut full) in
+        [50 * SECOND, u64::MAX].into_iter().flat_map(|us| fulls().map(|it| (us, it)))
+    {
         full.offer(0, 0, 10 * SECOND);
         let mut next = |slot| {
             full.offer(1, slot, claimed_us);
@@ -122,12 +133,42 @@ fn a_peer_that_lies_about_waits_cannot_starve_a_block() {
 }
 
 #[test]
-#[should_panic(expected = "a lie about a wait put the oldest block back")]
-fn known_issue_nor_can_it_reorder_a_backlog() {
+fn nor_can_it_reorder_a_backlog() {
     let mut full = Full::new();
     full.offer(0, 1, 30 * SECOND);
     full.offer(1, 2, 50 * SECOND);
     assert_eq!(full.next(), 1, "a lie about a wait put the oldest block back");
+}
+
+/// The liar has every block, and says that the newest have waited longest.
+#[test]
+fn a_lie_that_a_backlog_is_hopeless_leaves_it_half_of_the_turns() {
+    let mut full = Full::all_but();
+    (0..8).for_each(|slot| full.offer(0, slot, u64::from(40 - 3 * slot) * SECOND));
+    (0..8).for_each(|slot| full.offer(1, slot, u64::from(300 + 10 * slot) * SECOND));
+    let next = |slot| {
+        full.offer(0, slot, 0);
+        full.next()
+    };
+    let logged = Vec::from_iter((4_000_000..4_000_016).map(next).filter(|&slot| slot < 8));
+    assert_eq!(logged, Vec::from_iter(0..8));
+}
+
+#[test]
+fn blocks_that_wait_at_different_nodes_go_in_turn_whatever_their_slots() {
+    for slot_of in NUMBERINGS {
+        let mut full = Full::new();
+        let offer = |full: &mut Full, nth: u32, waited_s| {
+            full.offer(nth as u16 % 4, slot_of(nth), waited_s * SECOND)
+        };
+        (0..40).for_each(|nth| offer(&mut full, nth, u64::from(40 - nth)));
+        for turn in 0..100 {
+            offer(&mut full, 40 + turn, 0);
+            let slot = full.next();
+            let nth = (0..140).find(|&nth| slot_of(nth) == slot).unwrap();
+            assert!(turn <= nth + 10, "block {nth} had turn {turn}");
+        }
+    }
 }
 
 #[test]
