@@ -64,6 +64,8 @@ impl Way {
         most: usize,
         is_hoped: impl Fn(ValidatorId) -> bool,
     ) -> Option<usize> {
+        // Over half of all validators make any margin, but the walk's seats go to no one whom it skips.
+        let is_hoped = |id| !open.order.walks[self.walk].skips(id) && is_hoped(id);
         let or_else = |id, hoped: Answer| match may_answer(open, id) && is_hoped(id) {
             true => hoped,
             false => open.answer(id),

@@ -142,3 +142,15 @@ fn a_validator_whom_leaders_skip_says_hello_while_nothing_else_can_show_that_it_
     net.act(Net::submit);
     assert!(net.net.ledger.is_absent(7) && !is_due(&net, 7));
 }
+
+/// No walk has a margin of 35 among so few, so it takes over half of them.
+#[test]
+fn a_list_of_the_living_leaves_no_block_short_of_seats() {
+    let mut net = Planned::new(30, 3, 30);
+    net.act(|net| net.skip(0..10));
+    for _ in 0..10 {
+        let block = net.act(Net::submit);
+        net.report(&net.called(block, Seated), block, valid(400));
+        assert!(net.net.ledger.open_block(block.shard, block.slot).is_none());
+    }
+}
