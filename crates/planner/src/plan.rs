@@ -94,7 +94,9 @@ impl Plan {
             _ if !share.was_seated || lateness.is_written_off(share.validator) => 0,
             Answer::Silent if !open.hints.contains_key(&share.validator) => 0,
             Answer::Unable => 0,
-            Answer::Refuses => rules.check_depth_us(),
+            // A refusal does not say how long it ran. One invalid block among good ones must not cost
+            // its shard's backlog the minute.
+            Answer::Refuses if open.backing_margin > rules.backers => rules.check_depth_us(),
             // A head start raises that guess, and censors can cause one.
             _ => self.work_us.min(rules.back_limit_us),
         };
