@@ -1,6 +1,6 @@
 //! Why blocks wait or are turned away: they come faster than their verdicts, or their shard is held.
 
-use lattice_ledger::{Ledger, OPEN_BLOCKS_MAX};
+use lattice_ledger::{Ledger, OWN_PLACES};
 use std::time::Duration;
 
 /// Half of P5's minute, and several times what a block takes with a third down.
@@ -11,7 +11,7 @@ const LATELY: Duration = Duration::from_secs(15);
 /// Whether bad blocks hold half of the shard's places or more (E1). More lanes would not help it.
 pub fn is_held(ledger: &Ledger, shard: u16) -> bool {
     let open = ledger.open_blocks().filter(|it| it.block.shard == shard && it.dispute().is_none());
-    ledger.free_places(shard) + open.count() <= OPEN_BLOCKS_MAX / 2
+    ledger.free_places(shard) + open.count() <= OWN_PLACES / 2
 }
 
 /// `turned_away` is how long ago this node last answered `busy` to a shard that was not held.
@@ -41,7 +41,7 @@ fn crowding(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
     });
     let signs = [
         turned_away.filter(|ago| *ago < LATELY).map(|_| "new blocks get 503".into()),
-        ledger.full_shard().map(|shard| format!("shard {shard} has no place left")),
+        ledger.full_shard().map(|shard| format!("shard {shard} has used up its own places")),
     ];
     if signs == [None, None] {
         // A block can wait beside idle lanes, as when too few validators can get its data.

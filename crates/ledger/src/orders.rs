@@ -5,8 +5,10 @@ use lattice_rules::sampling::{Draw, Order, SkipList};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-/// An order uses the lists of so many heights before it, which are of two different terms. To know
-/// a seed when they name a list, liars must lead 20 terms in a row.
+/// An order uses the first lists of the terms that lie so many before its own. To know a seed when
+/// they name a list, liars must lead 20 terms in a row. Slow heights make short terms.
+const LIST_TERMS: [usize; 2] = [20, 21];
+/// Or those of so many heights before it, if they are newer: no term has over four.
 pub const LIST_AGES: [usize; 2] = [80, 84];
 /// A lying leader sees a height's orders before it fills them, so each is a free try.
 pub const ORDERS_PER_HEIGHT: usize = 16;
@@ -34,6 +36,8 @@ pub(crate) struct Orders {
     pub seed: Digest,
     /// Newest first.
     lists: VecDeque<SkipList>,
+    /// A bit for each of those, from the lowest: its height was of its term's first view.
+    term_starts: u128,
 }
 
 impl Orders {
@@ -48,6 +52,7 @@ impl Orders {
         }
         self.seed = Digest::of(&[&self.beacon.0, &chance.beacon.0]);
         self.lists.push_front(SkipList::new(rules, skipped.iter().copied()));
+        self.term_starts = self.term_starts << 1 | u128::from(chance.starts_term);
         self.lists.truncate(LIST_AGES[1] + 1);
     }
 
@@ -56,7 +61,11 @@ impl Orders {
         let nth = (nth % ORDERS_PER_HEIGHT) as u8;
         let seed = Digest::of(&[b"lattice-order", &[nth], &self.seed.0]);
         let none = SkipList::new(rules, []);
-        let [newer, older] = LIST_AGES.map(|age| self.lists.get(age).unwrap_or(&none).clone());
+        let [newer, older] = [0, 1].map(|walk| {
+            let mut starts = (0..LIST_AGES[walk]).filter(|age| self.term_starts >> age & 1 == 1);
+            let age = starts.nth(LIST_TERMS[walk]).unwrap_or(LIST_AGES[walk]);
+            self.lists.get(age).unwrap_or(&none).clone()
+        });
         Draw { seed, validators: rules.validators, last, walks: [none, newer, older] }.into()
     }
 

@@ -17,10 +17,10 @@ impl From<Inheritance> for Ledger {
             now_us: old.now_us,
             verdict_count: old.verdict_count,
             dispute_count: old.dispute_count,
-            orders: recode(&old.orders),
+            orders: recode(&(old.orders, 0u128)),
             blocks: Blocks {
                 shards: recode(&old.blocks.shards),
-                producers: recode(&old.blocks.producers),
+                producers: old.blocks.producers.iter().map(|it| recode(&(it, 0u64))).collect(),
                 open: <_>::default(),
             },
             roster: Roster { validators: validators.collect() },

@@ -5,7 +5,7 @@
 //! leaders are told how long it has waited (W10).
 
 use crate::timers::{LINE_ASKED_WITHIN, LINE_TOLD_AFTER, LINE_TOLD_EVERY};
-use lattice_ledger::{Ledger, OPEN_BLOCKS_MAX};
+use lattice_ledger::{Ledger, OWN_PLACES};
 use lattice_protocol::{Block, Entry, Signed, ValidatorId};
 use std::{
     cmp::Reverse,
@@ -92,13 +92,13 @@ impl Line {
     ) -> Vec<(Signed<Block>, u64)> {
         let is_unlogged = |it: &&mut Waiting| ledger.standing(&Entry::Block(it.block)).may_count();
         let (mut at_risk, mut oldest, mut asked) = (Vec::new(), Vec::new(), Vec::new());
-        for line in self.by_shard.values_mut() {
-            let mut gaps = BTreeSet::new();
+        for (&shard, line) in &mut self.by_shard {
+            let (free, mut gaps) = (ledger.free_places(shard), BTreeSet::new());
             let (savers, rest): (Vec<_>, _) =
                 line.iter_mut().partition(|it| it.risk.is_some_and(|risk| gaps.insert(risk)));
             at_risk.extend(savers);
             let mut line = rest.into_iter().take_while(|it| now - it.since >= LINE_TOLD_AFTER);
-            oldest.extend(line.by_ref().filter(is_unlogged).take(OPEN_BLOCKS_MAX));
+            oldest.extend(line.by_ref().filter(is_unlogged).take(OWN_PLACES.max(free)));
             asked.extend(line);
         }
         at_risk.sort_by_key(|it| Reverse(it.risk));

@@ -70,9 +70,9 @@ impl<'a> Line<'a> {
         Self { settings, history, blocks, work_us }
     }
 
-    /// The slot to log next. No block overtakes into its shard's last place.
-    pub fn next(&mut self, is_last_place: bool) -> Option<u32> {
-        let place = self.most_at_risk().or_else(|| self.in_turn(is_last_place))?;
+    /// The slot to log next. No block overtakes into a place that is kept.
+    pub fn next(&mut self, is_place_kept: bool) -> Option<u32> {
+        let place = self.most_at_risk().or_else(|| self.in_turn(is_place_kept))?;
         let Waiting { slot, risk, .. } = self.blocks.remove(place);
         self.blocks.iter_mut().filter(|it| it.risk == risk).for_each(|it| it.risk = None);
         self.history.note(slot);
@@ -85,7 +85,7 @@ impl<'a> Line<'a> {
         at_risk.min_by_key(|(_, it)| Reverse(it.risk)).map(|(place, _)| place)
     }
 
-    fn in_turn(&self, is_last_place: bool) -> Option<usize> {
+    fn in_turn(&self, is_place_kept: bool) -> Option<usize> {
         let lowest = (0..self.blocks.len()).min_by_key(|&place| self.blocks[place].slot)?;
         let vouched_us = self.oldest_at_a_peer_us(&self.blocks[lowest]);
         let oldest = if vouched_us.is_some() { lowest } else { 0 };
@@ -97,7 +97,7 @@ impl<'a> Line<'a> {
         Some(match turn {
             0 => 0,
             _ if turn == kept_turns => lowest,
-            _ if self.is_hopeless(wait_us) && !is_last_place => self.overtaker(),
+            _ if self.is_hopeless(wait_us) && !is_place_kept => self.overtaker(),
             _ => oldest,
         })
     }

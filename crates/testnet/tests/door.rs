@@ -46,10 +46,9 @@ fn known_issue_shards_whose_blocks_take_many_runs_do_not_hold_up_the_others() {
     assert!(longest_s < 45.0, "the other shards waited over 45 s: {longest_s} s");
 }
 
-/// A block holds one of its shard's eight places for three heights, so these carry 0.7 blocks a second.
+/// A block holds a place for three heights, so a shard's own eight carry 0.7 blocks a second.
 #[test]
-#[should_panic(expected = "the hot shard's blocks missed their minute")]
-fn known_issue_a_shard_with_more_blocks_than_its_places_carry_keeps_its_minute() {
+fn a_shard_with_more_blocks_than_its_places_carry_keeps_its_minute() {
     let text = "duration = '150s'\nnetwork = { validators = 20, shards = 1, checkers = 6 }\n\
         traffic = { hot_shards = 1, hot_slot = '900ms', work = '10ms' }";
     let summary =

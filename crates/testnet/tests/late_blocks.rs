@@ -1,4 +1,4 @@
-//! The loads and attacks under which good blocks are known to miss their minute.
+//! The heaviest loads and attacks under which good blocks must keep their minute on heights of 2 s.
 
 use lattice_ledger::{Effects, Ledger};
 use lattice_protocol::{Entry, HexBytes, Pass, PassCause, Signed};
@@ -23,10 +23,9 @@ fn assert_in_time(records: &Records) {
     assert!(summary.promises_held, "blocks missed their minute\n{summary}");
 }
 
-/// No skip list names the dead in time, so each block takes 70 runs in place of 41.
+/// Until a skip list names the dead, each block takes 70 runs in place of 41.
 #[test]
-#[should_panic(expected = "blocks missed their minute")]
-fn known_issue_a_minutes_backlog_keeps_its_minute_on_heights_of_two_seconds() {
+fn a_minutes_backlog_keeps_its_minute_on_heights_of_two_seconds() {
     for seed in 33..37 {
         let mut scenario = Scenario { seed, ..BuiltIn::find("outage-backlog").unwrap().scenario() };
         scenario.end_at(Duration::from_secs(190));
@@ -36,8 +35,7 @@ fn known_issue_a_minutes_backlog_keeps_its_minute_on_heights_of_two_seconds() {
 
 /// A third logs no honest answers when it leads, and says that it cannot run any block.
 #[test]
-#[should_panic(expected = "blocks missed their minute")]
-fn known_issue_the_heaviest_good_blocks_keep_their_minute_under_censors() {
+fn the_heaviest_good_blocks_keep_their_minute_under_censors() {
     let text = "duration = '4m'\nnetwork = { validators = 300, shards = 13 }\n\
         groups.liars = { count = 100 }\n\
         event = [{ at = '0s', kind = 'withhold', group = 'liars' }, \

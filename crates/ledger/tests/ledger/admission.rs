@@ -25,29 +25,49 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
 #[test]
 fn a_flooding_shard_waits_and_others_do_not() {
     let mut net = Net::new(30, 1, 2);
-    let flood: Vec<_> = (0..10).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
+    let flood: Vec<_> = (0..66).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
     let effects = net.log(&flood);
-    assert_eq!(effects.standings[8..], [Refusal::ShardBusy.into(); 2]);
+    assert_eq!(effects.standings[64..], [Refusal::ShardBusy.into(); 2]);
     assert_eq!(effects.alarms[0].kind, AlarmKind::Overloaded);
     assert_eq!(net.log_one(Entry::Block(signed(block(1, 0)))), Standing::Admissible);
     assert_eq!(net.wait(290).verdicts, []);
     net.report_all(&net.checkers(effects.logged[0]), effects.logged[0], valid(400));
-    assert_eq!(net.log(&flood[8..]).standings, [Standing::Admissible, Refusal::ShardBusy.into()]);
+    assert_eq!(net.log(&flood[64..]).standings, [Standing::Admissible, Refusal::ShardBusy.into()]);
+}
+
+#[test]
+fn all_shards_share_the_spare_places_and_each_keeps_its_own() {
+    let mut net = Net::new(30, 1, 2);
+    let logged = [(0, 40), (1, 70), (2, 70)].map(|(shard, count)| {
+        let flood = (0..count).map(|slot| Entry::Block(signed(block(shard, slot))));
+        net.log(&Vec::from_iter(flood)).logged.len()
+    });
+    assert_eq!(logged, [8 + 32, 8 + 24, 8]);
 }
 
 #[test]
 fn refused_blocks_give_their_places_back_one_in_five_seconds() {
     let mut net = Net::new(9, 1, 2);
     let flood: Vec<_> = (0..10).map(|slot| Entry::Block(signed(block(3, slot)))).collect();
-    let logged = net.log(&flood).logged;
+    let logged = net.log(&flood[..8]).logged;
     let passes: Vec<_> = logged.iter().flat_map(|&it| (0..5).map(move |v| pass(v, it))).collect();
     let alarms = net.log(&passes).alarms;
     assert!(alarms.iter().map(|it| (it.kind, it.shard)).eq([(AlarmKind::BadProducer, Some(3))]));
     assert_eq!(net.log_one(flood[8]), Refusal::ShardInDebt.into());
     assert_eq!(
-        [5, 5, 30].map(|seconds| (net.wait(seconds), net.ledger.free_places(3)).1),
-        [1, 2, 8]
+        [5, 5, 10, 5, 15].map(|seconds| (net.wait(seconds), net.ledger.free_places(3)).1),
+        [1, 2, 4, 5 + 56, 8 + 56]
     );
+}
+
+#[test]
+fn a_burst_of_them_bars_the_spare_places_for_five_seconds_each() {
+    let mut net = Net::new(9, 1, 2);
+    let flood: Vec<_> = (0..40).map(|slot| Entry::Block(signed(block(3, slot)))).collect();
+    let logged = net.log(&flood).logged;
+    net.log(&Vec::from_iter(logged.iter().flat_map(|&it| (0..5).map(move |v| pass(v, it)))));
+    let places = [5, 35, 144, 1].map(|seconds| (net.wait(seconds), net.ledger.free_places(3)).1);
+    assert_eq!(places, [1, 8, 8, 8 + 56]);
 }
 
 #[test]

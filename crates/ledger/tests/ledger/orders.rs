@@ -49,19 +49,30 @@ fn a_leader_cannot_vary_its_later_views_by_leaving_out_its_first() {
     assert_eq!(with, without);
 }
 
+/// The ages at which the first height's list is used, and by which walk.
+fn uses_of_a_list(term_heights: u64, have_first_views: bool) -> Vec<(u64, [usize; 3])> {
+    let mut ledger = Net::new(30, 3, 5).ledger;
+    let mut use_at = |age: u64| {
+        let starts_term = have_first_views && age.is_multiple_of(term_heights);
+        let chance = Chance { beacon: Digest::default(), term: age / term_heights, starts_term };
+        let (block, skipped) = (block(age as u16 % 40, age as u32), (0..30).filter(|_| age == 0));
+        ledger.apply(SECOND, chance, &[Entry::Block(signed(block))], &Vec::from_iter(skipped));
+        let walks = &ledger.open_block(block.shard, block.slot).unwrap().order.walks;
+        walks.each_ref().map(|list| list.len())
+    };
+    (0..90).map(|age| (age, use_at(age))).filter(|&(_, lens)| lens != [0; 3]).collect()
+}
+
 #[test]
 fn a_list_counts_only_for_orders_of_eighty_heights_later() {
-    let mut net = Net::new(30, 3, 5);
-    net.skipped = (0..30).collect();
-    net.log(&[]);
-    net.skipped.clear();
-    let mut used = Vec::new();
-    for age in 1..90 {
-        let block = net.submit();
-        let lens = net.open(block).order.walks.each_ref().map(|list| list.len());
-        used.extend((lens != [0; 3]).then_some((age, lens)));
-    }
-    assert_eq!(used, [(80, [0, 10, 0]), (84, [0, 0, 10])]);
+    assert_eq!(uses_of_a_list(4, true), [(80, [0, 10, 0]), (84, [0, 0, 10])]);
+    assert_eq!(uses_of_a_list(2, false), uses_of_a_list(4, true));
+}
+
+#[test]
+fn or_of_twenty_terms_later_if_those_are_short() {
+    let (newer, older) = ([0, 10, 0], [0, 0, 10]);
+    assert_eq!(uses_of_a_list(2, true), [(40, newer), (41, newer), (42, older), (43, older)]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn told(line: &mut Line, leader: ValidatorId, ledger: &Ledger, now: Instant) -> 
 #[test]
 fn a_block_keeps_its_place_while_its_shard_is_full_and_until_it_is_logged() {
     let (mut line, start) = (Line::default(), Instant::now());
-    let full = ledger(1, &Vec::from_iter((100..108).map(|slot| block(0, slot, 1))));
+    let full = ledger(1, &Vec::from_iter((100..164).map(|slot| block(0, slot, 1))));
     for (slot, at) in [(9, 0), (3, 4), (9, 6)] {
         join(&mut line, slot, start + at * SECOND);
     }
@@ -46,7 +46,7 @@ fn of_a_long_line_leaders_hear_the_oldest_and_those_that_are_asked_for() {
     (0..1000).for_each(|slot| join(&mut line, slot, start));
     [200, 900].into_iter().for_each(|slot| join(&mut line, slot, start + 9 * SECOND));
     let slots = told(&mut line, 1, &empty, start + 10 * SECOND).into_iter().map(|it| it.0);
-    assert_eq!(Vec::from_iter(slots), [0, 1, 2, 3, 4, 5, 6, 7, 200]);
+    assert_eq!(Vec::from_iter(slots), Vec::from_iter((0..64).chain([200])));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! W10: the order in which a leader logs waiting blocks.
 
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::OPEN_BLOCKS_MAX;
+use lattice_ledger::OWN_PLACES;
 use lattice_planner::Pool;
 use lattice_protocol::*;
 
@@ -22,12 +22,12 @@ struct Full {
 
 impl Full {
     fn new() -> Self {
-        Self::at_place(OPEN_BLOCKS_MAX)
+        Self::at_place(OWN_PLACES)
     }
 
     /// The lanes leave room for all its places but the last, into which no block overtakes.
     fn all_but() -> Self {
-        Self::at_place(OPEN_BLOCKS_MAX - 1)
+        Self::at_place(OWN_PLACES - 1)
     }
 
     fn at_place(place: usize) -> Self {

@@ -1,5 +1,5 @@
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::OPEN_BLOCKS_MAX;
+use lattice_ledger::OWN_PLACES;
 use lattice_planner::{Pool, Selection};
 use lattice_protocol::*;
 use std::time::Duration;
@@ -44,7 +44,7 @@ fn a_flood_of_blocks_neither_fills_a_batch_nor_delays_another_peers_entry() {
     pool.add(30, vec![honest]);
     let net = Planned::new(4, 1, 1);
     let entries = select(&mut pool, &net, ROOMY).entries;
-    assert!(entries.contains(&honest) && entries.len() <= 1 + OPEN_BLOCKS_MAX);
+    assert!(entries.contains(&honest) && entries.len() <= 1 + OWN_PLACES);
 }
 
 #[test]
