@@ -6,8 +6,9 @@
 
 **Cause.** It took the shard from the genesis file, and guessed the cause of the 403.
 
-**Fix.** After a 403 it reads the handovers, and names the key's present shards. It does not sign for another shard by itself, since the slot was meant for this one.
+**Fix.** After a 403 it reads the handovers. If no shard was named and the key has one, it signs for that; otherwise it names the key's shards.
+My first fix only named them, and the tester's script still failed: the help says that `--shard` is needed only for a key with several.
 
-**Test.** `submit_names_the_shard_that_a_key_has_moved_to`, which failed without the fix.
+**Test.** `submit_follows_a_key_to_the_shard_that_it_has_moved_to`. Its half with `--shard` was seen to fail on the old code.
 
 **Cost.** None.

@@ -11,3 +11,5 @@
 **Test.** `a_stream_ends_when_its_node_loses_its_seat`, which failed without the fix.
 
 **Cost.** A stream also ends when its node begins to fetch a snapshot. A node that is merely cut off still keeps its streams, since it cannot tell that from an outage.
+
+Another tester found that such a node answered 503 for every verdict, though the manual says that it still serves those of its era. It now does, and answers 503 for any that it lacks. The same test shows that, and failed before.

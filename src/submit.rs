@@ -71,10 +71,44 @@ enum Answer {
     Decided(Box<ProvedVerdict>),
 }
 
-pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
+pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
     let (mut succession, secret) =
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
     let shard = args.find_shard(&mut succession, &secret)?;
+    match submit(&args, shard, &secret, &mut succession, executor()) {
+        Err(error) if is_for_its_key(&error) => {
+            args.remote.ask(async |client| {
+                let learnt =
+                    tokio::time::timeout(args.timeout, remote::follow(client, &mut succession));
+                let late = |_| Unavailable("the node refused the key, and has not said why".into());
+                Ok(learnt.await.map_err(late)??)
+            })?;
+            let key = args.key.display();
+            match shards_of(succession.current(), &secret)[..] {
+                [] => Err(error.context(format!("{key} has been replaced"))),
+                [only] if args.shard.is_none() => {
+                    submit(&args, only, &secret, &mut succession, executor())
+                }
+                ref shards => Err(error.context(format!(
+                    "{key} now produces for shards {shards:?}; choose one with --shard"
+                ))),
+            }
+        }
+        outcome => outcome,
+    }
+}
+
+fn is_for_its_key(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(ClientError::code) == Some(ErrorCode::BadSignature)
+}
+
+fn submit(
+    args: &Args,
+    shard: u16,
+    secret: &Secret,
+    succession: &mut Succession,
+    executor: impl Executor,
+) -> anyhow::Result<ExitCode> {
     let committee = succession.current();
     let block = secret.sign(committee.id(), args.block(committee, shard, executor)?);
     let answer = args.remote.ask(async |client| {
@@ -83,26 +117,13 @@ pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
         let answer = async {
             await_node(client).await?;
             check_network(client, committee.id()).await?;
-            match follow(client, &block, args.no_wait).await {
-                Err(error) if error.code() == Some(ErrorCode::BadSignature) => {
-                    let mut latest = succession.clone();
-                    remote::follow(client, &mut latest).await?;
-                    let key = args.key.display();
-                    Err(error).context(match shards_of(latest.current(), &secret)[..] {
-                        [] => format!("{key} has been replaced"),
-                        ref shards => format!(
-                            "{key} now produces for shards {shards:?}; choose one with --shard"
-                        ),
-                    })
-                }
-                answer => Ok(answer?),
-            }
+            Ok(follow(client, &block, args.no_wait).await?)
         };
         tokio::time::timeout(args.timeout, answer).await.map_err(|_| Unavailable(late))?
     })?;
     let mut is_rejected = false;
     if let Answer::Decided(proved) = &answer {
-        evidence::check(&mut succession, proved).context("the node served a false verdict")?;
+        evidence::check(succession, proved).context("the node served a false verdict")?;
         let is_ours = proved.verdict.block() == block.message.reference();
         ensure!(is_ours, "the node served the verdict of another block");
         is_rejected = proved.verdict.decision == Decision::Reject;

@@ -138,16 +138,21 @@ fn submit_with_a_new_producers_key_outlasts_a_node_that_is_catching_up_or_behind
 }
 
 #[test]
-fn submit_names_the_shard_that_a_key_has_moved_to() {
+fn submit_follows_a_key_to_the_shard_that_it_has_moved_to() {
     let moves = [(0, Secret::test_newcomer(1, 9)), (1, Secret::test_producer(1, 0))];
     let changes = moves.map(|(shard, it)| Change::Producer { shard, key: it.signing_key() });
     let handovers = [first_handover(changes.into())];
-    let node = node(move |path, times| match (path, times) {
-        ("/v1/blocks", _) => Some(refusal(403, "bad-signature")),
-        ("/v1/handovers", 0) => Some((200, json!({"handovers": handovers, "next": 1, "total": 1}))),
-        _ => None,
-    });
-    folder().says(&format!("{SUBMIT} --key shard0.key {node}"), 2, "now produces for shards [1]");
+    for (shard, code, said) in
+        [("", 0, "shard 1, slot 1: logged"), (" --shard 0", 2, "for shards [1]")]
+    {
+        let page = json!({"handovers": handovers, "next": 1, "total": 1});
+        let node = node(move |path, times| match (path, times) {
+            ("/v1/blocks", 0) => Some(refusal(403, "bad-signature")),
+            ("/v1/handovers", 0) => Some((200, page.clone())),
+            _ => None,
+        });
+        folder().says(&format!("{SUBMIT} --key shard0.key {node}{shard}"), code, said);
+    }
 }
 
 #[test]

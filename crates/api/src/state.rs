@@ -18,7 +18,7 @@ use crate::{
 };
 use lattice_execution::LaneStats;
 use lattice_ledger::{Effects, OpenBlock};
-use lattice_node::{Applied, Handle};
+use lattice_node::{Applied, Handle, Wait};
 use lattice_protocol::{Block, Rules, Signed, Verdict, is_signed_by};
 use nix::sys::{
     resource::{UsageWho, getrusage},
@@ -118,6 +118,17 @@ impl Shared {
             let causes = [Some("the node is catching up".into()), wait, self.node.refusal()];
             ErrorCode::CatchingUp
                 .because(causes.into_iter().flatten().collect::<Vec<_>>().join("; "))
+        })
+    }
+
+    /// A node that has lost its seat still serves what it `has`. It cannot say what is missing.
+    pub(crate) fn history_that(
+        &self,
+        has: impl Fn(&History) -> bool,
+    ) -> Result<History, ErrorBody> {
+        self.history().or_else(|refusal| {
+            let has_left = matches!(self.node.wait(), Some(Wait::Key { .. }));
+            Some(History::of(&self.node)).filter(|last| has_left && has(last)).ok_or(refusal)
         })
     }
 

@@ -37,7 +37,7 @@ pub async fn get_verdict(
     Path((shard, slot)): Path<(u16, u32)>,
     Query(query): Query<ProofQuery>,
 ) -> Result<Json<ProvedVerdict>, ErrorBody> {
-    let history = api.history()?;
+    let history = api.history_that(|it| matches!(it.find(shard, slot), Ok(Some(_))))?;
     if shard >= api.rules().shards {
         return Err(ErrorCode::NotFound.because(format!("there is no shard {shard}")));
     }
@@ -100,7 +100,7 @@ pub async fn list_verdicts(
         let cause = "a proof covers the reports, so proofs=true needs reports=true";
         return Err(ErrorCode::BadRequest.because(cause));
     }
-    let history = api.history()?;
+    let history = api.history_that(|it| query.from < it.verdict_count())?;
     // An empty page would say that there is nothing more.
     if query.from >= history.verdict_count() {
         history.ensure_growing()?;

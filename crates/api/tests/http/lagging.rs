@@ -176,6 +176,10 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
 #[tokio::test]
 async fn a_stream_ends_when_its_node_loses_its_seat() {
     let network = Network::ready().await;
+    let block = network.open(1).await;
+    let [_, checker] = network.back(block, 300).await;
+    network.count(checker, block, reading(Finding::Valid, 300)).await;
+    let served = network.verdict(3, block).await.verdict;
     let mut stream = network.client(3).events(None).await.unwrap();
     let identity = Secret::test_newcomer(SEED, 3).identity();
     let (_, rotation) = motion(&network, 3, 0, Change::Keys { validator: 3, identity });
@@ -183,6 +187,13 @@ async fn a_stream_ends_when_its_node_loses_its_seat() {
     await_all_in_force(&network).await;
     let ended = async { while stream.next().await.is_some() {} };
     tokio::time::timeout(Duration::from_secs(60), ended).await.expect("the stream goes on");
+
+    // It serves what it has, and calls nothing missing.
+    let (leaver, unsure) = (network.client(3), Some(Some(ErrorCode::CatchingUp)));
+    assert_eq!(leaver.verdict(0, 1).await.unwrap().unwrap().verdict, served);
+    assert_eq!(leaver.verdicts(0, 9).await.unwrap().verdicts, [served]);
+    assert_eq!(leaver.verdict(0, 2).await.err().map(code), unsure);
+    assert_eq!(leaver.verdicts(1, 9).await.err().map(code), unsure);
 }
 
 /// Holds up the node's thread just where it gives a receipt, as a busy machine may.
