@@ -1,7 +1,7 @@
 //! Signs that a validator scales its time and ratio together (C6). Such a lie leaves its estimate
 //! true and can look like new hardware, so it costs only its say in the reference, never stake.
 
-use crate::{OpenBlock, SECOND_US};
+use crate::{OpenBlock, PATIENCE_US, SECOND_US};
 use lattice_protocol::Evidence;
 use lattice_rules::{Calibration, Log2, calibration::is_same_hardware};
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,8 @@ impl Suspicion {
     }
 
     /// Whether the ratio does not follow from the probe, or the time is more than has passed since
-    /// the block was logged. The quarter to spare is for log time, which can fall behind.
+    /// the block was logged. The quarter to spare is for log time, which can fall behind. An honest
+    /// lane that has long been outvoted corrects its ratio (L6), so only a prompt one is held to it.
     pub(crate) fn is_implausible(
         open: &OpenBlock,
         report: &Evidence,
@@ -59,7 +60,8 @@ impl Suspicion {
         let claimed = Log2::of_fraction(report.ratio_ppm.into(), 1_000_000);
         let due =
             calibration.map(|calibration| calibration.ratio(Log2::of(report.probe_ns.into())));
-        due.is_some_and(|due| due.distance(claimed) > RATIO_SLACK)
-            || report.time_us / 5 > (now_us - open.logged_us) / 4
+        let age_us = now_us - open.logged_us;
+        due.is_some_and(|due| age_us < PATIENCE_US && due.distance(claimed) > RATIO_SLACK)
+            || report.time_us / 5 > age_us / 4
     }
 }

@@ -83,8 +83,16 @@ fn known_issue_a_third_cannot_move_a_free_reference() {
 
 #[test]
 fn noise_makes_no_honest_validator_a_suspect() {
-    let text = "duration = '300s'\nhardware.jitter = 0.3\n\
-        network = { validators = 60, shards = 4, checkers = 10 }";
+    assert_no_suspects("duration = '300s'\nhardware.jitter = 0.3");
+}
+
+#[test]
+fn nor_does_noise_that_has_lanes_correct_their_ratios() {
+    assert_no_suspects("duration = '900s'\nhardware.jitter = 0.5");
+}
+
+fn assert_no_suspects(setting: &str) {
+    let text = &format!("{setting}\nnetwork = {{ validators = 60, shards = 4, checkers = 10 }}");
     let (plan, mut has_suspects) = (Plan::new(Scenario::parse(text).unwrap()), false);
     simulate_with(
         plan,
