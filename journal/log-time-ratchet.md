@@ -12,7 +12,12 @@ Every window would have shrunk by as much.
 
 **Tests.** `long_and_short_steps_in_turn_gain_nothing_from_honest_leaders`, in `crates/node/src/log_time.rs`, failed before the fix. Seed 60464 passed with it, and is kept as a written plan.
 
-**Not closed.** Once other fixes had moved that plan's trace, log time was 2.2 s ahead after 16 s, which is 97 ms past the check: `known_issue_a_leader_that_lies_about_log_time`.
-Our guess, not traced: a voter that is still waiting when the certificate comes forgets all but 0.5 s of the lead (`after_certified`), and different voters forget at different heights.
+**Two more causes.** Once other fixes had moved that plan's trace, log time was 2.2 s ahead after 16 s. We traced each node's figures at each height.
 
-**Cost.** None. No format changes, and only what a node votes for differs.
+- A node that was still waiting for an early batch when its certificate came dated the batch from its arrival. When it led next, it added the 1.4 s of that wait to log time again. Such a batch now counts as seen when the wait ends.
+- A node that did not vote for a height forgot all but 0.5 s of the lead. Liars need only half of the honest for a quorum, and can leave out each half in turn. In a unit test, log time then ran three times as fast as the clock.
+  A node now keeps the whole second that voters allow.
+
+The tests are `a_leader_that_lies_about_log_time` and `voters_who_are_left_out_in_turn_forget_no_lead`.
+
+**Cost.** No format changes. A node that has just caught up can wait longer before its first votes, by up to 0.5 s.

@@ -1,0 +1,20 @@
+# Noisy machines were flagged as co-scalers
+
+**Found by** the calibration sweep at a `jitter` of 0.2 to 0.3, and in a run on real nodes, where six of seven validators had `suspected_co_scaler`.
+
+**Cause.** There were two. Each reset of a profile was a strike, and two probes in a row over 4/3 off are a reset, which noise often brings about.
+And a lane that has been outvoted for 20 s corrects its ratio (L6), which the ledger took for a ratio that does not follow from the probe.
+
+**Fix.** A reset is a strike only after a *leap*: two probes over twice off, from a machine whose last eight were usual. Noise shows in lesser steps first. A ratio is held to its probe only within 12 s of the block's logging.
+The upgrade drops old strikes.
+
+| Honest suspects of 300, in five simulated runs of 15 minutes | `jitter` 0.2 | 0.3 | 0.5 |
+|---|---|---|---|
+| Leaps only | 0 | 0 | 159 |
+| **And only prompt ratios** | 0 | 0 | 0 |
+
+**Wrong guess.** We first spared the ratios of machines whose probes scatter. Those that correct their ratio log too few probes to show it, and were still flagged.
+
+**Tests.** `noise_makes_no_honest_validator_a_suspect`, `nor_does_noise_that_has_lanes_correct_their_ratios` and `probes_that_scatter_widely_make_no_suspect`. The tests that flag liars are unchanged.
+
+**Cost.** Protocol 4, and a byte of state for each validator. A liar can avoid the flag by small steps or late reports. That gains it little, since [the reference no longer follows a third](reference-walked-by-a-third.md).
