@@ -11,7 +11,7 @@ protocol 3's results, so mending any of them needs a new protocol. All went into
 
 ## The copy
 
-The release's ledger and rules were about 3,900 lines. The copy shares protocol 2's verdict rule, ratios, suspicion, governance, offences and legacy, and takes their few differences as parameters.
+The release had 3,782 lines of ledger and rules, and the copy has 2,003. It shares protocol 2's verdict rule, ratios, suspicion, governance, offences and legacy, and takes their few differences as parameters.
 It also drops the reasons for refusals, since replay needs only what counts. So it is not the released text, and we checked it twice:
 
 - It reaches the 14 digests of the release's golden log, and protocol 2 still reaches its own.

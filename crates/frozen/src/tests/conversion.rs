@@ -1,4 +1,4 @@
-//! The first height of protocol 2 converted protocol 1's ledger, and may have to be replayed.
+//! The first height of each protocol converted the ledger of the one before, and may have to be replayed.
 
 use super::{
     signed,
@@ -7,6 +7,7 @@ use super::{
 use crate::{
     v1::{Ledger, Seat},
     v2,
+    v3::shard::Shard,
     wire::{Entry, Hello},
 };
 use lattice_protocol::{BlockRef, Digest, Reading, ValidatorId};
@@ -59,4 +60,11 @@ fn the_converted_state_is_the_released_one() {
         Digest::of(&[&encoded]).to_string(),
         "84953fa39fb9d206b1c9466532f6b123115fd23d7fc6992da263334ffd2baa2e"
     );
+}
+
+#[test]
+fn what_was_free_under_protocol_2_stays_free_and_nothing_else_is() {
+    let taken = [4, 12, 13].map(|slot| (slot, Digest::default())).into();
+    let shard = Shard::of_protocol_2((taken, Some(9), vec![(3, 6)]));
+    assert_eq!(Vec::from_iter((0..16).filter(|&slot| shard.is_free(slot))), [3, 5, 10, 11, 14, 15]);
 }

@@ -15,7 +15,7 @@ mod producers;
 mod roster;
 mod sampling;
 mod sanctions;
-mod shard;
+pub(crate) mod shard;
 pub(crate) mod wire;
 
 /// The parts of an [`Inheritance`](crate::Inheritance) that today's ledger reads field by field.

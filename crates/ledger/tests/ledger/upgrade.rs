@@ -2,9 +2,10 @@
 
 use crate::harness::*;
 use lattice_frozen::{
-    Inheritance,
+    FrozenLedger, Inheritance,
     protocol_2::{self as old, Bequest},
 };
+use lattice_ledger::{Ledger, Phase, Refusal, Standing};
 use lattice_protocol::{Decision::*, *};
 use lattice_rules::Log2;
 
@@ -108,4 +109,89 @@ fn rules_that_only_a_release_allowed_still_give_verdicts() {
         assert!(rules.validate().is_err());
         assert_eq!(carry_on(inherit(&rules, 0, Vec::new()), valid(400)), (Accept, vec![]));
     }
+}
+
+/// A network of protocol 3. `net` shows what an upgrade would make of it now.
+struct Released {
+    frozen: FrozenLedger,
+    header: Header,
+    net: Net,
+}
+
+impl Released {
+    fn new(rules: Rules) -> Self {
+        let genesis =
+            Genesis { version: 3, ..Genesis::for_test(0, rules.clone(), |_| String::new()) };
+        let header = Header { version: 3, ..Header::default() };
+        Self { frozen: FrozenLedger::genesis(&genesis).unwrap(), header, net: Net::cold(rules) }
+    }
+
+    fn log(&mut self, entries: impl IntoIterator<Item = Entry>, petitions: &[Petition]) {
+        let Header { height, time_us, .. } = self.header;
+        self.header = Header {
+            height: height + 1,
+            view: height + 1,
+            time_us: time_us + SECOND,
+            ..self.header
+        };
+        let (beacon, packed_reports) =
+            ((self.header.digest(), Signature::default()), [(); 0].to_vec());
+        let body = (beacon, Vec::from_iter(entries), packed_reports, petitions, Signers::default());
+        self.frozen =
+            self.frozen.replay(&self.header, &postcard::to_stdvec(&body).unwrap()).unwrap().0;
+        self.net.ledger = Ledger::from(self.frozen.inheritance());
+    }
+
+    /// Returns the block and its objector.
+    fn dispute(&mut self, slot: u32) -> (BlockRef, ValidatorId) {
+        self.log([Entry::Block(signed(block(0, slot)))], &[]);
+        let block = block(0, slot).reference();
+        self.log(self.net.backers(block).into_iter().map(|by| report(by, block, valid(400))), &[]);
+        let may_open = |&by: &ValidatorId| self.net.ledger.may_open(by);
+        let objector = self.net.checkers(block).into_iter().find(may_open).unwrap();
+        self.log([report(objector, block, timeout())], &[]);
+        (block, objector)
+    }
+}
+
+#[test]
+fn nothing_that_protocol_3_held_is_lost() {
+    let mut old = Released::new(rules(30, 3, 10));
+    old.log(Vec::from_iter((0..30).map(|by| old.net.hello(by, PROBE_NS))), &[]);
+    let (closed, slashed) = old.dispute(0);
+    old.log(old.net.unreported(closed).into_iter().map(|by| report(by, closed, valid(400))), &[]);
+    let (disputed, objector) = old.dispute(7);
+    let second_version = report(objector, disputed, valid(400));
+    let changes = vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }];
+    let motion = Petition::Motion(signed(Motion { validator: 0, serial: 0, changes }));
+    let petitions = [vec![motion.clone()], crate::changes::approvals(&motion, 1..19)].concat();
+    old.log([second_version, Entry::Block(signed(block(1, 0))), old.net.lanes(5, 3)], &petitions);
+    (0..20).for_each(|_| old.log([], &[]));
+
+    let (released, mut net) = (old.frozen.inheritance(), old.net);
+    for (open, was) in net.ledger.open_blocks().zip(released.blocks.open.values()) {
+        assert_eq!(
+            (&open.order.validators, &open.evidence),
+            (&was.order.validators, &was.evidence)
+        );
+    }
+    assert_eq!(net.open(block(1, 0).reference()).phase, Phase::Backing);
+    assert_eq!((net.ledger.verdict_count(), net.ledger.dispute_count()), (1, 2));
+    assert!(net.benched(slashed).is_some() && net.ledger.validator(slashed).slashes == 1);
+    assert!(net.ledger.offences().map(|it| it.report.message.validator).eq([objector]));
+    assert_eq!(net.ledger.validator(5).lanes.count.get(), 3);
+    assert_eq!(net.ledger.reference_probe_ns(), Net::new(4, 1, 1).ledger.reference_probe_ns());
+    let other =
+        |slot| net.ledger.standing(&Entry::Block(signed(Block { units: 2, ..block(0, slot) })));
+    assert_eq!([0, 3].map(other), [Refusal::OtherBlock.into(), Standing::Admissible]);
+
+    net.ledger.govern(100, &crate::changes::approvals(&motion, 19..20));
+    assert_eq!((net.ledger.scheduled().len(), net.ledger.next_serial(0)), (1, 1));
+    // The dispute is 21 s old, and has a whole window.
+    assert_eq!(net.wait(30).verdicts, []);
+    let verdicts = net.report_all(&net.unreported(disputed), disputed, valid(400)).verdicts;
+    assert_eq!(
+        Vec::from_iter(verdicts.iter().map(|it| (it.decision, &it.slashed[..]))),
+        [(Accept, &[objector][..])]
+    );
 }
