@@ -29,4 +29,4 @@ The loop spun because the old era's ending was found in conflict at every turn, 
 **Cost.** Three bytes on each message after a reset, and none before. Two on each letter, and one in the record. A new history now needs a whole quorum of resets, as the guide always said, where `f + 1` and wiped nodes did.
 
 **What remains.** The old certificates are still valid, so a liar can bring them in, and so can a validator that was left out and has then lost its record but not its folder.
-A node that is wiped while one that was left out is running may follow that one, and must then be reset. Only a new genesis is free of all that.
+A node that is wiped while one that was left out is running may follow that one, and must then be reset. Only a new genesis is free of all that. [`trust` has the same flaw](left-out-of-trust.md).

@@ -15,7 +15,7 @@ use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{DataFile, Disk, FolderDisk, FolderView, Journaled, Known};
 use std::{
     io::{self, Write},
-    net::{SocketAddr, ToSocketAddrs},
+    net::{SocketAddr, TcpListener, ToSocketAddrs},
     process::ExitCode,
     sync::Arc,
 };
@@ -80,11 +80,14 @@ pub fn run<E: Executor>(
     let build = async || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
         let signing = Arc::new(signing_record::open(&config, committee.id(), &record)?);
-        let (data, record) = (std::path::absolute(&config.data)?, record.display());
+        let (data, record) = (std::path::absolute(&config.data)?, signing.path().display());
         tracing::info!(data = %data.display(), signing_record = %record, "opened");
         let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
         let key = secret.signing_key();
         if stored_succession(&committee, disk.clone())?.seat_of(&key).is_none() {
+            // It is served only with the seat, and by then the seat's last holder is out.
+            let api = config.api;
+            TcpListener::bind(api).with_context(|| format!("cannot serve HTTP on {api}"))?;
             tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address");
         }
         let succession =

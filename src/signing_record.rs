@@ -4,15 +4,15 @@ use crate::{config::Config, files};
 use anyhow::{Context, bail, ensure};
 use lattice_protocol::Digest;
 use lattice_store::{DataFile, SigningFile};
-use rustix::fs::{Access, FsWord, access, statfs};
+use rustix::fs::{Access, access, statfs};
 use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
 };
 
-/// The magic numbers of tmpfs and of overlayfs, which is a container's root.
-const PASSING_FILE_SYSTEMS: [FsWord; 2] = [0x0102_1994, 0x794c_7630];
+/// The magic numbers of tmpfs, ramfs, and overlayfs, which is a container's root.
+const PASSING_FILE_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x794c_7630];
 
 /// Where the record is, or else where a new one goes. It creates nothing.
 pub fn place(config: &Config, network: &Digest) -> anyhow::Result<PathBuf> {
@@ -25,7 +25,12 @@ pub fn place(config: &Config, network: &Digest) -> anyhow::Result<PathBuf> {
     let (beside_key, beside_link) = beside_key_and_link(config, network)?;
     let in_data = data.join(format!("record.{suffix}"));
     // Earlier releases put it beside the link, or beside the data folder if not beside the key.
-    let known = [&in_data, &beside_key, &beside_link, &data.with_added_extension(&suffix)];
+    // One beside the link's target is from before there was a link, unless this release has used it.
+    let beside_data = data.with_added_extension(&suffix);
+    let known = match SigningFile::has_seal(&beside_key) {
+        true => [&in_data, &beside_key, &beside_link, &beside_data],
+        false => [&in_data, &beside_link, &beside_key, &beside_data],
+    };
     let new = if is_lasting(files::folder_of(&beside_key), &data) { &beside_key } else { &in_data };
     Ok(known.into_iter().find(|place| place.exists()).unwrap_or(new).clone())
 }
@@ -84,7 +89,8 @@ fn resolved(folder: &Path) -> io::Result<PathBuf> {
 /// Whether a file can be made in `folder`, and will be there for as long as `data` is.
 fn is_lasting(folder: &Path, data: &Path) -> bool {
     let device = |path: &Path| path.ancestors().find_map(|at| Some(at.metadata().ok()?.dev()));
-    let passes = statfs(folder).is_ok_and(|system| PASSING_FILE_SYSTEMS.contains(&system.f_type));
+    let passes =
+        statfs(folder).is_ok_and(|system| PASSING_FILE_SYSTEMS.contains(&(system.f_type as u32)));
     access(folder, Access::WRITE_OK).is_ok() && (!passes || device(folder) == device(data))
 }
 
@@ -101,7 +107,7 @@ pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathB
             path.display()
         );
     }
-    let file = SigningFile::open(&record)?.with_data_folder(&config.data);
+    let file = SigningFile::open(&record)?.with_data_folder(&config.data).for_command();
     let signer = SigningFile::signer(&record).context("cannot read the signing record")?;
     if let Some((other, _)) = signer.filter(|(of, _)| of != network) {
         bail!(

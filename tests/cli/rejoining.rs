@@ -100,6 +100,31 @@ fn the_record_lies_beside_a_linked_key_and_not_its_link() {
     folder.says("node --key deploy/link.key --print-config", 0, "/v0.key.");
 }
 
+#[test]
+fn a_record_from_before_there_was_a_link_is_not_taken_for_the_one_beside_it() {
+    let folder = network();
+    fs::create_dir(folder.path("deploy")).unwrap();
+    std::os::unix::fs::symlink("../v0.key", folder.path("deploy/link.key")).unwrap();
+    let print = "node --key deploy/link.key --print-config";
+    let config = folder.run(print, 0);
+    let (_, suffix) = config.split_once("/v0.key.").unwrap();
+    let suffix = &suffix[.."01234567.signed".len()];
+    for key in ["v0.key", "deploy/link.key"] {
+        folder.write(&format!("{key}.{suffix}"), "");
+    }
+    folder.says(print, 0, &format!("link.key.{suffix}"));
+    folder.write(&format!("v0.key.{suffix}.seal"), "");
+    folder.says(print, 0, &format!("v0.key.{suffix}"));
+}
+
+#[test]
+fn a_newcomer_whose_api_port_is_taken_does_not_wait_for_its_seat() {
+    let (folder, taken) = (network(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    folder.run("keygen new --address 127.0.0.1:1", 0);
+    let node = "node --key new.key --join --listen 127.0.0.1:0 --api";
+    folder.says(&format!("{node} {}", taken.local_addr().unwrap()), 3, "cannot serve HTTP");
+}
+
 #[tokio::test]
 async fn a_record_beside_a_link_moves_to_the_key_and_outlives_the_deploy() {
     let mut homes = Homes::started();

@@ -53,6 +53,18 @@ fn a_key_folder_that_will_not_last_leaves_the_record_to_the_data_folder() {
 }
 
 #[test]
+fn a_key_on_ramfs_leaves_the_record_to_the_data_folder() {
+    let folder = network();
+    let script = format!(
+        "mkdir ram; mount -t ramfs none ram; cp -p v0.key ram; {LATTICE} node --key ram/v0.key --print-config"
+    );
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-ec", &script]).current_dir(&folder.0);
+    let output = command.output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("/data/record."), "{output:?}");
+}
+
+#[test]
 fn a_reset_that_finds_only_half_of_a_node_deletes_nothing() {
     let folder = network();
     drop(start(&folder, "--key v0.key --data lib --signing-record record.signed"));

@@ -11,10 +11,9 @@
 use crate::courier::Courier;
 use lattice_ledger::Ledger;
 use lattice_ordering::{Answers, Socket};
-use lattice_protocol::{
-    Arrival, Digest, HexBytes, Petition, Rules, Secret, Signed, Signers, ValidatorId,
-};
+use lattice_protocol::{Arrival, Digest, HexBytes, Petition, Rules, Secret, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tokio::time::Instant;
 
 /// Where a link's datagram has its version.
@@ -34,6 +33,13 @@ pub enum Note {
 impl Note {
     pub fn read(datagram: &[u8]) -> Option<Self> {
         postcard::from_bytes(datagram.strip_prefix(&MARK)?).ok()
+    }
+
+    /// The socket knows only the genesis file's addresses.
+    fn post(&self, to: ValidatorId, courier: &Courier, socket: &mut dyn Socket) {
+        for address in courier.succession().current().addresses(to) {
+            socket.send_to(to, address, &self.datagram());
+        }
     }
 
     fn datagram(&self) -> Vec<u8> {
@@ -70,26 +76,27 @@ pub struct Newcomer<'a> {
     validators: u16,
     called: ValidatorId,
     seed: Digest,
-    welcomers: Signers,
+    /// The seat to which each has last welcomed it.
+    welcomes: BTreeMap<ValidatorId, ValidatorId>,
     welcomers_needed: usize,
-    /// Whether it has stored that it is new.
-    pub may_arrive: bool,
+    /// The seat for which its files have been found fit, and its record has been begun.
+    pub ready_for: Option<ValidatorId>,
 }
 
 impl<'a> Newcomer<'a> {
     /// `seed` is secret, and new with each signing record.
     pub fn new(secret: &'a Secret, network: Digest, rules: &Rules, seed: Digest) -> Self {
         let (validators, welcomers_needed) = (rules.validators, Answers::intact_needed(rules));
-        let welcomers = Signers::default();
+        let welcomes = BTreeMap::new();
         Self {
             secret,
             network,
             validators,
             called: 0,
             seed,
-            welcomers,
+            welcomes,
             welcomers_needed,
-            may_arrive: false,
+            ready_for: None,
         }
     }
 
@@ -98,18 +105,21 @@ impl<'a> Newcomer<'a> {
         Digest::of(&[b"lattice-newcomer", &self.seed.0, &validator.to_be_bytes()])
     }
 
-    /// Whether its key is known to have had no seat when it started.
-    pub fn is_new(&self) -> bool {
-        self.welcomers.count() >= self.welcomers_needed
+    /// Once there is one, its key is known to have had no seat when it started.
+    pub fn awaited_in(&self) -> Option<ValidatorId> {
+        let mut counts = BTreeMap::<ValidatorId, usize>::new();
+        self.welcomes.values().for_each(|&seat| *counts.entry(seat).or_default() += 1);
+        let (seat, count) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+        (count >= self.welcomers_needed).then_some(seat)
     }
 
-    pub fn call_next(&mut self, socket: &mut dyn Socket) {
-        let is_expected = self.welcomers.count() > 0;
+    pub fn call_next(&mut self, courier: &Courier, socket: &mut dyn Socket) {
+        let is_expected = !self.welcomes.is_empty();
         for _ in 0..if is_expected { self.validators.div_ceil(TURNS_FOR_ALL) } else { 1 } {
             self.called = (self.called + 1) % self.validators;
             let call =
                 Note::Call { key: self.secret.signing_key(), nonce: self.nonce(self.called) };
-            socket.send(self.called, &call.datagram());
+            call.post(self.called, courier, socket);
         }
     }
 
@@ -125,12 +135,12 @@ impl<'a> Newcomer<'a> {
             && from < self.validators
             && nonce == self.nonce(from)
         {
-            self.welcomers.insert(from);
+            self.welcomes.insert(from, arrival.validator);
             if era > courier.era() {
                 courier.call(from, now, socket);
-            } else if self.may_arrive {
+            } else if self.ready_for == Some(arrival.validator) {
                 let arrived = Note::Arrived(self.secret.sign(&self.network, arrival));
-                socket.send(from, &arrived.datagram());
+                arrived.post(from, courier, socket);
             }
         }
     }

@@ -9,8 +9,10 @@ use crate::{
     timers::TICK,
 };
 use lattice_ordering::Socket;
-use lattice_protocol::{Committee, Digest, Identity, Secret, era_of};
-use lattice_store::{Disk, Journaled, NO_SEAT, SigningDisk, StoreError, StoredSuccession};
+use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId, era_of};
+use lattice_store::{
+    Disk, Journaled, NO_SEAT, SigningDisk, SigningStore, StoreError, StoredSuccession,
+};
 use std::{future::poll_fn, sync::Arc};
 use tokio::time::{Instant, timeout_at};
 
@@ -55,7 +57,7 @@ pub async fn find_seat(
     signing: Arc<dyn SigningDisk>,
     socket: &mut dyn Socket,
 ) -> Result<StoredSuccession, NodeError> {
-    let (succession, key) = (stored_succession(genesis, disk)?, secret.signing_key());
+    let (succession, key) = (stored_succession(genesis, disk.clone())?, secret.signing_key());
     // No one else can work this out, and a simulation repeats.
     let seed = secret.beacon(genesis.id(), 0).seed().0;
     let mut courier = Courier::new(Caller::Key(key), succession, seed, Instant::now());
@@ -67,23 +69,19 @@ pub async fn find_seat(
         if let Some(known) = courier.settled(now)?
             && let Some(me) = known.seat_of(&key)
         {
-            if newcomer.is_new() {
+            if newcomer.awaited_in().is_some() {
                 begin_record(signing, genesis.id(), me)?;
             }
             return Ok(known.clone());
         }
-        if newcomer.is_new() && !newcomer.may_arrive {
-            match begin_record(signing.clone(), genesis.id(), NO_SEAT) {
-                // It may be that of the seat's last key, which is known only with the seat.
-                Err(NodeError::Store(StoreError::OtherSigner { .. })) => {}
-                saved => saved?,
-            }
-            newcomer.may_arrive = true;
+        if let Some(seat) = newcomer.awaited_in().filter(|&seat| newcomer.ready_for != Some(seat)) {
+            prepare_for(seat, genesis.id(), &*disk, &signing)?;
+            newcomer.ready_for = Some(seat);
         }
         if now >= next_call {
             next_call = now + TICK;
             courier.call_anyone(now, socket);
-            newcomer.call_next(socket);
+            newcomer.call_next(&courier, socket);
         }
         let mut datagrams = Vec::new();
         let read = poll_fn(|context| {
@@ -95,4 +93,19 @@ pub async fn find_seat(
             newcomer.receive(datagram, &mut courier, Instant::now(), socket);
         }
     }
+}
+
+/// The arrival puts the seat's holder out, so whatever would keep this node from starting must show first.
+fn prepare_for(
+    seat: ValidatorId,
+    network: &Digest,
+    disk: &dyn Disk,
+    signing: &Arc<dyn SigningDisk>,
+) -> Result<(), NodeError> {
+    if let Some(other) = Journaled::read(disk, network)?.filter(|it| it.validator != seat) {
+        return Err(StoreError::OtherValidator { found: other.validator, expected: seat }.into());
+    }
+    // The motion may lapse, so only the record of the seat's last key is kept under that seat.
+    let is_unseated = SigningStore::open(signing.clone(), network, NO_SEAT).is_ok();
+    begin_record(signing.clone(), network, if is_unseated { NO_SEAT } else { seat })
 }

@@ -124,5 +124,7 @@ pub const LONGEST_REFRESH: Duration = ms(50);
 pub const ROLL_CALL_LASTS: Duration = secs(6);
 /// A node lacks a batch now and then. Only when the log also stands still is that worth telling.
 pub const LACK_TOLD_AFTER: Duration = secs(5);
+/// After a plain restart of all, no node counts as intact until they have listened to one another.
+pub const DOUBT_TOLD_AFTER: Duration = secs(6);
 /// After the last datagram of a peer with another genesis or protocol.
 pub const REFUSAL_SHOWN_FOR: Duration = secs(10);

@@ -2,8 +2,11 @@
 
 use super::Node;
 use crate::{
-    Applied, Fork, NodeError, Outdated, Settled, Stats, Wait, catch_up::Gap, chain::Lineage,
-    fork::ForkWatch, timers::REFUSAL_SHOWN_FOR,
+    Applied, Fork, NodeError, Outdated, Settled, Stats, Wait,
+    catch_up::Gap,
+    chain::Lineage,
+    fork::ForkWatch,
+    timers::{DOUBT_TOLD_AFTER, REFUSAL_SHOWN_FOR},
 };
 use lattice_ordering::Quorum;
 use lattice_protocol::{Digest, Finality, VoteKind};
@@ -146,7 +149,11 @@ impl Node {
         }
         published.refusal = self.network.link.refusal(REFUSAL_SHOWN_FOR, now);
         let joining = |answers| Wait::to_join(answers, self.seat.committee.rules());
-        let wait = self.dormancy().or(self.overlay.answers().map(joining));
+        let is_due = |wait: &Wait| {
+            !matches!(wait, Wait::Intact { .. })
+                || self.clients.standstill.final_age(now) >= DOUBT_TOLD_AFTER
+        };
+        let wait = self.dormancy().or(self.overlay.answers().map(joining).filter(is_due));
         let wait = wait.or(self.clients.standstill.wait(now)).filter(|_| !self.forks.is_outrun());
         let is_news = |new: &Wait| match (new, published.wait) {
             (Wait::Quorum { .. }, _) | (Wait::Handovers { .. }, Some(Wait::Handovers { .. })) => {

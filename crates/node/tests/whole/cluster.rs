@@ -114,6 +114,16 @@ impl Cluster {
         Wired { wires: self.wires.clone(), incoming, addresses }
     }
 
+    /// Why a newcomer with these files gives up its search for seat 3.
+    pub async fn refusal_of(&mut self, machine: Machine, secret: Secret) -> NodeError {
+        let (disk, signing) = (machine.disk.clone(), machine.signing.clone());
+        let holder = std::mem::replace(&mut self.machines[3], machine);
+        let mut socket = self.plug_in(3);
+        self.machines[3] = holder;
+        let found = lattice_node::find_seat(&self.committee, &secret, disk, signing, &mut socket);
+        found.await.expect_err("it has taken the seat")
+    }
+
     /// Lets a machine that has only `secret` learn its seat. It does not start the node.
     pub fn seek(
         &mut self,

@@ -161,6 +161,56 @@ async fn a_newcomer_has_the_old_handovers_before_the_seat_is_its_own() {
     assert_eq!((cluster.era(0), soon(found).await.unwrap()), (2, Some(3)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_with_another_seats_files_leaves_the_seat_to_its_holder() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    let (identity, address) = (newcomer(0).identity(), "new:1".into());
+    cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+    for cause in ["the data folder belongs to validator 2", "record belongs to validator 2"] {
+        let (mut machine, other) = (Machine::default(), &cluster.machines[2]);
+        machine.address = Some("new:1".into());
+        match cause.contains("folder") {
+            true => machine.disk = other.disk.copy().into(),
+            false => machine.signing = other.signing.copy().into(),
+        }
+        let refusal = cluster.refusal_of(machine, newcomer(0)).await.to_string();
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    cluster.produce(10).await;
+    assert_eq!(cluster.era(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_is_seated_though_only_one_validator_is_where_the_genesis_says() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    cluster.announce_moves(&[1, 2, 3], "moved").await;
+    for node in 1..4 {
+        cluster.kill(node);
+        cluster.machines[node].address = Some(format!("moved:{}", node + 1));
+        cluster.start(node, None);
+    }
+    pass(20).await;
+    let (identity, address) = (newcomer(0).identity(), "new:1".into());
+    cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+    let _old = std::mem::take(&mut cluster.machines[3]);
+    let found = cluster.seek(3, newcomer(0), "new:1");
+    assert_eq!(soon(found).await.unwrap(), Some(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plain_restart_of_a_bare_quorum_points_no_one_to_trust() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.start(node, None));
+    while !cluster.node(0).is_ready() {
+        assert!(!matches!(cluster.node(0).wait(), Some(Wait::Intact { .. })));
+        pass(1).await;
+    }
+}
+
 impl Cluster {
     async fn announce_moves(&self, seats: &[ValidatorId], host: &str) {
         for &validator in seats {

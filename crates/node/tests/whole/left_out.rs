@@ -1,4 +1,4 @@
-//! Validators are reset, but not all of them.
+//! Validators give up their history, but not all of them.
 
 use crate::cluster::{Cluster, pass};
 use lattice_protocol::Change;
@@ -89,4 +89,26 @@ async fn a_node_that_is_wiped_after_a_reset_or_reset_on_its_own_joins_the_others
             assert!(grows(&mut cluster).await && cluster.node(2).is_ready());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost history's handover halted the trusted one")]
+async fn known_issue_a_handover_that_was_lost_by_trust_halts_nothing() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    let backups = cluster.machines.each_ref().map(|it| (it.disk.copy(), it.signing.restored()));
+    cluster.produce(20).await;
+    cluster.propose(0, vec![Change::Address { validator: 0, address: "second:1".into() }]).await;
+    cluster.await_changes().await;
+    (0..4).for_each(|node| cluster.kill(node));
+    for (node, (disk, signing)) in backups.into_iter().enumerate().take(3) {
+        (cluster.machines[node].disk, cluster.machines[node].signing) =
+            (disk.into(), signing.into());
+        cluster.trust(node);
+        cluster.start(node, None);
+    }
+    assert!(grows(&mut cluster).await);
+    cluster.start(3, None);
+    cluster.produce(3).await;
+    assert!(grows(&mut cluster).await, "the lost history's handover halted the trusted one");
 }

@@ -29,7 +29,8 @@ impl Overlay {
         self.timeouts = old.timeouts;
         self.timeouts.view_was_notarized(now);
         self.timeouts.begin_term(now);
-        self.marks = old.marks;
+        // The record may be ahead of the disk, and no mark may be.
+        (self.marks, self.saved_voted) = (old.marks, old.saved_voted);
         self.actions.splice(..0, old.actions.into_iter().filter(Action::is_for_the_disk));
         // Those who told it that the old era went no further may hold no seat in this one.
         if old.rejoin.joined().is_some() && old.joined_at.is_none() {

@@ -101,12 +101,6 @@ impl Rejoin {
         matches!(self, Self::Asking { forgotten, .. } if *forgotten < Some(ours.view))
     }
 
-    /// In this round, this node included.
-    pub fn heard(&self) -> usize {
-        let Self::Asking { answers, .. } = self else { return 0 };
-        answers.len() + 1
-    }
-
     pub fn answer_of(&self, peer: ValidatorId) -> Option<Standing> {
         let Self::Asking { answers, .. } = self else { return None };
         answers.get(&peer).copied()

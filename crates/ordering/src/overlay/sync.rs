@@ -20,6 +20,7 @@ pub struct Asking {
     pub nonce: u64,
     next: Instant,
     rounds: u32,
+    last_asked: Option<ValidatorId>,
     /// Recovery may have taken long, so the node listens from its first question.
     first_asked: Option<Instant>,
     /// Until then a peer that is slow to answer may yet show that our record is old.
@@ -28,7 +29,14 @@ pub struct Asking {
 
 impl Asking {
     pub fn new(rng: &mut impl Rng, now: Instant) -> Self {
-        Self { nonce: rng.next_u64(), next: now, rounds: 0, first_asked: None, has_listened: false }
+        Self {
+            nonce: rng.next_u64(),
+            next: now,
+            rounds: 0,
+            last_asked: None,
+            first_asked: None,
+            has_listened: false,
+        }
     }
 }
 
@@ -57,23 +65,17 @@ impl Overlay {
         }
     }
 
-    /// The silent, and those whose standing may have changed since they answered.
+    /// The silent, and those whose standing may have changed since they answered. They are taken in
+    /// turn: every one of a bare quorum is needed, and at random the last would be long in coming.
     fn peers_to_ask(&mut self) -> Vec<ValidatorId> {
-        let [silent, in_doubt, intact] = [0, 1, 2].map(|rank| {
-            let rank_of = |peer| match self.rejoin.answer_of(peer) {
-                None => 0,
-                Some(Standing::Doubtful | Standing::Own) => 1,
-                Some(Standing::First | Standing::Intact) => 2,
-                Some(Standing::Sure) => 3,
-            };
-            self.others().filter(|&peer| rank_of(peer) == rank).sample(&mut self.rng, ASKED_AT_ONCE)
-        });
-        // However many are down, they take only half of the round.
-        let (first, spare) = silent.split_at(silent.len().min(ASKED_AT_ONCE / 2));
-        let lacks_quorum = self.rejoin.heard() < self.committee.rules().quorum();
-        let (early, late) = if lacks_quorum { (spare, &[][..]) } else { (&[][..], spare) };
-        let all = [first, early, &in_doubt, &intact, late];
-        all.into_iter().flatten().copied().take(ASKED_AT_ONCE).collect()
+        let is_open = |&peer: &ValidatorId| self.rejoin.answer_of(peer) != Some(Standing::Sure);
+        let mut peers = Vec::from_iter(self.others().filter(is_open));
+        // Each node begins after itself, so that not all ask the same ones at once.
+        let last = self.asking.last_asked.unwrap_or(self.me);
+        peers.sort_by_key(|&peer| peer <= last);
+        peers.truncate(ASKED_AT_ONCE);
+        self.asking.last_asked = peers.last().copied();
+        peers
     }
 
     pub(super) fn outlook(&self) -> Outlook<'_> {

@@ -28,6 +28,7 @@ pub struct SigningFile {
     /// The home that this run has sealed.
     home: OnceLock<PathBuf>,
     is_untouched: bool,
+    is_for_command: bool,
 }
 
 impl SigningFile {
@@ -43,11 +44,19 @@ impl SigningFile {
         }
         // Nothing in a damaged record says what it is, so its name or its stamp must.
         let is_marked = has_stamp || path.extension().is_some_and(|it| it == "signed");
-        match Saved::parse(&fs::read(path)?) {
+        match Saved::parse(&read_sectors(path)?) {
             Ok(saved) => Ok(Some((saved.network, saved.validator))),
             Err(Found::Damage) if !is_marked => Err(foreign(path)),
             Err(_) => Ok(None),
         }
+    }
+
+    pub fn has_seal(path: &Path) -> bool {
+        path.with_added_extension(SEAL).exists()
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// Creates the file if need be, and holds it against other processes until dropped.
@@ -79,6 +88,7 @@ impl SigningFile {
             data_home: None,
             home,
             is_untouched: false,
+            is_for_command: false,
         })
     }
 
@@ -88,6 +98,11 @@ impl SigningFile {
         self.data_home = Some(data.join("record"));
         self.is_untouched = self.file.metadata().is_ok_and(|it| released::is_original(&it, data));
         self
+    }
+
+    /// A command may see other mounts and have other rights than the node, so it leaves the seal where it is.
+    pub fn for_command(self) -> Self {
+        Self { is_for_command: true, ..self }
     }
 
     /// Renames the record, within its file system. It replaces no record, and is whole under one
@@ -128,10 +143,21 @@ impl SigningFile {
         self.homes().filter_map(|home| stamp::agrees(home, kind, saves)).collect()
     }
 
-    /// An old seal that stayed behind in another place would hide the loss of the new one.
+    /// What stays there is never made anew, and once it has been copied would accuse the record for ever.
+    fn clear_homes_besides(&self, sealed: &Path) {
+        // Two names may lead to one folder.
+        let seal_in = |home: &Path| {
+            let seal = home.with_added_extension(SEAL).metadata();
+            seal.map(|seal| (seal.dev(), seal.ino())).ok()
+        };
+        for home in self.homes().filter(|home| seal_in(home) != seal_in(sealed)) {
+            stamp::paths(home).into_iter().for_each(|spare| _ = fs::remove_file(spare));
+        }
+    }
+
     fn seal(&self, saves: u64) -> io::Result<&PathBuf> {
         let mut homes = Vec::from_iter(self.homes());
-        homes.sort_by_key(|home| !home.with_added_extension(SEAL).exists());
+        homes.sort_by_key(|home| self.is_for_command && !Self::has_seal(home));
         let mut causes = Vec::new();
         for home in homes {
             match stamp::seal(home, saves) {
@@ -152,6 +178,24 @@ fn lasting_home(record: &Path) -> io::Result<Option<PathBuf>> {
     let is_mounted = found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
         || record.metadata()?.dev() != record.with_file_name(".").metadata()?.dev();
     Ok((!is_mounted).then_some(record))
+}
+
+fn read_sectors(path: &Path) -> io::Result<Vec<u8>> {
+    let file = File::open(path)?;
+    readable_sectors(|sector, at| file.read_at(sector, at))
+}
+
+/// Either holds the whole record, so one that cannot be read is left out.
+fn readable_sectors(read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>) -> io::Result<Vec<u8>> {
+    let sectors = [0, SECTOR as u64].map(|at| {
+        let mut sector = [0; SECTOR];
+        read_at(&mut sector, at).map(|length| sector[..length].to_vec())
+    });
+    match sectors {
+        [Ok(first), Ok(second)] => Ok([first, second].concat()),
+        [Ok(whole), Err(_)] | [Err(_), Ok(whole)] if Saved::parse(&whole).is_ok() => Ok(whole),
+        [Err(error), _] | [_, Err(error)] => Err(error),
+    }
 }
 
 fn exists_within(path: &Path, most_bytes: u64) -> io::Result<bool> {
@@ -179,7 +223,7 @@ pub(super) fn id_of(file: &File, machine: &[u8]) -> io::Result<FileId> {
 
 impl SigningDisk for SigningFile {
     fn read(&self) -> io::Result<Vec<u8>> {
-        fs::read(&self.path)
+        read_sectors(&self.path)
     }
 
     fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()> {
@@ -194,8 +238,7 @@ impl SigningDisk for SigningFile {
             Some(home) => home,
             None => {
                 let home = self.seal(saves)?;
-                // One that stays behind in another home is never made anew, and may come to accuse.
-                self.homes().for_each(|any| _ = fs::remove_file(any.with_added_extension(STAMP)));
+                self.clear_homes_besides(home);
                 self.home.get_or_init(|| home.clone())
             }
         };
@@ -275,6 +318,44 @@ mod tests {
         };
         deploy().0.0.save(vec![1]).unwrap();
         assert_eq!(deploy().0.1, Found::Record(vec![1]));
+    }
+
+    #[test]
+    fn a_spare_seal_in_the_data_folder_accuses_the_record_only_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let (record, data) = (folder.path().join("v.signed"), folder.path());
+        let open = || store_in(open_unlocked(record.clone(), b"").with_data_folder(data));
+        open().0.save(vec![1]).unwrap();
+        fs::copy(record.with_added_extension(SEAL), data.join("record.seal")).unwrap();
+        open().0.save(vec![2]).unwrap();
+        assert_eq!(open().1, Found::Record(vec![2]));
+    }
+
+    #[test]
+    fn a_seal_that_went_to_the_data_folder_comes_back_with_the_node_and_not_with_a_command() {
+        let folder = tempfile::tempdir().unwrap();
+        let (record, data) = (folder.path().join("v.signed"), folder.path());
+        let open = || open_unlocked(record.clone(), b"").with_data_folder(data);
+        store_in(open()).0.save(vec![1]).unwrap();
+        fs::rename(record.with_added_extension(SEAL), data.join("record.seal")).unwrap();
+        store_in(open().for_command()).0.save_for_node(vec![2]).unwrap();
+        assert!(!SigningFile::has_seal(&record));
+        store_in(open()).0.save(vec![3]).unwrap();
+        assert!(SigningFile::has_seal(&record) && !data.join("record.seal").exists());
+    }
+
+    #[test]
+    fn one_readable_sector_will_do() {
+        let (network, origin) = (Digest::default(), super::super::Origin::Unnamed);
+        let whole = Saved { saves: 9, network, validator: 0, record: vec![1], origin }.to_sector();
+        let read = |good: &[u64]| {
+            readable_sectors(|sector, at| {
+                sector.copy_from_slice(&whole);
+                good.contains(&at).then_some(SECTOR).ok_or(io::ErrorKind::Other.into())
+            })
+        };
+        assert_eq!((read(&[0]).unwrap(), read(&[512]).unwrap()), (whole.into(), whole.into()));
+        assert!(read(&[]).is_err());
     }
 
     #[test]

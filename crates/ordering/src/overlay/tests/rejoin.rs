@@ -2,11 +2,11 @@
 
 use super::network::{ME, Network, PEERS, finalize};
 use crate::{
-    Action, Answers, Ballot, Claim, Mark, Message, SigningRecord,
+    Action, Answers, Ballot, Claim, Mark, Message, Quorum, SigningRecord,
     Standing::{self, Doubtful, First, Intact, Own, Sure},
     fixtures::{certify, secret},
 };
-use lattice_protocol::{ValidatorId, VoteKind};
+use lattice_protocol::{Header, ValidatorId, VoteKind};
 use std::time::Duration;
 
 const VOTED: u64 = 1;
@@ -196,6 +196,18 @@ fn a_node_leaves_its_mark_anew_under_a_new_key() {
     assert!(pass_seconds(&mut network, 1).contains(&(1, mark)));
 }
 
+/// Joining raises the record only in memory.
+#[test]
+fn no_mark_names_a_view_that_the_disk_has_not_reached() {
+    let mut network = started(Claim::Own);
+    let ending = network.overlay.notarization().cloned().unwrap();
+    network.certify(Ballot::nullify(2));
+    answer(&mut network, &[(1, Sure), (2, Sure)]);
+    network.overlay.enter(network.committee.clone(), secret(ME), &ending, network.now);
+    let sent = pass_seconds(&mut network, 5);
+    assert!(!sent.iter().any(|(_, message)| matches!(message, Message::Mark(_))));
+}
+
 #[test]
 fn nodes_that_were_stopped_are_believed_only_as_a_whole_quorum() {
     let mut network = Network::starting_among(7, <_>::default(), Claim::Own);
@@ -238,4 +250,30 @@ fn a_second_notarized_batch_in_the_view_of_the_lock_is_not_built_on() {
     let twin = network.certify(twin);
     network.propose(2, Some(&twin), 3);
     assert_eq!(network.votes(), []);
+}
+
+/// Exactly a quorum has its own records, and gets on as fast as the node. Some others were wiped.
+#[test]
+fn a_large_network_goes_on_soon_after_a_power_cut() {
+    for wiped in [0, 300] {
+        let mut network = Network::starting_among(900, <_>::default(), Claim::Own);
+        // It knows a height, so the network is no new one.
+        let ballot = Ballot::notarize(&Header { view: 1, ..<_>::default() }, 0);
+        let certificate = certify(&network.committee, 1, ballot).certificate;
+        network.overlay.certificates.add(&Quorum { ballot, certificate });
+        let start = network.now;
+        while network.overlay.joined().is_none() {
+            let waited = network.now - start;
+            assert!(waited < Duration::from_secs(8), "with {wiped} wiped");
+            let is_backed = network.overlay.answers().is_some_and(|answers| answers.intact > 0);
+            for (peer, _) in network.step().into_iter().filter(|&(peer, _)| peer < 600 + wiped) {
+                let standing = match peer < 600 && waited > Duration::from_secs(3) {
+                    true if is_backed => Intact,
+                    true => Own,
+                    false => Doubtful,
+                };
+                answer_with(&mut network, peer, standing, None);
+            }
+        }
+    }
 }
