@@ -49,6 +49,12 @@ impl Bias {
         self.allowed(self.machine.unwrap_or(self.trim) + further)
     }
 
+    /// By how much more it may lower an estimate, and raise it.
+    pub fn room_on(&self, shard: u16) -> [f64; 2] {
+        let correction = self.on(shard) - self.trim;
+        [CORRECTION_MAX - correction, CORRECTION_MAX + correction].map(|room| room.max(0.0))
+    }
+
     /// The variance of one run.
     pub fn scatter(&self) -> f64 {
         self.scatter.value

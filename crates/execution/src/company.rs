@@ -4,7 +4,7 @@
 //! earlier block did. So however sure it is, and however long it has waited, it needs company.
 
 use lattice_ledger::accepting_margin;
-use lattice_planner::{Duty, FRONT};
+use lattice_planner::{Duty, DutyKind, FRONT, Front, Voice};
 use lattice_protocol::Rules;
 use lattice_rules::Span;
 
@@ -12,8 +12,6 @@ use lattice_rules::Span;
 const NEAR: f64 = 0.585;
 /// And they cannot slash it within this power, which leaves room for their second runs: 1.8×.
 const HARMLESS: f64 = 0.85;
-/// What even a sure lane asks for at first.
-const LEAST_NEED: f64 = 6.0;
 /// More would take the honest too long, beside a third that lies.
 const MOST_NEED: f64 = 14.0;
 /// No wait makes do with company that is further short of its doubt.
@@ -21,6 +19,16 @@ const SHORTFALL_MAX: f64 = 8.0;
 /// Liars speak first. Until twice as many have spoken as they can be, the need holds for so long.
 const MANY_VOICES: usize = 2 * FRONT / 3;
 const HOLD_S: f64 = 6.0;
+/// Or so long, if many are silent: censors may be keeping out all but the liars' voices.
+const CENSORED_S: f64 = 20.0;
+/// Censors can also make the honest look gone, which leaves a larger share of liars. So for each so
+/// many who are gone, a silent position counts once more against its company.
+const GONE_PER_SILENCE: usize = 14;
+const SILENCE_MAX: usize = 3;
+/// With so much more company than it needs, the other camp is 64 times less likely to be right.
+const SPARE_COMPANY: f64 = 6.0;
+/// Where the front is at most this part of all, those who lean are too few to move R2's quantiles.
+const LEANING_PART: usize = 4;
 /// When a lane that is sure of itself stops hoping for a margin. An unsure one hopes for longer.
 const SPLIT_S: (f64, f64) = (12.0, 20.0);
 /// In a small network a quorum soon has answered, and B4 then leaves 12 s for a wait and a second run.
@@ -30,6 +38,7 @@ const SMALL_SPLIT_S: f64 = 4.0;
 const FURTHER_HINTS: f64 = 8.0;
 
 /// How the front's voices stand to a reading.
+#[derive(Clone, Copy)]
 pub(crate) struct Heard {
     pub near: usize,
     pub far: usize,
@@ -54,12 +63,51 @@ impl Company<'_> {
 
     /// L3. A wait lets more voices come, and lowers the need. It never makes up for having none.
     pub fn suffices(&self) -> bool {
-        let (Heard { near, far, company }, need) = (self.heard(), self.need());
-        let hold_s = if near + far < MANY_VOICES { HOLD_S } else { 0.0 };
-        let least = (self.doubt - SHORTFALL_MAX).clamp(1.0, need);
-        f64::from(company) >= (need - (self.waited_s - hold_s)).clamp(least, need)
+        let (heard @ Heard { near, far, company }, need) = (self.heard(), self.need());
+        // A sample may be heavy with liars. Among few, all can be asked, and most are honest.
+        let floor = if self.is_front_everyone() { Front::least_company(self.rules) } else { 1 };
+        let least = (self.doubt - SHORTFALL_MAX).clamp(floor as f64, need);
+        f64::from(company) >= (need - (self.waited_s - self.hold_s(heard))).clamp(least, need)
             || (near > self.rules.faulty() && near >= far)
             || (self.is_front_everyone() && self.within(HARMLESS).near + 1 >= self.rules.quorum())
+    }
+
+    /// L5. If most validators leaned, liars could draw them away from one who has already signed.
+    pub fn may_lean(&self) -> bool {
+        self.duty.kind != DutyKind::Dispute
+            && usize::from(self.rules.validators) >= LEANING_PART * FRONT
+            && f64::from(self.heard().company) < self.need() + SPARE_COMPANY
+    }
+
+    /// It has a position in the front, and the log has no voice for that yet.
+    pub fn is_unheard(&self) -> bool {
+        let own = self.duty.peers.front.0.get(self.duty.position);
+        !self.is_front_everyone() && matches!(own, Some(Voice::Silent | Voice::Gone))
+    }
+
+    /// So many have spoken that the honest are well heard.
+    pub fn have_many_spoken(&self) -> bool {
+        let Heard { near, far, .. } = self.heard();
+        near + far >= MANY_VOICES
+    }
+
+    /// Whether its approval would be the only honest one, if all lie who can. Where the front is a
+    /// sample, the block's margin sees to that.
+    pub fn may_be_alone_in_time(&self) -> bool {
+        let spans = self.duty.peers.front.spans(self.duty.position);
+        // An objector hints at `overrun` or just over, and a voice is rounded down.
+        let late_us = self.rules.overrun_us - self.rules.overrun_us / 500;
+        let in_time = spans.filter(|span| span.upper_us.is_some_and(|us| us < late_us));
+        self.is_front_everyone() && in_time.count() <= self.rules.faulty()
+    }
+
+    fn hold_s(&self, Heard { near, far, .. }: Heard) -> f64 {
+        let silent = self.duty.peers.front.how_many(self.duty.position, Voice::Silent);
+        match near + far {
+            MANY_VOICES.. => 0.0,
+            voices if !self.is_front_everyone() && 2 * silent > voices => CENSORED_S,
+            _ => HOLD_S,
+        }
     }
 
     /// Whether it is in more doubt than it may ask company for.
@@ -68,18 +116,22 @@ impl Company<'_> {
         self.doubt > MOST_NEED && f64::from(company) < MOST_NEED && far > 0
     }
 
-    /// L5: most of the front has spoken, and its camp is about half of that or more. Liars can be
-    /// nearly half of a front, and honest machines can be of two kinds. Neither may stop a block.
-    pub fn is_enough_in_a_split(&self) -> bool {
-        // Where the front is everyone, it can tell who could slash it. A sample needs room for chance.
-        let (power, due_s) = if self.is_front_everyone() {
-            (1.0, SMALL_SPLIT_S)
-        } else {
-            let (sure_s, unsure_s) = SPLIT_S;
-            (NEAR, (sure_s + self.doubt - SHORTFALL_MAX).clamp(sure_s, unsure_s))
+    /// L5: it has waited in vain for a margin, and most have spoken. Liars can be nearly half of a
+    /// front, and honest machines can be of two kinds. Neither may stop a block.
+    pub fn is_split(&self) -> bool {
+        let (sure_s, unsure_s) = SPLIT_S;
+        let due_s = match (sure_s + self.doubt - SHORTFALL_MAX).clamp(sure_s, unsure_s) {
+            _ if self.is_front_everyone() => SMALL_SPLIT_S,
+            due_s if self.have_many_spoken() => due_s,
+            due_s => due_s + CENSORED_S,
         };
-        let Heard { near, far, .. } = self.within(power);
-        self.waited_s >= due_s && self.have_most_spoken() && 9 * (near + 1) >= 4 * (near + far + 1)
+        self.waited_s >= due_s && self.have_most_spoken()
+    }
+
+    /// Its camp is about half of a sample or more, which leaves room for chance.
+    pub fn has_half_a_sample(&self) -> bool {
+        let Heard { near, far, .. } = self.heard();
+        !self.is_front_everyone() && 9 * (near + 1) >= 4 * (near + far + 1)
     }
 
     /// With its own voice, a quorum or half of the front.
@@ -101,11 +153,11 @@ impl Company<'_> {
     /// than can lie would add nothing.
     fn need(&self) -> f64 {
         let seats = usize::from(accepting_margin(self.rules));
-        let most = (seats - 1).min((2 * seats).div_ceil(3)).min(self.rules.faulty() + 1);
-        self.doubt.clamp(LEAST_NEED, MOST_NEED).min(most as f64)
+        let most = (2 * seats).div_ceil(3).min(self.rules.faulty() + 1);
+        self.doubt.min(MOST_NEED).min(most as f64).max(Front::least_company(self.rules) as f64)
     }
 
-    fn is_front_everyone(&self) -> bool {
+    pub fn is_front_everyone(&self) -> bool {
         usize::from(self.rules.validators) <= FRONT
     }
 
@@ -115,6 +167,8 @@ impl Company<'_> {
         let high_us = self.span.upper_us.map_or(u64::MAX, |us| (us as f64 * factor) as u64);
         let (front, own) = (&self.duty.peers.front, self.duty.position);
         let [near, far] = front.count(own, [low_us, high_us]);
-        Heard { near, far, company: front.company(own, [low_us, high_us]) }
+        let gone = if self.is_front_everyone() { 0 } else { front.how_many(own, Voice::Gone) };
+        let silence = (1 + gone / GONE_PER_SILENCE).min(SILENCE_MAX) as i32;
+        Heard { near, far, company: front.company(own, [low_us, high_us], silence) }
     }
 }

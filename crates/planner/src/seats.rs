@@ -1,13 +1,13 @@
 //! Who runs an undisputed block: the cheapest prefix that would settle it, and hedges (W1, W4).
 
 use crate::{
-    DutyKind, Priority,
+    DutyKind, Front, Priority,
     margins::{Goal, Way, cheapest_way},
     plan::may_answer,
     round::Round,
     shares::Share,
 };
-use lattice_ledger::{Answer, Phase};
+use lattice_ledger::{Answer, Phase, accepting_margin};
 use lattice_protocol::ValidatorId;
 
 /// The positions that are asked on one way to a verdict.
@@ -45,8 +45,32 @@ impl Round<'_> {
         // Likewise the prefix grows past all who are unable, until they reject it as unavailable.
         let call = self.relieve(block, self.cheapest(block, &[Goal::Accept]));
         self.seat_call(block, call, DutyKind::Check);
+        self.seat_company(block);
         self.keep_owed(block, DutyKind::Check);
         call
+    }
+
+    /// A small margin has too few seats for a lane to sign on their word (L3), since all the others
+    /// could be liars. Once they disagree, it takes as many more as can lie.
+    fn seat_company(&mut self, block: usize) {
+        let open = self.blocks[block];
+        let rules = self.ledger.rules_of(open);
+        let company = Front::least_company(rules);
+        if usize::from(accepting_margin(rules)) >= 2 * company {
+            return;
+        }
+        let seats =
+            if self.plans[block].peers.front.is_split() { 2 * company } else { company + 1 };
+        let has_voice = |&id: &ValidatorId| {
+            open.has_reported(id)
+                || open.hints.contains_key(&id)
+                || (open.answer(id) != Answer::Unable && self.is_hoped(block, id))
+        };
+        let voices = open.order.validators.iter().copied().filter(has_voice);
+        for validator in voices.take(seats).collect::<Vec<_>>() {
+            self.plans[block].shares.get_mut(validator).was_seated = true;
+            self.ask(block, validator, DutyKind::Check, Priority::Seated);
+        }
     }
 
     /// A split block's prefix grows by a few positions at each height, which a slow log has no time for.

@@ -1,4 +1,5 @@
 mod bench;
+mod camps;
 mod checking;
 mod errors;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]

@@ -1,6 +1,7 @@
 //! What lanes are told of accepted blocks and of each other's reports.
 
 use crate::{harness::*, planned::Planned};
+use lattice_planner::Priority;
 use lattice_protocol::*;
 use lattice_rules::Log2;
 
@@ -37,7 +38,7 @@ fn an_accepted_block_teaches_its_length_and_liars_teach_no_other() {
 /// The company that the last of the order has, if it finds about this time.
 fn company(net: &Planned, block: BlockRef, time_ms: u64) -> i32 {
     let duty = net.net.order(block).into_iter().rev().find_map(|id| net.duty(id, block)).unwrap();
-    duty.peers.front.company(duty.position, [time_ms * 800, time_ms * 1250])
+    duty.peers.front.company(duty.position, [time_ms * 800, time_ms * 1250], 1)
 }
 
 #[test]
@@ -54,4 +55,47 @@ fn company_is_a_margin_of_hints_and_reports_however_many_others_come_first() {
     let hints = honest.map(|&validator| Entry::Pass(signed(Pass { validator, block, cause })));
     net.act(|net| net.log(&hints.collect::<Vec<_>>()));
     assert_eq!([400, 200].map(|time_ms| company(&net, block, time_ms)), [6, -6]);
+}
+
+fn hint(net: &mut Planned, by: &[ValidatorId], block: BlockRef, time_ms: u32) {
+    let cause = PassCause::Unsure { estimate_us: time_ms * 1000 };
+    let hints = by.iter().map(|&validator| Entry::Pass(signed(Pass { validator, block, cause })));
+    net.act(|net| net.log(&hints.collect::<Vec<_>>()));
+}
+
+#[test]
+fn a_sample_keeps_showing_what_its_lanes_hinted_before_they_leaned() {
+    let mut net = Planned::new(120, 3, 30);
+    let block = net.act(Net::submit);
+    let first = &net.net.order(block)[..8];
+    hint(&mut net, first, block, 400);
+    net.report(first, block, valid(310));
+    assert_eq!(company(&net, block, 400), 8);
+}
+
+#[test]
+fn a_small_network_seats_more_others_than_can_lie_and_as_many_again_once_they_disagree() {
+    for (validators, seats) in [(4, [3, 4]), (7, [4, 6])] {
+        let mut net = Planned::new(validators, 1, validators / 3);
+        let block = net.act(Net::submit);
+        let order = net.net.order(block);
+        assert_eq!(net.called(block, Priority::Seated), order[..seats[0]]);
+        hint(&mut net, &order[..1], block, 133);
+        hint(&mut net, &order[1..2], block, 434);
+        assert_eq!(net.called(block, Priority::Seated), order[..seats[1]]);
+    }
+}
+
+#[test]
+fn a_silent_seat_is_replaced_soon_once_most_others_have_hinted() {
+    let seats_after = |hinters: usize| {
+        let mut net = net();
+        let block = net.act(Net::submit);
+        let seated = net.called(block, Priority::Seated);
+        hint(&mut net, &seated[..hinters], block, 300);
+        net.wait(5);
+        net.called(block, Priority::Seated).len() - seated.len()
+    };
+    assert_eq!(seats_after(10), 0);
+    assert!(seats_after(30) >= 5);
 }

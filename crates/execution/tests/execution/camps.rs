@@ -1,0 +1,160 @@
+//! What a lane signs when those who bear it out may all be liars.
+
+use crate::{
+    bench::{Bench, SECOND, duty, rounded},
+    checking::{among, assert_within, backing, invalid, outvoted, report, seat, seconded},
+};
+use lattice_execution::{Output, Runner};
+use lattice_planner::{Agenda, Duty, DutyKind::Dispute, FRONT, Voice};
+use lattice_protocol::{PassCause, Rules};
+use lattice_rules::Bounds;
+
+fn under(rules: Rules) -> Bench {
+    let mut bench = Bench::seasoned();
+    bench.lane.observe(Agenda { rules: Some(rules.into()), ..Agenda::default() });
+    bench
+}
+
+fn network_of(validators: u16) -> Bench {
+    under(Rules { validators, backers: 1, checkers: validators / 3, ..Rules::default() })
+}
+
+/// By chance eight forgers lead the order, and nearly half of the rest are forgers too.
+fn lucky_forgers(forged_us: u64, true_us: u64) -> Vec<u64> {
+    [&[forged_us; 8][..], &[true_us, forged_us].repeat(42), &[true_us; 4]].concat()
+}
+
+#[test]
+fn an_outlier_whose_company_is_all_forgers_signs_what_the_honest_cannot_slash() {
+    for (read_us, forged_us) in [(192_000, 200_000), (170_000, 170_000), (850_000, 850_000)] {
+        let duty = among(seat(0, read_us), FRONT, &lucky_forgers(forged_us, 400_000));
+        let (_, reading) = report(&mut Bench::seasoned(), duty);
+        assert_within(reading, 1.85, 400_000);
+        assert!(reading.time_us.abs_diff(read_us) <= 1, "{reading:?}");
+    }
+}
+
+#[test]
+fn where_no_lean_is_safe_from_both_camps_it_waits_and_runs_again() {
+    let mut bench = Bench::seasoned();
+    bench.script().run_factors = vec![0.45];
+    let duty = among(seat(0, 400_000), FRONT, &lucky_forgers(125_000, 400_000));
+    assert_eq!(bench.wait(7 * SECOND, &[duty]), []);
+    assert_within(report(&mut bench, duty).1, 1.5, 400_000);
+}
+
+#[test]
+fn a_lane_in_the_front_leans_only_once_the_log_has_its_own_reading() {
+    let (mut bench, voices) = (Bench::seasoned(), lucky_forgers(200_000, 400_000));
+    let heard = among(seat(0, 200_000), 90, &voices);
+    let mut unheard = heard;
+    unheard.peers.front.0[90] = Voice::Silent;
+    assert_eq!(bench.wait(10 * SECOND, &[unheard]), []);
+    assert_eq!(bench.hints.iter().copied().map(rounded).collect::<Vec<_>>(), [200_000]);
+    assert_within(report(&mut bench, heard).1, 1.65, 400_000);
+}
+
+#[test]
+fn liars_cannot_draw_most_validators_away_from_one_who_has_signed() {
+    let voices = lucky_forgers(400_000, 850_000);
+    let witness = among(duty(Dispute, 0, 400_000), FRONT, &voices);
+    assert_within(report(&mut Bench::seasoned(), witness).1, 1.001, 400_000);
+    let mut few = under(Rules { validators: 120, ..Rules::default() });
+    assert_within(report(&mut few, among(seat(0, 400_000), FRONT, &voices)).1, 1.001, 400_000);
+}
+
+#[test]
+fn a_lean_costs_a_good_block_no_vouch() {
+    let duty = among(backing(0, 900_000), FRONT, &lucky_forgers(900_000, 2 * SECOND));
+    let estimate_us = report(&mut Bench::seasoned(), duty).1.estimate_us();
+    assert!((990_000..=SECOND).contains(&estimate_us), "{estimate_us}");
+}
+
+#[test]
+fn while_censors_keep_the_honest_out_neither_a_wait_nor_their_absence_makes_company() {
+    let mut waiting = among(seat(0, 190_000), FRONT, &[190_000; FRONT]);
+    let mut absent = waiting;
+    let later = waiting.peers.front.0[3..].iter_mut().enumerate();
+    later.filter(|(at, _)| at % 3 < 2).for_each(|(_, voice)| *voice = Voice::Silent);
+    for voices in absent.peers.front.0.chunks_mut(8) {
+        voices[..5].copy_from_slice(&[
+            Voice::Gone,
+            Voice::Gone,
+            Voice::Gone,
+            Voice::Silent,
+            Voice::Silent,
+        ]);
+    }
+    for duty in [waiting, absent] {
+        assert_eq!(Bench::seasoned().wait(20 * SECOND, &[duty]), []);
+    }
+}
+
+#[test]
+fn in_a_small_network_a_lane_signs_at_once_on_the_word_of_more_than_can_lie() {
+    for (validators, liars) in [(4, 1), (7, 2)] {
+        let mut bench = network_of(validators);
+        let copied = |others: usize| among(backing(0, 133_000), 0, &vec![133_000; 1 + others]);
+        assert_eq!(bench.wait(60 * SECOND, &[copied(liars)]), []);
+        assert_eq!(report(&mut bench, copied(liars + 1)).0, 0);
+    }
+}
+
+/// One of four is down. Either of the others may be the liar.
+#[test]
+fn a_bare_quorum_that_is_split_meets_where_neither_side_can_slash() {
+    for own_us in [133_000, 434_000] {
+        let duty = among(seat(0, own_us), 0, &[own_us, 133_000, 434_000]);
+        let (waited_s, reading) = report(&mut network_of(4), duty);
+        [133_000, 434_000].into_iter().for_each(|us| assert_within(reading, 1.95, us));
+        assert_eq!(waited_s, 4);
+    }
+}
+
+#[test]
+fn liars_and_two_low_readings_among_seven_do_not_silence_the_other_three() {
+    let voices = [620_000, 200_000, 200_000, 380_000, 400_000, 600_000, 640_000];
+    let duty = outvoted(among(seat(0, 620_000), 0, &voices), 400_000);
+    assert_within(report(&mut network_of(7), duty).1, 1.001, 620_000);
+}
+
+#[test]
+fn where_invalid_has_no_more_company_than_can_lie_a_lane_passes() {
+    let duty = seconded(among(invalid(seat(0, 300_000)), 2, &[300_000; 2]), 1);
+    let pass = Output::Pass(duty.reference, PassCause::Unavailable);
+    assert_eq!(network_of(4).answer(duty), (20 * SECOND, pass));
+}
+
+/// The block takes 4 s. Two liars approve it, and two honest machines hint that they ran out of time.
+#[test]
+fn one_machine_that_misjudges_an_overlong_block_does_not_approve_it_with_the_liars() {
+    let beside = |other_us| {
+        let voices = [2_900_000, 2_700_000, 2_700_000, 3 * SECOND, other_us];
+        among(seat(0, 2_900_000), 0, &voices)
+    };
+    let mut bench = network_of(7);
+    assert_eq!(bench.wait(60 * SECOND, &[beside(3 * SECOND)]), []);
+    assert_within(report(&mut bench, beside(2_950_000)).1, 1.001, 2_900_000);
+}
+
+/// Liars who report far too high set R3's bounds while few others have reported.
+#[test]
+fn an_outvoted_lane_corrects_its_ratio_only_toward_most_voices() {
+    let voices = [2_900_000, 2_900_000, 2_900_000, 800_000, 800_000, 800_000, 800_000];
+    let mut duty = outvoted(among(seat(0, 800_000), FRONT, &voices), 2_900_000);
+    let factor = Rules::default().slash_factor;
+    duty.peers.safe = Some(Bounds { low_us: 2_900_000, high_us: Some(800_000), factor });
+    assert_eq!(Bench::seasoned().wait(60 * SECOND, &[duty]), []);
+}
+
+#[test]
+fn waits_shrink_with_a_short_window_but_only_in_a_dispute() {
+    let waited_s = |window_us, duty: Duty| {
+        let mut bench = under(Rules { window_us, ..Rules::default() });
+        report(&mut bench, among(duty, FRONT, &[400_000; 3])).0
+    };
+    let witness = duty(Dispute, 0, 400_000);
+    let windows_us = [50 * SECOND, 35 * SECOND, 35 * SECOND / 3];
+    assert_eq!(windows_us.map(|us| waited_s(us, witness)), [9, 9, 3]);
+    assert_eq!(windows_us.map(|us| waited_s(us, seat(0, 400_000))), [9; 3]);
+}
