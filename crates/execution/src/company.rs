@@ -19,7 +19,7 @@ const SHORTFALL_MAX: f64 = 8.0;
 /// Liars speak first. Until twice as many have spoken as they can be, the need holds for so long.
 const MANY_VOICES: usize = 2 * FRONT / 3;
 const HOLD_S: f64 = 6.0;
-/// Or so long, if many are silent: censors may be keeping out all but the liars' voices.
+/// Or so long, if half are yet to answer: censors may be keeping out all but the liars' voices.
 const CENSORED_S: f64 = 20.0;
 /// Censors can also make the honest look gone, which leaves a larger share of liars. So for each so
 /// many who are gone, a silent position counts once more against its company.
@@ -102,12 +102,19 @@ impl Company<'_> {
     }
 
     fn hold_s(&self, Heard { near, far, .. }: Heard) -> f64 {
-        let silent = self.duty.peers.front.how_many(self.duty.position, Voice::Silent);
+        let how_many = |voice| self.duty.peers.front.how_many(self.duty.position, voice);
+        let answered = near + far + how_many(Voice::Unable);
+        let may_all_lie = answered < FRONT / 2 && answered < 2 * how_many(Voice::Silent);
         match near + far {
             MANY_VOICES.. => 0.0,
-            voices if !self.is_front_everyone() && 2 * silent > voices => CENSORED_S,
+            _ if may_all_lie && !self.is_front_everyone() => CENSORED_S,
             _ => HOLD_S,
         }
+    }
+
+    /// Its company is all that it needed before any wait.
+    pub fn is_full(&self) -> bool {
+        f64::from(self.heard().company) >= self.need()
     }
 
     /// Whether it is in more doubt than it may ask company for.
@@ -120,9 +127,10 @@ impl Company<'_> {
     /// front, and honest machines can be of two kinds. Neither may stop a block.
     pub fn is_split(&self) -> bool {
         let (sure_s, unsure_s) = SPLIT_S;
+        let silent = self.duty.peers.front.how_many(self.duty.position, Voice::Silent);
         let due_s = match (sure_s + self.doubt - SHORTFALL_MAX).clamp(sure_s, unsure_s) {
             _ if self.is_front_everyone() => SMALL_SPLIT_S,
-            due_s if self.have_many_spoken() => due_s,
+            due_s if self.have_many_spoken() || 6 * silent <= FRONT => due_s,
             due_s => due_s + CENSORED_S,
         };
         self.waited_s >= due_s && self.have_most_spoken()

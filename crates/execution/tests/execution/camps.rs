@@ -38,7 +38,7 @@ fn an_outlier_whose_company_is_all_forgers_signs_what_the_honest_cannot_slash() 
 fn where_no_lean_is_safe_from_both_camps_it_waits_and_runs_again() {
     let mut bench = Bench::seasoned();
     bench.script().run_factors = vec![0.45];
-    let duty = among(seat(0, 400_000), FRONT, &lucky_forgers(125_000, 400_000));
+    let duty = among(seat(0, 400_000), FRONT, &lucky_forgers(125_000, 400_000)[4..]);
     assert_eq!(bench.wait(7 * SECOND, &[duty]), []);
     assert_within(report(&mut bench, duty).1, 1.5, 400_000);
 }
