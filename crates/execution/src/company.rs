@@ -79,6 +79,12 @@ impl Company<'_> {
             && f64::from(self.heard().company) < self.need() + SPARE_COMPANY
     }
 
+    /// Two-fifths of a sample's voices are far, which a lying third seldom is by itself.
+    pub fn is_contested(&self) -> bool {
+        let Heard { near, far, .. } = self.heard();
+        !self.is_front_everyone() && 5 * far >= 2 * (near + far)
+    }
+
     /// It has a position in the front, and the log has no voice for that yet.
     pub fn is_unheard(&self) -> bool {
         let own = self.duty.peers.front.0.get(self.duty.position);

@@ -64,6 +64,15 @@ fn liars_cannot_draw_most_validators_away_from_one_who_has_signed() {
 }
 
 #[test]
+fn a_witness_that_two_fifths_contradict_lets_the_others_report_first() {
+    let witness = |voices: &[u64]| among(duty(Dispute, 0, 195_000), FRONT, voices);
+    let contested = witness(&lucky_forgers(200_000, 400_000));
+    assert_eq!(report(&mut Bench::seasoned(), contested).0, 8);
+    let usual = witness(&[200_000, 200_000, 400_000].repeat(32));
+    assert_eq!(report(&mut Bench::seasoned(), usual).0, 0);
+}
+
+#[test]
 fn a_lean_costs_a_good_block_no_vouch() {
     let duty = among(backing(0, 900_000), FRONT, &lucky_forgers(900_000, 2 * SECOND));
     let estimate_us = report(&mut Bench::seasoned(), duty).1.estimate_us();
