@@ -21,10 +21,6 @@ const MANY_VOICES: usize = 2 * FRONT / 3;
 const HOLD_S: f64 = 6.0;
 /// Or so long, if half are yet to answer: censors may be keeping out all but the liars' voices.
 const CENSORED_S: f64 = 20.0;
-/// Censors can also make the honest look gone, which leaves a larger share of liars. So for each so
-/// many who are gone, a silent position counts once more against its company.
-const GONE_PER_SILENCE: usize = 14;
-const SILENCE_MAX: usize = 3;
 /// With so much more company than it needs, the other camp is 64 times less likely to be right.
 const SPARE_COMPANY: f64 = 6.0;
 /// Where the front is at most this part of all, those who lean are too few to move R2's quantiles.
@@ -181,8 +177,6 @@ impl Company<'_> {
         let high_us = self.span.upper_us.map_or(u64::MAX, |us| (us as f64 * factor) as u64);
         let (front, own) = (&self.duty.peers.front, self.duty.position);
         let [near, far] = front.count(own, [low_us, high_us]);
-        let gone = if self.is_front_everyone() { 0 } else { front.how_many(own, Voice::Gone) };
-        let silence = (1 + gone / GONE_PER_SILENCE).min(SILENCE_MAX) as i32;
-        Heard { near, far, company: front.company(own, [low_us, high_us], silence) }
+        Heard { near, far, company: front.company(own, [low_us, high_us]) }
     }
 }

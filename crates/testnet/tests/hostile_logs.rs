@@ -71,10 +71,7 @@ fn any_log_gives_a_plan_and_a_batch() {
             assert!(planner.skipped().len() <= usize::from(validators / 3));
             for duty in (0..validators).flat_map(|id| planner.agenda(&net.ledger, id).duties) {
                 let front = duty.peers.front;
-                assert!(
-                    front.company(duty.position, [0, u64::MAX], 1) >= 0,
-                    "seed {seed}: {duty:?}"
-                );
+                assert!(front.company(duty.position, [0, u64::MAX]) >= 0, "seed {seed}: {duty:?}");
                 assert!(duty.depth_us <= duty.reach_us, "seed {seed}: {duty:?}");
                 assert!(duty.reach_us <= rules.check_limit_us, "seed {seed}: {duty:?}");
             }

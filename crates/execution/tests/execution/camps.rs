@@ -80,23 +80,11 @@ fn a_lean_costs_a_good_block_no_vouch() {
 }
 
 #[test]
-fn while_censors_keep_the_honest_out_neither_a_wait_nor_their_absence_makes_company() {
-    let mut waiting = among(seat(0, 190_000), FRONT, &[190_000; FRONT]);
-    let mut absent = waiting;
-    let later = waiting.peers.front.0[3..].iter_mut().enumerate();
+fn while_censors_keep_the_honest_out_a_wait_does_not_lower_the_need() {
+    let mut duty = among(seat(0, 190_000), FRONT, &[190_000; FRONT]);
+    let later = duty.peers.front.0[3..].iter_mut().enumerate();
     later.filter(|(at, _)| at % 3 < 2).for_each(|(_, voice)| *voice = Voice::Silent);
-    for voices in absent.peers.front.0.chunks_mut(8) {
-        voices[..5].copy_from_slice(&[
-            Voice::Gone,
-            Voice::Gone,
-            Voice::Gone,
-            Voice::Silent,
-            Voice::Silent,
-        ]);
-    }
-    for duty in [waiting, absent] {
-        assert_eq!(Bench::seasoned().wait(20 * SECOND, &[duty]), []);
-    }
+    assert_eq!(report(&mut Bench::seasoned(), duty).0, 23);
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn an_accepted_block_teaches_its_length_and_liars_teach_no_other() {
 /// The company that the last of the order has, if it finds about this time.
 fn company(net: &Planned, block: BlockRef, time_ms: u64) -> i32 {
     let duty = net.net.order(block).into_iter().rev().find_map(|id| net.duty(id, block)).unwrap();
-    duty.peers.front.company(duty.position, [time_ms * 800, time_ms * 1250], 1)
+    duty.peers.front.company(duty.position, [time_ms * 800, time_ms * 1250])
 }
 
 #[test]
@@ -98,4 +98,21 @@ fn a_silent_seat_is_replaced_soon_once_most_others_have_hinted() {
     };
     assert_eq!(seats_after(10), 0);
     assert!(seats_after(30) >= 5);
+}
+
+#[test]
+fn the_absent_count_against_a_margin_while_most_validators_go_unheard() {
+    let company_with = |heard: fn(ValidatorId) -> bool| {
+        let mut net = Planned::new(120, 3, 30);
+        let is_skipped = |id: &ValidatorId| id % 3 == 1;
+        net.act(|net| net.wait(13));
+        net.act(|net| net.skip((0..120).filter(is_skipped)));
+        net.act(|net| net.greet((0..120).filter(|&id| heard(id))));
+        let block = net.act(Net::submit);
+        let speakers: Vec<_> = (0..120).filter(|id| !is_skipped(id)).collect();
+        hint(&mut net, &speakers, block, 400);
+        company(&net, block, 400)
+    };
+    assert!(company_with(|id| id % 3 != 1) >= 55);
+    assert!(company_with(is_liar) < 48);
 }
