@@ -177,6 +177,9 @@ impl Company<'_> {
         let high_us = self.span.upper_us.map_or(u64::MAX, |us| (us as f64 * factor) as u64);
         let (front, own) = (&self.duty.peers.front, self.duty.position);
         let [near, far] = front.count(own, [low_us, high_us]);
+        // Lying backers lead the order of any invalid block, so its margin begins behind them.
+        let is_invalid = self.span.lower_us >= self.rules.check_limit_us;
+        let front = if is_invalid { &front.without_leaders(own, [low_us, high_us]) } else { front };
         Heard { near, far, company: front.company(own, [low_us, high_us]) }
     }
 }

@@ -109,6 +109,12 @@ fn a_bare_quorum_that_is_split_meets_where_neither_side_can_slash() {
 }
 
 #[test]
+fn one_of_a_bare_quorum_that_refuses_a_short_block_does_not_stop_the_other_two() {
+    let duty = among(backing(0, 300_000), 0, &[300_000, 300_000, 1_400_000]);
+    assert_within(report(&mut network_of(4), duty).1, 1.001, 300_000);
+}
+
+#[test]
 fn liars_and_two_low_readings_among_seven_do_not_silence_the_other_three() {
     let voices = [620_000, 200_000, 200_000, 380_000, 400_000, 600_000, 640_000];
     let duty = outvoted(among(seat(0, 620_000), 0, &voices), 400_000);
