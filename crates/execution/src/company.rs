@@ -12,6 +12,8 @@ use lattice_rules::Span;
 const NEAR: f64 = 0.585;
 /// And they cannot slash it within this power, which leaves room for their second runs: 1.8×.
 const HARMLESS: f64 = 0.85;
+/// A machine whose reading is borne out within this power, 1.23×, has no stale bias to speak of.
+const CLOSE: f64 = 0.3;
 /// More would take the honest too long, beside a third that lies.
 const MOST_NEED: f64 = 14.0;
 /// No wait makes do with company that is further short of its doubt.
@@ -112,6 +114,11 @@ impl Company<'_> {
             _ if may_all_lie && !self.is_front_everyone() => CENSORED_S,
             _ => HOLD_S,
         }
+    }
+
+    /// L2: the most company that any lane needs agrees with it closely.
+    pub fn is_close(&self) -> bool {
+        f64::from(self.within(CLOSE).company) >= MOST_NEED
     }
 
     /// Its company is all that it needed before any wait.

@@ -161,3 +161,16 @@ fn waits_shrink_with_a_short_window_but_only_in_a_dispute() {
     assert_eq!(windows_us.map(|us| waited_s(us, witness)), [9, 9, 3]);
     assert_eq!(windows_us.map(|us| waited_s(us, seat(0, 400_000))), [9; 3]);
 }
+
+#[test]
+fn a_lane_puts_off_its_test_block_only_while_many_others_agree_closely() {
+    let tests_beside = |voices: &[u64]| {
+        let mut bench = Bench::seasoned();
+        for slot in 0..10 {
+            report(&mut bench, among(seat(slot, 400_000), FRONT, voices));
+        }
+        bench.script().tests
+    };
+    assert_eq!(tests_beside(&[420_000; 14]), 0);
+    assert_eq!([tests_beside(&[420_000; 13]), tests_beside(&[520_000; 30])], [10; 2]);
+}
