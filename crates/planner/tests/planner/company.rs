@@ -64,13 +64,16 @@ fn hint(net: &mut Planned, by: &[ValidatorId], block: BlockRef, time_ms: u32) {
 }
 
 #[test]
-fn a_sample_keeps_showing_what_its_lanes_hinted_before_they_leaned() {
-    let mut net = Planned::new(120, 3, 30);
-    let block = net.act(Net::submit);
-    let first = &net.net.order(block)[..8];
-    hint(&mut net, first, block, 400);
-    net.report(first, block, valid(310));
-    assert_eq!(company(&net, block, 400), 8);
+fn a_sample_with_camps_keeps_showing_what_its_lanes_hinted_before_they_leaned() {
+    for (others_ms, shown_ms) in [(200, 400), (400, 310)] {
+        let mut net = Planned::new(120, 3, 30);
+        let block = net.act(Net::submit);
+        let order = net.net.order(block);
+        hint(&mut net, &order[..8], block, 400);
+        net.report(&order[..8], block, valid(310));
+        hint(&mut net, &order[8..12], block, others_ms);
+        assert_eq!(company(&net, block, shown_ms), 8);
+    }
 }
 
 #[test]
