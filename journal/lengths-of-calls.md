@@ -34,6 +34,8 @@ My first version went back only to the cap after a hang. That mended the first f
 
 `nor_does_the_cost_of_calls_pass_for_a_cheap_blocks_time` and `a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls`. Each failed without its half of the fix.
 
+The tester's second script was then right in 3 of 3 runs on idle cores. It failed once on cores with four times their load: the hang took 6.8 s, and the dispute closed without that validator.
+
 ## Cost
 
 A hostile block can cost each lane that runs it one hang, which is 4 s on the reference machine, before the lane objects. One that hangs in any call can cost two.
