@@ -7,7 +7,7 @@ use crate::{
     worker::{self, Placement},
 };
 use anyhow::{Context, ensure};
-use lattice_execution::{CpuShare, Executor, spawn, spawn_isolated};
+use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
 use lattice_node::{Node, Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_process::Process;
@@ -85,7 +85,11 @@ pub fn run<E: Executor>(
         let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
         let key = secret.signing_key();
         if stored_succession(&committee, disk.clone())?.seat_of(&key).is_none() {
-            // It is served only with the seat, and by then the seat's last holder is out.
+            // These are needed only with the seat, and by then the seat's last holder is out.
+            if let Placement::Worker = placement {
+                let logs = (config.log_format, config.log_level);
+                Isolated::start(move || worker::command(logs)).map_err(io::Error::other)?;
+            }
             let api = config.api;
             TcpListener::bind(api).with_context(|| format!("cannot serve HTTP on {api}"))?;
             tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address");
