@@ -38,7 +38,7 @@ There a node had called itself intact before its witness started, and that answe
 It counts once a quorum has told it so, or counts already. Of any `f + 1` that count, one voted for the lost batch, and it is then of one moment with a whole quorum.
 The standings for "rolled back" and "still listening" are gone: both are plain doubt.
 
-A node now asks its peers in turn. It had asked the doubtful ones at random, which was fine while each answer ended their doubt. With one more step, a bare quorum of 900 would have taken minutes;
+A node now asks its peers in turn. It had asked the doubtful ones at random, which was fine while each answer ended their doubt. With one more step, a bare quorum of 900 had not gone on after 10 minutes;
 `a_large_network_goes_on_soon_after_a_power_cut` has it at 6 s. We found that by reading the change again, after it had passed every test.
 
 Marks are also left anew under each key. A disk that skipped eras could hold neither the key of its last mark nor a place among the ending's signers. No run had shown that.
@@ -54,8 +54,10 @@ Marks are also left anew under each key. A disk that skipped eras could hold nei
 
 So a power cut and a wipe together, with a third down, now wait. That is within the fault budget, and P5 gives way. Either alone costs nothing.
 The fault simulation's judge owes no verdicts in that state, and plays `trust` there. Seeds 128 to 255 all passed, 8 of them with `trust`.
-Seed 10000023 now waits for `trust`, and its longer outage makes it 6 s late on heights of 3 s.
+Seed 10000023 now waits for `trust`, and its longer outage makes it 6 s late on slow disks.
 Three tests needed `trust` once or twice more. The one on eras still fails with its own fix taken out.
+
+On real processes, 31 validators were ready 5 s after a kill of all, and a bare quorum of 21 after 7 s.
 
 ## The two limits, checked again
 
