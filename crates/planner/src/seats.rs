@@ -26,7 +26,7 @@ impl Round<'_> {
             let goals: &[Goal] =
                 if is_opposed { &[Goal::Back, Goal::Refuse] } else { &[Goal::Back] };
             let call = self.cheapest(block, goals);
-            self.ask_ahead_if_split(block);
+            self.ask_ahead_if_split(block, DutyKind::Back);
             if call.way.goal == Goal::Refuse {
                 self.seat_call(block, call, DutyKind::Back);
                 self.keep_owed(block, DutyKind::Back);
@@ -45,6 +45,7 @@ impl Round<'_> {
         // Likewise the prefix grows past all who are unable, until they reject it as unavailable.
         let call = self.relieve(block, self.cheapest(block, &[Goal::Accept]));
         self.seat_call(block, call, DutyKind::Check);
+        self.ask_ahead_if_split(block, DutyKind::Check);
         self.seat_company(block);
         self.keep_owed(block, DutyKind::Check);
         call
@@ -74,14 +75,15 @@ impl Round<'_> {
     }
 
     /// A split block's prefix grows by a few positions at each height, which a slow log has no time for.
-    fn ask_ahead_if_split(&mut self, block: usize) {
+    /// Once it is backed, those who refused need the same voices as company for their objections.
+    fn ask_ahead_if_split(&mut self, block: usize, kind: DutyKind) {
         let open = self.blocks[block];
         if self.forecast.step_us > self.settings.slow_height_us
             && open.count_answers(Answer::supports) > 0
             && open.count_answers(|answer| answer == Answer::Refuses) >= open.backing_margin.into()
         {
             for &validator in open.order.first(3 * open.sample(self.ledger.rules_of(open)).len()) {
-                self.ask(block, validator, DutyKind::Back, Priority::Seated);
+                self.ask(block, validator, kind, Priority::Seated);
             }
         }
     }

@@ -123,9 +123,12 @@ fn liars_and_two_low_readings_among_seven_do_not_silence_the_other_three() {
 
 #[test]
 fn where_invalid_has_no_more_company_than_can_lie_a_lane_passes() {
-    let duty = seconded(among(invalid(seat(0, 300_000)), 2, &[300_000; 2]), 1);
+    let mut duty = seconded(among(invalid(seat(0, 300_000)), 2, &[300_000; 2]), 1);
     let pass = Output::Pass(duty.reference, PassCause::Unavailable);
-    assert_eq!(network_of(4).answer(duty), (20 * SECOND, pass));
+    for (height_s, due_s) in [(0, 20), (3, 11), (5, 8)] {
+        duty.peers.step_us = height_s * SECOND;
+        assert_eq!(network_of(4).answer(duty), (due_s * SECOND, pass));
+    }
 }
 
 /// The block takes 4 s. Two liars approve it, and two honest machines hint that they ran out of time.
