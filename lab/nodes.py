@@ -35,6 +35,9 @@ def eventually(what: str, attempt: Callable[[], Answer | None]) -> Answer:
 
 
 class Nodes:
+    # With one backer, a lone liar can get a bad block backed.
+    genesis_options = "--backers 1"
+
     def __init__(self, lattice: str, folder: Path, count: int, shards: int = SHARDS) -> None:
         self.lattice, self.folder, self.count = lattice, folder, count
         self.host = f"127.{random.randint(1, 254)}.{random.randint(0, 254)}.1"
@@ -47,8 +50,8 @@ class Nodes:
             self.run(f"keygen shard{shard}")
         validators = " ".join(f"v{validator}.pub" for validator in range(count))
         producers = " ".join(f"shard{shard}.pub" for shard in range(shards))
-        # With one backer, a lone liar can get a bad block backed.
-        self.run(f"genesis --name up --backers 1 --validators {validators} --producers {producers}")
+        members = f"--validators {validators} --producers {producers}"
+        self.run(f"genesis --name up {self.genesis_options} {members}")
         self.network = formats.network_id(json.loads((folder / "genesis.json").read_text()))
 
     def peer_address(self, validator: int) -> str:

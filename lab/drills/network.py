@@ -29,11 +29,13 @@ def verdict_path(block: Json) -> str:
 class Network(Nodes):
     """Its datagrams go through `relay`."""
 
+    shards = SHARDS
+
     def __init__(self, lattice: str, folder: Path, count: int) -> None:
         self._slots = itertools.count(1)
         source = Path(__file__).with_name("shim.c")
         subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "shim.so", source], check=True)
-        super().__init__(lattice, folder, count, SHARDS)
+        super().__init__(lattice, folder, count, self.shards)
 
     @cached_property
     def relay(self) -> Relay:

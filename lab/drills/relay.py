@@ -1,6 +1,7 @@
 """Carries the validators' datagrams, as late as a rule says or not at all."""
 
 import heapq
+import random
 import select
 import socket
 import threading
@@ -19,6 +20,8 @@ class Relay:
 
     def __init__(self, host: str, first_port: int, count: int) -> None:
         self.rule: Rule = lambda *_: 0
+        self.duplication = 0.0
+        """The share of datagrams that are sent twice."""
         self._host, self._first_port = host, first_port
         self._sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(count)]
         for one in self._sockets:
@@ -42,9 +45,10 @@ class Relay:
             for ready in select.select(self._sockets, [], [], max(wait, 0))[0]:
                 datagram, (_, port) = ready.recvfrom(1 << 16)
                 sender, receiver = port - self._first_port, self._sockets.index(ready)
-                if (delay := self.rule(sender, receiver, len(datagram))) is not None:
-                    due = time.monotonic() + delay
-                    heapq.heappush(self._queue, (due, sender, receiver, datagram))
+                for _ in range(2 if random.random() < self.duplication else 1):
+                    if (delay := self.rule(sender, receiver, len(datagram))) is not None:
+                        due = time.monotonic() + delay
+                        heapq.heappush(self._queue, (due, sender, receiver, datagram))
             while self._queue and self._queue[0][0] <= time.monotonic():
                 _, sender, receiver, datagram = heapq.heappop(self._queue)
                 self._sockets[sender].sendto(datagram, (self._host, self._first_port + receiver))

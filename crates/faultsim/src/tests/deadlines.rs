@@ -6,7 +6,7 @@ use crate::{
     keys::quorum_of,
     load::Kind,
     network::{Line, Weather},
-    plan::{FOR_GOOD, Fault},
+    plan::{FOR_GOOD, Fault, Traffic},
     run,
 };
 use rayon::prelude::*;
@@ -70,6 +70,37 @@ fn with_bridged_sides_on_narrow_lines() {
     let narrow =
         |machine| Fault::Line { machine, line: Line::Narrow { mtu: 1280 }, lasts: FOR_GOOD };
     assert_in_time(|size| (0..size.into()).map(narrow).chain([bridged(size)]).collect());
+}
+
+/// The schedule of `python -m lab.hardship`. Each of two shards is as hot as its one.
+fn disks_and_links(seed: u64) -> Plan {
+    let thin = Line::Thin { kbit_s: 1000, queue: 5000 };
+    let lossy =
+        Weather { loss: 0.03, duplication: 0.05, delay: 250, jitter: 100, ..<_>::default() };
+    let mut faults = vec![
+        (147_000, weather(0.0, 1200, 0)),
+        (270_000, Fault::Weather(lossy)),
+        (380_000, weather(0.0, 1, 1)),
+    ];
+    for machine in 0..20 {
+        faults.push((25_000, Fault::SlowSyncs { machine, each: 600, lasts: 120_000 }));
+        faults.push((270_000, Fault::Line { machine, line: thin, lasts: 110_000 }));
+    }
+    faults.sort_by_key(|&(at, _)| at);
+    let scenario = "traffic = { work = '350ms', hot_shards = 2, hot_slot = '1500ms' }
+        event = [
+            { at = '0s', kind = 'invalid-blocks', per_minute = 3, group = 'liars' },
+            { at = '0s', kind = 'slow-blocks', per_minute = 3, work = '7500ms', group = 'liars' },
+            { at = '0s', kind = 'false-timeouts', per_minute = 0.5, group = 'liars' },
+        ]";
+    let traffic = Traffic { scenario: scenario.into(), liars: vec![3, 5, 8, 11], lasts: 0 };
+    Plan { seed, traffic, healed: (0..20).collect(), ..plan(20, 450_000, faults) }
+}
+
+#[test]
+fn with_hot_shards_on_slow_disks_then_long_delays_then_thin_lines() {
+    let summary = recover(&disks_and_links(0));
+    assert!(summary.verdicts > 500, "{summary:?}");
 }
 
 fn hunted(validators: u16) -> Summary {
