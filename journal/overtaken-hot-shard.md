@@ -18,4 +18,4 @@
 A block holds one of its shard's eight places for three heights: one for the vouch, one for the approvals, and one before the next block can take it. So the shard carries 8 ÷ (3 × 3.8 s) = 0.70 blocks a second, and was sent 1.11.
 Its 167 blocks need 238 s, and the last was sent at 150 s, so it waits 88 s in the best order. We measured 0.70 a second and 91 s, with waits that rise evenly.
 
-The eight places are a rule of the ledger. Only more places would mend this, which needs a new protocol. The test is `known_issue_a_shard_with_more_blocks_than_its_places_carry_keeps_its_minute`.
+The eight places are a rule of the ledger. Only more places would mend this, and [protocol 4 has them](spare-places.md).
