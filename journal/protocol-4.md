@@ -25,6 +25,12 @@ The frozen copy and today's ledger both call `validate_v3`.
 Every field is carried over, with each block's order and answers. Only the waits begin again. Nodes that upgrade first are cut off until a quorum has followed, so the ledger takes them for dead just
 when they alone can answer. So all count as just heard, and a dispute gets a whole window.
 
+## On real nodes
+
+We ran `python -m lab.upgrade` 26 times from the three releases, 11 of them with `--pace`, on a machine with up to four times as much work as cores. 22 passed, and one never got its dispute under the old build.
+In three, a good block whose dispute was carried over was rejected. Twice the starved lanes ran younger blocks for its whole window (`no-quorum`), and once the dispute closed after 12 s without the last honest report (`inconclusive`).
+Those builds lacked protocol 4's later rules for a dispute's window. With them, the stored folders of one of the three gave an acceptance, and three of the runs above passed.
+
 ## Wrong turns
 
 - We first held version 4 genesis files and logged motions to the three new limits. `lattice run` builds its genesis from a scenario, and scenarios of 0.3.0 need not meet them. Test networks and logged motions keep protocol 3's limits.
