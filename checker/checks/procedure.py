@@ -12,6 +12,7 @@ from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
 DUE_AGE_US = 55_000_000
+REJECTING_MARGIN = 33
 
 
 def check(history: History, findings: Findings) -> None:
@@ -35,10 +36,15 @@ def check(history: History, findings: Findings) -> None:
             _check_sample(rules, verdict, reports, findings)
 
 
+def _near_limit_us(rules: Json) -> int:
+    """B1."""
+    return int(min(rules["back_limit_us"] * 7 // 5, rules["overrun_us"]))
+
+
 def _backing_limit_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
     """B4: supporters may stand in for vouchers, if they are more than can lie."""
     limit_us: int = rules["back_limit_us"]
-    near_us: int = min(limit_us * 7 // 5, rules["overrun_us"])
+    near_us = _near_limit_us(rules)
     valid = (report for report in reports if report["finding"] == "valid")
     supporters = {report["validator"] for report in valid if report["estimate_us"] <= near_us}
     protocol = formats.protocol(verdict)
@@ -71,10 +77,20 @@ def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: 
         )
 
 
+def _may_look_bad(rules: Json, reports: list[Json]) -> bool:
+    """What D2 needs at the least to cut a window short, whatever the block's order."""
+    near_us = _near_limit_us(rules)
+    against = sum(each["finding"] != "valid" or each["estimate_us"] > near_us for each in reports)
+    sample = min((rules["backers"] + rules["checkers"]) * 17 // 16, rules["validators"])
+    return bool(against >= min(REJECTING_MARGIN, rules["validators"] // 3 + 1, sample // 2 + 1))
+
+
 def _check_window(history: History, verdict: Json, findings: Findings) -> None:
-    """D2."""
-    deadline_us = verdict["disputed_us"] + history.eras.rules_of(verdict)["window_us"]
-    if verdict["disputed_us"] < verdict["logged_us"] + DUE_AGE_US:
+    """D2. Before protocol 4 every window ended by the block's due age."""
+    rules = history.eras.rules_of(verdict)
+    deadline_us = verdict["disputed_us"] + rules["window_us"]
+    may_be_cut = history.genesis["version"] < 4 or _may_look_bad(rules, verdict["reports"])
+    if may_be_cut and verdict["disputed_us"] < verdict["logged_us"] + DUE_AGE_US:
         deadline_us = min(deadline_us, verdict["logged_us"] + DUE_AGE_US)
     count, early_us = len(verdict["reports"]), deadline_us - verdict["closed_us"]
     findings.expect(

@@ -1,7 +1,9 @@
 import unittest
 from itertools import product
 
-from checker.checks.findings import CHECKS
+from checker.checks import procedure
+from checker.checks.findings import CHECKS, Findings
+from checker.checks.history import History
 from checker.checks.suite import check_record
 from checker.checks.timing import outages
 from checker.formats import Json
@@ -41,6 +43,17 @@ class Checks(unittest.TestCase):
         sample.events = []
         with self.assertRaisesRegex(BadInput, "no node served a verdict"):
             check_record(sample.record(), [])
+
+    def test_from_protocol_4_only_a_block_that_looks_bad_loses_part_of_its_window(self) -> None:
+        cut = {"logged_us": 0, "disputed_us": 30_000_000, "closed_us": 55_000_000}
+        objections = [evidence("checker", report(by, "invalid")) for by in (1, 2)]
+        for version, count, broken in ((3, 1, []), (4, 1, ["window"]), (4, 2, [])):
+            history, findings = History(Sample().record(), []), Findings()
+            history.genesis = history.genesis | {"version": version}
+            verdict = verdicts()[2] | cut | {"reports": objections[:count]}
+            history.verdicts = {(verdict["shard"], verdict["slot"]): verdict}
+            procedure.check(history, findings)
+            self.assertEqual(findings.broken(), broken)
 
     def test_only_another_node_may_say_counted_again(self) -> None:
         for node, excused in ((0, False), (1, True)):

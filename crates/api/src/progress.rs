@@ -90,7 +90,7 @@ fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
     let left_s = dispute.deadline_us.saturating_sub(ledger.now_us()).div_ceil(1_000_000);
     let summary = format!(
         "Its dispute has {has} reports, and a quorum is {quorum}: {why}. It ends in {left_s} s at \
-         the latest, not counting outages."
+         the latest, not counting outages or time spent behind older disputes."
     );
     let missing = (0..).zip(&open.answers).filter(|&(_, &answer)| answer < Answer::Unable);
     Need { step: Step::Disputed, has, needs, awaits: missing.map(|(id, _)| id).collect(), summary }

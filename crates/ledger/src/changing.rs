@@ -35,6 +35,7 @@ impl Ledger {
             Change::Seat { validator, .. } => {
                 self.legacy.keep_leaver(validator, self.roster.get(validator).stake, &self.blocks);
                 self.roster.reseat(validator);
+                self.drop_early_objections(validator);
                 self.ratios.forget(validator);
                 Arc::make_mut(&mut self.offences).forget(validator);
             }

@@ -5,6 +5,8 @@ use lattice_protocol::{Reason, Rules, ValidatorId};
 
 /// What it takes to reject a block without a dispute.
 pub const REJECTING_MARGIN: u16 = 33;
+/// A validator unheard for this long cannot save a block. A few censors in a row cannot cause that.
+pub(crate) const LONG_SILENCE_US: u64 = 28 * SECOND_US;
 /// The last resort for a block that no one answers.
 const ABANDONED_AFTER_US: u64 = 300 * SECOND_US;
 
@@ -117,8 +119,42 @@ pub(crate) fn is_accepted(rules: &Rules, open: &OpenBlock) -> bool {
 
 /// B6: more than can be faulty are unable to run it, for certain or by the margin.
 pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
-    let is_unable = |answer| answer == Answer::Unable;
-    open.count_answers(is_unable) > rules.faulty() || has_rejecting_margin(rules, open, is_unable)
+    exceeds_the_liars(rules, open, Answer::Unable)
+}
+
+/// B6: some lack its data, and without them and the dead it cannot be accepted. A validator that is
+/// only behind, or waits for company, is heard or has hinted.
+fn is_stranded(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+    let may_approve = |id| match open.answer(id) {
+        Answer::Unable => false,
+        Answer::Silent | Answer::Refuses => {
+            roster.get(id).is_heard_within(LONG_SILENCE_US, now_us) || open.hints.contains_key(&id)
+        }
+        _ => true,
+    };
+    open.phase == Phase::Checking
+        && now_us >= open.answered_us + LONG_SILENCE_US
+        && open.answers.contains(&Answer::Unable)
+        && open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+        && open.order.with_margin(accepting_margin(rules), may_approve).is_none()
+}
+
+/// D2: more than can lie have found it invalid or beyond the near limit, for certain or by the margin.
+pub(crate) fn is_discredited(rules: &Rules, open: &OpenBlock) -> bool {
+    exceeds_the_liars(rules, open, Answer::Beyond)
+}
+
+/// D2: most of its sample has found so, and only its backers have not. A good block has an honest
+/// approval there long before it is due.
+pub(crate) fn is_sample_against(rules: &Rules, open: &OpenBlock) -> bool {
+    let answers = || open.sample(rules).iter().map(|&id| open.answer(id));
+    2 * answers().filter(|&answer| answer == Answer::Beyond).count() > answers().count()
+        && !answers().any(|answer| matches!(answer, Answer::Within | Answer::Near))
+}
+
+fn exceeds_the_liars(rules: &Rules, open: &OpenBlock, answer: Answer) -> bool {
+    let is_it = |each| each == answer;
+    open.count_answers(is_it) > rules.faulty() || has_rejecting_margin(rules, open, is_it)
 }
 
 /// B3, B4, B6 and B7, for an undisputed block that has had its chance to be backed and accepted.
@@ -133,7 +169,7 @@ pub(crate) fn rejection(
             // An early objection may have been the last answer, after this height's backing.
             || (is_split(rules, open, now_us) && backers(rules, roster, open, now_us).is_none())
     };
-    if is_unavailable(rules, open) {
+    if is_unavailable(rules, open) || is_stranded(rules, roster, open, now_us) {
         Some(Reason::Unavailable)
     } else if open.phase == Phase::Backing && is_refused() {
         Some(Reason::Refused)

@@ -15,6 +15,7 @@ impl From<Inheritance> for Ledger {
         let mut ledger = Self {
             rules: old.rules,
             now_us: old.now_us,
+            steps_us: [0; 2],
             verdict_count: old.verdict_count,
             dispute_count: old.dispute_count,
             orders: recode(&(old.orders, 0u128)),
@@ -78,7 +79,9 @@ fn block(old: &old::OpenBlock, rules: &Rules, now_us: u64) -> OpenBlock {
                 number,
                 opener,
                 opened_us,
+                due_us: now_us + rules.window_us,
                 deadline_us: now_us + rules.window_us,
+                is_discredited: false,
                 quorum_us: quorum_us.map(|_| now_us),
                 decided_us: None,
             })
@@ -96,6 +99,7 @@ fn block(old: &old::OpenBlock, rules: &Rules, now_us: u64) -> OpenBlock {
         answers: recode(&old.answers),
         evidence: old.evidence.clone(),
         hints: old.hints.clone(),
+        early_objections: <_>::default(),
         backed_estimate_us: old.backed_estimate_us,
         reference_probe: old.reference_probe,
     }

@@ -1,8 +1,11 @@
 //! Which lanes run a dispute or a head start, and which disputes are given up (W5 to W8).
 
 use crate::{DutyKind, Priority, demand::reports_lacking, plan::may_answer, round::Round};
-use lattice_ledger::{Answer, PATIENCE_US};
+use lattice_ledger::{Answer, Dispute, OpenBlock, PATIENCE_US, REJECTING_MARGIN};
 use lattice_protocol::{Evidence, Finding, Role, ValidatorId};
+
+/// Beside a third that is silent or covers for a block, a margin against it takes about half of this.
+const FRONT_MAX: usize = 6 * REJECTING_MARGIN as usize;
 
 impl Round<'_> {
     /// W5: disputes with a quorum, quick ones, long ones and head starts. Within each, the admitted and then the oldest.
@@ -12,12 +15,8 @@ impl Round<'_> {
             let is_early = open.dispute().is_none();
             // The ledger waits only so long after a quorum for the reports that slash.
             let lacks_quorum = open.dispute().is_none_or(|it| it.quorum_us.is_none());
-            // The lanes cannot save every good block of a flood, and save most by taking the short ones.
-            let is_chosen = self.is_flood && !crew.is_admitted && !self.is_long(block);
-            let set_back_us =
-                if is_chosen { self.settings.flood_set_back * plan.work_us } else { 0 };
-            let turn_us = open.logged_us + set_back_us;
-            Some((is_early, lacks_quorum, self.is_long(block), !crew.is_admitted, turn_us, block))
+            let number = open.dispute().map_or(open.logged_us, |dispute| dispute.number);
+            Some((is_early, lacks_quorum, self.is_long(block), !crew.is_admitted, number, block))
         };
         let mut ranks: Vec<_> = self.plans.iter().enumerate().filter_map(rank).collect();
         ranks.sort_unstable();
@@ -25,15 +24,80 @@ impl Round<'_> {
         ranks.into_iter().map(|(.., block)| block).collect()
     }
 
-    /// W5: whether a quick dispute has waited so long for a crew that some will miss their window.
-    pub fn find_flood(&self) -> bool {
-        (0..self.blocks.len()).any(|block| {
-            let (open, crew) = (self.blocks[block], self.plans[block].crew);
-            let patience_us = self.settings.flood_after.of(self.ledger.rules_of(open).window_us);
-            open.dispute().is_some_and(|it| self.ledger.now_us() >= it.opened_us + patience_us)
-                && crew.is_some_and(|crew| !crew.is_admitted)
-                && !self.is_long(block)
-        })
+    /// W5: the oldest few disputes whose end is near and might reject a good block go before everything,
+    /// since on overloaded lanes time must give. The quorum of one gives the younger a new window.
+    pub fn ask_at_the_last_chance(&mut self) {
+        let now_us = self.ledger.now_us();
+        let number = |(block, open): (usize, &&OpenBlock)| {
+            let dispute = open.dispute().filter(|dispute| !dispute.is_discredited)?;
+            let is_near = now_us + self.settings.last_chance_us >= dispute.deadline_us;
+            let has_waited = now_us >= dispute.opened_us + PATIENCE_US / 3;
+            (is_near && has_waited).then_some((dispute.number, block))
+        };
+        let mut numbers: Vec<_> = self.blocks.iter().enumerate().filter_map(number).collect();
+        numbers.sort_unstable();
+        let fronts = numbers.into_iter().map(|(_, block)| (block, self.telling_front(block)));
+        // A flood of bad blocks must not take the places of good ones.
+        let (mut bad, good): (Vec<_>, Vec<_>) = fronts.partition(|(_, front)| front.is_some());
+        bad.retain(|&(block, front)| {
+            let front = self.blocks[block].order.first(front.unwrap_or(0));
+            front.iter().any(|&id| self.may_yet_answer(block, id))
+        });
+        let most = self.settings.calm_disputes_max;
+        for (block, front) in good.into_iter().take(most).chain(bad.into_iter().take(most)) {
+            self.ask_front(block, front.unwrap_or(usize::MAX), Priority::Urgent);
+        }
+    }
+
+    /// W5: behind disputes about good blocks, a bad one's ends on time only if it is discredited (D2).
+    /// That takes a margin of runs, and they count toward its quorum.
+    pub fn seat_margin(&mut self, block: usize) {
+        let open = self.blocks[block];
+        let is_renewed = |it: &Dispute| {
+            it.deadline_us > it.opened_us + self.ledger.rules_of(open).window_us
+                && self.ledger.now_us() >= it.opened_us + PATIENCE_US
+        };
+        if open.dispute().is_some_and(is_renewed)
+            && self.plans[block].crew.is_some_and(|crew| !crew.is_admitted)
+            && let Some(front) = self.discrediting_front(block)
+        {
+            self.ask_front(block, front, Priority::Seated);
+        }
+    }
+
+    /// How much of its order must run a block that looks bad, lest it be good after all. Liars can be
+    /// most of a sample, but hardly all of it.
+    fn telling_front(&self, block: usize) -> Option<usize> {
+        let open = self.blocks[block];
+        let sample = open.sample(self.ledger.rules_of(open));
+        match sample.iter().any(|&id| matches!(open.answer(id), Answer::Within | Answer::Near)) {
+            true => self.discrediting_front(block),
+            false => Some(sample.len()),
+        }
+    }
+
+    fn may_yet_answer(&self, block: usize, validator: ValidatorId) -> bool {
+        may_answer(self.blocks[block], validator)
+            && !self.lateness.is_silent(self.settings, validator)
+    }
+
+    /// How much of its order would discredit the block, unless its sample leans the other way or
+    /// approvals have put that out of reach.
+    fn discrediting_front(&self, block: usize) -> Option<usize> {
+        let open = self.blocks[block];
+        let sample = open.sample(self.ledger.rules_of(open));
+        let count = |answer| sample.iter().filter(|&&id| open.answer(id) == answer).count();
+        if count(Answer::Beyond) < count(Answer::Within) + count(Answer::Near) {
+            return None;
+        }
+        let is_against = |id| open.answer(id) == Answer::Beyond || self.may_yet_answer(block, id);
+        open.order.prefix_among(0..=FRONT_MAX, 0, REJECTING_MARGIN, is_against)
+    }
+
+    fn ask_front(&mut self, block: usize, length: usize, priority: Priority) {
+        for &validator in self.blocks[block].order.first(length) {
+            self.ask(block, validator, DutyKind::Dispute, priority);
+        }
     }
 
     /// Whether its block takes longer than a good one may.
@@ -49,9 +113,9 @@ impl Round<'_> {
             && 2 * supporters > open.evidence.len() + usize::from(open.backing_margin)
     }
 
-    /// W5: whether a dispute no longer waits behind the seats of younger blocks. Its window ends in
-    /// time whatever happens, and theirs do not, so it gets only a share of lanes that are behind.
-    /// But the end of its window would reject a good block, so one that looks good may borrow more.
+    /// W5: whether a dispute no longer waits behind the seats of younger blocks. It gets only a share
+    /// of lanes that are behind, or objectors could make every block late. One about a bad block ends
+    /// in time whatever happens. One that looks good would be late, so it may borrow more.
     pub fn is_overdue(&self, block: usize) -> bool {
         let (open, now_us, settings) = (self.blocks[block], self.ledger.now_us(), self.settings);
         let Some(dispute) = open.dispute() else { return false };
@@ -64,15 +128,7 @@ impl Round<'_> {
                 + settings.overdue_dispute_us * (self.disputes as u64).min(settings.overdue_cap);
         let has_turn = now_us % settings.disputes_period_us
             < settings.disputes_share.of(settings.disputes_period_us);
-        let is_admitted = self.plans[block].crew.is_some_and(|crew| crew.is_admitted);
-        // A few come so near their end only on lanes that are overloaded, and there time must give.
-        let is_last_chance = self.disputes <= settings.few_disputes_max
-            && now_us + settings.last_chance_us >= dispute.deadline_us;
-        if is_last_chance && self.looks_good(block) {
-            return true;
-        }
         is_old
-            && (is_admitted || !self.is_flood)
             && (self.disputes <= settings.few_disputes_max || !self.is_long(block))
             && (!self.are_seats_behind || has_turn || (self.may_borrow && self.looks_good(block)))
     }
@@ -197,7 +253,7 @@ impl Round<'_> {
 
     /// W7: one of many disputes gets a crew only if that would finish in time.
     fn is_shed(&self, block: usize, finish_us: u64) -> bool {
-        // A quick dispute may be about a good block, so it is given up only when it is hopeless.
+        // A quick dispute may be about a good block, so it is put off only when it is hopeless for now.
         let margin_us = if self.is_long(block) { self.settings.admission_margin_us } else { 0 };
         let end_us = self.ledger.now_us() + finish_us + margin_us;
         let is_admitted = |plan: &crate::Plan| plan.crew.is_some_and(|crew| crew.is_admitted);

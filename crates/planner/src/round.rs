@@ -18,7 +18,6 @@ pub(crate) struct Round<'a> {
     pub plans: &'a mut [Plan],
     pub forecast: &'a mut Forecast,
     pub disputes: usize,
-    pub is_flood: bool,
     /// Seats fill the lanes, or an undisputed block is old.
     pub are_seats_behind: bool,
     /// Those seats can still be kept waiting for disputes about good blocks.
@@ -47,16 +46,15 @@ impl Planner {
                         && ledger.now_us() >= open.logged_us + self.settings.old_seats_us
                 }),
             may_borrow: self.borrowed_us < self.settings.loan_us,
-            is_flood: false,
             are_available: Vec::new(),
             crews_left: self.settings.crews_max,
             booked_us: 0,
         };
-        round.is_flood = round.find_flood();
         self.borrowed_us = round.borrowed_us(self.borrowed_us);
         let mut by_turn: Vec<usize> = (0..round.blocks.len()).collect();
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
         let (mut calls, mut crews) = (Vec::new(), round.crews_in_order());
+        round.ask_at_the_last_chance();
         crews.iter().for_each(|&block| round.ask_the_urgent(block));
         by_turn.iter().for_each(|&block| round.ask_before_it_is_abandoned(block));
         round.are_available = round.everyone().map(|id| round.is_available(id)).collect();
@@ -69,10 +67,8 @@ impl Planner {
         for block in by_turn {
             if round.blocks[block].dispute().is_none() {
                 calls.extend((calls.len() < seated_max).then(|| (block, round.seat(block))));
-            } else if round.is_overdue(block) {
-                round.staff(block, Priority::Seated);
-            } else if !round.are_seats_behind || (round.may_borrow && !round.looks_good(block)) {
-                round.seat_sample(block);
+            } else {
+                round.seat_dispute(block);
             }
         }
         self.door.measure(&round, self.usual_us, seated_max - calls.len());
@@ -117,6 +113,16 @@ impl Round<'_> {
             plan.shares.get_mut(validator).was_asked |= kind != DutyKind::HeadStart;
             self.forecast.push(plan, Task { plan: block as u32, validator, kind, priority });
         }
+    }
+
+    /// W5: the part of a dispute's work that takes its turn among the seats.
+    fn seat_dispute(&mut self, block: usize) {
+        if self.is_overdue(block) {
+            self.staff(block, Priority::Seated);
+        } else if !self.are_seats_behind || (self.may_borrow && !self.looks_good(block)) {
+            self.seat_sample(block);
+        }
+        self.seat_margin(block);
     }
 
     /// W9: the plan may be counting on the dead. They go unblamed while over `n − q` look late, and

@@ -75,10 +75,8 @@ fn every_promise_holds_and_every_dispute_has_its_quorum() {
     }
 }
 
-/// The ledger takes a validator that it has not heard lately for dead after three times `depth`.
 #[test]
-#[should_panic(expected = "lying backers went free with everyone up")]
-fn known_issue_every_lying_backer_is_punished_under_any_rules() {
+fn every_lying_backer_is_punished_under_any_rules() {
     for (rules, records) in runs() {
         let is_free = records.verdicts.iter().any(|it| it.alarm == Some(Alarm::Inconclusive));
         assert!(!is_free, "lying backers went free with everyone up, under {rules:?}");

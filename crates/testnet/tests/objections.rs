@@ -55,14 +55,26 @@ fn overloaded_lanes_leave_no_good_block_unanswered_until_it_is_rejected() {
 
 #[test]
 fn overloaded_lanes_report_on_a_few_disputes_before_their_windows_end() {
-    for summary in (1..=4).map(overloaded) {
+    for summary in (1..=12).map(overloaded) {
         assert!(summary.false_objections > 0 && summary.whole.good_rejected == 0, "{summary}");
     }
 }
 
-/// Every dispute then needs the slowest lane, and they bring it more work than their windows hold.
+/// Every dispute then needs the slowest lanes, and they bring those over a minute's work.
 #[test]
-#[should_panic(expected = "good blocks were rejected")]
-fn known_issue_nor_does_one_that_objects_and_withholds_its_reports() {
-    assert_none_rejected(cut_short("silent-objectors", 30), Timing::default());
+fn nor_does_one_that_objects_and_withholds_its_reports() {
+    let records = simulate(Plan::new(cut_short("silent-objectors", 30)), Timing::default());
+    let summary = Summary::of(&records);
+    assert!(summary.false_objections > 0, "{summary}");
+    assert_eq!(summary.whole.good_rejected, 0, "good blocks were rejected\n{summary}");
+    assert!(summary.promises.broken().iter().all(|&it| it == Promise::P5), "{summary}");
+    assert!(summary.whole.undisputed_wait_s.unwrap().max < 60.0, "{summary}");
+}
+
+/// No order of work can mend this: `journal/windows-in-a-queue.md` has the arithmetic.
+#[test]
+#[should_panic(expected = "disputed blocks missed their minute")]
+fn known_issue_the_blocks_that_such_a_third_disputes_keep_their_minute() {
+    let records = simulate(Plan::new(cut_short("silent-objectors", 30)), Timing::default());
+    assert!(Summary::of(&records).promises_held, "disputed blocks missed their minute");
 }

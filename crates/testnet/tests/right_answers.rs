@@ -48,12 +48,17 @@ fn objectors_are_all_slashed_and_reject_nothing() {
 
 #[test]
 fn silent_objectors_spend_themselves_and_leave_the_network_calm() {
-    let summary = run("silent-objectors", |_| {});
-    // Taking the disputes in order of age saves under a quarter of their blocks.
-    assert!(summary.whole.good_rejected <= 299 * 7 / 10, "{summary}");
-    assert_eq!(summary.false_objections, 299, "{summary}");
-    assert_eq!(summary.whole.good_rejected, summary.good_rejected_forced, "{summary}");
-    for minute in &summary.minutes[3..] {
+    let mut scenario = BuiltIn::find("silent-objectors").unwrap().scenario();
+    scenario.duration = Duration::from_secs(360);
+    let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));
+    // Their disputes are 250 s of work for the slowest honest lanes, so those blocks are late.
+    assert!(summary.promises.broken().iter().all(|&it| it == Promise::P5), "{summary}");
+    assert!(summary.whole.undisputed_wait_s.unwrap().max < 60.0, "{summary}");
+    assert!(summary.longest_wait_s.unwrap() < 260.0, "{summary}");
+    assert_eq!((summary.whole.good_rejected, summary.whole.bad_accepted), (0, 0), "{summary}");
+    let objections = (summary.false_objections, summary.false_objections_slashed);
+    assert_eq!(objections, (299, 299), "{summary}");
+    for minute in &summary.minutes[5..] {
         assert_eq!((minute.disputes, minute.good_rejected), (0, 0), "{summary}");
         assert!(minute.undisputed_wait_s.unwrap().p99 < 6.0, "{summary}");
     }

@@ -51,7 +51,7 @@ pub struct Progress {
     /// Those whose answers would end this step soonest. For a block that ended lately, those of its
     /// sample who never answered.
     pub awaits: Vec<ValidatorId>,
-    /// The log time at which a dispute ends at the latest.
+    /// The log time at which a dispute's window ends. It moves while older disputes take the lanes.
     pub deadline_us: Option<u64>,
     /// Oldest first. `backed` and `quorum` are forgotten after about 2,000 further verdicts.
     pub timeline: Vec<Moment>,

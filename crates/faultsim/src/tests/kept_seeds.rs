@@ -85,8 +85,7 @@ fn three_lying_backers_beside_long_delays_and_a_bare_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "late: a wait")]
-fn known_issue_a_silent_third_and_lying_backers_on_slow_heights() {
+fn a_silent_third_and_lying_backers_on_slow_heights() {
     let faults = vec![
         (0, weather(0.0, 11, 10)),
         (24948, weather(0.01, 20, 20)),

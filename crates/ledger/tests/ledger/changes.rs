@@ -252,6 +252,18 @@ fn a_leaver_pays_for_its_reports_and_the_newcomer_only_for_its_own() {
 }
 
 #[test]
+fn a_newcomer_does_not_answer_for_the_leavers_early_objection() {
+    let mut net = Net::new(30, 3, 5);
+    let block = net.submit();
+    let leaver = net.order(block)[5];
+    net.log(&[report(leaver, block, timeout())]);
+    pass_motion(&mut net, &[seat(leaver, 0)]);
+    net.ledger.govern(64, &[]);
+    let verdict = net.report_all(&net.unreported(block), block, valid(400)).verdicts.remove(0);
+    assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![]));
+}
+
+#[test]
 fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
     let mut net = Net::new(30, 3, 5);
     let new = Rules {

@@ -1,6 +1,7 @@
 use crate::harness::*;
 use lattice_ledger::{AlarmKind, Awaited, BenchCause, INITIAL_STAKE};
 use lattice_protocol::*;
+use std::ops::Range;
 
 #[test]
 fn lying_backers_lose_their_whole_stake() {
@@ -151,16 +152,107 @@ fn liars_who_answer_first_cannot_close_a_dispute_before_it_costs_a_party() {
 }
 
 #[test]
-fn a_window_ends_by_an_age_of_55_s_unless_the_block_is_older() {
-    for (opened_s, closed_s) in [(10, 45), (40, 55), (70, 105)] {
+fn a_window_ends_by_an_age_of_55_s_unless_the_block_is_older_or_may_be_good() {
+    for (objections, opened_s, closed_s) in
+        [(11, 10, 45), (11, 40, 55), (11, 70, 105), (10, 10, 45), (10, 40, 75), (10, 70, 105)]
+    {
         let mut net = Net::new(30, 3, 5);
         let (block, _) = net.backed();
         net.wait(opened_s);
-        net.log_one(report(net.checkers(block)[0], block, timeout()));
+        net.report_all(&net.unreported(block)[..objections], block, timeout());
         let verdict = net.verdict_within(36);
         assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
         assert_eq!(verdict.reason, Some(Reason::Disputed));
     }
+}
+
+#[test]
+fn so_does_that_of_a_block_whose_sample_is_against_it_until_a_checker_approves() {
+    for (approvals, closed_s) in [(0, 55), (1, 75)] {
+        let mut net = Net::new(900, 3, 30);
+        let (block, _) = net.backed();
+        net.wait(40);
+        let checkers = net.checkers(block);
+        net.report_all(&checkers[..18], block, timeout());
+        net.report_all(&checkers[18..][..approvals], block, valid(400));
+        let verdict = net.verdict_within(36);
+        assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
+    }
+}
+
+/// Disputes about good blocks, each with an opener from among the first ten of 30 validators.
+fn queue(net: &mut Net, length: ValidatorId) -> Vec<BlockRef> {
+    let open = |liar| {
+        let block = net.backed_without(liar);
+        assert_eq!(net.log(&[report(liar, block, timeout())]).opened, [block]);
+        block
+    };
+    (0..length).map(open).collect()
+}
+
+fn unreported_among(net: &Net, block: BlockRef, ids: Range<ValidatorId>) -> Vec<ValidatorId> {
+    ids.filter(|&id| !net.open(block).has_reported(id)).collect()
+}
+
+#[test]
+fn a_dispute_keeps_its_window_while_it_waits_for_lanes_that_finish_older_ones() {
+    for do_liars_make_up_quorums in [false, true] {
+        let mut net = Net::new(30, 3, 5);
+        let blocks = queue(&mut net, 6);
+        for &block in blocks.iter().filter(|_| do_liars_make_up_quorums) {
+            net.report_all(&unreported_among(&net, block, 0..10), block, timeout());
+            net.report_all(&unreported_among(&net, block, 10..20), block, valid(400));
+        }
+        for block in blocks {
+            assert_eq!(net.wait(25).verdicts, []);
+            net.greet(10..30);
+            let honest = unreported_among(&net, block, 10..30);
+            let verdict = net.report_all(&honest, block, valid(400)).verdicts.pop();
+            let verdict = verdict.unwrap_or_else(|| net.verdict_within(2));
+            assert_eq!((verdict.block(), verdict.decision), (block, Decision::Accept));
+        }
+    }
+}
+
+#[test]
+fn neither_fewer_than_a_quorum_nor_younger_disputes_prolong_a_window() {
+    for (finished, reporters) in [(0, 19), (2, 30)] {
+        let mut net = Net::new(30, 3, 5);
+        let blocks = queue(&mut net, 3);
+        net.wait(20);
+        // With its backers and its opener.
+        let others = net.unreported(blocks[finished]);
+        net.report_all(&others[..reporters - 4], blocks[finished], valid(400));
+        let verdicts = net.wait(15).verdicts;
+        let starved = verdicts.iter().find(|verdict| verdict.block() == blocks[1]).unwrap();
+        assert_eq!(starved.alarm, Some(Alarm::NoQuorum));
+    }
+}
+
+#[test]
+fn a_block_that_a_margin_has_discredited_loses_the_time_that_the_queue_gave_it() {
+    let mut net = Net::new(900, 3, 30);
+    let [(older, ..), (block, ..)] = [net.disputed(), net.disputed()];
+    net.wait(30);
+    net.report_all(&net.unreported(older), older, valid(400));
+    assert_eq!(net.wait(10).verdicts, []);
+    let order = net.order(block);
+    assert_eq!(net.report_all(&order[4..38], block, timeout()).verdicts, []);
+    let verdicts = net.report_all(&order[38..39], block, timeout()).verdicts;
+    assert_eq!(verdicts[0].alarm, Some(Alarm::NoQuorum));
+}
+
+#[test]
+fn a_few_censors_in_a_row_do_not_end_the_wait_for_a_report_that_would_save_the_block() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, ..) = net.disputed();
+    let rest = net.unreported(block);
+    net.report_all(&rest[..16], block, valid(400));
+    net.wait(15);
+    net.greet([rest[16]]);
+    assert!((0..18).all(|_| net.wait(1).verdicts.is_empty()));
+    let verdict = net.report_all(&rest[16..17], block, valid(400)).verdicts.pop();
+    assert_eq!(verdict.unwrap_or_else(|| net.verdict_within(2)).decision, Decision::Accept);
 }
 
 /// A dispute with exactly a quorum, all but the backers against the block, and those who are missing.
@@ -225,6 +317,19 @@ fn a_first_sanction_is_awaited_until_an_age_of_40_s_and_for_12_s_after_the_quoru
 }
 
 #[test]
+fn on_slow_heights_a_wait_for_a_slash_leaves_the_block_six_of_them() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, _) = net.backed();
+    (0..5).for_each(|_| _ = net.wait(5));
+    let others = net.unreported(block);
+    net.after(
+        5 * SECOND,
+        &Vec::from_iter(others[..17].iter().map(|&by| report(by, block, timeout()))),
+    );
+    assert!(net.ledger.open_block(block.shard, block.slot).is_none());
+}
+
+#[test]
 fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
     for (reading, others, waits) in
         [(valid(400), 0, true), (valid(400), 1, false), (timeout(), 0, false)]
@@ -246,4 +351,31 @@ fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_28_s_old() {
     net.report_all(&net.unreported(block)[..16], block, valid(400));
     let verdict = net.verdict_within(35);
     assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, 28);
+}
+
+#[test]
+fn a_false_objection_that_comes_before_the_backing_is_slashed() {
+    for takes_it_back in [false, true] {
+        let mut net = Net::new(90, 3, 12);
+        let block = net.submit();
+        let mut order = net.order(block);
+        let liar = order.remove(10);
+        net.log_one(report(liar, block, timeout()));
+        order.extend(takes_it_back.then_some(liar));
+        let mut effects = vec![net.report_all(&order, block, valid(400))];
+        effects.extend((0..60).map(|_| net.wait(1)));
+        assert!(effects.iter().any(|it| !it.verdicts.is_empty()));
+        let stake = net.ledger.validator(liar).stake;
+        assert!(stake < INITIAL_STAKE, "the false objector kept its stake");
+    }
+}
+
+#[test]
+fn early_objections_open_one_dispute_for_each_objector() {
+    let mut net = Net::new(90, 3, 12);
+    let blocks = [net.submit(), net.submit()];
+    let liar = (0..90).find(|it| blocks.iter().all(|&b| !net.backers(b).contains(it))).unwrap();
+    net.log(&blocks.map(|block| report(liar, block, timeout())));
+    let opened = blocks.map(|block| net.report_all(&net.backers(block), block, valid(400)).opened);
+    assert_eq!(opened, [vec![blocks[0]], vec![]]);
 }

@@ -53,7 +53,9 @@ proptest! {
         net.skip(skipped.clone());
         let mut counted: BTreeMap<BlockRef, Vec<Evidence>> = BTreeMap::new();
         let mut verdicts = Vec::new();
-        for (step_us, entries) in heights.into_iter().chain([(300 * SECOND, vec![]), (1, vec![])]) {
+        // The first may back a block, whose early objection then opens a dispute.
+        let last = [300 * SECOND, rules.window_us].map(|step_us| (step_us, vec![]));
+        for (step_us, entries) in heights.into_iter().chain(last) {
             let mut restored = Net::cold(rules.clone());
             restored.skipped = skipped.clone();
             let snapshot = postcard::to_stdvec(&net.ledger).unwrap();

@@ -87,6 +87,64 @@ fn only_more_passes_than_liars_can_send_spare_the_opener_and_none_spare_contradi
     }
 }
 
+/// A backed block on which a third is silent and a quarter lacks the data: too many for a margin,
+/// and too few to be more than can lie. Returns the silent.
+fn stranded(net: &mut Net) -> (BlockRef, Vec<ValidatorId>) {
+    let (block, _) = net.backed();
+    let answer = |by| match by % 12 {
+        0..4 => None,
+        4..7 => Some(unable(by, block)),
+        _ => Some(report(by, block, valid(400))),
+    };
+    let answers = Vec::from_iter(net.unreported(block).into_iter().filter_map(answer));
+    assert_eq!(net.log(&answers).verdicts, []);
+    (block, net.unreported(block).into_iter().filter(|by| by % 12 < 4).collect())
+}
+
+#[test]
+fn a_valid_block_whose_data_some_lack_has_its_verdict_within_the_minute() {
+    let mut net = Net::new(900, 3, 30);
+    stranded(&mut net);
+    let verdict = (0..60).find_map(|_| net.wait(1).verdicts.pop());
+    assert_eq!(verdict.expect("no verdict within the minute").reason, Some(Reason::Unavailable));
+}
+
+/// The log cannot tell this from the next test, in which the block is good.
+#[test]
+#[should_panic(expected = "no verdict within the minute")]
+fn known_issue_so_it_has_if_the_silent_answer_other_blocks() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, silent) = stranded(&mut net);
+    for _ in 0..3 {
+        net.wait(19);
+        let other = net.submit();
+        net.log(&passes(&silent, other, pass));
+    }
+    assert!(
+        net.ledger.open_block(block.shard, block.slot).is_none(),
+        "no verdict within the minute"
+    );
+}
+
+/// Here those who claim to lack the data lie, and the silent are honest lanes with a backlog.
+#[test]
+fn a_block_waits_for_silent_validators_that_are_heard_or_have_hinted() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, silent) = stranded(&mut net);
+    for _ in 0..10 {
+        assert_eq!(net.wait(25).verdicts, []);
+        net.greet(silent.clone());
+    }
+    assert_eq!(net.report_all(&silent, block, valid(400)).accepted.len(), 1);
+
+    let mut net = Net::new(4, 1, 2);
+    let (block, _) = net.backed();
+    let (order, cause) = (net.order(block), PassCause::Unsure { estimate_us: 400_000 });
+    let hint = Entry::Pass(signed(Pass { validator: order[2], block, cause }));
+    net.log(&[unable(order[1], block), hint, report(order[3], block, valid(400))]);
+    assert_eq!(net.wait(200).verdicts, []);
+}
+
 #[test]
 fn an_early_objection_that_is_the_last_answer_does_not_refuse_a_block_with_its_vouches() {
     let mut net = Net::new(30, 3, 5);

@@ -88,6 +88,16 @@ fn a_full_bench_raises_an_alarm_and_releases_the_stakeless_last() {
     assert_eq!(back_falsely(&mut net).1, [AlarmKind::BenchFull]);
 }
 
+/// A network that began under an earlier protocol can have such rules.
+#[test]
+fn liars_whom_the_bench_must_let_vouch_open_no_more_disputes() {
+    let mut net = Net::new(12, 6, 3);
+    (0..4).for_each(|liar| object_falsely(&mut net, liar));
+    let states = || (0..4).map(|liar| net.ledger.validator(liar));
+    assert_eq!(states().filter(|liar| liar.may_vouch()).count(), 2);
+    assert!(!(0..4).any(|liar| net.ledger.may_open(liar)));
+}
+
 #[test]
 fn a_validator_is_absent_while_it_is_unheard_and_most_leaders_name_it() {
     let mut net = Net::cold(rules(12, 1, 3));
@@ -107,6 +117,19 @@ fn the_unconfirmed_return_once_as_many_are_slashed_as_can_lie() {
         object_falsely(&mut net, liar);
         assert_eq!(net.benched(opener).is_none(), slashed == 3);
     }
+}
+
+/// Slashing it would take a dispute, which is what the bench denies it.
+#[test]
+#[should_panic(expected = "the second lie cost nothing")]
+fn known_issue_a_false_objection_from_the_bench_is_slashed() {
+    let mut net = Net::new(12, 1, 3);
+    object_falsely(&mut net, 0);
+    let block = net.backed_without(0);
+    net.log_one(report(0, block, timeout()));
+    net.report_all(&net.unreported(block)[1..], block, valid(400));
+    net.wait(35);
+    assert_eq!(net.ledger.validator(0).slashes, 2, "the second lie cost nothing");
 }
 
 /// A backer is benched only by a verdict, and may back any number of blocks before the first.

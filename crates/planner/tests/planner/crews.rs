@@ -66,7 +66,8 @@ fn an_old_dispute_goes_before_the_seats_of_younger_blocks() {
     let block = net.act(quick);
     assert_eq!(net.called(block, Seated).len(), 1);
     net.wait(20);
-    assert!(net.called(block, Seated).len() >= net.net.ledger.rules().quorum());
+    let first = net.called(block, Urgent).len() + net.called(block, Seated).len();
+    assert!(first >= net.net.ledger.rules().quorum());
 }
 
 #[test]

@@ -285,8 +285,10 @@ fn a_third_that_claims_lanes_which_it_lacks_delays_disputes_by_under_half() {
 #[test]
 #[should_panic(expected = "claimed lanes delay later disputes too")]
 fn known_issue_a_third_that_claims_lanes_which_it_lacks_delays_only_the_first_disputes() {
-    let [truth, lie] = ["lanes = 1", "lanes = 1, claimed_lanes = 64"]
-        .map(|third| storm("lanes = 4", third, 70).whole.dispute_wait_s.unwrap());
-    let is_brief = lie.max < truth.max + 7.0 && lie.p50 < 1.25 * truth.p50;
-    assert!(is_brief, "claimed lanes delay later disputes too: {lie:?} against {truth:?}");
+    for seed in 1..=9 {
+        let [truth, lie] = ["lanes = 1", "lanes = 1, claimed_lanes = 64"]
+            .map(|third| seeded_storm(seed, "lanes = 4", third, 70).whole.dispute_wait_s.unwrap());
+        let is_brief = lie.max < truth.max + 7.0 && lie.p50 < 1.25 * truth.p50;
+        assert!(is_brief, "claimed lanes delay later disputes too: {lie:?} against {truth:?}");
+    }
 }

@@ -146,6 +146,19 @@ fn a_liar_may_force_one_rejection_and_no_more_until_it_leaves_the_bench() {
 }
 
 #[test]
+fn an_objection_forces_nothing_while_honest_validators_that_are_up_have_yet_to_report() {
+    let quorum = SMALL.plan.rules().quorum();
+    let with = |reports: usize| {
+        tally(|records| {
+            let verdict = force(records);
+            verdict.reports.sort_by_key(|report| !report.finding.is_objection());
+            verdict.reports.truncate(reports);
+        })
+    };
+    assert_eq!([quorum - 1, quorum, quorum + 1].map(with), [(1, 0, 0), (1, 0, 0), (0, 1, 0)]);
+}
+
+#[test]
 fn an_objection_forces_nothing_if_it_is_slashed_or_honest() {
     assert_eq!(
         tally(|records| dispute(records, Truth::Good).decision = Decision::Reject),
