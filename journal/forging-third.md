@@ -65,3 +65,5 @@ Next to try: ask L5 for about 80 voices unless the rest are absent, and bring ba
 The promise is still statistical: the worst readings that were signed came within a few percent of a slash. A wider `slash_factor` was not measured on this lane. The wild readings fall about 25-fold from 0.6 to 0.5 of the true time, so 2.5 should gain at least as much.
 
 **Test.** `an_upgrade_that_the_probe_misses_does_not_leave_a_stale_bias`. **Cost.** Tests take about 3% of lane time.
+
+The next step is in [leaning-between-camps.md](leaning-between-camps.md).
