@@ -26,8 +26,7 @@ fn a_hot_shard_keeps_its_minute_on_slow_heights() {
 
 /// Half of the producers keep their data from half of the honest, and a third is silent.
 #[test]
-#[should_panic(expected = "the other shards waited over 45 s")]
-fn known_issue_shards_whose_blocks_take_many_runs_do_not_hold_up_the_others() {
+fn shards_whose_blocks_take_many_runs_do_not_hold_up_the_others() {
     const HOSTILE: u16 = 20;
     let text = "seed = 1\nduration = '90s'\ntraffic = { hot_shards = 20, hot_slot = '5s' }\n\
         groups = { silent = { count = 300 }, fed = { count = 300 } }\n\

@@ -128,7 +128,6 @@ fn with_a_third_hunted_down_as_leaders() {
 }
 
 #[test]
-#[should_panic(expected = "over a second for each leader")]
-fn known_issue_with_a_third_of_fewer_hunted_down_as_leaders() {
+fn with_a_third_of_fewer_hunted_down_as_leaders() {
     assert_each_leader_costs_under_a_second(46);
 }

@@ -33,7 +33,9 @@ impl Overlay {
 
     /// Takes such votes from now on, and soon asks for those that have not come.
     pub(super) fn collect(&mut self, topic: Topic, now: Instant) {
-        let next = now + self.repair_pause();
+        // No vote is on its way to a volunteer, and in a hunt each term would pay for the pause.
+        let is_urgent = topic.1 == VoteKind::Nullify && self.timeouts.is_hunt();
+        let next = if is_urgent { now } else { now + self.repair_pause() };
         let until = now + PRODDING_LASTS + self.timeouts.lag() * 4;
         let prodding = &mut self.collections.entry(topic).or_default().prodding;
         prodding.get_or_insert(Prodding { next, until, has_begun: false }).until = until;

@@ -100,12 +100,18 @@ impl Timeouts {
         self.view_began
     }
 
-    fn is_hunt(&self) -> bool {
+    pub fn is_hunt(&self) -> bool {
         (HUNT_FROM_LEADERS..HUNT_UNTIL_LEADERS).contains(&self.dead_leaders)
     }
 
     fn hastened(&self, wait: Duration) -> Duration {
         if self.is_hunt() { wait / HASTE_IN_A_HUNT } else { wait }
+    }
+
+    /// How many of all validators offer, in each round, to collect the votes that end a term. In a
+    /// hunt the next leader, whose job that is, often dies at it.
+    pub fn volunteers(&self) -> u32 {
+        if self.is_hunt() { HASTE_IN_A_HUNT } else { 1 }
     }
 
     pub fn life_shown_every(&self) -> Duration {
