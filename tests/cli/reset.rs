@@ -53,6 +53,7 @@ fn a_key_folder_that_will_not_last_leaves_the_record_to_the_data_folder() {
 }
 
 #[test]
+#[ignore = "needs the right to make a mount namespace; .ci/checks/ramfs runs it"]
 fn a_key_on_ramfs_leaves_the_record_to_the_data_folder() {
     let folder = network();
     let script = format!(
