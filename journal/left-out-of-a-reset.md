@@ -1,6 +1,6 @@
 # A validator that was left out of a reset halts the new history
 
-**Found by** a tester (a model that wrote none of the code), on `35b2179`.
+**Found by** a tester (a model that wrote none of the code), on `35b2179`. **Open,** but for the spinning loop: a fix was built and undone.
 
 **How it showed.** Three of four ran `reset`, and made new verdicts. The fourth came back, and nothing was final again. Some nodes' loops spun, and they reported a hung disk.
 
@@ -15,18 +15,28 @@ The loop spun because the old era's ending was found in conflict at every turn, 
 | Believe nothing ahead but from signers of the node's own last certificate | Of six, two laggards and two that are ahead look the same, and would halt. At first we thought this the most promising |
 | Begin the new history in views above the old | Does nothing for handovers |
 | Mix a count of resets into the link's keys | The one left out could no longer find the fork, nor a wiped node its peers |
-| Count resets, and learn nothing from a lower count (chosen) | We first turned it down, since a wiped node has no count and a repeated command splits the network. One rule answers both |
+| Count resets, and learn nothing from a lower count (built, and undone) | We first turned it down, since a wiped node has no count and a repeated command splits the network. We then thought that one rule answered both |
 
-**Fix.** A conflict that is known already asks for no turn. And `reset` raises a count in the signing record, which goes with every message and letter (`lives.rs`).
+**Fix of the loop.** A conflict that is known already asks for no turn.
+
+**The attempt** (c9dd669). `reset` raised a count in the signing record, which went with every message and letter. The tester's four cases then passed.
 
 - A node takes nothing from a lower count but questions. It listens to a higher one, so the validator that was left out reports the fork as before.
 - A node with no history takes the count of most of its peers, if they are `f + 1`. That serves one that was wiped, and one that was reset alone.
   A wiped node counts only peers that have a certificate, so that two resets and a wipe do not void the history of a fourth.
 - A node whose own history grows, and is up to date, takes its peers' higher count: it has come into the new history.
 
-**Tests.** `crates/node/tests/whole/left_out.rs`, in virtual time, so it would hang if a loop spun. The tests of rival histories now run with and without a reset.
+**Why it was undone.** A second tester found six bugs in it within 20 minutes, on real nodes. Most needed only that the network had once been reset, and two were worse than the halt.
 
-**Cost.** Three bytes on each message after a reset, and none before. Two on each letter, and one in the record. A new history now needs a whole quorum of resets, as the guide always said, where `f + 1` and wiped nodes did.
+| Steps | Effect | Runs |
+|---|---|---|
+| Three of four are wiped and trusted, while the fourth runs 50 to 300 ms away | They ignore it, and replace a verdict that it serves | 3 of 7 |
+| Three of seven are reset, and three wiped | A new history begins without a quorum of resets | 2 of 2 |
+| Two of seven lose their records, and hear each other first | They fix each other at count 0, and a bare quorum halts | 3 of 3 |
+| A folder from before the reset is restored | Its handover goes out under the new count, and all halt | 4 of 4 |
+| A second reset, after two lost their records | No count has `f + 1`, and it never starts | 2 of 2 |
+| Resets one node at a time | Each is undone without a word | 2 of 2 |
 
-**What remains.** The old certificates are still valid, so a liar can bring them in, and so can a validator that was left out and has then lost its record but not its folder.
-A node that is wiped while one that was left out is running may follow that one, and must then be reset. Only a new genesis is free of all that. [`trust` has the same flaw](left-out-of-trust.md).
+Our first objection had been right: the count is one more thing that a node can lose, and nothing proves it. A further attempt should bind the count to the history itself, as a new genesis does with its id.
+
+**Tests.** `known_issue_a_handover_from_before_a_reset_halts_nothing` and `known_issue_a_record_that_was_left_out_of_a_reset_halts_no_one`. [`trust` has the same flaw](left-out-of-trust.md).

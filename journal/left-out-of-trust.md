@@ -9,7 +9,7 @@ Without a handover, a node that had not yet settled the first new verdict instal
 
 | Option, none built | Why not, or why |
 |---|---|
-| Let `trust` raise the count of resets | Trusted nodes would be deaf to the very node that could still save the history, and to the rest of their own quorum |
+| Let `trust` raise a count of resets, like the one that was undone | Trusted nodes would be deaf to the very node that could still save the history, and to the rest of their own quorum |
 | Raise it once the trusted history has grown | Most often nothing was lost. A laggard that comes back then has a lower count, and cannot make up a quorum until it has followed one without it |
 | Refuse a handover that bears the node's own signature in a view that it has not reached | Up to `f` of the new quorum did not sign it, and follow it |
 | The second, but take votes and empty answers from a lower count, and refuse only certificates | The most promising. All of the quorum must raise their counts together though only one may be trusted, and no liar must be able to make some of them do so |

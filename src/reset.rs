@@ -62,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     // The record goes last: without it, an interrupted reset would leave a node that may misvote.
     let (data, path, network) = (config.data.display(), path.display(), genesis.id());
-    lattice_node::reset(Arc::new(record), network, me)?;
+    lattice_node::begin_log(Arc::new(record), network, me)?;
     writeln!(
         io::stdout(),
         "This validator has forgotten the history of network {network}: {data} is empty, and {path} holds no vote."

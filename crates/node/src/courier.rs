@@ -9,7 +9,6 @@ mod gossip;
 
 use crate::{
     budget::Budget,
-    lives::{Life, Lives},
     timers::{CALLS_APART, FORGER_IGNORED_FOR, HANDOVERS_AWAITED_FOR},
 };
 use gossip::Gossip;
@@ -45,7 +44,6 @@ struct Letter {
     from: Caller,
     /// The latest that the sender knows.
     era: u64,
-    life: Life,
     token: Token,
     content: Content,
 }
@@ -123,8 +121,6 @@ pub struct Courier {
     succession: StoredSuccession,
     /// How often damage to it was found.
     pub repairs: u64,
-    /// They are kept here, since a peer in another era can tell its own only by letter.
-    pub lives: Lives,
     unchecked: Option<Unchecked>,
     /// It follows the unchecked ones. While there are none, it is true.
     partial: Option<Partial>,
@@ -149,7 +145,6 @@ impl Courier {
         Self {
             me,
             repairs: succession.known().is_cut_short.into(),
-            lives: Lives::unknown(succession.current().rules()),
             succession,
             unchecked,
             partial,
@@ -265,15 +260,12 @@ impl Courier {
     /// Takes any bytes.
     pub fn receive(&mut self, datagram: &[u8], now: Instant, socket: &mut dyn Socket) {
         let Some((peer, is_sealed, letter)) = self.open(datagram) else { return };
-        let Letter { era, life, token, content, .. } = letter;
+        let Letter { era, token, content, .. } = letter;
         let is_supplier = self.unchecked.as_ref().is_some_and(|run| run.from == peer.seat);
         if !(is_supplier && matches!(content, Content::Parts { .. })) {
             self.check(now);
         }
         let (to, own_era) = ((&peer, token), self.era());
-        if is_sealed && peer.newcomer.is_none() {
-            self.lives.note(peer.seat, life);
-        }
         if is_sealed && era > own_era && peer.newcomer.is_none() {
             self.ahead.insert(peer.seat, token);
         }
@@ -294,12 +286,8 @@ impl Courier {
             Content::Call { .. } => self.send_call(to, 0, socket),
             // No one learns from a newcomer, whose forgeries would be held against its seat.
             Content::Parts { .. } if peer.newcomer.is_some() => {}
-            Content::Parts { .. } if !self.lives.admits_handovers(life) => {}
             Content::Parts { parts, ends_burst } => {
                 let is_news = self.take((peer.seat, era), parts, now);
-                if is_news {
-                    self.lives.note_handover(life);
-                }
                 // Before the check, so that the next burst is on its way meanwhile.
                 if let Some(doublings) = ends_burst.filter(|_| is_news && era > self.next_era()) {
                     self.send_call(to, doublings.saturating_add(1), socket);
@@ -400,7 +388,6 @@ impl Courier {
         let letter = encoded(&Letter {
             from: self.me,
             era: self.next_era(),
-            life: self.lives.ours(),
             token: self.token_for(peer),
             content,
         });

@@ -2,7 +2,7 @@
 
 mod claims;
 
-pub use claims::{begin_log, begin_record, reset, trust};
+pub use claims::{begin_log, begin_record, trust};
 
 use crate::{
     Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles,
@@ -21,9 +21,6 @@ const ASKS_FIRST: &str = "the node votes once its peers have said how far the ne
 pub struct Memory {
     journal: Journal,
     signing: SigningStore,
-    /// As the signing record has them.
-    saved: (SigningRecord, Claim),
-    life: u32,
     /// The last finalization that clients were shown, which the journal gets only with its next sync.
     note: Note,
     /// The height of the snapshot that the journal starts with.
@@ -105,8 +102,6 @@ impl Memory {
         let mut memory = Self {
             journal,
             signing,
-            saved: <_>::default(),
-            life: claims::life(&found)?,
             note,
             journal_height: chain.snapshot_height(),
             unsynced_view: None,
@@ -168,19 +163,6 @@ impl Memory {
         Ok(self.journal.restart(records)?)
     }
 
-    /// How many resets came before this node's history.
-    pub fn life(&self) -> u32 {
-        self.life
-    }
-
-    pub fn keep_life(&mut self, life: u32) -> Result<(), NodeError> {
-        if std::mem::replace(&mut self.life, life) == life {
-            return Ok(());
-        }
-        let (record, claim) = self.saved.clone();
-        self.save(&record, claim)
-    }
-
     pub fn recent_sync(&self) -> Duration {
         self.recent_sync
     }
@@ -192,8 +174,7 @@ impl Memory {
     }
 
     fn save(&mut self, record: &SigningRecord, claim: Claim) -> Result<(), NodeError> {
-        self.saved = (record.clone(), claim);
-        self.timed(|memory| memory.signing.save(claims::encode(record, claim, memory.life)))
+        self.timed(|memory| memory.signing.save(claims::encode(record, claim)))
     }
 
     fn timed(

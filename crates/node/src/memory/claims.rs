@@ -6,33 +6,23 @@ use lattice_protocol::{Digest, ValidatorId};
 use lattice_store::{Found, SigningDisk, SigningStore};
 use std::sync::Arc;
 
-pub fn encode(record: &SigningRecord, claim: Claim, life: u32) -> Vec<u8> {
-    postcard::to_stdvec(&(record, claim, life)).expect("a signing record is plain data")
+pub fn encode(record: &SigningRecord, claim: Claim) -> Vec<u8> {
+    postcard::to_stdvec(&(record, claim)).expect("a signing record is plain data")
 }
 
-fn read(found: &Found) -> Result<(SigningRecord, Claim, u32), NodeError> {
+pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
     let (Found::Record(bytes) | Found::Unproven(bytes) | Found::Doubtful(bytes)) = found else {
         return Ok(<_>::default());
     };
     let (record, rest) = postcard::take_from_bytes(bytes)?;
-    // Up to release 0.3.0 nothing followed.
-    let (claim, rest) =
-        if rest.is_empty() { (Claim::Own, rest) } else { postcard::take_from_bytes(rest)? };
-    Ok((record, claim, if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? }))
-}
-
-pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
-    let (record, saved, _) = read(found)?;
+    // Up to release 0.3.0 no claim followed.
+    let saved = if rest.is_empty() { Claim::Own } else { postcard::from_bytes(rest)? };
     let claim = match found {
         Found::Record(_) => saved,
         Found::Unproven(_) => Claim::Inherited,
         _ => Claim::Lost,
     };
     Ok((record, claim))
-}
-
-pub fn life(found: &Found) -> Result<u32, NodeError> {
-    Ok(read(found)?.2)
 }
 
 /// Makes a stopped node's record count as intact, on its operator's word.
@@ -42,8 +32,7 @@ pub fn trust(
     me: ValidatorId,
 ) -> Result<(), NodeError> {
     let (mut store, found) = SigningStore::open(signing, network, me)?;
-    let (record, _, life) = read(&found)?;
-    Ok(store.save_for_node(encode(&record, Claim::Trusted, life))?)
+    Ok(store.save_for_node(encode(&decode(&found)?.0, Claim::Trusted))?)
 }
 
 /// Empties a stopped node's record, and lets it begin the log without hearing from all. It is in
@@ -54,20 +43,7 @@ pub fn begin_log(
     me: ValidatorId,
 ) -> Result<(), NodeError> {
     let (mut store, _) = SigningStore::open(signing, network, me)?;
-    Ok(store.save_for_node(encode(&SigningRecord::default(), Claim::First, 0))?)
-}
-
-/// The same, and the node then learns nothing from peers that are still in the history that it had.
-pub fn reset(
-    signing: Arc<dyn SigningDisk>,
-    network: &Digest,
-    me: ValidatorId,
-) -> Result<(), NodeError> {
-    let (mut store, found) = SigningStore::open(signing, network, me)?;
-    let (_, claim, life) = read(&found)?;
-    let is_repeated = claim == Claim::First && life > 0;
-    let life = if is_repeated { life } else { life.saturating_add(1) };
-    Ok(store.save_for_node(encode(&SigningRecord::default(), Claim::First, life))?)
+    Ok(store.save_for_node(encode(&SigningRecord::default(), Claim::First))?)
 }
 
 /// For a key that is known never to have had a seat.
@@ -77,8 +53,7 @@ pub fn begin_record(
     me: ValidatorId,
 ) -> Result<(), NodeError> {
     let (mut store, found) = SigningStore::open(signing, network, me)?;
-    let (record, _, life) = read(&found)?;
-    Ok(store.save(encode(&record, Claim::Own, life))?)
+    Ok(store.save(encode(&decode(&found)?.0, Claim::Own))?)
 }
 
 #[cfg(test)]
@@ -89,11 +64,11 @@ mod tests {
     #[test]
     fn a_copy_stays_in_doubt_through_saves_and_restarts_until_it_is_trusted() {
         let (disk, network) = (Arc::<MemorySigningDisk>::default(), Digest::default());
-        let copy = Found::Doubtful(encode(&SigningRecord { voted: 7, lock: None }, Claim::Own, 0));
+        let copy = Found::Doubtful(encode(&SigningRecord { voted: 7, lock: None }, Claim::Own));
         let reopen = || SigningStore::open(disk.clone(), &network, 0).unwrap();
         let mut kept = decode(&copy).unwrap();
         for _ in 0..2 {
-            reopen().0.save(encode(&kept.0, kept.1, 0)).unwrap();
+            reopen().0.save(encode(&kept.0, kept.1)).unwrap();
             kept = decode(&reopen().1).unwrap();
             assert_eq!((kept.0.voted, kept.1), (7, Claim::Lost));
         }

@@ -22,7 +22,6 @@ use crate::{
     fork::ForkWatch,
     handle::Request,
     horizon::Inquiry,
-    lives::{Life, Lives},
     log_time::Uptime,
     memory::{Memory, Recovered},
     petitions::Waiting,
@@ -33,9 +32,7 @@ use crate::{
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
-use lattice_ordering::{
-    Action, Claim, Delays, Link, Overlay, Progress, Quorum, Socket, TERM_VIEWS,
-};
+use lattice_ordering::{Action, Delays, Link, Overlay, Progress, Quorum, Socket, TERM_VIEWS};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
 use network::{Network, Standing};
@@ -116,7 +113,6 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     }
     let standstill = Standstill::new(forgotten, now);
     let committee = succession.current().clone();
-    let life = Life { number: memory.life(), has_begun: record.lock.is_some() };
     let record = (record, claim);
     let mut overlay =
         Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
@@ -126,8 +122,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let ledger = chain.settled().ledger.clone();
     let (handle, requests) = Handle::new(succession.clone(), me, archive.clone(), ledger);
 
-    let mut courier = Courier::new(Caller::Seat(me), succession, rng.random(), now);
-    courier.lives = Lives::new(life, claim == Claim::First, committee.rules());
+    let courier = Courier::new(Caller::Seat(me), succession, rng.random(), now);
     let inquiry = Inquiry::new(me, rng.random(), now);
 
     let mut node = Node {
@@ -251,11 +246,7 @@ impl Node {
     }
 
     fn advance(&mut self) -> Result<(), NodeError> {
-        let settled = self.chain.settled().header.height;
         let final_gap = self.settle()?;
-        if self.chain.settled().header.height > settled && self.is_ready() {
-            self.network.courier.lives.note_progress();
-        }
         self.seed_tickets();
         let vote_gap = self.vote()?;
         self.perform_actions()?;
@@ -315,7 +306,6 @@ impl Node {
     }
 
     fn perform_actions(&mut self) -> Result<(), NodeError> {
-        self.memory.keep_life(self.network.courier.lives.ours().number)?;
         for action in self.overlay.take_actions() {
             let now = Instant::now();
             match action {
@@ -330,7 +320,6 @@ impl Node {
                     if self.overlay.leader(ballot.view).is_some() {
                         self.uptime.note_quorum(self.overlay.allowance(), now);
                     }
-                    self.network.courier.lives.note_certificate();
                     self.memory.append(&Record::Quorum(quorum));
                     self.may_advance = true;
                 }

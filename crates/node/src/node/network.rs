@@ -3,7 +3,6 @@
 use crate::{
     Message, Tap,
     courier::Courier,
-    lives::Life,
     reception::{MOST_NOTES, Note},
 };
 use lattice_ledger::Ledger;
@@ -38,7 +37,7 @@ pub struct Network {
     socket: Box<dyn Socket>,
     tap: Option<Box<dyn Tap>>,
     /// Emptied after each read of the socket.
-    inbox: VecDeque<(ValidatorId, Life, Message)>,
+    inbox: VecDeque<(ValidatorId, Message)>,
     /// From new operators.
     notes: Vec<Note>,
     pub peers_shunned: u64,
@@ -69,14 +68,13 @@ impl Network {
             Some(tap) => tap.outbound(to, message),
             None => vec![(to, message)],
         };
-        let life = self.courier.lives.ours();
         for (mut to, message) in sends {
             let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
             if !to.is_empty() {
-                self.link.send(&to, life.wrap(&message), self.socket.as_mut());
+                self.link.send(&to, message.encode(), self.socket.as_mut());
             }
             if is_for_me {
-                self.inbox.push_back((self.me, life, message));
+                self.inbox.push_back((self.me, message));
             }
         }
     }
@@ -131,7 +129,7 @@ impl Network {
     /// Answers each message with only a comparison of eras. A node without its seat's key keeps its
     /// old link, whose datagrams still open, and may be the only one that has the handover.
     pub fn call_senders(&mut self, now: Instant) {
-        for (sender, ..) in self.inbox.drain(..) {
+        for (sender, _) in self.inbox.drain(..) {
             self.courier.call(sender, now, self.socket.as_mut());
         }
     }
@@ -164,8 +162,8 @@ impl Network {
             } else if let Some((from, bytes)) =
                 self.link.receive(&datagram, now, self.socket.as_mut())
             {
-                match Life::unwrap(&bytes) {
-                    Ok((life, message)) => self.inbox.push_back((from, life, message)),
+                match Message::decode(&bytes) {
+                    Ok(message) => self.inbox.push_back((from, message)),
                     Err(_) => self.shun(from, "sent a malformed message", now),
                 }
             }
@@ -175,13 +173,7 @@ impl Network {
 
     pub fn next_message(&mut self) -> Option<(ValidatorId, Message)> {
         loop {
-            let (from, life, message) = self.inbox.pop_front()?;
-            if from != self.me {
-                self.courier.lives.note(from, life);
-            }
-            if !self.courier.lives.admits(life, &message) {
-                continue;
-            }
+            let (from, message) = self.inbox.pop_front()?;
             let passed = match &mut self.tap {
                 Some(tap) => tap.inbound(from, message),
                 None => Some(message),

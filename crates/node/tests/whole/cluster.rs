@@ -146,7 +146,7 @@ impl Cluster {
         let (socket, (lane, outputs)) = (Box::new(self.plug_in(node)), mpsc::channel(256));
         self.starts += 1;
         let machine = &mut self.machines[node];
-        // As in a test network, so that some may begin the log without the rest.
+        // As `reset` leaves it, so that some may begin the log without the rest.
         if machine.newcomer.is_none() && machine.signing.read().unwrap().is_empty() {
             begin_log(machine.signing.clone(), self.committee.id(), node as ValidatorId).unwrap();
         }
@@ -167,19 +167,6 @@ impl Cluster {
         })
         .unwrap();
         machine.process = Some((handle, tokio::spawn(running.run())));
-    }
-
-    /// As the command does.
-    pub fn reset(&mut self, node: usize) {
-        self.machines[node].disk = <_>::default();
-        let signing = self.machines[node].signing.clone();
-        lattice_node::reset(signing, self.committee.id(), node as ValidatorId).unwrap();
-    }
-
-    /// Its next start finds nothing, and no one has told it to begin the log.
-    pub fn wipe(&mut self, node: usize) {
-        let newcomer = Some(Secret::test_validator(0, node as ValidatorId));
-        self.machines[node] = Machine { newcomer, ..Machine::default() };
     }
 
     pub fn trust(&self, node: usize) {

@@ -29,7 +29,7 @@ impl Cluster {
         cluster
     }
 
-    pub fn era(&self, node: usize) -> u64 {
+    fn era(&self, node: usize) -> u64 {
         self.node(node).succession().current().era()
     }
 
@@ -49,7 +49,7 @@ impl Cluster {
         id
     }
 
-    pub async fn pass_motion(&self, changes: Vec<Change>) {
+    async fn pass_motion(&self, changes: Vec<Change>) {
         let motion = self.propose(0, changes).await;
         for validator in 1..3 {
             let approval =
