@@ -3,7 +3,7 @@
 use anyhow::Context;
 use lattice_api::{
     client::{Client, ClientError},
-    wire::{ErrorCode, ProvedVerdict},
+    wire::{ErrorCode, ProvedVerdict, VerdictPage},
 };
 use lattice_ledger::INITIAL_STAKE;
 use lattice_protocol::{
@@ -139,27 +139,39 @@ impl Follower {
 
     async fn fetch(&mut self, node: &Client) -> Result<Vec<ProvedVerdict>, ClientError> {
         // With the last that was applied, which shows that this is still the same history.
-        let next = self.books.next - u64::from(self.books.last.is_some());
+        let next = self.books.next;
+        let mut page = self.fetch_from(node, next - u64::from(self.books.last.is_some())).await?;
+        // A large dispute can fill a page by itself.
+        if page.next == next && page.total > next {
+            page.verdicts.extend(self.fetch_from(node, next).await?.verdicts);
+        }
+        Ok(page.verdicts)
+    }
+
+    async fn fetch_from(
+        &mut self,
+        node: &Client,
+        from: u64,
+    ) -> Result<VerdictPage<ProvedVerdict>, ClientError> {
         let ask =
-            |known: &Succession| node.proved_verdicts_beyond(known.handovers().len(), next, PAGE);
-        let page = match ask(&self.succession).await {
+            |known: &Succession| node.proved_verdicts_beyond(known.handovers().len(), from, PAGE);
+        match ask(&self.succession).await {
             Err(error) if error.code() == Some(ErrorCode::TooLarge) => {
                 node.follow(&mut self.succession).await?;
                 ask(&self.succession).await
             }
             page => page,
-        };
-        Ok(page?.verdicts)
+        }
     }
 
     fn take(&mut self, mut page: Vec<ProvedVerdict>) -> anyhow::Result<Vec<Verdict>> {
-        page.retain(|ProvedVerdict { verdict, .. }| Some(verdict.leaf()) != self.books.last);
         if page.is_empty() {
             return Ok(Vec::new());
         }
         let (mut books, mut taken) = (self.books.clone(), Vec::new());
         page.iter().try_for_each(|proved| self.succession.extend(&proved.proof.handovers))?;
         books.follow(self.succession.handovers());
+        page.retain(|ProvedVerdict { verdict, .. }| Some(verdict.leaf()) != self.books.last);
         for ProvedVerdict { verdict, proof } in page {
             self.succession.verify(&proof, &verdict)?;
             // Retired keys may have made it. A node that is only behind will soon have a later proof.
@@ -282,6 +294,16 @@ mod tests {
         fs::remove_file(handovers_path(&follower.books_path)).unwrap();
         let renamed = Genesis { name: "other".into(), ..read(&vectors["genesis"]) };
         assert!(Follower::open(renamed, follower.books_path).is_err());
+    }
+
+    #[test]
+    fn handovers_are_taken_from_the_proof_of_a_verdict_that_is_booked_already() {
+        let (folder, vectors) = (TempDir::new().unwrap(), vectors());
+        let mut follower = follower(&folder);
+        let booked: ProvedVerdict = read(&vectors["verdict_of_era_2"]);
+        (follower.books.next, follower.books.last) = (6, Some(booked.verdict.leaf()));
+        assert_eq!(follower.take(vec![booked]).unwrap(), []);
+        assert_eq!(follower.succession.current().era(), 2);
     }
 
     #[test]
