@@ -46,15 +46,30 @@ One seed each, at 900 validators. Cells are good blocks rejected; longest wait; 
 | Renewals, and an urgent crew in a window's last 18 s | 10; 223 s; 65 s | 0; 56 s; 21 s (42) |
 | Everyone in place of that crew; margins only where the sample is against the block; a discredited block loses its renewals | 0; 218 s; 29 s | 0; **86 s**; 76 s (10) |
 | A block that looks bad gets only its margin in those 18 s | 0; 224 s; 33 s | 0; 50 s; 22 s (10) |
-| **And bad blocks renew no others** | RES1 | RES2 |
+| **And bad blocks renew no others** | 0; 212 s; 31 s | 0; 42 s; 4 s (31) |
 
 - The ten that were still rejected were the oldest, which nothing renews. Their crews were picked by forecast, and silent liars who had not yet been found out held the places of the slowest honest lanes.
 - Asking for a margin against a good block walks through everyone, ahead of undisputed blocks. That was the 65 s.
 - Taking the shortest disputes first saved the most blocks when some had to be lost. It is deleted, since renewals count on the oldest going first.
 
+## Other runs
+
+- Lanes eight times too slow, 34 validators: no good block rejected on 48 seeds, where there were 3.
+- The tester's 34 nodes on 7 shared cores: none of 47 rejected, in one run. One dispute took 82 s.
+- 200 validators of which 197 check every block, 40 shards and a silent objecting third: 3 good blocks rejected on 4 seeds before, and none now. They are minutes late either way, since each lane has about four times the work that it can do.
+  With 8 shards they keep their minute. So a high `checkers` is a matter of load, which the rules do not fix, and we refuse no value of it.
+
+## Slow heights
+
+A wait for a slash went on until the block was 40 s old, and on heights of 4 s the verdict was then served after its minute. Such waits now end once six more heights would use the minute up, going by the shorter of the last two.
+Liars whose dispute opens late on such a log are more often only benched. The test is `on_slow_heights_a_wait_for_a_slash_leaves_the_block_six_of_them`.
+The fault seed `a_silent_third_and_lying_backers_on_slow_heights` is in time now, but it already was before this rule, by a change of its trace.
+
+Keeping early objections made another seed late: its dispute opened with a quorum at an age of 27 s, and waited two heights for the dead as if they were idle. With a quorum's answers in, all have been asked, so that wait no longer applies.
+
 ## Cost
 
-- The blocks that such a third disputes are late, by up to 165 s: `known_issue_the_blocks_that_such_a_third_disputes_keep_their_minute`. This is inside the stated envelope.
+- The blocks that such a third disputes are late, by up to about 160 s: `known_issue_the_blocks_that_such_a_third_disputes_keep_their_minute`. This is inside the stated envelope.
 - With fewer than `q` validators reporting, a dispute about a block that may be good has its whole window. If it opens after the block is 20 s old, its verdict is late.
 - It is a change of the ledger, in protocol 4.
 

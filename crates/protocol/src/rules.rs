@@ -7,8 +7,9 @@ use utoipa::ToSchema;
 pub const BLOCK_LIFE_US: u64 = 50_000_000;
 /// The longest height at which the promises hold beside faults.
 const SLOW_HEIGHT_US: u64 = 2_000_000;
-/// Below it, simulated noisy machines are slashed.
-const LEAST_SLASH_FACTOR: Factor = Factor(1600);
+/// Below it, simulated noisy machines are slashed in a small network.
+const LEAST_SLASH_FACTOR: Factor = Factor(2000);
+const LEAST_SLASH_FACTOR_V3: Factor = Factor(1600);
 /// A tick of the coarsest scheduler.
 const LEAST_FLOOR_US: u64 = 10_000;
 
@@ -143,6 +144,10 @@ impl Rules {
     /// Whether the promises can hold under these rules, as a new network's and a motion's must
     /// (`journal/safe-rules.md`).
     pub fn validate(&self) -> Result<(), RulesError> {
+        first_unmet(&[(
+            self.slash_factor >= LEAST_SLASH_FACTOR,
+            "slash_factor must be at least 2, or the scatter of honest machines gets them slashed",
+        )])?;
         self.validate_v3()?;
         first_unmet(&[
             (
@@ -182,7 +187,7 @@ impl Rules {
                 "window must be at least 2.25 × depth + 4 s, or slow machines cannot report in time and any objection rejects a good block",
             ),
             (
-                self.slash_factor >= LEAST_SLASH_FACTOR,
+                self.slash_factor >= LEAST_SLASH_FACTOR_V3,
                 "slash_factor must be at least 1.6, or the scatter of honest machines gets them slashed",
             ),
             (

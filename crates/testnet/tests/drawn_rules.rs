@@ -82,3 +82,25 @@ fn every_lying_backer_is_punished_under_any_rules() {
         assert!(!is_free, "lying backers went free with everyone up, under {rules:?}");
     }
 }
+
+/// At 1.6 this slashes an honest validator on one seed in 2,000, and at 1.8 on one in 10,000.
+#[test]
+fn the_least_slash_factor_spares_four_noisy_validators() {
+    let text = "duration = '3m'
+        network = { validators = 4, shards = 2, backers = 1, checkers = 1 }
+        hardware.jitter = 0.12
+        traffic = { work = '500ms', workload = 'memory' }
+        groups.o = { count = 1 }
+        event = [
+            { at = '10s', kind = 'false-timeouts', group = 'o', per_minute = 5 },
+            { at = '10s', kind = 'misreport', group = 'o', factor = 0.7 },
+        ]";
+    let scenario = Scenario::parse(text).unwrap();
+    let with = |it| Rules { slash_factor: Factor::from_thousandths(it), ..scenario.rules.clone() };
+    let rules = (1001..).map(with).find(|rules| rules.validate().is_ok()).unwrap();
+    for seed in 1..=2000 {
+        let scenario = Scenario { seed, rules: rules.clone(), ..scenario.clone() };
+        let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));
+        assert!(summary.promises_held, "{rules:?} {summary}");
+    }
+}
