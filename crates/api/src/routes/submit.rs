@@ -94,9 +94,12 @@ async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> An
     if let Err(refusal) = authenticate(&history, &entry) {
         // A replaced key gets nothing more counted, but hears what became of its report.
         let standing = standing.unwrap_or_else(|| history.ledger().standing(&entry));
-        return match life_of(&history, report.block)?.filter(|_| is_over(standing)) {
+        let open = history.ledger().open_block(report.block.shard, report.block.slot);
+        // An objection that the ledger keeps for the backing has yet to count, under any key.
+        let is_held = open.is_some_and(|open| open.holds(&signed));
+        return match life_of(&history, report.block)?.filter(|_| is_held || is_over(standing)) {
             Some(life_us) if history.is_by_a_holder(report.validator, &signed, &life_us)? => {
-                receipt(report.block, Some(standing))
+                receipt(report.block, (!is_held).then_some(standing))
             }
             _ => Err(refusal),
         };

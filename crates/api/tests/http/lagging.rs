@@ -174,6 +174,32 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
 }
 
 #[tokio::test]
+async fn an_objection_that_is_kept_for_the_backing_is_pending_after_its_key_has_been_replaced() {
+    let network = Network::ready().await;
+    let block = network.open(1).await;
+    let objection = network.report(3, block, reading(Finding::Timeout, 12_000));
+    let send = async |report| {
+        let receipt = network.client(0).submit_report(report).await;
+        receipt.map(|receipt| receipt.status).map_err(code)
+    };
+    let is_held = || {
+        let settled = network.members[0].handle.settled();
+        settled.ledger.open_block(block.shard, block.slot).unwrap().holds(&objection)
+    };
+    while !is_held() {
+        assert_eq!(send(&objection).await, Ok(Outcome::Pending));
+    }
+    let identity = Secret::test_newcomer(SEED, 3).identity();
+    let (_, rotation) = motion(&network, 3, 0, Change::Keys { validator: 3, identity });
+    petition(&network, &rotation).await.unwrap();
+    await_all_in_force(&network).await;
+    assert_eq!(send(&objection).await, Ok(Outcome::Pending));
+    let other = network.report(3, block, reading(Finding::Invalid, 300));
+    let other = last_word(async || Ok(network.client(0).submit_report(&other).await?.status));
+    assert_eq!(other.await, Err(Some(ErrorCode::BadSignature)));
+}
+
+#[tokio::test]
 async fn a_stream_ends_when_its_node_loses_its_seat() {
     let network = Network::ready().await;
     let block = network.open(1).await;
