@@ -1,11 +1,14 @@
 """Holds the example, which shares no code with the node, to the published vectors."""
 
 import copy
+import io
 import json
 import tempfile
 import unittest
+from email.message import Message
 from pathlib import Path
 from unittest import mock
+from urllib.error import HTTPError
 
 import client
 
@@ -93,8 +96,10 @@ class VectorTest(unittest.TestCase):
                     client.verify(VECTORS["genesis"], forged, era)
 
     def test_a_node_that_is_away_is_asked_again(self) -> None:
-        with mock.patch("urllib.request.urlopen", side_effect=ConnectionResetError("restarting")):
-            self.assertIsNone(client.request("http://node.invalid/v1/status"))
+        proxied = HTTPError("", 502, "Bad Gateway", Message(), io.BytesIO(b"<html>"))
+        for failure in (ConnectionResetError("restarting"), proxied):
+            with mock.patch("urllib.request.urlopen", side_effect=failure):
+                self.assertIsNone(client.request("http://node.invalid/v1/status"))
 
     def test_a_node_that_is_an_era_behind_is_waited_for(self) -> None:
         answers = [{"status": "repeat"}, VECTORS["verdict"], VECTORS["verdict_of_era_2"]]

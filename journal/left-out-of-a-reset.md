@@ -26,7 +26,7 @@ The loop spun because the old era's ending was found in conflict at every turn, 
   A wiped node counts only peers that have a certificate, so that two resets and a wipe do not void the history of a fourth.
 - A node whose own history grows, and is up to date, takes its peers' higher count: it has come into the new history.
 
-**Why it was undone.** A second tester found six bugs in it within 20 minutes, on real nodes. Most needed only that the network had once been reset, and two were worse than the halt.
+**Why it was undone.** A second tester found six bugs in it within 20 minutes, on real nodes. Most needed only that the network had once been reset, and the first was worse than the halt. The second is there without it too.
 
 | Steps | Effect | Runs |
 |---|---|---|
@@ -39,4 +39,4 @@ The loop spun because the old era's ending was found in conflict at every turn, 
 
 Our first objection had been right: the count is one more thing that a node can lose, and nothing proves it. A further attempt should bind the count to the history itself, as a new genesis does with its id.
 
-**Tests.** `known_issue_a_handover_from_before_a_reset_halts_nothing` and `known_issue_a_record_that_was_left_out_of_a_reset_halts_no_one`. [`trust` has the same flaw](left-out-of-trust.md).
+**Tests.** `known_issue_a_handover_from_before_a_reset_halts_nothing` and `known_issue_a_record_that_was_left_out_of_a_reset_halts_no_one`. `known_issue_a_new_history_needs_a_whole_quorum_of_resets` shows the second row. [`trust` has the same flaw](left-out-of-trust.md).

@@ -21,6 +21,8 @@ const LOOK: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the executor {cause}: {detail}")]
 pub struct Death {
+    /// Whether it hung by computing. That says something of the block, and a sleep does not.
+    pub has_computed: bool,
     pub cause: Cause,
     pub detail: String,
 }
@@ -54,7 +56,7 @@ impl Process {
         loop {
             match self.line.receive::<Answer>() {
                 Ok((Reply::Panicked(detail), _)) => {
-                    return Err(Death { cause: Cause::Panic, detail });
+                    return Err(Death { cause: Cause::Panic, has_computed: false, detail });
                 }
                 Ok((reply, cpu_ns)) => {
                     self.cpu_ns = cpu_ns;
@@ -74,10 +76,10 @@ impl Process {
             if let Some((how, _)) = spent.into_iter().find(|&(_, time)| time > limit) {
                 if procfs::is_stopped(pid) {
                     let detail = format!("its worker was stopped for over {limit:.1?}");
-                    return Err(Death { cause: Cause::Abort, detail });
+                    return Err(Death { cause: Cause::Abort, has_computed: false, detail });
                 }
                 let detail = format!("one call {how} for over {limit:.1?}");
-                return Err(Death { cause: Cause::Hang, detail });
+                return Err(Death { cause: Cause::Hang, detail, has_computed: computed > limit });
             }
         }
     }
@@ -88,7 +90,11 @@ impl Process {
 
     fn autopsy(&mut self) -> Death {
         let ended = self.end();
-        Death { cause: Cause::Abort, detail: format!("its worker ended with {ended}") }
+        Death {
+            cause: Cause::Abort,
+            has_computed: false,
+            detail: format!("its worker ended with {ended}"),
+        }
     }
 
     /// A worker that is already dying keeps its own exit status.

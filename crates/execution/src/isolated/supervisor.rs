@@ -187,7 +187,7 @@ impl Supervisor {
             // The threads may have been the executor's own, so this gets a second try.
             Err(Death { cause: Cause::Hang, .. }) if matches!(request, Request::Settle) => {
                 let detail = format!("its threads worked on for over {limit:.1?}");
-                Err(self.bury(&Death { cause: Cause::Abort, detail }, about))
+                Err(self.bury(&Death { cause: Cause::Abort, has_computed: false, detail }, about))
             }
             Err(death) => Err(self.bury(&death, about)),
         }
@@ -209,7 +209,9 @@ impl Supervisor {
         let BlockRef { shard, slot, .. } = block;
         self.last_crash = Some((Crash { shard, slot, cause }, Instant::now()));
         let was_alone = lost.iter().all(|&other| other == run);
-        if let Some(fatal) = self.suspects.note_death(block, cause, was_alone, has_long_calls) {
+        if let Some(fatal) =
+            self.suspects.note_death(block, cause, was_alone, has_long_calls && death.has_computed)
+        {
             tracing::error!(shard, slot, detail, "the executor {cause}; giving up on the block");
             return fatal.into();
         }

@@ -29,12 +29,12 @@ impl Suspects {
         block: BlockRef,
         cause: Cause,
         was_alone: bool,
-        was_call_long: bool,
+        was_too_much_work: bool,
     ) -> Option<Fatal> {
         let has_hung = cause == Cause::Hang || self.has_hung(block);
         let deaths = self.take(block).map_or(1, |suspect| suspect.deaths.saturating_add(1));
         let is_to_blame = match cause {
-            Cause::Hang => !was_call_long,
+            Cause::Hang => !was_too_much_work,
             Cause::Panic | Cause::Abort => deaths >= if was_alone { 2 } else { MOST_DEATHS },
         };
         let finding = is_to_blame.then_some(Fatal(cause));

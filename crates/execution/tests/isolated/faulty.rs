@@ -33,10 +33,12 @@ pub const LOADS_IN_THE_BACKGROUND: u8 = 15;
 pub const ASKS_FOR_MEMORY: u8 = 16;
 /// `begin` starts a thread that never ends, and that the kernel accounts for at every moment.
 pub const LEAVES_A_THREAD_AT_WORK: u8 = 17;
-/// Its first `FREE_UNITS` cost nothing, and each further one 10 µs.
+/// Its first `FREE_UNITS` cost nothing, and each further one 1 ms.
 pub const OPENS_CHEAPLY: u8 = 18;
 /// Its first 4,096 units take 2 µs each. After them, a call of over 100 units does not end.
 pub const TURNS_DEAR: u8 = 19;
+/// Its units cost nothing, and after `FREE_UNITS` it sleeps as on a stalled disk.
+pub const STALLS: u8 = 20;
 
 pub const FREE_UNITS: u64 = 1 << 22;
 pub const RESULT: HexBytes<32> = HexBytes([7; 32]);
@@ -62,6 +64,11 @@ impl Drop for Run {
 fn recurse(depth: u64) -> u64 {
     let frame = black_box([depth; 64]);
     if frame[0] == u64::MAX { 0 } else { recurse(depth + 1) + black_box(frame)[1] }
+}
+
+fn compute(time: Duration) {
+    let until = thread_cpu_time() + time;
+    while thread_cpu_time() < until {}
 }
 
 pub fn burn() {
@@ -112,13 +119,12 @@ impl Executor for Faulty {
                 thread::sleep(Duration::from_millis(10));
             },
             WORKS_ON_ANOTHER_THREAD => thread::spawn(burn).join().unwrap(),
-            TURNS_DEAR => {
-                let until = thread_cpu_time() + Duration::from_micros(2 * units);
-                while thread_cpu_time() < until || (run.units > 4096 && black_box(units) > 100) {}
-            }
-            OPENS_CHEAPLY => {
-                let dear = units.min((run.units + units).saturating_sub(FREE_UNITS));
-                thread::sleep(Duration::from_micros(10 * dear));
+            TURNS_DEAR if run.units > 4096 && units > 100 => while black_box(true) {},
+            TURNS_DEAR => compute(Duration::from_micros(2 * units)),
+            STALLS if run.units > FREE_UNITS => thread::sleep(Duration::MAX),
+            OPENS_CHEAPLY if run.units + units > FREE_UNITS => {
+                let dear = units.min(run.units + units - FREE_UNITS);
+                compute(Duration::from_millis(dear));
             }
             _ => {}
         }

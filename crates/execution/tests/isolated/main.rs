@@ -107,6 +107,14 @@ fn a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls() {
     }
 }
 
+/// Short calls would make a good block of cheap units read too long.
+fn one_that_slept_is_not() {
+    let mut meter = start();
+    meter.limit_calls(300_000);
+    let error = execute(&mut meter, &Block { units: u64::MAX, ..block(STALLS) }).unwrap_err();
+    assert_eq!(error.downcast_ref(), Some(&Fatal(Cause::Hang)));
+}
+
 fn a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block() {
     let mut meter = start();
     meter.limit_calls(300_000);
@@ -305,6 +313,7 @@ fn main() {
         a_block_that_crashes_two_workers_is_named_and_never_run_again,
         a_call_that_never_returns_is_ended_once,
         a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls,
+        one_that_slept_is_not,
         a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block,
         runs_that_shared_a_worker_with_a_crash_can_begin_again,
         a_worker_that_is_killed_from_outside_costs_no_block_and_no_probe,

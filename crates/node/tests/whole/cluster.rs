@@ -72,7 +72,7 @@ impl Worker for EmptyHanded {
 pub struct Machine {
     pub disk: Arc<MemoryDisk>,
     /// If its operator is not the genesis file's.
-    newcomer: Option<Secret>,
+    pub newcomer: Option<Secret>,
     /// Where it listens, if not where the genesis file says.
     pub address: Option<String>,
     pub spare_keys: Vec<Secret>,

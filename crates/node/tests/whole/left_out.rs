@@ -52,3 +52,18 @@ async fn known_issue_a_handover_that_was_lost_by_trust_halts_nothing() {
     cluster.produce(3).await;
     assert!(grows(&mut cluster).await, "the lost history's handover halted the trusted one");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two resets and a wipe began a new history")]
+async fn known_issue_a_new_history_needs_a_whole_quorum_of_resets() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(3).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    // A genesis validator without a record starts as if it had been reset, and a newcomer as if wiped.
+    cluster.machines[..2].fill_with(Machine::default);
+    cluster.machines[2] = Machine::default();
+    cluster.machines[2].newcomer = Some(lattice_protocol::Secret::test_validator(0, 2));
+    (0..3).for_each(|node| cluster.start(node, None));
+    crate::cluster::pass(30).await;
+    assert_eq!(cluster.height(0), 0, "two resets and a wipe began a new history");
+}
