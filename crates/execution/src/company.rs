@@ -151,10 +151,25 @@ impl Company<'_> {
         !self.is_front_everyone() && 9 * (near + 1) >= 4 * (near + far + 1)
     }
 
-    /// With its own voice, a quorum or half of the front.
+    /// Its camp is the larger one, and with its own voice over half of those that it waits for.
+    pub fn has_larger_camp(&self) -> bool {
+        let Heard { near, far, .. } = self.heard();
+        near >= far && 2 * near + 1 >= self.most()
+    }
+
+    /// Among few, those who cannot run the block have spoken too: there may be no others to wait for.
     pub fn have_most_spoken(&self) -> bool {
         let Heard { near, far, .. } = self.heard();
-        near + far + 1 >= self.rules.quorum().min(FRONT / 2)
+        let unable = match self.is_front_everyone() {
+            true => self.duty.peers.front.how_many(self.duty.position, Voice::Unable),
+            false => 0,
+        };
+        near + far + unable + 1 >= self.most()
+    }
+
+    /// A quorum or half of the front, counting its own voice.
+    fn most(&self) -> usize {
+        self.rules.quorum().min(FRONT / 2)
     }
 
     /// L4. Hints take room in the log, which only a large network lacks. On a slow log a further

@@ -40,9 +40,10 @@ impl<'a> Camps<'a> {
         Self { rules, reading, lowers, uppers }
     }
 
-    /// Neither of the outermost camps is anywhere near slashing it.
+    /// Neither of the outermost camps is anywhere near slashing it. One with no upper end may be.
     pub fn are_harmless(&self) -> bool {
-        self.outermost().is_some_and(|[low, high]| {
+        let high = self.uppers.iter().nth_back(self.uppers.len() / CAMP_PART);
+        self.outermost().zip(high).is_some_and(|([low, _], high)| {
             (high - self.own()).max(self.own() - low) <= self.power(COMFORT)
         })
     }
@@ -75,7 +76,8 @@ impl<'a> Camps<'a> {
     pub fn common_ground(&self) -> Option<Reading> {
         let others = self.rules.quorum() - 1;
         let low = self.uppers[self.uppers.len().checked_sub(others)?];
-        let high = self.lowers[others - 1];
+        // A voice with no upper end may be any distance above.
+        let high = self.uppers[others - 1];
         // Liars must not draw it away from someone whom it would have spared.
         let (own, brink) = (self.own(), self.power(BRINK));
         let is_spared = |time: &&f64| (*time - own).abs() <= brink;

@@ -541,3 +541,47 @@ fn forgers_beside_a_few_honest_voices_are_no_split() {
     let outputs = Bench::with(&[]).wait(30 * SECOND, &[duty]);
     assert!(outputs.is_empty(), "it took the forgers for one side of a split");
 }
+
+const REFUSAL: Span = Span { lower_us: 1_400_000, upper_us: None };
+
+/// A backer at the first position of a network of so many, and what the next positions have said.
+fn backer_among(validators: u16, time_us: u64, others: &[Voice]) -> (Bench, Duty) {
+    let rules = Rules { validators, backers: 1, checkers: 2, ..Rules::default() };
+    let mut bench = Bench::seasoned();
+    bench.lane.observe(Agenda { rules: Some(rules.into()), ..Agenda::default() });
+    let mut duty = Duty { position: 0, ..backing(0, time_us) };
+    duty.peers.front.0[1..=others.len()].copy_from_slice(others);
+    (bench, duty)
+}
+
+fn exactly(us: u64) -> Voice {
+    Span { lower_us: us, upper_us: Some(us) }.into()
+}
+
+/// They may have found the block any number of times longer than the limit.
+#[test]
+fn those_who_refuse_a_block_are_no_company_for_its_approval() {
+    for (validators, refusals) in [(4, 2), (4, 3), (7, 6), (900, FRONT - 1)] {
+        for time_us in [600_000, 800_000, 900_000, 950_000] {
+            let (mut bench, duty) =
+                backer_among(validators, time_us, &vec![REFUSAL.into(); refusals]);
+            let (_, answer) = bench.answer(duty);
+            assert_eq!(answer, Output::Pass(duty.reference, Refused), "{validators}, {time_us}");
+        }
+    }
+}
+
+#[test]
+fn a_bare_quorum_answers_though_one_of_it_cannot_run_the_block() {
+    let (mut bench, duty) = backer_among(4, 300_000, &[exactly(300_000), Voice::Unable]);
+    let outputs = bench.wait(10 * SECOND, &[duty]);
+    let [Output::Report(_, reading)] = outputs[..] else { panic!("no report: {outputs:?}") };
+    assert_within(reading, 1.001, 300_000);
+}
+
+#[test]
+fn those_who_cannot_run_a_block_are_no_company_for_its_approval() {
+    let others = [exactly(133_000), exactly(600_000), Voice::Unable, Voice::Unable];
+    let (mut bench, duty) = backer_among(7, 133_000, &others);
+    assert_eq!(bench.wait(30 * SECOND, &[duty]), [Output::Pass(duty.reference, Refused)]);
+}
