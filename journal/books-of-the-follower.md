@@ -12,5 +12,6 @@ All three tests failed before the fixes. The integration guide had the first two
 
 **My fix broke plain use.** A third tester found that the follower then died at the first handover, and called every node a liar: 2 of 2. Only a page's first proof brings handovers, and I dropped that verdict before reading it.
 `handovers_are_taken_from_the_proof_of_a_verdict_that_is_booked_already` shows that. The drill has no handover, so nothing had seen it. It also asks on when that verdict fills a page by itself, which has no test.
+The same tester saw it stay silent after a `reset`, until the new history was as long as the old. It now says that the node has too few verdicts.
 
 **Cost.** Each page carries one more verdict.

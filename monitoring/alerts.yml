@@ -143,7 +143,7 @@ groups:
         expr: max by (job) (increase(lattice_alarms_total{kind="overloaded"}[10m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "A shard had no place left for a block, or a block waited for over 55 s"
+          summary: "A shard had filled its own places, or a block waited for over 55 s"
 
       - alert: LatticeUnchecked
         expr: max by (job) (increase(lattice_alarms_total{kind="unchecked"}[10m])) > 0

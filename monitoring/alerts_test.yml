@@ -207,7 +207,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: lattice, severity: warning}
             exp_annotations:
-              summary: A shard had no place left for a block, or a block waited for over 55 s
+              summary: A shard had filled its own places, or a block waited for over 55 s
       - {alertname: LatticeUnchecked, eval_time: 10m}
       - alertname: LatticeUnchecked
         eval_time: 15m

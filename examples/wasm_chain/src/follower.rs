@@ -141,6 +141,10 @@ impl Follower {
         // With the last that was applied, which shows that this is still the same history.
         let next = self.books.next;
         let mut page = self.fetch_from(node, next - u64::from(self.books.last.is_some())).await?;
+        if page.total < next {
+            let cause = format!("it has only {} verdicts: it lags, or was reset", page.total);
+            return Err(ErrorCode::CatchingUp.because(cause).into());
+        }
         // A large dispute can fill a page by itself.
         if page.next == next && page.total > next {
             page.verdicts.extend(self.fetch_from(node, next).await?.verdicts);
@@ -338,6 +342,7 @@ mod tests {
         let handovers = verdict["proof"].as_object_mut().unwrap().remove("handovers");
         let answers = [
             (500, json!({"code": "internal", "error": ""})),
+            (200, json!({"verdicts": [], "next": 5, "total": 4})),
             (413, json!({"code": "too-large", "error": ""})),
             (200, json!({"handovers": handovers, "next": 2, "total": 2})),
             (200, json!({"verdicts": [verdict], "next": 6, "total": 7})),
@@ -353,7 +358,9 @@ mod tests {
         });
         let folder = TempDir::new().unwrap();
         let mut follower = follower(&folder);
-        assert!(matches!(follower.advance(&node).await, Err(Fault::Unanswered(_))));
+        for _a_failure_and_a_shorter_history in 0..2 {
+            assert!(matches!(follower.advance(&node).await, Err(Fault::Unanswered(_))));
+        }
         assert_eq!(follower.advance(&node).await.unwrap().len(), 1);
     }
 }

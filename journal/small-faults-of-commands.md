@@ -1,0 +1,8 @@
+# Two small faults of commands that are open
+
+**Found by** a tester (a model that wrote none of the code), 2 of 2 times each. Neither has a fix or a test.
+
+| Steps | Effect | Cause |
+|---|---|---|
+| A key that a handover gave shard 0 submits slot 7. A motion moves it to shard 1, and the same command is run again | It takes shard 1's slot 7 | `find_shard` tries a key's former shards only if it has none now. It could look for the block there first |
+| `explain 0/1` asks a node that has lost its seat | Exit 3, "catching up" | The node serves its verdicts, and not the other routes that the command reads |
