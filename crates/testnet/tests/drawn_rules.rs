@@ -17,14 +17,14 @@ fn between(rng: &mut ChaCha8Rng, least: u64, most: u64) -> u64 {
     *[least, most, inside].choose(rng).unwrap()
 }
 
-fn draw(rng: &mut ChaCha8Rng) -> Rules {
+fn draw(rng: &mut ChaCha8Rng, least_factor: u64) -> Rules {
     let validators = *[4, 7, 13, 40].choose(rng).unwrap();
     let mut rules = Rules {
         validators,
         shards: 2,
         backers: between(rng, 1, validators.into()) as u16,
         checkers: (validators / 3).max(1),
-        slash_factor: Factor::from_thousandths(between(rng, 1600, 6000) as u32),
+        slash_factor: Factor::from_thousandths(between(rng, least_factor, 6000) as u32),
         back_limit_us: between(rng, 10, 5500) * 1000,
         ..Rules::default()
     };
@@ -56,9 +56,12 @@ fn scenario(rules: &Rules, seed: u64) -> Scenario {
 }
 
 fn runs() -> impl Iterator<Item = (Rules, Records)> {
-    (0..300).map(|seed| {
+    (0..400).map(|seed| {
+        // The first draws discard factors under 2, and so never lie on that end.
+        let least_factor = if seed < 300 { 1600 } else { 2000 };
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let rules = std::iter::repeat_with(|| draw(&mut rng)).find(|it| it.validate().is_ok());
+        let rules = std::iter::repeat_with(|| draw(&mut rng, least_factor))
+            .find(|it| it.validate().is_ok());
         let rules = rules.expect("the draws never end");
         let records = simulate(Plan::new(scenario(&rules, seed)), Timing::default());
         (rules, records)

@@ -69,6 +69,7 @@ fn nor_does_one_that_objects_and_withholds_its_reports() {
     assert_eq!(summary.whole.good_rejected, 0, "good blocks were rejected\n{summary}");
     assert!(summary.promises.broken().iter().all(|&it| it == Promise::P5), "{summary}");
     assert!(summary.whole.undisputed_wait_s.unwrap().max < 60.0, "{summary}");
+    assert!(summary.whole.disputed_wait_s.unwrap().max < 260.0, "{summary}");
 }
 
 /// No order of work can mend this: `journal/windows-in-a-queue.md` has the arithmetic.

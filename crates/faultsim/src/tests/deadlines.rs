@@ -73,8 +73,8 @@ fn with_bridged_sides_on_narrow_lines() {
 }
 
 /// The schedule of `python -m lab.hardship`. Each of two shards is as hot as its one.
-fn disks_and_links(seed: u64) -> Plan {
-    let thin = Line::Thin { kbit_s: 1000, queue: 5000 };
+fn disks_and_links(seed: u64, kbit_s: u64) -> Plan {
+    let thin = Line::Thin { kbit_s, queue: 5000 };
     let lossy =
         Weather { loss: 0.03, duplication: 0.05, delay: 250, jitter: 100, ..<_>::default() };
     let mut faults = vec![
@@ -99,8 +99,17 @@ fn disks_and_links(seed: u64) -> Plan {
 
 #[test]
 fn with_hot_shards_on_slow_disks_then_long_delays_then_thin_lines() {
-    let summary = recover(&disks_and_links(0));
+    let summary = recover(&disks_and_links(0, 1000));
     assert!(summary.verdicts > 500, "{summary:?}");
+}
+
+#[test]
+#[should_panic(expected = "lines of 500 kbit/s made verdicts late")]
+fn known_issue_with_lines_of_half_that_rate() {
+    let failure = run(&disks_and_links(0, 500)).err().map(|error| format!("{error:#}"));
+    let is_late = |it: &String| it.starts_with("late:") || it.starts_with("no progress:");
+    assert!(!failure.as_ref().is_some_and(is_late), "lines of 500 kbit/s made verdicts late");
+    assert_eq!(failure, None);
 }
 
 fn hunted(validators: u16) -> Summary {

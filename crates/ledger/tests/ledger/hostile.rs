@@ -54,8 +54,15 @@ proptest! {
         let mut counted: BTreeMap<BlockRef, Vec<Evidence>> = BTreeMap::new();
         let mut verdicts = Vec::new();
         // The first may back a block, whose early objection then opens a dispute.
-        let last = [300 * SECOND, rules.window_us].map(|step_us| (step_us, vec![]));
-        for (step_us, entries) in heights.into_iter().chain(last) {
+        let last = [300 * SECOND, 1, rules.window_us].map(|step_us| (step_us, vec![]));
+        let before_last = heights.len() + 2;
+        for (index, (step_us, entries)) in heights.into_iter().chain(last).enumerate() {
+            if index == before_last {
+                let now_us = net.ledger.now_us();
+                for open in net.ledger.open_blocks() {
+                    prop_assert!(open.dispute().is_some_and(|it| it.opened_us + 1 >= now_us));
+                }
+            }
             let mut restored = Net::cold(rules.clone());
             restored.skipped = skipped.clone();
             let snapshot = postcard::to_stdvec(&net.ledger).unwrap();

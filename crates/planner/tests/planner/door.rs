@@ -59,8 +59,9 @@ impl Full {
 
 #[test]
 fn a_backlog_that_can_keep_its_minute_goes_oldest_first_whatever_its_slots() {
-    for slot_of in NUMBERINGS {
-        let mut full = Full::new();
+    for (slot_of, mut full) in
+        NUMBERINGS.into_iter().flat_map(|of| [Full::new(), Full::all_but()].map(|it| (of, it)))
+    {
         (0..15).for_each(|nth| full.offer(0, slot_of(nth), u64::from(55 - 3 * nth) * SECOND));
         let logged = [(); 15].map(|()| full.next());
         // A turn is kept for the lowest slot, so one block may pass the others.

@@ -92,6 +92,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "passes as the original")]
+    fn known_issue_a_lone_file_that_is_overwritten_in_place_is_no_original() {
+        let restore = |data: &Path| fs::write(data.join("record"), "an older vote").unwrap();
+        assert!(!is_original_after(&["journal-1", "record"], restore), "it passes as the original");
+    }
+
+    #[test]
     fn a_journal_that_is_copied_slowly_is_no_original() {
         assert!(!is_original_after(&["journal-1"], download));
     }
