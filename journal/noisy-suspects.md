@@ -15,6 +15,6 @@ The upgrade drops old strikes.
 
 **Wrong guess.** We first spared the ratios of machines whose probes scatter. Those that correct their ratio log too few probes to show it, and were still flagged.
 
-**Tests.** `noise_makes_no_honest_validator_a_suspect`, `nor_does_noise_that_has_lanes_correct_their_ratios` and `probes_that_scatter_widely_make_no_suspect`. The tests that flag liars are unchanged.
+**Tests.** `noise_makes_no_honest_validator_a_suspect`, `known_issue_nor_does_noise_that_has_lanes_correct_their_ratios` (which [fails again](seeds-that-protocol-4-changed.md)) and `probes_that_scatter_widely_make_no_suspect`. The tests that flag liars are unchanged.
 
 **Cost.** Protocol 4, and a byte of state for each validator. A liar can avoid the flag by small steps or late reports. That gains it little, since [the reference no longer follows a third](reference-walked-by-a-third.md).
