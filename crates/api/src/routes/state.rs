@@ -100,7 +100,7 @@ pub async fn get_progress(
     _: Query<NoKeys>,
     Path((shard, slot)): Path<(u16, u32)>,
 ) -> Result<Json<Progress>, ErrorBody> {
-    let history = api.history()?;
+    let history = api.history_that(|it| matches!(it.find(shard, slot), Ok(Some(_))))?;
     Ok(Json(match history.ledger().open_block(shard, slot) {
         Some(open) => api.progress_of_open(&history, open),
         None => api.progress_of_verdict(&history.verdict_of_logged(shard, slot)?),

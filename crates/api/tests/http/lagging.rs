@@ -4,7 +4,7 @@ use crate::network::{Network, SEED, eventually, reading};
 use futures::{StreamExt, future::join_all};
 use lattice_api::{
     client::{Client, ClientError},
-    wire::{ErrorCode, Health, Outcome},
+    wire::{ErrorCode, Health, Outcome, Step},
 };
 use lattice_protocol::{Approval, Block, Change, Entry, Finding, Motion, Petition, Secret, Signed};
 use std::{
@@ -218,6 +218,8 @@ async fn a_stream_ends_when_its_node_loses_its_seat() {
     let (leaver, unsure) = (network.client(3), Some(Some(ErrorCode::CatchingUp)));
     assert_eq!(leaver.verdict(0, 1).await.unwrap().unwrap().verdict, served);
     assert_eq!(leaver.verdicts(0, 9).await.unwrap().verdicts, [served]);
+    assert_eq!(leaver.progress(0, 1).await.unwrap().step, Step::Final);
+    assert_eq!(leaver.progress(0, 2).await.err().map(code), unsure);
     assert_eq!(leaver.verdict(0, 2).await.err().map(code), unsure);
     assert_eq!(leaver.verdicts(1, 9).await.err().map(code), unsure);
 }

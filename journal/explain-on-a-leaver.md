@@ -1,0 +1,11 @@
+# `explain` failed on a node that had lost its seat
+
+**Found by** a tester (a model that wrote none of the code). After a rotation the old node served a verdict, and `lattice explain 0/1` on it exited with 3.
+
+**Cause.** Only the two verdict routes let a leaver serve what it has. The route for a block's progress asked for a node that is up to date, even for a final block.
+
+**Fix.** That route uses the same rule. An open or unknown block still gets a 503, since a leaver cannot know what became of it. The other routes that read the ledger describe the present, and rightly refuse.
+
+**Test.** `a_stream_ends_when_its_node_loses_its_seat`, whose new assertion failed before.
+
+**Cost.** None.
