@@ -6,7 +6,7 @@ use crate::{
     producing,
     remote::{self, Remote, await_news, await_node, check_network, repeat},
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use lattice_api::{
     client::{Client, ClientError},
     wire::{ErrorCode, Outcome, ProvedVerdict},
@@ -74,28 +74,31 @@ enum Answer {
 pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
     let (mut succession, secret) =
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
-    let shard = args.find_shard(&mut succession, &secret)?;
-    match submit(&args, shard, &secret, &mut succession, executor()) {
-        Err(error) if is_for_its_key(&error) => {
-            args.remote.ask(async |client| {
-                let learnt =
-                    tokio::time::timeout(args.timeout, remote::follow(client, &mut succession));
-                let late = |_| Unavailable("the node refused the key, and has not said why".into());
-                Ok(learnt.await.map_err(late)??)
-            })?;
-            let key = args.key.display();
-            match shards_of(succession.current(), &secret)[..] {
-                [] => Err(error.context(format!("{key} has been replaced"))),
-                [only] if args.shard.is_none() => {
-                    submit(&args, only, &secret, &mut succession, executor())
-                }
-                ref shards => Err(error.context(format!(
-                    "{key} now produces for shards {shards:?}; choose one with --shard"
-                ))),
-            }
-        }
-        outcome => outcome,
+    let presumed = args.find_shard(&mut succession, &secret)?;
+    let presumed_block = args.block(succession.current(), presumed, executor())?;
+    if args.shard.is_none() {
+        args.learn_changes(&mut succession)?;
     }
+    let (mut refused, mut refusal) = (BTreeSet::new(), anyhow!("the key has no shard"));
+    while let Some(shard) =
+        args.shards_to_try(&succession, &secret, presumed).find(|it| !refused.contains(it))
+    {
+        let block = match shard == presumed {
+            true => presumed_block,
+            false => args.block(succession.current(), shard, executor())?,
+        };
+        match submit(&args, &secret.sign(succession.first().id(), block), &mut succession) {
+            Err(error) if is_for_its_key(&error) => refusal = error,
+            outcome => return outcome,
+        }
+        refused.insert(shard);
+        args.learn_changes(&mut succession)?;
+    }
+    let key = args.key.display();
+    Err(refusal.context(match &shards_of(succession.current(), &secret)[..] {
+        [] => format!("{key} has been replaced"),
+        shards => format!("{key} now produces for shards {shards:?}; choose one with --shard"),
+    }))
 }
 
 fn is_for_its_key(error: &anyhow::Error) -> bool {
@@ -104,20 +107,17 @@ fn is_for_its_key(error: &anyhow::Error) -> bool {
 
 fn submit(
     args: &Args,
-    shard: u16,
-    secret: &Secret,
+    block: &Signed<Block>,
     succession: &mut Succession,
-    executor: impl Executor,
 ) -> anyhow::Result<ExitCode> {
     let committee = succession.current();
-    let block = secret.sign(committee.id(), args.block(committee, shard, executor)?);
     let answer = args.remote.ask(async |client| {
         let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
         let late = format!("nothing was final in {time}; to try again, give --units {units}");
         let answer = async {
             await_node(client).await?;
             check_network(client, committee.id()).await?;
-            Ok(follow(client, &block, args.no_wait).await?)
+            Ok(follow(client, block, args.no_wait).await?)
         };
         tokio::time::timeout(args.timeout, answer).await.map_err(|_| Unavailable(late))?
     })?;
@@ -163,7 +163,7 @@ impl Args {
             shards = shards_of(succession.current(), secret);
             // The block may be in the log from when the key was in force.
             if shards.is_empty() {
-                shards = former_shards_of(succession, secret);
+                shards = shards_ever_of(succession, secret);
             }
         }
         match (self.shard, &shards[..]) {
@@ -172,6 +172,33 @@ impl Args {
             (Some(shard), _) if shards.contains(&shard) => Ok(shard),
             _ => bail!("{key} produces for shards {shards:?}; choose one with --shard"),
         }
+    }
+
+    fn learn_changes(&self, succession: &mut Succession) -> anyhow::Result<()> {
+        self.remote.ask(async |client| {
+            let learn = async {
+                await_node(client).await?;
+                check_network(client, succession.first().id()).await?;
+                anyhow::Ok(remote::follow(client, succession).await?)
+            };
+            let late = |_| Unavailable("the node has not said which shard the key is for".into());
+            tokio::time::timeout(self.timeout, learn).await.map_err(late)?
+        })
+    }
+
+    /// Those that the key has left come first. A node takes the block there only if it is in the log
+    /// already, so a command that is repeated after a move makes no second block.
+    fn shards_to_try(
+        &self,
+        succession: &Succession,
+        secret: &Secret,
+        presumed: u16,
+    ) -> impl Iterator<Item = u16> + use<> {
+        let present = shards_of(succession.current(), secret);
+        let mut left = shards_ever_of(succession, secret);
+        left.retain(|shard| self.shard.is_none() && !present.contains(shard));
+        let only = present.first().filter(|_| self.shard.is_none() && present.len() == 1);
+        left.into_iter().chain([presumed]).chain(only.copied())
     }
 
     fn block(
@@ -200,13 +227,13 @@ fn shards_of(committee: &Committee, secret: &Secret) -> Vec<u16> {
     producers.filter(|(_, key)| **key == secret.signing_key()).map(|(shard, _)| shard).collect()
 }
 
-fn former_shards_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
+fn shards_ever_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
     let changes = succession.handovers().iter().flat_map(|handover| &handover.changes);
     let shards = changes.filter_map(|change| match change {
         Change::Producer { shard, key } if *key == secret.signing_key() => Some(*shard),
         _ => None,
     });
-    BTreeSet::from_iter(shards).into_iter().collect()
+    BTreeSet::from_iter(shards.chain(shards_of(succession.first(), secret))).into_iter().collect()
 }
 
 async fn follow(

@@ -155,6 +155,38 @@ fn submit_follows_a_key_to_the_shard_that_it_has_moved_to() {
     }
 }
 
+/// The key is given shard 0, and then shard 1 in its place. The node has the block on shard 0.
+#[test]
+fn a_repeated_submit_finds_its_block_on_a_shard_that_the_key_has_left() {
+    let (ours, other) = (Secret::test_newcomer(1, 9), Secret::test_newcomer(1, 8));
+    let changes = [(0, &ours), (0, &other), (1, &ours)]
+        .map(|(shard, it)| Change::Producer { shard, key: it.signing_key() });
+    let page = json!({"handovers": [first_handover(changes.into())], "next": 1, "total": 1});
+    for (is_logged, said) in [(true, "shard 0, slot 1: logged"), (false, "shard 1, slot 1: logged")]
+    {
+        let page = page.clone();
+        let node = node(move |path, times| match (path, times) {
+            ("/v1/blocks", 0) if !is_logged => Some(refusal(403, "bad-signature")),
+            ("/v1/handovers", 0) => Some((200, page.clone())),
+            _ => None,
+        });
+        folder().says(&format!("{SUBMIT} --key new.key {node}"), 0, said);
+    }
+}
+
+/// The genesis file has the key on shard 0, where it is again after a time on shard 1.
+#[test]
+fn so_it_does_if_the_key_is_back_on_its_first_shard() {
+    let (ours, other) = (Secret::test_producer(1, 0), Secret::test_newcomer(1, 8));
+    let changes = [(1, &ours), (1, &other)]
+        .map(|(shard, it)| Change::Producer { shard, key: it.signing_key() });
+    let page = json!({"handovers": [first_handover(changes.into())], "next": 1, "total": 1});
+    let node = node(move |path, times| {
+        (path == "/v1/handovers" && times == 0).then(|| (200, page.clone()))
+    });
+    folder().says(&format!("{SUBMIT} --key shard0.key {node}"), 0, "shard 1, slot 1: logged");
+}
+
 #[test]
 fn a_key_is_called_no_producers_only_by_a_node_that_is_up_to_date() {
     let submit = format!("{SUBMIT} --key new.key");
