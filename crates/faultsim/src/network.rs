@@ -118,6 +118,15 @@ impl Network {
         self.ports.iter().position(|port| matches!(port.line(now), Some(Line::Long { .. })))
     }
 
+    /// Whether nothing is cut, and every line is quick and loses little.
+    pub fn is_good(&self, now: Millis) -> bool {
+        let Weather { loss, damage, delay, jitter, stragglers, .. } = self.weather;
+        loss + damage + stragglers <= 0.1
+            && delay + jitter <= 200
+            && self.cuts.iter().all(|(until, _)| now >= *until)
+            && self.ports.iter().all(|port| port.line(now).is_none())
+    }
+
     pub fn mend(&mut self) {
         self.cuts.clear();
         self.ports.iter_mut().for_each(|port| port.line = None);

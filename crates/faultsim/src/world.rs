@@ -134,7 +134,7 @@ impl<'a> World<'a> {
             swapped_at: 0,
             history: History::new(&keys),
             conduct: Conduct::default(),
-            losses: Losses::default(),
+            losses: Losses::new(plan),
             faults: &plan.faults,
             healed: plan.healed.clone(),
             hunt: None,
@@ -286,6 +286,7 @@ impl<'a> World<'a> {
             }
         }
         self.reform();
+        self.note_who_can_join();
         for index in 0..self.machines.len() {
             let _span = tracing::error_span!("at", ms = self.now, machine = index).entered();
             self.step_machine(index).with_context(|| format!("machine {index}"))?;

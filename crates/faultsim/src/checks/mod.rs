@@ -5,6 +5,7 @@ mod conduct;
 mod durability;
 mod eras;
 mod history;
+mod losses;
 mod progress;
 mod verdicts;
 
@@ -13,5 +14,6 @@ pub use conduct::Conduct;
 pub use durability::check_durable;
 pub use eras::readable_handovers;
 pub use history::{History, Reader};
-pub use progress::{Debt, HOPELESS, Losses, PROMISED};
+pub use losses::Losses;
+pub use progress::{Debt, HOPELESS, PROMISED};
 pub use verdicts::check_verdicts;

@@ -21,7 +21,7 @@ use crate::{
 use std::time::Duration;
 
 /// Honest machines with true clocks. The lowest numbers are healed.
-fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan {
+pub(crate) fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan {
     let host = |validator| Host { validator, lies: None, may_forget: false, clock_permille: 1000 };
     let hosts = (0..validators).map(host).collect();
     let healed = (0..quorum_of(validators)).collect();

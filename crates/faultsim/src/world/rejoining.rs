@@ -10,8 +10,22 @@ use anyhow::Result;
 /// For nodes that have been started to compare their histories.
 const WATCHED_FOR: Millis = 15_000;
 const TRUSTED_APART: Millis = 6000;
+const LOOKED_AT_EVERY: Millis = 100;
 
 impl World<'_> {
+    pub(super) fn note_who_can_join(&mut self) {
+        if self.now.is_multiple_of(LOOKED_AT_EVERY) {
+            let is_good = self.network.is_good(self.now);
+            let is_unhindered = |&index: &usize| {
+                let machine = &self.machines[index];
+                let is_quick = self.now >= machine.slow_syncs.0;
+                is_good && is_quick && machine.is_honest() && machine.serving().is_some()
+            };
+            let unhindered = Vec::from_iter((0..self.machines.len()).filter(is_unhindered));
+            self.losses.pass_time(self.plan, &unhindered, self.now);
+        }
+    }
+
     /// Does nothing, and returns false, if the network must go on without it.
     pub(super) fn trust_if_too_few_are_intact(&mut self) -> Result<bool> {
         let is_ready = |&&index: &&usize| {

@@ -1,0 +1,145 @@
+//! Whether a quorum counts as up, when machines have lost data or signing records (`docs/promises.md`).
+
+use crate::{
+    Millis,
+    keys::{fault_budget, quorum_of},
+    plan::{Aftermath, Plan},
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Beside a quorum and on good links, a node has joined and caught up after this long.
+const JOINS_WITHIN: Millis = 20_000;
+
+/// The honest machines that have lost something, and have not caught up since.
+#[derive(Default)]
+struct Account {
+    behind: BTreeSet<usize>,
+    /// Those of `behind` that lost their signing records too.
+    in_doubt: BTreeSet<usize>,
+    /// Those that were rolled back unawares. They stay among the faulty.
+    forgetful: BTreeSet<usize>,
+}
+
+impl Account {
+    fn crashed(&mut self, machine: usize, aftermath: Aftermath) {
+        self.behind.extend(aftermath.loses_folder().then_some(machine));
+        self.in_doubt.extend(aftermath.loses_record().then_some(machine));
+        self.forgetful.extend((aftermath == Aftermath::RestoredMachine).then_some(machine));
+    }
+
+    fn caught_up(&mut self, machine: usize) {
+        self.behind.remove(&machine);
+        self.in_doubt.remove(&machine);
+    }
+
+    /// Whether the machines with their own records are no quorum, and those that have `joined` and
+    /// kept running leave one among the rest. Nothing tells that from a rollback whose witnesses are gone.
+    fn needs_trust(&self, plan: &Plan, running: &[usize], joined: usize) -> bool {
+        let quorum = quorum_of(plan.validators);
+        let intact = running.iter().filter(|machine| !self.in_doubt.contains(machine));
+        intact.count() < quorum && joined <= usize::from(plan.validators) - quorum
+    }
+
+    /// A node that has lost its data counts as up once it has caught up, or while such nodes and
+    /// the faulty together number under `2q - n`. If it has lost its record too, others must vouch.
+    fn is_quorum_up(&self, plan: &Plan, running: &[usize], joined: usize) -> bool {
+        let faulty = plan.liars() + self.behind.union(&self.forgetful).count();
+        let all_count = faulty <= fault_budget(plan.validators);
+        let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
+        up.count() >= quorum_of(plan.validators) && !self.needs_trust(plan, running, joined)
+    }
+}
+
+/// Only the plan can excuse a wait, or a bug that keeps nodes unready would excuse itself. Nodes that
+/// say they are `serving` sooner than the plan demands are held to that as well.
+#[derive(Default)]
+pub struct Losses {
+    planned: Account,
+    claimed: Account,
+    /// Those that must have joined by the plan, and have run ever since.
+    joined: BTreeSet<usize>,
+    /// Since when each machine has had all that it needs in order to join.
+    able_since: BTreeMap<usize, Millis>,
+}
+
+impl Losses {
+    pub fn new(plan: &Plan) -> Self {
+        let joined = (0..plan.hosts.len()).filter(|_| plan.do_all_start()).collect();
+        Self { joined, ..Self::default() }
+    }
+
+    pub fn crashed(&mut self, machine: usize, aftermath: Aftermath) {
+        self.planned.crashed(machine, aftermath);
+        self.claimed.crashed(machine, aftermath);
+        self.joined.remove(&machine);
+        self.able_since.remove(&machine);
+    }
+
+    /// `unhindered` are the honest machines that the plan lets run on good links and disks.
+    pub fn pass_time(&mut self, plan: &Plan, unhindered: &[usize], now: Millis) {
+        let is_up = self.planned.is_quorum_up(plan, unhindered, self.joined_among(unhindered));
+        self.able_since.retain(|machine, _| is_up && unhindered.contains(machine));
+        for &machine in unhindered.iter().filter(|_| is_up) {
+            if now >= *self.able_since.entry(machine).or_insert(now) + JOINS_WITHIN {
+                self.planned.caught_up(machine);
+                self.joined.insert(machine);
+            }
+        }
+    }
+
+    fn joined_among(&self, running: &[usize]) -> usize {
+        running.iter().filter(|machine| self.joined.contains(machine)).count()
+    }
+
+    /// By its own word.
+    pub fn caught_up(&mut self, machine: usize) {
+        self.claimed.caught_up(machine);
+    }
+
+    /// As their operators see it.
+    pub fn in_doubt(&self) -> &BTreeSet<usize> {
+        &self.claimed.in_doubt
+    }
+
+    pub fn behind(&self) -> &BTreeSet<usize> {
+        &self.claimed.behind
+    }
+
+    pub fn needs_trust(&self, plan: &Plan, running: &[usize], serving: usize) -> bool {
+        self.planned.needs_trust(plan, running, self.joined_among(running))
+            && self.claimed.needs_trust(plan, running, serving)
+    }
+
+    pub fn is_quorum_up(&self, plan: &Plan, running: &[usize], serving: usize) -> bool {
+        self.planned.is_quorum_up(plan, running, self.joined_among(running))
+            || self.claimed.is_quorum_up(plan, running, serving)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::plan;
+
+    const NONE_READY: usize = 0;
+
+    #[test]
+    fn nodes_that_never_say_they_are_ready_excuse_nothing() {
+        let (plan, running) = (plan(4, 90_000, Vec::new()), [0, 1, 2]);
+        let mut losses = Losses::new(&plan);
+        // One at a time, as the guide says.
+        for (machine, at) in [(0, 10_000), (1, 40_000), (2, 70_000)] {
+            losses.crashed(machine, Aftermath::EmptyMachine);
+            assert!(losses.is_quorum_up(&plan, &running, NONE_READY));
+            assert!(!losses.needs_trust(&plan, &running, NONE_READY));
+            [at, at + JOINS_WITHIN]
+                .into_iter()
+                .for_each(|now| losses.pass_time(&plan, &running, now));
+        }
+
+        losses.crashed(0, Aftermath::EmptyMachine);
+        losses.crashed(1, Aftermath::PowerCut);
+        [100_000, 200_000].into_iter().for_each(|now| losses.pass_time(&plan, &running, now));
+        assert!(!losses.is_quorum_up(&plan, &running, 1) && losses.needs_trust(&plan, &running, 1));
+    }
+}
