@@ -21,5 +21,4 @@ a journal must have been written after the last of them was born, by 0.5 s and b
 
 **Cost.** An old folder that was ever restored in place upgrades like a copy: with all validators, or `trust`.
 
-**What remains.** A record or journal that is written back alone, with no times set, leaves what its node would have left by writing it then. The same goes for a journal that is the only slow file of a copy, and its last.
-Peers expose those as they do a snapshot, and [with the same limit](stopped-quorums.md).
+A record or journal that is written back alone has [an entry of its own](lone-files.md).

@@ -1,6 +1,6 @@
-# A validator that was left out of a reset halts the new history
+# A validator that was left out of a reset halted the new history
 
-**Found by** a tester (a model that wrote none of the code), on `35b2179`. **Open,** but for the spinning loop: a fix was built and undone.
+**Found by** a tester (a model that wrote none of the code), on `35b2179`. A first fix was built and undone.
 
 **How it showed.** Three of four ran `reset`, and made new verdicts. The fourth came back, and nothing was final again. Some nodes' loops spun, and they reported a hung disk.
 
@@ -37,6 +37,22 @@ The loop spun because the old era's ending was found in conflict at every turn, 
 | A second reset, after two lost their records | No count has `f + 1`, and it never starts | 2 of 2 |
 | Resets one node at a time | Each is undone without a word | 2 of 2 |
 
-Our first objection had been right: the count is one more thing that a node can lose, and nothing proves it. A further attempt should bind the count to the history itself, as a new genesis does with its id.
+Our first objection had been right: the count is one more thing that a node can lose, and nothing proves it.
 
-**Tests.** `known_issue_a_handover_from_before_a_reset_halts_nothing` and `known_issue_a_record_that_was_left_out_of_a_reset_halts_no_one`. `known_issue_a_new_history_needs_a_whole_quorum_of_resets` shows the second row. [`trust` has the same flaw](left-out-of-trust.md).
+## The fix
+
+`reset` no longer begins a history. It empties a node, which is then in doubt like any wiped one, and a fresh start is a new genesis with another name. Votes, links, letters, folders and records are all bound to the genesis's id already,
+so nothing of the old history can be replayed, and its void proofs no longer pass `lattice verify`. An emptied record binds no other network, so the same flags serve. Nodes that were reset do not take "all know no height" for a first start.
+
+| Option | Why not, or why |
+|---|---|
+| Let a quorum of resets [jump](left-out-of-trust.md), as `trust` now does | No step changes. But a second reset ties with the first, a left-out node that never stops shows its lock before the jump, and resets in turn are undone. Each needs a rule of its own, as the count did |
+| A label on `reset`, mixed into what is signed | That is a new genesis, which clients would need just the same |
+| `reset --into NEW_GENESIS`, which lets a quorum begin | It would have to make a record on a container's host, for a node whose user and mounts it does not know. `trust` already begins a new network without some |
+| A new genesis (chosen) | Deletes the only way in which an operator could get a record that begins the log |
+
+Operators who insist on the old genesis can still `reset` and then `trust`. That jumps, and has the limits of `trust`.
+
+**Tests.** `resets_begin_no_new_history_under_the_old_genesis` and `a_reset_begins_a_new_history_only_under_a_new_genesis`. `a_handover_from_before_a_reset_halts_nothing` and `a_record_that_was_left_out_of_a_reset_halts_no_one` keep the old genesis, which is the harder case.
+
+**Cost.** A fresh start needs a new genesis file on nodes and clients, and all validators up or `trust` on over a third.

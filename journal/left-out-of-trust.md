@@ -1,17 +1,39 @@
-# A validator that comes back after `trust` can halt the log
+# A validator that came back after `trust` halted the log
 
-**Found by** a tester (a model that wrote none of the code), 4 times of 5. **Open.**
+**Found by** a tester (a model that wrote none of the code), 4 times of 5.
 
 **How it showed.** Three of four were restored and trusted while the fourth was down, and made new verdicts. The fourth came back with a handover of the history that they had lost, and they followed it into an era that was not theirs.
 Without a handover, a node that had not yet settled the first new verdict installed the lost history's snapshot. No node replaced a verdict that it had served.
 
-**Cause.** That of [a reset](left-out-of-a-reset.md): the lost history's certificates are still valid.
+**Cause.** Both histories have the same keys, so the lost one's certificates are valid, and its views are higher. A header names only its parent and old batches are pruned, so a node cannot tell that from having fallen behind.
 
-| Option, none built | Why not, or why |
+| Option | Why not, or why |
 |---|---|
-| Let `trust` raise a count of resets, like the one that was undone | Trusted nodes would be deaf to the very node that could still save the history, and to the rest of their own quorum |
-| Raise it once the trusted history has grown | Most often nothing was lost. A laggard that comes back then has a lower count, and cannot make up a quorum until it has followed one without it |
+| Raise a count, like [the one that was undone](left-out-of-a-reset.md) | Trusted nodes would be deaf to the very node that could still save the history. Raised later, it shuts out laggards |
 | Refuse a handover that bears the node's own signature in a view that it has not reached | Up to `f` of the new quorum did not sign it, and follow it |
-| The second, but take votes and empty answers from a lower count, and refuse only certificates | The most promising. All of the quorum must raise their counts together though only one may be trusted, and no liar must be able to make some of them do so |
+| Follow only what `2q − n` peers stand by, or what a fresh quorum does not deny | Of six, two strays look like two that are ahead. It needs a timeout for the handover that only one node holds, so any stall opens the door. And every ordinary laggard would pay |
+| Follow only with a proof that the rival's verdicts extend the node's own | A lock without data has no proof and must still be obeyed. Nor does it stop the node that has not yet settled the new verdict |
+| Commit to all ancestors in each header | Changes every proof and client, and nodes must keep every digest |
+| Begin the new history in views above the old (chosen) | We had dismissed it, as doing nothing for handovers. But it turns "is this ahead?" into a contradiction that each node sees on its own disk |
+| The same, with the view taken from the `trust` command's clock | Would outrank an earlier trust too. But peers cannot check the view, so one liar or wrong clock would use up all views at once |
 
-**Test.** `known_issue_a_handover_that_was_lost_by_trust_halts_nothing`. Until it is mended, the guide says to wipe such a node first.
+**Fix.** A trusted node counts only once a quorum has nullified a view `2 × 10^8` above the newest batch. The count that was undone could be lost, and nothing proved it. This one is the view, which every certificate proves.
+No message, record or proof changes, a network that never runs `trust` does as before, and a laggard follows the jump like any certificate.
+
+Two things were needed beyond the jump. A handover is refused if the node knows a later batch of its era, which cannot happen within the budget. And the next era opens as far in as the last one ended:
+our first sketch forgot that both histories may go on to a second era under the same keys, where the lost one would be ahead again.
+
+A liar can ask for a jump, which is harmless but for using one of 25. We first let nodes agree after 10 s without a batch, which a lying third brings about within hours by failing its terms. They now agree only when no term ends either.
+
+**Tests.** `a_handover_that_was_lost_by_trust_halts_nothing` and the others in `left_out.rs`; `a_trusted_node_counts_only_once_the_log_has_jumped`; `a_liar_gets_no_vote_for_a_jump_while_a_quorum_ends_terms`.
+
+**Cost.** One more round of votes before the first trusted node counts. A validator that returns after the first new batch no longer rescues its longer history, as it sometimes did while there was no new verdict.
+
+## What is left
+
+| Case | Why | Test |
+|---|---|---|
+| The lost history has itself jumped since the backups: they were trusted before, or a liar used an outage. Or it is over `10^8` views long, or all 25 jumps are used | Nothing that is up knows how far it got | `known_issue_a_second_trust_of_the_same_backups…` |
+| A wiped node, or one that missed the jump, gets the lost handover before it hears of the trusted history | It knows nothing to set against it. It is then a stray too, and must be reset while the other is off | `known_issue_a_wiped_node_that_meets_a_lost_handover_first…` |
+
+Only a new genesis rules out both.

@@ -18,12 +18,13 @@ use std::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 Deletes the node's verdicts and journal, and empties its signing record. Give it the node's own flags or
---config. Once a quorum of validators have done so, the network starts again from its genesis, and
-every verdict so far is void, though its proof still passes `lattice verify`. So is every change:
-the genesis file's keys, seats, producers, addresses and rules hold again, stolen keys too. A new
-genesis with another --name starts afresh without those flaws, and needs no reset.
+--config. What follows depends on the genesis file with which the node then starts.
 
-To mend one node, do not reset it: delete only its data folder, and it catches up from its peers.
+With a new one, which has another --name, it is a validator of a new network. That is how to start
+afresh: no proof of the old history passes there, and no validator that was left out can disturb it.
+
+With the same one it fetches the history from its peers, which is how a node leaves a fork. If too few
+have kept theirs, the network waits. To mend a node, it is enough to delete its data folder.
 
 Examples:
   lattice reset --key alice.key --forget-history
@@ -34,7 +35,7 @@ pub struct Args {
     /// Confirm that this validator is to forget every verdict and vote
     #[arg(long)]
     forget_history: bool,
-    /// Reset although keys have changed, and the network may lack those that it needs to start again
+    /// Reset although keys have changed, so that this genesis file is no use without the history
     #[arg(long)]
     undo_changes: bool,
 }
@@ -62,10 +63,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     // The record goes last: without it, an interrupted reset would leave a node that may misvote.
     let (data, path, network) = (config.data.display(), path.display(), genesis.id());
-    lattice_node::begin_log(Arc::new(record), network, me)?;
+    lattice_node::reset(Arc::new(record), network, me)?;
     writeln!(
         io::stdout(),
-        "This validator has forgotten the history of network {network}: {data} is empty, and {path} holds no vote."
+        "This validator has forgotten the history of network {network}: {data} is empty, and {path} holds no vote.\n\
+         To start afresh, start it with a new genesis that has another --name. With this one it waits for its peers' history."
     )?;
     Ok(ExitCode::SUCCESS)
 }
@@ -104,17 +106,17 @@ pub fn recognise(
     Ok((latest, *me))
 }
 
-/// Only the genesis file's keys can sign after a reset, and a rotation's old key is usually deleted.
+/// Only the genesis file's keys can sign once the history is gone, and a rotation's old key is usually deleted.
 fn check_restart(
     genesis: &Committee,
     latest: &Committee,
     secrets: &[Secret],
 ) -> anyhow::Result<()> {
-    const WAYS_ON: &str = "Nothing was changed. Start afresh with a new genesis of today's keys, or \
-                           confirm with --undo-changes";
+    const WAYS_ON: &str = "Nothing was changed. If peers keep the history, or you have a new genesis \
+                           of today's keys, confirm with --undo-changes";
     let Some(me) = secrets.iter().find_map(|secret| genesis.validator_of(secret)) else {
         bail!(
-            "after a reset this validator would have no seat, since none of its keys is in the \
+            "without the history this validator has no seat, since none of its keys is in the \
              genesis. {WAYS_ON}"
         );
     };
@@ -123,7 +125,7 @@ fn check_restart(
     let (kept, quorum) = (kept.count(), genesis.rules().quorum());
     ensure!(
         kept >= quorum,
-        "after a reset the network needs {quorum} of the genesis file's keys, and all but {kept} \
+        "without the history the network needs {quorum} of the genesis file's keys, and all but {kept} \
          have been replaced. If the old ones are gone, it never starts again. {WAYS_ON}"
     );
     Ok(())

@@ -26,7 +26,8 @@ own flags or --config, and start it, until `lattice status` no longer waits.
 
 Any verdict that all the running nodes lack may then be replaced by another, and both proofs will pass
 `lattice verify`. Nothing is lost if there has been no verdict yet, or if each copy was made after its
-node had stopped for the last time.
+node had stopped for the last time. A validator that comes back later with what was lost has forked,
+and must be reset. If no node has any history left, start afresh with a new genesis instead.
 
 Examples:
   lattice trust --key alice.key --accept-loss

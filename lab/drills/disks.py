@@ -87,13 +87,14 @@ def rot(network: Network) -> None:
 
 
 def one_left_out_of_a_reset(network: Network) -> None:
-    """Three of four start afresh. The fourth must say so, and keep what it has served."""
+    """Three of four start afresh, and keep their genesis. The fourth must say so, and lose nothing."""
     network.bring_up()
     old = network.verdict(via=3)
     network.await_height(30)
     network.kill_all(range(4))
     for node in range(3):
         network.run(f"reset --forget-history {network.flags(node)}")
+        network.run(f"trust --accept-loss {network.flags(node)}")
     network.start_all(range(3))
     new = network.verdict()
     network.start(3)

@@ -37,6 +37,25 @@ async fn backups_of_earlier_releases_wait_for_all_validators_and_their_originals
     }
 }
 
+#[tokio::test]
+async fn a_lone_journal_that_is_written_back_is_no_original() {
+    let folder = unpack("0.1.0.tar.gz");
+    // As they were early on, long before the verdicts beside them were stored.
+    for (journal, pages) in [("journal-0", 0), ("journal-1", 10)] {
+        for node in 0..3 {
+            let path = folder.path(&format!("data{node}/{journal}"));
+            fs::write(&path, &fs::read(&path).unwrap()[..pages * 4096]).unwrap();
+        }
+    }
+    as_if_never_copied(&folder);
+    let mut nodes = start_nodes::<3>(&folder);
+    let wait = nodes[0].eventually(&folder, async |api| match api.status().await.ok()? {
+        status if status.ready => Some(None),
+        status => status.wait.filter(|it| matches!(it, Wait::Intact { .. })).map(Some),
+    });
+    assert_eq!(wait.await, Some(Wait::Intact { intact: 0, needed: 2, silent: 1 }));
+}
+
 #[test]
 fn a_file_that_is_no_signing_record_is_left_as_it_is() {
     let folder = network();

@@ -107,3 +107,14 @@ fn a_data_folder_opens_under_a_parent_that_cannot_be_listed() {
     set_mode(&parent, 0o700);
     opened.unwrap().unwrap();
 }
+
+#[test]
+fn a_record_that_is_named_serves_a_new_genesis_only_after_a_reset() {
+    let (folder, node) = (network(), "--key v0.key --signing-record record.signed");
+    drop(start(&folder, node));
+    folder.write("new.json", folder.read("genesis.json"));
+    folder.edit_json("new.json", |genesis| genesis["name"] = "afresh".into());
+    folder.says(&format!("{NODE} {node} --genesis new.json --data other"), 3, "network");
+    folder.run(&format!("reset {node} --forget-history"), 0);
+    start(&folder, &format!("{node} --genesis new.json"));
+}

@@ -165,3 +165,24 @@ async fn one_node_moves_by_itself_and_all_at_once_on_their_operators_word() {
     homes.serve(2).await;
     homes.decide(3).await;
 }
+
+#[tokio::test]
+async fn a_reset_begins_a_new_history_only_under_a_new_genesis() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    for node in 0..4 {
+        let reset = format!("reset {} --forget-history", homes.flags(node));
+        homes.folder.says(&reset, 0, "a new genesis");
+        homes.start(node);
+    }
+    homes.await_wait(0, 0).await;
+
+    for node in 0..4 {
+        homes.kill(node);
+        homes.folder.run(&format!("reset {} --forget-history", homes.flags(node)), 0);
+    }
+    homes.folder.edit_json("genesis.json", |genesis| genesis["name"] = "afresh".into());
+    (0..4).for_each(|node| homes.start(node));
+    homes.decide(1).await;
+}

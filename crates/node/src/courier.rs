@@ -12,8 +12,8 @@ use crate::{
     timers::{CALLS_APART, FORGER_IGNORED_FOR, HANDOVERS_AWAITED_FOR},
 };
 use gossip::Gossip;
-use lattice_ordering::{DATAGRAM_BYTES, Socket};
-use lattice_protocol::{Change, Digest, Handover, HexBytes, ValidatorId};
+use lattice_ordering::{Ballot, DATAGRAM_BYTES, Socket, opening_after};
+use lattice_protocol::{Change, Digest, Handover, HexBytes, ValidatorId, era_of};
 use lattice_store::{StoreError, StoredSuccession};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
@@ -121,6 +121,10 @@ pub struct Courier {
     succession: StoredSuccession,
     /// How often damage to it was found.
     pub repairs: u64,
+    /// That of the newest batch that the node knows to be notarized.
+    pub newest: Option<Ballot>,
+    /// A true handover, without its changes, that the node's own history has passed by.
+    pub rival: Option<(ValidatorId, Handover)>,
     unchecked: Option<Unchecked>,
     /// It follows the unchecked ones. While there are none, it is true.
     partial: Option<Partial>,
@@ -146,6 +150,8 @@ impl Courier {
             me,
             repairs: succession.known().is_cut_short.into(),
             succession,
+            newest: None,
+            rival: None,
             unchecked,
             partial,
             expecting,
@@ -414,6 +420,13 @@ impl Courier {
             match (part, &mut self.partial) {
                 (Part::Head(head, changes), None) if may_be_true && head.era() == next_era => {
                     let handover = Handover { changes: Vec::new(), ..head };
+                    if self.is_passed_by(&handover) {
+                        self.forgers.insert(peer, now);
+                        let is_true =
+                            handover.verify_head(self.succession.current(), changes).is_ok();
+                        self.rival = is_true.then_some((peer, handover)).or(self.rival.take());
+                        continue;
+                    }
                     self.partial = Some(Partial { handover, changes, due: changes });
                     if self.unchecked.is_none() && !self.check_partial(peer, now) {
                         continue;
@@ -443,6 +456,20 @@ impl Courier {
             }
         }
         is_news
+    }
+
+    /// No other batch is notarized after the last of an era, and none before the era opens. So this
+    /// handover is of a history that was given up.
+    fn is_passed_by(&self, handover: &Handover) -> bool {
+        let is_later = |newest: Ballot| {
+            era_of(newest.view) == handover.era()
+                && newest.view > handover.view
+                && newest.header != handover.header.digest()
+        };
+        let unchecked = self.unchecked.as_ref().and_then(|run| run.handovers.last());
+        let before = unchecked.or(self.succession.last());
+        self.newest.is_some_and(is_later)
+            || before.is_some_and(|before| handover.view < opening_after(&before.header))
     }
 
     /// Leaves only what is true.

@@ -37,7 +37,7 @@ pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Attention, Busy, Handle, Settled, Stats};
 pub use lattice_ordering::Attendance;
-pub use memory::{begin_log, trust};
+pub use memory::{begin_log, reset, trust};
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
 pub use outdated::Outdated;

@@ -2,7 +2,7 @@
 
 mod claims;
 
-pub use claims::{begin_log, begin_record, trust};
+pub use claims::{begin_log, begin_record, reset, trust};
 
 use crate::{
     Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles,
@@ -10,7 +10,7 @@ use crate::{
 };
 use lattice_ordering::{Claim, Mark, Quorum, SigningRecord};
 use lattice_protocol::{Digest, Entry, ValidatorId};
-use lattice_store::{Found, Journal, Note, SigningDisk, SigningStore, StoreError};
+use lattice_store::{Archive, Found, Journal, Note, SigningDisk, SigningStore, StoreError};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -48,6 +48,7 @@ impl Memory {
     /// Puts the journal's snapshot and batches into `chain`, and returns the rest.
     pub fn recover(
         (journal, records, note): (Journal, Vec<Vec<u8>>, Note),
+        archive: &Archive,
         signing: Arc<dyn SigningDisk>,
         (network, me): (&Digest, ValidatorId),
         chain: &mut Chain,
@@ -95,6 +96,12 @@ impl Memory {
         if is_released && found == Found::Nothing {
             recovered.claim = if is_original { Claim::Own } else { Claim::Inherited };
             recovered.record.raise(view, None);
+        }
+        // A journal that was written back by itself has an original's times, but it ends too soon.
+        let batches = chain.batches_since_snapshot().map(|batch| batch.header.verdict_count);
+        let journaled = batches.fold(chain.settled().header.verdict_count, u64::max);
+        if is_released && recovered.claim == Claim::Own && archive.has_flushed(journaled)? {
+            recovered.claim = Claim::Inherited;
         }
         log_doubt(&found, recovered.claim, protocol.is_some());
         let released = engine_files.signing_record();
@@ -197,6 +204,7 @@ fn log_doubt(found: &Found, claim: Claim, has_history: bool) {
         (Claim::Own | Claim::Trusted | Claim::First, _) => return,
         (Claim::Inherited, _) => "an earlier release's, and may be a copy",
         (Claim::RolledBack, _) => "older than this validator's last vote",
+        (Claim::Emptied, _) => "empty since a reset",
         (Claim::Lost, Found::Nothing) if has_history => "missing",
         (Claim::Lost, Found::Nothing) => "new",
         (Claim::Lost, Found::Damage) => "damaged",

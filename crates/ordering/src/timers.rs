@@ -76,6 +76,9 @@ pub const ASK_RETRY: Retry = Retry::between(ticks(3), ticks(3).saturating_mul(4)
 /// From its first question, before a node vouches for its record while some peers are silent. It covers the
 /// longest round trip of the envelope.
 pub const LISTENED_FOR: Duration = secs(3);
+/// From giving up on a view, before a node that has joined votes for a jump. With a quorum up the
+/// term has ended by then.
+pub const JUMPS_AFTER: Duration = secs(3);
 /// By then it names a later view, too.
 pub const MARK_REPEATED_AFTER: Duration = secs(2);
 /// A finalization's check. Until then the node keeps each height's ledger, and its logs and metrics lag.

@@ -170,12 +170,16 @@ pub struct SigningStore {
 }
 
 impl SigningStore {
+    /// Refuses another signer's record. One that is empty binds no other network.
     pub fn open(
         disk: Arc<dyn SigningDisk>,
         network: &Digest,
         validator: ValidatorId,
     ) -> Result<(Self, Found), StoreError> {
         let (saves, found) = match Saved::read(&*disk)? {
+            Ok(saved) if saved.network != *network && saved.record.is_empty() => {
+                (saved.saves, Found::Nothing)
+            }
             Ok(saved)
                 if saved.network != *network
                     || ![validator, NO_SEAT].contains(&saved.validator) =>

@@ -14,6 +14,9 @@ pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
     let (Found::Record(bytes) | Found::Unproven(bytes) | Found::Doubtful(bytes)) = found else {
         return Ok(<_>::default());
     };
+    if bytes.is_empty() {
+        return Ok((SigningRecord::default(), Claim::Emptied));
+    }
     let (record, rest) = postcard::take_from_bytes(bytes)?;
     // Up to release 0.3.0 no claim followed.
     let saved = if rest.is_empty() { Claim::Own } else { postcard::from_bytes(rest)? };
@@ -35,8 +38,17 @@ pub fn trust(
     Ok(store.save_for_node(encode(&decode(&found)?.0, Claim::Trusted))?)
 }
 
-/// Empties a stopped node's record, and lets it begin the log without hearing from all. It is in
-/// doubt again as soon as anyone shows it a height.
+/// Empties a stopped node's record. It is then in doubt in its network, and free for any other.
+pub fn reset(
+    signing: Arc<dyn SigningDisk>,
+    network: &Digest,
+    me: ValidatorId,
+) -> Result<(), NodeError> {
+    Ok(SigningStore::open(signing, network, me)?.0.save_for_node(Vec::new())?)
+}
+
+/// Lets a node begin the log without hearing from all, in a network that is known never to have had
+/// one. It is in doubt as soon as anyone shows it a height.
 pub fn begin_log(
     signing: Arc<dyn SigningDisk>,
     network: &Digest,

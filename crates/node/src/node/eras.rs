@@ -6,7 +6,7 @@ use crate::{
     chain::State,
     timers::{KEY_SOUGHT_EVERY, TICK},
 };
-use lattice_ordering::{Ballot, Quorum};
+use lattice_ordering::{Ballot, Quorum, opening_after};
 use lattice_protocol::{Digest, Handover, Header, VoteKind, era_of};
 use std::future::poll_fn;
 use tokio::time::{Instant, timeout_at};
@@ -58,6 +58,11 @@ impl Node {
 
     /// Moves to the latest era that is known, if the node is not in it.
     pub(super) fn follow_succession(&mut self, now: Instant) -> Result<(), NodeError> {
+        self.network.courier.newest = self.overlay.newest_ballot();
+        if let Some((peer, rival)) = self.network.courier.rival.take() {
+            tracing::warn!(peer, "ignoring a validator's handover, whose history was given up");
+            self.on_conflict(finalization_of(&rival), Some(rival.header))?;
+        }
         let entered = self.seat.era_entered();
         let known = self.network.courier.settled(now)?;
         let Some(succession) = known.filter(|known| known.current().era() > entered) else {
@@ -66,6 +71,7 @@ impl Node {
         let succession = succession.clone();
         self.seat.committee = succession.current().clone();
         self.seat.ending = succession.last().map(finalization_of);
+        self.seat.opening = succession.last().map_or(1, |last| opening_after(&last.header));
         tracing::info!(era = self.seat.committee.era(), "a new era has begun");
         self.clients.handle.published().succession = succession;
         self.take_seat(now);
@@ -87,7 +93,7 @@ impl Node {
         else {
             return;
         };
-        self.overlay.enter(committee.clone(), secret.clone(), ending, now);
+        self.overlay.enter(committee.clone(), secret.clone(), (ending, self.seat.opening), now);
         self.network.enter(committee.clone(), secret.clone());
         self.author.enter(secret.clone(), committee);
         self.petitions.enter(committee);

@@ -99,8 +99,14 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (memory, Recovered { quorums, signed, record, claim, marks, fork }) =
-        Memory::recover((journal, records, note), signing, (committee.id(), me), &mut chain, now)?;
+    let (memory, Recovered { quorums, signed, record, claim, marks, fork }) = Memory::recover(
+        (journal, records, note),
+        &archive,
+        signing,
+        (committee.id(), me),
+        &mut chain,
+        now,
+    )?;
     archive.resume(chain.settled().verdicts())?;
     let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
     let upkeep = Upkeep::new(rng.random(), now);
@@ -126,7 +132,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let inquiry = Inquiry::new(me, rng.random(), now);
 
     let mut node = Node {
-        seat: Seat { me, committee, ending: None, secret, keyring, lacks_key: false },
+        seat: Seat { me, committee, ending: None, opening: 1, secret, keyring, lacks_key: false },
         network: Network::new(me, link, courier, socket, tap),
         lane: Lane { worker, outputs, unsigned: Vec::new(), shown: Digest::default() },
         clients: Clients {

@@ -17,6 +17,8 @@ pub struct Seat {
     pub committee: Arc<Committee>,
     /// The finalization that ended the era before.
     pub ending: Option<Quorum>,
+    /// The view in which this one opened.
+    pub opening: u64,
     pub secret: Secret,
     pub keyring: Option<Box<dyn Keyring>>,
     /// `secret` is not the seat's in this era.

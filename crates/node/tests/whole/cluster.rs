@@ -146,7 +146,7 @@ impl Cluster {
         let (socket, (lane, outputs)) = (Box::new(self.plug_in(node)), mpsc::channel(256));
         self.starts += 1;
         let machine = &mut self.machines[node];
-        // As `reset` leaves it, so that some may begin the log without the rest.
+        // As in a test network, so that some may begin the log without the rest.
         if machine.newcomer.is_none() && machine.signing.read().unwrap().is_empty() {
             begin_log(machine.signing.clone(), self.committee.id(), node as ValidatorId).unwrap();
         }
@@ -172,6 +172,12 @@ impl Cluster {
     pub fn trust(&self, node: usize) {
         let signing = self.machines[node].signing.clone();
         lattice_node::trust(signing, self.committee.id(), node as ValidatorId).unwrap();
+    }
+
+    pub fn reset(&mut self, node: usize) {
+        self.machines[node].disk = <_>::default();
+        let signing = self.machines[node].signing.clone();
+        lattice_node::reset(signing, self.committee.id(), node as ValidatorId).unwrap();
     }
 
     pub fn kill(&mut self, node: usize) {

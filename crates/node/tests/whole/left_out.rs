@@ -1,29 +1,10 @@
-//! Three validators give up their history, and the fourth brings back a handover of it.
+//! Three validators give up their history, and the fourth brings it back.
 
-use crate::cluster::{Cluster, Machine};
-use lattice_protocol::Change;
+use crate::cluster::{Cluster, Machine, pass};
+use lattice_protocol::{Change, Secret};
+use lattice_store::{MemoryDisk, MemorySigningDisk};
 
-/// In virtual time this would never end if a node's loop spun.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old handover halted the new history")]
-async fn known_issue_a_handover_from_before_a_reset_halts_nothing() {
-    let mut cluster = Cluster::started(2);
-    cluster.produce(20).await;
-    cluster.propose(0, vec![Change::Address { validator: 0, address: "second:1".into() }]).await;
-    cluster.await_changes().await;
-    (0..4).for_each(|node| cluster.kill(node));
-    for node in 0..3 {
-        cluster.machines[node] = Machine::default();
-        cluster.start(node, None);
-    }
-    cluster.produce(6).await;
-    assert!(!cluster.served(0).is_empty());
-    cluster.start(3, None);
-    cluster.produce(3).await;
-    let before = cluster.height(0);
-    cluster.produce(6).await;
-    assert!(cluster.height(0) > before, "the old handover halted the new history");
-}
+type Backups = [(MemoryDisk, MemorySigningDisk); 4];
 
 async fn grows(cluster: &mut Cluster) -> bool {
     let before = cluster.height(0);
@@ -31,39 +12,181 @@ async fn grows(cluster: &mut Cluster) -> bool {
     cluster.height(0) > before
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost history's handover halted the trusted one")]
-async fn known_issue_a_handover_that_was_lost_by_trust_halts_nothing() {
-    let mut cluster = Cluster::started(2);
-    cluster.produce(1).await;
-    let backups = cluster.machines.each_ref().map(|it| (it.disk.copy(), it.signing.restored()));
-    cluster.produce(20).await;
-    cluster.propose(0, vec![Change::Address { validator: 0, address: "second:1".into() }]).await;
+/// Ends an era, and changes no key.
+async fn hand_over(cluster: &mut Cluster, address: &str) {
+    cluster.propose(0, vec![Change::Address { validator: 0, address: address.into() }]).await;
     cluster.await_changes().await;
-    (0..4).for_each(|node| cluster.kill(node));
-    for (node, (disk, signing)) in backups.into_iter().enumerate().take(3) {
+}
+
+fn back_up(cluster: &Cluster) -> Backups {
+    cluster.machines.each_ref().map(|it| (it.disk.copy(), it.signing.restored()))
+}
+
+fn restore_and_trust_three(cluster: &mut Cluster, backups: &Backups) {
+    for (node, (disk, signing)) in backups.iter().enumerate().take(3) {
         (cluster.machines[node].disk, cluster.machines[node].signing) =
-            (disk.into(), signing.into());
+            (disk.copy().into(), signing.copy().into());
         cluster.trust(node);
         cluster.start(node, None);
     }
+}
+
+/// Three run, and have made verdicts since their backups. The fourth is down, `eras` ahead of them.
+async fn trusted_without(eras: u64) -> Cluster {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    let backups = back_up(&cluster);
+    cluster.produce(20).await;
+    for era in 1..=eras {
+        hand_over(&mut cluster, &format!("second:{era}")).await;
+    }
+    (0..4).for_each(|node| cluster.kill(node));
+    restore_and_trust_three(&mut cluster, &backups);
     assert!(grows(&mut cluster).await);
+    cluster
+}
+
+/// They keep their genesis, which takes `trust`.
+fn reset_and_trust_three(cluster: &mut Cluster) {
+    for node in 0..3 {
+        cluster.reset(node);
+        cluster.trust(node);
+        cluster.start(node, None);
+    }
+}
+
+/// In virtual time this would never end if a node's loop spun.
+#[tokio::test(start_paused = true)]
+async fn a_handover_from_before_a_reset_halts_nothing() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(20).await;
+    hand_over(&mut cluster, "second:1").await;
+    (0..4).for_each(|node| cluster.kill(node));
+    reset_and_trust_three(&mut cluster);
+    cluster.produce(6).await;
+    assert!(!cluster.served(0).is_empty());
     cluster.start(3, None);
     cluster.produce(3).await;
-    assert!(grows(&mut cluster).await, "the lost history's handover halted the trusted one");
+    assert!(grows(&mut cluster).await, "the old handover halted the new history");
+}
+
+/// The fourth has lost its folder, as they had, and its lock is for a later height than theirs.
+#[tokio::test(start_paused = true)]
+async fn a_record_that_was_left_out_of_a_reset_halts_no_one() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(12).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.machines[3].disk = <_>::default();
+    reset_and_trust_three(&mut cluster);
+    cluster.produce(1).await;
+    cluster.start(3, None);
+    pass(5).await;
+    assert!(grows(&mut cluster).await, "the three wait for a history that no one has");
+    assert!(cluster.node(3).is_ready());
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two resets and a wipe began a new history")]
-async fn known_issue_a_new_history_needs_a_whole_quorum_of_resets() {
-    let mut cluster = Cluster::started(2);
+async fn a_handover_that_was_lost_by_trust_halts_nothing() {
+    let mut cluster = trusted_without(1).await;
+    cluster.start(3, None);
     cluster.produce(3).await;
+    assert!(grows(&mut cluster).await, "the lost history's handover halted the trusted one");
+    assert!(cluster.node(0).fork().is_some_and(|fork| !fork.is_outrun));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_if_it_comes_while_the_trusted_are_stopped() {
+    for eras in [0, 1] {
+        let mut cluster = trusted_without(eras).await;
+        let served = cluster.served(0);
+        (0..3).for_each(|node| cluster.kill(node));
+        for node in [3, 0, 1, 2] {
+            cluster.start(node, None);
+            pass(20).await;
+        }
+        assert!(grows(&mut cluster).await, "the lost history halted the trusted one");
+        assert!(cluster.served(0).starts_with(&served));
+    }
+}
+
+/// Both histories then have a second era, under the same keys.
+#[tokio::test(start_paused = true)]
+async fn nor_does_the_lost_history_once_the_trusted_one_has_a_handover_of_its_own() {
+    for eras in [1, 2] {
+        let mut cluster = trusted_without(eras).await;
+        cluster.start(3, None);
+        cluster.propose(0, vec![Change::Address { validator: 0, address: "third:1".into() }]).await;
+        cluster.produce(12).await;
+        assert!(grows(&mut cluster).await, "the lost history's next era halted the trusted one");
+        assert!((0..3).all(|node| cluster.node(node).succession().current().era() == 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_validator_that_was_only_down_during_trust_makes_up_the_quorum() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    cluster.kill(3);
+    cluster.produce(3).await;
+    let backups = back_up(&cluster);
+    (0..3).for_each(|node| cluster.kill(node));
+    restore_and_trust_three(&mut cluster, &backups);
+    assert!(grows(&mut cluster).await);
+    cluster.kill(2);
+    cluster.start(3, None);
+    assert!(grows(&mut cluster).await);
+    assert_eq!((cluster.served(3), cluster.node(3).fork()), (cluster.served(0), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn resets_begin_no_new_history_under_the_old_genesis() {
+    for (resets, up) in [(2, 3), (3, 3), (4, 4)] {
+        let mut cluster = Cluster::started(2);
+        cluster.produce(3).await;
+        (0..4).for_each(|node| cluster.kill(node));
+        // A newcomer starts as if it were wiped.
+        cluster.machines[2] = Machine::default();
+        cluster.machines[2].newcomer = Some(Secret::test_validator(0, 2));
+        (0..resets).for_each(|node| cluster.reset(node));
+        (0..up).for_each(|node| cluster.start(node, None));
+        pass(30).await;
+        assert_eq!(cluster.height(0), 0, "{resets} resets began a new history");
+    }
+}
+
+/// Both jump from the same view, so the first is still ahead.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the first trusted history halted the second")]
+async fn known_issue_a_second_trust_of_the_same_backups_outranks_the_first() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    let backups = back_up(&cluster);
     (0..4).for_each(|node| cluster.kill(node));
-    // A genesis validator without a record starts as if it had been reset, and a newcomer as if wiped.
-    cluster.machines[..2].fill_with(Machine::default);
-    cluster.machines[2] = Machine::default();
-    cluster.machines[2].newcomer = Some(lattice_protocol::Secret::test_validator(0, 2));
-    (0..3).for_each(|node| cluster.start(node, None));
-    crate::cluster::pass(30).await;
-    assert_eq!(cluster.height(0), 0, "two resets and a wipe began a new history");
+    restore_and_trust_three(&mut cluster, &backups);
+    cluster.start(3, None);
+    cluster.produce(20).await;
+    hand_over(&mut cluster, "second:1").await;
+    (0..4).for_each(|node| cluster.kill(node));
+    restore_and_trust_three(&mut cluster, &backups);
+    assert!(grows(&mut cluster).await);
+    cluster.start(3, None);
+    cluster.produce(3).await;
+    assert!(grows(&mut cluster).await, "the first trusted history halted the second");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the wiped node followed the lost history")]
+async fn known_issue_a_wiped_node_that_meets_a_lost_handover_first_joins_the_trusted() {
+    let mut cluster = trusted_without(1).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.reset(2);
+    for node in [3, 2, 1, 0] {
+        cluster.start(node, None);
+        pass(20).await;
+    }
+    assert_eq!(
+        cluster.node(2).succession().current().era(),
+        0,
+        "the wiped node followed the lost history"
+    );
 }

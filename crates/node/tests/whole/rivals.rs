@@ -56,23 +56,3 @@ async fn a_rival_that_is_snapshots_ahead_is_not_installed() {
 async fn a_rival_that_is_snapshots_behind_is_noticed_and_not_harmed() {
     meet(30, 6).await;
 }
-
-/// The fourth has lost its folder, as they had, and its lock is for a later view than theirs.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the three wait for a history that no one has")]
-async fn known_issue_a_record_that_was_left_out_of_a_reset_halts_no_one() {
-    let mut cluster = Cluster::started(2);
-    cluster.produce(12).await;
-    (0..4).for_each(|node| cluster.kill(node));
-    cluster.machines[3].disk = <_>::default();
-    for node in 0..3 {
-        cluster.machines[node] = Machine::default();
-        cluster.start(node, None);
-    }
-    cluster.produce(1).await;
-    cluster.start(3, None);
-    pass(5).await;
-    let before = cluster.height(0);
-    cluster.produce(6).await;
-    assert!(cluster.height(0) > before, "the three wait for a history that no one has");
-}

@@ -1,6 +1,6 @@
 //! The three certificates that say where the log stands.
 
-use crate::{Ballot, Progress, Quorum};
+use crate::{Ballot, Progress, Quorum, jump};
 use lattice_protocol::{Digest, VoteKind};
 
 /// A rival history without a quorum has a notarization and a finalization to show.
@@ -10,6 +10,8 @@ const DISOWNED_BATCHES: usize = 8;
 pub struct Certificates {
     /// The view before the first of the era.
     floor: u64,
+    /// The view in which the era opened. Any certificate below it is of a history that was given up.
+    start: u64,
     /// Opens the current view.
     opening: Option<Quorum>,
     /// Of the highest view that has a notarization or a finalization.
@@ -20,13 +22,26 @@ pub struct Certificates {
 
 impl Certificates {
     pub fn before(first_view: u64) -> Self {
-        Self { floor: first_view - 1, ..Self::default() }
+        Self { floor: first_view - 1, start: first_view, ..Self::default() }
+    }
+
+    pub fn start_at(&mut self, view: u64) {
+        self.start = view;
+        for held in [&mut self.opening, &mut self.notarization, &mut self.finalization] {
+            held.take_if(|quorum| quorum.ballot.view < view);
+        }
+    }
+
+    /// The view whose nullification would be a jump, unless there has been one since the newest batch.
+    pub fn jump(&self) -> Option<u64> {
+        let Progress { view, notarized, .. } = self.progress();
+        jump::target(notarized.max(self.start - 1), view)
     }
 
     pub fn progress(&self) -> Progress {
         let view_of = |held: &Option<Quorum>| held.as_ref().map_or(self.floor, |q| q.ballot.view);
         Progress {
-            view: self.opening.as_ref().map_or(self.floor + 1, |quorum| quorum.ballot.opens()),
+            view: self.opening.as_ref().map_or(self.start, |quorum| quorum.ballot.opens()),
             notarized: view_of(&self.notarization),
             finalized: view_of(&self.finalization),
         }
@@ -61,7 +76,9 @@ impl Certificates {
     }
 
     pub fn is_news(&self, ballot: &Ballot) -> bool {
-        advances(ballot, self.progress()) && !self.disowned.contains(&ballot.header)
+        ballot.view >= self.start
+            && advances(ballot, self.progress())
+            && !self.disowned.contains(&ballot.header)
     }
 
     /// The certificate of this ballot's batch, if one is held.

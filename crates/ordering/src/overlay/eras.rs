@@ -2,19 +2,20 @@
 //! builds on a final one, so no vote or lock from before can stand in its way.
 
 use super::{Action, Overlay};
-use crate::{Quorum, SigningRecord};
+use crate::{Ballot, Quorum, SigningRecord};
 use lattice_protocol::{Committee, Digest, Secret, era_of};
 use rand::RngExt;
 use std::sync::Arc;
 use tokio::time::Instant;
 
 impl Overlay {
-    /// Goes on under `committee`. `ending` finalizes the last batch of the era before.
+    /// Goes on under `committee`. `ending` finalizes the last batch of the era before, and
+    /// `opening` is the view that follows from that batch.
     pub fn enter(
         &mut self,
         committee: Arc<Committee>,
         secret: Secret,
-        ending: &Quorum,
+        (ending, opening): (&Quorum, u64),
         now: Instant,
     ) {
         // Once this node has voted in the new era it cannot help to end the old one again. So its
@@ -26,6 +27,7 @@ impl Overlay {
         let (record, seed) = ((record, self.claim), self.rng.random());
         let next = Self::new(committee, (self.me, secret), record, &proofs, seed, now);
         let old = std::mem::replace(self, next);
+        self.certificates.start_at(opening);
         self.timeouts = old.timeouts;
         self.timeouts.view_was_notarized(now);
         self.timeouts.begin_term(now);
@@ -44,6 +46,12 @@ impl Overlay {
         if era == self.committee.era() {
             self.lottery.set_seed(seed);
         }
+    }
+
+    /// That of the newest batch that this node knows to be notarized, in whichever era.
+    pub fn newest_ballot(&self) -> Option<Ballot> {
+        let known = self.notarization().into_iter().chain(&self.record.lock);
+        known.map(|quorum| quorum.ballot).max_by_key(|ballot| ballot.view)
     }
 
     /// That of this validator's lock. While it is later than the committee's, the node has

@@ -12,6 +12,7 @@ mod collecting;
 mod deferred;
 mod eras;
 mod giving_up;
+mod jumping;
 mod leading;
 mod lottery;
 mod marks;
@@ -103,6 +104,8 @@ pub struct Overlay {
     timeouts: Timeouts,
     proposals: BTreeMap<u64, Held>,
     own_votes: BTreeMap<Topic, Vote>,
+    /// The last that was signed.
+    jump_vote: Option<Vote>,
     collections: BTreeMap<Topic, Collection>,
     /// Set once we have voted to end the current term.
     given_up: Option<GivenUp>,
@@ -152,6 +155,7 @@ impl Overlay {
             timeouts: Timeouts::new(now),
             proposals: BTreeMap::new(),
             own_votes: BTreeMap::new(),
+            jump_vote: None,
             collections: BTreeMap::new(),
             given_up: None,
             poll: None,
@@ -259,6 +263,7 @@ impl Overlay {
         self.check_deferred_if_due(now);
         self.stop_listening_if_due(now);
         self.ask_if_due(now);
+        self.call_for_jump_if_due(now);
         if self.joined().is_some() {
             self.leave_mark_if_due(now);
             self.show_tickets(now);

@@ -25,10 +25,12 @@ pub enum Claim {
     RolledBack,
     /// An earlier release left it, and nothing says whether it is a copy.
     Inherited,
-    /// Its operator has said that the log is to begin.
+    /// It was made for the start of a network that is known to be new.
     First,
     /// Its operator has said that it will do.
     Trusted,
+    /// Its operator has emptied it, so the network is no new one.
+    Emptied,
 }
 
 /// What a node's answer is worth.
@@ -78,6 +80,8 @@ pub struct Outlook<'a> {
     pub ours: Progress,
     /// Whether distant peers have had the time to answer.
     pub has_listened: bool,
+    /// Whether the log has left behind the views of any history that trust may lose.
+    pub has_jumped: bool,
 }
 
 pub enum Rejoin {
@@ -115,20 +119,28 @@ impl Rejoin {
         }
     }
 
+    fn has_heard_all(&self, rules: &Rules) -> bool {
+        matches!(self, Self::Asking { answers, .. } if answers.len() + 1 == usize::from(rules.validators))
+    }
+
+    /// Whether every peer that is up has had its say.
+    pub fn has_heard_enough(&self, Outlook { rules, has_listened, .. }: Outlook) -> bool {
+        let Self::Asking { answers, .. } = self else { return true };
+        self.has_heard_all(rules) || (answers.len() + 1 >= rules.quorum() && has_listened)
+    }
+
     /// This node's own.
     fn standing(&self, claim: Claim, outlook: Outlook) -> Standing {
         let Self::Asking { answers, forgotten } = self else { return Standing::Sure };
-        let (rules, heard) = (outlook.rules, answers.len() + 1);
-        let has_heard_all = heard == usize::from(rules.validators);
-        let has_heard_enough = has_heard_all || (heard >= rules.quorum() && outlook.has_listened);
+        let (rules, has_heard_enough) = (outlook.rules, self.has_heard_enough(outlook));
         let is_backing = |it: &&Standing| **it == Standing::Own || it.is_believed(outlook.ours);
         let is_backed = answers.values().filter(is_backing).count() + 1 >= rules.quorum();
         let own = if is_backed { Standing::Intact } else { Standing::Own };
         match claim {
             _ if forgotten.is_some() => Standing::Doubtful,
-            Claim::Trusted if has_heard_enough => Standing::Sure,
+            Claim::Trusted if has_heard_enough && outlook.has_jumped => Standing::Sure,
             Claim::Own if has_heard_enough => own,
-            Claim::Inherited if has_heard_all => own,
+            Claim::Inherited if self.has_heard_all(rules) => own,
             Claim::First => Standing::First,
             _ => Standing::Doubtful,
         }
@@ -171,14 +183,17 @@ impl Rejoin {
         let Answers { all, intact } = self.count(own, outlook)?;
         let Self::Asking { answers, forgotten } = self else { return None };
         // Nothing tells a new network from one that has lost every trace of its log.
-        let is_new = all == usize::from(rules.validators) && ours.notarized == 0;
+        let may_be_new = !matches!(claim, Claim::Emptied | Claim::Trusted);
+        let is_new = may_be_new && all == usize::from(rules.validators) && ours.notarized == 0;
         if !is_new && (all < rules.quorum() || intact < Answers::intact_needed(rules)) {
             return None;
         }
         let knows_its_votes = match claim {
             Claim::Own | Claim::Trusted => true,
             Claim::First => ours.notarized == 0,
-            Claim::Inherited | Claim::Lost | Claim::RolledBack => own != Standing::Doubtful,
+            Claim::Inherited | Claim::Lost | Claim::RolledBack | Claim::Emptied => {
+                own != Standing::Doubtful
+            }
         };
         if is_new || knows_its_votes || forgotten.is_some() {
             let voted = forgotten.unwrap_or(ours.view);

@@ -79,8 +79,9 @@ impl Overlay {
     }
 
     pub(super) fn outlook(&self) -> Outlook<'_> {
-        let has_listened = self.asking.has_listened;
-        Outlook { rules: self.committee.rules(), ours: self.progress(), has_listened }
+        let (has_listened, has_jumped) =
+            (self.asking.has_listened, self.certificates.jump().is_none());
+        Outlook { rules: self.committee.rules(), ours: self.progress(), has_listened, has_jumped }
     }
 
     pub(super) fn stop_listening_if_due(&mut self, now: Instant) {
@@ -132,8 +133,8 @@ impl Overlay {
 
     fn end_round_if_due(&mut self, now: Instant) {
         let (committee, was_in_doubt) = (self.committee.clone(), !self.rejoin.is_in_first_round());
-        let Outlook { ours, has_listened, .. } = self.outlook();
-        let outlook = Outlook { rules: committee.rules(), ours, has_listened };
+        let Outlook { ours, has_listened, has_jumped, .. } = self.outlook();
+        let outlook = Outlook { rules: committee.rules(), ours, has_listened, has_jumped };
         let Some(voted) = self.rejoin.end_round(self.claim, outlook) else { return };
         (self.asking.rounds, self.asking.next) = (0, now);
         self.timeouts.begin_term(now);

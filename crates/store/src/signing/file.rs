@@ -370,8 +370,10 @@ mod tests {
         let open = |path: &Path| open_unlocked(path.into(), b"").with_data_folder(folder.path());
         let (network, origin) = (Digest::default(), super::super::Origin::Unnamed);
         let saved = Saved { saves: 9, network, validator: 0, record: vec![1], origin };
-        File::create(&old).unwrap();
+        let journal = folder.path().join("journal-1");
+        [&old, &journal].into_iter().for_each(|path| drop(File::create(path).unwrap()));
         std::thread::sleep(Duration::from_secs(1));
+        fs::write(&journal, "a batch").unwrap();
         fs::write(&old, saved.to_sector().repeat(2)).unwrap();
         std::thread::sleep(Duration::from_millis(20));
         open(&old).move_to(&new).unwrap();

@@ -15,7 +15,8 @@ use std::{
 const COPIED_WITHIN: Duration = Duration::from_millis(500);
 const JOURNALS: [DataFile; 2] = [DataFile::JournalEven, DataFile::JournalOdd];
 
-/// If the record is empty, the journals speak for a release that kept none.
+/// A record that was written back by itself has the times of an original. So the journal must be one
+/// too: it then holds all that the record may have forgotten. Release 0.1.0's record is empty.
 pub fn is_original(record: &Metadata, data: &Path) -> bool {
     let of = |file: DataFile| data.join(file.name()).metadata().ok();
     // No node writes to its lock, so whatever has done so has written over the whole folder.
@@ -23,9 +24,9 @@ pub fn is_original(record: &Metadata, data: &Path) -> bool {
     if lock.is_ok_and(|lock| written_after(&lock, lock.created().ok()) > COPIED_WITHIN) {
         return false;
     }
-    if record.len() > 0 {
-        return is_unchanged(record)
-            && written_after(record, record.created().ok()) > COPIED_WITHIN;
+    let has_been_in_use = written_after(record, record.created().ok()) > COPIED_WITHIN;
+    if record.len() > 0 && !(is_unchanged(record) && has_been_in_use) {
+        return false;
     }
     // A node makes its files at once and writes them for long. A copy makes each in its turn.
     let made = JOURNALS.into_iter().chain([DataFile::Verdicts]).filter_map(of);
@@ -92,10 +93,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "passes as the original")]
-    fn known_issue_a_lone_file_that_is_overwritten_in_place_is_no_original() {
-        let restore = |data: &Path| fs::write(data.join("record"), "an older vote").unwrap();
-        assert!(!is_original_after(&["journal-1", "record"], restore), "it passes as the original");
+    fn a_lone_record_is_no_original_beside_a_journal_that_is_lost_or_copied() {
+        let lose =
+            |data: &Path| FILES[2..].iter().for_each(|it| fs::remove_file(data.join(it)).unwrap());
+        for restore in [lose, download] {
+            assert!(
+                !is_original_after(&["journal-1", "record"], restore),
+                "it passes as the original"
+            );
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Whose answers let a node join, when some have lost their signing records.
 
-use super::network::{ME, Network, PEERS, finalize};
+use super::network::{ME, Network, PEERS, finalize, sent};
 use crate::{
     Action, Answers, Ballot, Claim, Mark, Message, Quorum, SigningRecord,
     Standing::{self, Doubtful, First, Intact, Own, Sure},
@@ -44,6 +44,10 @@ fn told(network: &mut Network) -> (Standing, Option<Mark>) {
         }
         other => panic!("{other:?}"),
     }
+}
+
+fn jump(network: &mut Network) {
+    network.certify(Ballot::nullify(network.overlay.certificates.jump().unwrap()));
 }
 
 fn pass_seconds(network: &mut Network, seconds: u32) -> Vec<(ValidatorId, Message)> {
@@ -90,6 +94,7 @@ fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
         [(Claim::Own, Own, Own), (Claim::Trusted, Sure, Sure), (Claim::Inherited, Doubtful, Own)]
     {
         let mut network = started(claim);
+        jump(&mut network);
         // It has spent this on its journal, and not on listening.
         network.now += Duration::from_secs(10);
         network.step();
@@ -100,6 +105,42 @@ fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
         answer(&mut network, &[(3, Doubtful)]);
         assert_eq!(told(&mut network).0, after_all);
     }
+}
+
+#[test]
+fn a_trusted_node_counts_only_once_the_log_has_jumped() {
+    let mut network = started(Claim::Trusted);
+    answer(&mut network, &[(1, Doubtful), (2, Doubtful), (3, Doubtful)]);
+    let view = network.overlay.certificates.jump().unwrap();
+    let call = Message::Prod { kind: VoteKind::Nullify, view };
+    assert!(pass_seconds(&mut network, 10).contains(&(1, call)));
+    assert_eq!(told(&mut network).0, Doubtful);
+    for peer in PEERS {
+        let vote = Ballot::nullify(view).sign(network.committee.id(), &secret(peer));
+        network.receive(peer, Message::Vote(vote));
+    }
+    assert_eq!((told(&mut network).0, network.overlay.progress().view), (Sure, view + 1));
+    assert_eq!(network.overlay.certificates.jump(), None, "each further trust would take one");
+}
+
+#[test]
+fn a_liar_gets_no_vote_for_a_jump_while_a_quorum_ends_terms() {
+    let mut network = Network::joined(<_>::default());
+    let view = network.overlay.certificates.jump().unwrap();
+    let votes = |network: &mut Network, view| {
+        let answers = sent(network.receive(1, Message::Prod { kind: VoteKind::Nullify, view }));
+        answers.iter().any(|(_, message)| matches!(message, Message::Vote(_)))
+    };
+    for _ in 0..10 {
+        while !network.overlay.has_given_up() {
+            network.step();
+        }
+        pass_seconds(&mut network, 2);
+        assert!(!votes(&mut network, view));
+        network.certify(Ballot::nullify(network.overlay.progress().view));
+    }
+    pass_seconds(&mut network, 10);
+    assert!(votes(&mut network, view) && !votes(&mut network, 2 * view));
 }
 
 #[test]
@@ -150,7 +191,7 @@ fn an_eras_ending_and_a_mark_under_a_former_key_show_a_rollback_too() {
         let mut network = started(Claim::Own);
         let ballot = *network.proposal(network.tickets(ended_in)[0], ended_in, None, 1).ballot();
         let ending = certify(&network.committee, 3, finalize(ballot));
-        network.overlay.enter(network.committee.clone(), secret(key), &ending, network.now);
+        network.overlay.enter(network.committee.clone(), secret(key), (&ending, 1), network.now);
         network.overlay.take_actions();
         network
     };
@@ -191,7 +232,7 @@ fn a_node_leaves_its_mark_anew_under_a_new_key() {
     network.votes();
     pass_seconds(&mut network, 5);
     let ending = certify(&network.committee, 3, finalize(ballot));
-    network.overlay.enter(network.committee.clone(), secret(9), &ending, network.now);
+    network.overlay.enter(network.committee.clone(), secret(9), (&ending, 1), network.now);
     let mark = Message::Mark(Mark::new(network.committee.id(), &secret(9), network.saved.voted));
     assert!(pass_seconds(&mut network, 1).contains(&(1, mark)));
 }
@@ -203,7 +244,7 @@ fn no_mark_names_a_view_that_the_disk_has_not_reached() {
     let ending = network.overlay.notarization().cloned().unwrap();
     network.certify(Ballot::nullify(2));
     answer(&mut network, &[(1, Sure), (2, Sure)]);
-    network.overlay.enter(network.committee.clone(), secret(ME), &ending, network.now);
+    network.overlay.enter(network.committee.clone(), secret(ME), (&ending, 1), network.now);
     let sent = pass_seconds(&mut network, 5);
     assert!(!sent.iter().any(|(_, message)| matches!(message, Message::Mark(_))));
 }
