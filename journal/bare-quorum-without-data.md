@@ -15,7 +15,7 @@ Counting the answer only toward passing was not built. It would reject a good bl
 **Tests.** `a_bare_quorum_answers_though_one_of_it_cannot_run_the_block` and
 `those_who_cannot_run_a_block_are_no_company_for_its_approval` both failed before the fix, with no answer.
 
-**It is mended only in part.** In the tester's script all six blocks now get a verdict: one was accepted at 33 s, and five were `unavailable` at 61 to 63 s, which is still late.
+**It is mended only in part.** In the tester's script all six blocks now get a verdict: one was accepted at 33 s, and five were `unavailable` at 61 to 63 s, which is still late. [The rest](bare-quorum-one-pass.md) was in the ledger.
 
 **Cost.** Such a block waits at least 4 s and is run twice. Among four, a lane already signed beside one near voice and one far one, with the
 fourth unheard for 4 s. It now also does if the far one cannot run the block. A machine that is far off can be slashed either way, if

@@ -13,7 +13,7 @@ and it could not be accepted even if every silent validator approved who has bee
 Twelve seconds, as in B4, would need only four censors in a row. Accepting on `f + 1` approvals would let a producer give the data to the one honest machine that reads lowest.
 
 **What stays.** Liars who answer other blocks and withhold only on this one do look like honest lanes with a backlog, which P7 must wait for at any load. The block then waits for B7. Its own producer withheld the data, and it holds one of its own shard's places.
-The test is `known_issue_so_it_has_if_the_silent_answer_other_blocks`.
+Such a block is [now accepted](bare-quorum-one-pass.md) if over `f` vouch for it.
 
 **Cost.** A block that a paused validator could have saved is now rejected after 28 s, if others lack its data and no one else can make up the margin. It is a change of the ledger, in protocol 4.
 

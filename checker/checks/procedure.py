@@ -12,6 +12,7 @@ from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
 DUE_AGE_US = 55_000_000
+PATIENCE_US = 12_000_000
 REJECTING_MARGIN = 33
 
 
@@ -52,10 +53,26 @@ def _backing_limit_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
     return near_us if may_be_current and len(supporters) > rules["validators"] // 3 else limit_us
 
 
+def _highest_vouch_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
+    """The least that E4 can have gone by. A backer that D4 has replaced is among the slashed."""
+    backers = [report for report in reports if report["role"] == "backer"]
+    spared = any(backer["validator"] not in verdict["slashed"] for backer in backers)
+    replaced_us = [
+        report["estimate_us"]
+        for report in reports
+        if spared
+        and report["role"] != "backer"
+        and report["finding"] == "valid"
+        and report["validator"] in verdict["slashed"]
+    ]
+    highest_us = max((backer["estimate_us"] for backer in backers), default=0)
+    return int(max(min([highest_us, *replaced_us]), rules["floor_us"]))
+
+
 def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
     """E3, E4, B1 and B4 of docs/protocol.md."""
     vouches_us = [report["estimate_us"] for report in reports if report["role"] == "backer"]
-    highest_vouch_us = max([*vouches_us, rules["floor_us"]])
+    highest_vouch_us = _highest_vouch_us(rules, verdict, reports)
     # Supporters stand in only to make up the number.
     is_made_up = len(vouches_us) == rules["backers"]
     limit_us = _backing_limit_us(rules, verdict, reports) if is_made_up else rules["back_limit_us"]
@@ -106,9 +123,15 @@ def _check_sample(rules: Json, verdict: Json, reports: list[Json], findings: Fin
     limit_us = _backing_limit_us(rules, verdict, reports)
     vouches = sum(report["estimate_us"] <= limit_us for report in valid)
     needed = min(rules["backers"] + rules["checkers"], rules["validators"] // 2 + 1)
+    within = sum(report["estimate_us"] <= rules["back_limit_us"] for report in valid)
+    needs_no_margin = (
+        formats.protocol(verdict) > 1
+        and within > rules["validators"] // 3
+        and verdict["closed_us"] >= verdict["logged_us"] + PATIENCE_US
+    )
     findings.expect(
         "approvals",
-        vouches >= rules["backers"] and len(valid) >= needed,
+        vouches >= rules["backers"] and (len(valid) >= needed or needs_no_margin),
         f"{formats.place(verdict)} is accepted on {len(valid)} approvals, with {vouches} vouches",
     )
 

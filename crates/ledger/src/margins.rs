@@ -7,6 +7,8 @@ use lattice_protocol::{Reason, Rules, ValidatorId};
 pub const REJECTING_MARGIN: u16 = 33;
 /// A validator unheard for this long cannot save a block. A few censors in a row cannot cause that.
 pub(crate) const LONG_SILENCE_US: u64 = 28 * SECOND_US;
+/// A lane waits 30 s for a block's data, so a long silence on top of that would miss the minute.
+const STRANDED_AGE_US: u64 = 45 * SECOND_US;
 /// The last resort for a block that no one answers.
 const ABANDONED_AFTER_US: u64 = 300 * SECOND_US;
 
@@ -79,7 +81,7 @@ fn is_split(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
 fn awaits_only_the_dead(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
     let mut states = roster.validators().iter().zip(&open.answers);
     now_us >= open.logged_us + PATIENCE_US
-        && open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+        && has_quorum_answered(rules, open)
         && states.all(|(it, &answer)| answer != Answer::Silent || !it.is_heard_lately(now_us))
 }
 
@@ -104,17 +106,33 @@ pub(crate) fn is_opposed_by_the_living(
 ) -> bool {
     let living = || roster.validators().iter().filter(|it| it.is_heard_lately(now_us)).count();
     let opposers = open.count_answers(|answer| answer.opposes() && !answer.supports());
-    open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
-        && opposers > rules.faulty()
-        && 2 * opposers > living()
+    has_quorum_answered(rules, open) && opposers > rules.faulty() && 2 * opposers > living()
 }
 
 /// B5. An objection would have opened a dispute, so every report approves.
-pub(crate) fn is_accepted(rules: &Rules, open: &OpenBlock) -> bool {
+pub(crate) fn is_accepted(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
     let margin = accepting_margin(rules);
-    open.phase == Phase::Checking
-        && open.evidence.len() >= rules.majority().min(margin.into())
-        && open.order.with_margin(margin, |id| open.has_reported(id)).is_some()
+    let has_margin = || {
+        open.evidence.len() >= rules.majority().min(margin.into())
+            && open.order.with_margin(margin, |id| open.has_reported(id)).is_some()
+    };
+    open.phase == Phase::Checking && (has_margin() || is_vouched_for(rules, open, now_us))
+}
+
+/// B5. Beside the missing, a few who do not approve can deny a block every margin. But one of over
+/// `f` vouches is honest, so the block is valid, and overlong only if that one is further off than
+/// a slash takes. All who say otherwise could be liars, and have had time to object.
+fn is_vouched_for(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
+    let is_vouch = |answer| matches!(answer, Answer::Vouch | Answer::Within);
+    let is_against = |answer: Answer| answer.opposes() && !answer.supports();
+    open.backed_us.is_some_and(|backed_us| now_us >= backed_us + PATIENCE_US)
+        && has_quorum_answered(rules, open)
+        && open.count_answers(is_vouch) > rules.faulty()
+        && open.count_answers(is_against) <= rules.faulty()
+}
+
+fn has_quorum_answered(rules: &Rules, open: &OpenBlock) -> bool {
+    open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
 }
 
 /// B6: more than can be faulty are unable to run it, for certain or by the margin.
@@ -132,10 +150,11 @@ fn is_stranded(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) ->
         }
         _ => true,
     };
+    let [soonest_us, latest_us] = [PATIENCE_US, LONG_SILENCE_US].map(|us| open.answered_us + us);
     open.phase == Phase::Checking
-        && now_us >= open.answered_us + LONG_SILENCE_US
+        && now_us >= (open.logged_us + STRANDED_AGE_US).clamp(soonest_us, latest_us)
         && open.answers.contains(&Answer::Unable)
-        && open.count_answers(|answer| answer != Answer::Silent) >= rules.quorum()
+        && has_quorum_answered(rules, open)
         && open.order.with_margin(accepting_margin(rules), may_approve).is_none()
 }
 

@@ -88,13 +88,13 @@ fn only_more_passes_than_liars_can_send_spare_the_opener_and_none_spare_contradi
 }
 
 /// A backed block on which a third is silent and a quarter lacks the data: too many for a margin,
-/// and too few to be more than can lie. Returns the silent.
-fn stranded(net: &mut Net) -> (BlockRef, Vec<ValidatorId>) {
+/// and too few to be more than can lie. The rest find this time. Returns the silent.
+fn stranded(net: &mut Net, time_ms: u64) -> (BlockRef, Vec<ValidatorId>) {
     let (block, _) = net.backed();
     let answer = |by| match by % 12 {
         0..4 => None,
         4..7 => Some(unable(by, block)),
-        _ => Some(report(by, block, valid(400))),
+        _ => Some(report(by, block, valid(time_ms))),
     };
     let answers = Vec::from_iter(net.unreported(block).into_iter().filter_map(answer));
     assert_eq!(net.log(&answers).verdicts, []);
@@ -103,22 +103,19 @@ fn stranded(net: &mut Net) -> (BlockRef, Vec<ValidatorId>) {
 
 #[test]
 fn a_valid_block_whose_data_some_lack_has_its_verdict_within_the_minute() {
-    let mut net = Net::new(900, 3, 30);
-    stranded(&mut net);
-    let verdict = (0..60).find_map(|_| net.wait(1).verdicts.pop());
-    assert_eq!(verdict.expect("no verdict within the minute").reason, Some(Reason::Unavailable));
+    for (time_ms, reason) in [(400, None), (1001, Some(Reason::Unavailable))] {
+        let mut net = Net::new(900, 3, 30);
+        stranded(&mut net, time_ms);
+        let verdict = (0..60).find_map(|_| net.wait(1).verdicts.pop());
+        assert_eq!(verdict.expect("no verdict within the minute").reason, reason);
+    }
 }
 
-/// The log cannot tell this from the next test, in which the block is good.
-#[test]
-#[should_panic(expected = "no verdict within the minute")]
-fn known_issue_so_it_has_if_the_silent_answer_other_blocks() {
-    let mut net = Net::new(900, 3, 30);
-    let (block, silent) = stranded(&mut net);
+fn assert_ends_while_they_answer_others(net: &mut Net, block: BlockRef, silent: &[ValidatorId]) {
     for _ in 0..3 {
         net.wait(19);
         let other = net.submit();
-        net.log(&passes(&silent, other, pass));
+        net.log(&passes(silent, other, pass));
     }
     assert!(
         net.ledger.open_block(block.shard, block.slot).is_none(),
@@ -126,11 +123,32 @@ fn known_issue_so_it_has_if_the_silent_answer_other_blocks() {
     );
 }
 
+#[test]
+fn so_it_has_if_the_silent_answer_other_blocks() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, silent) = stranded(&mut net, 400);
+    assert_ends_while_they_answer_others(&mut net, block, &silent);
+}
+
+/// Any of the three thirds may be the liars, so the block may be good, or invalid.
+#[test]
+#[should_panic(expected = "no verdict within the minute")]
+fn known_issue_so_it_has_if_those_who_vouch_could_all_be_lying() {
+    let mut net = Net::new(900, 3, 30);
+    let (block, _) = net.backed();
+    let rest = net.unreported(block);
+    let third = |nth| Vec::from_iter(rest.iter().copied().skip(nth).step_by(3));
+    let (lacking, silent, approving) = (third(0), third(1), third(2));
+    net.log(&passes(&[&lacking[..], &approving[..1]].concat(), block, unable));
+    net.report_all(&approving[2..], block, valid(400));
+    assert_ends_while_they_answer_others(&mut net, block, &silent);
+}
+
 /// Here those who claim to lack the data lie, and the silent are honest lanes with a backlog.
 #[test]
 fn a_block_waits_for_silent_validators_that_are_heard_or_have_hinted() {
     let mut net = Net::new(900, 3, 30);
-    let (block, silent) = stranded(&mut net);
+    let (block, silent) = stranded(&mut net, 1001);
     for _ in 0..10 {
         assert_eq!(net.wait(25).verdicts, []);
         net.greet(silent.clone());
@@ -141,8 +159,53 @@ fn a_block_waits_for_silent_validators_that_are_heard_or_have_hinted() {
     let (block, _) = net.backed();
     let (order, cause) = (net.order(block), PassCause::Unsure { estimate_us: 400_000 });
     let hint = Entry::Pass(signed(Pass { validator: order[2], block, cause }));
-    net.log(&[unable(order[1], block), hint, report(order[3], block, valid(400))]);
+    net.log(&[unable(order[1], block), hint, report(order[3], block, valid(1001))]);
     assert_eq!(net.wait(200).verdicts, []);
+}
+
+/// The fourth is down. The pass may be for missing data or a stalled worker, or be a liar's.
+#[test]
+fn one_pass_in_a_bare_quorum_does_not_cost_a_good_block() {
+    for pass in [unable, pass] {
+        let mut net = Net::new(4, 1, 2);
+        let block = net.submit();
+        let order = net.order(block);
+        net.log_one(pass(order[1], block));
+        net.report_all(&[order[0], order[3]], block, valid(400));
+        assert_eq!(net.wait(11).verdicts, [], "who has refused may yet object");
+        assert_eq!(net.verdict_within(1).decision, Decision::Accept);
+    }
+}
+
+#[test]
+fn without_a_margin_it_takes_a_quorum_with_an_honest_vouch_and_no_more_against_than_can_lie() {
+    let cases = [([11, 0, 9], true), ([10, 1, 9], false), ([11, 0, 8], false)];
+    for ([vouches, near, against], is_accepted) in
+        cases.into_iter().chain([([11, 0, 10], true), ([11, 0, 11], false)])
+    {
+        let mut net = Net::new(30, 3, 5);
+        let block = net.submit();
+        let order = net.order(block);
+        net.log(&passes(&order[3..][..against], block, pass));
+        net.report_all(&order[15..][..near], block, valid(1001));
+        net.report_all(&[&order[..3], &order[33 - vouches..]].concat(), block, valid(1000));
+        assert_eq!(net.open(block).phase, Phase::Checking);
+        assert_eq!(
+            net.wait(12).accepted.len(),
+            usize::from(is_accepted),
+            "{vouches} {near} {against}"
+        );
+    }
+}
+
+#[test]
+fn a_block_whose_data_came_too_late_for_some_is_unavailable_within_the_minute() {
+    let mut net = Net::new(4, 1, 2);
+    let (block, _) = net.backed();
+    let order = net.order(block);
+    net.after(34 * SECOND, &[unable(order[1], block), report(order[3], block, valid(1200))]);
+    assert_eq!(net.wait(11).verdicts, []);
+    assert_eq!(net.verdict_within(1).reason, Some(Reason::Unavailable));
 }
 
 #[test]
