@@ -18,7 +18,7 @@ const UNSAVED_PARTS: usize = 4096;
 /// A commit of the index takes four syncs, for which every node's votes would wait at a handover.
 /// So it comes only after this many, which a start reads in a moment.
 const UNLISTED_PARTS: usize = 256;
-const SCRUBBED_HANDOVERS: usize = 8;
+const SCRUBBED_HANDOVERS: u64 = 8;
 
 /// What pages ask about every verdict. It grows only with changes of the rules.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -225,9 +225,12 @@ impl StoredSuccession {
         self.unlisted.iter().map(|each| 1 + each.changes.len()).sum()
     }
 
-    /// Returns once all are durable.
+    /// Returns once all are durable. If they replace damaged ones, it takes the sound ones behind.
     pub fn save(&mut self) -> Result<(), StoreError> {
-        let written = self.write();
+        if self.unlisted.len() == self.places.len() {
+            return Ok(());
+        }
+        let written = self.write().and_then(|()| self.read_on());
         self.rebuild_after(written)
     }
 
@@ -252,13 +255,28 @@ impl StoredSuccession {
 
     /// Reads a few handovers from `from`, to find damage before a client does. Returns where to go on.
     pub fn scrub(&self, from: u64) -> u64 {
-        let from = from.checked_rem(self.listed()).unwrap_or(0);
-        from + self.handovers(from..self.listed()).take(SCRUBBED_HANDOVERS).count() as u64
+        let saved = self.listed() + self.places.len() as u64;
+        let from = from.checked_rem(saved).unwrap_or(0);
+        let end = saved.min(from + SCRUBBED_HANDOVERS);
+        for era in from..end {
+            match era.checked_sub(self.listed()) {
+                Some(index) => self.shelf.check_unlisted(era, self.places[index as usize]),
+                None => _ = self.shelf.handover(era),
+            }
+        }
+        end
     }
 
-    /// If a reader has found damage, makes a new index, of the handovers that are sound and follow
-    /// each other. Returns whether it did.
+    /// Mends damage that a reader has found, and returns whether there was any. Handovers that are
+    /// in memory are written again. For others it makes a new index, of those that are sound and
+    /// follow each other.
     pub fn repair(&mut self) -> Result<bool, StoreError> {
+        let unlisted_damage = self.shelf.unlisted_damage.lock().take();
+        if let Some(damage) = unlisted_damage {
+            tracing::error!("{damage}");
+            self.end = std::mem::take(&mut self.places).first().copied().unwrap_or(self.end);
+            return self.save().map(|()| true);
+        }
         let Some(damage) = self.shelf.damage.lock().clone() else { return Ok(false) };
         tracing::error!("{damage}");
         self.save().and_then(|()| self.rebuild()).map(|()| true)

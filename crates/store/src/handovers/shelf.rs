@@ -50,12 +50,14 @@ pub struct Shelf {
     /// The most that a forgotten index listed. Readers may rely on that many until the era ends.
     pub most_listed: Mutex<u64>,
     pub damage: Mutex<Option<String>>,
+    /// To a handover that the index lacks, and that is therefore still in memory.
+    pub unlisted_damage: Mutex<Option<StoreError>>,
 }
 
 impl Shelf {
     pub fn new(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Self {
-        let (index, most_listed, damage) = <_>::default();
-        Self { disk, genesis, index, most_listed, damage }
+        let (index, most_listed, damage, unlisted_damage) = <_>::default();
+        Self { disk, genesis, index, most_listed, damage, unlisted_damage }
     }
 
     /// Returns the index's checkpoint, of which `count` says how many handovers it covers.
@@ -163,10 +165,19 @@ impl Shelf {
         let place = self.look_up(era + 1, |tables| {
             Ok(tables.open_table(PLACES)?.get(era)?.map(|place| place.value()))
         })?;
-        let found = place.and_then(|place| self.record_at(place));
-        found.map(|(handover, _)| handover).filter(|found| found.era() == era).ok_or_else(|| {
-            self.note(StoreError::corrupt(FILE, format!("handover {era} fails its checksum")))
-        })
+        self.handover_at(era, place).map_err(|error| self.note(error))
+    }
+
+    pub fn check_unlisted(&self, era: u64, place: u64) {
+        if let Err(damage) = self.handover_at(era, Some(place)) {
+            *self.unlisted_damage.lock() = Some(damage);
+        }
+    }
+
+    fn handover_at(&self, era: u64, place: Option<u64>) -> Result<Handover, StoreError> {
+        let found = place.and_then(|place| self.record_at(place)).map(|(handover, _)| handover);
+        let damaged = || StoreError::corrupt(FILE, format!("handover {era} fails its checksum"));
+        found.filter(|found| found.era() == era).ok_or_else(damaged)
     }
 
     /// Without the index, and so slowly. An honest peer must not be blamed for a key meanwhile.

@@ -46,7 +46,9 @@ fn open(disk: &Arc<MemoryDisk>) -> Result<StoredSuccession, StoreError> {
 
 /// Adds the rest, five to a save, and tells `saved` of each.
 fn complete(stored: &mut StoredSuccession, mut saved: impl FnMut(u64)) -> Result<(), StoreError> {
-    for handovers in WHOLE.handovers()[stored.current().era() as usize..].chunks(5) {
+    while let Some(handovers) =
+        WHOLE.handovers()[stored.current().era() as usize..].chunks(5).next()
+    {
         handovers.iter().for_each(|handover| stored.push_checked(handover.clone()).unwrap());
         stored.save()?;
         saved(stored.current().era());
@@ -209,4 +211,36 @@ fn a_new_key_passes_while_the_index_awaits_its_repair() {
     let check = |key| stored.current().check_motion(&reuse(key));
     assert_eq!([check(4), check(5)], [Err(ChangeError::UsedKey(3)), Ok(())]);
     assert!(stored.clone().repair().unwrap());
+}
+
+fn disk_with_two_unlisted() -> (Arc<MemoryDisk>, StoredSuccession) {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut stored = open(&disk).unwrap();
+    WHOLE.handovers()[..2].iter().for_each(|it| stored.push_checked(it.clone()).unwrap());
+    stored.save().unwrap();
+    (disk, stored)
+}
+
+#[test]
+fn a_handover_that_the_index_lacks_is_scrubbed_and_written_again_from_memory() {
+    for is_first in [true, false] {
+        let (disk, mut stored) = disk_with_two_unlisted();
+        let offset = if is_first { 40 } else { disk.len(DataFile::Handovers).unwrap() - 40 };
+        disk.write_at(DataFile::Handovers, offset, b"rot").unwrap();
+        stored.scrub(0);
+        assert!(stored.repair().unwrap(), "the damage went unseen");
+        assert_eq!([stored.current().era(), open(&disk).unwrap().current().era()], [2, 2]);
+        stored.scrub(0);
+        assert!(!stored.repair().unwrap());
+    }
+}
+
+#[test]
+fn sound_handovers_behind_a_damaged_one_count_once_that_is_fetched() {
+    let (disk, _) = disk_with_two_unlisted();
+    disk.write_at(DataFile::Handovers, 40, b"rot").unwrap();
+    let mut stored = open(&disk).unwrap();
+    stored.push_checked(WHOLE.handovers()[0].clone()).unwrap();
+    stored.save().unwrap();
+    assert_eq!(stored.current().era(), 2);
 }
