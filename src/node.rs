@@ -92,7 +92,7 @@ pub fn run<E: Executor>(
             }
             let api = config.api;
             TcpListener::bind(api).with_context(|| format!("cannot serve HTTP on {api}"))?;
-            tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address");
+            tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address; they answer only a node of their own release");
         }
         let succession =
             find_seat(&committee, &secret, disk.clone(), signing.clone(), &mut *socket).await?;

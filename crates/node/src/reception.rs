@@ -10,14 +10,18 @@
 
 use crate::courier::Courier;
 use lattice_ledger::Ledger;
-use lattice_ordering::{Answers, Socket};
+use lattice_ordering::{Answers, MESSAGES_VERSION, Socket};
 use lattice_protocol::{Arrival, Digest, HexBytes, Petition, Rules, Secret, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tokio::time::Instant;
 
-/// Where a link's datagram has its version.
-const MARK: [u8; 2] = [0xff, 0xfe];
+/// It begins where a link's datagram has its version. A newcomer must not take a seat among nodes
+/// with which it cannot link, so that version follows, behind a byte that 0.3.0 takes for no note.
+const MARK: [u8; 5] = {
+    let [high, low] = MESSAGES_VERSION.to_be_bytes();
+    [0xff, 0xfe, 0x7f, high, low]
+};
 /// Anyone can send them, and each may cost the check of a signature.
 pub const MOST_NOTES: usize = 32;
 /// Once it has been welcomed, a newcomer calls all validators in so many turns.
@@ -143,5 +147,20 @@ impl<'a> Newcomer<'a> {
                 arrived.post(from, courier, socket);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A newcomer that took its seat among nodes of another release could link to none of them.
+    #[test]
+    fn notes_pass_only_between_nodes_that_can_link() {
+        let call = Note::Call { key: HexBytes([1; 32]), nonce: Digest::default() };
+        let (ours, released) = (call.datagram(), postcard::to_extend(&call, vec![0xff, 0xfe]));
+        assert!(Note::read(&ours).is_some());
+        assert!(Note::read(&released.unwrap()).is_none(), "it reads a note of 0.3.0");
+        assert!(postcard::from_bytes::<Note>(&ours[2..]).is_err(), "0.3.0 reads its note");
     }
 }
