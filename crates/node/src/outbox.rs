@@ -4,7 +4,7 @@ use crate::{
     author::Ledgers,
     timers::{DOOR_WAIT_US, ENTRY_KEPT_US, RESEND_RETRY, STRANDED_FOR_US},
 };
-use lattice_ledger::{Ledger, Refusal, Standing};
+use lattice_ledger::{Effects, Ledger, Refusal, Standing};
 use lattice_protocol::{BlockRef, Entry, ValidatorId};
 use tokio::{sync::oneshot, time::Instant};
 
@@ -80,18 +80,19 @@ impl Outbox {
 
     /// Tells a client whose entry this final height counted. Others with a copy hear "repeat", as
     /// does one whose copy never left here: the log had it from elsewhere.
-    pub fn note_final(&mut self, entries: &[Entry], standings: &[Standing]) {
+    pub fn note_final(&mut self, entries: &[Entry], effects: &Effects) {
         if self.pending.iter().all(|pending| pending.reply.is_none()) {
             return;
         }
-        for (entry, standing) in entries.iter().zip(standings) {
+        let taken = entries.iter().zip(&effects.standings);
+        let taken = taken.filter(|(_, it)| **it == Standing::Admissible).map(|(entry, _)| *entry);
+        // An early objection counts at the backing, in a height that need not hold it.
+        let reports = effects.counted.iter().map(|(block, it)| Entry::Report(it.report(*block)));
+        for entry in taken.filter(|entry| !matches!(entry, Entry::Report(_))).chain(reports) {
             let waits = |pending: &&mut Pending| {
-                pending.reply.is_some() && pending.sent.is_some() && pending.entry == *entry
+                pending.reply.is_some() && pending.sent.is_some() && pending.entry == entry
             };
-            if *standing == Standing::Admissible
-                && let Some(reply) =
-                    self.pending.iter_mut().find(waits).and_then(|p| p.reply.take())
-            {
+            if let Some(reply) = self.pending.iter_mut().find(waits).and_then(|p| p.reply.take()) {
                 _ = reply.send(Standing::Admissible);
             }
         }

@@ -96,7 +96,7 @@ impl Node {
         self.note_ending(&quorum);
         self.forks.note_progress();
         for (header, entries, effects) in states {
-            self.author.outbox.note_final(&entries, &effects.standings);
+            self.author.outbox.note_final(&entries, &effects);
             self.clients.unannounced.push(Applied { header, effects });
         }
         // A proof has no place for the view in which a batch was repeated. The next era's first will do.

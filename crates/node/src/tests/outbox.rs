@@ -1,8 +1,8 @@
 use super::{SECOND, block, ledger};
 use crate::{author::Ledgers, outbox::Outbox};
-use lattice_ledger::{Chance, Ledger, Refusal, Standing};
+use lattice_ledger::{Chance, Effects, Ledger, Refusal, Standing};
 use lattice_planner::Planner;
-use lattice_protocol::{Digest, Entry, Finding, Reading, Report, Signed};
+use lattice_protocol::{Digest, Entry, Evidence, Finding, Reading, Report, Role, Signed};
 use tokio::{
     sync::oneshot::{self, Receiver, error::TryRecvError},
     time::Instant,
@@ -12,6 +12,10 @@ fn submit(outbox: &mut Outbox, entry: Entry) -> Receiver<Standing> {
     let (reply, standing) = oneshot::channel();
     outbox.add_from_client(entry, reply, 0);
     standing
+}
+
+fn one_admissible() -> Effects {
+    Effects { standings: vec![Standing::Admissible], ..Effects::default() }
 }
 
 /// By a planner that has yet to find any room.
@@ -75,7 +79,7 @@ fn clients_are_answered_only_from_final_state_and_one_copy_counts() {
     review(&mut outbox, &empty, &logged);
     assert!(clients.iter_mut().all(|client| client.try_recv() == Err(TryRecvError::Empty)));
 
-    outbox.note_final(&[entry], &[Standing::Admissible]);
+    outbox.note_final(&[entry], &one_admissible());
     review(&mut outbox, &logged, &logged);
     let standings = clients.map(|mut client| client.try_recv().unwrap());
     assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Refusal::OtherBlock.into()]);
@@ -87,7 +91,7 @@ fn a_copy_that_comes_between_its_logging_and_its_finality_is_a_repeat() {
     let (mut outbox, entry) = (Outbox::default(), block(0, 1, 1));
     let (mut client, logged) = (submit(&mut outbox, entry), ledger(1, &[entry]));
     assert_eq!(outbox.due(1, &logged, Instant::now()), []);
-    outbox.note_final(&[entry], &[Standing::Admissible]);
+    outbox.note_final(&[entry], &one_admissible());
     review(&mut outbox, &logged, &logged);
     assert_eq!(client.try_recv(), Ok(Standing::Repeat));
 }
@@ -153,4 +157,21 @@ fn a_report_for_a_dispute_that_is_not_opened_again_is_given_up_after_twelve_seco
         review(&mut outbox, &undisputed, &undisputed);
         assert_eq!((outbox.stranded(&undisputed).count(), outbox.len()), (stranded, 1));
     }
+}
+
+/// The ledger holds an early objection, and counts it in a later height that has no copy of it.
+#[test]
+fn an_objection_that_counts_at_the_backing_is_no_repeat() {
+    let logged @ Entry::Block(Signed { message, signature }) = block(0, 1, 1) else {
+        unreachable!()
+    };
+    let (block, finding) = (message.reference(), Finding::Invalid);
+    let reading = Reading { finding, time_us: 1, ratio_ppm: 1_000_000, probe_ns: 1 };
+    let objection = Signed { message: Report { validator: 0, block, reading }, signature };
+    let mut outbox = Outbox::default();
+    let mut client = submit(&mut outbox, Entry::Report(objection));
+    outbox.due(1, &ledger(1, &[logged]), Instant::now());
+    let counted = vec![(block, Evidence::new(&objection, Role::Checker))];
+    outbox.note_final(&[], &Effects { counted, ..Effects::default() });
+    assert_eq!(client.try_recv(), Ok(Standing::Admissible));
 }
