@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// Undisputed blocks that a shard may have open, whatever the others have.
 pub const OWN_PLACES: usize = 8;
+/// Leaders fill so many of those however busy the lanes are.
+pub const SURE_PLACES: usize = 2;
 /// Further ones, for all shards together. A block needs three heights, so on slow ones a busy shard
 /// needs many. If each had as many, a lying leader could log minutes of work in one height.
 pub const SPARE_PLACES: usize = 56;

@@ -19,6 +19,8 @@ pub struct Body {
     pub petitions: Vec<Petition>,
     /// The validators whom the leader would have later walks skip, ascending.
     pub skipped: Vec<ValidatorId>,
+    /// The leader says that blocks are being turned away.
+    pub is_crowded: bool,
 }
 
 /// Reports on one block name it once, which saves a third.
@@ -30,6 +32,7 @@ struct Packed {
     petitions: Vec<Petition>,
     /// One bit for each validator.
     skipped: Signers,
+    is_crowded: bool,
 }
 
 impl Body {
@@ -40,6 +43,7 @@ impl Body {
         entries: &[Entry],
         petitions: &[Petition],
         skipped: &[ValidatorId],
+        is_crowded: bool,
     ) -> Bytes {
         let beacon = leader.beacon(network, view);
         let mut packed = Packed {
@@ -48,6 +52,7 @@ impl Body {
             reports: BTreeMap::new(),
             petitions: petitions.to_vec(),
             skipped: skipped.iter().copied().collect(),
+            is_crowded,
         };
         for entry in entries {
             match *entry {
@@ -65,14 +70,14 @@ impl Body {
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let bytes = Some(bytes).filter(|bytes| bytes.len() <= MAX_BODY_BYTES)?;
-        let Packed { beacon, others: mut entries, reports, petitions, skipped } =
+        let Packed { beacon, others: mut entries, reports, petitions, skipped, is_crowded } =
             postcard::from_bytes(bytes).ok()?;
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
                 Entry::Report(Signed { message: Report { validator, block, reading }, signature })
             }));
         }
-        Some(Self { beacon, entries, petitions, skipped: skipped.iter().collect() })
+        Some(Self { beacon, entries, petitions, skipped: skipped.iter().collect(), is_crowded })
     }
 
     pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {

@@ -2,7 +2,7 @@
 
 use crate::{
     author::Ledgers,
-    timers::{DOOR_WAIT_US, ENTRY_KEPT_US, RESEND_RETRY, STRANDED_FOR_US},
+    timers::{ENTRY_KEPT_US, RESEND_RETRY, STRANDED_FOR_US},
 };
 use lattice_ledger::{Effects, Ledger, Refusal, Standing};
 use lattice_protocol::{BlockRef, Entry, ValidatorId};
@@ -104,7 +104,7 @@ impl Outbox {
         self.pending.retain_mut(|pending| {
             let standing = settled.standing(&pending.entry);
             if let Entry::Block(block) = &pending.entry
-                && tip.now_us() >= pending.added_us + DOOR_WAIT_US
+                && tip.now_us() >= pending.added_us + planner.settings.turned_away_after_us
                 && tip.wants(&pending.entry)
                 && !planner.has_room_for(tip, &block.message)
             {

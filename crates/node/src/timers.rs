@@ -38,9 +38,6 @@ pub const ENTRY_KEPT_US: u64 = 60_000_000;
 /// How long a report waits for a lost dispute to be opened again. It is more than one step of log
 /// time, so an objector that is up gets its chance, and the backers are judged.
 pub const STRANDED_FOR_US: u64 = 12_000_000;
-/// A block waits this long for the lanes and the log to have room, and then its client is told to
-/// send it again. Leaders can give turns only to the blocks that they hold.
-pub const DOOR_WAIT_US: u64 = 2_000_000;
 /// Most blocks are logged sooner, and leaders need not hear of their waits.
 pub const LINE_TOLD_AFTER: Duration = ms(2000);
 /// A client that honours `Retry-After` sends its block again within this.

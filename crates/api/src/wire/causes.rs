@@ -14,7 +14,7 @@ pub fn alarm_cause(kind: AlarmKind) -> &'static str {
         }
         AlarmKind::BenchFull => "More than a third deserved the bench, so some were let off it.",
         AlarmKind::Overloaded => {
-            "A shard had filled its own places, or a block had waited for over 55 s."
+            "Blocks were waiting for room on the lanes or in their shard, or one was over 55 s old."
         }
         AlarmKind::BadBlockFlood => "Backers were refusing the blocks of several shards at once.",
         AlarmKind::BadProducer => {

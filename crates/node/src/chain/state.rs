@@ -134,6 +134,9 @@ impl State {
         let chance =
             Chance { beacon: body.seed(), term: term_of(view), starts_term: starts_term(view) };
         let mut effects = ledger.apply(time_us, chance, &body.entries, &body.skipped);
+        if body.is_crowded {
+            effects.alarms.extend(ledger.note_crowding());
+        }
         effects.petitions = ledger.govern(self.header.height + 1, &body.petitions);
         let header =
             Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };

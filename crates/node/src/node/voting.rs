@@ -122,13 +122,20 @@ impl Node {
         let limit = parent.entry_limit.min(self.entries_that_the_line_carries());
         let (pool, committee) = (&mut self.leading.pool, &self.seat.committee);
         let verify = |entries: &[_]| committee.verify_entries(entries);
-        let Selection { mut entries, forgers } =
+        let Selection { mut entries, forgers, is_crowded } =
             pool.select(&parent.ledger, &parent.planner, limit, verify);
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
         let (network, skipped) = (committee.id(), parent.planner.skipped());
         let (body, bytes) = loop {
-            let bytes =
-                Body::encode(network, view, &self.seat.secret, &entries, &petitions, skipped);
+            let bytes = Body::encode(
+                network,
+                view,
+                &self.seat.secret,
+                &entries,
+                &petitions,
+                skipped,
+                is_crowded,
+            );
             match Body::decode(&bytes) {
                 Some(body) => break (body, bytes),
                 // The largest network's fullest batch fits only if most of it is reports.

@@ -160,7 +160,8 @@ fn a_damaged_body_is_refused_or_holds_only_what_was_signed() {
 fn a_leader_may_skip_a_third_of_the_validators_and_no_stranger() {
     let (network, leader) = (COMMITTEE.id(), Secret::test_validator(0, 0));
     for (skipped, is_fair) in [(&[3][..], true), (&[1, 3], false), (&[4], false)] {
-        let body = Body::decode(&Body::encode(network, 1, &leader, &[], &[], skipped)).unwrap();
+        let body =
+            Body::decode(&Body::encode(network, 1, &leader, &[], &[], skipped, false)).unwrap();
         assert_eq!(body.skipped, skipped);
         assert_eq!(body.is_rightly_signed(&COMMITTEE, 1, 0), is_fair, "{skipped:?}");
     }

@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (3, "9267fce0881f8419206f716767979edcfab7f217049613315748fe97ba8e5205"),
+        (3, "32c5032b40135c6091d874f3919504f8664478d2404f696cc4bae65595a1ec7b"),
         "once a version is released, another digest needs another version"
     );
 }

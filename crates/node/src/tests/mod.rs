@@ -48,7 +48,7 @@ fn ledger(now_us: u64, entries: &[Entry]) -> Ledger {
 }
 
 fn body(view: u64, entries: &[Entry]) -> bytes::Bytes {
-    Body::encode(COMMITTEE.id(), view, &Secret::test_validator(0, 0), entries, &[], &[])
+    Body::encode(COMMITTEE.id(), view, &Secret::test_validator(0, 0), entries, &[], &[], false)
 }
 
 fn empty_chain() -> Chain {

@@ -65,6 +65,7 @@ fn the_most_petitions_fit_beside_the_most_entries() {
             &entries.collect::<Vec<_>>(),
             &petitions,
             &[],
+            false,
         );
         assert_eq!(Body::decode(&bytes).unwrap().petitions, petitions);
     }

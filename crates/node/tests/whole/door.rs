@@ -1,7 +1,7 @@
-//! Clients of a full shard. Its blocks are all rejected, so it has a free place every 5 s.
+//! Clients that are turned away. Shard 0's blocks are all rejected, so it has a free place every 5 s.
 
 use crate::cluster::{Cluster, pass};
-use lattice_ledger::Standing;
+use lattice_ledger::{AlarmKind, Refusal, Standing};
 use lattice_protocol::{Block, Entry, HexBytes, Secret};
 use std::{
     sync::{
@@ -57,4 +57,28 @@ async fn blocks_whose_slots_are_far_apart_get_a_full_shards_places_in_turn() {
 async fn so_do_those_whose_slots_fall_and_whose_clients_go_from_node_to_node() {
     let wait = longest_wait(|nth| 1000 - nth, true).await;
     assert!(wait <= LONGEST, "{wait:?}");
+}
+
+/// No one answers on these shards' blocks, so they fill the lanes.
+#[tokio::test(start_paused = true)]
+async fn an_alarm_says_so_when_blocks_are_turned_away_from_full_lanes() {
+    let cluster = Cluster::started(200);
+    pass(5).await;
+    let (node, network) = (cluster.node(0), *cluster.committee.id());
+    let submit = |shard, slot| {
+        let block =
+            Block { shard, slot, units: 1, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
+        let (node, block) = (node.clone(), Secret::test_producer(0, shard).sign(&network, block));
+        async move { node.submit(Entry::Block(block)).await.unwrap() }
+    };
+    let alarms = || Vec::from_iter(node.settled().ledger.alarms().iter().map(|it| it.kind));
+    let sure = (4..200).flat_map(|shard| [submit(shard, 0), submit(shard, 1)]);
+    let standings = JoinSet::from_iter(sure).join_all().await;
+    assert!(standings.iter().all(|&it| it == Standing::Admissible));
+    pass(5).await;
+    assert_eq!(alarms(), []);
+
+    assert_eq!(submit(4, 2).await, Refusal::ShardBusy.into());
+    pass(3).await;
+    assert_eq!(alarms(), [AlarmKind::Overloaded]);
 }

@@ -1,7 +1,7 @@
 //! W10: the order in which a leader logs waiting blocks.
 
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::OWN_PLACES;
+use lattice_ledger::{AlarmKind, OWN_PLACES};
 use lattice_planner::Pool;
 use lattice_protocol::*;
 
@@ -195,4 +195,26 @@ fn a_forged_waiting_block_names_its_sender_and_takes_no_place() {
     let selection = pool.select(&net.net.ledger, &net.planner, 9, are_signed);
     assert_eq!(selection.entries, [Entry::Block(signed(block(0, 2)))]);
     assert_eq!(selection.forgers, [1]);
+}
+
+#[test]
+fn a_leader_tells_of_crowding_once_a_block_has_waited_at_a_shut_door() {
+    let is_crowded = |full: &mut Full, waited_us| {
+        full.offer(0, 1, waited_us);
+        full.pool.select(&full.net.net.ledger, &full.net.planner, 9, |_| true).is_crowded
+    };
+    let mut shut = Full::all_but();
+    assert_eq!([SECOND, 2 * SECOND].map(|us| is_crowded(&mut shut, us)), [false, true]);
+    let mut open = Full { net: Planned::new(90, 1, 1), pool: Pool::default() };
+    assert!(!is_crowded(&mut open, 50 * SECOND));
+}
+
+#[test]
+fn its_word_raises_no_alarm_while_every_shard_has_a_sure_place() {
+    let mut net = Net::new(30, 1, 2);
+    let alarms = [0, 1].map(|slot| {
+        net.log_one(Entry::Block(signed(block(0, slot))));
+        net.ledger.note_crowding().map(|alarm| alarm.kind)
+    });
+    assert_eq!(alarms, [None, Some(AlarmKind::Overloaded)]);
 }
