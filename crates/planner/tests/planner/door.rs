@@ -141,9 +141,9 @@ fn nor_can_it_reorder_a_backlog() {
     assert_eq!(full.next(), 1, "a lie about a wait put the oldest block back");
 }
 
-/// The liar has every block, and says that the newest have waited longest.
-#[test]
-fn a_lie_that_a_backlog_is_hopeless_leaves_it_half_of_the_turns() {
+/// Which blocks of a backlog of eight are logged in so many turns, while new ones keep coming. The
+/// liar has them all, and says that the newest have waited longest.
+fn logged_beside_a_liar(turns: u32) -> Vec<u32> {
     let mut full = Full::all_but();
     (0..8).for_each(|slot| full.offer(0, slot, u64::from(40 - 3 * slot) * SECOND));
     (0..8).for_each(|slot| full.offer(1, slot, u64::from(300 + 10 * slot) * SECOND));
@@ -151,8 +151,12 @@ fn a_lie_that_a_backlog_is_hopeless_leaves_it_half_of_the_turns() {
         full.offer(0, slot, 0);
         full.next()
     };
-    let logged = Vec::from_iter((4_000_000..4_000_016).map(next).filter(|&slot| slot < 8));
-    assert_eq!(logged, Vec::from_iter(0..8));
+    (4_000_000..4_000_000 + turns).map(next).filter(|&slot| slot < 8).collect()
+}
+
+#[test]
+fn a_lie_that_a_backlog_is_hopeless_leaves_it_half_of_the_turns() {
+    assert_eq!(logged_beside_a_liar(16), Vec::from_iter(0..8));
 }
 
 #[test]
@@ -217,4 +221,21 @@ fn its_word_raises_no_alarm_while_every_shard_has_a_sure_place() {
         net.ledger.note_crowding().map(|alarm| alarm.kind)
     });
     assert_eq!(alarms, [None, Some(AlarmKind::Overloaded)]);
+}
+
+/// Nothing signed tells this from a producer whose slots fall.
+#[test]
+#[should_panic(expected = "a lie about a wait put a block back")]
+fn known_issue_a_lie_about_a_wait_puts_no_block_back() {
+    let mut full = Full::new();
+    full.offer(0, 1, 10 * SECOND);
+    full.offer(1, 2, 50 * SECOND);
+    assert_eq!(full.next(), 1, "a lie about a wait put a block back");
+}
+
+#[test]
+#[should_panic(expected = "a lie about waits gave a backlog's turns to new blocks")]
+fn known_issue_a_lie_about_waits_costs_a_backlog_no_turn() {
+    let logged = logged_beside_a_liar(8);
+    assert_eq!(logged.len(), 8, "a lie about waits gave a backlog's turns to new blocks");
 }
