@@ -124,6 +124,18 @@ impl Author {
         blocks.map(|block| Output::Pass(block, cause)).collect()
     }
 
+    /// The blocks that wait at this node's door, if `leader` should hear of any.
+    pub fn tell_of_line(
+        &mut self,
+        ledgers: Ledgers,
+        leader: ValidatorId,
+        now: Instant,
+    ) -> Option<Message> {
+        self.line.review(ledgers.settled);
+        let waiting = self.line.due(leader, ledgers.parent, now);
+        (!waiting.is_empty()).then_some(Message::Waiting(waiting))
+    }
+
     /// Returns what to send `leader` now. It looks up every pending entry in the ledgers, which in
     /// a storm is too dear to do while nothing has changed.
     pub fn tend(
@@ -141,11 +153,10 @@ impl Author {
             return Vec::new();
         }
         self.outbox.review(ledgers);
-        self.line.review(settled);
         self.tended = Some((situation(&self.outbox), now));
         let Some(leader) = leader else { return Vec::new() };
         let entries = Some(self.outbox.due(leader, parent, now)).filter(|it| !it.is_empty());
-        let waiting = Some(self.line.due(leader, parent, now)).filter(|it| !it.is_empty());
-        waiting.map(Message::Waiting).into_iter().chain(entries.map(Message::Entries)).collect()
+        let waiting = self.tell_of_line(ledgers, leader, now);
+        waiting.into_iter().chain(entries.map(Message::Entries)).collect()
     }
 }

@@ -9,7 +9,9 @@ use crate::{
 };
 use lattice_ledger::{Denial, Effects, Ledger, Standing};
 use lattice_ordering::{Attendance, Link};
-use lattice_protocol::{Committee, Entry, Finality, Header, Petition, StakeProof, ValidatorId};
+use lattice_protocol::{
+    Block, Committee, Entry, Finality, Header, Petition, Signed, StakeProof, ValidatorId,
+};
 use lattice_store::{Archive, StoredSuccession};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -97,7 +99,7 @@ pub struct Busy;
 
 pub(crate) struct Submission {
     pub entry: Entry,
-    pub reply: oneshot::Sender<Standing>,
+    pub reply: Option<oneshot::Sender<Standing>>,
 }
 
 pub(crate) struct Plea {
@@ -310,8 +312,18 @@ impl Handle {
     pub async fn submit(&self, entry: Entry) -> Result<Standing, Busy> {
         let _attention = self.attend().await;
         let (reply, standing) = oneshot::channel();
-        self.submissions.try_send(Request::Entry(Submission { entry, reply })).map_err(|_| Busy)?;
+        self.submissions
+            .try_send(Request::Entry(Submission { entry, reply: Some(reply) }))
+            .map_err(|_| Busy)?;
         standing.await.map_err(|_| Busy)
+    }
+
+    /// Keeps a place in line for a block whose client is told to come back, if it is rightly signed.
+    pub fn keep_in_line(&self, block: Signed<Block>) {
+        let entry = Entry::Block(block);
+        if self.succession().current().verify_entry(&entry).is_ok() {
+            _ = self.submissions.try_send(Request::Entry(Submission { entry, reply: None }));
+        }
     }
 
     /// Checks a motion or an approval, and resolves once it is final in the log, or cannot be.

@@ -68,7 +68,11 @@ pub async fn submit_report(
 
 async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answer {
     let (entry, block) = (Entry::Block(signed), signed.message.reference());
-    let history = api.growing_history()?;
+    let history = api.growing_history().inspect_err(|error| {
+        if error.code == ErrorCode::CatchingUp {
+            api.node.keep_in_line(signed);
+        }
+    })?;
     if let Err(refusal) = authenticate(&history, &entry) {
         let is_by_its_key = |logged_us| api.is_by_producer_at(&history, &signed, logged_us);
         let is_logged = life_of(&history, block)?.map(|life_us| is_by_its_key(*life_us.start()));

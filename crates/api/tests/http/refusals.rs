@@ -151,3 +151,13 @@ async fn a_damaged_verdict_is_unavailable_and_never_unknown() {
     assert!(status.damage.unwrap().contains("verdict 0"));
     assert!(network.ask("GET", "/metrics", "").await.1.contains("\nlattice_damaged 1"));
 }
+
+#[tokio::test]
+async fn a_node_that_is_catching_up_keeps_a_place_in_line_for_a_block() {
+    let network = Network::partly(4).await;
+    network.cut_off(3, true);
+    let refusal = network.client(3).submit_block(&network.block(0, 1, 1)).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(ErrorCode::CatchingUp));
+    network.cut_off(3, false);
+    eventually(async || network.client(0).progress(0, 1).await.ok()).await;
+}

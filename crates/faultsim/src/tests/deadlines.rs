@@ -1,5 +1,7 @@
 //! P5's minute, for every kind of block, while a hardship sets in and lasts.
 
+mod outages;
+
 use super::plan;
 use crate::{
     Millis, Outcome, Plan, Summary,

@@ -22,9 +22,19 @@ impl Node {
     /// step of a block's life two more rounds of votes, and a report is true on any branch.
     pub(super) fn show_lane(&mut self) {
         let tip = self.chain.tip();
-        if tip.digest != self.lane.shown && self.is_ready() {
+        let has_backlog =
+            || tip.ledger.open_blocks().len() > 0 && self.waits_at_the_end_of_the_log();
+        if tip.digest != self.lane.shown && (self.is_ready() || has_backlog()) {
             self.lane.show(tip);
         }
+    }
+
+    /// After an outage the slowest lane sets the time that a backlog takes. So it runs the open
+    /// blocks while the node waits for a quorum, though its answers are signed only afterwards.
+    fn waits_at_the_end_of_the_log(&self) -> bool {
+        let (tip, newest) = (self.chain.tip(), self.overlay.notarization());
+        self.dormancy().is_none()
+            && newest.map_or(tip.header.height > 0, |it| it.ballot.header == tip.digest)
     }
 
     pub(super) fn on_output(&mut self, output: Output) {
@@ -32,8 +42,12 @@ impl Node {
         self.may_advance = true;
     }
 
-    /// Signs all that the lane has found, under one sync.
+    /// Signs all that the lane has found, under one sync. Until the node is ready, the log may hold
+    /// reports of its own that it has forgotten.
     pub(super) fn sign_outputs(&mut self) -> Result<(), NodeError> {
+        if !self.is_ready() {
+            return Ok(());
+        }
         let ledgers = ledgers(&self.chain, &self.overlay);
         let sign = |output| self.author.sign(output, ledgers);
         let entries: Vec<_> = self.lane.take_outputs().filter_map(sign).collect();
@@ -49,7 +63,9 @@ impl Node {
         if let Entry::Block(block) = entry {
             self.author.line.join(block, &self.chain.settled().ledger, Instant::now());
         }
-        self.author.outbox.add_from_client(entry, reply, self.chain.tip().header.time_us);
+        if let Some(reply) = reply {
+            self.author.outbox.add_from_client(entry, reply, self.chain.tip().header.time_us);
+        }
         self.may_advance = true;
     }
 
@@ -61,7 +77,15 @@ impl Node {
         if oldest.is_some_and(|&(_, since)| now >= since + self.slack.for_vote) {
             self.sign_outputs()?;
         }
+        let leader = self.overlay.leader(self.overlay.next_proposal());
         if !self.is_ready() {
+            // The first heights after an outage would otherwise be empty.
+            if let Some(leader) = leader.filter(|_| self.waits_at_the_end_of_the_log())
+                && let Some(message) =
+                    self.author.tell_of_line(ledgers(&self.chain, &self.overlay), leader, now)
+            {
+                self.network.send(vec![leader], message);
+            }
             return Ok(());
         }
         let measured = self.lane.worker.lanes();
@@ -71,7 +95,6 @@ impl Node {
             due.into_iter().for_each(|output| self.on_output(output));
             self.sign_outputs()?;
         }
-        let leader = self.overlay.leader(self.overlay.next_proposal());
         for message in self.author.tend(ledgers(&self.chain, &self.overlay), leader, now) {
             self.network.send(leader.into_iter().collect(), message);
         }

@@ -82,3 +82,24 @@ async fn an_alarm_says_so_when_blocks_are_turned_away_from_full_lanes() {
     pass(3).await;
     assert_eq!(alarms(), [AlarmKind::Overloaded]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_first_height_after_a_restart_of_all_takes_the_blocks_that_waited() {
+    let mut cluster = Cluster::started(1);
+    pass(5).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.start(0, None);
+    let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
+    let block = Block { shard: 0, slot: 1, units: 1, salt, result };
+    cluster.node(0).keep_in_line(Secret::test_producer(0, 0).sign(cluster.committee.id(), block));
+    pass(10).await;
+    let mut heights = cluster.node(0).subscribe();
+    let stopped_at = cluster.node(0).stats().view;
+    (1..4).for_each(|node| cluster.start(node, None));
+    loop {
+        let applied = heights.recv().await.unwrap();
+        if applied.header.view > stopped_at {
+            break assert_eq!(applied.effects.logged, [block.reference()]);
+        }
+    }
+}

@@ -133,6 +133,10 @@ impl Overlay {
         // A term that is under way is left to its leader.
         let is_open = starts_term(view) && self.may_vote(view) && self.given_up.is_none();
         let is_open = is_open && self.leaders_proposal(view).is_none();
+        // Its leader may have proposed already, if this node has only just joined.
+        let is_late =
+            self.joined() == Some(view) && self.leader(view).is_some_and(|it| it != self.me);
+        let is_open = is_open && !is_late;
         let terms = is_open.then_some(term_of(view)).into_iter().chain([term_of(view) + 1]);
         for term in terms {
             if self.is_fit_to_lead

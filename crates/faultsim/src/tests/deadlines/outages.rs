@@ -1,0 +1,52 @@
+//! Where the minute goes when the nodes of a stopped network have restarted.
+
+use crate::{
+    Millis, Plan, Summary,
+    keys::Keys,
+    load::Load,
+    network::Weather,
+    plan::{Aftermath, FOR_GOOD, Fault, Style, Traffic},
+    run,
+    tests::{crash, plan},
+};
+use rayon::prelude::*;
+
+fn mean_ms(plan: impl Fn(u64) -> Plan + Sync, figure: fn(Summary) -> Millis) -> Millis {
+    let run = |seed| run(&Plan { seed, style: Style::Chaos, ..plan(seed) }).unwrap();
+    (0..4).into_par_iter().map(run).map(figure).sum::<Millis>() / 4
+}
+
+/// A round trip takes 1.9 s, and a leader's timeout three of them.
+#[test]
+fn no_one_waits_out_the_term_in_which_all_restarted() {
+    let cuts = (0..4).map(|machine| (20_000, crash(machine, Aftermath::PowerCut, FOR_GOOD)));
+    let far = Fault::Weather(Weather { delay: 900, jitter: 100, ..Weather::default() });
+    let plan = plan(4, 40_000, cuts.chain([(40_000, far)]).collect());
+    let still_ms = mean_ms(|_| plan.clone(), |it| it.longest_standstill_ms);
+    assert!(still_ms < 17_000, "{still_ms} ms");
+}
+
+/// Blocks pile up while validator 3 is silent and the slowest of the rest is down. That one is back
+/// long before the quorum is.
+fn slowest_is_back_first(seed: u64) -> Plan {
+    let scenario =
+        "traffic.work = '2s'\nevent = [{ at = '0s', kind = 'withhold', group = 'liars' }]";
+    let traffic = Traffic { scenario: scenario.into(), liars: vec![3], lasts: 0 };
+    let plan = Plan { seed, traffic, last_blocks: Vec::new(), ..plan(4, 85_000, Vec::new()) };
+    let machines = &Load::new(&plan, &Keys::new(seed, 4)).script.machines;
+    let slowest = (0..3).max_by(|&a, &b| machines[a].slowness.total_cmp(&machines[b].slowness));
+    let slowest = slowest.expect("there are three");
+    let others = (0..3).filter(|&it| it != slowest);
+    let cut = others.flat_map(|it| [(it, slowest), (it, 3), (slowest, it), (3, it)]).collect();
+    let faults = vec![
+        (5000, crash(slowest, Aftermath::PowerCut, 51_000)),
+        (55_000, Fault::Partition { cut, lasts: FOR_GOOD }),
+    ];
+    Plan { faults, ..plan }
+}
+
+#[test]
+fn a_lane_runs_the_open_blocks_while_its_node_waits_for_a_quorum() {
+    let waited_ms = mean_ms(slowest_is_back_first, |it| it.longest_wait_ms);
+    assert!(waited_ms < 33_000, "{waited_ms} ms");
+}
