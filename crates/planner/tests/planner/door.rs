@@ -239,3 +239,16 @@ fn known_issue_a_lie_about_waits_costs_a_backlog_no_turn() {
     let logged = logged_beside_a_liar(8);
     assert_eq!(logged.len(), 8, "a lie about waits gave a backlog's turns to new blocks");
 }
+
+#[test]
+fn full_lanes_hold_back_no_old_backlog_that_they_can_soon_finish() {
+    let logged = |blocks: u32, waited_s| {
+        let mut net = Planned::new(4, 1, 2);
+        let open = Vec::from_iter((0..6).map(|slot| Entry::Block(signed(block(0, slot)))));
+        net.act(|net| net.log(&open));
+        let mut full = Full { net, pool: Pool::default() };
+        (6..6 + blocks).for_each(|slot| full.offer(0, slot, waited_s * SECOND));
+        full.pool.select(&full.net.net.ledger, &full.net.planner, 500, |_| true).entries.len()
+    };
+    assert_eq!([logged(20, 5), logged(20, 15), logged(100, 15)], [0, 20, 0]);
+}
