@@ -138,6 +138,10 @@ impl Overlay {
         let Some(voted) = self.rejoin.end_round(self.claim, outlook) else { return };
         (self.asking.rounds, self.asking.next) = (0, now);
         self.timeouts.begin_term(now);
+        // If the log needs this node's vote to go on, waiting for the leader would only cost a timeout.
+        if ours.notarized > 0 && voted >= ours.view {
+            self.give_up(now);
+        }
         if self.joined().is_none() {
             return;
         }
