@@ -15,6 +15,14 @@ The upgrade drops old strikes.
 
 **Wrong guess.** We first spared the ratios of machines whose probes scatter. Those that correct their ratio log too few probes to show it, and were still flagged.
 
-**Tests.** `noise_makes_no_honest_validator_a_suspect`, `known_issue_nor_does_noise_that_has_lanes_correct_their_ratios` (which [fails again](seeds-that-protocol-4-changed.md)) and `probes_that_scatter_widely_make_no_suspect`. The tests that flag liars are unchanged.
+**Tests.** `noise_makes_no_honest_validator_a_suspect`, `nor_does_noise_that_has_lanes_correct_their_ratios` and `probes_that_scatter_widely_make_no_suspect`. The tests that flag liars are unchanged.
 
 **Cost.** Protocol 4, and a byte of state for each validator. A liar can avoid the flag by small steps or late reports. That gains it little, since [the reference no longer follows a third](reference-walked-by-a-third.md).
+
+## It came back
+
+The second test failed again once lanes among few [met on common ground](company-among-few.md). They do that after 4 s, well within the 12 s for which a ratio was held to its probe, and by any factor.
+It was no matter of wild noise alone: at `jitter` 0.12, beside two liars who hint low, four of five honest validators among seven became suspects.
+
+A lane hints before it meets anyone, so a ratio that follows a hint is now no strike. That took the four to none. Making the lane wait out the 12 s would have cost a bare quorum its minute.
+A liar can avoid this strike by hinting first, as it could by waiting. A false ratio beside a true probe never moved the reference.

@@ -87,8 +87,7 @@ fn noise_makes_no_honest_validator_a_suspect() {
 }
 
 #[test]
-#[should_panic(expected = "honest validators were suspected")]
-fn known_issue_nor_does_noise_that_has_lanes_correct_their_ratios() {
+fn nor_does_noise_that_has_lanes_correct_their_ratios() {
     assert_no_suspects("duration = '900s'\nhardware.jitter = 0.5");
 }
 
