@@ -22,7 +22,7 @@ With one of four down, a lane may hear one voice for it and one against, and eit
 | On slow heights the objectors' pass came too late for the minute | It comes three heights sooner, and the planner asks ahead for their company |
 
 So a slash among four still needs a machine that is far off, a liar who copies it, and a third validator unheard for 4 s. Far off means over 3.7 times, or over twice where meeting would cost the block its vouch.
-No rule can do better there: the lane sees just what it would see if it were right and the other one lied.
+That lane can do no better: it sees just what it would see if it were right and the other one lied. But [the others can](lured-among-four.md).
 
 ## Is correcting a ratio honest to the brief?
 
@@ -36,5 +36,5 @@ With `f` lying backers and `f` validators down, an invalid block can now end as 
 
 ## What is left
 
-In 18,000 blocks for each setting, on noisy machines with a lying third, one good block was rejected: among seven, with censors and hints at 40%. It is not traced.
+In 18,000 blocks for each setting, on noisy machines with a lying third, one good block was rejected: among seven, with censors and hints at 40%. [That is mended](the-seventh-voice.md).
 Four with one silent and blocks of 0.8 s, which is beyond the envelope, had 4 late, by under 2 s. None of 5,280 blocks of 4 s was accepted, too few to show a gain.

@@ -31,7 +31,7 @@ It is run once more in calls of a 64th of the cap, where reading too long does n
 My first version went back only to the cap after a hang. That mended the first find and left the second, which came in meanwhile.
 
 The second version got an honest validator slashed, as a third tester showed in 3 of 3 runs. A worker slept past the limit once, in a good block of cheap units, and the rerun in short calls read 3 s.
-I had weighed that coincidence and called it remote. Now only a call that *computed* past the limit earns the rerun (`one_that_slept_is_not`). A machine that spins once by its own fault, in such a block, is still exposed.
+I had weighed that coincidence and called it remote. Now only a call that *computed* past the limit earns the rerun (`one_that_slept_is_not`). A machine that spins once by its own fault needs [company for its objection](hiccups.md).
 
 ## Tests
 

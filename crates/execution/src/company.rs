@@ -4,7 +4,7 @@
 //! earlier block did. So however sure it is, and however long it has waited, it needs company.
 
 use lattice_ledger::accepting_margin;
-use lattice_planner::{Duty, DutyKind, FRONT, Front, Voice};
+use lattice_planner::{Duty, FRONT, Front, Voice};
 use lattice_protocol::Rules;
 use lattice_rules::Span;
 
@@ -70,10 +70,10 @@ impl Company<'_> {
             || (self.is_front_everyone() && self.within(HARMLESS).near + 1 >= self.rules.quorum())
     }
 
-    /// L5. If most validators leaned, liars could draw them away from one who has already signed.
+    /// L5. If most checkers leaned, liars could draw them away from one who has already signed.
+    /// Witnesses are most, but they know who has.
     pub fn may_lean(&self) -> bool {
-        self.duty.kind != DutyKind::Dispute
-            && usize::from(self.rules.validators) >= LEANING_PART * FRONT
+        usize::from(self.rules.validators) >= LEANING_PART * FRONT
             && f64::from(self.heard().company) < self.need() + SPARE_COMPANY
     }
 
@@ -89,8 +89,12 @@ impl Company<'_> {
         !self.is_front_everyone() && matches!(own, Some(Voice::Silent | Voice::Gone))
     }
 
-    /// So many have spoken that the honest are well heard.
-    pub fn have_many_spoken(&self) -> bool {
+    /// Liars speak first, and can be most of the first 64 voices.
+    pub fn are_the_honest_heard(&self) -> bool {
+        self.have_many_spoken() && self.waited_s >= HOLD_S
+    }
+
+    fn have_many_spoken(&self) -> bool {
         let Heard { near, far, .. } = self.heard();
         near + far >= MANY_VOICES
     }
@@ -137,9 +141,12 @@ impl Company<'_> {
     pub fn is_split(&self) -> bool {
         let (sure_s, unsure_s) = SPLIT_S;
         let silent = self.duty.peers.front.how_many(self.duty.position, Voice::Silent);
+        // Half of a front holds some honest voices, so if hardly any object there is no camp to wait for.
+        let Heard { near, far, .. } = self.heard();
+        let is_all_said = self.have_many_spoken() || 6 * silent <= FRONT || 8 * far <= near;
         let due_s = match (sure_s + self.doubt - SHORTFALL_MAX).clamp(sure_s, unsure_s) {
             _ if self.is_front_everyone() => SMALL_SPLIT_S,
-            due_s if self.have_many_spoken() || 6 * silent <= FRONT => due_s,
+            due_s if is_all_said => due_s,
             due_s => due_s + CENSORED_S,
         };
         self.waited_s >= due_s && self.have_most_spoken()
@@ -151,9 +158,10 @@ impl Company<'_> {
         !self.is_front_everyone() && 9 * (near + 1) >= 4 * (near + far + 1)
     }
 
-    /// Its camp is the larger one, and with its own voice over half of those that it waits for.
+    /// Those who cannot slash it are the larger camp, and with its own voice over half of those that
+    /// it waits for. Asking them to be nearer would stop no liar, who can copy its hint.
     pub fn has_larger_camp(&self) -> bool {
-        let Heard { near, far, .. } = self.heard();
+        let Heard { near, far, .. } = self.within(HARMLESS);
         near >= far && 2 * near + 1 >= self.most()
     }
 

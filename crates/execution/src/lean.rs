@@ -4,9 +4,9 @@
 //! But an estimate between two camps is safe from both. Times here are natural logarithms.
 
 use lattice_ledger::near_limit_us;
-use lattice_planner::Duty;
+use lattice_planner::{Duty, Stakes};
 use lattice_protocol::{Reading, Rules};
-use lattice_rules::RATIO_RANGE_PPM;
+use lattice_rules::{RATIO_RANGE_PPM, Span};
 
 /// Distances are powers of `slash_factor`. It wants both camps within this one: 1.6× by default.
 const COMFORT: f64 = 0.68;
@@ -26,6 +26,7 @@ pub(crate) struct Camps<'a> {
     /// The other voices' lower ends and their upper ends, each sorted.
     lowers: Vec<f64>,
     uppers: Vec<f64>,
+    stakes: Stakes,
 }
 
 impl<'a> Camps<'a> {
@@ -37,7 +38,7 @@ impl<'a> Camps<'a> {
             .unzip();
         lowers.sort_by(f64::total_cmp);
         uppers.sort_by(f64::total_cmp);
-        Self { rules, reading, lowers, uppers }
+        Self { rules, reading, lowers, uppers, stakes: duty.peers.stakes }
     }
 
     /// Neither of the outermost camps is anywhere near slashing it. One with no upper end may be.
@@ -59,7 +60,21 @@ impl<'a> Camps<'a> {
         };
         let (above, below) = (high - own, own - low);
         let leaned = own + step(above, below).min(rise) - step(below, above).min(fall);
-        self.moved_to(leaned.min(self.ceiling(low))).unwrap_or(self.reading)
+        let [least, most] = self.sparing();
+        self.moved_to(leaned.clamp(least, most).min(self.ceiling(low))).unwrap_or(self.reading)
+    }
+
+    /// How far it can move and count against no staked approval that its own reading would spare.
+    /// Witnesses are most of a dispute, so liars could else draw them away from one who has signed.
+    fn sparing(&self) -> [f64; 2] {
+        let (own, factor) = (self.own(), self.power(1.0));
+        let stakes = || self.stakes.ends_us().map(|ends| ends.map(|us| (us as f64).ln()));
+        let lowest = stakes().find(|[_, upper]| upper + factor >= own);
+        let highest = stakes().rfind(|[lower, _]| lower - factor <= own);
+        [
+            highest.map_or(f64::MIN, |[_, upper]| own.min(upper - factor)),
+            lowest.map_or(f64::MAX, |[lower, _]| own.max(lower + factor)),
+        ]
     }
 
     /// It lies between two camps, too far apart for a lean to make it safe from both.
@@ -134,6 +149,14 @@ impl<'a> Camps<'a> {
         let [_, at_most] = corrected(self.reading, estimate.exp() as u64);
         at_most
     }
+}
+
+/// The highest estimate that counts against none of the stakes, if this report is over that.
+/// Liars who open a dispute count as high, so it is the low approvals that they can get slashed.
+pub(crate) fn limit_to_spare(rules: &Rules, duty: &Duty, span: Span) -> Option<u64> {
+    let [lowest_us, _] = duty.peers.stakes.ends_us().next()?;
+    let limit_us = (lowest_us as f64 * f64::from(rules.slash_factor)) as u64;
+    (span.lower_us > limit_us).then_some(limit_us)
 }
 
 /// With the two ratios that come nearest to this estimate, from above and from below, where the

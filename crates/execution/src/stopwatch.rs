@@ -74,8 +74,8 @@ impl<R> TimedRun<R> {
         self.unchunked += time;
     }
 
-    /// For a block that has hung the executor in a long call. Unless that was this machine's fault
-    /// it is overlong, so it does no harm if it reads longer still.
+    /// For a block that has hung the executor in a long call. That may have been this machine's
+    /// fault, and the time that it then reads be the calls' own cost. So all of that is in doubt.
     pub fn keep_calls_short(&mut self) {
         self.has_short_calls = true;
     }
@@ -282,7 +282,7 @@ impl<E: Executor> Meter for Stopwatch<E> {
         let lane_us = |time| self.share.lane_time(time).as_micros() as u64;
         Ok(Slice {
             time_us: lane_us(std::mem::take(&mut timed.unchunked) + time),
-            doubt_us: lane_us(doubt),
+            doubt_us: lane_us(if timed.has_short_calls { time } else { doubt }),
             noise_us: lane_us(noise),
             units_done: timed.units_done,
             result,

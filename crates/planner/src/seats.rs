@@ -17,6 +17,9 @@ pub(crate) struct Call {
     length: usize,
 }
 
+/// Lanes among few have met by then if they can, and they give up at 20 s.
+const SPLIT_FOR_LONG_US: u64 = 8_000_000;
+
 impl Round<'_> {
     /// Books the seats that the block needs, and says which way they were chosen for.
     pub fn seat(&mut self, block: usize) -> Call {
@@ -52,7 +55,8 @@ impl Round<'_> {
     }
 
     /// A small margin has too few seats for a lane to sign on their word (L3), since all the others
-    /// could be liars. Once they disagree, it takes as many more as can lie.
+    /// could be liars. Once they disagree, it takes as many more as can lie. If that does not settle
+    /// it, an honest one is off too, and the rest must be heard before the lanes give up (L6).
     fn seat_company(&mut self, block: usize) {
         let open = self.blocks[block];
         let rules = self.ledger.rules_of(open);
@@ -60,8 +64,12 @@ impl Round<'_> {
         if usize::from(accepting_margin(rules)) >= 2 * company {
             return;
         }
-        let seats =
-            if self.plans[block].peers.front.is_split() { 2 * company } else { company + 1 };
+        let is_stuck = self.ledger.now_us() >= open.logged_us + SPLIT_FOR_LONG_US;
+        let seats = match self.plans[block].peers.front.is_split() {
+            true if is_stuck => 3 * company,
+            true => 2 * company,
+            false => company + 1,
+        };
         let has_voice = |&id: &ValidatorId| {
             open.has_reported(id)
                 || open.hints.contains_key(&id)

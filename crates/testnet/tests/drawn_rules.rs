@@ -55,44 +55,26 @@ fn scenario(rules: &Rules, seed: u64) -> Scenario {
     Scenario { rules: rules.clone(), ..Scenario::parse(&text).unwrap() }
 }
 
-fn run(seed: u64) -> (Rules, Records) {
-    // The first draws discard factors under 2, and so never lie on that end.
-    let least_factor = if seed < 300 { 1600 } else { 2000 };
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let rules =
-        std::iter::repeat_with(|| draw(&mut rng, least_factor)).find(|it| it.validate().is_ok());
-    let rules = rules.expect("the draws never end");
-    let records = simulate(Plan::new(scenario(&rules, seed)), Timing::default());
-    (rules, records)
-}
-
 fn runs() -> impl Iterator<Item = (Rules, Records)> {
-    (0..400).map(run)
-}
-
-/// The seeds of the known issue below.
-const KNOWN_TO_STARVE: &[u64] = &[57];
-
-fn is_starved(records: &Records) -> bool {
-    records.verdicts.iter().any(|it| it.alarm == Some(Alarm::NoQuorum))
+    (0..400).map(|seed| {
+        // The first draws discard factors under 2, and so never lie on that end.
+        let least_factor = if seed < 300 { 1600 } else { 2000 };
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let rules = std::iter::repeat_with(|| draw(&mut rng, least_factor))
+            .find(|it| it.validate().is_ok());
+        let rules = rules.expect("the draws never end");
+        let records = simulate(Plan::new(scenario(&rules, seed)), Timing::default());
+        (rules, records)
+    })
 }
 
 #[test]
 fn every_promise_holds_and_every_dispute_has_its_quorum() {
-    let mut starved = Vec::new();
-    for (seed, (rules, records)) in (0..).zip(runs()) {
+    for (rules, records) in runs() {
         let summary = Summary::of(&records);
         assert!(summary.promises_held && summary.whole.good_rejected == 0, "{rules:?} {summary}");
-        starved.extend(is_starved(&records).then_some(seed));
-    }
-    assert_eq!(starved, KNOWN_TO_STARVE);
-}
-
-#[test]
-#[should_panic(expected = "a dispute had no quorum with everyone up")]
-fn known_issue_a_dispute_among_few_has_its_quorum_under_any_rules() {
-    for &seed in KNOWN_TO_STARVE {
-        assert!(!is_starved(&run(seed).1), "a dispute had no quorum with everyone up");
+        let starved = records.verdicts.iter().find(|it| it.alarm == Some(Alarm::NoQuorum));
+        assert_eq!(starved, None, "{rules:?}");
     }
 }
 

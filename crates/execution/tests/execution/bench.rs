@@ -8,6 +8,7 @@ use lattice_protocol::{Block, HexBytes, PassCause, Reading, Rules};
 use lattice_rules::{Calibration, Log2, Span, calibration::Profile};
 use std::{
     cell::{RefCell, RefMut},
+    mem::take,
     rc::Rc,
     sync::Arc,
 };
@@ -78,6 +79,8 @@ pub struct Script {
     pub wild_probes: u32,
     /// Added to the next slice, and owned up to by those after it.
     pub burst_us: u64,
+    /// Added to the next slice of a block, as if that were its work.
+    pub spin_us: u64,
     /// Its executor has no test block.
     pub is_untestable: bool,
     /// It is another version of the executor, which gets only its own test block right.
@@ -189,9 +192,9 @@ impl Meter for Scripted {
         let units = (budget_us as f64 / slowness).ceil() as u64;
         let units = units.min(run.block.units - run.units_done);
         run.units_done += units;
-        let (noise_us, burst_us) = (run.noise_us, std::mem::take(&mut script.burst_us));
+        let (noise_us, burst_us) = (run.noise_us, take(&mut script.burst_us));
         run.noise_us += burst_us;
-        let time_us = (units as f64 * slowness) as u64 + burst_us;
+        let time_us = (units as f64 * slowness) as u64 + burst_us + take(&mut script.spin_us);
         script.ran_us += if run.block.shard == TEST_SHARD { 0 } else { time_us };
         let ended = run.units_done == run.block.units;
         Ok(Slice {

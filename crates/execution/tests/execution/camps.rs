@@ -35,6 +35,14 @@ fn an_outlier_whose_company_is_all_forgers_signs_what_the_honest_cannot_slash() 
 }
 
 #[test]
+fn so_does_a_witness() {
+    for (read_us, forged_us) in [(192_000, 200_000), (170_000, 170_000), (850_000, 850_000)] {
+        let witness = among(duty(Dispute, 0, read_us), FRONT, &lucky_forgers(forged_us, 400_000));
+        assert_within(report(&mut Bench::seasoned(), witness).1, 1.85, 400_000);
+    }
+}
+
+#[test]
 fn where_no_lean_is_safe_from_both_camps_it_waits_and_runs_again() {
     let mut bench = Bench::seasoned();
     bench.script().run_factors = vec![0.45];
@@ -57,8 +65,17 @@ fn a_lane_in_the_front_leans_only_once_the_log_has_its_own_reading() {
 #[test]
 fn liars_cannot_draw_most_validators_away_from_one_who_has_signed() {
     let voices = lucky_forgers(400_000, 850_000);
-    let witness = among(duty(Dispute, 0, 400_000), FRONT, &voices);
-    assert_within(report(&mut Bench::seasoned(), witness).1, 1.001, 400_000);
+    let beside = |read_us, voices: &[u64], signed_us| {
+        let mut witness = among(duty(Dispute, 0, read_us), FRONT, voices);
+        witness.peers.stakes = [50_000, signed_us, read_us, 2_900_000].into_iter().collect();
+        report(&mut Bench::seasoned(), witness).1
+    };
+    for signed_us in [201_000, 215_000, 240_000] {
+        assert_within(beside(400_000, &voices, signed_us), 2.0, signed_us);
+    }
+    for signed_us in [799_000, 750_000, 660_000] {
+        assert_within(beside(400_000, &lucky_forgers(400_000, 190_000), signed_us), 2.0, signed_us);
+    }
     let mut few = under(Rules { validators: 120, ..Rules::default() });
     assert_within(report(&mut few, among(seat(0, 400_000), FRONT, &voices)).1, 1.001, 400_000);
 }
@@ -85,6 +102,13 @@ fn while_censors_keep_the_honest_out_a_wait_does_not_lower_the_need() {
     let later = duty.peers.front.0[3..].iter_mut().enumerate();
     later.filter(|(at, _)| at % 3 < 2).for_each(|(_, voice)| *voice = Voice::Silent);
     assert_eq!(report(&mut Bench::seasoned(), duty).0, 23);
+}
+
+#[test]
+fn half_of_a_front_that_no_one_contradicts_needs_no_margin() {
+    let mut duty = among(seat(0, 400_000), FRONT, &[400_000; FRONT]);
+    duty.peers.front.0.iter_mut().step_by(2).for_each(|voice| *voice = Voice::Silent);
+    assert_eq!(report(&mut Bench::seasoned(), duty).0, 12);
 }
 
 #[test]
@@ -176,4 +200,50 @@ fn a_lane_puts_off_its_test_block_only_while_many_others_agree_closely() {
     };
     assert_eq!(tests_beside(&[420_000; 14]), 0);
     assert_eq!([tests_beside(&[420_000; 13]), tests_beside(&[520_000; 30])], [10; 2]);
+}
+
+/// Of four, one read the block as 130 ms, and approved it beside a liar's copy of its hint while
+/// this lane was unheard. The liar has now objected, and the third has reported.
+fn last_of_four(units: u64) -> Duty {
+    let voices = [130_000, 12 * SECOND, units, units];
+    let mut duty = among(Duty { depth_us: 3 * SECOND, ..duty(Dispute, 0, units) }, 3, &voices);
+    let factor = Rules::default().slash_factor;
+    duty.peers.safe = Some(Bounds { low_us: units, high_us: Some(units), factor });
+    duty.peers.stakes = [130_000].into_iter().collect();
+    duty
+}
+
+#[test]
+fn a_lane_does_not_help_to_slash_one_whom_liars_may_have_lured() {
+    let mut early = last_of_four(600_000);
+    early.peers.safe = early.peers.safe.map(|safe| Bounds { low_us: 130_000, ..safe });
+    let (_, reading) = report(&mut network_of(4), early);
+    assert_within(reading, 2.0, 130_000);
+    assert_eq!(rounded(reading.time_us), 600_000);
+    assert_within(report(&mut network_of(4), last_of_four(400_000)).1, 2.0, 130_000);
+}
+
+#[test]
+fn where_that_would_risk_its_own_stake_it_stays_out() {
+    assert_eq!(network_of(4).wait(60 * SECOND, &[last_of_four(600_000)]), []);
+}
+
+#[test]
+fn liars_who_lead_an_order_do_not_make_a_wrong_executor_object_before_the_honest_are_heard() {
+    let mut bench = Bench::seasoned();
+    bench.script().is_outdated = true;
+    let mut duty = seconded(seat(0, 300_000), 13);
+    duty.peers.front.0[13..].fill(Voice::Silent);
+    assert_eq!(bench.wait(20 * SECOND, &[duty]), []);
+}
+
+/// No sample can rule this out. It takes an order that liars get for one block in 8,000.
+#[test]
+#[should_panic(expected = "liars alone made it object")]
+fn known_issue_no_order_lets_liars_second_a_wrong_executor() {
+    let mut bench = Bench::seasoned();
+    bench.script().is_outdated = true;
+    let mut duty = seconded(seat(0, 300_000), 14);
+    duty.peers.front.0[14..].fill(Voice::Silent);
+    assert!(bench.wait(SECOND, &[duty]).is_empty(), "liars alone made it object");
 }

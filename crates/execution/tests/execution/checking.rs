@@ -203,6 +203,7 @@ fn a_little_company_does_not_settle_a_great_doubt_while_a_camp_could_slash() {
 fn beside_a_harmless_camp_it_waits_less() {
     let front = [&[200_000; 3][..], &[315_000, 200_000].repeat(40)].concat();
     let waited_s = report(&mut Bench::with(&[]), among(seat(0, 200_000), FRONT, &front)).0;
+    assert!(waited_s >= 6, "the liars may have been most of those who had spoken");
     assert!(waited_s <= 7, "it waited long beside a harmless camp: {waited_s} s");
 }
 
@@ -367,6 +368,25 @@ fn a_sound_machine_objects_to_a_runaway_block_at_once_after_one_run() {
     assert_eq!((bench.script().begun.len(), check_us < 20_000), (1, true));
 }
 
+/// The block is good, and no checker has been heard yet.
+#[test]
+fn a_machine_that_spins_once_objects_only_in_company() {
+    for (spin_us, noisy_runs, units) in [(3 * SECOND, 0, 150_000), (0, u32::MAX, ENDLESS)] {
+        let mut bench = Bench::seasoned();
+        let duty = vouched(&bench, seat(0, units), 150_000);
+        bench.script().spin_us = spin_us;
+        bench.script().noisy_runs = noisy_runs;
+        for output in bench.wait(10 * SECOND, &[duty]) {
+            let Output::Report(_, reading) = output else { panic!("{output:?}") };
+            assert_within(reading, 1.01, 150_000);
+        }
+    }
+    let mut bench = Bench::seasoned();
+    bench.script().noisy_runs = u32::MAX;
+    let (waited_s, reading) = report(&mut bench, among(seat(0, ENDLESS), FRONT, &[3 * SECOND; 14]));
+    assert_eq!((waited_s, reading.finding), (0, Finding::Unfinished));
+}
+
 #[test]
 fn a_machine_whose_speed_swings_still_objects_to_a_runaway_block() {
     let mut bench = Bench::seasoned();
@@ -470,7 +490,7 @@ fn an_executor_that_is_wrong_on_one_block_twice_alike_does_not_object_alone() {
 
 #[test]
 fn where_no_block_has_been_right_yet_an_objection_waits_only_for_company() {
-    for (others, due_s) in [(3, 9), (6, 0)] {
+    for (others, due_s) in [(6, 14), (14, 0)] {
         let duty = seconded(invalid(seat(0, 300_000)), others);
         let (waited_s, reading) = report(&mut Bench::with(&[]), duty);
         assert_eq!((waited_s, reading.finding), (due_s, Finding::Invalid));
@@ -584,4 +604,13 @@ fn those_who_cannot_run_a_block_are_no_company_for_its_approval() {
     let others = [exactly(133_000), exactly(600_000), Voice::Unable, Voice::Unable];
     let (mut bench, duty) = backer_among(7, 133_000, &others);
     assert_eq!(bench.wait(30 * SECOND, &[duty]), [Output::Pass(duty.reference, Refused)]);
+}
+
+/// One of four is down, and one has objected before the backing.
+#[test]
+fn two_of_a_bare_quorum_that_cannot_slash_each_other_do_not_refuse_a_good_block() {
+    for (own_us, other_us) in [(290_000, 445_000), (445_000, 290_000)] {
+        let (mut bench, duty) = backer_among(4, own_us, &[REFUSAL.into(), exactly(other_us)]);
+        assert_within(report(&mut bench, duty).1, 1.001, own_us);
+    }
 }

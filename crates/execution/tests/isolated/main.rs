@@ -104,6 +104,8 @@ fn a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls() {
         meter.limit_calls(60_000_000);
         let mut run = meter.begin(&endless).unwrap();
         while meter.run(&mut run, 1000).unwrap().units_done <= opening {}
+        let slice = meter.run(&mut run, 1000).unwrap();
+        assert!(2 * slice.doubt_us > slice.time_us, "the calls' own cost passes for the block's");
     }
 }
 

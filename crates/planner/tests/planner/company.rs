@@ -89,6 +89,34 @@ fn a_small_network_seats_more_others_than_can_lie_and_as_many_again_once_they_di
     }
 }
 
+/// Two liars hint low and one honest machine reads high, so the other three need the last one's voice.
+#[test]
+fn a_small_network_that_stays_split_seats_everyone() {
+    let mut net = Planned::new(7, 1, 2);
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    for (validator, time_ms) in order.iter().zip([758, 1430, 781, 791, 320, 320]) {
+        hint(&mut net, &[*validator], block, time_ms);
+    }
+    net.wait(8);
+    assert!(net.called(block, Priority::Seated).contains(&order[6]));
+}
+
+#[test]
+fn lanes_among_few_are_told_of_an_approval_that_liars_lured_and_not_of_a_liars_own() {
+    for (copied_ms, is_told) in [(130, true), (600, false)] {
+        let mut net = Planned::new(4, 1, 1);
+        let block = net.act(Net::submit);
+        let order = net.net.order(block);
+        hint(&mut net, &order[1..2], block, copied_ms);
+        hint(&mut net, &order[2..3], block, 600);
+        net.report(&order[..1], block, valid(130));
+        net.report(&order[1..2], block, timeout());
+        let stakes = net.duty(order[3], block).unwrap().peers.stakes;
+        assert_eq!(stakes, is_told.then_some(130_000).into_iter().collect());
+    }
+}
+
 #[test]
 fn a_silent_seat_is_replaced_soon_once_most_others_have_hinted() {
     let seats_after = |hinters: usize| {
