@@ -1,6 +1,6 @@
 # One spin of an executor could become an objection
 
-**Found by** a model's reading of [the rerun in short calls](lengths-of-calls.md), and shown by a test on a scripted machine.
+**Found by** a model's reading of [the rerun in short calls](lengths-of-calls.md), and by a tester (a model that wrote none of the code), whose worker lost 15 s of CPU time once on four real nodes.
 
 **How it showed.** An executor spun once in a good block, by its own fault. The machine passed its test block, no checker had been heard yet, and it objected at once, at the cost of a tenth of its stake.
 
@@ -14,7 +14,9 @@ An overlong block does the same on every machine, so its checkers are company fo
 |---|---|
 | Go to short calls only after a second hang | Each lane would spend 8 s on a hostile block before it objects, and the shorter spin stays |
 | Keep calls short only where the hang was | The supervisor knows only the slice, whose short calls can still take seconds |
-| Company for every objection | A further round in every dispute over an overlong block, for no case that we could show |
+| Company for every objection | [Chosen among few](objecting-alone.md) |
+
+My first version counted a whole slice, and not what it ran over its budget. Under rules with an `overrun` of 41 ms every run was then a hiccup, which `drawn_rules.rs` caught.
 
 **Tests.** `a_machine_that_spins_once_objects_only_in_company`, and the last assertion of `a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls`.
 

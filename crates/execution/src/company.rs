@@ -83,6 +83,19 @@ impl Company<'_> {
         !self.is_front_everyone() && 5 * far >= 2 * (near + far)
     }
 
+    /// The least company is more than can lie, and a dispute would need those runs anyway.
+    pub fn is_certain(&self) -> bool {
+        Front::least_company(self.rules) > self.rules.faulty()
+    }
+
+    /// Those who could slash it from below have the company on which an honest backer signs.
+    pub fn is_gainsaid(&self) -> bool {
+        let below_us = (self.span.lower_us as f64 / f64::from(self.rules.slash_factor)) as u64;
+        let (front, own) = (&self.duty.peers.front, self.duty.position);
+        front.company(own, [0, below_us]) >= Front::least_company(self.rules) as i32
+            || front.count(own, [0, below_us])[0] > self.rules.faulty()
+    }
+
     /// It has a position in the front, and the log has no voice for that yet.
     pub fn is_unheard(&self) -> bool {
         let own = self.duty.peers.front.0.get(self.duty.position);

@@ -247,3 +247,30 @@ fn known_issue_no_order_lets_liars_second_a_wrong_executor() {
     duty.peers.front.0[14..].fill(Voice::Silent);
     assert!(bench.wait(SECOND, &[duty]).is_empty(), "liars alone made it object");
 }
+
+/// A block of 0.9 s takes this processor over 3 s, as neither its probe nor its test block shows.
+fn objects(mut bench: Bench, approvers: usize) -> bool {
+    bench.script().run_factors = vec![3.5; 9];
+    let mut duty = among(seat(0, 900_000), FRONT, &vec![900_000; approvers]);
+    duty.peers.approved_us = (approvers > 1).then_some(900_000);
+    bench.wait(60 * SECOND, &[duty]).iter().any(|it| matches!(it, Output::Report(..)))
+}
+
+#[test]
+fn a_processor_that_a_block_does_not_suit_does_not_object_alone_among_few() {
+    for (validators, approvers) in [(4, 1), (4, 2), (7, 3), (17, 1)] {
+        assert!(!objects(network_of(validators), approvers), "{approvers} of {validators}");
+    }
+}
+
+#[test]
+fn nor_among_many_where_the_approvals_have_company() {
+    assert!(!objects(network_of(40), 6) && !objects(Bench::seasoned(), 6));
+}
+
+/// Lying backers lead the order, and no honest checker has been heard.
+#[test]
+#[should_panic(expected = "it objected alone")]
+fn known_issue_nor_does_such_a_processor_object_where_only_backers_are_heard() {
+    assert!(!objects(Bench::seasoned(), 3), "it objected alone");
+}
