@@ -8,7 +8,7 @@
 A lane stayed out only against a majority, which two of four are not.
 
 **Fix.** With up to 17 validators every objection needs over `f` other voices, as `invalid` does. A dispute needs those runs anyway.
-With more, it needs company once the far lower voices have a margin of 6. An honest backer signs on just that, so those voices are in the log before anyone may object.
+With more, it needs company once the far lower voices have a margin of 6. An honest backer waits for just that, so those voices are usually in the log before anyone may object.
 
 **Tests.** `a_processor_that_a_block_does_not_suit_does_not_object_alone_among_few` and `nor_among_many_where_the_approvals_have_company`.
 
