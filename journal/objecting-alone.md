@@ -7,11 +7,16 @@
 **Cause.** An approval needed company, but an objection needed only a machine that passes its test block, and two runs that agree. Neither shows how one block suits one processor.
 A lane stayed out only against a majority, which two of four are not.
 
-**Fix.** With up to 17 validators every objection needs over `f` other voices, as `invalid` does. A dispute needs those runs anyway.
-With more, it needs company once the far lower voices have a margin of 6. An honest backer waits for just that, so those voices are usually in the log before anyone may object.
+**Fix.** With up to 17 validators an objection that would open a dispute needs over `f` other voices, as `invalid` does. A dispute needs those runs anyway.
+Any other needs company once over `f` voices could slash it. Among few, an honest backer has waited for so many.
 
-**Tests.** `a_processor_that_a_block_does_not_suit_does_not_object_alone_among_few` and `nor_among_many_where_the_approvals_have_company`.
+| Tried first | What failed |
+|---|---|
+| Among few, witnesses always need company too | Under rules with a short `window` the further round left disputes without a quorum |
+| Among many, company once the lower voices have a margin of 6 | A doubted shard's lying backers have just that. In storms, 10 of 105 escaped and verdicts came late |
+
+**Tests.** `a_processor_that_a_block_does_not_suit_does_not_object_alone_among_few` and `nor_among_more_where_an_honest_validator_must_have_approved`.
 
 **Cost.** Among few, an overlong block's dispute opens a round of hints later. With `f` lying backers and `f` validators down it ends as `unavailable` after about 25 s, where no one could have been benched either.
 
-**What is left.** From 18 validators, such a machine still objects alone if liars back the block and fewer than a majority of its other seats are heard. `known_issue_nor_does_such_a_processor_object_where_only_backers_are_heard` shows that.
+**What is left.** From 18 validators, such a machine still objects alone while at most `f` voices, and under a majority of the block's seats, are against it. So does a witness among fewer, where liars both back and dispute a block. `known_issue_nor_does_such_a_processor_object_where_only_backers_are_heard` shows that.

@@ -88,12 +88,10 @@ impl Company<'_> {
         Front::least_company(self.rules) > self.rules.faulty()
     }
 
-    /// Those who could slash it from below have the company on which an honest backer signs.
+    /// More than can lie could slash it from below. Among few, an honest backer waits for so many.
     pub fn is_gainsaid(&self) -> bool {
         let below_us = (self.span.lower_us as f64 / f64::from(self.rules.slash_factor)) as u64;
-        let (front, own) = (&self.duty.peers.front, self.duty.position);
-        front.company(own, [0, below_us]) >= Front::least_company(self.rules) as i32
-            || front.count(own, [0, below_us])[0] > self.rules.faulty()
+        self.duty.peers.front.count(self.duty.position, [0, below_us])[0] > self.rules.faulty()
     }
 
     /// It has a position in the front, and the log has no voice for that yet.

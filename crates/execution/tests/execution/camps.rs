@@ -264,8 +264,8 @@ fn a_processor_that_a_block_does_not_suit_does_not_object_alone_among_few() {
 }
 
 #[test]
-fn nor_among_many_where_the_approvals_have_company() {
-    assert!(!objects(network_of(40), 6) && !objects(Bench::seasoned(), 6));
+fn nor_among_more_where_an_honest_validator_must_have_approved() {
+    assert!(!objects(network_of(18), 7) && !objects(network_of(40), 14));
 }
 
 /// Lying backers lead the order, and no honest checker has been heard.
