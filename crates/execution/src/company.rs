@@ -83,9 +83,11 @@ impl Company<'_> {
         !self.is_front_everyone() && 5 * far >= 2 * (near + far)
     }
 
-    /// The least company is more than can lie, and a dispute would need those runs anyway.
-    pub fn is_certain(&self) -> bool {
-        Front::least_company(self.rules) > self.rules.faulty()
+    /// Among few, an objection that is not [gainsaid](Self::is_gainsaid) has a liar for a backer. So
+    /// `f` voices hold an honest one, and a dispute would need their runs anyway.
+    pub fn lacks_an_honest_seconder(&self) -> bool {
+        let faulty = self.rules.faulty();
+        Front::least_company(self.rules) > faulty && self.heard().near < faulty
     }
 
     /// More than can lie could slash it from below. Among few, an honest backer waits for so many.
@@ -114,7 +116,7 @@ impl Company<'_> {
     /// sample, the block's margin sees to that.
     pub fn may_be_alone_in_time(&self) -> bool {
         let spans = self.duty.peers.front.spans(self.duty.position);
-        // An objector hints at `overrun` or just over, and a voice is rounded down.
+        // A voice is rounded down.
         let late_us = self.rules.overrun_us - self.rules.overrun_us / 500;
         let in_time = spans.filter(|span| span.upper_us.is_some_and(|us| us < late_us));
         self.is_front_everyone() && in_time.count() <= self.rules.faulty()

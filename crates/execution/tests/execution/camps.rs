@@ -6,7 +6,7 @@ use crate::{
 };
 use lattice_execution::{Output, Runner};
 use lattice_planner::{Agenda, Duty, DutyKind::Dispute, FRONT, Voice};
-use lattice_protocol::{PassCause, Rules};
+use lattice_protocol::{Finding, PassCause, Rules};
 use lattice_rules::Bounds;
 
 fn under(rules: Rules) -> Bench {
@@ -273,4 +273,25 @@ fn nor_among_more_where_an_honest_validator_must_have_approved() {
 #[should_panic(expected = "it objected alone")]
 fn known_issue_nor_does_such_a_processor_object_where_only_backers_are_heard() {
     assert!(!objects(Bench::seasoned(), 3), "it objected alone");
+}
+
+#[test]
+fn liars_cannot_draw_a_reading_of_an_overlong_block_under_overrun() {
+    let voices = [1_400_000, 1_400_000, 3_100_000, 4_400_000];
+    let outputs =
+        network_of(7).wait(60 * SECOND, &[among(duty(Dispute, 0, 4_400_000), 6, &voices)]);
+    for output in outputs {
+        let Output::Report(_, reading) = output else { panic!("{output:?}") };
+        assert_within(reading, 1.001, 4_400_000);
+    }
+}
+
+#[test]
+fn a_witness_beside_those_who_stopped_early_claims_only_that_the_block_is_overlong() {
+    let witness = duty(Dispute, 0, 4_400_000);
+    let reading = report(&mut network_of(7), among(witness, FRONT, &[4_400_000; 3])).1;
+    assert_within(reading, 1.001, 4_400_000);
+    let reading =
+        report(&mut network_of(7), Duty { peers: seconded(seat(0, 0), 3).peers, ..witness }).1;
+    assert_eq!((reading.finding, rounded(reading.time_us)), (Finding::Unfinished, 4_400_000));
 }

@@ -118,6 +118,16 @@ fn lanes_among_few_are_told_of_an_approval_that_liars_lured_and_not_of_a_liars_o
 }
 
 #[test]
+fn an_objectors_hint_has_no_upper_end() {
+    let mut net = Planned::new(4, 1, 1);
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    hint(&mut net, &order[..1], block, 12_000);
+    let front = net.duty(order[1], block).unwrap().peers.front;
+    assert_eq!(Vec::from_iter(front.spans(1).map(|span| span.upper_us)), [None]);
+}
+
+#[test]
 fn a_silent_seat_is_replaced_soon_once_most_others_have_hinted() {
     let seats_after = |hinters: usize| {
         let mut net = net();
