@@ -69,7 +69,7 @@ Witnesses have no lean, and forgers who attack from the first block still get ab
 Networks of 18 to 383 validators rest on their margin alone. The lane as it stands has had only 27 runs, none with a slash.
 [Witnesses now lean too](witnesses-lean.md).
 
-Two further changes were first held back, since each made one seed of `late_blocks.rs` late by 1 to 5 s. That scenario is late on one seed in six whatever the lane does, and any change picks other seeds. Both are in:
+Two further changes were first held back, since each made one seed of `late_blocks.rs` late by 1 to 5 s. Those scenarios had no slack, so any change picked other seeds, and [one now has](unable-against-a-margin.md). Both are in:
 
 - Waiting 6 s before a camp counts as harmless. One traced witness signed at 0.49 of the true time on 67 voices, of which most were forgers'. With the wait, 6 runs had one approval over 1.9 times off, against 12 in 14.
 - No extra 20 s for a split in which 48 voices agree and hardly any are far.

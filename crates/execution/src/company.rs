@@ -123,9 +123,8 @@ impl Company<'_> {
     }
 
     fn hold_s(&self, Heard { near, far, .. }: Heard) -> f64 {
-        let how_many = |voice| self.duty.peers.front.how_many(self.duty.position, voice);
-        let answered = near + far + how_many(Voice::Unable);
-        let may_all_lie = answered < FRONT / 2 && answered < 2 * how_many(Voice::Silent);
+        let silent = self.duty.peers.front.how_many(self.duty.position, Voice::Silent);
+        let may_all_lie = near + far < FRONT / 2 && near + far < 2 * silent;
         match near + far {
             MANY_VOICES.. => 0.0,
             _ if may_all_lie && !self.is_front_everyone() => CENSORED_S,

@@ -142,6 +142,20 @@ fn a_silent_seat_is_replaced_soon_once_most_others_have_hinted() {
 }
 
 #[test]
+fn those_of_a_sample_who_cannot_run_a_block_do_not_count_against_a_margin() {
+    let mut net = Planned::new(120, 3, 30);
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    let (unable, able): (Vec<_>, Vec<_>) = order[..30].iter().partition(|&&id| is_liar(id));
+    let cause = PassCause::Unavailable;
+    let passes =
+        unable.iter().map(|&validator| Entry::Pass(signed(Pass { validator, block, cause })));
+    net.act(|net| net.log(&passes.collect::<Vec<_>>()));
+    hint(&mut net, &able, block, 400);
+    assert_eq!(company(&net, block, 400), able.len() as i32);
+}
+
+#[test]
 fn the_absent_count_against_a_margin_while_most_validators_go_unheard() {
     let company_with = |heard: fn(ValidatorId) -> bool| {
         let mut net = Planned::new(120, 3, 30);
