@@ -81,7 +81,7 @@ impl<'a> Camps<'a> {
     pub fn leave_no_room(&self) -> bool {
         self.outermost().is_some_and(|[low, high]| {
             let away = (high - self.own()).max(self.own() - low);
-            high - low > self.power(COMFORT + DANGER)
+            high - low > self.power(COMFORT + 1.0)
                 && away > self.power(DANGER)
                 && self.is_within_reach(away)
         })
