@@ -81,7 +81,7 @@ impl<'a> Camps<'a> {
     pub fn leave_no_room(&self) -> bool {
         self.outermost().is_some_and(|[low, high]| {
             let away = (high - self.own()).max(self.own() - low);
-            high - low > self.power(COMFORT + 1.0)
+            high - low > self.power(COMFORT + DANGER)
                 && away > self.power(DANGER)
                 && self.is_within_reach(away)
         })
@@ -92,7 +92,20 @@ impl<'a> Camps<'a> {
         let others = self.rules.quorum() - 1;
         let low = self.uppers[self.uppers.len().checked_sub(others)?];
         // A voice with no upper end may be any distance above.
-        let high = self.uppers[others - 1];
+        self.ground_between([low, self.uppers[others - 1]], &[COMFORT, DANGER, BRINK])
+    }
+
+    /// The same for all the voices that give a time, if with its own they are over half of a quorum,
+    /// and more than those that give none. Each of them could have copied its hint anyway.
+    pub fn ground_beside_refusals(&self) -> Option<Reading> {
+        let timed = self.uppers.iter().filter(|upper| upper.is_finite()).count();
+        let is_larger = 2 * timed >= self.uppers.len() && 2 * timed + 1 >= self.rules.quorum();
+        (is_larger && (1..self.uppers.len()).contains(&timed)).then_some(())?;
+        self.ground_between([self.uppers[0], self.uppers[timed - 1]], &[COMFORT])
+    }
+
+    /// The nearest reading that is within the first possible of these distances of both ends.
+    fn ground_between(&self, [low, high]: [f64; 2], powers: &[f64]) -> Option<Reading> {
         // Liars must not draw it away from someone whom it would have spared.
         let (own, brink) = (self.own(), self.power(BRINK));
         let is_spared = |time: &&f64| (*time - own).abs() <= brink;
@@ -103,7 +116,7 @@ impl<'a> Camps<'a> {
             let most = ceiling.min(low + self.power(power)).min(self.ceiling(low));
             (least <= most).then(|| own.clamp(least, most))
         };
-        self.moved_to([COMFORT, DANGER, BRINK].into_iter().find_map(within)?)
+        self.moved_to(powers.iter().copied().find_map(within)?)
     }
 
     /// Whether most voices lie at or beyond this estimate, seen from its own.

@@ -614,3 +614,16 @@ fn two_of_a_bare_quorum_that_cannot_slash_each_other_do_not_refuse_a_good_block(
         assert_within(report(&mut bench, duty).1, 1.001, own_us);
     }
 }
+
+/// Two of six are down, one has objected before the backing, and one reads twice too high.
+#[test]
+fn three_of_a_bare_quorum_meet_though_the_fourth_gives_no_time() {
+    let times_us = [248_000, 280_000, 606_000];
+    for own in 0..3 {
+        let mut others = times_us.map(exactly);
+        others[own] = REFUSAL.into();
+        let (mut bench, duty) = backer_among(6, times_us[own], &others);
+        let (_, reading) = report(&mut bench, duty);
+        assert_within(reading, 1.61, times_us[if own == 2 { 0 } else { 2 }]);
+    }
+}

@@ -104,7 +104,7 @@ fn a_small_network_that_stays_split_seats_everyone() {
 
 #[test]
 fn lanes_among_few_are_told_of_an_approval_that_liars_lured_and_not_of_a_liars_own() {
-    for (copied_ms, is_told) in [(130, true), (600, false)] {
+    for (copied_ms, is_told) in [(130, true), (240, true), (600, false)] {
         let mut net = Planned::new(4, 1, 1);
         let block = net.act(Net::submit);
         let order = net.net.order(block);

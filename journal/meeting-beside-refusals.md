@@ -1,0 +1,12 @@
+# A bare quorum beside one refusal could not meet
+
+**Found by** fault seed 69, and by a tester (a model that wrote none of the code) on seven real nodes with two kinds of processor, two of them down.
+
+**How it showed.** Three lanes read a good block as 248, 280 and 606 ms, and the fourth validator had objected before the backing. After 20 s all three refused it. The tester saw 5 of 39 good blocks refused.
+
+**Cause.** Common ground takes a quorum of voices with an upper end, so one refusal in a bare quorum ruled it out. The larger camp could sign only as it stood, and one outlier split that.
+
+**Fix.** Where those who give a time are the larger camp, they meet within 1.6× of each other. Liars gain nothing that copying a hint did not give, and [L9](lured-among-four.md) covers both.
+A lane among few that has waited 8 s beside far voices also runs again without credit.
+
+**Test.** `three_of_a_bare_quorum_meet_though_the_fourth_gives_no_time`. **Cost.** One more run, and 4 s.
