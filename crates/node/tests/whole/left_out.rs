@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, Machine, pass};
 use lattice_protocol::{Change, Secret};
-use lattice_store::{MemoryDisk, MemorySigningDisk};
+use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk};
 
 type Backups = [(MemoryDisk, MemorySigningDisk); 4];
 
@@ -33,12 +33,18 @@ fn restore_and_trust_three(cluster: &mut Cluster, backups: &Backups) {
 
 /// Three run, and have made verdicts since their backups. The fourth is down, `eras` ahead of them.
 async fn trusted_without(eras: u64) -> Cluster {
+    trusted_without_longer(eras, 0).await
+}
+
+/// The lost history went on for `later_rounds` after each handover.
+async fn trusted_without_longer(eras: u64, later_rounds: u32) -> Cluster {
     let mut cluster = Cluster::started(2);
     cluster.produce(1).await;
     let backups = back_up(&cluster);
     cluster.produce(20).await;
     for era in 1..=eras {
         hand_over(&mut cluster, &format!("second:{era}")).await;
+        cluster.produce(later_rounds).await;
     }
     (0..4).for_each(|node| cluster.kill(node));
     restore_and_trust_three(&mut cluster, &backups);
@@ -113,10 +119,19 @@ async fn nor_does_it_if_it_comes_while_the_trusted_are_stopped() {
 #[tokio::test(start_paused = true)]
 async fn nor_does_the_lost_history_once_the_trusted_one_has_a_handover_of_its_own() {
     for eras in [1, 2] {
-        let mut cluster = trusted_without(eras).await;
-        cluster.start(3, None);
+        let mut cluster = trusted_without_longer(eras, 20).await;
+        if eras == 1 {
+            // Only its lock and its handover are left, so nothing shows the conflict.
+            let disk = &cluster.machines[3].disk;
+            for journal in [DataFile::JournalEven, DataFile::JournalOdd] {
+                disk.set_len(journal, 0).unwrap();
+            }
+        }
         cluster.propose(0, vec![Change::Address { validator: 0, address: "third:1".into() }]).await;
-        cluster.produce(12).await;
+        cluster.produce(6).await;
+        assert_eq!(cluster.node(0).succession().current().era(), 1);
+        cluster.start(3, None);
+        cluster.produce(3).await;
         assert!(grows(&mut cluster).await, "the lost history's next era halted the trusted one");
         assert!((0..3).all(|node| cluster.node(node).succession().current().era() == 1));
     }
