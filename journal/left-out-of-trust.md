@@ -33,7 +33,7 @@ A liar can ask for a jump, which is harmless but for using one of 25. We first l
 
 | Case | Why | Test |
 |---|---|---|
-| The lost history has itself jumped since the backups: they were trusted before, or a liar used an outage. Or it is over `10^8` views long, or all 25 jumps are used | Nothing that is up knows how far it got | `known_issue_a_second_trust_of_the_same_backups…` |
+| The lost history has itself jumped since the backups: they were trusted before, or a liar used an outage. Or it is over `10^8` views long, or all 25 jumps are used. Or the backups' last batch ends an era, so that the next one opens without the lead | Nothing that is up knows how far it got | `known_issue_a_second_trust_of_the_same_backups…` |
 | A wiped node, or one that missed the jump, gets the lost handover before it hears of the trusted history | It knows nothing to set against it. It is then a stray too, and must be reset while the other is off | `known_issue_a_wiped_node_that_meets_a_lost_handover_first…` |
 
 Only a new genesis rules out both.

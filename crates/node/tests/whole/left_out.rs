@@ -22,6 +22,12 @@ fn back_up(cluster: &Cluster) -> Backups {
     cluster.machines.each_ref().map(|it| (it.disk.copy(), it.signing.restored()))
 }
 
+fn lose_journal(disk: &MemoryDisk) {
+    for journal in [DataFile::JournalEven, DataFile::JournalOdd, DataFile::Note] {
+        disk.set_len(journal, 0).unwrap();
+    }
+}
+
 fn restore_and_trust_three(cluster: &mut Cluster, backups: &Backups) {
     for (node, (disk, signing)) in backups.iter().enumerate().take(3) {
         (cluster.machines[node].disk, cluster.machines[node].signing) =
@@ -122,10 +128,7 @@ async fn nor_does_the_lost_history_once_the_trusted_one_has_a_handover_of_its_ow
         let mut cluster = trusted_without_longer(eras, 20).await;
         if eras == 1 {
             // Only its lock and its handover are left, so nothing shows the conflict.
-            let disk = &cluster.machines[3].disk;
-            for journal in [DataFile::JournalEven, DataFile::JournalOdd] {
-                disk.set_len(journal, 0).unwrap();
-            }
+            lose_journal(&cluster.machines[3].disk);
         }
         cluster.propose(0, vec![Change::Address { validator: 0, address: "third:1".into() }]).await;
         cluster.produce(6).await;
@@ -135,6 +138,21 @@ async fn nor_does_the_lost_history_once_the_trusted_one_has_a_handover_of_its_ow
         assert!(grows(&mut cluster).await, "the lost history's next era halted the trusted one");
         assert!((0..3).all(|node| cluster.node(node).succession().current().era() == 1));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_only_the_trusted_handover_takes_no_lost_one_after_it() {
+    let mut cluster = trusted_without(2).await;
+    cluster.propose(0, vec![Change::Address { validator: 0, address: "third:1".into() }]).await;
+    cluster.produce(6).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    let disk = cluster.machines[2].disk.clone();
+    lose_journal(&disk);
+    cluster.reset(2);
+    cluster.machines[2].disk = disk;
+    [2, 3].into_iter().for_each(|node| cluster.start(node, None));
+    pass(30).await;
+    assert_eq!(cluster.node(2).succession().current().era(), 1);
 }
 
 #[tokio::test(start_paused = true)]
