@@ -4,15 +4,12 @@ use crate::{config::Config, files};
 use anyhow::{Context, bail, ensure};
 use lattice_protocol::Digest;
 use lattice_store::{DataFile, SigningFile};
-use rustix::fs::{Access, access, statfs};
+use rustix::fs::{Access, access};
 use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
 };
-
-/// The magic numbers of tmpfs, ramfs, and overlayfs, which is a container's root.
-const PASSING_FILE_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x794c_7630];
 
 /// Where the record is, or else where a new one goes. It creates nothing.
 pub fn place(config: &Config, network: &Digest) -> anyhow::Result<PathBuf> {
@@ -89,8 +86,7 @@ fn resolved(folder: &Path) -> io::Result<PathBuf> {
 /// Whether a file can be made in `folder`, and will be there for as long as `data` is.
 fn is_lasting(folder: &Path, data: &Path) -> bool {
     let device = |path: &Path| path.ancestors().find_map(|at| Some(at.metadata().ok()?.dev()));
-    let passes =
-        statfs(folder).is_ok_and(|system| PASSING_FILE_SYSTEMS.contains(&(system.f_type as u32)));
+    let passes = SigningFile::is_passing(folder);
     access(folder, Access::WRITE_OK).is_ok() && (!passes || device(folder) == device(data))
 }
 

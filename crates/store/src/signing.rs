@@ -35,6 +35,10 @@ pub trait SigningDisk: fmt::Debug + Send + Sync {
     fn portable_id(&self) -> FileId {
         self.id()
     }
+    /// Whether [`Self::id`] will be the same after the machine's next boot.
+    fn does_id_last(&self) -> bool {
+        true
+    }
     /// Whether contents of so many saves were put back over later ones.
     fn was_overwritten(&self, _saves: u64) -> bool {
         false
@@ -91,7 +95,8 @@ enum Origin {
     Doubtful,
     /// What the record says of itself holds for as long as it is in this file.
     File(FileId),
-    /// The same, from a command that may have run outside the node's container.
+    /// The same, from a command that may have run outside the node's container, or from a machine
+    /// with no lasting id.
     Portable(FileId),
 }
 
@@ -197,7 +202,10 @@ impl SigningStore {
 
     /// `record` has at most 450 bytes. It is next found as [`Found::Record`], unless it is copied.
     pub fn save(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
-        self.save_as(record, Origin::File(self.disk.id()))
+        match self.disk.does_id_last() {
+            true => self.save_as(record, Origin::File(self.disk.id())),
+            false => self.save_for_node(record),
+        }
     }
 
     /// For a command that acts on a stopped node, perhaps from its container's host.

@@ -6,7 +6,10 @@ use super::{
 };
 use crate::{StoreError, folder::sync_names};
 use lattice_protocol::{Digest, ValidatorId};
-use rustix::fs::{AtFlags, StatxAttributes, StatxFlags, statx};
+use rustix::{
+    fs::{AtFlags, StatxAttributes, StatxFlags, statfs, statx},
+    io::Errno,
+};
 use std::{
     fs::{self, File, TryLockError},
     io,
@@ -16,12 +19,19 @@ use std::{
     time::UNIX_EPOCH,
 };
 
+const MACHINE_ID: &str = "/etc/machine-id";
+/// The magic numbers of tmpfs, ramfs, and overlayfs, which is a container's root.
+const PASSING_FILE_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x794c_7630];
+/// Stands for a record of which nothing whole can be read. It parses as damage.
+const UNREADABLE: [u8; 1] = [0xff];
+
 #[derive(Debug)]
 pub struct SigningFile {
     path: PathBuf,
     file: File,
     id: FileId,
     portable_id: FileId,
+    does_machine_id_last: bool,
     /// The file itself, past any link, if its folder will last as long as it does.
     own_home: Option<PathBuf>,
     data_home: Option<PathBuf>,
@@ -51,6 +61,11 @@ impl SigningFile {
         }
     }
 
+    /// Whether `path` is lost with the machine's memory, or with its container.
+    pub fn is_passing(path: &Path) -> bool {
+        statfs(path).is_ok_and(|system| PASSING_FILE_SYSTEMS.contains(&(system.f_type as u32)))
+    }
+
     pub fn has_seal(path: &Path) -> bool {
         path.with_added_extension(SEAL).exists()
     }
@@ -72,8 +87,9 @@ impl SigningFile {
         })?;
         sync_names(&path.with_file_name(".")).map_err(unusable)?;
         // A disk's snapshot keeps numbers and times, so it shows only on another machine.
-        let machine = fs::read("/etc/machine-id").unwrap_or_default();
-        Self::on_machine(path.clone(), file, &machine).map_err(unusable)
+        let machine = fs::read(MACHINE_ID).unwrap_or_default();
+        let opened = Self::on_machine(path.clone(), file, &machine).map_err(unusable)?;
+        Ok(Self { does_machine_id_last: outlasts_a_boot(Path::new(MACHINE_ID)), ..opened })
     }
 
     fn on_machine(path: PathBuf, file: File, machine: &[u8]) -> io::Result<Self> {
@@ -84,6 +100,7 @@ impl SigningFile {
             file,
             id,
             portable_id,
+            does_machine_id_last: true,
             own_home,
             data_home: None,
             home,
@@ -180,12 +197,18 @@ fn lasting_home(record: &Path) -> io::Result<Option<PathBuf>> {
     Ok((!is_mounted).then_some(record))
 }
 
+/// On a read-only root systemd mounts a new id at each boot.
+fn outlasts_a_boot(machine_id: &Path) -> bool {
+    !SigningFile::is_passing(machine_id) && lasting_home(machine_id).is_ok_and(|it| it.is_some())
+}
+
 fn read_sectors(path: &Path) -> io::Result<Vec<u8>> {
     let file = File::open(path)?;
     readable_sectors(|sector, at| file.read_at(sector, at))
 }
 
-/// Either holds the whole record, so one that cannot be read is left out.
+/// Either holds the whole record, so one that cannot be read is left out. Most file systems keep
+/// both in one block, though, and lose them together.
 fn readable_sectors(read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>) -> io::Result<Vec<u8>> {
     let sectors = [0, SECTOR as u64].map(|at| {
         let mut sector = [0; SECTOR];
@@ -194,7 +217,10 @@ fn readable_sectors(read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>) -> io
     match sectors {
         [Ok(first), Ok(second)] => Ok([first, second].concat()),
         [Ok(whole), Err(_)] | [Err(_), Ok(whole)] if Saved::parse(&whole).is_ok() => Ok(whole),
-        [Err(error), _] | [_, Err(error)] => Err(error),
+        [Err(error), _] | [_, Err(error)] => match Errno::from_io_error(&error) {
+            Some(Errno::IO) => Ok(UNREADABLE.into()),
+            _ => Err(error),
+        },
     }
 }
 
@@ -232,6 +258,10 @@ impl SigningDisk for SigningFile {
         if !self.is_sealed() && Saved::parse(&self.read()?).ok().is_none_or(|it| it.is_released()) {
             self.seal(saves - 1)?;
         }
+        // A write to part of a block reads the rest of it first.
+        if self.home.get().is_none() && self.read()? == UNREADABLE {
+            self.file.set_len(0)?;
+        }
         self.file.write_all_at(bytes, 0)?;
         self.file.sync_data()?;
         let home = match self.home.get() {
@@ -253,6 +283,10 @@ impl SigningDisk for SigningFile {
 
     fn portable_id(&self) -> FileId {
         self.portable_id
+    }
+
+    fn does_id_last(&self) -> bool {
+        self.does_machine_id_last
     }
 
     fn was_overwritten(&self, saves: u64) -> bool {
@@ -356,6 +390,29 @@ mod tests {
         };
         assert_eq!((read(&[0]).unwrap(), read(&[512]).unwrap()), (whole.into(), whole.into()));
         assert!(read(&[]).is_err());
+    }
+
+    #[test]
+    fn a_record_whose_block_is_unreadable_counts_as_damaged() {
+        let bytes = readable_sectors(|_, _| Err(Errno::IO.into())).unwrap();
+        assert!(matches!(Saved::parse(&bytes), Err(Found::Damage)));
+    }
+
+    #[test]
+    fn a_machine_id_that_is_new_at_each_boot_makes_no_record_a_copy() {
+        let (folder, memory) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let (record, id) = (folder.path().join("record"), memory.path().join("machine-id"));
+        fs::write(&id, "").unwrap();
+        // As an earlier release saved it, during the first of these boots.
+        store_in(open_unlocked(record.clone(), b"first")).0.save(vec![1]).unwrap();
+        for machine in [&b"first"[..], b"second", b"third"] {
+            let file = open_unlocked(record.clone(), machine);
+            let (mut store, found) =
+                store_in(SigningFile { does_machine_id_last: outlasts_a_boot(&id), ..file });
+            assert_eq!(found, Found::Record(vec![1]));
+            store.save(vec![1]).unwrap();
+        }
     }
 
     #[test]
