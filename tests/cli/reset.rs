@@ -118,3 +118,22 @@ fn a_record_that_is_named_serves_a_new_genesis_only_after_a_reset() {
     folder.run(&format!("reset {node} --forget-history"), 0);
     start(&folder, &format!("{node} --genesis new.json"));
 }
+
+/// As after a `reset` by root, on a folder of a release that left no label.
+#[test]
+fn a_data_folder_opens_though_its_label_is_another_users() {
+    let folder = Folder::new();
+    let set_mode = |name, mode| {
+        fs::set_permissions(folder.path(name), PermissionsExt::from_mode(mode)).unwrap();
+    };
+    fs::create_dir(folder.path("data")).unwrap();
+    folder.write("data/lattice-data", "");
+    for (name, mode) in [("", 0o755), ("data", 0o777), ("data/lattice-data", 0o444)] {
+        set_mode(name, mode);
+    }
+    let open = || {
+        _ = rustix::thread::set_thread_uid(rustix::thread::Uid::from_raw(65534));
+        lattice_store::FolderDisk::open(folder.path("data")).map(drop)
+    };
+    std::thread::scope(|scope| scope.spawn(open).join()).unwrap().unwrap();
+}
