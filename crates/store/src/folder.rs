@@ -40,7 +40,10 @@ impl FolderDisk {
             TryLockError::WouldBlock => StoreError::Locked(path.into()),
             TryLockError::Error(cause) => unusable(cause),
         })?;
-        open(LABEL)?;
+        // A command that root ran may have made it, and it is never written.
+        if !path.join(LABEL).exists() {
+            open(LABEL)?;
+        }
         let files = DataFile::ALL.iter().map(|file| open(file.name())).collect::<Result<_, _>>()?;
         for folder in [path, &path.join("..")] {
             sync_names(folder).map_err(unusable)?;
