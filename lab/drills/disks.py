@@ -87,7 +87,7 @@ def rot(network: Network) -> None:
 
 
 def one_left_out_of_a_reset(network: Network) -> None:
-    """Three of four start afresh, and keep their genesis. The fourth must say so, and lose nothing."""
+    """Three of four start afresh on one genesis. The fourth must say so, and lose nothing."""
     network.bring_up()
     old = network.verdict(via=3)
     network.await_height(30)
