@@ -28,6 +28,8 @@ A block whose approvals are just over `back_limit` is still `unavailable`. That 
 
 **Tests.** `one_pass_in_a_bare_quorum_does_not_cost_a_good_block`, `so_it_has_if_the_silent_answer_other_blocks`, `without_a_margin_it_takes_a_quorum…` and `a_block_whose_data_came_too_late_for_some…`.
 
+In the simulator, `a_lane_that_cannot_run_blocks_costs_no_good_one`. On real nodes the stalled worker's block is accepted after 25 s, and six of six whose data one lacked after 45 s.
+
 **Cost.** A block can be accepted though only `f + 1` validators have its data. It is a change of the ledger, in protocol 4. The Python audit allows such an acceptance, and checks its count and its wait.
 
 ## What no rule can mend
@@ -44,4 +46,4 @@ Time gives way, so it waits. Making such a block urgent for the silent would bou
 The test is `known_issue_so_it_has_if_those_who_vouch_could_all_be_lying`.
 
 **Of four, one is down and one votes with a stuck lane.** Two lanes work, which is under a quorum. Each hears one voice, which may be a liar's copy of its own hint. If it signed on that, a machine that is twice off would lose its stake when the others return.
-The only verdict within the minute would be to reject a good block. So it waits, and is accepted when either returns within five minutes.
+The only verdict within the minute would be to reject a good block. So it waits for either to return, or for B7's five minutes. The test is `known_issue_nor_does_a_stuck_lane_delay_one`.

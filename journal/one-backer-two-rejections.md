@@ -47,5 +47,7 @@ The first verdict could be mended the same way, and then no lying backer would e
 
 **Tests.** `a_lying_backer_forces_at_most_one_rejection`, `a_block_whose_backer_is_benched_waits_for_the_reports_that_save_it` and `a_bad_block_keeps_a_benched_backer_though_another_liar_would_stand_in`.
 
+On ten real nodes the tester's script won its race: one block was rejected, and the other accepted with the backer slashed.
+
 **Cost.** It is a change of the ledger, in protocol 4. An accepted verdict can slash a validator who backed the block at first. The Python audit can no longer take the verdict's backers for those whom a short run had to refute, so it also goes by slashed approvals.
 A backer whose seat changes hands before its first verdict is never benched, so it is not replaced.

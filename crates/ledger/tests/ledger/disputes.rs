@@ -244,15 +244,21 @@ fn a_block_that_a_margin_has_discredited_loses_the_time_that_the_queue_gave_it()
 
 #[test]
 fn a_few_censors_in_a_row_do_not_end_the_wait_for_a_report_that_would_save_the_block() {
-    let mut net = Net::new(30, 3, 5);
-    let (block, ..) = net.disputed();
-    let rest = net.unreported(block);
-    net.report_all(&rest[..16], block, valid(400));
-    net.wait(15);
-    net.greet([rest[16]]);
-    assert!((0..18).all(|_| net.wait(1).verdicts.is_empty()));
-    let verdict = net.report_all(&rest[16..17], block, valid(400)).verdicts.pop();
-    assert_eq!(verdict.unwrap_or_else(|| net.verdict_within(2)).decision, Decision::Accept);
+    // The later dispute outlasts every wait for a slash.
+    for opened_s in [0, 15] {
+        let mut net = Net::new(30, 3, 5);
+        let (block, _) = net.backed();
+        net.wait(opened_s);
+        net.greet(0..30);
+        net.log_one(report(net.checkers(block)[0], block, timeout()));
+        let rest = net.unreported(block);
+        net.report_all(&rest[..16], block, valid(400));
+        net.wait(15);
+        net.greet([rest[16]]);
+        assert!((0..18).all(|_| net.wait(1).verdicts.is_empty()));
+        let verdict = net.report_all(&rest[16..17], block, valid(400)).verdicts.pop();
+        assert_eq!(verdict.unwrap_or_else(|| net.verdict_within(2)).decision, Decision::Accept);
+    }
 }
 
 /// A dispute with exactly a quorum, all but the backers against the block, and those who are missing.
@@ -274,10 +280,15 @@ fn the_unheard_are_given_up_once_a_slow_machine_could_have_reported() {
 }
 
 #[test]
-fn those_who_look_alive_are_awaited_for_a_slash_until_12_s_after_the_quorum() {
+fn those_who_look_alive_are_awaited_for_a_further_slash_until_12_s_after_the_quorum() {
     for do_report in [false, true] {
         let mut net = Net::new(30, 3, 5);
-        let (block, missing) = short_of_a_slash(&mut net);
+        net.wait(60);
+        let block = net.submit();
+        let vouches = net.backers(block).into_iter().zip([100, 400, 400]);
+        net.log(&Vec::from_iter(vouches.map(|(by, ms)| report(by, block, valid(ms)))));
+        net.report_all(&net.unreported(block)[..18], block, timeout());
+        let missing = net.unreported(block);
         net.wait(5);
         net.greet(missing.clone());
         assert!((0..6).all(|_| net.wait(1).verdicts.is_empty()));
@@ -287,8 +298,37 @@ fn those_who_look_alive_are_awaited_for_a_slash_until_12_s_after_the_quorum() {
                 3
             );
         } else {
-            assert_eq!(net.verdict_within(1).slashed, [0; 0]);
+            assert_eq!(net.verdict_within(1).slashed.len(), 1);
         }
+    }
+}
+
+#[test]
+fn a_lane_that_is_busy_or_restarting_for_20_s_still_gets_lying_backers_slashed() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, missing) = short_of_a_slash(&mut net);
+    net.greet(missing.clone());
+    assert!((0..20).all(|_| net.wait(1).verdicts.is_empty()), "it closed with no one slashed");
+    assert_eq!(net.report_all(&missing[..3], block, timeout()).verdicts[0].slashed.len(), 3);
+}
+
+#[test]
+fn a_first_slash_is_awaited_until_the_missing_are_unheard_for_28_s_or_the_block_is_40_s_old() {
+    for (opened_s, stay_alive, closed_s) in [(0, false, 28), (20, true, 40), (35, true, 47)] {
+        let mut net = Net::new(30, 3, 5);
+        let (block, _) = net.backed();
+        net.wait(opened_s);
+        let others = net.unreported(block);
+        net.report_all(&others[..17], block, timeout());
+        let verdict = (0..).find_map(|second| {
+            if stay_alive && second % 8 == 1 {
+                let other = net.submit();
+                net.log(&Vec::from_iter(others[17..].iter().map(|&by| pass(by, other))));
+            }
+            net.wait(1).verdicts.pop()
+        });
+        let verdict = verdict.unwrap();
+        assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
     }
 }
 
