@@ -96,10 +96,20 @@ class VectorTest(unittest.TestCase):
                     client.verify(VECTORS["genesis"], forged, era)
 
     def test_a_node_that_is_away_is_asked_again(self) -> None:
-        proxied = HTTPError("", 502, "Bad Gateway", Message(), io.BytesIO(b"<html>"))
-        for failure in (ConnectionResetError("restarting"), proxied):
+        proxied = [
+            HTTPError("", it, "", Message(), io.BytesIO(b"<html>")) for it in (502, 503, 504)
+        ]
+        for failure in (ConnectionResetError("restarting"), *proxied):
             with mock.patch("urllib.request.urlopen", side_effect=failure):
                 self.assertIsNone(client.request("http://node.invalid/v1/status"))
+
+    def test_a_proxys_refusal_is_named(self) -> None:
+        refusal = HTTPError("", 401, "Unauthorized", Message(), io.BytesIO(b"<html>"))
+        with (
+            mock.patch("urllib.request.urlopen", side_effect=refusal),
+            self.assertRaisesRegex(SystemExit, "401"),
+        ):
+            client.request("http://node.invalid/v1/status")
 
     def test_a_node_that_is_an_era_behind_is_waited_for(self) -> None:
         answers = [{"status": "repeat"}, VECTORS["verdict"], VECTORS["verdict_of_era_2"]]
