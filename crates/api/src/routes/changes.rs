@@ -195,7 +195,7 @@ pub async fn list_handovers(
     State(api): State<Api>,
     Query(ListQuery { from }): Query<ListQuery>,
 ) -> Result<Json<HandoverPage>, ErrorBody> {
-    let history = api.history()?;
+    let history = api.history_that(|it| (from as u64) < it.succession().current().era())?;
     let succession = history.succession();
     let (total, mut read) =
         (succession.current().era() as usize, succession.handovers(from as u64..u64::MAX));

@@ -6,7 +6,9 @@ use lattice_api::{
     client::{Client, ClientError},
     wire::{ErrorCode, Health, Outcome, Step},
 };
-use lattice_protocol::{Approval, Block, Change, Entry, Finding, Motion, Petition, Secret, Signed};
+use lattice_protocol::{
+    Approval, Block, Change, Entry, Finding, Motion, Petition, Secret, Signed, Succession,
+};
 use std::{
     sync::Arc,
     task::{Context, Wake, Waker},
@@ -219,6 +221,10 @@ async fn a_stream_ends_when_its_node_loses_its_seat() {
     assert_eq!(leaver.verdict(0, 1).await.unwrap().unwrap().verdict, served);
     assert_eq!(leaver.verdicts(0, 9).await.unwrap().verdicts, [served]);
     assert_eq!(leaver.progress(0, 1).await.unwrap().step, Step::Final);
+    let mut succession = Succession::new(network.committee.clone());
+    leaver.follow(&mut succession).await.expect("its proofs may need its handovers");
+    assert_eq!(succession.current().era(), 1);
+    assert_eq!(leaver.follow(&mut succession).await.err().map(code), unsure);
     assert_eq!(leaver.progress(0, 2).await.err().map(code), unsure);
     assert_eq!(leaver.verdict(0, 2).await.err().map(code), unsure);
     assert_eq!(leaver.verdicts(1, 9).await.err().map(code), unsure);
