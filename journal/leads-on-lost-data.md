@@ -14,7 +14,7 @@ Testers (models that wrote none of the code) left these untried on `35b2179`. Ea
 | An upgrade with a dispute open | `lab.upgrade` and the stored folders of each release do that; see [the upgrade](upgrade.md) |
 | Disputes under power cuts | The fault simulation draws them together, and judges each verdict. Not tried on real disks |
 | Rival histories | Bugs, after [`reset`](left-out-of-a-reset.md) and [`trust`](left-out-of-trust.md) |
-| Rolling upgrades | No two releases share a protocol. Four real nodes went one at a time from one build of 0.4.0 to a later one, with a verdict at each step. Nothing found |
+| Rolling upgrades | No two releases share a protocol. So only the steps could be tried: four real nodes restarted in turn on one build, with a verdict while each was down. Nothing found |
 | IPv6 | Four real nodes on `::1`, with restarts in turn, a wipe, and a kill of all. Nothing found |
 | Hosts with several addresses | The same, with every datagram sent from another address than the genesis names. Nothing found |
 | `RLIMIT_FSIZE`; a passing read error on the key or genesis | [Bugs, mended](nodes-that-could-not-start.md) |
