@@ -30,7 +30,9 @@ A block whose approvals are just over `back_limit` is still `unavailable`. That 
 
 In the simulator, `a_lane_that_cannot_run_blocks_costs_no_good_one`. On real nodes the stalled worker's block is accepted after 25 s, and six of six whose data one lacked after 45 s.
 
-**Cost.** A block can be accepted though only `f + 1` validators have its data. It is a change of the ledger, in protocol 4. The Python audit allows such an acceptance, and checks its count and its wait.
+**Cost.** A block can be accepted though only `f + 1` validators have its data. Beyond the fault budget, `f + 1` liars now need no lucky order, if no honest validator objects within 12 s:
+two of four, with a third down, got 10 of 19 invalid blocks accepted. A fault seed with an equivocator beside a lying backer showed that, so the simulator's audit now adds such backers to the liars.
+It is a change of the ledger, in protocol 4. The Python audit allows such an acceptance, and checks its count and its wait.
 
 ## What no rule can mend
 

@@ -2,10 +2,12 @@
 
 use lattice_protocol::Decision;
 use lattice_testnet::{
+    audit::Promise,
     plan::Plan,
     records::{BlockRecord, Records},
     scenario::Scenario,
     sim::{Timing, simulate},
+    summary::Summary,
 };
 
 /// The lane has this fault from 20 s to 150 s. Its node votes throughout.
@@ -43,4 +45,26 @@ fn a_lane_that_cannot_run_blocks_costs_no_good_one() {
 #[should_panic(expected = "blocks missed their minute")]
 fn known_issue_nor_does_a_stuck_lane_delay_one() {
     assert_all_accepted_in_time(&with_one_down_and("withhold"));
+}
+
+/// Whoever is asked backs a bad block here, so a third that covers for it is one liar too many.
+#[test]
+fn only_more_liars_than_may_be_faulty_get_a_bad_block_accepted_and_the_audit_counts_them() {
+    for (conduct, is_any_accepted) in [("withhold", false), ("cover-up", true)] {
+        let text = format!(
+            "duration = '5m'
+            network = {{ validators = 4, shards = 2, backers = 1, checkers = 2 }}
+            groups.down = {{ count = 1 }}
+            groups.faulty = {{ count = 1 }}
+            event = [
+                {{ at = '10s', kind = 'crash', group = 'down' }},
+                {{ at = '20s', kind = 'invalid-blocks', per_minute = 4 }},
+                {{ at = '20s', kind = '{conduct}', group = 'faulty' }},
+            ]"
+        );
+        let records = simulate(Plan::new(Scenario::parse(&text).unwrap()), Timing::default());
+        let summary = Summary::of(&records);
+        assert_eq!(summary.whole.bad_accepted > 0, is_any_accepted, "{summary}");
+        assert!(!summary.promises.broken().contains(&Promise::P7), "{summary}");
+    }
 }

@@ -4,7 +4,7 @@
 
 use crate::plan::{Plan, PlannedBlock};
 use lattice_ledger::{Ledger, OpenBlock, accepting_margin};
-use lattice_protocol::{BlockRef, ValidatorId};
+use lattice_protocol::{BlockRef, Rules, ValidatorId};
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
@@ -15,6 +15,12 @@ use std::{
 pub struct Backers(Arc<Mutex<BTreeMap<BlockRef, Vec<ValidatorId>>>>);
 
 impl Backers {
+    /// For one block: no more than may be faulty, and too few for the margin.
+    pub(crate) fn most(rules: &Rules) -> usize {
+        let spare = rules.faulty();
+        spare.min(rules.quorum() - spare - 1).min(usize::from(accepting_margin(rules)) - 1)
+    }
+
     /// A block whose height is abandoned gets another order, which must not bring more liars.
     pub(super) fn observe(&self, plan: &Plan, ledger: &Ledger) {
         for open in ledger.open_blocks() {
@@ -41,11 +47,9 @@ impl Backers {
     }
 }
 
-/// No more than may be faulty, and too few for the margin. Those whom a walk skips are likely down.
+/// Those whom a walk skips are likely down.
 fn willing(plan: &Plan, block: &PlannedBlock, open: &OpenBlock) -> Vec<ValidatorId> {
-    let (rules, order) = (plan.rules(), &open.order);
-    let spare = rules.faulty();
-    let most = spare.min(rules.quorum() - spare - 1).min(usize::from(accepting_margin(rules)) - 1);
+    let (most, order) = (Backers::most(plan.rules()), &open.order);
     let is_up = |&id: &ValidatorId| {
         !order.walks.iter().any(|walk| walk.skips(id))
             && !plan.events_on(id, block).any(|event| event.kind.stops_process())
