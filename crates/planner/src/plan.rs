@@ -8,7 +8,7 @@ use crate::{
     lateness::Lateness,
     shares::{Share, Shares},
 };
-use lattice_ledger::{Answer, Ledger, OpenBlock, Phase, accepting_margin};
+use lattice_ledger::{Answer, FRONT, Ledger, OpenBlock, Phase, accepting_margin};
 use lattice_protocol::{BlockRef, Rules, ValidatorId};
 use std::cell::OnceCell;
 
@@ -45,6 +45,13 @@ pub(crate) fn may_answer(open: &OpenBlock, validator: ValidatorId) -> bool {
         Answer::Refuses => open.phase != Phase::Backing,
         _ => false,
     }
+}
+
+/// Whether some of a small network support the block, and as many refuse it. In a large one, more
+/// answers soon give a margin.
+fn is_contested(open: &OpenBlock) -> bool {
+    let refusals = open.count_answers(|answer| answer == Answer::Refuses);
+    open.answers.len() <= FRONT && (1..=refusals).contains(&open.count_answers(Answer::supports))
 }
 
 impl Plan {
@@ -167,7 +174,8 @@ impl Planner {
                 let surcharge_us = settings.surcharge * excess_us * u64::from(rules.shards) / lanes;
                 door.surcharge(open, &mut plan.ticket, surcharge_us);
             }
-            plan.turn_us = door.turn_us(settings, open, plan.ticket);
+            let lead_us = if is_contested(open) { settings.contested_lead_us } else { 0 };
+            plan.turn_us = door.turn_us(settings, open, plan.ticket).saturating_sub(lead_us);
             let was_asked = |id| plan.share(id).was_asked;
             plan.peers = plan.peers.follow(ledger, open, asked, was_asked, is_absent);
             plan.shares.clear_tasks();
