@@ -28,14 +28,10 @@ struct Args {
     /// Seeds that are expected to fail for a late verdict, and for nothing else.
     #[arg(long, value_delimiter = ',')]
     known_late: Vec<u64>,
-    /// Seeds that are expected to fail because a good block is refused.
-    #[arg(long, value_delimiter = ',')]
-    known_refused: Vec<u64>,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, step, fail_fast, log, shrink, known_late, known_refused } =
-        Args::parse();
+    let Args { seed, count, step, fail_fast, log, shrink, known_late } = Args::parse();
     let first = if shrink { shrunk(Plan::new(seed)) } else { Plan::new(seed) };
     if shrink || log.is_some() {
         println!("{first}");
@@ -45,12 +41,8 @@ fn main() -> ExitCode {
     }
     let others = (1..count).map(|index| seed.wrapping_add(index.wrapping_mul(step)));
     let plans = [(seed, first)].into_iter().chain(others.map(|seed| (seed, Plan::new(seed))));
-    let is_known =
-        |(seed, _): &(u64, Plan)| known_late.contains(seed) || known_refused.contains(seed);
-    let (known, plans): (Vec<_>, Vec<_>) = plans.partition(is_known);
-    let fails_as_known = |(seed, plan): &&(u64, Plan)| {
-        fails_by(if known_late.contains(seed) { is_late } else { is_refusal }, *seed, plan)
-    };
+    let (known, plans): (Vec<_>, Vec<_>) = plans.partition(|(seed, _)| known_late.contains(seed));
+    let fails_as_known = |(seed, plan): &&(u64, Plan)| is_late(*seed, plan);
     let (count, still_failing) = (plans.len(), known.par_iter().filter(fails_as_known).count());
     let passes = plans.into_iter().par_bridge().map(|(seed, plan)| try_seed(seed, &plan));
     let passes = passes.map(|pass| (pass.is_some() || !fail_fast).then_some(pass));
@@ -102,17 +94,9 @@ fn shrunk(plan: Plan) -> Plan {
     }
 }
 
-fn is_late(outcome: &str) -> bool {
-    outcome.starts_with("late:")
-}
-
-fn is_refusal(outcome: &str) -> bool {
-    outcome.starts_with("wrong verdict: P7") && outcome.contains("but rejected (refused)")
-}
-
-fn fails_by(is_expected: fn(&str) -> bool, seed: u64, plan: &Plan) -> bool {
+fn is_late(seed: u64, plan: &Plan) -> bool {
     let outcome = try_plan(plan).map_or_else(|error| format!("{error:#}"), |_| "it passed".into());
-    let is_expected = is_expected(&outcome);
+    let is_expected = outcome.starts_with("late:");
     println!(
         "seed {seed} {}: {outcome}",
         if is_expected { "failed as expected" } else { "FAILED to fail as expected" }
