@@ -28,7 +28,7 @@ A block whose approvals are just over `back_limit` is still `unavailable`. That 
 
 **Tests.** `one_pass_in_a_bare_quorum_does_not_cost_a_good_block`, `so_it_has_if_the_silent_answer_other_blocks`, `without_a_margin_it_takes_a_quorum…` and `a_block_whose_data_came_too_late_for_some…`.
 
-In the simulator, `a_lane_that_cannot_run_blocks_costs_no_good_one`. On real nodes the stalled worker's block is accepted after 25 s, and six of six whose data one lacked after 45 s.
+In the simulator, `a_lane_that_cannot_run_blocks_costs_no_good_one`. On real nodes the stalled worker's block is accepted after 25 s, and six of six whose data one lacked after 45 s. Simulated at 900, with a silent third and 150 to 300 lacking the data, all 48 such blocks were accepted within 55 s.
 
 **Cost.** A block can be accepted though only `f + 1` validators have its data. Beyond the fault budget, `f + 1` liars now need no lucky order, if no honest validator objects within 12 s:
 two of four, with a third down, got 10 of 19 invalid blocks accepted. A fault seed with an equivocator beside a lying backer showed that, so the simulator's audit now adds such backers to the liars.
