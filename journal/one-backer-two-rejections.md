@@ -1,10 +1,10 @@
 # One lying backer can be behind two rejections
 
-**Found by** the `calibration` example, in one of 3,600 attack runs, and shown on real nodes by a tester (a model that wrote none of the code).
+**Found by** the `calibration` example, in one of 3,600 attack runs, and shown on real nodes by a tester (a model that wrote none of the code). **Not mended.**
 
 **How it shows.** A validator vouches 0.1 s for two open good blocks of 0.5 s. A different liar objects to each. Both disputes slash the backer, and both blocks are rejected.
 
-## While it is the backer of both, the rules leave no choice
+## Once it backs both, the rules leave no choice
 
 Each objection must open a dispute, or its block be accepted over an objector who is not slashed, which P3 forbids. With fewer than `q` reports R1 rejects. With `q` honest ones R3 slashes the backer, and P3 rejects.
 
@@ -14,7 +14,7 @@ Each objection must open a dispute, or its block be accepted over an objector wh
 | Strike its vouch from the second block | P4: a report that was told `counted` is in the verdict |
 | Call it a checker on the second block | P3 in all but name: the block was backed on its word, and is accepted with it slashed |
 
-We first concluded that a fix must keep it from backing the second block, before anything shows that it lies.
+So a fix must keep it from backing the second block, before anything shows that it lies.
 
 ## What we tried
 
@@ -33,21 +33,15 @@ At 900 validators, a third's 299 disputes would tie up 897 backers for minutes.
 
 **Freeing a backer once over `f` reports lie within the factor of its vouch** (not built). Among 900 a block has about 35 reports, so no backer is freed before its verdict, and the cap stays.
 
-## The fix
+**Giving the second block a new backer.** We built it (commit 1763640), it worked, and we undid it. A good block's dispute holds many vouches, and the benched may not vouch. So a dispute that slashed a backer whom an earlier verdict had benched
+named another in its place: the first in the order whom it neither slashed nor benched. A bad block has none. The old backer's report stayed in the verdict and was slashed, and R1 to R5 were unchanged.
+The test passed. On ten real nodes the tester's script won its race, and one block was rejected and the other accepted.
 
-The third way out fails because the block would rest on a liar's word. It need not: a good block's dispute holds hundreds of vouches, each as much at stake as a backer's. And the benched may not vouch.
-So when a dispute ends that slashes a backer whom an earlier verdict has benched, the block gets a new backer in its place (D4). Whichever of its disputes ends first is the liar's one rejection, even within one height.
+But P3 is about the original backers. The block was backed on that validator's word, and its page showed it as the backer. To accept it with that validator slashed under another role breaks P3 as seen from outside, and P7 yields to P3.
+The Python audit also had to be loosened, since it could no longer tell whom a short run had to refute.
 
-- The new backer is the first in the order whom the dispute would neither slash nor bench. A bad block has none, so it keeps its backers and its verdict.
-- R1 to R5 are unchanged. The old backer's report stays in the verdict, and R3 slashes it again. Acceptance still takes every objector slashed and over half of all in favour.
-- No report is signed with a role, and the API gives backers only in the verdict. The page of an open dispute shows the old backer until then.
-- The wait for reports that would save a block leaves such a backer out too. Otherwise its fellows' objections would get it slashed first, and end the dispute before the last honest reports.
+## What bounds the harm
 
-The first verdict could be mended the same way, and then no lying backer would ever force a rejection. We left that, since P3's clause about backers would have no case left for a good block, and it is the brief's.
+Each such rejection also needs an objector, who is slashed and benched by the same verdict. So `k` rejections still cost `k + 1` liars, and the backer alone forces none.
 
-**Tests.** `a_lying_backer_forces_at_most_one_rejection`, `a_block_whose_backer_is_benched_waits_for_the_reports_that_save_it` and `a_bad_block_keeps_a_benched_backer_though_another_liar_would_stand_in`.
-
-On ten real nodes the tester's script won its race: one block was rejected, and the other accepted with the backer slashed.
-
-**Cost.** It is a change of the ledger, in protocol 4. An accepted verdict can slash a validator who backed the block at first. The Python audit can no longer take the verdict's backers for those whom a short run had to refute, so it also goes by slashed approvals.
-A backer whose seat changes hands before its first verdict is never benched, so it is not replaced.
+The test is `known_issue_a_lying_backer_forces_at_most_one_rejection`. The tester's script is a race, and one run that comes out right shows nothing.

@@ -53,26 +53,10 @@ def _backing_limit_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
     return near_us if may_be_current and len(supporters) > rules["validators"] // 3 else limit_us
 
 
-def _highest_vouch_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
-    """The least that E4 can have gone by. A backer that D4 has replaced is among the slashed."""
-    backers = [report for report in reports if report["role"] == "backer"]
-    spared = any(backer["validator"] not in verdict["slashed"] for backer in backers)
-    replaced_us = [
-        report["estimate_us"]
-        for report in reports
-        if spared
-        and report["role"] != "backer"
-        and report["finding"] == "valid"
-        and report["validator"] in verdict["slashed"]
-    ]
-    highest_us = max((backer["estimate_us"] for backer in backers), default=0)
-    return int(max(min([highest_us, *replaced_us]), rules["floor_us"]))
-
-
 def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
     """E3, E4, B1 and B4 of docs/protocol.md."""
     vouches_us = [report["estimate_us"] for report in reports if report["role"] == "backer"]
-    highest_vouch_us = _highest_vouch_us(rules, verdict, reports)
+    highest_vouch_us = max([*vouches_us, rules["floor_us"]])
     # Supporters stand in only to make up the number.
     is_made_up = len(vouches_us) == rules["backers"]
     limit_us = _backing_limit_us(rules, verdict, reports) if is_made_up else rules["back_limit_us"]

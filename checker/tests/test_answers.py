@@ -4,7 +4,7 @@ import unittest
 
 from checker.checks.answers import Rejection, Taken, take_liar
 from checker.checks.findings import Findings
-from checker.checks.procedure import _check_admission, _check_sample
+from checker.checks.procedure import _check_sample
 from checker.checks.rule import judge
 from checker.checks.suite import check_record
 from checker.formats import Json
@@ -197,13 +197,3 @@ class Excuses(unittest.TestCase):
             told = [("checker", "valid", 300_000), ("checker", "valid", second_us)]
             _check_sample(RULES | {"checkers": 2}, first, reports_of(told), findings)
             self.assertEqual("approvals" not in findings.broken(), is_enough)
-
-    def test_a_short_run_may_have_refuted_a_backer_that_was_replaced(self) -> None:
-        told = [("checker", "valid", 100_000), ("backer", "valid", 500_000)]
-        told += [("escalation", "unfinished", 300_000)]
-        for slashed, is_admitted in (([0], True), ([], False)):
-            findings = Findings()
-            _check_admission(
-                RULES, verdicts()[1] | {"slashed": slashed}, reports_of(told), findings
-            )
-            self.assertEqual("admission" not in findings.broken(), is_admitted)
