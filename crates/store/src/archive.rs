@@ -105,10 +105,10 @@ impl Archive {
     /// [`StoreError::Missing`] until they are filled in.
     pub fn skip_to(&self, tree: &Frontier) -> Result<(), StoreError> {
         if tree.size() > self.len() {
-            self.flush()?;
             let _flushing = self.0.flushing.lock();
-            self.0.flushed.skip_to(tree)?;
-            self.0.tail.write().frontier = tree.clone();
+            let (rows, frontier) = self.to_flush();
+            self.0.flushed.skip_to((&rows, frontier), tree)?;
+            *self.0.tail.write() = Tail { frontier: tree.clone(), unflushed: Vec::new() };
         }
         Ok(())
     }
@@ -188,15 +188,17 @@ impl Archive {
     /// Makes every appended verdict durable.
     pub fn flush(&self) -> Result<(), StoreError> {
         let _flushing = self.0.flushing.lock();
-        let (rows, frontier) = {
-            let tail = self.0.tail.read();
-            (tail.unflushed.clone(), tail.frontier.clone())
-        };
+        let (rows, frontier) = self.to_flush();
         if !rows.is_empty() {
             self.0.flushed.write(&rows, frontier)?;
             self.0.tail.write().unflushed.drain(..rows.len());
         }
         Ok(())
+    }
+
+    fn to_flush(&self) -> (Vec<Arc<Row>>, Frontier) {
+        let tail = self.0.tail.read();
+        (tail.unflushed.clone(), tail.frontier.clone())
     }
 
     /// How many verdicts are durable, or skipped.

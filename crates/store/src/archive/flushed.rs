@@ -96,14 +96,27 @@ impl Flushed {
 
     /// `frontier` is the tree with `rows` in it.
     pub fn write(&self, rows: &[Arc<Row>], frontier: Frontier) -> Result<(), StoreError> {
+        let (listings, checkpoint) = self.stage(rows, frontier)?;
+        self.commit(&listings, checkpoint)
+    }
+
+    /// All of [`Self::write`] but its commit.
+    pub(super) fn stage(
+        &self,
+        rows: &[Arc<Row>],
+        frontier: Frontier,
+    ) -> Result<(Vec<Listing>, Checkpoint), StoreError> {
         let mut checkpoint = self.checkpoint.lock().clone();
+        if rows.is_empty() {
+            return Ok((Vec::new(), checkpoint));
+        }
         let before = checkpoint.frontier.size();
         self.tree.cut(before)?;
         let listings = self.write_rows(rows.iter().map(|row| &**row), &mut checkpoint.end)?;
         if checkpoint.indexed == before {
             checkpoint.indexed = frontier.size();
         }
-        self.commit(&listings, Checkpoint { frontier, ..checkpoint })
+        Ok((listings, Checkpoint { frontier, ..checkpoint }))
     }
 
     /// Syncs consecutive rows past `end`, which it moves on. They count once they are committed.

@@ -13,7 +13,7 @@ use lattice_protocol::{
     merkle::{self, Frontier, Subtree},
 };
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// Verdicts and the tree before them, proved to be in a tree that a quorum certified.
 pub struct Page {
@@ -83,8 +83,13 @@ impl Flushed {
         ends.rfind(|&end| end <= sequence).unwrap_or(0)..end
     }
 
-    pub fn skip_to(&self, tree: &Frontier) -> Result<(), StoreError> {
-        let mut checkpoint = self.checkpoint.lock().clone();
+    /// Also writes `rows`, which give `frontier`. The node waits for this, so it is one commit.
+    pub fn skip_to(
+        &self,
+        (rows, frontier): (&[Arc<Row>], Frontier),
+        tree: &Frontier,
+    ) -> Result<(), StoreError> {
+        let (listings, mut checkpoint) = self.stage(rows, frontier)?;
         let start = checkpoint.frontier.size();
         self.tree.cut(start)?;
         checkpoint.holes.push(Hole { start, end: tree.clone(), path: Vec::new() });
@@ -92,7 +97,7 @@ impl Flushed {
         if checkpoint.indexed == start {
             checkpoint.indexed = tree.size();
         }
-        self.commit(&[], checkpoint)
+        self.commit(&listings, checkpoint)
     }
 
     pub fn fill(&self, pages: Vec<Page>) -> Result<(), StoreError> {

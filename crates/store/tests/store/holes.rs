@@ -131,3 +131,18 @@ fn a_file_that_is_lost_beside_a_hole_denies_no_verdict_and_is_repaired() {
         assert_eq!((archive.damage(), archive.missing()), (None, 0), "{file}");
     }
 }
+
+/// A node answers no one meanwhile, and on a slow disk each commit takes seconds.
+#[test]
+fn a_skip_takes_hardly_more_writes_and_syncs_than_its_flush() {
+    let operations = |step: fn(&Archive) -> Result<(), StoreError>| {
+        let disk = Arc::new(MemoryDisk::new());
+        let archive = open(&disk).unwrap().archive;
+        archive.append(&verdicts(0..20)).unwrap();
+        let before = disk.operations();
+        step(&archive).unwrap();
+        disk.operations() - before
+    };
+    let (flush, skip) = (operations(Archive::flush), operations(|it| it.skip_to(&frontier(90))));
+    assert!(skip <= flush + 1, "{skip} against {flush}");
+}
