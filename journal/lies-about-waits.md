@@ -21,3 +21,6 @@ At 900 validators that is 7 blocks a second: enough for the 6.7 that are new, or
 **Tests.** `nor_can_it_reorder_a_backlog`, `a_lie_that_a_backlog_is_hopeless_leaves_it_half_of_the_turns` and `blocks_that_wait_at_different_nodes_go_in_turn_whatever_their_slots` in `crates/planner/tests/planner/door.rs`.
 
 **What is left.** A liar can put a block back for its first 15 s. If the shard's slots do not rise, it can do so until the block is the lowest.
+`known_issue_a_lie_about_a_wait_puts_no_block_back` and `known_issue_a_lie_about_waits_costs_a_backlog_no_turn` show both.
+
+A leader could also cap each claim by how long it has itself seen the log stopped or the door shut. That would end the lies in a calm, where order does not matter. After a minute's outage the cap passes the mark of a hopeless backlog within about 20 s, so we did not build it.

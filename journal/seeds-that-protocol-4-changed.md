@@ -5,8 +5,8 @@
 | Seed | Failure | State |
 |---|---|---|
 | 140, at 3b572a9 | Late: 65 s, behind 9 s of lane work | Not traced. It passes since the next change to the lane |
-| 10000067 | Late: 72 s, behind 23 s of lane work | Not traced. It is marked as known to be late |
-| 614 | Late: 67 s, behind 33 s of lane work | The same. It was late in 0.3.0 too, and passed for a while |
+| 10000067 | Late: 72 s, behind 23 s of lane work | [Mended](tails-of-a-backlog.md) |
+| 614 | Late: 67 s, behind 33 s of lane work | [Shortened](tails-of-a-backlog.md). It was late in 0.3.0 too, and passed for a while |
 | 414 | A good block was `refused`, among three of four | [Mended](refused-for-want-of-company.md) |
 | 139, at c9792cc | A good block was `refused` | It passes at 3b572a9 only because its trace changed |
 
