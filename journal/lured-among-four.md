@@ -8,8 +8,8 @@ The liar then objects, the third returns, and three reports slash it.
 **Cause.** The lane that signs cannot tell this from being right beside one outlier and one dead validator, where P7 needs its approval. We had concluded that no rule could help.
 That was wrong, since a slash among four also takes *both* other honest reports, and those lanes can see the liar's old hint.
 
-**Fix (L9).** An approval that `f` others have been near, in hints or reports, has an honest validator in its camp. In a dispute, no lane reports over `slash_factor` times such an approval while that is at risk.
-It corrects its ratio where R3 surely spares it there, and stays out otherwise. Among four the lured approval itself makes the corrected one safe, so the block is accepted and the liar slashed.
+**Fix (L9).** An approval that `f` others have been near, in hints or reports, has an honest validator in its camp. No lane reports over `slash_factor` times such an approval while that is at risk.
+It corrects its ratio where R3 surely spares it there, and otherwise stays out of a dispute. Among four the lured approval itself makes the corrected one safe, so the block is accepted and the liar slashed.
 Liars alone are one too few to earn this for a lying backer.
 
 | Option | Why not |
@@ -18,7 +18,9 @@ Liars alone are one too few to earn this for a lying backer.
 | Wait until the third validator counts as dead | It can come back |
 | Spare every *hint* that has such company, in and out of disputes | Among seven, two liars and one noisy machine would move all the others on ordinary blocks |
 
-**Tests.** `a_lane_does_not_help_to_slash_one_whom_liars_may_have_lured`, `where_that_would_risk_its_own_stake_it_stays_out`, and the planner's `lanes_among_few_are_told_of_an_approval_that_liars_lured…`.
+My first version acted only in disputes. A liar who hints between the camps can get both other lanes to approve first, and object afterwards. The tester once saw such a slash, at 435 ms against 1,366 and 1,421.
+
+**Tests.** `nor_does_it_before_the_dispute`, `a_lane_does_not_help_to_slash_one_whom_liars_may_have_lured`, `where_that_would_risk_its_own_stake_it_stays_out`, and the planner's `lanes_among_few_are_told_of_an_approval_that_liars_lured…`.
 
 **Cost.** A lying backer is spared if an honest machine has hinted near its claim. A lane that finds such a block overlong stays out, so that dispute can end in `no-quorum`.
 

@@ -9,4 +9,7 @@
 **Fix.** Where those who give a time are the larger camp, they meet within 1.6× of each other. Liars gain nothing that copying a hint did not give, and [L9](lured-among-four.md) covers both.
 A lane among few that has waited 8 s beside far voices also runs again without credit.
 
-**Test.** `three_of_a_bare_quorum_meet_though_the_fourth_gives_no_time`. **Cost.** One more run, and 4 s.
+The tester also had a good block refused with all four up, two of them on slower processors. Two vouches against two refusals are not the larger camp. Where only one can lie they now sign, since L9 then spares them.
+Among seven a tie of three and three is still refused: two liars could fill such a camp, and get the others to approve before L9 has the reports that it needs.
+
+**Tests.** `three_of_a_bare_quorum_meet_though_the_fourth_gives_no_time` and `two_of_four_vouch_though_two_other_processors_refuse`. **Cost.** One more run, and 4 s.

@@ -177,6 +177,18 @@ impl Company<'_> {
         near >= far && 2 * near + 1 >= self.most()
     }
 
+    /// Two of four vouch and two refuse, as two kinds of processor will. Where only one can lie, a
+    /// slash takes every other report, and the honest will spare it (L9).
+    pub fn is_tied_with_refusals(&self) -> bool {
+        let Heard { near, far, .. } = self.within(HARMLESS);
+        let mut spans = self.duty.peers.front.spans(self.duty.position);
+        self.rules.faulty() == 1
+            && self.span.lower_us <= self.rules.back_limit_us
+            && near > 0
+            && near + 1 >= far
+            && spans.any(|span| span.upper_us.is_none())
+    }
+
     /// Among few, those who cannot run the block have spoken too: there may be no others to wait for.
     pub fn have_most_spoken(&self) -> bool {
         let Heard { near, far, .. } = self.heard();

@@ -209,6 +209,7 @@ fn last_of_four(units: u64) -> Duty {
     let mut duty = among(Duty { depth_us: 3 * SECOND, ..duty(Dispute, 0, units) }, 3, &voices);
     let factor = Rules::default().slash_factor;
     duty.peers.safe = Some(Bounds { low_us: units, high_us: Some(units), factor });
+    duty.peers.barely_safe = duty.peers.safe;
     duty.peers.stakes = [130_000].into_iter().collect();
     duty
 }
@@ -216,11 +217,21 @@ fn last_of_four(units: u64) -> Duty {
 #[test]
 fn a_lane_does_not_help_to_slash_one_whom_liars_may_have_lured() {
     let mut early = last_of_four(600_000);
-    early.peers.safe = early.peers.safe.map(|safe| Bounds { low_us: 130_000, ..safe });
+    early.peers.barely_safe = early.peers.safe.map(|safe| Bounds { low_us: 130_000, ..safe });
     let (_, reading) = report(&mut network_of(4), early);
     assert_within(reading, 2.0, 130_000);
     assert_eq!(rounded(reading.time_us), 600_000);
     assert_within(report(&mut network_of(4), last_of_four(400_000)).1, 2.0, 130_000);
+}
+
+/// The liar has hinted near enough to both sides, and will object once this lane has approved.
+#[test]
+fn nor_does_it_before_the_dispute() {
+    let mut duty = among(seat(0, 1_400_000), 3, &[435_000, 750_000, 1_366_000]);
+    let factor = Rules::default().slash_factor;
+    duty.peers.barely_safe = Some(Bounds { low_us: 435_000, high_us: Some(435_000), factor });
+    duty.peers.stakes = [435_000].into_iter().collect();
+    assert_within(report(&mut network_of(4), duty).1, 2.0, 435_000);
 }
 
 #[test]

@@ -627,3 +627,10 @@ fn three_of_a_bare_quorum_meet_though_the_fourth_gives_no_time() {
         assert_within(reading, 1.61, times_us[if own == 2 { 0 } else { 2 }]);
     }
 }
+
+#[test]
+fn two_of_four_vouch_though_two_other_processors_refuse() {
+    let others = [REFUSAL.into(), exactly(620_000), REFUSAL.into()];
+    let (mut bench, duty) = backer_among(4, 600_000, &others);
+    assert_within(report(&mut bench, duty).1, 1.001, 600_000);
+}
