@@ -12,4 +12,6 @@ A lane among few that has waited 8 s beside far voices also runs again without c
 The tester also had a good block refused with all four up, two of them on slower processors. Two vouches against two refusals are not the larger camp. Where only one can lie they now sign, since L9 then spares them.
 Among seven a tie of three and three is still refused: two liars could fill such a camp, and get the others to approve before L9 has the reports that it needs.
 
-**Tests.** `three_of_a_bare_quorum_meet_though_the_fourth_gives_no_time` and `two_of_four_vouch_though_two_other_processors_refuse`. **Cost.** One more run, and 4 s.
+A simulation of such networks then still lost one good block in a hundred. Where one slow lane had hinted and the other refused, the fast ones met them at 1.3 s, and no one vouched. In such a tie they now keep their vouch.
+
+**Tests.** `two_kinds.rs`, `three_of_a_bare_quorum_meet_though_the_fourth_gives_no_time` and `two_of_four_vouch_though_two_other_processors_refuse`. **Cost.** One more run, and 4 s.

@@ -45,7 +45,7 @@ fn is_in(plan: &Plan, group: &str, validator: ValidatorId) -> bool {
 fn was_safe(rules: &Rules, open: &OpenBlock, validator: ValidatorId) -> bool {
     let claims: Vec<Claim> = open.evidence.iter().map(Claim::from).collect();
     let earlier = claims.iter().take_while(|claim| claim.validator != validator).count();
-    let rank = earlier.saturating_sub(rules.faulty());
+    let rank = (earlier + 1).saturating_sub(rules.faulty());
     Bounds::at_rank(rules, &claims[..earlier], rank)
         .is_some_and(|bounds| bounds.excludes(claims[earlier].span(rules)).is_none())
 }

@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 pub struct PlannedMachine {
     /// Its time ÷ the median machine's at the start.
     pub slowness: f64,
+    /// Multiplies its time on every block, but not on its probe or test block. Only tests set it.
+    pub misfit: f64,
     pub lanes: LaneCount,
     pub claimed_lanes: LaneCount,
     /// In time order.
@@ -46,8 +48,13 @@ pub(super) fn plan(
     groups: &BTreeMap<String, Vec<ValidatorId>>,
 ) -> Vec<PlannedMachine> {
     let lanes = scenario.hardware.lanes;
-    let unchanged =
-        |&slowness| PlannedMachine { slowness, lanes, claimed_lanes: lanes, changes: Vec::new() };
+    let unchanged = |&slowness| PlannedMachine {
+        slowness,
+        misfit: 1.0,
+        lanes,
+        claimed_lanes: lanes,
+        changes: Vec::new(),
+    };
     let mut machines: Vec<_> = slowness.iter().map(unchanged).collect();
     for (name, group) in &scenario.groups {
         for &member in &groups[name] {
