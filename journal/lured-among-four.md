@@ -24,6 +24,9 @@ My first version acted only in disputes. A liar who hints between the camps can 
 
 **Cost.** A lying backer is spared if an honest machine has hinted near its claim. A lane that finds such a block overlong stays out, so that dispute can end in `no-quorum`.
 
+**What is left.** From six validators on, enough honest lanes can sign before the lured approval and `f − 1` more reports are logged. `known_issue_no_bare_quorum_lets_liars_lure_an_approval` shows the lure.
+Among four they must sign in the moment before that approval is logged, or while a leader censors it.
+
 ## Liars who second a wrong executor
 
 `invalid` had no doubt of its own, so it took the least company: a margin of 6, which fell to 1 in a large network. Liars got that for one block in 32. It now has a doubt of 14.

@@ -35,3 +35,8 @@ The first row matches the one slash in 95 natural runs that was seen earlier.
 **Tests.** `so_does_a_witness`, and `liars_cannot_draw_most_validators_away_from_one_who_has_signed`, which now has someone who has signed.
 
 **Cost.** A witness in the front hints before it leans. Leaning witnesses spare some backers who forge at about half the true time.
+
+## The cartel
+
+Planted readings got through about once in 1,000 there, as checkers' approvals. Nearly all came from lanes that were sure of themselves, and so needed a margin of only 6, before any honest voice was logged. Natural wild readings hardly ever come from such lanes.
+What is left is the order in which liars alone have a margin of 14, which `known_issue_no_order_lets_forgers_be_an_outliers_only_company` shows.

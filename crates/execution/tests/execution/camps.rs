@@ -42,6 +42,15 @@ fn so_does_a_witness() {
     }
 }
 
+/// It reads a block of 400 ms as 190 ms. No sample can rule this out, and one order in 16,000 is so.
+#[test]
+#[should_panic(expected = "forgers alone were company")]
+fn known_issue_no_order_lets_forgers_be_an_outliers_only_company() {
+    let mut duty = among(seat(0, 190_000), FRONT, &[190_000; 14]);
+    duty.peers.front.0[14..].fill(Voice::Silent);
+    assert!(Bench::with(&[]).wait(SECOND, &[duty]).is_empty(), "forgers alone were company");
+}
+
 #[test]
 fn where_no_lean_is_safe_from_both_camps_it_waits_and_runs_again() {
     let mut bench = Bench::seasoned();
@@ -232,6 +241,15 @@ fn nor_does_it_before_the_dispute() {
     duty.peers.barely_safe = Some(Bounds { low_us: 435_000, high_us: Some(435_000), factor });
     duty.peers.stakes = [435_000].into_iter().collect();
     assert_within(report(&mut network_of(4), duty).1, 2.0, 435_000);
+}
+
+/// Of seven, two liars copy its hint, two lanes read 4.6 times as long, and two are unheard. Once a
+/// liar has reported that time too, the others have company and may sign before L9 has its reports.
+#[test]
+#[should_panic(expected = "it signed on the liars' word")]
+fn known_issue_no_bare_quorum_lets_liars_lure_an_approval() {
+    let duty = among(backing(0, 130_000), 0, &[130_000, 130_000, 130_000, 600_000, 600_000]);
+    assert!(network_of(7).wait(10 * SECOND, &[duty]).is_empty(), "it signed on the liars' word");
 }
 
 #[test]
