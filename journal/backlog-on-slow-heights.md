@@ -31,6 +31,10 @@ Now only a shard that was doubted already is charged so.
 
 Not tried: 19 terms where they last 4 s, which gives liars no more chances a day than 20 of 1 s, and naming the dead sooner than the 15 s that it takes now.
 
+**On 30 new seeds it is worse than those showed.** Nine of seeds 1000 to 1029 are late, the worst at 85 s; on the code before the changes for outages it was nine too, and 77 s.
+In the three worst, nearly all late blocks are of one or two shards, whose turns had been put back. With no surcharge at all six seeds are late, by at most 5 s. So a shard's bad blocks still cost its good ones their minute.
+Not tried: forgiving each shard its first surcharge in some minutes. The test of twenty hostile shards has only 3 s to spare for that.
+
 **Tests.** `or_of_twenty_terms_later_if_those_are_short` in the ledger's `orders.rs`, and the backlog's in `crates/testnet/tests/late_blocks.rs`.
 
 **Cost.** It changes the ledger. A shard's first overlong blocks are charged less.

@@ -32,3 +32,13 @@ The first three are left out at a network's first start, where they gain nothing
 **Cost.** A block that got `catching-up` may be logged before it is sent again, as one that got `busy` may. A node that restarts beside a running log sends one nullify vote for nothing.
 
 **Not tried.** A start takes seven syncs, five of them inside redb as it repairs the index. Putting those off would save 8 s on such a disk, but a second power cut could then cost the index.
+
+## What stays late
+
+| Seed | Wait | Arithmetic |
+|---|---|---|
+| 10000023 | 64 s | The slow lane's first runs of a 72 s backlog take 53 s, its checks 3 s, and the three heights after its last answer 5 s |
+| 214 | 56 to 64 s, by the draw | The same for a backlog of 114 s: 58 s, 4 s and 1 s |
+| 10000119 | 57 to 71 s | The first height comes after 12 s. A false objector's dispute among exactly a quorum then waits until its block is 46 s old for a silent third, whose reports could save the block. Finality takes 8 s |
+
+The first two need the lane to be busy for nearly the whole minute whatever the plan. It could skip its second run of an invalid block that over `f` have refused, which would save about 2 s. The third gives time for a right verdict.

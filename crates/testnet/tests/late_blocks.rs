@@ -30,7 +30,7 @@ fn a_minutes_backlog(seed: u64) -> Records {
     simulate(Plan::new(scenario), slow_heights())
 }
 
-/// About one seed in six is late, and any change to the lanes makes them other ones.
+/// About one seed in four is late, and any change to the lanes makes them other ones.
 #[test]
 #[should_panic(expected = "blocks missed their minute")]
 fn known_issue_a_minutes_backlog_keeps_its_minute_on_heights_of_two_seconds() {
