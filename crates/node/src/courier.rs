@@ -3,9 +3,11 @@
 //! Such a node may know none of its peers' present keys, so these datagrams go outside the link. A
 //! handover proves itself, part by part. What is left is to keep strangers from wasting a node's
 //! time, or aiming it at another: each side gives the other a *token*, sent only to the addresses of
-//! the other's seat, and does no work for a datagram that is not sealed with it.
+//! the other's seat, and does no work for a datagram that is not sealed with it. The one
+//! exception is for a move, after which a token cannot reach the other side (`push.rs`).
 
 mod gossip;
+mod push;
 
 use crate::{
     budget::Budget,
@@ -15,6 +17,7 @@ use gossip::Gossip;
 use lattice_ordering::{Ballot, DATAGRAM_BYTES, Socket, opening_after};
 use lattice_protocol::{Change, Digest, Handover, HexBytes, ValidatorId, era_of};
 use lattice_store::{StoreError, StoredSuccession};
+use push::Pushing;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -136,6 +139,7 @@ pub struct Courier {
     /// The tokens of peers that have claimed a later era since they were last called through others.
     ahead: BTreeMap<ValidatorId, Token>,
     gossip: Gossip,
+    pushing: Pushing,
     forgers: BTreeMap<ValidatorId, Instant>,
     /// The key and address of the new operator that was last welcomed to each seat.
     newcomers: BTreeMap<ValidatorId, (HexBytes<32>, String)>,
@@ -160,6 +164,7 @@ impl Courier {
             called,
             ahead: BTreeMap::new(),
             gossip: Gossip::default(),
+            pushing: Pushing::default(),
             forgers,
             newcomers,
             budget,
@@ -268,7 +273,7 @@ impl Courier {
         let Some((peer, is_sealed, letter)) = self.open(datagram) else { return };
         let Letter { era, token, content, .. } = letter;
         let is_supplier = self.unchecked.as_ref().is_some_and(|run| run.from == peer.seat);
-        if !(is_supplier && matches!(content, Content::Parts { .. })) {
+        if !(is_sealed && is_supplier && matches!(content, Content::Parts { .. })) {
             self.check(now);
         }
         let (to, own_era) = ((&peer, token), self.era());
@@ -285,6 +290,9 @@ impl Courier {
             _ if era == own_era => {}
             // One answer of the same size, with no limit that a forged call could use up.
             Content::Call { .. } if !is_sealed => self.send_call(to, 0, socket),
+            Content::Parts { parts, .. } if !is_sealed && peer.newcomer.is_none() => {
+                self.take_pushed((peer.seat, era), parts, now);
+            }
             _ if !is_sealed || !self.budget.allows(peer.seat, now) => {}
             Content::Call { next_part, doublings } if era < own_era => {
                 self.serve(to, (era, next_part as usize), doublings.min(MOST_DOUBLINGS), socket);

@@ -99,6 +99,9 @@ impl Network {
     pub fn tick(&mut self, standing: Standing, now: Instant) {
         self.link.tick(now, self.socket.as_mut());
         self.call_strangers(standing, now);
+        let (link, is_stranded) = (&self.link, standing != Standing::Current);
+        let may_be_behind = |peer| is_stranded || link.is_lost(peer);
+        self.courier.push(may_be_behind, is_stranded, now, self.socket.as_mut());
     }
 
     /// Compares eras with peers whose datagrams do not open. Such a peer may also have moved, so
@@ -132,6 +135,7 @@ impl Network {
         for (sender, _) in self.inbox.drain(..) {
             self.courier.call(sender, now, self.socket.as_mut());
         }
+        self.courier.push(|_| true, false, now, self.socket.as_mut());
     }
 
     /// Reads all that has come, which [`Self::next_message`] then gives. A node that took one

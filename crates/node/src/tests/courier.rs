@@ -1,5 +1,8 @@
 use super::{COMMITTEE, decoding::mutants};
-use crate::courier::{Caller, Courier};
+use crate::{
+    courier::{Caller, Courier},
+    timers::{SECOND, TICK},
+};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
@@ -182,6 +185,61 @@ fn a_peer_that_has_spent_its_budget_is_called_again() {
         behind.call_anyone(now + Duration::from_millis(100) * tenths, &mut sent);
         assert!(sent.0.iter().any(|(to, _)| *to == 0));
     }
+}
+
+/// What seat 3, which has moved, sends to seat 1 in so many ticks of a log that stands still.
+fn pushes(known: StoredSuccession, ticks: u32, now: Instant) -> Vec<Vec<u8>> {
+    let (mut mover, mut sent) = (courier(Caller::Seat(3), known, now), Sent::default());
+    (0..ticks).for_each(|tick| mover.push(|peer| peer == 1, true, now + TICK * tick, &mut sent));
+    assert!(sent.0.len() <= ticks as usize && sent.0.iter().all(|(to, _)| *to == 1));
+    sent.0.into_iter().map(|(_, datagram)| datagram).collect()
+}
+
+#[test]
+fn pushes_reach_a_node_in_any_era_through_loss_and_draw_no_answer() {
+    let (whole, now) = (succession(40, 3), Instant::now());
+    let pushed = pushes(whole.clone(), 4000, now);
+    for (era, lost_every, ticks) in [(39, 4000, 20), (30, 4000, 120), (0, 4000, 300), (0, 7, 4000)]
+    {
+        let mut behind = courier(Caller::Seat(1), succession(era, 3), now);
+        for (_, datagram) in (1..).zip(&pushed[..ticks]).filter(|(nth, _)| nth % lost_every != 0) {
+            assert_eq!(answers(&mut behind, datagram, now), []);
+        }
+        assert_eq!(behind.era(), 40, "from era {era}");
+        assert_eq!(all(behind.succession()), all(&whole));
+    }
+}
+
+#[test]
+fn a_node_that_has_never_moved_pushes_nothing() {
+    let (mut sent, now) = (Sent::default(), Instant::now());
+    courier(Caller::Seat(0), succession(3, 1), now).push(|_| true, true, now, &mut sent);
+    assert_eq!(sent.0, []);
+}
+
+#[test]
+fn forged_pushes_get_few_checks_and_count_against_no_validator() {
+    let now = Instant::now();
+    let [forgery, truth] =
+        [0, 1].map(|true_eras| pushes(forged(1, 1, true_eras), 1, now).remove(0));
+    let flooded = || {
+        let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
+        (0..8).for_each(|_| assert_eq!(answers(&mut behind, &forgery, now), []));
+        behind
+    };
+    let mut behind = flooded();
+    answers(&mut behind, &truth, now);
+    assert_eq!(behind.era(), 0, "a ninth head was checked in one second");
+    answers(&mut behind, &truth, now + SECOND);
+    assert_eq!(behind.era(), 1);
+
+    let (mut behind, mut mover) = (flooded(), courier(Caller::Seat(3), succession(1, 1), now));
+    let mut sent = Sent::default();
+    behind.call(3, now, &mut sent);
+    while let Some((to, datagram)) = sent.0.pop() {
+        sent.0.extend(answers(if to == 3 { &mut mover } else { &mut behind }, &datagram, now));
+    }
+    assert_eq!(behind.era(), 1, "the peer that the forgeries named is still heard");
 }
 
 #[test]

@@ -263,6 +263,73 @@ async fn nodes_are_followed_when_they_move_at_last_even_one_that_missed_the_hand
     assert!((0..4).all(|node| cluster.node(node).stats().peers_silent == 0));
 }
 
+impl Cluster {
+    async fn move_to(&mut self, seats: &[ValidatorId], host: &str) {
+        self.announce_moves(seats, host).await;
+        for &seat in seats {
+            self.kill(seat.into());
+            self.machines[usize::from(seat)].address = Some(format!("{host}:{}", seat + 1));
+            self.start(seat.into(), None);
+        }
+        pass(10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_missed_moves_and_rotations_learns_them_from_those_that_moved() {
+    let mut cluster = Cluster::with_spare_keys(|| None);
+    cluster.produce(6).await;
+    cluster.move_to(&[3], "own").await;
+    cluster.kill(3);
+    cluster.move_to(&[0, 1], "new").await;
+    for (validator, nth) in [(0, 0), (1, 1), (0, 4)] {
+        let identity = newcomer(nth).identity();
+        cluster.propose(validator, vec![Change::Keys { validator, identity }]).await;
+        cluster.await_changes().await;
+    }
+    cluster.move_to(&[0, 1], "newer").await;
+    cluster.kill(2);
+    cluster.start(3, None);
+    pass(10).await;
+    assert_eq!(cluster.era(3), cluster.era(0));
+    cluster.assert_grows(&[0, 1, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_knows_no_address_in_use_catches_up_though_the_log_goes_on_without_it() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    cluster.kill(3);
+    cluster.move_to(&[0, 1, 2], "new").await;
+    cluster.start(3, None);
+    pass(20).await;
+    assert_eq!(cluster.era(3), cluster.era(0));
+    cluster.assert_grows(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn trust_replaces_no_verdict_that_a_running_node_has_at_an_address_that_the_others_forgot() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    cluster.move_to(&[0], "new").await;
+    cluster.produce(6).await;
+    let served = cluster.served(0);
+    (1..4).for_each(|node| cluster.kill(node));
+    for node in 1..4 {
+        cluster.machines[node] = Machine::default();
+        cluster.start(node, None);
+    }
+    pass(15).await;
+    for node in 1..4 {
+        cluster.kill(node);
+        cluster.trust(node);
+        cluster.start(node, None);
+    }
+    pass(30).await;
+    assert_eq!(cluster.era(1), cluster.era(0));
+    assert!(cluster.served(1).starts_with(&served));
+}
+
 /// Loses every finalize vote that is cast in the view in which a snapshot height was first proposed.
 #[derive(Default)]
 struct NoFirstFinalization(Vec<u64>);

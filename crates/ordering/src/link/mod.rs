@@ -151,6 +151,11 @@ impl Link {
         Traffic { peers_silent, peers_detoured, ..self.traffic }
     }
 
+    /// Whether it answers neither directly nor through others.
+    pub fn is_lost(&self, peer: ValidatorId) -> bool {
+        self.routes.is_lost(peer)
+    }
+
     /// Call it on every tick for as long as someone wants to know who is up.
     pub fn call_roll(&mut self, now: Instant) -> Attendance {
         self.routes.call_roll(now)

@@ -166,7 +166,7 @@ impl Routes {
         walk.rsplit(|&peer| peer == self.me).next().unwrap_or_default()
     }
 
-    fn is_lost(&self, peer: ValidatorId) -> bool {
+    pub fn is_lost(&self, peer: ValidatorId) -> bool {
         self.silent.contains(&peer) && !self.detoured.contains(&peer)
     }
 

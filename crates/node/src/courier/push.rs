@@ -1,0 +1,173 @@
+//! Gets a move to a node that has missed it.
+//!
+//! That node calls the old address, so the one that has moved never hears it, and knows neither its
+//! token nor its era. It therefore sends, unasked and slowly, the handovers that lead up to its move.
+//! They prove themselves, and nothing answers them, so no address is taken on anyone's word.
+
+use super::{Caller, Content, Courier, ENVELOPE_BYTES, Part, Partial, Token, encoded, parts_of};
+use crate::timers::{SECOND, TICK};
+use lattice_ordering::{DATAGRAM_BYTES, Socket};
+use lattice_protocol::{Change, Digest, Handover, ValidatorId};
+use rand::seq::IteratorRandom;
+use std::collections::VecDeque;
+use tokio::time::Instant;
+
+/// One pass begins this many handovers before the move's end, and each further one so many times
+/// as far back, up to the genesis. They take turns, so a node that is little behind waits little.
+const DEPTH_FACTOR: u64 = 8;
+/// If all validators have moved, they together send this many a second while the log moves, and
+/// while it stands still.
+const DATAGRAMS_FOR_ALL: [u32; 2] = [10, 2000];
+const SEARCHED_AT_ONCE: u64 = 64;
+/// Anyone can send a head that costs a pairing and brings nothing.
+const MOST_VAIN_CHECKS_A_SECOND: usize = 8;
+
+/// The handovers from one era up to the move, on their way to one peer.
+struct Pass {
+    first_era: u64,
+    /// With the era and the part that it gets next.
+    under_way: Option<(ValidatorId, u64, usize)>,
+}
+
+#[derive(Default)]
+pub struct Pushing {
+    /// Up to which era the handovers have been searched for moves.
+    searched: u64,
+    /// The era that the last of them began.
+    moved_in: u64,
+    /// Empty for a node that has never moved.
+    passes: VecDeque<Pass>,
+    pushed: Option<Instant>,
+    vain_checks: VecDeque<Instant>,
+}
+
+fn moves(seat: ValidatorId, change: &Change) -> bool {
+    matches!(change, Change::Address { .. } | Change::Seat { .. })
+        && change.validator() == Some(seat)
+}
+
+fn passes_up_to(era: u64) -> VecDeque<Pass> {
+    let depths = std::iter::successors(Some(2), |&depth| {
+        (depth < era).then(|| depth.saturating_mul(DEPTH_FACTOR))
+    });
+    depths.map(|depth| Pass { first_era: era.saturating_sub(depth), under_way: None }).collect()
+}
+
+impl Courier {
+    /// Sends at most one datagram, to a peer that `may_be_behind`. Call it on every tick.
+    pub fn push(
+        &mut self,
+        may_be_behind: impl Fn(ValidatorId) -> bool,
+        is_urgent: bool,
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) {
+        let Caller::Seat(me) = self.me else { return };
+        self.search_for_moves(me);
+        let share = SECOND * self.validators().into() / DATAGRAMS_FOR_ALL[usize::from(is_urgent)];
+        let gap = share.max(if is_urgent { TICK } else { SECOND }) - TICK / 2;
+        if self.pushing.pushed.is_some_and(|at| now - at < gap) {
+            return;
+        }
+        let Some(mut pass) = self.pushing.passes.pop_front() else { return };
+        let next = pass.under_way.take().filter(|&(peer, ..)| may_be_behind(peer)).or_else(|| {
+            let peers = (0..self.validators()).filter(|&peer| peer != me && may_be_behind(peer));
+            Some((peers.choose(&mut self.rng)?, pass.first_era, 0))
+        });
+        if let Some((peer, era, part)) = next {
+            let (parts, rest) = self.datagram_of_parts(era, part);
+            pass.under_way = rest.map(|(era, part)| (peer, era, part));
+            self.pushing.pushed = Some(now);
+            let content = Content::Parts { parts, ends_burst: None };
+            self.send((&peer.into(), Token::default()), content, socket);
+        }
+        self.pushing.passes.push_back(pass);
+    }
+
+    fn search_for_moves(&mut self, me: ValidatorId) {
+        if self.pushing.searched > self.era() {
+            // Damage has taken handovers.
+            self.pushing = Pushing::default();
+        }
+        let pushing = &mut self.pushing;
+        let eras = pushing.searched..pushing.searched + SEARCHED_AT_ONCE;
+        for handover in self.succession.handovers(eras).map_while(Result::ok) {
+            pushing.searched += 1;
+            if handover.changes.iter().any(|change| moves(me, change)) {
+                pushing.moved_in = pushing.searched;
+                pushing.passes = passes_up_to(pushing.moved_in);
+            }
+        }
+    }
+
+    /// As many as fit, from this one on, and the era and number of the first that does not.
+    fn datagram_of_parts(&self, era: u64, part: usize) -> (Vec<Part>, Option<(u64, usize)>) {
+        let handovers = self.succession.handovers(era..self.pushing.moved_in).map_while(Result::ok);
+        let numbered = (era..).zip(handovers).flat_map(|(era, handover)| {
+            parts_of(&handover).into_iter().enumerate().map(move |(at, part)| ((era, at), part))
+        });
+        let (mut parts, mut bytes) = (Vec::new(), ENVELOPE_BYTES);
+        for (place, part) in numbered.skip(part) {
+            bytes += encoded(&part).len();
+            if bytes > DATAGRAM_BYTES && !parts.is_empty() {
+                return (parts, Some(place));
+            }
+            parts.push(part);
+        }
+        (parts, None)
+    }
+
+    /// Anyone may have sent them, so each head is checked at once, and nothing is held against `peer`.
+    pub(super) fn take_pushed(
+        &mut self,
+        (peer, era): (ValidatorId, u64),
+        parts: Vec<Part>,
+        now: Instant,
+    ) {
+        for part in parts {
+            let own_era = self.era();
+            match (part, &mut self.partial) {
+                (Part::Head(head, changes), None) if head.era() == own_era => {
+                    let handover = Handover { changes: Vec::new(), ..head };
+                    if !self.is_pushed_head_next(peer, &handover, changes, now) {
+                        return;
+                    }
+                    self.partial = Some(Partial { handover, changes, due: changes });
+                }
+                (Part::Change(change, rest), Some(Partial { handover, due, .. }))
+                    if change.digest_before(&rest) == *due =>
+                {
+                    handover.changes.push(change);
+                    *due = rest;
+                }
+                _ => continue,
+            }
+            if let Some(whole) = self.partial.take_if(|it| it.due == Digest::default()) {
+                self.add(whole.handover);
+            }
+            self.expect(peer, era, now);
+        }
+    }
+
+    fn is_pushed_head_next(
+        &mut self,
+        peer: ValidatorId,
+        head: &Handover,
+        changes: Digest,
+        now: Instant,
+    ) -> bool {
+        self.pushing.vain_checks.retain(|&at| now - at < SECOND);
+        if self.pushing.vain_checks.len() >= MOST_VAIN_CHECKS_A_SECOND {
+            return false;
+        }
+        let is_true = head.verify_head(self.succession.current(), changes).is_ok();
+        if is_true && !self.is_passed_by(head) {
+            return true;
+        }
+        self.pushing.vain_checks.push_back(now);
+        if is_true {
+            self.rival = Some((peer, head.clone()));
+        }
+        false
+    }
+}
