@@ -99,6 +99,13 @@ pub const LONGEST_ROUND_TRIP: Duration = secs(10);
 /// The median round trip takes a pass over all peers.
 pub const AVERAGED_EVERY: Duration = secs(1);
 
+// The link: slow paths.
+
+/// A path that is less than this slower than another is kept, since a busy host delays echoes too.
+pub const SLOW_ROUND_TRIP: Duration = secs(1);
+/// Between trials of a detour to one slow peer.
+pub const RACED_EVERY: Duration = secs(1);
+
 // The link: finding silent peers.
 
 /// Between asks for ways. The dead are never found, so asking slows down until something changes.

@@ -14,6 +14,8 @@ pub struct Check {
     first_tried: Option<Instant>,
     pub answered: Option<Instant>,
     pub round_trip: Option<Duration>,
+    /// How many of its latest checks in a row took one try.
+    clean: u8,
 }
 
 #[derive(PartialEq, Eq)]
@@ -49,6 +51,11 @@ impl Check {
         self.tries > 1 && !is_within(self.first_tried, round_trip + LEAST_PING_GAP, now)
     }
 
+    /// A path that loses most seldom passes twice in a row at the first try.
+    pub fn is_sound(&self) -> bool {
+        self.clean >= 2
+    }
+
     pub fn note_try(&mut self, now: Instant) {
         if self.tries == 0 {
             self.first_tried = Some(now);
@@ -57,6 +64,9 @@ impl Check {
     }
 
     pub fn note_echo(&mut self, round_trip: Duration, now: Instant) {
+        if self.tries > 0 {
+            self.clean = if self.tries == 1 { self.clean.saturating_add(1) } else { 0 };
+        }
         // A peer that wakes answers all its old pings at once, which is one sample and not many.
         let in_burst = self.round_trip.filter(|_| is_within(self.answered, LEAST_PING_GAP, now));
         let sample = in_burst.map_or(round_trip, |estimate| estimate.min(round_trip));

@@ -2,7 +2,7 @@
 //!
 //! Now and then a datagram is stamped, and its receiver echoes it. A peer that leaves a few stamps
 //! unanswered is *silent*. Detours to it are found by asking neighbours (`search.rs`), and are kept
-//! while echoes come back. Nothing is spent on a peer that nobody sends to, and little on all the
+//! while echoes come back and the direct path stays far worse (`slow.rs`). Nothing is spent on a peer that nobody sends to, and little on all the
 //! others together (`budget.rs`).
 
 mod budget;
@@ -11,6 +11,7 @@ mod hedge;
 mod pinging;
 mod roll_call;
 mod search;
+mod slow;
 mod ways;
 
 pub use roll_call::Attendance;
@@ -54,6 +55,10 @@ struct Peer {
     direct: Check,
     /// In the order in which they are replaced. Only a silent peer has any.
     detours: Vec<Detour>,
+    /// What its direct path has earned towards ending them, and when the last ping that earned some left.
+    credit: u8,
+    credited: Option<Instant>,
+    raced: Option<Instant>,
     looked_up: Option<Instant>,
     sent_to: Option<Instant>,
     heard_directly: Option<Instant>,
@@ -85,6 +90,8 @@ pub struct Routes {
     last_served: [ValidatorId; 2],
     silent: BTreeSet<ValidatorId>,
     detoured: BTreeSet<ValidatorId>,
+    /// Those whose direct echoes take long.
+    slow: BTreeSet<ValidatorId>,
     /// When `detoured` last got its first member.
     cut_since: Instant,
     sample: Option<Sample>,
@@ -117,6 +124,7 @@ impl Routes {
             last_served: [me; 2],
             silent: BTreeSet::new(),
             detoured: BTreeSet::new(),
+            slow: BTreeSet::new(),
             cut_since: now,
             sample: None,
             stirring: BTreeSet::new(),
@@ -232,45 +240,70 @@ impl Routes {
     }
 
     pub fn on_echo(&mut self, peer: ValidatorId, relays: Path, round_trip: Duration, now: Instant) {
-        let state = &mut self.peers[usize::from(peer)];
         if relays.is_empty() {
-            // A late echo is no sign of loss, but more tries are the right answer to both.
-            if state.direct.tries > 0 {
-                self.usual_tries += (state.direct.tries as f32 - self.usual_tries) / 8.0;
-            }
-            state.direct.note_echo(round_trip, now);
-            (state.detours, self.silent_in_a_row) = (Vec::new(), 0);
-            if !is_within(self.averaged, AVERAGED_EVERY, now) {
-                self.averaged = Some(now);
-                self.usual_round_trip = self.median_round_trip(now);
-            }
-            self.silent.remove(&peer);
-            self.detoured.remove(&peer);
-        } else if self.silent.contains(&peer) {
-            let index = self.detour_index(peer, &relays);
-            let state = &mut self.peers[usize::from(peer)];
-            let tries = state.detours[index].check.tries;
-            state.detours[index].check.note_echo(round_trip, now);
-            if tries > 1 {
-                // Its relays may pass pings and drop messages: it is the next to be replaced.
-                state.detours[..=index].rotate_right(1);
-                self.search.hurry(now);
-            }
-            if state.working_detours().count() > DETOURS_IN_USE {
-                let first = state.detours.iter().position(|d| d.check.answered.is_some());
-                state.detours.remove(first.expect("several work"));
-            }
-            // An echo that we were not waiting for speaks only for its sender, who may have made it up.
-            if tries > 0 {
-                self.ways.prove(&relays, peer, now);
-            }
-            if self.detoured.is_empty() {
-                self.cut_since = now;
-            }
-            if self.detoured.insert(peer) {
-                self.sample_the_cut(now);
-                self.search.hurry(now);
-            }
+            return self.on_direct_echo(peer, round_trip, now);
+        }
+        if !self.silent.contains(&peer) && self.beats_direct(peer, round_trip) {
+            self.fall_silent(peer, now);
+        }
+        if self.silent.contains(&peer) {
+            self.on_detour_echo(peer, &relays, round_trip, now);
+        }
+    }
+
+    fn on_direct_echo(&mut self, peer: ValidatorId, round_trip: Duration, now: Instant) {
+        let state = &mut self.peers[usize::from(peer)];
+        // A late echo is no sign of loss, but more tries are the right answer to both.
+        if state.direct.tries > 0 {
+            self.usual_tries += (state.direct.tries as f32 - self.usual_tries) / 8.0;
+        }
+        state.direct.note_echo(round_trip, now);
+        self.silent_in_a_row = 0;
+        if !self.is_direct_good(peer, round_trip, now) {
+            return;
+        }
+        let state = &mut self.peers[usize::from(peer)];
+        (state.detours, state.credit) = (Vec::new(), 0);
+        if !is_within(self.averaged, AVERAGED_EVERY, now) {
+            self.averaged = Some(now);
+            self.usual_round_trip = self.median_round_trip(now);
+        }
+        self.silent.remove(&peer);
+        self.detoured.remove(&peer);
+    }
+
+    fn on_detour_echo(
+        &mut self,
+        peer: ValidatorId,
+        relays: &[ValidatorId],
+        round_trip: Duration,
+        now: Instant,
+    ) {
+        let index = self.detour_index(peer, relays);
+        let state = &mut self.peers[usize::from(peer)];
+        let tries = state.detours[index].check.tries;
+        state.detours[index].check.note_echo(round_trip, now);
+        if tries > 1 {
+            // Its relays may pass pings and drop messages: it is the next to be replaced.
+            state.detours[..=index].rotate_right(1);
+            self.search.hurry(now);
+        }
+        // An echo that we were not waiting for speaks only for its sender, who may have made it up.
+        if tries > 0 {
+            self.ways.prove(relays, peer, now);
+        }
+        let poor = state.drop_poor_detours((tries > 2).then_some(relays));
+        poor.iter().for_each(|relays| self.ways.refute(relays, peer));
+        if state.working_detours().count() > DETOURS_IN_USE {
+            let first = state.detours.iter().position(|d| d.check.answered.is_some());
+            state.detours.remove(first.expect("several work"));
+        }
+        if self.detoured.is_empty() {
+            self.cut_since = now;
+        }
+        if self.detoured.insert(peer) {
+            self.sample_the_cut(now);
+            self.search.hurry(now);
         }
     }
 
@@ -280,6 +313,7 @@ impl Routes {
         }
         self.search(now);
         self.check_all(now);
+        self.race_a_detour(now);
         self.call_the_silent(now);
         std::mem::take(&mut self.errands)
     }
@@ -301,12 +335,13 @@ impl Routes {
         median(Duration::MAX).min(median(2 * CHECK_EVERY))
     }
 
-    /// The shorter of two working detours, or else a way that works for other peers.
+    /// The better of two working detours, or else a way that works for other peers.
     fn choose_detour(&mut self, peer: ValidatorId) -> Option<usize> {
         let detours = &self.peers[usize::from(peer)].detours;
         let working = || (0..detours.len()).filter(|&i| detours[i].check.answered.is_some());
         let drawn = [(); 2].map(|()| working().choose(&mut self.rng));
-        let shorter = drawn.into_iter().flatten().min_by_key(|&i| detours[i].relays.len());
+        let cost = |&i: &usize| (detours[i].check.tries > 1, detours[i].relays.len());
+        let shorter = drawn.into_iter().flatten().min_by_key(cost);
         shorter.or_else(|| {
             let proven = self.ways.to(peer).filter(|way| way.is_proven);
             let relays = proven.choose(&mut self.rng)?.relays.clone();

@@ -125,7 +125,7 @@ impl Routes {
         is_busy
     }
 
-    fn fall_silent(&mut self, peer: ValidatorId, now: Instant) {
+    pub(super) fn fall_silent(&mut self, peer: ValidatorId, now: Instant) {
         let direct = &mut self.peers[usize::from(peer)].direct;
         (direct.tries, direct.is_wanted) = (0, false);
         self.silent.insert(peer);
@@ -165,9 +165,9 @@ impl Routes {
 
     /// Pings a silent peer, unless that was done within `span`.
     pub(super) fn ping_directly(&mut self, peer: ValidatorId, span: Duration, now: Instant) {
-        let tried = &mut self.peers[usize::from(peer)].direct.tried;
-        if !is_within(*tried, span, now) {
-            *tried = Some(now);
+        let state = &mut self.peers[usize::from(peer)];
+        if !is_within(state.direct.tried, span, now) {
+            (state.direct.tried, state.credit) = (Some(now), state.credit.saturating_sub(1));
             let (route, trail) =
                 (Route { relays: Path::new(), is_checked: true }, self.any_trail());
             self.errands.push(Errand::Say(peer, route, Control::Call { trail }));

@@ -41,6 +41,8 @@ pub struct Mesh {
     pub dropped_above: usize,
     pub loss: f64,
     pub delay: Duration,
+    /// What some links add to the delay, and how much they lose.
+    pub congestion: Box<dyn Fn(u16, u16) -> Option<(Duration, f64)>>,
     /// Of each node's uplink, whose queue has no end.
     pub bytes_a_second: Option<u32>,
     pub datagrams_sent: u64,
@@ -70,6 +72,7 @@ impl Mesh {
             dropped_above: 0,
             loss: 0.0,
             delay: 2 * STEP,
+            congestion: Box::new(|_, _| None),
             bytes_a_second: None,
             datagrams_sent: 0,
             rng,
@@ -158,8 +161,11 @@ impl Mesh {
             && datagram[KIND.0] == KIND.1
             && datagram.len() > self.dropped_above;
         let is_lost = self.dead.contains(&to) || self.rng.random_bool(self.loss);
+        let congestion = (self.congestion)(from, to);
+        let is_lost = is_lost || congestion.is_some_and(|(_, loss)| self.rng.random_bool(loss));
+        let arrival = *busy_until + self.delay + congestion.unwrap_or_default().0;
         if (self.reaches)(from, to) && !is_dropped && !is_lost {
-            self.in_flight.insert((*busy_until + self.delay, self.datagrams_sent), (to, datagram));
+            self.in_flight.insert((arrival, self.datagrams_sent), (to, datagram));
         }
     }
 }

@@ -1,3 +1,4 @@
+mod congestion;
 mod detours;
 mod mesh;
 mod repair;
