@@ -7,6 +7,7 @@
 //! exception is for a move, after which a token cannot reach the other side (`push.rs`).
 
 mod gossip;
+mod moves;
 mod push;
 
 use crate::{
@@ -17,6 +18,7 @@ use gossip::Gossip;
 use lattice_ordering::{Ballot, DATAGRAM_BYTES, Socket, opening_after};
 use lattice_protocol::{Change, Digest, Handover, HexBytes, ValidatorId, era_of};
 use lattice_store::{StoreError, StoredSuccession};
+use moves::Moves;
 use push::Pushing;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
@@ -92,13 +94,13 @@ fn short_hash(parts: &[&[u8]]) -> Token {
 #[derive(Clone)]
 struct Peer {
     seat: ValidatorId,
-    /// Where the operator is who is to have the seat, if the letter is for that one.
-    newcomer: Option<String>,
+    /// Where the operator is who is to have the seat or has had it, if the letter is for that one.
+    guest: Option<String>,
 }
 
 impl From<ValidatorId> for Peer {
     fn from(seat: ValidatorId) -> Self {
-        Self { seat, newcomer: None }
+        Self { seat, guest: None }
     }
 }
 
@@ -139,6 +141,7 @@ pub struct Courier {
     /// The tokens of peers that have claimed a later era since they were last called through others.
     ahead: BTreeMap<ValidatorId, Token>,
     gossip: Gossip,
+    moves: Moves,
     pushing: Pushing,
     forgers: BTreeMap<ValidatorId, Instant>,
     /// The key and address of the new operator that was last welcomed to each seat.
@@ -164,6 +167,7 @@ impl Courier {
             called,
             ahead: BTreeMap::new(),
             gossip: Gossip::default(),
+            moves: Moves::default(),
             pushing: Pushing::default(),
             forgers,
             newcomers,
@@ -222,7 +226,9 @@ impl Courier {
         if is_due && self.me != Caller::Seat(peer) {
             self.called.insert(peer, now);
             self.check(now);
-            self.send_call((&peer.into(), Token::default()), 0, socket);
+            for peer in self.leavers(peer).chain([peer.into()]) {
+                self.send_call((&peer, Token::default()), 0, socket);
+            }
         }
     }
 
@@ -277,7 +283,7 @@ impl Courier {
             self.check(now);
         }
         let (to, own_era) = ((&peer, token), self.era());
-        if is_sealed && era > own_era && peer.newcomer.is_none() {
+        if is_sealed && era > own_era && peer.guest.is_none() {
             self.ahead.insert(peer.seat, token);
         }
         match content {
@@ -290,7 +296,7 @@ impl Courier {
             _ if era == own_era => {}
             // One answer of the same size, with no limit that a forged call could use up.
             Content::Call { .. } if !is_sealed => self.send_call(to, 0, socket),
-            Content::Parts { parts, .. } if !is_sealed && peer.newcomer.is_none() => {
+            Content::Parts { parts, .. } if !is_sealed && peer.guest.is_none() => {
                 self.take_pushed((peer.seat, era), parts, now);
             }
             _ if !is_sealed || !self.budget.allows(peer.seat, now) => {}
@@ -298,8 +304,8 @@ impl Courier {
                 self.serve(to, (era, next_part as usize), doublings.min(MOST_DOUBLINGS), socket);
             }
             Content::Call { .. } => self.send_call(to, 0, socket),
-            // No one learns from a newcomer, whose forgeries would be held against its seat.
-            Content::Parts { .. } if peer.newcomer.is_some() => {}
+            // No one learns from a guest, whose forgeries would be held against its seat.
+            Content::Parts { .. } if peer.guest.is_some() => {}
             Content::Parts { parts, ends_burst } => {
                 let is_news = self.take((peer.seat, era), parts, now);
                 // Before the check, so that the next burst is on its way meanwhile.
@@ -324,7 +330,7 @@ impl Courier {
     }
 
     fn token_for(&self, peer: &Peer) -> Token {
-        let address = peer.newcomer.as_deref().unwrap_or_default();
+        let address = peer.guest.as_deref().unwrap_or_default();
         short_hash(&[&self.salt, &peer.seat.to_be_bytes(), address.as_bytes()])
     }
 
@@ -341,17 +347,25 @@ impl Courier {
             Caller::Seat(seat) => seat.into(),
             Caller::Key(key) => self.holder_of(&key)?,
         };
-        let is_me = self.me == Caller::Seat(peer.seat) && peer.newcomer.is_none();
+        let has_sealed = |peer: &Peer| *seal == self.seal(&self.token_for(peer), bytes);
+        let peer = self.leavers(peer.seat).find(has_sealed).unwrap_or(peer);
+        let is_me = self.me == Caller::Seat(peer.seat) && peer.guest.is_none();
         let is_peer = peer.seat < self.validators() && !is_me;
-        let is_sealed = *seal == self.seal(&self.token_for(&peer), bytes);
+        let is_sealed = has_sealed(&peer);
         let is_whole = is_sealed || *seal == self.seal(&Token::default(), bytes);
         (is_peer && is_whole).then_some((peer, is_sealed, letter))
+    }
+
+    /// Until it is told, a leaver speaks in its seat's name.
+    fn leavers(&self, seat: ValidatorId) -> impl Iterator<Item = Peer> {
+        let addresses = self.moves.leavers(seat, &self.succession);
+        addresses.map(move |address| Peer { seat, guest: Some(address.clone()) })
     }
 
     fn holder_of(&self, key: &HexBytes<32>) -> Option<Peer> {
         self.succession.seat_of(key).map(Peer::from).or_else(|| {
             let (&seat, (_, address)) = self.newcomers.iter().find(|(_, (it, _))| it == key)?;
-            Some(Peer { seat, newcomer: Some(address.clone()) })
+            Some(Peer { seat, guest: Some(address.clone()) })
         })
     }
 
@@ -409,7 +423,7 @@ impl Courier {
     }
 
     fn post(&self, peer: &Peer, datagram: &[u8], socket: &mut dyn Socket) {
-        if let Some(address) = &peer.newcomer {
+        if let Some(address) = &peer.guest {
             return socket.send_to(peer.seat, address, datagram);
         }
         // Only the link can tell which of them is true, and it needs both sides in one era.

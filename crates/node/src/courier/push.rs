@@ -7,7 +7,7 @@
 use super::{Caller, Content, Courier, ENVELOPE_BYTES, Part, Partial, Token, encoded, parts_of};
 use crate::timers::{SECOND, TICK};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
-use lattice_protocol::{Change, Digest, Handover, ValidatorId};
+use lattice_protocol::{Digest, Handover, ValidatorId};
 use rand::seq::IteratorRandom;
 use std::collections::VecDeque;
 use tokio::time::Instant;
@@ -18,7 +18,6 @@ const DEPTH_FACTOR: u64 = 8;
 /// If all validators have moved, they together send this many a second while the log moves, and
 /// while it stands still.
 const DATAGRAMS_FOR_ALL: [u32; 2] = [10, 2000];
-const SEARCHED_AT_ONCE: u64 = 64;
 /// Anyone can send a head that costs a pairing and brings nothing.
 const MOST_VAIN_CHECKS_A_SECOND: usize = 8;
 
@@ -31,9 +30,7 @@ struct Pass {
 
 #[derive(Default)]
 pub struct Pushing {
-    /// Up to which era the handovers have been searched for moves.
-    searched: u64,
-    /// The era that the last of them began.
+    /// The era that this node's last move began.
     moved_in: u64,
     /// Empty for a node that has never moved.
     passes: VecDeque<Pass>,
@@ -41,13 +38,8 @@ pub struct Pushing {
     vain_checks: VecDeque<Instant>,
 }
 
-fn moves(seat: ValidatorId, change: &Change) -> bool {
-    matches!(change, Change::Address { .. } | Change::Seat { .. })
-        && change.validator() == Some(seat)
-}
-
 fn passes_up_to(era: u64) -> VecDeque<Pass> {
-    let depths = std::iter::successors(Some(2), |&depth| {
+    let depths = std::iter::successors((era > 0).then_some(2), |&depth| {
         (depth < era).then(|| depth.saturating_mul(DEPTH_FACTOR))
     });
     depths.map(|depth| Pass { first_era: era.saturating_sub(depth), under_way: None }).collect()
@@ -63,7 +55,11 @@ impl Courier {
         socket: &mut dyn Socket,
     ) {
         let Caller::Seat(me) = self.me else { return };
-        self.search_for_moves(me);
+        self.moves.read_on(&self.succession);
+        let moved_in = self.moves.last_of(me);
+        if self.pushing.moved_in != moved_in {
+            (self.pushing.moved_in, self.pushing.passes) = (moved_in, passes_up_to(moved_in));
+        }
         let share = SECOND * self.validators().into() / DATAGRAMS_FOR_ALL[usize::from(is_urgent)];
         let gap = share.max(if is_urgent { TICK } else { SECOND }) - TICK / 2;
         if self.pushing.pushed.is_some_and(|at| now - at < gap) {
@@ -82,22 +78,6 @@ impl Courier {
             self.send((&peer.into(), Token::default()), content, socket);
         }
         self.pushing.passes.push_back(pass);
-    }
-
-    fn search_for_moves(&mut self, me: ValidatorId) {
-        if self.pushing.searched > self.era() {
-            // Damage has taken handovers.
-            self.pushing = Pushing::default();
-        }
-        let pushing = &mut self.pushing;
-        let eras = pushing.searched..pushing.searched + SEARCHED_AT_ONCE;
-        for handover in self.succession.handovers(eras).map_while(Result::ok) {
-            pushing.searched += 1;
-            if handover.changes.iter().any(|change| moves(me, change)) {
-                pushing.moved_in = pushing.searched;
-                pushing.passes = passes_up_to(pushing.moved_in);
-            }
-        }
     }
 
     /// As many as fit, from this one on, and the era and number of the first that does not.

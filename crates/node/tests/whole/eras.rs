@@ -146,6 +146,26 @@ async fn a_seat_changes_hands_only_once_the_newcomer_is_reached_and_the_old_one_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leaver_that_missed_its_handover_is_told_when_it_returns() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    cluster.kill(3);
+    let mut old = std::mem::take(&mut cluster.machines[3]);
+    let (identity, address) = (newcomer(0).identity(), "new:1".into());
+    cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+    let found = cluster.seek(3, newcomer(0), "new:1");
+    assert_eq!(soon(found).await.unwrap(), Some(3));
+    cluster.start(3, None);
+    pass(10).await;
+    std::mem::swap(&mut old, &mut cluster.machines[3]);
+    cluster.start(3, None);
+    pass(10).await;
+    assert_eq!(cluster.node(3).wait(), Some(Wait::Key { era: 1 }));
+    std::mem::swap(&mut old, &mut cluster.machines[3]);
+    cluster.assert_grows(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_newcomer_has_the_old_handovers_before_the_seat_is_its_own() {
     let mut cluster = Cluster::started(2);
     cluster.produce(6).await;
