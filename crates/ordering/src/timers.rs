@@ -99,10 +99,12 @@ pub const LONGEST_ROUND_TRIP: Duration = secs(10);
 /// The median round trip takes a pass over all peers.
 pub const AVERAGED_EVERY: Duration = secs(1);
 
-// The link: slow paths.
+// The link: poor paths.
 
 /// A path that is less than this slower than another is kept, since a busy host delays echoes too.
 pub const SLOW_ROUND_TRIP: Duration = secs(1);
+/// After a peer last seemed to lose full datagrams, or last needed a detour for that.
+pub const CHECKED_IN_FULL_FOR: Duration = secs(60);
 /// Between trials of a detour to one slow peer.
 pub const RACED_EVERY: Duration = secs(1);
 

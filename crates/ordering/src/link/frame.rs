@@ -123,9 +123,11 @@ pub fn write_delivery(stamp: u32, relays: &[ValidatorId], body: &Body, out: &mut
     }
 }
 
-/// Pads a lone datagram that ends in a control to the full size. Its reader ignores what follows that.
-pub fn fill(datagram: &mut Vec<u8>) {
-    datagram.resize(DATAGRAM_BYTES - TAG_BYTES, 0);
+/// Pads a lone datagram that ends in a control to the full size, less the envelopes for `relays`.
+/// Its reader ignores what follows the control.
+pub fn fill(datagram: &mut Vec<u8>, relays: usize) {
+    let envelopes = relays * (ENVELOPE_BYTES + size_of::<ValidatorId>());
+    datagram.resize(DATAGRAM_BYTES - TAG_BYTES - envelopes, 0);
 }
 
 pub fn write_forward(next: ValidatorId, datagram: &[u8], out: &mut Vec<u8>) {

@@ -15,6 +15,24 @@ pub struct Sending {
     /// Of a fragment.
     pub size: usize,
     pub last_serial: u64,
+    /// How many fragments were last sent again, and how often in a row it was as many.
+    resent: (usize, u8),
+}
+
+impl Sending {
+    pub fn new(size: usize, last_serial: u64) -> Self {
+        Self { size, last_serial, resent: (0, 0) }
+    }
+
+    /// How many repairs in a row have brought nothing, if the peer still lacks `missing` fragments.
+    pub fn vain_repairs(&self, missing: usize) -> u8 {
+        if self.resent.0 == missing { self.resent.1 } else { 0 }
+    }
+
+    pub fn resent(self, fragments: usize, last_serial: u64) -> Self {
+        let resent = (fragments, self.vain_repairs(fragments).saturating_add(1));
+        Self { last_serial, resent, ..self }
+    }
 }
 
 struct Message {
@@ -62,10 +80,10 @@ impl Kept {
         Some((message.bytes.clone(), *message.sendings.get(&peer)?))
     }
 
-    pub fn resent(&mut self, id: u32, peer: ValidatorId, last_serial: u64, now: Instant) {
+    pub fn resent(&mut self, id: u32, peer: ValidatorId, sending: Sending, now: Instant) {
         if let Some(message) = self.messages.iter_mut().rfind(|message| message.id == id) {
             message.wanted = now;
-            message.sendings.entry(peer).and_modify(|sending| sending.last_serial = last_serial);
+            message.sendings.insert(peer, sending);
         }
     }
 }

@@ -109,7 +109,7 @@ impl Link {
             let write = |out: &mut Vec<u8>| {
                 frame::write_delivery(stamp, &[], &Body::Control(Control::Ping), out);
                 if part != Part::Lone {
-                    frame::fill(out);
+                    frame::fill(out, 0);
                 }
             };
             self.seal(peer, write, &mut datagram);

@@ -11,6 +11,7 @@ mod frame;
 mod gauge;
 mod kept;
 mod line;
+mod narrow;
 mod pacer;
 mod reassembly;
 mod routes;
@@ -29,7 +30,7 @@ use crate::timers::{REFUSALS_APART, SHUNNED_FOR};
 use admission::{Admission, Age};
 use allowance::{ECHO_ALLOWANCE, Meter, may_detour};
 use bytes::Bytes;
-use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Path, Place, payload_bytes};
+use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Place, payload_bytes};
 use kept::Kept;
 use lattice_protocol::{Committee, HexBytes, Secret, Signers, ValidatorId};
 use line::Line;
@@ -72,6 +73,8 @@ struct Peer {
     /// Our datagrams that went to it through relays, and those that went through it.
     detoured: Meter,
     carried: Meter,
+    /// When it last seemed to get no full datagrams directly.
+    narrow_since: Option<Instant>,
     shunned_until: Option<Instant>,
 }
 
@@ -206,7 +209,7 @@ impl Link {
             let size = payload_bytes(route.relays.len());
             self.transmit(peer, &route, fragments(id, &message, size, 0..MAX_FRAGMENTS), socket);
             if message.len() > size {
-                sendings.push((peer, kept::Sending { size, last_serial: self.last_serial(peer) }));
+                sendings.push((peer, kept::Sending::new(size, self.last_serial(peer))));
             }
         }
         self.kept.add(id, message, sendings, self.now);
@@ -431,12 +434,16 @@ impl Link {
         } else if is_tail(&indexes, message.len().div_ceil(sending.size)) {
             self.spread_bursts(self.now);
         }
-        if self.peers[usize::from(peer)].admission.spend(indexes.len() as u32, self.now) {
+        let count = indexes.len();
+        if !is_early {
+            self.note_vain_repairs(peer, sending.vain_repairs(count));
+        }
+        if self.peers[usize::from(peer)].admission.spend(count as u32, self.now) {
             let route = self.routes.choose(peer, self.now);
             let fragments = fragments(id, &message, sending.size, indexes.into_iter());
             self.transmit(peer, &route, fragments, socket);
             if !is_early {
-                self.kept.resent(id, peer, self.last_serial(peer), self.now);
+                self.kept.resent(id, peer, sending.resent(count, self.last_serial(peer)), self.now);
             }
         }
     }
@@ -453,7 +460,7 @@ impl Link {
         bodies: impl IntoIterator<Item = Body<'a>>,
         socket: &mut dyn Socket,
     ) {
-        let mut is_check = route.is_checked;
+        let mut is_check = route.is_checked && !self.check_in_full(peer, &route.relays, socket);
         let first_hop = route.relays.first().copied().unwrap_or(peer);
         let mut burst = Vec::new();
         for body in bodies {
@@ -493,7 +500,13 @@ impl Link {
     }
 
     /// Puts the datagram at `start` into an envelope for each relay, so that each knows whom it serves.
-    fn wrap(&mut self, peer: ValidatorId, relays: &Path, start: usize, burst: &mut Vec<u8>) {
+    fn wrap(
+        &mut self,
+        peer: ValidatorId,
+        relays: &[ValidatorId],
+        start: usize,
+        burst: &mut Vec<u8>,
+    ) {
         let mut next = peer;
         for &relay in relays.iter().rev() {
             let inner = burst.split_off(start);

@@ -151,6 +151,10 @@ impl Routes {
         self.silent.contains(&peer)
     }
 
+    pub fn is_detoured(&self, peer: ValidatorId) -> bool {
+        self.detoured.contains(&peer)
+    }
+
     pub fn has_missed_a_check(
         &self,
         peer: ValidatorId,

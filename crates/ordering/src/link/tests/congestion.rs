@@ -69,6 +69,29 @@ fn links_that_stay_slow_when_others_recover_are_got_round_until_they_recover_too
 }
 
 #[test]
+fn a_link_that_drops_only_full_datagrams_is_got_round_until_it_is_mended() {
+    let line: Shape = |_, a, b| a.abs_diff(b) == 1;
+    for (name, shape) in SHAPES.into_iter().chain([("line", line)]) {
+        let mut mesh = Mesh::new(7, 4);
+        rounds(&mut mesh, 5 * SECOND);
+        mesh.is_narrow = Box::new(move |a, b| !shape(7, a, b));
+        let mut slowest = |turns| {
+            let round = |turn: u16| {
+                mesh.idle(SECOND);
+                mesh.round(turn % 7, 3000, LIMIT / 2)
+            };
+            (0..turns).map(round).max().unwrap()
+        };
+        let (first, later) = (slowest(14), slowest(140));
+        println!("{name}, narrow: {first:.1?}, then {later:.1?}");
+        assert!(later < 10 * SECOND, "{name}");
+        mesh.is_narrow = Box::new(|_, _| false);
+        mesh.idle(5 * SECOND);
+        assert_eq!(mesh.total(|traffic| traffic.peers_silent), 0, "{name}");
+    }
+}
+
+#[test]
 fn nothing_goes_on_being_relayed_where_no_detour_is_quicker() {
     let cases: [Shape; 3] =
         [|_, _, _| false, |_, a, b| a % 3 != 0 && b % 3 != 0, |_, a, b| a % 2 == b % 2];

@@ -8,7 +8,7 @@ mod thin;
 
 use super::{
     allowance::{PEER_ALLOWANCE, RELAY_ALLOWANCE},
-    frame::PAYLOAD_BYTES,
+    frame::{PAYLOAD_BYTES, Path},
     kept::KEPT_BYTES,
     *,
 };
