@@ -31,6 +31,9 @@ impl Socket for Port {
     }
 }
 
+/// What a link adds to the delay, and how much it loses.
+type Congestion = (Duration, f64);
+
 pub struct Mesh {
     pub links: Vec<Link>,
     pub now: Instant,
@@ -43,8 +46,7 @@ pub struct Mesh {
     /// Links that drop whatever would not fit an MTU of 1,200.
     pub is_narrow: Box<dyn Fn(u16, u16) -> bool>,
     pub delay: Duration,
-    /// What some links add to the delay, and how much they lose.
-    pub congestion: Box<dyn Fn(u16, u16) -> Option<(Duration, f64)>>,
+    pub congestion: Box<dyn Fn(u16, u16) -> Option<Congestion>>,
     /// Of each node's uplink, whose queue has no end.
     pub bytes_a_second: Option<u32>,
     pub datagrams_sent: u64,
