@@ -29,3 +29,5 @@ We infer, and did not show, that lanes which know no bias need more company, and
 ## A run on a starved host
 
 `chaos` ran once on `86d7852` beside compilers and other networks, at a load of over 500 on 32 cores. All 900 nodes came back after being killed together, P1 to P4 and P6 held, and no bad block was accepted. But blocks waited up to ten minutes, and 22 good ones were rejected, most with about 40 reports and `no-quorum`. Its records were not kept, so the cause was not traced.
+
+We guessed that a few very slow heights use up a window before any report is logged. Four runs of 16 or 22 real nodes with false objectors, 1.5 to 4 s of delay and 10% loss did not bear that out: blocks waited up to 171 s, and all 22 disputes accepted their block. With 150 nodes on one shared core the log itself stood still.
