@@ -42,6 +42,13 @@ fn state_of(pid: u64) -> Option<char> {
     stat.rsplit_once(") ")?.1.chars().next().filter(|state| !matches!(state, 'Z' | 'X'))
 }
 
+/// Its first thread can end before the others, which then still hold its sockets.
+fn has_ended(pid: u64) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut ids = threads.filter_map(|thread| thread.file_name().to_str()?.parse().ok());
+    ids.all(|id| state_of(id).is_none())
+}
+
 /// A `lattice run` in the background. Dropping it kills it.
 struct Run {
     supervisor: Child,
@@ -105,9 +112,7 @@ impl Run {
         let pids = self.pids();
         self.signal(Signal::KILL);
         self.expect_exit(None);
-        wait_for("the validators' end", || {
-            pids.iter().all(|&pid| state_of(pid).is_none()).then_some(())
-        });
+        wait_for("the validators' end", || pids.iter().all(|&pid| has_ended(pid)).then_some(()));
     }
 }
 
