@@ -38,7 +38,10 @@ The first three are left out at a network's first start, where they gain nothing
 | Seed | Wait | Arithmetic |
 |---|---|---|
 | 10000023 | 64 s | The slow lane's first runs of a 72 s backlog take 53 s, its checks 3 s, and the three heights after its last answer 5 s |
-| 214 | 56 to 64 s, by the draw | The same for a backlog of 114 s: 58 s, 4 s and 1 s |
+| 214 | 64 s | The same for a backlog of 114 s: 58 s, 4 s and 1 s |
 | 10000119 | 57 to 71 s | The first height comes after 12 s. A false objector's dispute among exactly a quorum then waits until its block is 46 s old for a silent third, whose reports could save the block. Finality takes 8 s |
 
-The first two need the lane to be busy for nearly the whole minute whatever the plan. It could skip its second run of an invalid block that over `f` have refused, which would save about 2 s. The third gives time for a right verdict.
+The first two need the lane to be busy for nearly the whole minute whatever the plan. It could skip its second run of an invalid block that over `f` have refused. I tried that: 3 s on 10000023, and nothing on 214. The third gives time for a right verdict, and passes on some draws.
+
+**Seed 214 passed before these mends,** at 54 s. Its nodes are cut again and again, and a simulated producer stops once a block of its own has been out of the log for a minute. Now that the brief spells of a quorum log blocks, producers go on, and the backlog is 52 s of the slow lane's time where it was 44.
+On four draws it takes 62 to 65 s with the mends, 47 to 67 s without any, and 46 to 62 s without the early giving up alone.
