@@ -37,3 +37,9 @@ A liar can ask for a jump, which is harmless but for using one of 25. We first l
 | A wiped node, or one that missed the jump, gets the lost handover before it hears of the trusted history | It knows nothing to set against it. It is then a stray too, and must be reset while the other is off | `known_issue_a_wiped_node_that_meets_a_lost_handover_first…` |
 
 Only a new genesis rules out both.
+
+## Sweeps
+
+Seeds 10,001,530 to 10,002,701 ran on three builds with the jump, and over 230 of them played `trust`. None forked, lost a verdict or halted. Eight were late.
+Seed 10001954 refused a good block, and 10002319 accepted an invalid one beside two liars among four. Both pass on later builds, whose traces differ.
+No plan keeps a validator away until after `trust`, so only the written tests and real processes have met a lost history.
