@@ -20,7 +20,7 @@ def check(history: History, findings: Findings) -> None:
     counted: defaultdict[Place, list[Json]] = defaultdict(list)
     for report in history.counted:
         counted[formats.place(report)].append(report)
-    unread = _unread_times(history)
+    unread, protocol = _unread_times(history), _latest_protocol(history)
     for block, verdict in history.verdicts.items():
         reports = verdict["reports"] if verdict["disputed"] else counted[block]
         rules = history.eras.rules_of(verdict)
@@ -34,7 +34,13 @@ def check(history: History, findings: Findings) -> None:
                 verdict["closed_us"] < start or end < verdict["logged_us"] for start, end in unread
             )
         ):
-            _check_sample(rules, verdict, reports, findings)
+            _check_sample(rules, protocol, verdict, reports, findings)
+
+
+def _latest_protocol(history: History) -> int:
+    proofs = [seen.verdict["proof"] for seen in history.sightings if seen.verdict.get("proof")]
+    versions = [formats.header_version(proof["finality"]["header"]) for proof in proofs]
+    return max([int(history.genesis["version"]), *versions])
 
 
 def _near_limit_us(rules: Json) -> int:
@@ -101,7 +107,9 @@ def _check_window(history: History, verdict: Json, findings: Findings) -> None:
     )
 
 
-def _check_sample(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
+def _check_sample(
+    rules: Json, protocol: int, verdict: Json, reports: list[Json], findings: Findings
+) -> None:
     """What B2, B4 and B5 need at the least, whatever the block's order."""
     valid = {r["validator"]: r for r in reports if r["finding"] == "valid"}.values()
     limit_us = _backing_limit_us(rules, verdict, reports)
@@ -109,7 +117,8 @@ def _check_sample(rules: Json, verdict: Json, reports: list[Json], findings: Fin
     needed = min(rules["backers"] + rules["checkers"], rules["validators"] // 2 + 1)
     within = sum(report["estimate_us"] <= rules["back_limit_us"] for report in valid)
     needs_no_margin = (
-        formats.protocol(verdict) > 1
+        protocol >= 4
+        and formats.protocol(verdict) > 1
         and within > rules["validators"] // 3
         and verdict["closed_us"] >= verdict["logged_us"] + PATIENCE_US
     )

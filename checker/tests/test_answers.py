@@ -189,11 +189,11 @@ class Excuses(unittest.TestCase):
             self.assertEqual("admission" not in broken, is_admitted)
 
     def test_over_a_third_of_vouches_need_no_margin_after_a_wait(self) -> None:
-        cases = [(1_000_000, 12, True), (1_000_000, 11, False), (1_000_001, 12, False)]
-        for second_us, waited_s, is_enough in cases:
+        cases = [(4, 1_000_000, 12, True), (4, 1_000_000, 11, False), (4, 1_000_001, 12, False)]
+        for protocol, second_us, waited_s, is_enough in [*cases, (3, 1_000_000, 12, False)]:
             first = verdicts()[0]
             first |= {"penalties": [], "closed_us": first["logged_us"] + waited_s * 1_000_000}
             findings = Findings()
             told = [("checker", "valid", 300_000), ("checker", "valid", second_us)]
-            _check_sample(RULES | {"checkers": 2}, first, reports_of(told), findings)
+            _check_sample(RULES | {"checkers": 2}, protocol, first, reports_of(told), findings)
             self.assertEqual("approvals" not in findings.broken(), is_enough)

@@ -31,8 +31,8 @@ fn assert_all_accepted_in_time(records: &Records) {
     let wait_s = |block: &BlockRecord| {
         block.final_s.map_or(f64::INFINITY, |final_s| final_s - block.submitted_s)
     };
-    assert!(records.blocks.iter().all(|it| wait_s(it) <= 60.0), "blocks missed their minute");
     assert!(records.verdicts.iter().all(|verdict| verdict.decision == Decision::Accept));
+    assert!(records.blocks.iter().all(|it| wait_s(it) <= 60.0), "blocks missed their minute");
 }
 
 #[test]

@@ -111,23 +111,26 @@ fn a_valid_block_whose_data_some_lack_has_its_verdict_within_the_minute() {
     }
 }
 
-fn assert_ends_while_they_answer_others(net: &mut Net, block: BlockRef, silent: &[ValidatorId]) {
+fn decision_while_they_answer_others(
+    net: &mut Net,
+    block: BlockRef,
+    silent: &[ValidatorId],
+) -> Decision {
+    let mut verdicts = Vec::new();
     for _ in 0..3 {
-        net.wait(19);
+        verdicts.extend(net.wait(19).verdicts);
         let other = net.submit();
-        net.log(&passes(silent, other, pass));
+        verdicts.extend(net.log(&passes(silent, other, pass)).verdicts);
     }
-    assert!(
-        net.ledger.open_block(block.shard, block.slot).is_none(),
-        "no verdict within the minute"
-    );
+    let verdict = verdicts.iter().find(|verdict| verdict.block() == block);
+    verdict.expect("no verdict within the minute").decision
 }
 
 #[test]
 fn so_it_has_if_the_silent_answer_other_blocks() {
     let mut net = Net::new(900, 3, 30);
     let (block, silent) = stranded(&mut net, 400);
-    assert_ends_while_they_answer_others(&mut net, block, &silent);
+    assert_eq!(decision_while_they_answer_others(&mut net, block, &silent), Decision::Accept);
 }
 
 /// Any of the three thirds may be the liars, so the block may be good, or invalid.
@@ -141,7 +144,7 @@ fn known_issue_so_it_has_if_those_who_vouch_could_all_be_lying() {
     let (lacking, silent, approving) = (third(0), third(1), third(2));
     net.log(&passes(&[&lacking[..], &approving[..1]].concat(), block, unable));
     net.report_all(&approving[2..], block, valid(400));
-    assert_ends_while_they_answer_others(&mut net, block, &silent);
+    decision_while_they_answer_others(&mut net, block, &silent);
 }
 
 /// Here those who claim to lack the data lie, and the silent are honest lanes with a backlog.
@@ -155,12 +158,14 @@ fn a_block_waits_for_silent_validators_that_are_heard_or_have_hinted() {
     }
     assert_eq!(net.report_all(&silent, block, valid(400)).accepted.len(), 1);
 
-    let mut net = Net::new(4, 1, 2);
-    let (block, _) = net.backed();
-    let (order, cause) = (net.order(block), PassCause::Unsure { estimate_us: 400_000 });
-    let hint = Entry::Pass(signed(Pass { validator: order[2], block, cause }));
-    net.log(&[unable(order[1], block), hint, report(order[3], block, valid(1001))]);
-    assert_eq!(net.wait(200).verdicts, []);
+    for (time_ms, decisions) in [(1001, &[][..]), (400, &[Decision::Accept])] {
+        let mut net = Net::new(4, 1, 2);
+        let (block, _) = net.backed();
+        let (order, cause) = (net.order(block), PassCause::Unsure { estimate_us: 400_000 });
+        let hint = Entry::Pass(signed(Pass { validator: order[2], block, cause }));
+        net.log(&[unable(order[1], block), hint, report(order[3], block, valid(time_ms))]);
+        assert_eq!(Vec::from_iter(net.wait(200).verdicts.iter().map(|it| it.decision)), decisions);
+    }
 }
 
 /// The fourth is down. The pass may be for missing data or a stalled worker, or be a liar's.
