@@ -21,7 +21,7 @@
 
 Our first version asked the index how many verdicts there were. That of 0.1.0 is discarded as the folder opens, so it said none, and real nodes still forked. The file itself is now searched.
 
-**Tests.** `a_lone_record_is_no_original_beside_a_journal_that_is_lost_or_copied` and `a_lone_journal_that_is_written_back_is_no_original`.
+**Tests.** `a_lone_record_is_no_original_beside_a_journal_that_is_lost_or_copied`, `a_lone_journal_that_is_written_back_is_no_original`, and for the first row `a_lone_record_that_is_written_back_beside_its_journal_is_not_intact`.
 
 **Cost.** A node of 0.2.0 whose data folder was lost or moved upgrades like a copy: with all validators, or `trust`. The first start on 0.1.0's folder reads its verdicts once more.
 

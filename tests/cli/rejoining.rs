@@ -7,7 +7,10 @@ use crate::{
     setup::network,
 };
 use lattice_node::Wait;
-use std::{fs, time::Duration};
+use lattice_ordering::SigningRecord;
+use lattice_protocol::Committee;
+use lattice_store::{SigningFile, SigningStore};
+use std::{fs, sync::Arc, time::Duration};
 
 /// Gives unpacked records and journals the times of files that a node has written where they lie.
 pub fn as_if_never_copied(folder: &Folder) {
@@ -47,9 +50,29 @@ async fn a_lone_journal_that_is_written_back_is_no_original() {
             fs::write(&path, &fs::read(&path).unwrap()[..pages * 4096]).unwrap();
         }
     }
-    as_if_never_copied(&folder);
-    let mut nodes = start_nodes::<3>(&folder);
-    let wait = nodes[0].eventually(&folder, async |api| match api.status().await.ok()? {
+    assert_three_wait(&folder).await;
+}
+
+/// No time of a file shows this. The journal's certificates do, since they bear later votes.
+#[tokio::test]
+async fn a_lone_record_that_is_written_back_beside_its_journal_is_not_intact() {
+    let folder = unpack("0.2.0-killed-early.tar.gz");
+    let genesis = serde_json::from_str(&folder.read("genesis.json")).unwrap();
+    let network = *Committee::new(genesis).unwrap().id();
+    let early = postcard::to_stdvec(&SigningRecord { voted: 1, lock: None }).unwrap();
+    for validator in 0..2 {
+        let name = format!("v{validator}.key.{}.signed", &network.to_string()[..8]);
+        let file = Arc::new(SigningFile::open(folder.path(&name)).unwrap());
+        SigningStore::open(file, &network, validator).unwrap().0.save(early.clone()).unwrap();
+    }
+    assert_three_wait(&folder).await;
+}
+
+/// Though their files have the times of originals.
+async fn assert_three_wait(folder: &Folder) {
+    as_if_never_copied(folder);
+    let mut nodes = start_nodes::<3>(folder);
+    let wait = nodes[0].eventually(folder, async |api| match api.status().await.ok()? {
         status if status.ready => Some(None),
         status => status.wait.filter(|it| matches!(it, Wait::Intact { .. })).map(Some),
     });

@@ -222,4 +222,5 @@ async fn known_issue_a_wiped_node_that_meets_a_lost_handover_first_joins_the_tru
         0,
         "the wiped node followed the lost history"
     );
+    assert!(grows(&mut cluster).await && cluster.node(2).is_ready());
 }

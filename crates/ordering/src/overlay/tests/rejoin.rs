@@ -94,7 +94,9 @@ fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
         [(Claim::Own, Own, Own), (Claim::Trusted, Sure, Sure), (Claim::Inherited, Doubtful, Own)]
     {
         let mut network = started(claim);
-        jump(&mut network);
+        if claim == Claim::Trusted {
+            jump(&mut network);
+        }
         // It has spent this on its journal, and not on listening.
         network.now += Duration::from_secs(10);
         network.step();
