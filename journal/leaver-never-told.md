@@ -12,3 +12,6 @@ Keeping the addresses in the committee would have been shorter, but the link wou
 **Test.** `a_leaver_that_missed_its_handover_is_told_when_it_returns`, in `crates/node`, failed before the fix. On real nodes the leaver now answers 503.
 
 **Cost.** Up to five more datagrams of under 80 bytes for each call to a seat that has changed hands. A leaver whose address is not among the seat's latest six is still not told, nor is one that reaches no validator.
+
+**A bug of the fix.** Fault seed 506 then made no progress. A seat's own token was hashed like a guest's with an empty address, and the simulation's genesis has empty addresses. So a seat's new operator was taken for its leaver, from whom no one learns.
+The hash now tells the two apart. `a_seats_holder_is_not_taken_for_its_leaver_whose_address_was_empty` failed before that.

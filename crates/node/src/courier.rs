@@ -330,8 +330,7 @@ impl Courier {
     }
 
     fn token_for(&self, peer: &Peer) -> Token {
-        let address = peer.guest.as_deref().unwrap_or_default();
-        short_hash(&[&self.salt, &peer.seat.to_be_bytes(), address.as_bytes()])
+        short_hash(&[&self.salt, &encoded(&(peer.seat, &peer.guest))])
     }
 
     fn seal(&self, token: &Token, letter: &[u8]) -> Token {

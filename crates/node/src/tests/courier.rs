@@ -243,6 +243,20 @@ fn forged_pushes_get_few_checks_and_count_against_no_validator() {
 }
 
 #[test]
+fn a_seats_holder_is_not_taken_for_its_leaver_whose_address_was_empty() {
+    assert!(COMMITTEE.addresses(3).eq([""]));
+    let (mut sent, now) = (Sent::default(), Instant::now());
+    let mut behind = courier(Caller::Seat(1), succession(1, 1), now);
+    let mut holder = courier(Caller::Seat(3), succession(2, 1), now);
+    behind.push(|_| true, true, now, &mut sent);
+    behind.call(3, now, &mut sent);
+    while let Some((to, datagram)) = sent.0.pop() {
+        sent.0.extend(answers(if to == 3 { &mut holder } else { &mut behind }, &datagram, now));
+    }
+    assert_eq!(behind.era(), 2);
+}
+
+#[test]
 fn without_the_token_no_datagram_gets_more_than_a_call_back() {
     let (whole, now) = (succession(3, 2), Instant::now());
     let fresh = || courier(Caller::Seat(1), succession(0, 0), now);
