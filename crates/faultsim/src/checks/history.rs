@@ -3,6 +3,7 @@
 use super::eras::Eras;
 use crate::{Millis, keys::Keys, process::Process};
 use anyhow::{Context, Result, bail, ensure};
+use lattice_ledger::OpenBlock;
 use lattice_node::{Applied, Handle};
 use lattice_ordering::TERM_VIEWS;
 use lattice_protocol::{
@@ -10,7 +11,10 @@ use lattice_protocol::{
     merkle,
 };
 use lattice_store::StoreError;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 const MAX_STEP_US: u64 = 10_000_000;
 /// The most that an outage may take from a dispute's window, where nothing else is slow: 3 s, and
@@ -24,6 +28,8 @@ pub struct History {
     pub grew_at: Millis,
     pub verdicts: Vec<Verdict>,
     pub decided: BTreeMap<BlockRef, Decided>,
+    /// The blocks that were accepted, as they ended.
+    pub accepted: BTreeMap<BlockRef, Arc<OpenBlock>>,
     /// The height at which each report was counted.
     counted: BTreeMap<(BlockRef, ValidatorId), u64>,
     /// Proofs are costly to check, and most nodes show the same ones.
@@ -56,8 +62,8 @@ pub struct Reader {
 impl History {
     pub fn new(keys: &Keys) -> Self {
         let eras = Eras { succession: Succession::new(keys.committee.clone()) };
-        let (headers, grew_at, verdicts, decided, counted, checked) = <_>::default();
-        Self { eras, headers, grew_at, verdicts, decided, counted, checked }
+        let (headers, grew_at, verdicts, decided, accepted, counted, checked) = <_>::default();
+        Self { eras, headers, grew_at, verdicts, decided, accepted, counted, checked }
     }
 
     pub fn height(&self) -> u64 {
@@ -170,6 +176,8 @@ impl History {
 
     fn note_height(&mut self, Applied { header, effects }: &Applied, now: Millis) -> Result<()> {
         self.note_header(*header, now)?;
+        self.accepted
+            .extend(effects.accepted.iter().map(|it| (it.open.reference, it.open.clone())));
         let mut here = BTreeSet::new();
         for (block, evidence) in &effects.counted {
             let report = (*block, evidence.validator);

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use lattice_testnet::{
     audit,
     plan::Plan as Script,
-    records::{BlockRecord, Measurements, Records},
+    records::{Approvals, BlockRecord, Measurements, Records},
     scenario::{Event, Kind},
 };
 use std::time::Duration;
@@ -31,6 +31,11 @@ pub fn check_verdicts(
         measurements: Measurements {
             end_s: history.grew_at as f64 / 1e3,
             eras: handovers.iter().map(Into::into).collect(),
+            approvals: history
+                .accepted
+                .values()
+                .filter_map(|it| Approvals::of(script, it))
+                .collect(),
             ..Measurements::default()
         },
         served: None,

@@ -16,7 +16,7 @@ pub struct Backers(Arc<Mutex<BTreeMap<BlockRef, Vec<ValidatorId>>>>);
 
 impl Backers {
     /// For one block: no more than may be faulty, and too few for the margin.
-    pub(crate) fn most(rules: &Rules) -> usize {
+    fn most(rules: &Rules) -> usize {
         let spare = rules.faulty();
         spare.min(rules.quorum() - spare - 1).min(usize::from(accepting_margin(rules)) - 1)
     }

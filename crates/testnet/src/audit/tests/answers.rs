@@ -1,7 +1,10 @@
 //! P7, and the waits that the summary takes from the audit.
 
 use super::*;
-use crate::{records::EstimateWindow, scenario::Group};
+use crate::{
+    records::{Approvals, EstimateWindow},
+    scenario::Group,
+};
 use lattice_protocol::ValidatorId;
 
 /// Breaches, forced rejections, and rejections past the fault budget.
@@ -70,6 +73,32 @@ fn a_bad_block_may_slip_only_through_a_small_sample_or_past_a_third_that_covers_
         tally(doctor).0
     };
     assert_eq!([breaches(8, 7), breaches(8, 8), breaches(22, 13), breaches(22, 14)], [1, 0, 1, 0]);
+}
+
+/// Of 40, the first 13 would approve it falsely, and may be its backers too. The next lies otherwise.
+#[test]
+fn or_on_the_false_approvals_of_over_a_third_who_each_count_once() {
+    let breaches = |approvers: u16| {
+        let doctor = |records: &mut Records| {
+            let report = dispute(records, Truth::Good).reports[0];
+            recast_first(records, Truth::Invalid, 300, Decision::Accept);
+            add_event(records, 0..13, 0, Kind::Misreport { factor: 0.5 });
+            add_event(records, 13..14, 0, Kind::Misreport { factor: 2.0 });
+            add_event(records, 0..0, 0, Kind::InvalidBlocks { per_minute: 0.0 });
+            let last = records.plan.scenario.events.len() - 1;
+            (records.plan.scenario.events[last].group, records.plan.blocks[0].spoiled_by) =
+                (None, Some(last));
+            records.plan.scenario.rules.checkers = 14;
+            let verdict =
+                records.verdicts.iter_mut().find(|v| (v.shard, v.slot) == (0, 0)).unwrap();
+            verdict.closed_us = verdict.logged_us + lattice_ledger::PATIENCE_US;
+            let reports =
+                (0..approvers).map(|validator| Evidence { validator, ..report }).collect();
+            records.measurements.approvals.push(Approvals { shard: 0, slot: 0, reports });
+        };
+        tally(doctor).0
+    };
+    assert_eq!([13, 14, 15].map(breaches), [1, 0, 1]);
 }
 
 #[test]
