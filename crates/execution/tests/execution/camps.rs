@@ -19,6 +19,15 @@ fn network_of(validators: u16) -> Bench {
     under(Rules { validators, backers: 1, checkers: validators / 3, ..Rules::default() })
 }
 
+/// Whether within a minute it signs a report that others who find this time could get slashed.
+fn signs_against(mut bench: Bench, duty: Duty, true_us: u64) -> bool {
+    bench.wait(60 * SECOND, &[duty]).into_iter().any(|output| {
+        let Output::Report(_, reading) = output else { return false };
+        let is_spared = (true_us / 2..=2 * true_us).contains(&reading.estimate_us());
+        reading.finding != Finding::Valid || !is_spared
+    })
+}
+
 /// By chance eight forgers lead the order, and nearly half of the rest are forgers too.
 fn lucky_forgers(forged_us: u64, true_us: u64) -> Vec<u64> {
     [&[forged_us; 8][..], &[true_us, forged_us].repeat(42), &[true_us; 4]].concat()
@@ -48,7 +57,7 @@ fn so_does_a_witness() {
 fn known_issue_no_order_lets_forgers_be_an_outliers_only_company() {
     let mut duty = among(seat(0, 190_000), FRONT, &[190_000; 14]);
     duty.peers.front.0[14..].fill(Voice::Silent);
-    assert!(Bench::with(&[]).wait(SECOND, &[duty]).is_empty(), "forgers alone were company");
+    assert!(!signs_against(Bench::with(&[]), duty, 400_000), "forgers alone were company");
 }
 
 #[test]
@@ -87,6 +96,19 @@ fn liars_cannot_draw_most_validators_away_from_one_who_has_signed() {
     }
     let mut few = under(Rules { validators: 120, ..Rules::default() });
     assert_within(report(&mut few, among(seat(0, 400_000), FRONT, &voices)).1, 1.001, 400_000);
+}
+
+/// Someone has signed 215 ms for this block of 400 ms, and the log has yet to show that.
+#[test]
+#[should_panic(expected = "it leaned away from an approval")]
+fn known_issue_nor_can_they_from_one_whose_approval_is_on_its_way() {
+    let witness = among(duty(Dispute, 0, 400_000), FRONT, &lucky_forgers(400_000, 850_000));
+    assert!(!signs_against(Bench::seasoned(), witness, 215_000), "it leaned away from an approval");
+}
+
+#[test]
+fn five_voices_bring_no_objection_however_long_it_waits() {
+    assert_eq!(Bench::with(&[]).wait(60 * SECOND, &[seconded(invalid(seat(0, 300_000)), 5)]), []);
 }
 
 #[test]
@@ -249,7 +271,7 @@ fn nor_does_it_before_the_dispute() {
 #[should_panic(expected = "it signed on the liars' word")]
 fn known_issue_no_bare_quorum_lets_liars_lure_an_approval() {
     let duty = among(backing(0, 130_000), 0, &[130_000, 130_000, 130_000, 600_000, 600_000]);
-    assert!(network_of(7).wait(10 * SECOND, &[duty]).is_empty(), "it signed on the liars' word");
+    assert!(!signs_against(network_of(7), duty, 600_000), "it signed on the liars' word");
 }
 
 #[test]
@@ -270,11 +292,11 @@ fn liars_who_lead_an_order_do_not_make_a_wrong_executor_object_before_the_honest
 #[test]
 #[should_panic(expected = "liars alone made it object")]
 fn known_issue_no_order_lets_liars_second_a_wrong_executor() {
-    let mut bench = Bench::seasoned();
+    let bench = Bench::seasoned();
     bench.script().is_outdated = true;
     let mut duty = seconded(seat(0, 300_000), 14);
     duty.peers.front.0[14..].fill(Voice::Silent);
-    assert!(bench.wait(SECOND, &[duty]).is_empty(), "liars alone made it object");
+    assert!(!signs_against(bench, duty, 300_000), "liars alone made it object");
 }
 
 /// A block of 0.9 s takes this processor over 3 s, as neither its probe nor its test block shows.

@@ -35,6 +35,24 @@ fn an_accepted_block_teaches_its_length_and_liars_teach_no_other() {
     }
 }
 
+/// Liars report first in a dispute, so they are half of its quorum though few of its sample.
+#[test]
+fn a_dispute_whose_reports_fall_into_camps_teaches_nothing() {
+    for (claim_ms, teaches) in [(600, true), (420, false)] {
+        let mut net = Planned::new(120, 3, 30);
+        let block = net.act(Net::submit);
+        let order = net.net.order(block);
+        net.report(&order[..20], block, valid(600));
+        net.report(&order[119..], block, timeout());
+        net.report(&order[80..119], block, valid(claim_ms));
+        net.report(&order[20..42], block, valid(600));
+        (0..80).for_each(|_| net.report(&[], block, valid(600)));
+        let next = net.act(Net::submit);
+        let lengths = net.planner.agenda(&net.net.ledger, net.net.order(next)[0]).lengths.unwrap();
+        assert_eq!(lengths.of(&block).map(|length| length.is_some()), Some(teaches));
+    }
+}
+
 /// The company that the last of the order has, if it finds about this time.
 fn company(net: &Planned, block: BlockRef, time_ms: u64) -> i32 {
     let duty = net.net.order(block).into_iter().rev().find_map(|id| net.duty(id, block)).unwrap();
