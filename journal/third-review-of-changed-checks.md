@@ -1,6 +1,6 @@
 # Third review of changed checks
 
-A reviewer (a model that wrote none of the code) read the existing checks that changed in `86d7852..a45c357`, and the restorations in `48dc28e`. It built and ran nothing.
+A reviewer (a model that wrote none of the code) read the existing checks that changed in `86d7852..d287ead`, and the restorations in `48dc28e`. It built and ran nothing.
 No fault test had its seed, workload or time limit eased, except as listed here.
 
 ## Looser without need
@@ -8,7 +8,7 @@ No fault test had its seed, workload or time limit eased, except as listed here.
 | Check | What was lost | What to restore |
 |---|---|---|
 | The audit's `needs_no_margin` | **It can hide a breach with at most `f` liars.** It adds the most backers that could be willing to the liars, and so counts twice a liar who is one of them. Among four, one equivocator excuses any undisputed acceptance after 12 s, even as the block's only willing backer. It also counts liars who are down, and backers who were never asked | Record who approved each bad block. Excuse only if over `f` distinct validators approved it falsely, and none approved honestly. Test that a lone liar who also backs is a breach |
-| `known_issue_a_lone_file…` | Deleted, one session after it was restored. File times indeed cannot show it. But its case, an old record of 0.2.0 beside a whole journal, is now in no test that I found. The two new tests lose, copy or cut the journal | A test on 0.2.0's folder that writes back only the record, and asserts that the node does not count as intact or keeps its later votes |
+| `known_issue_a_lone_file…` | Deleted again after it was restored. File times indeed cannot show it. But its case, an old record of 0.2.0 beside a whole journal, is now in no test that I found. The two new tests lose, copy or cut the journal | A test on 0.2.0's folder that writes back only the record, and asserts that the node does not count as intact or keeps its later votes |
 | `a_block_waits_for_silent_validators…` | Its good block of 400 ms became one of 1,001 ms, which P7 does not protect. That was forced. But `so_it_has_if_the_silent_answer_other_blocks`, which took the good block over, passes on a rejection too | Assert an acceptance there. Run the case of four with a hint at 400 ms as well, and expect an acceptance |
 | The Python audit's `approvals` | B5's new case is allowed for every verdict of protocols 2 and 3, which never had it | Allow it only if the record has a header of version 4 or more. Add a case of version 3 to the unit test |
 | `a_node_vouches_for_its_record…` | The log jumps first for all three claims. Only `Trusted` needs that | Jump only for `Claim::Trusted` |
@@ -67,3 +67,7 @@ The older known issues that remain have the same bodies. The README still says t
 | The lone overwritten file | Restored then, and deleted since. See above |
 
 Of what the second review left undone, the judge no longer rests on `is_ready`, and the alarm is raised. This range adds no planner case with all 64 places taken.
+
+## What followed
+
+Each change that this page asks for was then made. The reviewer has not seen them.
