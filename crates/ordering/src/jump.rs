@@ -18,8 +18,13 @@ const KEPT_SINCE_PROTOCOL: u16 = 4;
 /// it has jumped already, or cannot.
 pub(crate) fn target(newest: u64, view: u64) -> Option<u64> {
     // Two strides, since the next era keeps only whole ones.
-    let is_due = view <= newest + STRIDE && newest % ERA_VIEWS + 2 * STRIDE <= FURTHEST;
+    let is_due = !has_jumped(newest, view) && newest % ERA_VIEWS + 2 * STRIDE <= FURTHEST;
     is_due.then(|| last_view_of_term(newest + 2 * STRIDE))
+}
+
+/// Whether `view` lies beyond a jump from the batch in view `newest`.
+pub fn has_jumped(newest: u64, view: u64) -> bool {
+    view > newest + STRIDE
 }
 
 /// The view that opens the era after `last`. It keeps the lead that jumps have won, or the lost

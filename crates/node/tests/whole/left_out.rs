@@ -2,7 +2,8 @@
 
 use crate::cluster::{Cluster, Machine, pass};
 use lattice_protocol::{Change, Secret};
-use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk};
+use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk, SigningDisk};
+use std::time::Duration;
 
 type Backups = [(MemoryDisk, MemorySigningDisk); 4];
 
@@ -169,6 +170,28 @@ async fn a_validator_that_was_only_down_during_trust_makes_up_the_quorum() {
     cluster.start(3, None);
     assert!(grows(&mut cluster).await);
     assert_eq!((cluster.served(3), cluster.node(3).fork()), (cluster.served(0), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kill_of_all_just_after_the_jump_halts_nothing() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    let backups = back_up(&cluster);
+    (0..4).for_each(|node| cluster.kill(node));
+    restore_and_trust_three(&mut cluster, &backups);
+    cluster.kill(2);
+    cluster.reset(2);
+    cluster.start(2, None);
+    // The other two save their records next as they join.
+    let records = |cluster: &Cluster| [0, 1].map(|it| cluster.machines[it].signing.read().unwrap());
+    let at_start = records(&cluster);
+    while records(&cluster).iter().zip(&at_start).any(|(now, then)| now == then) {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..4).for_each(|node| cluster.start(node, None));
+    pass(10).await;
+    assert!(grows(&mut cluster).await, "their records are ahead of every certificate");
 }
 
 #[tokio::test(start_paused = true)]
