@@ -103,6 +103,12 @@ class VectorTest(unittest.TestCase):
             with mock.patch("urllib.request.urlopen", side_effect=failure):
                 self.assertIsNone(client.request("http://node.invalid/v1/status"))
 
+    def test_so_it_is_behind_a_gateway_that_speaks_json(self) -> None:
+        for body in (b'{"message": "no upstream"}', b'{"code": 502}', b"[]"):
+            proxied = HTTPError("", 502, "", Message(), io.BytesIO(body))
+            with mock.patch("urllib.request.urlopen", side_effect=proxied):
+                self.assertIsNone(client.request("http://node.invalid/v1/status"))
+
     def test_a_proxys_refusal_is_named(self) -> None:
         refusal = HTTPError("", 401, "Unauthorized", Message(), io.BytesIO(b"<html>"))
         with (
