@@ -40,3 +40,20 @@ The first row matches the one slash in 95 natural runs that was seen earlier.
 
 Planted readings got through about once in 1,000 there, as checkers' approvals. Nearly all came from lanes that were sure of themselves, and so needed a margin of only 6, before any honest voice was logged. Natural wild readings hardly ever come from such lanes.
 What is left is the order in which liars alone have a margin of 14, which `known_issue_no_order_lets_forgers_be_an_outliers_only_company` shows.
+
+## Disputes taught forged lengths
+
+I took the planted readings to show that a slash would now take thousands of runs. In 882 new seeds of the forging attack two runs had one: 8400525 and 8400529. Planting single readings had missed errors that hundreds of lanes share.
+
+**Cause.** A dispute's length is the median of all its reports, of which liars can be half. The check for two camps looked only at the sample.
+In one run the network's first lesson was 0.65 of the true time, so the honest became each other's company near 0.5. In the other, two lessons of 1.25 raised the honest median away from an early approval.
+
+**Fix.** In a large network a dispute teaches only if all its approvals are one camp. Neither seed then has a slash. **Test.** `a_dispute_whose_reports_fall_into_camps_teaches_nothing`.
+
+| Lane | Runs | With a slash | Approvals of accepted blocks beyond the factor, and at risk |
+|---|---|---|---|
+| Witnesses lean | 882 | 2 | Up to 14 |
+| Such disputes teach nothing | 469 | 1 | 0 |
+
+**It is not closed.** Seed 8410062 slashes an approval of 374 ms, on a block of 770 ms in slot 0. That is not traced. These counts cannot show that the rate fell, and a `slash_factor` of 2.5 was not measured on this lane.
+All three slashes were within 3% of the bound, so a factor of 2.2 might do if lanes still aimed at 2. It would cost less than 2.5, and is the next thing to measure.

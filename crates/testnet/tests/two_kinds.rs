@@ -41,3 +41,14 @@ fn they_cost_no_stake_no_good_block_and_no_minute() {
         }
     }
 }
+
+/// Three would vouch and three refuse, and two liars could fill either camp.
+#[test]
+#[should_panic(expected = "good blocks were rejected")]
+fn known_issue_nor_does_an_even_split_of_six_cost_a_good_block() {
+    for seed in 1..=12 {
+        let summary = summary(seed, [7, 1, 3], 3.2);
+        assert_eq!(summary.honest_slashed, 0, "{summary}");
+        assert!(summary.whole.good_rejected == 0, "good blocks were rejected\n{summary}");
+    }
+}
