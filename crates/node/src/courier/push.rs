@@ -5,7 +5,7 @@
 //! They prove themselves, and nothing answers them, so no address is taken on anyone's word.
 
 use super::{Caller, Content, Courier, ENVELOPE_BYTES, Part, Partial, Token, encoded, parts_of};
-use crate::timers::{SECOND, TICK};
+use crate::timers::{FORGER_IGNORED_FOR, SECOND, TICK};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Digest, Handover, ValidatorId};
 use rand::seq::IteratorRandom;
@@ -36,6 +36,8 @@ pub struct Pushing {
     passes: VecDeque<Pass>,
     pushed: Option<Instant>,
     vain_checks: VecDeque<Instant>,
+    /// When it last reported a pushed handover of a lost history, which keeps coming.
+    rival_reported: Option<Instant>,
 }
 
 fn passes_up_to(era: u64) -> VecDeque<Pass> {
@@ -145,7 +147,8 @@ impl Courier {
             return true;
         }
         self.pushing.vain_checks.push_back(now);
-        if is_true {
+        if is_true && self.pushing.rival_reported.is_none_or(|at| now - at >= FORGER_IGNORED_FOR) {
+            self.pushing.rival_reported = Some(now);
             self.rival = Some((peer, head.clone()));
         }
         false

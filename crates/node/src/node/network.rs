@@ -100,7 +100,8 @@ impl Network {
         self.link.tick(now, self.socket.as_mut());
         self.call_strangers(standing, now);
         let (link, is_stranded) = (&self.link, standing != Standing::Current);
-        let may_be_behind = |peer| is_stranded || link.is_lost(peer);
+        let may_be_behind =
+            |peer| (is_stranded || link.is_lost(peer)) && !link.shares_era(peer, now);
         self.courier.push(may_be_behind, is_stranded, now, self.socket.as_mut());
     }
 

@@ -211,6 +211,21 @@ fn pushes_reach_a_node_in_any_era_through_loss_and_draw_no_answer() {
 }
 
 #[test]
+fn a_pushed_handover_of_a_lost_history_is_reported_once_a_minute() {
+    let (lost, now) = (succession(1, 1), Instant::now());
+    let (view, header) = (lost.last().unwrap().view + 1, Digest::default());
+    let (pushed, kind) = (pushes(lost, 1, now).remove(0), VoteKind::Notarize);
+    let mut trusted = courier(Caller::Seat(1), succession(0, 0), now);
+    trusted.newest =
+        Some(lattice_ordering::Ballot { protocol: 4, kind, view, parent_view: 0, header });
+    let is_reported = |second: &u32| {
+        answers(&mut trusted, &pushed, now + SECOND * *second);
+        trusted.rival.take().is_some()
+    };
+    assert_eq!(Vec::from_iter((0..100).filter(is_reported)), [0, 60]);
+}
+
+#[test]
 fn a_node_that_has_never_moved_pushes_nothing() {
     let (mut sent, now) = (Sent::default(), Instant::now());
     courier(Caller::Seat(0), succession(3, 1), now).push(|_| true, true, now, &mut sent);

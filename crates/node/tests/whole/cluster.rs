@@ -25,6 +25,7 @@ type Wires = Arc<Mutex<HashMap<String, mpsc::UnboundedSender<Vec<u8>>>>>;
 
 struct Wired {
     wires: Wires,
+    letters_to: Arc<Mutex<[usize; 4]>>,
     incoming: mpsc::UnboundedReceiver<Vec<u8>>,
     addresses: [String; 4],
 }
@@ -42,7 +43,9 @@ impl Socket for Wired {
         self.addresses[usize::from(peer)] = address.into();
     }
 
-    fn send_to(&mut self, _: ValidatorId, address: &str, datagrams: &[u8]) {
+    fn send_to(&mut self, to: ValidatorId, address: &str, datagrams: &[u8]) {
+        self.letters_to.lock().unwrap()[usize::from(to)] +=
+            usize::from(datagrams[..2] == [0xff; 2]);
         if let Some(wire) = self.wires.lock().unwrap().get(address) {
             datagrams.chunks(DATAGRAM_BYTES).for_each(|datagram| _ = wire.send(datagram.to_vec()));
         }
@@ -83,6 +86,8 @@ pub struct Machine {
 pub struct Cluster {
     pub committee: Arc<Committee>,
     pub machines: [Machine; 4],
+    /// The courier's datagrams, by the seat that they were for.
+    pub letters_to: Arc<Mutex<[usize; 4]>>,
     wires: Wires,
     starts: u8,
     slot: u32,
@@ -100,8 +105,9 @@ impl Cluster {
     pub fn started(shards: u16) -> Self {
         let rules = Rules { validators: 4, shards, backers: 1, checkers: 1, ..Rules::default() };
         let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
-        let (machines, wires) = <_>::default();
-        let mut cluster = Self { committee: committee.into(), machines, wires, starts: 0, slot: 0 };
+        let (machines, wires, letters_to) = <_>::default();
+        let mut cluster =
+            Self { committee: committee.into(), machines, letters_to, wires, starts: 0, slot: 0 };
         (0..4).for_each(|node| cluster.start(node, None));
         cluster
     }
@@ -111,7 +117,12 @@ impl Cluster {
         let addresses = [0, 1, 2, 3].map(first_address);
         let own = self.machines[node].address.as_ref().unwrap_or(&addresses[node]);
         self.wires.lock().unwrap().insert(own.clone(), wire);
-        Wired { wires: self.wires.clone(), incoming, addresses }
+        Wired {
+            wires: self.wires.clone(),
+            letters_to: self.letters_to.clone(),
+            incoming,
+            addresses,
+        }
     }
 
     /// Why a newcomer with these files gives up its search for seat 3.

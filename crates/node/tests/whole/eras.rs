@@ -315,6 +315,20 @@ async fn a_node_that_missed_moves_and_rotations_learns_them_from_those_that_move
     cluster.assert_grows(&[0, 1, 3]).await;
 }
 
+/// On a thin line such pushes would crowd out the votes that end the standstill.
+#[tokio::test(start_paused = true)]
+async fn a_move_is_not_pushed_to_a_node_that_is_heard_in_the_same_era() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    cluster.move_to(&[0], "new").await;
+    [2, 3].into_iter().for_each(|node| cluster.kill(node));
+    pass(10).await;
+    *cluster.letters_to.lock().unwrap() = [0; 4];
+    pass(30).await;
+    let letters = *cluster.letters_to.lock().unwrap();
+    assert!(letters[1] < 30 && letters[2] > 30, "{letters:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_that_knows_no_address_in_use_catches_up_though_the_log_goes_on_without_it() {
     let mut cluster = Cluster::started(2);

@@ -26,7 +26,7 @@ pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION};
 pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 
-use crate::timers::{REFUSALS_APART, SHUNNED_FOR};
+use crate::timers::{FRESH_FOR, REFUSALS_APART, SHUNNED_FOR};
 use admission::{Admission, Age};
 use allowance::{ECHO_ALLOWANCE, Meter, may_detour};
 use bytes::Bytes;
@@ -75,6 +75,8 @@ struct Peer {
     carried: Meter,
     /// When it last seemed to get no full datagrams directly.
     narrow_since: Option<Instant>,
+    /// When a datagram of its last opened under this era's keys.
+    opened: Option<Instant>,
     shunned_until: Option<Instant>,
 }
 
@@ -136,7 +138,7 @@ impl Link {
         let members =
             self.committee.genesis().validators.iter().zip(&committee.genesis().validators);
         for (peer, (old, new)) in self.peers.iter_mut().zip(members) {
-            peer.keys = None;
+            (peer.keys, peer.opened) = (None, None);
             peer.shunned_until.take_if(|_| old.identity != new.identity);
         }
         self.whereabouts.enter(&self.committee, &committee);
@@ -152,6 +154,11 @@ impl Link {
     pub fn traffic(&self) -> Traffic {
         let (peers_silent, peers_detoured) = self.routes.census();
         Traffic { peers_silent, peers_detoured, ..self.traffic }
+    }
+
+    /// Whether it has lately shown that it is in this node's era.
+    pub fn shares_era(&self, peer: ValidatorId, now: Instant) -> bool {
+        self.peers[usize::from(peer)].opened.is_some_and(|at| now - at < FRESH_FOR)
     }
 
     /// Whether it answers neither directly nor through others.
@@ -228,6 +235,7 @@ impl Link {
             self.traffic.datagrams_dropped += 1;
             return None;
         };
+        self.peers[usize::from(peer)].opened = Some(now);
         match content {
             Content::Delivery { body: Body::Fragment(place, payload), .. } => {
                 return Some((peer, self.reassembly.add(peer, place, payload, now)?));
