@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (3, "32c5032b40135c6091d874f3919504f8664478d2404f696cc4bae65595a1ec7b"),
+        (3, "da075ac192feea5316662288d0ae079cb22498c8109895529b50ea1156eb5494"),
         "once a version is released, another digest needs another version"
     );
 }

@@ -210,6 +210,23 @@ async fn resets_begin_no_new_history_under_the_old_genesis() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn nor_do_wiped_nodes_beside_one_that_was_reset() {
+    for resets in [1, 2] {
+        let mut cluster = Cluster::started(2);
+        cluster.produce(3).await;
+        (0..4).for_each(|node| cluster.kill(node));
+        (0..resets).for_each(|node| cluster.reset(node));
+        for wiped in resets..4 {
+            cluster.machines[wiped] = Machine::default();
+            cluster.machines[wiped].newcomer = Some(Secret::test_validator(0, wiped as u16));
+        }
+        (0..4).for_each(|node| cluster.start(node, None));
+        pass(30).await;
+        assert_eq!(cluster.height(3), 0, "the log began again beside {resets} resets");
+    }
+}
+
 /// Both jump from the same view, so the first is still ahead.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the first trusted history halted the second")]

@@ -46,12 +46,14 @@ pub enum Standing {
     Intact,
     /// It has joined and run ever since, so no disk can have been swapped under it. Or it is trusted.
     Sure,
+    /// Doubtful too, since it was reset. That shows that the network is not new.
+    Emptied,
 }
 
 impl Standing {
     fn is_believed(self, ours: Progress) -> bool {
         match self {
-            Self::Doubtful | Self::Own => false,
+            Self::Doubtful | Self::Emptied | Self::Own => false,
             Self::First => ours.notarized == 0,
             Self::Intact | Self::Sure => true,
         }
@@ -142,6 +144,7 @@ impl Rejoin {
             Claim::Own if has_heard_enough => own,
             Claim::Inherited if self.has_heard_all(rules) => own,
             Claim::First => Standing::First,
+            Claim::Emptied => Standing::Emptied,
             _ => Standing::Doubtful,
         }
     }
@@ -183,7 +186,8 @@ impl Rejoin {
         let Answers { all, intact } = self.count(own, outlook)?;
         let Self::Asking { answers, forgotten } = self else { return None };
         // Nothing tells a new network from one that has lost every trace of its log.
-        let may_be_new = !matches!(claim, Claim::Emptied | Claim::Trusted);
+        let may_be_new = !matches!(claim, Claim::Emptied | Claim::Trusted)
+            && answers.values().all(|answer| *answer != Standing::Emptied);
         let is_new = may_be_new && all == usize::from(rules.validators) && ours.notarized == 0;
         if !is_new && (all < rules.quorum() || intact < Answers::intact_needed(rules)) {
             return None;
@@ -192,7 +196,7 @@ impl Rejoin {
             Claim::Own | Claim::Trusted => true,
             Claim::First => ours.notarized == 0,
             Claim::Inherited | Claim::Lost | Claim::RolledBack | Claim::Emptied => {
-                own != Standing::Doubtful
+                !matches!(own, Standing::Doubtful | Standing::Emptied)
             }
         };
         if is_new || knows_its_votes || forgotten.is_some() {
