@@ -46,3 +46,5 @@ The first two need the lane to be busy for nearly the whole minute whatever the 
 **Seed 214 passed before these mends,** at 54 s. Its nodes are cut again and again, and a simulated producer stops once a block of its own has been out of the log for a minute. Now that the brief spells of a quorum log blocks, producers go on, and the backlog is 52 s of the slow lane's time where it was 44.
 On four draws it takes 62 to 65 s with the mends, 47 to 67 s without any, and 46 to 62 s without the early giving up alone.
 Undoing that last mend made 214 pass, but 10000119 was late again and seed 10000112 tripped an assertion of the simulation's own, on which machines are steady after the healing. I did not trace that, and kept the mend.
+
+Seed 10000119 kept its minute by 0.3 s for a while. A later change to pushed moves gave it another trace, and 62 s, so it is among the known late seeds as it was before.

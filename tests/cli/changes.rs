@@ -190,6 +190,16 @@ fn a_rotation_whose_key_another_motion_has_copied_goes_on_with_a_fresh_one() {
 }
 
 #[test]
+#[should_panic(expected = "a new genesis would seat the retired key")]
+fn known_issue_a_rotation_renews_the_public_key_file() {
+    let folder = Folder::new();
+    follow_the_manual(&folder, "lattice rotate --key alice/alice.key");
+    let key = secret(&folder, "alice/alice.key").signing_key().to_string();
+    let public = std::fs::read_to_string(folder.path("alice/alice.pub")).unwrap();
+    assert!(public.contains(&key), "a new genesis would seat the retired key");
+}
+
+#[test]
 fn mistaken_motions_are_refused_with_their_cause() {
     let cases = [
         ("propose $a --seat 4=erin.pub", "there is no validator 4"),

@@ -144,6 +144,10 @@ impl Cluster {
     ) -> JoinHandle<Option<ValidatorId>> {
         let (newcomer, address) = (Some(secret.clone()), Some(address.into()));
         self.machines[node] = Machine { newcomer, address, ..Machine::default() };
+        self.seek_on_its_disk(node, secret)
+    }
+
+    pub fn seek_on_its_disk(&self, node: usize, secret: Secret) -> JoinHandle<Option<ValidatorId>> {
         let (mut socket, disk) = (self.plug_in(node), self.machines[node].disk.clone());
         let (genesis, signing) = (self.committee.clone(), self.machines[node].signing.clone());
         tokio::spawn(async move {

@@ -628,3 +628,27 @@ async fn a_node_that_rejoins_as_an_era_ends_is_in_doubt_about_the_next() {
     cluster.assert_grows(&[0, 1, 2, 3]).await;
     assert!(cluster.served(0).starts_with(&served));
 }
+
+/// Each handover has a sound copy on a node that is up. But one that seeks its seat serves none.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the nodes did not mend each other")]
+async fn known_issue_a_node_that_lost_the_handover_of_its_key_serves_the_earlier_ones() {
+    let mut cluster = Cluster::with_spare_keys(|| None);
+    cluster.produce(6).await;
+    for validator in [3, 1] {
+        let identity = newcomer(validator).identity();
+        cluster.propose(validator, vec![Change::Keys { validator, identity }]).await;
+        cluster.await_changes().await;
+    }
+    assert!((0..4).all(|node| cluster.era(node) == 2));
+    (0..4).for_each(|node| cluster.kill(node));
+    for node in 0..3 {
+        let disk = &cluster.machines[node].disk;
+        let offset = if node == 1 { disk.len(DataFile::Handovers).unwrap() - 40 } else { 40 };
+        disk.write_at(DataFile::Handovers, offset, b"rot").unwrap();
+    }
+    [0, 2].into_iter().for_each(|node| cluster.start(node, None));
+    let seeking = cluster.seek_on_its_disk(1, newcomer(1));
+    pass(60).await;
+    assert!(seeking.is_finished() && cluster.era(0) == 2, "the nodes did not mend each other");
+}
