@@ -25,6 +25,5 @@ the folder is, and it is taken for the node's own.
 
 **Cost.** A start reads the journals twice. A reset after rotations needs one more flag, and a folder restored with neither `lock` nor a journal is refused.
 
-**Still open.** A second tester (a model that wrote none of the code) found that any empty file named `lock` passes for a node's mark, so `reset` then deletes a user's `tree`.
-That mark is what lets a node repair a folder whose journals are both spoilt. A magic number in `lock` would do for new folders, and released ones would need a journal's. Not tried.
-Test: `known_issue_an_empty_lock_file_does_not_make_a_folder_a_node_s`.
+**Left at first.** A second tester (a model that wrote none of the code) found that any empty file named `lock` passes for a node's mark, so `reset` then deletes a user's `tree`.
+That mark is what lets a node repair a folder whose journals are both spoilt. A magic number in `lock` would do for new folders, and released ones would need a journal's. It was [mended later](empty-lock-file.md).

@@ -1,6 +1,7 @@
 # Copied keys, and keys chosen before an upgrade
 
-Two faults had only been argued, in [seats](seats.md) and [ground keys](ground-keys.md). Both now have a test that is expected to fail, in `crates/ledger/tests/ledger/new_keys.rs`. Neither is mended, since each needs a new protocol.
+Two faults had only been argued, in [seats](seats.md) and [ground keys](ground-keys.md). Their tests are in `crates/ledger/tests/ledger/new_keys.rs`. A full fix of each needs a new protocol.
+Protocol 4 has since mended the second, by the upgrade that ends the era. For the first, see [copied keys](copied-keys.md).
 
 ## A leader spoils a rotation
 

@@ -1,6 +1,6 @@
-# Two small faults of commands that are open
+# Two small faults of commands
 
-**Found by** a tester (a model that wrote none of the code), 2 of 2 times each. Neither has a fix or a test.
+**Found by** a tester (a model that wrote none of the code), 2 of 2 times each. Both have since been mended: see [the first](submit-after-a-move.md) and [the second](explain-on-a-leaver.md).
 
 | Steps | Effect | Cause |
 |---|---|---|

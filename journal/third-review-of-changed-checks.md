@@ -70,4 +70,4 @@ Of what the second review left undone, the judge no longer rests on `is_ready`, 
 
 ## What followed
 
-Each change that this page asks for was then made. The reviewer has not seen them.
+Each change that this page asks for was then made. [Another reviewer](fourth-review-of-changed-checks.md) has checked them.
