@@ -5,6 +5,7 @@ mod motion_file;
 mod network;
 pub mod pending;
 pub mod propose;
+mod public_file;
 pub mod relocate;
 pub mod rotate;
 pub mod send;

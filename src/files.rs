@@ -9,6 +9,7 @@ use std::{
     os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
     path::Path,
 };
+use tempfile::NamedTempFile;
 
 pub const STANDARD_INPUT: &str = "-";
 
@@ -83,19 +84,39 @@ pub fn create_json_for(
     value: &impl Serialize,
 ) -> anyhow::Result<()> {
     let create = || -> io::Result<()> {
-        let open =
-            |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
-        let mut draft = tempfile::Builder::new().make_in(folder_of(path), open)?;
-        if let Some(model) = model {
-            // Only root can give a file to any group, and a group without rights does not matter.
-            let group = (model.mode() & 0o070 != 0).then(|| model.gid());
-            fchown(&draft, Some(model.uid()), group)?;
-            draft.as_file().set_permissions(model.permissions())?;
-        }
-        writeln!(draft, "{}", serde_json::to_string_pretty(value)?)?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(path)?;
+        draft_json(model, path, mode, value)?.persist_noclobber(path)?;
         sync_folder(path)
     };
     create().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Gives a public file new contents, all at once. It keeps its mode, and its owner if it may.
+pub fn replace_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let replace = || -> io::Result<()> {
+        let (path, model) = (path.canonicalize()?, path.metadata()?);
+        let draft = |owner| draft_json(owner, &path, model.mode(), value);
+        draft(Some(&model)).or_else(|_| draft(None))?.persist(&path)?;
+        sync_folder(&path)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A durable file beside `path`, which is deleted unless it is given a name.
+fn draft_json(
+    model: Option<&Metadata>,
+    path: &Path,
+    mode: u32,
+    value: &impl Serialize,
+) -> io::Result<NamedTempFile> {
+    let open = |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
+    let mut draft = tempfile::Builder::new().make_in(folder_of(path), open)?;
+    if let Some(model) = model {
+        // Only root can give a file to any group, and a group without rights does not matter.
+        let group = (model.mode() & 0o070 != 0).then(|| model.gid());
+        fchown(&draft, Some(model.uid()), group)?;
+        draft.as_file().set_permissions(model.permissions())?;
+    }
+    writeln!(draft, "{}", serde_json::to_string_pretty(value)?)?;
+    draft.as_file().sync_all()?;
+    Ok(draft)
 }

@@ -15,7 +15,7 @@ struct SecretFile {
     secret: HexBytes<32>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicFile {
     version: u16,

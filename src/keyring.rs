@@ -36,6 +36,11 @@ impl KeyFiles {
         self.target().with_added_extension(NEXT)
     }
 
+    /// Where `keygen` would have put the public file, under either of a linked key's names.
+    pub fn public_files(&self) -> BTreeSet<PathBuf> {
+        [self.target(), self.0.clone()].map(|key| key.with_extension("pub")).into()
+    }
+
     /// The files named `KEY.` and then `start`. Release 0.2.0 put them, and the staged key, beside a link.
     fn neighbours(&self, start: &str) -> Vec<PathBuf> {
         let mut found = Vec::new();

@@ -1,4 +1,7 @@
-use super::network::{Access, Network, Operator, subjects_of};
+use super::{
+    network::{Access, Network, Operator, subjects_of},
+    public_file,
+};
 use crate::{
     key_files::{PublicFile, parse_reachable},
     keyring::KeyFiles,
@@ -152,12 +155,17 @@ impl Wishes {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    KeyFiles::beside(&args.key).secrets()?;
+    let keys = KeyFiles::beside(&args.key);
+    keys.secrets()?;
     let shown = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
         let changes = args.wishes.changes(&network.pending.coming_rules)?;
         args.check(network, &operator, &changes)?;
         let motion = network.propose(&operator, changes).await?;
+        // One that only moves its author passes at once.
+        if network.motion(&motion.id()).is_ok_and(|entry| entry.has_passed()) {
+            public_file::renew(&keys, &operator, &network.succession, &motion.changes);
+        }
         Ok(network.show(&motion))
     })?;
     args.output.print(&shown)?;

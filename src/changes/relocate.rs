@@ -1,6 +1,9 @@
-use super::network::{Access, Operator};
+use super::{
+    network::{Access, Operator},
+    public_file,
+};
 use crate::{key_files::parse_reachable, keyring::KeyFiles, output::Output};
-use anyhow::ensure;
+use anyhow::bail;
 use lattice_protocol::Change;
 use std::{path::PathBuf, process::ExitCode};
 
@@ -10,7 +13,8 @@ Examples:
   lattice move 192.0.2.9:7600 --key alice.key
 
 It returns once the move has its height, which is under a minute away. From then the node may listen at
-the new address. The others keep to the old one until it answers there, so a wrong one does no harm.")]
+the new address. The others keep to the old one until it answers there, so a wrong one does no harm.
+alice.pub gets the new address too.")]
 pub struct Args {
     /// Where other validators are to reach this one over UDP
     #[arg(value_name = "HOST:PORT", value_parser = parse_reachable)]
@@ -25,7 +29,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    KeyFiles::beside(&args.key).secrets()?;
+    let keys = KeyFiles::beside(&args.key);
+    keys.secrets()?;
     let shown = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
         let (validator, address) = (operator.validator, args.address);
@@ -34,10 +39,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             .coming_changes()
             .filter_map(Change::new_address)
             .any(|(seat, _)| seat == validator);
-        ensure!(is_moving || *present != address, "validator {validator} is at {address} already");
-        let changes = vec![Change::Address { validator, address }];
+        let changes = vec![Change::Address { validator, address: address.clone() }];
+        if !is_moving && *present == address {
+            // An earlier run may have been interrupted, or others may have moved it.
+            public_file::renew(&keys, &operator, &network.succession, &changes);
+            bail!("validator {validator} is at {address} already");
+        }
         network.check_addresses(&changes)?;
         let motion = network.propose(&operator, changes).await?;
+        public_file::renew(&keys, &operator, &network.succession, &motion.changes);
         Ok(network.show(&motion))
     })?;
     args.output.print(&shown)?;

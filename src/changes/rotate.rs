@@ -1,4 +1,7 @@
-use super::network::{Access, Network, Operator};
+use super::{
+    network::{Access, Network, Operator},
+    public_file,
+};
 use crate::{keyring::KeyFiles, output::Output};
 use anyhow::Context;
 use lattice_api::wire::Holder;
@@ -14,8 +17,8 @@ Examples:
 
 Run it on the node's machine, on the node's own key file. It writes the new key to alice.key.next,
 where the running node finds it, and waits for the change, which takes under a minute. Then
-alice.key holds the new key, and alice.key.retired-… the old. If it is interrupted, run it again.
-If alice.key is a symbolic link, these files are where it points.")]
+alice.key and alice.pub hold the new key, and alice.key.retired-… the old. If it is interrupted, run
+it again. If alice.key is a symbolic link, these files are where it points.")]
 pub struct Args {
     /// The validator's secret key file
     #[arg(long, value_name = "FILE")]
@@ -46,6 +49,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let operator = Operator::find(&args.key, &network.succession)?;
         let new = log_new_key(network, &operator, &keys).await?;
         let holder = await_key(network, &operator, &new).await?;
+        // Before the key takes its name, after which a second run would make another.
+        let made = Change::Keys { validator: operator.validator, identity: new.identity() };
+        public_file::renew(&keys, &operator, &network.succession, &[made]);
         Ok((operator.validator, holder, keys.other_networks(network.succession.first().id())))
     })?;
     let retired_file = keys.promote()?;

@@ -189,14 +189,48 @@ fn a_rotation_whose_key_another_motion_has_copied_goes_on_with_a_fresh_one() {
     assert!(printed.contains(&format!("Validator 0 has the key {}", key("alice/alice.key"))));
 }
 
+/// Bob's key and its public file are links, Carol's public file is someone else's, and Dave's
+/// rotation is killed once its key is in force.
 #[test]
-#[should_panic(expected = "a new genesis would seat the retired key")]
-fn known_issue_a_rotation_renews_the_public_key_file() {
+fn rotations_and_moves_renew_the_public_key_file() {
     let folder = Folder::new();
-    follow_the_manual(&folder, "lattice rotate --key alice/alice.key");
-    let key = secret(&folder, "alice/alice.key").signing_key().to_string();
-    let public = std::fs::read_to_string(folder.path("alice/alice.pub")).unwrap();
-    assert!(public.contains(&key), "a new genesis would seat the retired key");
+    let steps = r#"
+        mkdir vault shared
+        cp bob/bob.pub vault/kept.pub
+        mv bob/bob.key vault/kept.key
+        mv bob/bob.pub shared/
+        ln -s ../vault/kept.key bob/bob.key
+        ln -s ../shared/bob.pub bob/bob.pub
+        chmod 640 alice/alice.pub
+        cp producer/shard0.pub carol/carol.pub
+        lattice rotate --key dave/dave.key 2> rotating &
+        until grep -q passed rotating; do kill -0 $!; sleep 0.1; done
+        kill -KILL $!
+        rotations=
+        for name in alice bob carol; do
+            lattice rotate --key $name/$name.key &
+            rotations="$rotations $!"
+        done
+        for rotation in $rotations; do wait $rotation; done
+        lattice rotate --key dave/dave.key
+        lattice move 127.0.0.1:7610 --key alice/alice.key
+        lattice propose --address 1=127.0.0.1:7611 --key bob/bob.key
+        lattice move 127.0.0.1:7612 --key carol/carol.key
+        lattice propose --address 3=127.0.0.1:7613 --rule floor=50ms --key dave/dave.key
+        cmp producer/shard0.pub carol/carol.pub
+        [ -L bob/bob.pub ]
+        [ $(stat -c %a alice/alice.pub) = 640 ]"#;
+    follow_the_manual(&folder, steps);
+    for (key, public, port) in [
+        ("alice/alice.key", "alice/alice.pub", "10"),
+        ("bob/bob.key", "shared/bob.pub", "11"),
+        ("bob/bob.key", "vault/kept.pub", "11"),
+        ("dave/dave.key", "dave/dave.pub", "03"),
+    ] {
+        let (file, identity) = (json(&folder, public), secret(&folder, key).identity());
+        assert_eq!(file["identity"], serde_json::to_value(identity).unwrap(), "{public}");
+        assert!(file["address"].as_str().unwrap().ends_with(port), "{public}: {file}");
+    }
 }
 
 #[test]
