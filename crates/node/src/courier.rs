@@ -42,6 +42,9 @@ pub enum Caller {
     Seat(ValidatorId),
     /// The signing key of one that has yet to learn its seat.
     Key(HexBytes<32>),
+    /// The same, with the seat that its own files name. Peers that lack the key's handover know it
+    /// by that, and may need the earlier ones that it has.
+    Recalling(HexBytes<32>, ValidatorId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -345,6 +348,7 @@ impl Courier {
         let peer = match letter.from {
             Caller::Seat(seat) => seat.into(),
             Caller::Key(key) => self.holder_of(&key)?,
+            Caller::Recalling(key, seat) => self.holder_of(&key).unwrap_or(seat.into()),
         };
         let has_sealed = |peer: &Peer| *seal == self.seal(&self.token_for(peer), bytes);
         let peer = self.leavers(peer.seat).find(has_sealed).unwrap_or(peer);

@@ -48,8 +48,9 @@ pub fn stored_succession(
 }
 
 /// Asks the validators for handovers until one gives `secret` a seat, and keeps them in the data
-/// folder for [`crate::start`]. Validators answer only at the address of that seat, once
-/// it is the key's or awaits only its arrival. It returns at once if the genesis or the folder has the key.
+/// folder for [`crate::start`]. Validators answer only at the address of that seat, once it is the
+/// key's or awaits only its arrival. Meanwhile it serves the handovers that it has. It returns at
+/// once if the genesis or the folder has the key.
 pub async fn find_seat(
     genesis: &Arc<Committee>,
     secret: &Secret,
@@ -60,7 +61,10 @@ pub async fn find_seat(
     let (succession, key) = (stored_succession(genesis, disk.clone())?, secret.signing_key());
     // No one else can work this out, and a simulation repeats.
     let seed = secret.beacon(genesis.id(), 0).seed().0;
-    let mut courier = Courier::new(Caller::Key(key), succession, seed, Instant::now());
+    let recalled = || recalled_seat(genesis.id(), &*disk, &signing);
+    let seat = succession.seat_of(&key).is_none().then(recalled).flatten();
+    let caller = seat.map_or(Caller::Key(key), |seat| Caller::Recalling(key, seat));
+    let mut courier = Courier::new(caller, succession, seed, Instant::now());
     let record_seed = Digest::of(&[&seed, &signing.id()]);
     let mut newcomer = Newcomer::new(secret, *genesis.id(), genesis.rules(), record_seed);
     let mut next_call = Instant::now();
@@ -81,6 +85,7 @@ pub async fn find_seat(
         if now >= next_call {
             next_call = now + TICK;
             courier.call_anyone(now, socket);
+            courier.push(|_| true, false, now, socket);
             newcomer.call_next(&courier, socket);
         }
         let mut datagrams = Vec::new();
@@ -93,6 +98,22 @@ pub async fn find_seat(
             newcomer.receive(datagram, &mut courier, Instant::now(), socket);
         }
     }
+}
+
+/// Whose these files are, which a newcomer's need not be. Their faults are reported later.
+fn recalled_seat(
+    network: &Digest,
+    disk: &dyn Disk,
+    signing: &Arc<dyn SigningDisk>,
+) -> Option<ValidatorId> {
+    let journal = Journaled::read(disk, network).ok().flatten();
+    let signer = || match SigningStore::open(signing.clone(), network, NO_SEAT) {
+        Err(StoreError::OtherSigner { network: its, validator }) if its == *network => {
+            Some(validator)
+        }
+        _ => None,
+    };
+    journal.map(|journal| journal.validator).or_else(signer)
 }
 
 /// The arrival puts the seat's holder out, so whatever would keep this node from starting must show first.

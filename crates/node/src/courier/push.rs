@@ -56,7 +56,7 @@ impl Courier {
         now: Instant,
         socket: &mut dyn Socket,
     ) {
-        let Caller::Seat(me) = self.me else { return };
+        let (Caller::Seat(me) | Caller::Recalling(_, me)) = self.me else { return };
         self.moves.read_on(&self.succession);
         let moved_in = self.moves.last_of(me);
         if self.pushing.moved_in != moved_in {

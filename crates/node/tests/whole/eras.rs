@@ -629,17 +629,17 @@ async fn a_node_that_rejoins_as_an_era_ends_is_in_doubt_about_the_next() {
     assert!(cluster.served(0).starts_with(&served));
 }
 
-/// Each handover has a sound copy on a node that is up. But one that seeks its seat serves none.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the nodes did not mend each other")]
-async fn known_issue_a_node_that_lost_the_handover_of_its_key_serves_the_earlier_ones() {
+/// All four are down. The first handover has `first` and the second gives seats 0 and 1 new keys.
+async fn stopped_after_two_handovers(first: Change) -> Cluster {
     let mut cluster = Cluster::with_spare_keys(|| None);
     cluster.produce(6).await;
-    for validator in [3, 1] {
+    cluster.propose(first.validator().unwrap(), vec![first]).await;
+    cluster.await_changes().await;
+    for validator in [0, 1] {
         let identity = newcomer(validator).identity();
         cluster.propose(validator, vec![Change::Keys { validator, identity }]).await;
-        cluster.await_changes().await;
     }
+    cluster.await_changes().await;
     assert!((0..4).all(|node| cluster.era(node) == 2));
     (0..4).for_each(|node| cluster.kill(node));
     for node in 0..3 {
@@ -647,8 +647,43 @@ async fn known_issue_a_node_that_lost_the_handover_of_its_key_serves_the_earlier
         let offset = if node == 1 { disk.len(DataFile::Handovers).unwrap() - 40 } else { 40 };
         disk.write_at(DataFile::Handovers, offset, b"rot").unwrap();
     }
+    cluster
+}
+
+fn rotation_of_three() -> Change {
+    Change::Keys { validator: 3, identity: newcomer(3).identity() }
+}
+
+/// Node 1 alone has the first handover, and the others alone have the second.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lost_the_handover_of_its_key_serves_the_earlier_ones() {
+    for has_journal in [true, false] {
+        let mut cluster = stopped_after_two_handovers(rotation_of_three()).await;
+        for journal in [DataFile::JournalEven, DataFile::JournalOdd].iter().filter(|_| !has_journal)
+        {
+            cluster.machines[1].disk.set_len(*journal, 0).unwrap();
+        }
+        [0, 2].into_iter().for_each(|node| cluster.start(node, None));
+        let seeking = cluster.seek_on_its_disk(1, newcomer(1));
+        pass(60).await;
+        assert!(seeking.is_finished() && cluster.era(0) == 2, "the nodes did not mend each other");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_to_another_that_has_lost_its_own() {
+    let mut cluster = stopped_after_two_handovers(rotation_of_three()).await;
+    let [first, second] = [0, 1].map(|seat| cluster.seek_on_its_disk(seat.into(), newcomer(seat)));
+    assert_eq!(soon(first).await.unwrap(), Some(0));
+    cluster.start(0, None);
+    assert_eq!(soon(second).await.unwrap(), Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_to_those_who_have_forgotten_its_move() {
+    let moved = Change::Address { validator: 1, address: "moved:1".into() };
+    let mut cluster = stopped_after_two_handovers(moved).await;
+    cluster.machines[1].address = Some("moved:1".into());
     [0, 2].into_iter().for_each(|node| cluster.start(node, None));
-    let seeking = cluster.seek_on_its_disk(1, newcomer(1));
-    pass(60).await;
-    assert!(seeking.is_finished() && cluster.era(0) == 2, "the nodes did not mend each other");
+    assert_eq!(soon(cluster.seek_on_its_disk(1, newcomer(1))).await.unwrap(), Some(1));
 }
