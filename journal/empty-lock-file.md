@@ -20,4 +20,4 @@ A node leaves an empty file named `lattice-data`, and that is the second proof. 
 
 ## Cost
 
-A folder of an earlier release that loses both journals before its first start on this one is refused as foreign. Deleting it mends that.
+A folder of an earlier release that loses both journals before its first start on this one was refused as foreign. That is [mended](released-folder-without-journals.md) for all but 0.1.0.

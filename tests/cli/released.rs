@@ -279,6 +279,24 @@ async fn a_journal_with_heights_of_both_releases_is_replayed() {
     network.assert_stakes([WHOLE, WHOLE, WHOLE, WHOLE / 10 * 9]).await;
 }
 
+/// Earlier releases left no label, so the index alone shows that the folder is a node's.
+#[tokio::test]
+async fn a_released_folder_that_has_lost_both_journals_catches_up() {
+    for archive in ["0.2.0-killed-early.tar.gz", "0.1.0-then-0.2.0.tar.gz"] {
+        let folder = unpack(archive);
+        for journal in ["data0/journal-0", "data0/journal-1"] {
+            std::fs::remove_file(folder.path(journal)).unwrap();
+        }
+        let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
+        let old = folder.read("verdicts.jsonl").lines().map(parse).collect();
+        let mut nodes = start_nodes(&folder);
+        nodes[0]
+            .eventually(&folder, async |api| api.status().await.ok()?.ready.then_some(()))
+            .await;
+        Upgraded::<4> { nodes, folder, old }.carry_on().await;
+    }
+}
+
 /// Two nodes are no quorum, so all that their signing records hold comes from their old journals.
 #[tokio::test]
 async fn the_votes_of_the_old_build_still_bind() {

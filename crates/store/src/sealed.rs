@@ -39,6 +39,13 @@ fn checksum(sector: u64, content: &[u8]) -> [u8; CHECKSUM] {
     hasher.finalize().to_be_bytes()
 }
 
+/// Whether a node has made this index, since release 0.2.0. No other program seals its sectors so.
+pub fn begins_sealed(disk: &dyn Disk, file: DataFile) -> bool {
+    let mut sector = [0; SECTOR];
+    disk.read_at(file, 0, &mut sector).is_ok()
+        && sector[..CHECKSUM] == checksum(0, &sector[CHECKSUM..])
+}
+
 /// The consecutive sectors that hold `len` bytes from `offset`, and which part of each does.
 fn parts(mut offset: u64, len: usize) -> Vec<(u64, Range<usize>)> {
     let (end, mut parts) = (offset + len as u64, Vec::new());

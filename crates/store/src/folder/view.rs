@@ -1,7 +1,9 @@
 //! A data folder to look at: it takes no lock and changes nothing, so a node may be running on it.
 
 use super::LABEL;
-use crate::{DataFile, Disk, StoreError, handovers::begins_with_handover, page::MAGIC};
+use crate::{
+    DataFile, Disk, StoreError, handovers::begins_with_handover, page::MAGIC, sealed::begins_sealed,
+};
 use std::{
     fs::File,
     io,
@@ -41,6 +43,7 @@ impl FolderView {
         let label = self.path.join(LABEL).metadata();
         label.is_ok_and(|label| label.is_file() && label.len() == 0)
             || [DataFile::JournalEven, DataFile::JournalOdd].into_iter().any(is_journal)
+            || begins_sealed(self, DataFile::Index)
     }
 
     /// An empty node may be given another's handovers.
