@@ -21,7 +21,7 @@ In all of them nodes had restarted, and a third was down or silent. So every blo
 | A lane was shown nothing until its node was ready, though the node held the open blocks for as long as the outage lasted | It runs them while its node waits at the end of the log. Nothing is signed until the node is ready, since only then does it know all its own reports | 46 to 20 s in its test |
 | A node that joins may not vote in the current view, so after a restart of all that term is lost. Everyone sat out its timeout | It gives up on that view at once | The first height after 14.5 s, not 18.8, at a round trip of 1.9 s |
 | Nodes took no block until they were ready, which takes a final height. The next one had been proposed by then | A block that gets `catching-up` keeps its place in line, and leaders hear of it | Two heights |
-| A node that joined a moment late showed a better ticket, and split the votes on a proposal that was under way | It leaves that term to the leader that it knows | 12 s, in the one trace that showed it. It has no test of its own |
+| A node that joined a moment late showed a better ticket, and split the votes on a proposal that was under way | It leaves that term to the leader that it knows | 12 s, in the one trace that showed it. `a_node_that_joins_late_leaves_the_term_to_the_leader_that_it_knows` fails without it |
 | A snapshot took two commits of the index, during which the node answered no one | One commit | 57 to 54 s for 10000085, as the mean of eight draws |
 
 The first three are left out at a network's first start, where they gain nothing. With them there, every seed had a new trace, and two written plans that pass by luck were late: in one a liar won two terms in a row, at 14 s each.

@@ -4,7 +4,9 @@ use super::network::{ME, Network, PEERS, finalize, sent};
 use crate::{
     Action, Answers, Ballot, Claim, Mark, Message, Quorum, SigningRecord,
     Standing::{self, Doubtful, First, Intact, Own, Sure},
+    TERM_VIEWS, Ticket,
     fixtures::{certify, secret},
+    term_of,
 };
 use lattice_protocol::{Header, ValidatorId, VoteKind};
 use std::time::Duration;
@@ -319,4 +321,30 @@ fn a_large_network_goes_on_soon_after_a_power_cut() {
             }
         }
     }
+}
+
+/// The others may have voted on that leader's proposal, and a better ticket would split the rest.
+#[test]
+fn a_node_that_joins_late_leaves_the_term_to_the_leader_that_it_knows() {
+    let shows_ticket = |knows_leader: bool| {
+        // Only a node whose second round ends in a later term may vote in the view of its joining.
+        let mut network = started(Claim::Lost);
+        answer(&mut network, &[(1, Sure), (2, Sure)]);
+        let (committee, id) = (network.committee.clone(), *network.committee.id());
+        let own = |view| Ticket::draw(&committee, &id, ME, &secret(ME), term_of(view)).unwrap();
+        let mut first_views = (1..).map(|term| term * TERM_VIEWS + 1);
+        let view = first_views.find(|&view| own(view).beats(&network.tickets(view)[0])).unwrap();
+        network.overlay.set_fit_to_lead(true);
+        network.certify(Ballot::nullify(view - 1));
+        if knows_leader {
+            let best = network.tickets(view)[0];
+            network.receive(best.holder, Message::Ticket(best));
+        }
+        answer(&mut network, &[(1, Sure), (2, Sure)]);
+        assert_eq!(network.overlay.joined(), Some(view));
+        let shown = own(view);
+        let mut sent = (0..10).flat_map(|_| network.step());
+        sent.any(|(_, message)| matches!(message, Message::Ticket(it) if it == shown))
+    };
+    assert_eq!([false, true].map(shows_ticket), [true, false]);
 }
