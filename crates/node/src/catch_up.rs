@@ -9,6 +9,7 @@ mod item;
 mod transfer;
 mod uploads;
 
+pub use history::History;
 #[cfg(test)]
 pub use item::{MAX_SNAPSHOT_BYTES, PIECE_BYTES, check_batches, check_page};
 pub use uploads::Uploads;
@@ -19,7 +20,6 @@ use crate::{
 };
 use bytes::Bytes;
 use downloads::Downloads;
-use history::History;
 use item::REPLAYED_HEIGHTS;
 use lattice_ordering::{Batch, Quorum};
 use lattice_protocol::{Checkpoint, Digest, Header, Signers, ValidatorId, merkle::Frontier};
@@ -52,7 +52,7 @@ pub struct Anchor {
 pub enum Arrival {
     /// Newest first.
     Batches(Vec<Batch>),
-    /// See [`CatchUp::take_pages`].
+    /// See [`History::take_pages`].
     History,
     /// The first verdicts that the node lacks. They end [`Anchor::continues`].
     Continuation(Page),
@@ -247,8 +247,7 @@ impl CatchUp {
         arrival
     }
 
-    /// Those that have arrived, from the start of the hole on.
-    pub fn take_pages(&mut self) -> Vec<Page> {
-        self.history.take_pages()
+    pub fn history(&mut self) -> &mut History {
+        &mut self.history
     }
 }

@@ -5,6 +5,7 @@
 
 use crate::{
     NodeError,
+    catch_up::History,
     timers::{LONGEST_REST, SCRUBS_APART},
 };
 use lattice_store::{Archive, Lack, Page, StoreError, StoredSuccession};
@@ -123,16 +124,11 @@ impl Upkeep {
     }
 
     /// Begins a repair or the filling of a hole. They take turns, since either may need the other.
-    pub fn mend(
-        &mut self,
-        archive: &Archive,
-        take_pages: impl FnOnce() -> Vec<Page>,
-        now: Instant,
-    ) {
+    pub fn mend(&mut self, archive: &Archive, history: &mut History, now: Instant) {
         if self.repair_due <= self.fill_due {
             self.repair(archive, now);
         }
-        self.fill(archive, take_pages, now);
+        self.fill(archive, history, now);
         self.repair(archive, now);
     }
 
@@ -149,9 +145,10 @@ impl Upkeep {
         }
     }
 
-    fn fill(&mut self, archive: &Archive, take_pages: impl FnOnce() -> Vec<Page>, now: Instant) {
-        let is_due = now >= self.fill_due && !self.is_writing();
-        if let Some(pages) = is_due.then(take_pages).filter(|all| !all.is_empty())
+    fn fill(&mut self, archive: &Archive, history: &mut History, now: Instant) {
+        // Rests are for a long job. On a slow disk each would hold up a few verdicts for most of a minute.
+        let is_due = (now >= self.fill_due || history.has_all_arrived()) && !self.is_writing();
+        if let Some(pages) = is_due.then(|| history.take_pages()).filter(|all| !all.is_empty())
             && let Some(mut hole) = archive.newest_hole()
         {
             hole.sequences.start += pages.iter().map(|it| it.verdicts.len() as u64).sum::<u64>();

@@ -73,6 +73,12 @@ impl History {
         true
     }
 
+    /// Whether one more write would end the hole.
+    pub fn has_all_arrived(&self) -> bool {
+        self.wanted.is_empty() && self.unwanted.is_empty()
+    }
+
+    /// Those that have arrived, from the start of the hole on.
     pub fn take_pages(&mut self) -> Vec<Page> {
         let next = || {
             let page = self.arrived.remove(&self.next)?;

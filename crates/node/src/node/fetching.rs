@@ -30,7 +30,7 @@ impl Node {
         self.restart_journal_if_due(now)?;
         self.catch_up.plan_repair(self.upkeep.lack(), now);
         self.catch_up.plan_history(self.upkeep.hole(&self.archive), now);
-        self.upkeep.mend(&self.archive, || self.catch_up.take_pages(), now);
+        self.upkeep.mend(&self.archive, self.catch_up.history(), now);
         Ok(())
     }
 

@@ -161,7 +161,7 @@ impl Network {
                         gap = None;
                     }
                     _ => {
-                        for page in laggard.take_pages() {
+                        for page in laggard.history().take_pages() {
                             assert_eq!(page.before, self.archive.frontier_at(held).unwrap());
                             held += page.verdicts.len() as u64;
                         }

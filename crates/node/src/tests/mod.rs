@@ -9,6 +9,7 @@ mod line;
 mod links;
 mod outbox;
 mod petitions;
+mod upkeep;
 
 use crate::{
     body::Body,
