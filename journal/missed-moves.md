@@ -23,9 +23,12 @@ Only the last was built. [one-way-handovers.md](one-way-handovers.md) turned pus
 
 **Tests.** In `crates/node`: `a_node_that_missed_moves_and_rotations_learns_them_from_those_that_moved` (both sides moved, twice in a row, with three rotations between),
 `a_node_that_knows_no_address_in_use_catches_up_though_the_log_goes_on_without_it` and `trust_replaces_no_verdict_that_a_running_node_has_at_an_address_that_the_others_forgot`. All three failed before the fix.
-`forged_pushes_get_few_checks_and_count_against_no_validator` guards the limit. The tester's four cases and their controls pass on real nodes.
+`forged_pushes_get_few_checks_and_count_against_no_validator` guards the limit. The tester's four cases and their controls passed on real nodes with this fix.
+The [next one](pushes-on-thin-lines.md) reopened those with snapshots and with `trust`, until [restored nodes listened longer](restored-before-a-move.md).
 
 **Cost.** None for a validator that has never moved, but for reading its handovers once after a start. Otherwise up to 12 kB a second for each address of a peer while the log stands still. The format of letters is unchanged.
 
-**What is left.** The time grows with the history, at about 30 small handovers a second shared among the passes, and faster under loss. Nodes that come back from snapshots listen for only 3 s, so a mover that is many eras ahead of them can come too late.
-A flood of forgeries crowds out true pushes while it lasts. A new operator that has yet to arrive still needs one address that works.
+**What is left.** The time grows with the history, at about 30 small handovers a second shared among the passes, and faster under loss. A flood of forgeries crowds out true pushes while it lasts.
+Either can make a mover too late for nodes that come back from snapshots, which is [a known issue](restored-before-a-move.md).
+
+A new operator that has yet to arrive still needs one address that works. That breaks no promise: until it arrives the seat's old operator stays in the quorum, and the manual says how to give it an address.

@@ -4,7 +4,8 @@
 
 **Cause.** While its log stood still, a mover pushed ten datagrams a second to any peer. That is 85 kbit/s, so the pushes crowded out the votes that would have stopped them.
 
-**Fix.** It pushes to no peer whose datagrams have opened in the last 10 s. Link keys differ with each era, so such a peer has every handover that the mover has.
+**Fix.** It pushes to no peer whose datagrams have opened in the last 10 s. Link keys differ with each era, so such a peer had every handover that the mover has.
+It may have gone back to a snapshot since, and so this [reopened a lost verdict](restored-before-a-move.md). The window is now 4 s, and restored nodes outwait it.
 
 A back-off was not built. A mover that is the last witness must reach restored nodes within their 3 s of listening, however long the log has stood still.
 

@@ -133,6 +133,10 @@ pub struct Courier {
     pub newest: Option<Ballot>,
     /// A true handover, without its changes, that the node's own history has passed by.
     pub rival: Option<(ValidatorId, Handover)>,
+    /// The node does not vote yet, and one true handover may keep it from replacing verdicts.
+    pub is_listening: bool,
+    /// The last seat in whose name a later era was claimed. Anyone can do that.
+    claimant: Option<ValidatorId>,
     unchecked: Option<Unchecked>,
     /// It follows the unchecked ones. While there are none, it is true.
     partial: Option<Partial>,
@@ -162,6 +166,8 @@ impl Courier {
             succession,
             newest: None,
             rival: None,
+            is_listening: false,
+            claimant: None,
             unchecked,
             partial,
             expecting,
@@ -205,6 +211,10 @@ impl Courier {
 
     pub fn is_expecting(&self, now: Instant) -> bool {
         self.expecting.is_some_and(|(_, until)| now < until)
+    }
+
+    pub fn take_claimant(&mut self) -> Option<ValidatorId> {
+        self.claimant.take()
     }
 
     pub fn succession(&self) -> &StoredSuccession {
@@ -286,8 +296,9 @@ impl Courier {
             self.check(now);
         }
         let (to, own_era) = ((&peer, token), self.era());
-        if is_sealed && era > own_era && peer.guest.is_none() {
-            self.ahead.insert(peer.seat, token);
+        if era > own_era && peer.guest.is_none() {
+            self.claimant = Some(peer.seat);
+            self.ahead.extend(is_sealed.then_some((peer.seat, token)));
         }
         match content {
             Content::Onward { to, nonce, call } => {

@@ -76,6 +76,9 @@ pub const ASK_RETRY: Retry = Retry::between(ticks(3), ticks(3).saturating_mul(4)
 /// From its first question, before a node vouches for its record while some peers are silent. It covers the
 /// longest round trip of the envelope.
 pub const LISTENED_FOR: Duration = secs(3);
+/// While signs of such a peer keep coming. It is what a stranger or a liar can add to a restart of
+/// the whole network, and leaves a validator that has moved 15 s to get a handover through.
+pub const LISTENED_AT_MOST: Duration = secs(20);
 /// From giving up on a view, before a node that has joined votes for a jump. With a quorum up the
 /// term has ended by then.
 pub const JUMPS_AFTER: Duration = secs(3);
@@ -90,6 +93,8 @@ pub const DEFERRED_FOR: Duration = secs(2);
 pub const CHECK_EVERY: Duration = secs(2);
 /// For how long an echo says that a path works.
 pub const FRESH_FOR: Duration = secs(10);
+/// For how long a datagram that opens says that its sender is in our era. It may restart from an old disk.
+pub const ERA_SHOWN_FOR: Duration = CHECK_EVERY.saturating_mul(2);
 /// For a busy peer to get round to its echo.
 pub const GRACE: Duration = ms(200);
 /// Between the pings of one check. Echoes that come closer together are one sample.

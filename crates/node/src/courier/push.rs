@@ -18,8 +18,9 @@ const DEPTH_FACTOR: u64 = 8;
 /// If all validators have moved, they together send this many a second while the log moves, and
 /// while it stands still.
 const DATAGRAMS_FOR_ALL: [u32; 2] = [10, 2000];
-/// Anyone can send a head that costs a pairing and brings nothing.
-const MOST_VAIN_CHECKS_A_SECOND: usize = 8;
+/// Anyone can send a head that costs a pairing and brings nothing. A node that only listens has
+/// time for the second number.
+const MOST_VAIN_CHECKS_A_SECOND: [usize; 2] = [8, 256];
 
 /// The handovers from one era up to the move, on their way to one peer.
 struct Pass {
@@ -139,7 +140,8 @@ impl Courier {
         now: Instant,
     ) -> bool {
         self.pushing.vain_checks.retain(|&at| now - at < SECOND);
-        if self.pushing.vain_checks.len() >= MOST_VAIN_CHECKS_A_SECOND {
+        let most = MOST_VAIN_CHECKS_A_SECOND[usize::from(self.is_listening)];
+        if self.pushing.vain_checks.len() >= most {
             return false;
         }
         let is_true = head.verify_head(self.succession.current(), changes).is_ok();

@@ -7,8 +7,8 @@ use crate::{
     timers::{KEY_SOUGHT_EVERY, TICK},
 };
 use lattice_ordering::{Ballot, Quorum, opening_after};
-use lattice_protocol::{Digest, Handover, Header, VoteKind, era_of};
-use std::future::poll_fn;
+use lattice_protocol::{Digest, Handover, Header, ValidatorId, VoteKind, era_of};
+use std::{collections::BTreeSet, future::poll_fn};
 use tokio::time::{Instant, timeout_at};
 
 fn finalization_of(handover: &Handover) -> Quorum {
@@ -77,6 +77,15 @@ impl Node {
         self.take_seat(now);
         // A node that has lost its seat still serves the last verdicts that it signed.
         self.seat.ending.clone().map_or(Ok(()), |ending| self.settle_if_held(&ending))
+    }
+
+    /// A node whose disk has gone back must not go on in an era that has ended.
+    pub(super) fn listen_across_eras(&mut self, strangers: BTreeSet<ValidatorId>, now: Instant) {
+        strangers.into_iter().for_each(|peer| self.overlay.listen_for(peer, now));
+        if self.network.courier.is_expecting(now) {
+            self.overlay.listen_anew();
+        }
+        self.network.courier.is_listening = self.overlay.is_listening();
     }
 
     /// Every final state of an era holds its seed, and so does the last of the era before.

@@ -269,7 +269,9 @@ impl Node {
     fn tick(&mut self, now: Instant) {
         self.clients.handle.call_roll_if_asked(&mut self.network.link, now);
         let is_stranded = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
-        self.network.tick(if is_stranded { Standing::Stranded } else { Standing::Current }, now);
+        let standing = if is_stranded { Standing::Stranded } else { Standing::Current };
+        let strangers = self.network.tick(standing, now);
+        self.listen_across_eras(strangers, now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });

@@ -9,7 +9,7 @@ use lattice_ledger::Ledger;
 use lattice_ordering::{Link, Socket};
 use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     future::poll_fn,
     io,
     pin::pin,
@@ -96,18 +96,21 @@ impl Network {
         self.socket.send_errors()
     }
 
-    pub fn tick(&mut self, standing: Standing, now: Instant) {
+    /// Returns the peers that seem to be in another era.
+    pub fn tick(&mut self, standing: Standing, now: Instant) -> BTreeSet<ValidatorId> {
         self.link.tick(now, self.socket.as_mut());
-        self.call_strangers(standing, now);
+        let mut strangers = self.call_strangers(standing, now);
+        strangers.extend(self.courier.take_claimant());
         let (link, is_stranded) = (&self.link, standing != Standing::Current);
         let may_be_behind =
             |peer| (is_stranded || link.is_lost(peer)) && !link.shares_era(peer, now);
         self.courier.push(may_be_behind, is_stranded, now, self.socket.as_mut());
+        strangers
     }
 
-    /// Compares eras with peers whose datagrams do not open. Such a peer may also have moved, so
-    /// another is called with it.
-    pub fn call_strangers(&mut self, standing: Standing, now: Instant) {
+    /// Compares eras with peers whose datagrams do not open, and returns them. Such a peer may also
+    /// have moved, so another is called with it.
+    pub fn call_strangers(&mut self, standing: Standing, now: Instant) -> BTreeSet<ValidatorId> {
         let strangers = self.link.take_unreadable();
         if standing != Standing::Current {
             self.courier.call_through_others(&strangers, now, self.socket.as_mut());
@@ -115,7 +118,8 @@ impl Network {
         if standing == Standing::Behind || !strangers.is_empty() || self.courier.is_expecting(now) {
             self.courier.call_anyone(now, self.socket.as_mut());
         }
-        strangers.into_iter().for_each(|peer| self.courier.call(peer, now, self.socket.as_mut()));
+        strangers.iter().for_each(|&peer| self.courier.call(peer, now, self.socket.as_mut()));
+        strangers
     }
 
     /// Answers new operators, and returns their arrivals, unchecked.

@@ -3,7 +3,10 @@ use crate::{
     courier::{Caller, Courier},
     timers::{SECOND, TICK},
 };
-use lattice_ordering::{DATAGRAM_BYTES, Socket};
+use lattice_ordering::{
+    DATAGRAM_BYTES, Socket,
+    timers::{ERA_SHOWN_FOR, LISTENED_AT_MOST},
+};
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
 use std::{
@@ -255,6 +258,38 @@ fn forged_pushes_get_few_checks_and_count_against_no_validator() {
         sent.0.extend(answers(if to == 3 { &mut mover } else { &mut behind }, &datagram, now));
     }
     assert_eq!(behind.era(), 1, "the peer that the forgeries named is still heard");
+}
+
+/// Whether a node in `era` learns that it has ended, in the time that a restored one gives a mover
+/// in `movers_era`. Each push comes after `forgeries`.
+fn learns_while_it_listens(era: u64, movers_era: u64, forgeries: u32) -> bool {
+    let (now, ticks) = (Instant::now(), (LISTENED_AT_MOST - ERA_SHOWN_FOR).div_duration_f64(TICK));
+    let forgery = pushes(forged(1, 1, 0), 1, now).remove(0);
+    let mut restored = courier(Caller::Seat(1), succession(era, 1), now);
+    restored.is_listening = true;
+    (0..).zip(pushes(succession(movers_era, 1), ticks as u32, now)).any(|(tick, push)| {
+        (0..forgeries).for_each(|_| _ = answers(&mut restored, &forgery, now + TICK * tick));
+        answers(&mut restored, &push, now + TICK * tick);
+        restored.era() > era
+    })
+}
+
+#[test]
+fn a_mover_reaches_a_listening_node_from_sixty_eras_ahead_or_through_some_forgeries() {
+    assert!([0, 30, 43, 59].into_iter().all(|era| learns_while_it_listens(era, 60, 0)));
+    assert!(learns_while_it_listens(0, 1, 20));
+}
+
+#[test]
+#[should_panic(expected = "it stopped listening first")]
+fn known_issue_a_mover_reaches_a_listening_node_from_any_era() {
+    assert!(learns_while_it_listens(200, 400, 0), "it stopped listening first");
+}
+
+#[test]
+#[should_panic(expected = "it stopped listening first")]
+fn known_issue_a_mover_reaches_a_listening_node_through_any_flood() {
+    assert!(learns_while_it_listens(0, 1, 300), "it stopped listening first");
 }
 
 #[test]

@@ -5,5 +5,6 @@ mod damage;
 mod door;
 mod eras;
 mod left_out;
+mod restored;
 mod rivals;
 mod snapshots;

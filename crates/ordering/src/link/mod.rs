@@ -26,7 +26,7 @@ pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION};
 pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 
-use crate::timers::{FRESH_FOR, REFUSALS_APART, SHUNNED_FOR};
+use crate::timers::{ERA_SHOWN_FOR, REFUSALS_APART, SHUNNED_FOR};
 use admission::{Admission, Age};
 use allowance::{ECHO_ALLOWANCE, Meter, may_detour};
 use bytes::Bytes;
@@ -158,7 +158,7 @@ impl Link {
 
     /// Whether it has lately shown that it is in this node's era.
     pub fn shares_era(&self, peer: ValidatorId, now: Instant) -> bool {
-        self.peers[usize::from(peer)].opened.is_some_and(|at| now - at < FRESH_FOR)
+        self.peers[usize::from(peer)].opened.is_some_and(|at| now - at < ERA_SHOWN_FOR)
     }
 
     /// Whether it answers neither directly nor through others.

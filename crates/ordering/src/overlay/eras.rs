@@ -31,6 +31,8 @@ impl Overlay {
         self.timeouts = old.timeouts;
         self.timeouts.view_was_notarized(now);
         self.timeouts.begin_term(now);
+        self.listening = old.listening;
+        self.listening.begin_anew();
         // The record may be ahead of the disk, and no mark may be.
         (self.marks, self.saved_voted) = (old.marks, old.saved_voted);
         self.actions.splice(..0, old.actions.into_iter().filter(Action::is_for_the_disk));

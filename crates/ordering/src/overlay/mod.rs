@@ -14,6 +14,7 @@ mod eras;
 mod giving_up;
 mod jumping;
 mod leading;
+mod listening;
 mod lottery;
 mod marks;
 mod proposals;
@@ -34,6 +35,7 @@ use deferred::Deferred;
 use giving_up::GivenUp;
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind, era_of};
 use leading::Poll;
+use listening::Listening;
 use lottery::Lottery;
 pub use marks::Mark;
 use marks::Marks;
@@ -98,6 +100,7 @@ pub struct Overlay {
     marks: Marks,
     rejoin: Rejoin,
     asking: Asking,
+    listening: Listening,
     certificates: Certificates,
     deferred: Deferred,
     lottery: Lottery,
@@ -149,6 +152,7 @@ impl Overlay {
             joined_at: None,
             rejoin: Rejoin::new(),
             asking: Asking::new(&mut rng, now),
+            listening: Listening::default(),
             rng,
             certificates,
             deferred: Deferred::default(),

@@ -48,12 +48,14 @@ pub enum Standing {
     Sure,
     /// Doubtful too, since it was reset. That shows that the network is not new.
     Emptied,
+    /// Doubtful too, and it has had a sign of a validator that may know better and has not answered.
+    Wary,
 }
 
 impl Standing {
     fn is_believed(self, ours: Progress) -> bool {
         match self {
-            Self::Doubtful | Self::Emptied | Self::Own => false,
+            Self::Doubtful | Self::Emptied | Self::Wary | Self::Own => false,
             Self::First => ours.notarized == 0,
             Self::Intact | Self::Sure => true,
         }
@@ -110,6 +112,10 @@ impl Rejoin {
     pub fn answer_of(&self, peer: ValidatorId) -> Option<Standing> {
         let Self::Asking { answers, .. } = self else { return None };
         answers.get(&peer).copied()
+    }
+
+    pub fn has_answer(&self, standing: Standing) -> bool {
+        matches!(self, Self::Asking { answers, .. } if answers.values().any(|it| *it == standing))
     }
 
     /// Takes a fresh answer, once we have come as far as it claims.

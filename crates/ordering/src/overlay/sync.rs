@@ -4,7 +4,7 @@
 use super::{Claim, Overlay, Standing, rejoin::Outlook};
 use crate::{
     Message, Progress, Quorum,
-    timers::{ASK_RETRY, LISTENED_FOR, STILL_AFTER},
+    timers::{ASK_RETRY, STILL_AFTER},
 };
 use lattice_protocol::{Digest, ValidatorId};
 use rand::{Rng, seq::IteratorRandom};
@@ -21,22 +21,11 @@ pub struct Asking {
     next: Instant,
     rounds: u32,
     last_asked: Option<ValidatorId>,
-    /// Recovery may have taken long, so the node listens from its first question.
-    first_asked: Option<Instant>,
-    /// Until then a peer that is slow to answer may yet show that our record is old.
-    has_listened: bool,
 }
 
 impl Asking {
     pub fn new(rng: &mut impl Rng, now: Instant) -> Self {
-        Self {
-            nonce: rng.next_u64(),
-            next: now,
-            rounds: 0,
-            last_asked: None,
-            first_asked: None,
-            has_listened: false,
-        }
+        Self { nonce: rng.next_u64(), next: now, rounds: 0, last_asked: None }
     }
 }
 
@@ -80,24 +69,27 @@ impl Overlay {
 
     pub(super) fn outlook(&self) -> Outlook<'_> {
         let (has_listened, has_jumped) =
-            (self.asking.has_listened, self.certificates.jump().is_none());
+            (self.listening.is_over, self.certificates.jump().is_none());
         Outlook { rules: self.committee.rules(), ours: self.progress(), has_listened, has_jumped }
     }
 
-    pub(super) fn stop_listening_if_due(&mut self, now: Instant) {
-        let first_asked = *self.asking.first_asked.get_or_insert(now);
-        if !self.asking.has_listened && now >= first_asked + LISTENED_FOR {
-            self.asking.has_listened = true;
-            // Peers that started with this node have just stopped too.
-            self.asking.rounds = 0;
-            self.end_round_if_due(now);
-        }
+    pub(super) fn on_listened(&mut self, now: Instant) {
+        // Peers that started with this node have just stopped too.
+        self.asking.rounds = 0;
+        self.end_round_if_due(now);
     }
 
     pub(super) fn on_ask(&mut self, from: ValidatorId, nonce: u64, theirs: Progress, now: Instant) {
         let quorums = self.certificates.beyond(theirs).into_iter().cloned().collect();
         let (progress, mark) = (self.progress(), self.marks.of(from));
-        let standing = self.rejoin.standing_before((from, theirs), self.claim, self.outlook());
+        if theirs.is_ahead_of(&progress) {
+            self.listen_for(from, now);
+        }
+        let standing = match self.rejoin.standing_before((from, theirs), self.claim, self.outlook())
+        {
+            Standing::Doubtful if self.listening.awaits_a_peer() => Standing::Wary,
+            standing => standing,
+        };
         self.send(vec![from], Message::Answer { nonce, progress, quorums, standing, mark });
         // In a new network this may be the last validator, for whom all have been waiting.
         let awaits_all = self.claim == Claim::Lost && progress.notarized == 0;

@@ -1,0 +1,80 @@
+//! How long a node of a quorum that has restarted waits for the rest.
+
+use super::network::Network;
+use crate::{
+    Action, Message,
+    Standing::{self, Doubtful, Intact, Wary},
+};
+use lattice_protocol::ValidatorId;
+
+fn answer(network: &mut Network, peer: ValidatorId, standing: Standing) {
+    let (nonce, progress) = (network.overlay.asking.nonce, network.overlay.progress());
+    let quorums = Vec::new();
+    network.receive(peer, Message::Answer { nonce, progress, quorums, standing, mark: None });
+}
+
+/// Validator 3 is silent, and the node needs only itself to go on.
+fn restarted() -> Network {
+    let mut network = Network::starting(<_>::default());
+    answer(&mut network, 1, Intact);
+    answer(&mut network, 2, Standing::Own);
+    network
+}
+
+/// `each_step` is told the second, and this gives the one in which the node joins.
+fn joins_in(mut network: Network, mut each_step: impl FnMut(&mut Network, u32)) -> u32 {
+    let has_joined = |step: &u32| {
+        each_step(&mut network, step / 20);
+        network.step();
+        network.overlay.joined().is_some()
+    };
+    (0..2000).find(has_joined).expect("it never joined") / 20
+}
+
+#[test]
+fn signs_of_a_silent_peer_put_off_the_end_but_not_for_ever() {
+    for (last_sign, joined) in [(None, 3), (Some(5), 8), (Some(u32::MAX), 20)] {
+        let signs = |network: &mut Network, second| {
+            if Some(second) <= last_sign {
+                network.overlay.listen_for(3, network.now);
+            }
+        };
+        assert_eq!(joins_in(restarted(), signs), joined);
+    }
+}
+
+#[test]
+fn signs_of_a_peer_that_has_answered_put_off_nothing() {
+    assert_eq!(joins_in(restarted(), |network, _| network.overlay.listen_for(1, network.now)), 3);
+}
+
+#[test]
+fn proof_of_a_later_era_puts_it_off_for_as_long_as_more_comes() {
+    let proofs = |network: &mut Network, second| {
+        if second < 60 {
+            network.overlay.listen_anew();
+        }
+    };
+    assert_eq!(joins_in(restarted(), proofs), 62);
+}
+
+#[test]
+fn only_a_node_that_has_had_a_sign_itself_makes_others_wait() {
+    let told = |network: &mut Network| {
+        let progress = network.overlay.progress();
+        match network.receive(1, Message::Ask { nonce: 0, progress }).pop() {
+            Some(Action::Send { message: Message::Answer { standing, .. }, .. }) => standing,
+            other => panic!("{other:?}"),
+        }
+    };
+    let mut network = Network::starting_among(7, <_>::default(), crate::Claim::Own);
+    (1..5).for_each(|peer| answer(&mut network, peer, Standing::Own));
+    answer(&mut network, 5, Wary);
+    (0..200).for_each(|_| _ = network.step());
+    assert_eq!(told(&mut network), Doubtful);
+    network.overlay.listen_for(6, network.now);
+    assert_eq!(told(&mut network), Wary);
+    answer(&mut network, 5, Doubtful);
+    (0..80).for_each(|_| _ = network.step());
+    assert_eq!(told(&mut network), Intact);
+}
