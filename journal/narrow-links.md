@@ -24,4 +24,4 @@ A chain takes 24 s, and later up to 5.4 s. The likely reason is that a neighbour
 
 **Cost.** Full pings to such a peer. Under 30% loss, chance starts that for about one fragment in 400. The format is unchanged.
 
-**What is left.** Only repairs show a narrow link. A message of one fragment that is too long for it shows nothing, until a longer one follows.
+**What is left.** Only repairs showed a narrow link, which [halted the log on narrower ones](narrow-links-without-repairs.md).

@@ -75,6 +75,7 @@ struct Peer {
     carried: Meter,
     /// When it last seemed to get no full datagrams directly.
     narrow_since: Option<Instant>,
+    repeated: Option<narrow::Repeated>,
     /// When a datagram of its last opened under this era's keys.
     opened: Option<Instant>,
     shunned_until: Option<Instant>,
@@ -192,6 +193,7 @@ impl Link {
     }
 
     pub fn send(&mut self, to: &[ValidatorId], message: Bytes, socket: &mut dyn Socket) {
+        self.note_repeats(to, &message);
         let routes: Vec<_> =
             to.iter().map(|&peer| (peer, self.routes.choose(peer, self.now))).collect();
         let hedges: Vec<_> = to

@@ -1,20 +1,48 @@
 //! Paths that pass small datagrams and drop full ones, as a tunnel can.
 //!
-//! Such a path passes every check, and no message of several fragments. So a peer that keeps asking
-//! for the same fragments is checked with full datagrams only, until it has long needed no detour.
+//! Such a path passes every check, and no long message. So a peer that keeps needing the same
+//! fragments is checked with full datagrams only, until it has long needed no detour.
 
 use super::{
-    Link, Socket,
+    DATAGRAM_BYTES, Link, Socket,
     frame::{self, Body, Control},
 };
 use crate::timers::CHECKED_IN_FULL_FOR;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Digest, ValidatorId};
+use tokio::time::Instant;
 
 /// Even where 30% are lost, chance does that to only one fragment in 400.
 const VAIN_REPAIRS: u8 = 5;
+/// A message that is no longer than this fits IPv4's least MTU of 576.
+const SHORT_MESSAGE_BYTES: usize = 512;
+
+/// The last long message that went to a peer.
+pub struct Repeated {
+    /// Of its first fragment.
+    digest: Digest,
+    sent: Instant,
+    repeats: u8,
+}
 
 impl Link {
-    /// `peer` has asked again, and none of the last `vain` repairs has brought it anything.
+    /// A peer that gets no fragment of a message asks for no repair, but the layers above repeat it.
+    pub(super) fn note_repeats(&mut self, to: &[ValidatorId], message: &[u8]) {
+        if message.len() <= SHORT_MESSAGE_BYTES {
+            return;
+        }
+        let (digest, now) =
+            (Digest::of(&[&message[..message.len().min(DATAGRAM_BYTES)]]), self.now);
+        for &peer in to {
+            let last = &mut self.peers[usize::from(peer)].repeated;
+            let same = last.take().filter(|last| last.digest == digest);
+            // Copies that leave together are one try.
+            let repeats = same.map_or(0, |it| it.repeats.saturating_add((it.sent < now).into()));
+            *last = Some(Repeated { digest, sent: now, repeats });
+            self.note_vain_repairs(peer, repeats);
+        }
+    }
+
+    /// `peer` needs it again, and none of the last `vain` repairs has brought it anything.
     pub(super) fn note_vain_repairs(&mut self, peer: ValidatorId, vain: u8) {
         if vain >= VAIN_REPAIRS {
             self.peers[usize::from(peer)].narrow_since = Some(self.now);

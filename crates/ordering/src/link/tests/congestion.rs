@@ -92,6 +92,20 @@ fn a_link_that_drops_only_full_datagrams_is_got_round_until_it_is_mended() {
 }
 
 #[test]
+fn a_narrow_link_is_got_round_though_no_fragment_of_a_message_passes() {
+    for (narrow_mtu, bytes) in [(576, 600), (576, 3000), (1200, 1160)] {
+        for (name, shape) in SHAPES {
+            let mut mesh = Mesh::new(7, 4);
+            rounds(&mut mesh, 5 * SECOND);
+            mesh.is_narrow = Box::new(move |a, b| !shape(7, a, b));
+            mesh.narrow_mtu = narrow_mtu;
+            let slowest = (0..14).map(|turn| mesh.round(turn % 7, bytes, LIMIT / 2)).max();
+            println!("{name}, {bytes} bytes through {narrow_mtu}: {:.1?}", slowest.unwrap());
+        }
+    }
+}
+
+#[test]
 fn nothing_goes_on_being_relayed_where_no_detour_is_quicker() {
     let cases: [Shape; 3] =
         [|_, _, _| false, |_, a, b| a % 3 != 0 && b % 3 != 0, |_, a, b| a % 2 == b % 2];

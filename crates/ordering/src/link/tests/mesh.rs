@@ -43,8 +43,9 @@ pub struct Mesh {
     pub droppers: BTreeSet<u16>,
     pub dropped_above: usize,
     pub loss: f64,
-    /// Links that drop whatever would not fit an MTU of 1,200.
+    /// Links that drop whatever would not fit `narrow_mtu`.
     pub is_narrow: Box<dyn Fn(u16, u16) -> bool>,
+    pub narrow_mtu: usize,
     pub delay: Duration,
     pub congestion: Box<dyn Fn(u16, u16) -> Option<Congestion>>,
     /// Of each node's uplink, whose queue has no end.
@@ -76,6 +77,7 @@ impl Mesh {
             dropped_above: 0,
             loss: 0.0,
             is_narrow: Box::new(|_, _| false),
+            narrow_mtu: 1200,
             delay: 2 * STEP,
             congestion: Box::new(|_, _| None),
             bytes_a_second: None,
@@ -168,7 +170,8 @@ impl Mesh {
         let is_lost = self.dead.contains(&to) || self.rng.random_bool(self.loss);
         let congestion = (self.congestion)(from, to);
         let is_lost = is_lost || congestion.is_some_and(|(_, loss)| self.rng.random_bool(loss));
-        let is_lost = is_lost || (datagram.len() > 1172 && (self.is_narrow)(from, to));
+        let is_lost =
+            is_lost || (datagram.len() + 28 > self.narrow_mtu && (self.is_narrow)(from, to));
         let arrival = *busy_until + self.delay + congestion.unwrap_or_default().0;
         if (self.reaches)(from, to) && !is_dropped && !is_lost {
             self.in_flight.insert((arrival, self.datagrams_sent), (to, datagram));
