@@ -33,5 +33,6 @@ so those answer `Wary`, and their askers wait too. Only a node's own sign is pas
 |---|---|---|
 | A long history | With the largest handovers it arrives from 60 eras ahead, and not always from 100. Validators that are down take their share of the datagrams. More of them would choke thin lines again | `known_issue_a_mover_reaches_a_listening_node_from_any_era` |
 | A flood of forged handovers | A listening node now checks 256 a second, not eight. It outlasts 200 a second, and not 3,000. Each costs a pairing, and no cheaper check survives a change of keys | `known_issue_a_mover_reaches_a_listening_node_through_any_flood` |
+| Every seat answers, since a leaver has gone back too, and only its newcomer knows better | None. The nodes go on before any sign can come. Listening then too would slow every first start and whole restart, and let a stranger do so with no one silent | `known_issue_all_that_go_back_to_before_a_handover_hear_its_newcomer` |
 
 A witness of which nothing arrives for 3 s is cut off, which nothing tells from a power cut.

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, pass};
 use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
-use lattice_protocol::{Change, ValidatorId};
+use lattice_protocol::{Approval, Change, Petition, Secret, ValidatorId};
 use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{ops::Range, time::Duration};
 use tokio::time::Instant;
@@ -77,4 +77,38 @@ async fn restored_nodes_wait_for_the_answer_of_one_that_is_heard_to_be_ahead() {
     let snapshots = take_snapshots(&cluster);
     cluster.produce(7).await;
     assert_restored_nodes_follow(cluster, snapshots, 0).await;
+}
+
+/// Every seat answers at once, so they do not listen.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they went on without the newcomer")]
+async fn known_issue_all_that_go_back_to_before_a_handover_hear_its_newcomer() {
+    let (mut cluster, newcomer) = (Cluster::started(2), Secret::test_newcomer(0, 0));
+    cluster.produce(6).await;
+    let snapshots = take_snapshots(&cluster);
+    cluster.kill(3);
+    let seat =
+        Change::Seat { validator: 3, identity: newcomer.identity(), address: "new:1".into() };
+    let motion = cluster.propose(0, vec![seat]).await;
+    for validator in 1..3 {
+        let approval = Approval { validator, motion };
+        let approval = Secret::test_validator(0, validator).sign(cluster.committee.id(), approval);
+        assert_eq!(cluster.node(1).petition(Petition::Approval(approval)).await, Ok(Ok(())));
+    }
+    assert_eq!(cluster.seek(3, newcomer, "new:1").await.unwrap(), Some(3));
+    cluster.start(3, None);
+    cluster.produce(7).await;
+    let served = cluster.served(3);
+    (0..3).for_each(|node| cluster.kill(node));
+    let _still_running = std::mem::take(&mut cluster.machines);
+    for (node, (disk, signing)) in snapshots.into_iter().enumerate() {
+        let machine = &mut cluster.machines[node];
+        (machine.disk, machine.signing) = (disk.into(), signing.into());
+        cluster.start(node, None);
+    }
+    for _ in 0..40 {
+        pass(1).await;
+        let remembers = !cluster.node(0).is_ready() || cluster.served(0).starts_with(&served);
+        assert!(remembers, "they went on without the newcomer");
+    }
 }
