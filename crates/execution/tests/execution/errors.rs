@@ -75,6 +75,16 @@ fn a_lane_passes_in_every_role_once_the_data_is_overdue_but_not_before_it_has_tr
 }
 
 #[test]
+fn a_lost_batch_does_not_renew_the_wait_for_data() {
+    let logged_at = |s| Duty { logged_us: s * SECOND, ..duty(Back, 0, 300_000) };
+    let mut bench = Bench::with(&[]);
+    bench.script().missing = vec![0];
+    assert_eq!(bench.wait(15 * SECOND, &[logged_at(60)]), []);
+    let (waited_us, _) = bench.answer(logged_at(75));
+    assert!((15..18).contains(&(waited_us / SECOND)), "{waited_us}");
+}
+
+#[test]
 fn a_crash_is_a_pass_at_once_in_every_role() {
     for duty in [Back, Check, Dispute].map(|kind| duty(kind, 0, 300_000)) {
         let mut bench = Bench::with(&[]);
