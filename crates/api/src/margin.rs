@@ -68,7 +68,8 @@ mod tests {
             let estimates = [mine, 400, 400, 400, 400, 1, 1, 1, 1, 1];
             (0..).zip(estimates).map(move |(validator, ms)| report(slot, validator, ms))
         });
-        margin(&Rules::default(), 0, blocks.collect::<Vec<_>>().iter())
+        let slash_factor = lattice_protocol::Factor::from_thousandths(2000);
+        margin(&Rules { slash_factor, ..Rules::default() }, 0, blocks.collect::<Vec<_>>().iter())
     }
 
     #[test]

@@ -3,12 +3,13 @@
 //! A machine cannot know all of its own error: a block may suit its processor as no probe and no
 //! earlier block did. So however sure it is, and however long it has waited, it needs company.
 
+use crate::aim::aimed_factor;
 use lattice_ledger::accepting_margin;
 use lattice_planner::{Duty, FRONT, Front, Voice};
 use lattice_protocol::Rules;
 use lattice_rules::Span;
 
-/// Voices are near within this power of `slash_factor`: 1.5× by default.
+/// Voices are near within this power of the [aimed factor](aimed_factor): 1.5× by default.
 const NEAR: f64 = 0.585;
 /// And they cannot slash it within this power, which leaves room for their second runs: 1.8×.
 const HARMLESS: f64 = 0.85;
@@ -226,7 +227,7 @@ impl Company<'_> {
     }
 
     fn within(&self, power: f64) -> Heard {
-        let factor = f64::from(self.rules.slash_factor).powf(power);
+        let factor = aimed_factor(self.rules).powf(power);
         let low_us = (self.span.lower_us as f64 / factor) as u64;
         let high_us = self.span.upper_us.map_or(u64::MAX, |us| (us as f64 * factor) as u64);
         let (front, own) = (&self.duty.peers.front, self.duty.position);

@@ -3,12 +3,14 @@
 //! It cannot tell which camp is honest: a front can be nearly half liars, and they copy outliers.
 //! But an estimate between two camps is safe from both. Times here are natural logarithms.
 
+use crate::aim::aimed_factor;
 use lattice_ledger::near_limit_us;
 use lattice_planner::{Duty, Stakes};
 use lattice_protocol::{Reading, Rules};
 use lattice_rules::{RATIO_RANGE_PPM, Span};
 
-/// Distances are powers of `slash_factor`. It wants both camps within this one: 1.6× by default.
+/// Distances are powers of the [aimed factor](aimed_factor). It wants both camps within this one:
+/// 1.6× by default.
 const COMFORT: f64 = 0.68;
 /// Beyond this a camp is about to slash it: 1.8×.
 const DANGER: f64 = 0.85;
@@ -52,22 +54,35 @@ impl<'a> Camps<'a> {
     /// The reading, moved a little toward a camp that is too far for comfort, and never so as to
     /// make the other one so. Its estimate may `fall` and `rise` by so much with no strike (C6).
     pub fn lean(&self, [fall, rise]: [f64; 2]) -> Reading {
-        let Some([low, high]) = self.outermost() else { return self.reading };
-        let (own, comfort) = (self.own(), self.power(COMFORT));
-        let step = |away: f64, behind: f64| match self.is_within_reach(away) {
-            true => (away - comfort).min(comfort - behind).clamp(0.0, self.power(LEAN_MAX)),
-            false => 0.0,
-        };
-        let (above, below) = (high - own, own - low);
-        let leaned = own + step(above, below).min(rise) - step(below, above).min(fall);
+        let Some([low, _]) = self.outermost() else { return self.reading };
+        let own = self.own();
+        let above: Vec<f64> = self.lowers.iter().rev().map(|lower| lower - own).collect();
+        let below: Vec<f64> = self.uppers.iter().map(|upper| own - upper).collect();
+        let leaned =
+            own + self.step(&above, &below).min(rise) - self.step(&below, &above).min(fall);
         let [least, most] = self.sparing();
         self.moved_to(leaned.clamp(least, most).min(self.ceiling(low))).unwrap_or(self.reading)
+    }
+
+    /// The lean to one side, given how far each voice lies `ahead` and `behind`, furthest first.
+    fn step(&self, ahead: &[f64], behind: &[f64]) -> f64 {
+        let (camp, comfort) = (ahead.len() / CAMP_PART, self.power(COMFORT));
+        // Liars who are out of reach must not hide the honest camp that lies before them.
+        let hiding = match self.is_within_reach(ahead[camp]) {
+            true => 0,
+            false => ahead.partition_point(|&away| !self.is_within_reach(away)),
+        };
+        let Some(&away) = ahead.get(hiding + camp) else { return 0.0 };
+        // If that camp lies, the rest are the honest, and censors can make them too few for a camp.
+        let rest = behind.partition_point(|&back| -back < away / 2.0);
+        let back = behind[camp.min(rest / 2)];
+        (away - comfort).min(comfort - back).clamp(0.0, self.power(LEAN_MAX))
     }
 
     /// How far it can move and count against no staked approval that its own reading would spare.
     /// Witnesses are most of a dispute, so liars could else draw them away from one who has signed.
     fn sparing(&self) -> [f64; 2] {
-        let (own, factor) = (self.own(), self.power(1.0));
+        let (own, factor) = (self.own(), self.slashing_distance());
         let stakes = || self.stakes.ends_us().map(|ends| ends.map(|us| (us as f64).ln()));
         let lowest = stakes().find(|[_, upper]| upper + factor >= own);
         let highest = stakes().rfind(|[lower, _]| lower - factor <= own);
@@ -107,7 +122,7 @@ impl<'a> Camps<'a> {
     /// The nearest reading that is within the first possible of these distances of both ends.
     fn ground_between(&self, [low, high]: [f64; 2], powers: &[f64]) -> Option<Reading> {
         // Liars must not draw it away from someone whom it would have spared.
-        let (own, brink) = (self.own(), self.power(BRINK));
+        let (own, brink) = (self.own(), self.slashing_distance() * BRINK);
         let is_spared = |time: &&f64| (*time - own).abs() <= brink;
         let floor = self.lowers.iter().rfind(is_spared).map_or(0.0, |highest| highest - brink);
         let ceiling = self.uppers.iter().find(is_spared).map_or(f64::MAX, |lowest| lowest + brink);
@@ -152,7 +167,11 @@ impl<'a> Camps<'a> {
     }
 
     fn power(&self, power: f64) -> f64 {
-        f64::from(self.rules.slash_factor).ln() * power
+        aimed_factor(self.rules).ln() * power
+    }
+
+    fn slashing_distance(&self) -> f64 {
+        f64::from(self.rules.slash_factor).ln()
     }
 
     fn moved_to(&self, estimate: f64) -> Option<Reading> {

@@ -57,6 +57,8 @@ pub struct Rules {
     /// The margin by which approvals must outnumber the other checkers.
     pub checkers: u16,
     /// How far outside the quantiles an estimate may lie.
+    #[serde(default = "Rules::unstated_slash_factor")]
+    #[schema(default = 2.0)]
     pub slash_factor: Factor,
     /// Backers vouch only at or below this estimate.
     pub back_limit_us: u64,
@@ -83,7 +85,7 @@ impl Default for Rules {
             shards: 40,
             backers: 3,
             checkers: 30,
-            slash_factor: Factor(2000),
+            slash_factor: Factor(2200),
             back_limit_us: 1_000_000,
             check_limit_us: 12_000_000,
             overrun_us: 3_000_000,
@@ -105,6 +107,12 @@ fn first_unmet(requirements: &[(bool, &'static str)]) -> Result<(), RulesError> 
 }
 
 impl Rules {
+    /// What a file that leaves out `slash_factor` means: the first releases' default, since a
+    /// genesis must keep its id, and a case its verdict.
+    pub const fn unstated_slash_factor() -> Factor {
+        Factor(2000)
+    }
+
     /// `ceil(2n/3)`: 600 of 900.
     pub fn quorum(&self) -> usize {
         (2 * usize::from(self.validators)).div_ceil(3)

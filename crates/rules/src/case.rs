@@ -11,7 +11,7 @@ pub struct Case {
     pub reports: Vec<CaseReport>,
 }
 
-/// The rules that a verdict depends on. Those left out take their defaults.
+/// The rules that a verdict depends on. Those left out mean what they would in a genesis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CaseRules {
     pub validators: u16,
@@ -45,7 +45,7 @@ impl Case {
         let defaults = Rules::default();
         Rules {
             validators: self.rules.validators,
-            slash_factor: self.rules.slash_factor.unwrap_or(defaults.slash_factor),
+            slash_factor: self.rules.slash_factor.unwrap_or(Rules::unstated_slash_factor()),
             check_limit_us: self.rules.check_limit_us.unwrap_or(defaults.check_limit_us),
             overrun_us: self.rules.overrun_us.unwrap_or(defaults.overrun_us),
             floor_us: self.rules.floor_us.unwrap_or(defaults.floor_us),

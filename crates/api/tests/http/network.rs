@@ -162,6 +162,8 @@ impl Network {
             shards: 2,
             backers: 1,
             checkers: 1,
+            // The rules are part of the id, and so of the orders that some tests count on.
+            slash_factor: lattice_protocol::Factor::from_thousandths(2000),
             ..Rules::default()
         };
         let mut genesis = Genesis::for_test(SEED, rules, |v| addresses[usize::from(v)].to_string());

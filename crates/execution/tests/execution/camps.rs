@@ -7,7 +7,7 @@ use crate::{
 use lattice_execution::{Output, Runner};
 use lattice_planner::{Agenda, Duty, DutyKind::Dispute, FRONT, Voice};
 use lattice_protocol::{Finding, PassCause, Rules};
-use lattice_rules::Bounds;
+use lattice_rules::{Bounds, refutes};
 
 fn under(rules: Rules) -> Bench {
     let mut bench = Bench::seasoned();
@@ -19,12 +19,19 @@ fn network_of(validators: u16) -> Bench {
     under(Rules { validators, backers: 1, checkers: validators / 3, ..Rules::default() })
 }
 
+fn slash_factor() -> f64 {
+    Rules::default().slash_factor.into()
+}
+
 /// Whether within a minute it signs a report that others who find this time could get slashed.
 fn signs_against(mut bench: Bench, duty: Duty, true_us: u64) -> bool {
+    let factor = Rules::default().slash_factor;
     bench.wait(60 * SECOND, &[duty]).into_iter().any(|output| {
         let Output::Report(_, reading) = output else { return false };
-        let is_spared = (true_us / 2..=2 * true_us).contains(&reading.estimate_us());
-        reading.finding != Finding::Valid || !is_spared
+        let own_us = reading.estimate_us();
+        reading.finding != Finding::Valid
+            || refutes(own_us, true_us, factor)
+            || refutes(true_us, own_us, factor)
     })
 }
 
@@ -51,13 +58,50 @@ fn so_does_a_witness() {
     }
 }
 
-/// It reads a block of 400 ms as 190 ms. No sample can rule this out, and one order in 16,000 is so.
+/// Some forgers are its company, and the rest claim three times as long, which is too far to lean to.
+#[test]
+fn liars_beyond_the_honest_camp_do_not_hide_it() {
+    for (read_us, beyond_us) in [(175_000, 640_000), (900_000, 250_000)] {
+        let voices = [&[read_us; 22][..], &[400_000; 21], &[beyond_us; 12]].concat();
+        for duty in [seat(0, read_us), duty(Dispute, 0, read_us)] {
+            let (_, reading) = report(&mut Bench::seasoned(), among(duty, FRONT, &voices));
+            assert_within(reading, 1.85, 400_000);
+        }
+    }
+}
+
+/// It reads a block of 450 ms as 320 ms, and censors have let only seven honest voices through.
+#[test]
+fn liars_who_are_most_of_those_heard_cannot_draw_it_away_from_the_rest() {
+    let mut duty = among(seat(0, 320_000), FRONT, &[&[450_000; 7][..], &[140_000; 89]].concat());
+    let later = duty.peers.front.0[7..].iter_mut().enumerate();
+    later.filter(|(at, _)| at % 3 > 0).for_each(|(_, voice)| *voice = Voice::Silent);
+    assert_within(report(&mut Bench::seasoned(), duty).1, 1.65, 450_000);
+}
+
+/// Forgers lead the order of a block of 400 ms, as in one of 16,000, and no one else is heard yet.
+fn signs_beside_forgers_alone(read_us: u64) -> bool {
+    let mut duty = among(seat(0, read_us), FRONT, &[read_us; 14]);
+    duty.peers.front.0[14..].fill(Voice::Silent);
+    signs_against(Bench::with(&[]), duty, 400_000)
+}
+
+#[test]
+fn the_default_factor_spares_a_machine_that_is_just_over_twice_off() {
+    assert!(!signs_beside_forgers_alone(190_000) && !signs_beside_forgers_alone(860_000));
+}
+
+#[test]
+fn a_lane_does_not_use_up_that_slack() {
+    let duty = among(seat(0, 400_000), FRONT, &[610_000; 30]);
+    assert_eq!(Bench::seasoned().wait(10 * SECOND, &[duty]), []);
+}
+
+/// No sample can rule this out.
 #[test]
 #[should_panic(expected = "forgers alone were company")]
 fn known_issue_no_order_lets_forgers_be_an_outliers_only_company() {
-    let mut duty = among(seat(0, 190_000), FRONT, &[190_000; 14]);
-    duty.peers.front.0[14..].fill(Voice::Silent);
-    assert!(!signs_against(Bench::with(&[]), duty, 400_000), "forgers alone were company");
+    assert!(!signs_beside_forgers_alone(170_000), "forgers alone were company");
 }
 
 #[test]
@@ -88,11 +132,15 @@ fn liars_cannot_draw_most_validators_away_from_one_who_has_signed() {
         witness.peers.stakes = [50_000, signed_us, read_us, 2_900_000].into_iter().collect();
         report(&mut Bench::seasoned(), witness).1
     };
-    for signed_us in [201_000, 215_000, 240_000] {
-        assert_within(beside(400_000, &voices, signed_us), 2.0, signed_us);
+    for signed_us in [183_000, 201_000, 215_000, 240_000] {
+        assert_within(beside(400_000, &voices, signed_us), slash_factor(), signed_us);
     }
-    for signed_us in [799_000, 750_000, 660_000] {
-        assert_within(beside(400_000, &lucky_forgers(400_000, 190_000), signed_us), 2.0, signed_us);
+    for signed_us in [879_000, 799_000, 750_000, 660_000] {
+        assert_within(
+            beside(400_000, &lucky_forgers(400_000, 190_000), signed_us),
+            slash_factor(),
+            signed_us,
+        );
     }
     let mut few = under(Rules { validators: 120, ..Rules::default() });
     assert_within(report(&mut few, among(seat(0, 400_000), FRONT, &voices)).1, 1.001, 400_000);
@@ -250,9 +298,9 @@ fn a_lane_does_not_help_to_slash_one_whom_liars_may_have_lured() {
     let mut early = last_of_four(600_000);
     early.peers.barely_safe = early.peers.safe.map(|safe| Bounds { low_us: 130_000, ..safe });
     let (_, reading) = report(&mut network_of(4), early);
-    assert_within(reading, 2.0, 130_000);
+    assert_within(reading, slash_factor(), 130_000);
     assert_eq!(rounded(reading.time_us), 600_000);
-    assert_within(report(&mut network_of(4), last_of_four(400_000)).1, 2.0, 130_000);
+    assert_within(report(&mut network_of(4), last_of_four(400_000)).1, slash_factor(), 130_000);
 }
 
 /// The liar has hinted near enough to both sides, and will object once this lane has approved.
@@ -262,7 +310,7 @@ fn nor_does_it_before_the_dispute() {
     let factor = Rules::default().slash_factor;
     duty.peers.barely_safe = Some(Bounds { low_us: 435_000, high_us: Some(435_000), factor });
     duty.peers.stakes = [435_000].into_iter().collect();
-    assert_within(report(&mut network_of(4), duty).1, 2.0, 435_000);
+    assert_within(report(&mut network_of(4), duty).1, slash_factor(), 435_000);
 }
 
 /// Of seven, two liars copy its hint, two lanes read 4.6 times as long, and two are unheard. Once a

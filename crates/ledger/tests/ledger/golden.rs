@@ -145,15 +145,22 @@ fn petitions(height: u32) -> Vec<Petition> {
     let motion =
         |validator, changes| Petition::Motion(signed(Motion { validator, serial: 0, changes }));
     let seats = (0..15).map(|nth| seat(nth * 60, nth));
-    let passing = motion(1, seats.chain([Change::Rules(rules(VALIDATORS, 4, 20))]).collect());
+    let passing =
+        motion(1, seats.chain([Change::Rules(pinned(rules(VALIDATORS, 4, 20)))]).collect());
     let own = motion(2, vec![Change::Address { validator: 2, address: "moved:1".into() }]);
     let open = motion(3, vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
     [vec![passing.clone(), own, open], approvals(&passing, 0..600), arrivals(&passing)].concat()
 }
 
+/// The digests are of a network with this factor, whatever the default is.
+fn pinned(rules: Rules) -> Rules {
+    Rules { slash_factor: Factor::from_thousandths(2000), ..rules }
+}
+
 #[test]
 fn a_log_of_900_validators_gives_the_golden_digests() {
-    let (mut ledger, mut verdicts) = (Ledger::new(&Rules::default()), merkle::Frontier::default());
+    let rules = pinned(Rules::default());
+    let (mut ledger, mut verdicts) = (Ledger::new(&rules), merkle::Frontier::default());
     let (mut lines, mut seen) = (String::new(), BTreeSet::new());
     for height in 1..=HEIGHTS {
         let step_us = if height == LEAP { 3600 * SECOND } else { 650_000 };

@@ -27,8 +27,16 @@ const SHARDS: u16 = 4;
 const SECOND: Duration = Duration::from_secs(1);
 
 static COMMITTEE: LazyLock<Committee> = LazyLock::new(|| {
-    let rules =
-        Rules { validators: 4, shards: SHARDS, backers: 1, checkers: 1, ..Rules::default() };
+    // The messages' digest covers the network's id.
+    let slash_factor = lattice_protocol::Factor::from_thousandths(2000);
+    let rules = Rules {
+        validators: 4,
+        shards: SHARDS,
+        backers: 1,
+        checkers: 1,
+        slash_factor,
+        ..Rules::default()
+    };
     Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap()
 });
 

@@ -35,7 +35,7 @@ fn covered(net: &mut Planned, claim_ms: u64) -> BlockRef {
 
 #[test]
 fn lanes_go_deeper_only_for_an_approval_that_they_can_refute() {
-    for (claim_ms, depth_us) in [(900, 1_800_001), (4000, 8_000_001), (6000, 1_600_000)] {
+    for (claim_ms, depth_us) in [(900, 1_980_001), (4000, 8_800_001), (6000, 1_600_000)] {
         let mut net = net();
         let block = covered(&mut net, claim_ms);
         assert_eq!(booked_duty(&net, block).depth_us, depth_us);

@@ -44,6 +44,15 @@ fn the_quorum_is_two_thirds_rounded_up() {
 }
 
 #[test]
+fn a_genesis_that_leaves_out_the_slash_factor_keeps_its_id() {
+    let mut released = genesis(4);
+    released.rules.slash_factor = Factor::from_thousandths(2000);
+    let mut file = serde_json::to_value(&released).unwrap();
+    file["rules"].as_object_mut().unwrap().remove("slash_factor").unwrap();
+    assert_eq!(serde_json::from_value::<Genesis>(file).unwrap().id(), released.id());
+}
+
+#[test]
 fn a_factor_is_exact_or_refused() {
     assert_eq!(Factor::try_from(1.001), Ok(Factor::from_thousandths(1001)));
     for wrong in [0.5, 2.0001, 1001.0, f64::NAN] {

@@ -17,7 +17,10 @@ use std::collections::BTreeMap;
 const SEED: u64 = 1;
 
 fn genesis(validators: u16) -> Genesis {
-    let rules = Rules { validators, shards: 2, backers: 1, checkers: 1, ..Rules::default() };
+    // The published vectors have it.
+    let slash_factor = lattice_protocol::Factor::from_thousandths(2000);
+    let rules =
+        Rules { validators, shards: 2, backers: 1, checkers: 1, slash_factor, ..Rules::default() };
     Genesis::for_test(SEED, rules, |validator| format!("127.0.0.1:{}", 7600 + validator))
 }
 

@@ -180,6 +180,7 @@ fn on_the_check(cartel: &str) -> Vec<Attack> {
         attack("instant approvals, uneven and noisy", &both, &groups, &instant(0), None),
         forge("forge ×0.4", "", 0.4, 20),
         forge("forge ×0.4, uneven and noisy", &both, 0.4, 20),
+        forge("forge ×0.45 from the first block, uneven and noisy", &both, 0.45, 0),
         forge("forge ×0.5 from the first block, uneven and noisy", &both, 0.5, 0),
         forge("forge ×0.68, uneven and noisy", &both, 0.68, 20),
         forge("forge ×0.68 from the first block, uneven and noisy", &both, 0.68, 0),

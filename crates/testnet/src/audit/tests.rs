@@ -138,8 +138,8 @@ fn p1_a_liar_within_the_factor_is_slashed() {
             }
         })
     };
-    assert_eq!(slash_at(500_000), [P1]);
-    assert_eq!(slash_at(499_999), []);
+    assert_eq!(slash_at(454_546), [P1]);
+    assert_eq!(slash_at(454_545), []);
 }
 
 #[test]

@@ -21,6 +21,10 @@ const NETWORK: &str = "
     per_minute = 3
 ";
 
+/// For runs whose exact counts are asserted. Which liars a block draws depends on the timing, and
+/// with those who are silent they can be over a third.
+const NARROW_FACTOR: &str = "[rules]\nslash_factor = 2";
+
 fn records_of(scenario: Scenario) -> Records {
     simulate(Plan::new(scenario), Timing::default())
 }
@@ -52,7 +56,9 @@ fn a_sixth_that_fails_or_lies_changes_no_outcome() {
         "kind = 'equivocate'",
         "kind = 'cover-up'",
     ] {
-        let summary = Summary::of(&with_event(&format!("group = 'few'\n{keys}")));
+        let [usual, summary] = ["", NARROW_FACTOR]
+            .map(|rules| Summary::of(&with_event(&format!("group = 'few'\n{keys}\n{rules}"))));
+        assert!(usual.promises_held && usual.whole.good_rejected == 0, "{keys}\n{usual}");
         assert!(summary.promises_held, "{keys}\n{summary}");
         // Honest checkers may refuse a block before its lying backers are heard.
         let (whole, stopped) =
@@ -236,13 +242,18 @@ fn storm(hardware: &str, third: &str, per_minute: u32) -> Summary {
 }
 
 fn seeded_storm(seed: u64, hardware: &str, third: &str, per_minute: u32) -> Summary {
+    storm_under("", seed, hardware, third, per_minute)
+}
+
+fn storm_under(rules: &str, seed: u64, hardware: &str, third: &str, per_minute: u32) -> Summary {
     let text = format!(
         "seed = {seed}
         duration = '100s'
         network = {{ validators = 90, shards = 12, checkers = 8 }}
         hardware = {{ {hardware} }}
         groups.third = {{ count = 29, {third} }}
-        event = [{{ at = '10s', kind = 'slow-blocks', per_minute = {per_minute}, work = '30s' }}]"
+        event = [{{ at = '10s', kind = 'slow-blocks', per_minute = {per_minute}, work = '30s' }}]
+        {rules}"
     );
     let summary = Summary::of(&records_of(Scenario::parse(&text).unwrap()));
     assert!(summary.promises_held, "{text}\n{summary}");
@@ -258,7 +269,13 @@ fn four_lanes_carry_a_storm_that_one_cannot() {
 #[test]
 fn a_third_that_lies_about_its_lanes_lets_no_backer_escape() {
     for third in ["claimed_lanes = 1", "claimed_lanes = 64", "lanes = 1, claimed_lanes = 64"] {
-        let whole = storm("lanes = 4", third, 70).whole;
+        let usual = storm("lanes = 4", third, 70).whole;
+        assert_eq!(
+            (usual.bad_punished + usual.bad_unbacked, usual.good_rejected),
+            (105, 0),
+            "{third}"
+        );
+        let whole = storm_under(NARROW_FACTOR, 1, "lanes = 4", third, 70).whole;
         // Honest checkers may refuse a block before its lying backers are heard.
         assert_eq!(
             (whole.bad_punished + whole.bad_unbacked, whole.good_rejected),
