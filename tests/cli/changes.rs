@@ -114,7 +114,7 @@ fn a_key_a_slashed_validator_and_a_rule_change_and_the_first_genesis_proves_all(
     assert_eq!(explained["holder"]["signing_key"], dave);
     assert_eq!(
         (&explained["lost"], &explained["bounds"]["factor"]),
-        (&1_000_000_000.into(), &2.0.into())
+        (&1_000_000_000.into(), &2.2.into())
     );
 
     // Offline, and with no way round a handover.
