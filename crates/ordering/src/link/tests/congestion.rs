@@ -84,7 +84,7 @@ fn a_link_that_drops_only_full_datagrams_is_got_round_until_it_is_mended() {
         };
         let (first, later) = (slowest(14), slowest(140));
         println!("{name}, narrow: {first:.1?}, then {later:.1?}");
-        assert!(later < 10 * SECOND, "{name}");
+        assert!(later < SECOND * if name == "line" { 10 } else { 5 }, "{name}");
         mesh.is_narrow = Box::new(|_, _| false);
         mesh.idle(5 * SECOND);
         assert_eq!(mesh.total(|traffic| traffic.peers_silent), 0, "{name}");
