@@ -78,7 +78,7 @@ fn a_bad_block_may_slip_only_through_a_small_sample_or_past_a_third_that_covers_
 /// Of 40, the first 13 would approve it falsely, and may be its backers too. The next lies otherwise.
 #[test]
 fn or_on_the_false_approvals_of_over_a_third_who_each_count_once() {
-    let breaches = |approvers: u16| {
+    let breaches = |checkers, approvers: u16| {
         let doctor = |records: &mut Records| {
             let report = dispute(records, Truth::Good).reports[0];
             recast_first(records, Truth::Invalid, 300, Decision::Accept);
@@ -88,7 +88,7 @@ fn or_on_the_false_approvals_of_over_a_third_who_each_count_once() {
             let last = records.plan.scenario.events.len() - 1;
             (records.plan.scenario.events[last].group, records.plan.blocks[0].spoiled_by) =
                 (None, Some(last));
-            records.plan.scenario.rules.checkers = 14;
+            records.plan.scenario.rules.checkers = checkers;
             let verdict =
                 records.verdicts.iter_mut().find(|v| (v.shard, v.slot) == (0, 0)).unwrap();
             verdict.closed_us = verdict.logged_us + lattice_ledger::PATIENCE_US;
@@ -98,7 +98,9 @@ fn or_on_the_false_approvals_of_over_a_third_who_each_count_once() {
         };
         tally(doctor).0
     };
-    assert_eq!([13, 14, 15].map(breaches), [1, 0, 1]);
+    assert_eq!([13, 14, 15].map(|approvers| breaches(14, approvers)), [1, 0, 1]);
+    // However small the sample, it is no excuse for an honest approval.
+    assert_eq!([13, 15].map(|approvers| breaches(13, approvers)), [0, 1]);
 }
 
 #[test]
