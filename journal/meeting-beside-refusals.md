@@ -11,7 +11,7 @@ A lane among few that has waited 8 s beside far voices also runs again without c
 
 The tester also had a good block refused with all four up, two of them on slower processors. Two vouches against two refusals are not the larger camp. Where only one can lie they now sign, since L9 then spares them.
 Among seven a tie of three and three is still refused: two liars could fill such a camp, and get the others to approve before L9 has the reports that it needs.
-A second tester showed that tie on real nodes, with no liar. It is open, and `known_issue_nor_does_an_even_split_of_six_cost_a_good_block` shows it.
+A second tester showed that tie on real nodes, with no liar. [It is mended since](even-splits.md).
 
 A simulation of such networks then still lost one good block in a hundred. Where one slow lane had hinted and the other refused, the fast ones met them at 1.3 s, and no one vouched. In such a tie they now keep their vouch.
 

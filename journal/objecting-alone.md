@@ -20,4 +20,4 @@ Among few, an honest backer has waited for so many. Without them a backer has li
 
 **Cost.** Among few, an overlong block's dispute opens a round of hints later.
 
-**What is left.** From 18 validators, such a machine still objects alone while at most `f` voices, and under a majority of the block's seats, are against it. So does a witness among fewer, where liars both back and dispute a block. `known_issue_nor_does_such_a_processor_object_where_only_backers_are_heard` shows that.
+**What is left.** From 18 validators, such a machine still objects alone while at most `f` voices, and under a majority of the block's seats, are against it. So does a witness among fewer, where liars both back and dispute a block. [Both are mended since](objections-need-company.md).

@@ -60,11 +60,6 @@ impl Bias {
         self.scatter.value
     }
 
-    /// It has had a lesson since the last surprise, and could take it in.
-    pub fn is_known(&self) -> bool {
-        self.doubt < PRIOR
-    }
-
     pub fn start_afresh(&mut self) {
         (self.machine, self.doubt) = (Some(0.0), PRIOR);
         self.shards.clear();

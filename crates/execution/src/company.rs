@@ -3,8 +3,8 @@
 //! A machine cannot know all of its own error: a block may suit its processor as no probe and no
 //! earlier block did. So however sure it is, and however long it has waited, it needs company.
 
-use crate::aim::aimed_factor;
-use lattice_ledger::accepting_margin;
+use crate::{aim::aimed_factor, lean::BRINK};
+use lattice_ledger::{accepting_margin, near_limit_us};
 use lattice_planner::{Duty, FRONT, Front, Voice};
 use lattice_protocol::Rules;
 use lattice_rules::Span;
@@ -84,17 +84,23 @@ impl Company<'_> {
         !self.is_front_everyone() && 5 * far >= 2 * (near + far)
     }
 
-    /// Among few, an objection that is not [gainsaid](Self::is_gainsaid) has a liar for a backer. So
-    /// `f` voices hold an honest one, and a dispute would need their runs anyway.
-    pub fn lacks_an_honest_seconder(&self) -> bool {
-        let faulty = self.rules.faulty();
-        Front::least_company(self.rules) > faulty && self.heard().near < faulty
+    /// L7. An honest backer waits for company, so a backed block whose objection is not gainsaid has
+    /// liars for backers. Its seconders need only make up what those lack of the least company.
+    pub fn is_seconded_against_liars(&self) -> bool {
+        let (Heard { near, company, .. }, margin) =
+            (self.heard(), self.duty.peers.seconding_margin);
+        let is_seconded = match Front::are_very_few(self.rules) {
+            true => near >= self.rules.faulty(),
+            false => near > 0 && (margin == 0 || company >= margin as i32),
+        };
+        is_seconded && !self.duty.peers.is_unbacked && !self.is_gainsaid()
     }
 
-    /// More than can lie could slash it from below. Among few, an honest backer waits for so many.
-    pub fn is_gainsaid(&self) -> bool {
-        let below_us = (self.span.lower_us as f64 / f64::from(self.rules.slash_factor)) as u64;
-        self.duty.peers.front.count(self.duty.position, [0, below_us])[0] > self.rules.faulty()
+    /// More are far below it than can lie, or than backers need who have no honest company.
+    fn is_gainsaid(&self) -> bool {
+        let below_us = (self.span.lower_us as f64 / self.factor(NEAR)) as u64;
+        let [below, _] = self.duty.peers.front.count(self.duty.position, [0, below_us]);
+        below > self.rules.faulty().min(Front::least_company(self.rules))
     }
 
     /// It has a position in the front, and the log has no voice for that yet.
@@ -158,11 +164,22 @@ impl Company<'_> {
         let Heard { near, far, .. } = self.heard();
         let is_all_said = self.have_many_spoken() || 6 * silent <= FRONT || 8 * far <= near;
         let due_s = match (sure_s + self.doubt - SHORTFALL_MAX).clamp(sure_s, unsure_s) {
+            _ if self.is_front_everyone() && self.may_yet_be_outvoted() => sure_s,
             _ if self.is_front_everyone() => SMALL_SPLIT_S,
             due_s if is_all_said => due_s,
             due_s => due_s + CENSORED_S,
         };
         self.waited_s >= due_s && self.have_most_spoken()
+    }
+
+    /// A quick processor may read an overlong block so. Its company may all be liars, and a slow machine
+    /// has yet to speak.
+    fn may_yet_be_outvoted(&self) -> bool {
+        let (front, own) = (&self.duty.peers.front, self.duty.position);
+        5 * self.span.lower_us > self.rules.overrun_us
+            && self.heard().near <= self.rules.faulty()
+            && front.spans(own).any(|span| span.upper_us.is_none())
+            && front.how_many(own, Voice::Silent) > 0
     }
 
     /// Its camp is about half of a sample or more, which leaves room for chance.
@@ -178,16 +195,25 @@ impl Company<'_> {
         near >= far && 2 * near + 1 >= self.most()
     }
 
-    /// Two of four vouch and two refuse, as two kinds of processor will. Where only one can lie, a
-    /// slash takes every other report, and the honest will spare it (L9).
-    pub fn is_tied_with_refusals(&self) -> bool {
-        let Heard { near, far, .. } = self.within(HARMLESS);
-        let mut spans = self.duty.peers.front.spans(self.duty.position);
-        self.rules.faulty() == 1
-            && self.span.lower_us <= self.rules.back_limit_us
-            && near > 0
-            && near + 1 >= far
-            && spans.any(|span| span.upper_us.is_none())
+    /// Two kinds of processor tie, and it is of the quicker. Its camp is more than can lie, so the honest
+    /// will spare it (L9). The other must have seen the block end, but for as many as can lie.
+    pub fn is_lower_half_of_a_tie(&self) -> bool {
+        let (front, own, rules) = (&self.duty.peers.front, self.duty.position, self.rules);
+        let Heard { near, far, .. } = self.within(BRINK);
+        let reach_us = (self.span.lower_us as f64 * self.factor(BRINK)) as u64;
+        let [_, above] = front.count(own, [0, reach_us]);
+        let below = far - above;
+        // Of four, both may be too busy to run on. Only a fivefold error reads a bad block as short.
+        let is_short = 5 * self.span.lower_us <= 4 * rules.back_limit_us;
+        let front = match rules.faulty() == 1 && is_short && self.waited_s >= SPLIT_S.0 {
+            true => &front.silent_within([rules.overrun_us; 2]),
+            false => front,
+        };
+        let [_, endless] = front.count(own, [0, rules.overrun_us]);
+        self.span.lower_us <= near_limit_us(rules)
+            && near >= rules.faulty()
+            && (below + 1..=near + below + 1).contains(&above)
+            && endless <= rules.faulty()
     }
 
     /// Among few, those who cannot run the block have spoken too: there may be no others to wait for.
@@ -226,15 +252,27 @@ impl Company<'_> {
         usize::from(self.rules.validators) <= FRONT
     }
 
+    fn factor(&self, power: f64) -> f64 {
+        aimed_factor(self.rules).powf(power)
+    }
+
     fn within(&self, power: f64) -> Heard {
-        let factor = aimed_factor(self.rules).powf(power);
+        let factor = self.factor(power);
         let low_us = (self.span.lower_us as f64 / factor) as u64;
         let high_us = self.span.upper_us.map_or(u64::MAX, |us| (us as f64 * factor) as u64);
         let (front, own) = (&self.duty.peers.front, self.duty.position);
-        let [near, far] = front.count(own, [low_us, high_us]);
-        // Lying backers lead the order of any invalid block, so its margin begins behind them.
-        let is_invalid = self.span.lower_us >= self.rules.check_limit_us;
-        let front = if is_invalid { &front.without_leaders(own, [low_us, high_us]) } else { front };
-        Heard { near, far, company: front.company(own, [low_us, high_us]) }
+        let ends_us = [low_us, high_us];
+        // A refuser's run may end in time. Whoever's does can still join a camp that would slash it (L6).
+        let Rules { overrun_us, check_limit_us, .. } = *self.rules;
+        let front = match (overrun_us..check_limit_us).contains(&self.span.lower_us) {
+            true if self.is_gainsaid() => &front.silent_within([low_us, overrun_us]),
+            true => &front.silent_within([overrun_us; 2]),
+            false => front,
+        };
+        let [near, far] = front.count(own, ends_us);
+        // Lying backers lead the order of any bad block, so an objection's margin begins behind them.
+        let is_objection = self.span.upper_us.is_none();
+        let front = if is_objection { &front.without_leaders(own, ends_us) } else { front };
+        Heard { near, far, company: front.company(own, ends_us) }
     }
 }

@@ -17,7 +17,7 @@ const DANGER: f64 = 0.85;
 /// It leans by at most this: 1.3×.
 const LEAN_MAX: f64 = 0.38;
 /// Where a few voices are all that there will be, each may be this far away: 1.93×.
-const BRINK: f64 = 0.95;
+pub(crate) const BRINK: f64 = 0.95;
 /// A camp has a fifth of the voices. So the honest median lies between the outermost two, unless
 /// the honest are under two-fifths of those heard.
 const CAMP_PART: usize = 5;

@@ -40,6 +40,8 @@ struct Record {
     /// For so much longer it may be written off. That is brief, so that a node that has restarted
     /// soon has the others' plan.
     suspected_for_us: u64,
+    /// The time with open blocks since its last report.
+    unreported_for_us: u64,
     is_written_off: bool,
 }
 
@@ -79,6 +81,11 @@ impl Lateness {
         record.is_late && record.debt.longest_us() > settings.lost_after_us / 4
     }
 
+    /// A lane that is only behind still reports on older blocks.
+    pub fn has_stopped_reporting(&self, settings: &Settings, validator: ValidatorId) -> bool {
+        self.records[usize::from(validator)].unreported_for_us > settings.lost_after_us
+    }
+
     /// Whether a dispute can count on its report.
     pub fn is_reliable(&self, validator: ValidatorId) -> bool {
         let record = &self.records[usize::from(validator)];
@@ -98,8 +105,11 @@ impl Lateness {
         plans: &[Plan],
     ) {
         self.records.resize(ledger.validators().len(), Record::default());
+        let busy_us = if plans.is_empty() { 0 } else { forecast.last_step_us };
+        self.records.iter_mut().for_each(|record| record.unreported_for_us += busy_us);
         for (_, report) in &effects.counted {
             let record = &mut self.records[usize::from(report.validator)];
+            record.unreported_for_us = 0;
             if report.role == Role::Escalation {
                 record.shirks = false;
             } else if !record.is_late {

@@ -1,7 +1,7 @@
 //! What the planner keeps of an open block, and how a height changes it.
 
 use crate::{
-    Peers, Planner, Settings,
+    Front, Peers, Planner, Settings,
     demand::{self, Depth},
     door::Ticket,
     forecast::Forecast,
@@ -25,6 +25,8 @@ pub(crate) struct Plan {
     /// W3: most of the answers that are due have come, so the rest are to blame for their silence.
     pub is_answerable: bool,
     pub peers: Peers,
+    /// L6: the one validator that is still awaited, if the rest have refused the block.
+    pub last_to_refuse: Option<ValidatorId>,
     pub shares: Shares,
 }
 
@@ -54,6 +56,19 @@ fn is_contested(open: &OpenBlock) -> bool {
     open.answers.len() <= FRONT && (1..=refusals).contains(&open.count_answers(Answer::supports))
 }
 
+/// If the rest of a bare quorum has refused a block, and no one supports it, the last cannot save it.
+fn last_to_refuse(
+    rules: &Rules,
+    open: &OpenBlock,
+    is_missing: impl Fn(ValidatorId) -> bool,
+) -> Option<ValidatorId> {
+    let is_unsupported = open.evidence.is_empty() && open.hints.is_empty();
+    let refusals = open.count_answers(|answer| answer == Answer::Refuses);
+    (is_unsupported && refusals > rules.faulty() && refusals + 1 >= rules.quorum()).then_some(())?;
+    let mut awaited = (0..rules.validators).filter(|&id| may_answer(open, id) && !is_missing(id));
+    awaited.next().filter(|_| awaited.next().is_none())
+}
+
 impl Plan {
     fn new(open: &OpenBlock, ticket: Ticket, validators: u16) -> Self {
         Self {
@@ -64,6 +79,7 @@ impl Plan {
             crew: None,
             is_answerable: false,
             peers: Peers::default(),
+            last_to_refuse: None,
             shares: Shares::new(validators),
         }
     }
@@ -137,6 +153,7 @@ impl Planner {
         let is_absent = |id| *absences[usize::from(id)].get_or_init(|| ledger.is_absent(id));
         let hoped = (0..ledger.rules().validators).filter(|&id| !lateness.is_written_off(id));
         let lanes = hoped.count() as u64;
+        let is_storm = ledger.disputes().count() > settings.calm_disputes_max;
         for open in ledger.open_blocks() {
             let (rules, BlockRef { shard, slot, .. }) = (ledger.rules_of(open), open.reference);
             while old.next_if(|it| (it.block.shard, it.block.slot) < (shard, slot)).is_some() {}
@@ -178,6 +195,13 @@ impl Planner {
             plan.turn_us = door.turn_us(settings, open, plan.ticket).saturating_sub(lead_us);
             let was_asked = |id| plan.share(id).was_asked;
             plan.peers = plan.peers.follow(ledger, open, asked, was_asked, is_absent);
+            // With the backers' own, liars need the least company. A storm has no lanes to spare for that.
+            plan.peers.seconding_margin = match is_storm {
+                true => 0,
+                false => Front::least_company(rules).saturating_sub(open.backing_margin.into()),
+            };
+            let is_missing = |id| is_absent(id) || lateness.has_stopped_reporting(settings, id);
+            plan.last_to_refuse = last_to_refuse(rules, open, is_missing);
             plan.shares.clear_tasks();
             self.plans.push(plan);
         }

@@ -59,6 +59,7 @@ impl Planner {
         by_turn.iter().for_each(|&block| round.ask_before_it_is_abandoned(block));
         round.are_available = round.everyone().map(|id| round.is_available(id)).collect();
         by_turn.iter().for_each(|&block| round.ask_openers(block));
+        by_turn.iter().for_each(|&block| round.ask_seconders(block));
         if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {
             round.ask_everyone(block, Priority::Seated);
         }
@@ -108,8 +109,21 @@ impl Round<'_> {
         kind: DutyKind,
         priority: Priority,
     ) {
+        if may_answer(self.blocks[block], validator) {
+            self.assign(block, validator, kind, priority);
+        }
+    }
+
+    /// The same, whatever it has answered.
+    pub fn assign(
+        &mut self,
+        block: usize,
+        validator: ValidatorId,
+        kind: DutyKind,
+        priority: Priority,
+    ) {
         let plan = &mut self.plans[block];
-        if may_answer(self.blocks[block], validator) && plan.share(validator).task.is_none() {
+        if plan.share(validator).task.is_none() {
             plan.shares.get_mut(validator).was_asked |= kind != DutyKind::HeadStart;
             self.forecast.push(plan, Task { plan: block as u32, validator, kind, priority });
         }

@@ -7,7 +7,7 @@ use crate::{
     round::Round,
     shares::Share,
 };
-use lattice_ledger::{Answer, Phase, accepting_margin};
+use lattice_ledger::{Answer, FRONT, Phase, accepting_margin, near_limit_us};
 use lattice_protocol::ValidatorId;
 
 /// The positions that are asked on one way to a verdict.
@@ -30,6 +30,7 @@ impl Round<'_> {
                 if is_opposed { &[Goal::Back, Goal::Refuse] } else { &[Goal::Back] };
             let call = self.cheapest(block, goals);
             self.ask_ahead_if_split(block, DutyKind::Back);
+            self.ask_all_if_tied(block);
             if call.way.goal == Goal::Refuse {
                 self.seat_call(block, call, DutyKind::Back);
                 self.keep_owed(block, DutyKind::Back);
@@ -79,6 +80,29 @@ impl Round<'_> {
         for validator in voices.take(seats).collect::<Vec<_>>() {
             self.plans[block].shares.get_mut(validator).was_seated = true;
             self.ask(block, validator, DutyKind::Check, Priority::Seated);
+        }
+    }
+
+    /// Among few, a block that more refuse than can lie, and others support, may have met two kinds of
+    /// processor. Breaking that tie takes every voice, and a time from those who stopped early (L5).
+    fn ask_all_if_tied(&mut self, block: usize) {
+        let open = self.blocks[block];
+        let rules = self.ledger.rules_of(open);
+        let near_us = near_limit_us(rules);
+        let [_, slow] = self.plans[block].peers.front.count(FRONT, [0, near_us]);
+        // The honest hint before they sign, unlike those who only back a bad block.
+        let quick = open.hints.values().filter(|&&us| u64::from(us) <= near_us).count();
+        if usize::from(rules.validators) > FRONT
+            || slow <= rules.faulty()
+            || 2 * quick < rules.faulty()
+        {
+            return;
+        }
+        for validator in self.everyone() {
+            match open.answer(validator) == Answer::Refuses {
+                true => self.assign(block, validator, DutyKind::Check, Priority::Seated),
+                false => self.ask(block, validator, DutyKind::Back, Priority::Seated),
+            }
         }
     }
 
@@ -236,6 +260,35 @@ impl Round<'_> {
         let benched = self.ledger.validators().iter().filter(|it| it.benched.is_some()).count();
         if benched > self.ledger.rules().faulty() {
             self.seat_call(block, self.cheapest(block, &[Goal::Refuse]), DutyKind::Check);
+        }
+    }
+
+    /// An objector waits for others to bear it out (L7), and busy lanes put long runs off. So beside
+    /// a dispute or a backlog, the next few in the block's order run it first.
+    pub fn ask_seconders(&mut self, block: usize) {
+        let (open, peers) = (self.blocks[block], &self.plans[block].peers);
+        let rules = self.ledger.rules_of(open);
+        let is_objection = |&hint_us: &u32| u64::from(hint_us) >= rules.check_limit_us;
+        if open.phase != Phase::Checking
+            || (self.disputes == 0 && !self.are_seats_behind)
+            || Front::are_very_few(rules)
+            || !open.hints.values().any(is_objection)
+        {
+            return;
+        }
+        let [quick, _] = peers.front.count(FRONT, [0, near_limit_us(rules)]);
+        let count = match quick > Front::least_company(rules) {
+            true => Front::least_company(rules),
+            false => self.settings.openers,
+        };
+        let is_free = |&id: &ValidatorId| {
+            may_answer(open, id)
+                && !open.hints.contains_key(&id)
+                && !self.lateness.is_written_off(id)
+        };
+        let free = open.order.first(FRONT).iter().copied().filter(is_free);
+        for validator in free.take(count).collect::<Vec<_>>() {
+            self.ask(block, validator, DutyKind::Check, Priority::Urgent);
         }
     }
 

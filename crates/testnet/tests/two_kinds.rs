@@ -1,7 +1,7 @@
 //! Small networks in which some processors take far longer on the blocks than their probes foretell.
 
 use lattice_testnet::{
-    plan::Plan,
+    plan::{Plan, Truth},
     scenario::Scenario,
     sim::{Timing, simulate},
     summary::Summary,
@@ -9,7 +9,12 @@ use lattice_testnet::{
 use std::time::Duration;
 
 /// So many validators, of which some are down and some are misfits, check blocks of 0.6 s.
-fn summary(seed: u64, [validators, down, misfits]: [usize; 3], misfit: f64) -> Summary {
+fn summary(seed: u64, shape: [usize; 3], misfit: f64) -> Summary {
+    summary_with_seats(seed, shape, misfit, "backers = 1, checkers = 2")
+}
+
+fn summary_with_seats(seed: u64, shape: [usize; 3], misfit: f64, seats: &str) -> Summary {
+    let [validators, down, misfits] = shape;
     let crash = format!(
         "groups.down = {{ count = {down} }}
         event = [{{ at = '5s', kind = 'crash', group = 'down' }}]"
@@ -17,7 +22,7 @@ fn summary(seed: u64, [validators, down, misfits]: [usize; 3], misfit: f64) -> S
     let text = format!(
         "seed = {seed}
         duration = '3m'
-        network = {{ validators = {validators}, shards = 1, slot = '7s', backers = 1, checkers = 2 }}
+        network = {{ validators = {validators}, shards = 1, slot = '7s', {seats} }}
         {}",
         if down > 0 { &crash } else { "" }
     );
@@ -44,11 +49,59 @@ fn they_cost_no_stake_no_good_block_and_no_minute() {
 
 /// Three would vouch and three refuse, and two liars could fill either camp.
 #[test]
-#[should_panic(expected = "good blocks were rejected")]
-fn known_issue_nor_does_an_even_split_of_six_cost_a_good_block() {
+fn nor_does_an_even_split_of_six_cost_a_good_block() {
     for seed in 1..=12 {
         let summary = summary(seed, [7, 1, 3], 3.2);
         assert_eq!(summary.honest_slashed, 0, "{summary}");
         assert!(summary.whole.good_rejected == 0, "good blocks were rejected\n{summary}");
     }
+}
+
+/// A few of the slower half take over 3 s. The seats are those of `lattice genesis`.
+#[test]
+fn nor_does_one_of_more_cost_those_a_stake_who_run_out_of_time() {
+    for (validators, seed) in
+        [22, 40].into_iter().flat_map(|it| (1..=12).map(move |seed| (it, seed)))
+    {
+        let seats = format!("backers = 3, checkers = {}", validators / 3);
+        let summary = summary_with_seats(seed, [validators, 0, validators / 2], 4.0, &seats);
+        assert_eq!((summary.honest_slashed, summary.whole.good_rejected), (0, 0), "{summary}");
+    }
+}
+
+/// Of four, one covers for blocks of 5 s, and so many run them in this part of that.
+fn accepts_an_overlong_block(seed: u64, quick: usize, misfit: f64) -> bool {
+    let text = format!(
+        "seed = {seed}
+        duration = '80s'
+        network = {{ validators = 4, shards = 1, slot = '7s', backers = 1, checkers = 2 }}
+        groups.liar = {{ count = 1 }}
+        event = [
+            {{ at = '0s', kind = 'cover-up', group = 'liar' }},
+            {{ at = '20s', kind = 'slow-blocks', per_minute = 1, work = '5s', group = 'liar' }},
+        ]"
+    );
+    let mut plan = Plan::new(Scenario::parse(&text).unwrap());
+    let good = plan.blocks.iter_mut().filter(|block| block.truth == Truth::Good);
+    good.for_each(|block| block.work = Duration::from_millis(200));
+    let liar = plan.groups["liar"].clone();
+    let honest = (0..).zip(&mut plan.machines).filter(|(id, _)| !liar.contains(id));
+    honest.take(quick).for_each(|(_, machine)| (machine.misfit, machine.slowness) = (misfit, 1.0));
+    Summary::of(&simulate(plan, Timing::default())).whole.bad_accepted > 0
+}
+
+#[test]
+fn one_quicker_processor_and_a_liar_get_no_overlong_block_accepted() {
+    for (misfit, seed) in
+        [0.18, 0.27].into_iter().flat_map(|it| (1..=40).map(move |seed| (it, seed)))
+    {
+        assert!(!accepts_an_overlong_block(seed, 1, misfit), "{misfit}, seed {seed}");
+    }
+}
+
+/// The third honest lane sees just what a slower processor sees on a good block.
+#[test]
+#[should_panic(expected = "an overlong block was accepted")]
+fn known_issue_nor_do_two_quicker_processors_and_a_liar() {
+    assert!(!accepts_an_overlong_block(1, 2, 0.27), "an overlong block was accepted");
 }

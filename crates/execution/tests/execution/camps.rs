@@ -2,12 +2,15 @@
 
 use crate::{
     bench::{Bench, SECOND, duty, rounded},
-    checking::{among, assert_within, backing, invalid, outvoted, report, seat, seconded},
+    checking::{
+        among, assert_within, backing, invalid, outvoted, overrun_at, report, seat, seconded,
+        vouched,
+    },
 };
 use lattice_execution::{Output, Runner};
 use lattice_planner::{Agenda, Duty, DutyKind::Dispute, FRONT, Voice};
 use lattice_protocol::{Finding, PassCause, Rules};
-use lattice_rules::{Bounds, refutes};
+use lattice_rules::{Bounds, Span, refutes};
 
 fn under(rules: Rules) -> Bench {
     let mut bench = Bench::seasoned();
@@ -348,11 +351,13 @@ fn known_issue_no_order_lets_liars_second_a_wrong_executor() {
 }
 
 /// A block of 0.9 s takes this processor over 3 s, as neither its probe nor its test block shows.
-fn objects(mut bench: Bench, approvers: usize) -> bool {
+fn objects_beside(mut bench: Bench, duty: Duty) -> bool {
     bench.script().run_factors = vec![3.5; 9];
-    let mut duty = among(seat(0, 900_000), FRONT, &vec![900_000; approvers]);
-    duty.peers.approved_us = (approvers > 1).then_some(900_000);
     bench.wait(60 * SECOND, &[duty]).iter().any(|it| matches!(it, Output::Report(..)))
+}
+
+fn objects(bench: Bench, approvers: usize) -> bool {
+    objects_beside(bench, among(seat(0, 900_000), FRONT, &vec![900_000; approvers]))
 }
 
 #[test]
@@ -369,9 +374,43 @@ fn nor_among_more_where_an_honest_validator_must_have_approved() {
 
 /// Lying backers lead the order, and no honest checker has been heard.
 #[test]
-#[should_panic(expected = "it objected alone")]
-fn known_issue_nor_does_such_a_processor_object_where_only_backers_are_heard() {
+fn nor_does_such_a_processor_object_where_only_backers_are_heard() {
     assert!(!objects(Bench::seasoned(), 3), "it objected alone");
+}
+
+#[test]
+fn nor_on_the_word_of_liars_further_down_the_order() {
+    let mut duty = vouched(seat(0, 900_000), 900_000);
+    duty.peers.front.0[3..].fill(Voice::Silent);
+    assert!(!objects_beside(Bench::seasoned(), overrun_at(duty, (5..FRONT).step_by(3))));
+    assert!(!objects_beside(Bench::seasoned(), overrun_at(duty, 50..70)));
+}
+
+/// Half of ten read the block at 0.6 s. The others will come down to meet them, unless they object too.
+#[test]
+fn nor_beside_others_of_its_kind_that_refuse_or_end_in_time() {
+    let mut duty = among(seat(0, 900_000), FRONT, &[&[2_600_000; 4][..], &[600_000; 5]].concat());
+    assert!(!objects_beside(network_of(10), duty));
+    duty.peers.front.0[..4].fill(Span { lower_us: 1_400_000, upper_us: None }.into());
+    assert!(!objects_beside(network_of(10), duty));
+}
+
+/// Liars lead the order and back the block, one more seconds it, and no honest checker is heard.
+#[test]
+#[should_panic(expected = "it objected on a liar's word")]
+fn known_issue_nor_does_it_on_one_liars_word_in_a_storm() {
+    let mut duty = overrun_at(vouched(seat(0, 900_000), 900_000), [50]);
+    duty.peers.seconding_margin = 0;
+    assert!(!objects_beside(Bench::seasoned(), duty), "it objected on a liar's word");
+}
+
+/// Of seven, one has vouched beside two liars' copies of its hint. A liar's report has given the rest company.
+#[test]
+fn the_slower_half_of_a_tie_does_not_help_to_slash_the_first_who_vouched() {
+    let voices = [600_000, 600_000, 2_600_000, 2_600_000, 2_600_000, 2_600_000];
+    let mut duty = among(seat(0, 2_600_000), FRONT, &voices);
+    duty.peers.stakes = [600_000].into_iter().collect();
+    assert!(!signs_against(network_of(7), duty, 600_000));
 }
 
 #[test]

@@ -34,11 +34,22 @@ pub fn invalid(mut duty: Duty) -> Duty {
     duty
 }
 
-/// Three backers have just claimed this time.
-fn vouched(bench: &Bench, duty: Duty, us: u64) -> Duty {
-    let (front, backed_us) = (front(&[us; 3]), bench.now_us);
-    let peers = Peers { front, approvals: 3, backed_us, asked_us: backed_us, ..Peers::default() };
-    Duty { peers, ..duty }
+/// Three backers have claimed this time.
+pub fn vouched(duty: Duty, us: u64) -> Duty {
+    let (front, seconding_margin) = (front(&[us; 3]), 3);
+    Duty { peers: Peers { front, approvals: 3, seconding_margin, ..Peers::default() }, ..duty }
+}
+
+/// These positions have hinted that they ran out of time.
+pub fn overrun_at(mut duty: Duty, positions: impl IntoIterator<Item = usize>) -> Duty {
+    let voice = Span { lower_us: 3 * SECOND, upper_us: None }.into();
+    positions.into_iter().for_each(|position| duty.peers.front.0[position] = voice);
+    duty
+}
+
+/// A runaway block with three lying backers, and three checkers behind them who have found so.
+fn runaway(slot: u32) -> Duty {
+    overrun_at(vouched(seat(slot, ENDLESS), 300_000), 3..6)
 }
 
 pub fn among(duty: Duty, position: usize, times_us: &[u64]) -> Duty {
@@ -225,18 +236,20 @@ fn a_very_noisy_machine_or_one_with_a_cold_first_test_block_approves_in_company(
 #[test]
 fn a_lone_approval_of_a_block_that_may_be_overlong_gives_others_time_to_object() {
     let mut bench = Bench::seasoned();
-    let duty = vouched(&bench, seat(0, 2_900_000), 2_900_000);
+    let duty = vouched(seat(0, 2_900_000), 2_900_000);
     assert_eq!(report(&mut bench, duty).0, 9);
     assert_eq!(report(&mut bench, among(seat(1, 2_900_000), FRONT, &[2_900_000; 6])).0, 4);
 }
 
 #[test]
-fn liars_who_cover_for_a_runaway_block_delay_its_witnesses_by_two_seconds_at_most() {
-    for (objections, runs) in [(0, 2), (10, 1)] {
+fn liars_who_cover_for_a_runaway_block_do_not_delay_those_whom_the_front_bears_out() {
+    for objections in [0, 10] {
         let mut bench = Bench::seasoned();
-        let mut duty = opposed(vouched(&bench, seat(0, ENDLESS), 300_000), objections);
-        (duty.peers.approvals, duty.peers.approved_us) = (300, Some(300_000));
-        assert_eq!((report(&mut bench, duty).0, bench.script().begun.len()), (2, runs));
+        let covered = among(seat(0, ENDLESS), FRONT, &[300_000; 35]);
+        let honest = (3..35).filter(|position| position % 3 > 0);
+        let mut duty = opposed(overrun_at(covered, honest), objections);
+        duty.peers.approvals = 300;
+        assert_eq!((report(&mut bench, duty).0, bench.script().begun.len()), (0, 1));
     }
 }
 
@@ -287,8 +300,7 @@ fn liars_cannot_take_checks_to_a_tenth() {
 #[test]
 fn a_lane_that_waits_signs_as_soon_as_company_comes_and_does_other_work_meanwhile() {
     let mut bench = Bench::seasoned();
-    let (doubted, other) =
-        (vouched(&bench, seat(0, 400_000), 100_000), borne_out(backing(1, 400_000)));
+    let (doubted, other) = (vouched(seat(0, 400_000), 100_000), borne_out(backing(1, 400_000)));
     bench.assign(&[doubted, other]);
     assert!(matches!(bench.drain()[..], [Output::Report(block, _)] if block.slot == 1));
     let confirmed = among(doubted, FRONT, &[350_000; 6]);
@@ -301,8 +313,7 @@ fn one_disturbed_run_is_outvoted_by_the_next() {
     for factor in [0.4, 2.5, 5.0, 9.0] {
         let mut bench = Bench::seasoned();
         bench.script().run_factors = vec![factor];
-        let mut duty = vouched(&bench, seat(0, 400_000), 400_000);
-        duty.peers.approved_us = Some(400_000);
+        let duty = vouched(seat(0, 400_000), 400_000);
         assert_within(report(&mut bench, duty).1, 1.01, 400_000);
     }
 }
@@ -357,11 +368,10 @@ fn a_lane_that_a_majority_contradicts_never_signs_unless_its_report_is_safe() {
 }
 
 #[test]
-fn a_sound_machine_objects_to_a_runaway_block_at_once_after_one_run() {
+fn a_seconded_machine_objects_to_a_runaway_block_at_once_after_one_run() {
     let mut bench = Bench::seasoned();
     let checked_us = bench.lane.figures().check_us;
-    let duty = vouched(&bench, seat(0, ENDLESS), 300_000);
-    let (waited_s, reading) = report(&mut bench, duty);
+    let (waited_s, reading) = report(&mut bench, runaway(0));
     assert_eq!((waited_s, reading.finding), (0, Finding::Unfinished));
     assert!(reading.estimate_us() >= 3 * SECOND);
     let check_us = bench.lane.figures().check_us - checked_us;
@@ -373,7 +383,7 @@ fn a_sound_machine_objects_to_a_runaway_block_at_once_after_one_run() {
 fn a_machine_that_spins_once_objects_only_in_company() {
     for (spin_us, noisy_runs, units) in [(3 * SECOND, 0, 150_000), (0, u32::MAX, ENDLESS)] {
         let mut bench = Bench::seasoned();
-        let duty = vouched(&bench, seat(0, units), 150_000);
+        let duty = vouched(seat(0, units), 150_000);
         bench.script().spin_us = spin_us;
         bench.script().noisy_runs = noisy_runs;
         for output in bench.wait(10 * SECOND, &[duty]) {
@@ -392,8 +402,7 @@ fn a_machine_whose_speed_swings_still_objects_to_a_runaway_block() {
     let mut bench = Bench::seasoned();
     bench.script().probe_swing = Some(1.5);
     bench.learn(0..20);
-    let duty = vouched(&bench, seat(30, ENDLESS), 300_000);
-    let (waited_s, reading) = report(&mut bench, duty);
+    let (waited_s, reading) = report(&mut bench, runaway(30));
     assert!(waited_s <= 2 && reading.finding == Finding::Unfinished, "{waited_s} {reading:?}");
 }
 
@@ -403,18 +412,18 @@ fn a_slowdown_that_the_probe_hides_makes_no_objection() {
         let mut bench = Bench::seasoned();
         bench.script().hidden = 5.0;
         bench.script().is_untestable = is_untestable;
-        let duty = vouched(&bench, seat(0, 800_000), 800_000);
+        let duty = vouched(seat(0, 800_000), 800_000);
         assert_eq!(bench.wait(SECOND, &[duty]), []);
         assert_gives_up(&mut bench, outvoted(duty, 800_000), Fault::Unsteady);
     }
 }
 
 #[test]
-fn an_executor_without_a_test_block_objects_once_the_checkers_have_had_their_time() {
+fn an_executor_without_a_test_block_objects_once_it_is_seconded() {
     let mut bench = Bench::seasoned();
     bench.script().is_untestable = true;
-    let duty = vouched(&bench, seat(0, ENDLESS), 300_000);
-    assert_eq!(report(&mut bench, duty).0, 2);
+    assert_eq!(bench.wait(2 * SECOND, &[vouched(seat(0, ENDLESS), 300_000)]), []);
+    assert_eq!(report(&mut bench, runaway(0)).0, 0);
 }
 
 #[test]
@@ -484,7 +493,7 @@ fn an_outdated_executor_holds_its_objections_until_accepted_blocks_show_it_up() 
 fn an_executor_that_is_wrong_on_one_block_twice_alike_does_not_object_alone() {
     let mut bench = Bench::seasoned();
     bench.script().is_outdated = true;
-    let duty = vouched(&bench, seat(0, 300_000), 300_000);
+    let duty = vouched(seat(0, 300_000), 300_000);
     assert_eq!(bench.wait(60 * SECOND, &[duty]), []);
 }
 
@@ -514,8 +523,7 @@ fn a_backer_refuses_a_runaway_block_after_one_run() {
 #[test]
 fn a_repeat_is_not_dropped_for_a_run_that_falls_short_of_a_new_depth() {
     let mut bench = Bench::seasoned();
-    let mut covered = vouched(&bench, seat(0, ENDLESS), 300_000);
-    covered.peers.approved_us = Some(300_000);
+    let covered = vouched(seat(0, ENDLESS), 300_000);
     bench.assign(&[covered]);
     bench.run_for(4 * SECOND);
     let deeper = Duty { depth_us: 5 * SECOND, reach_us: 5 * SECOND, ..duty(Dispute, 0, ENDLESS) };
@@ -633,4 +641,43 @@ fn two_of_four_vouch_though_two_other_processors_refuse() {
     let others = [REFUSAL.into(), exactly(620_000), REFUSAL.into()];
     let (mut bench, duty) = backer_among(4, 600_000, &others);
     assert_within(report(&mut bench, duty).1, 1.001, 600_000);
+}
+
+#[test]
+fn three_of_six_vouch_once_a_slower_processor_has_seen_the_block_end() {
+    let beside = |third| {
+        let others = [exactly(620_000), exactly(480_000), REFUSAL.into(), REFUSAL.into(), third];
+        backer_among(7, 600_000, &others)
+    };
+    let (mut bench, duty) = beside(exactly(2_800_000));
+    assert_within(report(&mut bench, duty).1, 1.001, 600_000);
+    let (mut bench, duty) = beside(REFUSAL.into());
+    assert_eq!(bench.answer(duty).1, Output::Pass(duty.reference, Refused));
+}
+
+/// Three of thirteen are down, so all five of the quicker half are needed. Two lie over twice apart.
+#[test]
+#[should_panic(expected = "the tie was not broken")]
+fn known_issue_an_even_split_is_broken_however_the_quicker_half_differs() {
+    let others = [644, 575, 662, 330, 2260, 2000, 2280, 1900, 2400].map(|ms| exactly(ms * 1000));
+    let (mut bench, duty) = backer_among(13, 750_000, &others);
+    assert!(matches!(bench.answer(duty).1, Output::Report(..)), "the tie was not broken");
+}
+
+/// The block takes 4 s, and suits this processor. A liar has vouched for it.
+#[test]
+fn a_quick_processor_and_a_liar_do_not_outvote_one_objector_while_another_still_runs() {
+    let overrun = Span { lower_us: 3 * SECOND, upper_us: None }.into();
+    let beside = |last| backer_among(4, 950_000, &[exactly(900_000), overrun, last]);
+    let (mut bench, early) = beside(Voice::Silent);
+    assert_eq!(bench.wait(11 * SECOND, &[early]), []);
+    assert_eq!(bench.answer(beside(overrun).1).1, Output::Pass(early.reference, Refused));
+}
+
+#[test]
+fn the_last_of_a_bare_quorum_does_not_run_a_block_that_the_rest_have_refused() {
+    let (mut bench, mut duty) = backer_among(4, ENDLESS, &[REFUSAL.into(); 2]);
+    duty.peers.have_all_refused = true;
+    assert_eq!(bench.answer(duty), (0, Output::Pass(duty.reference, Refused)));
+    assert!(bench.script().begun.is_empty());
 }

@@ -1,7 +1,7 @@
 //! What lanes are told of accepted blocks and of each other's reports.
 
 use crate::{harness::*, planned::Planned};
-use lattice_planner::Priority;
+use lattice_planner::{DutyKind, Priority};
 use lattice_protocol::*;
 use lattice_rules::Log2;
 
@@ -188,4 +188,64 @@ fn the_absent_count_against_a_margin_while_most_validators_go_unheard() {
     };
     assert!(company_with(|id| id % 3 != 1) >= 55);
     assert!(company_with(is_liar) < 48);
+}
+
+fn refuse(net: &mut Planned, by: &[ValidatorId], block: BlockRef) {
+    net.act(|net| net.log(&by.iter().map(|&id| pass(id, block)).collect::<Vec<_>>()));
+}
+
+#[test]
+fn in_a_tie_among_few_everyone_is_asked_and_those_who_refused_run_on() {
+    let mut net = Planned::new(7, 1, 2);
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    refuse(&mut net, &order[..3], block);
+    assert_eq!(net.duty(order[0], block), None);
+    hint(&mut net, &order[3..4], block, 600);
+    assert_eq!(net.called(block, Priority::Seated), order);
+    assert_eq!(net.duty(order[0], block).unwrap().kind, DutyKind::Check);
+}
+
+#[test]
+fn an_objectors_hint_has_the_next_checkers_run_the_block_first_beside_a_dispute() {
+    let mut net = net();
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    net.report(&order[..3], block, valid(600));
+    let other = net.act(Net::submit);
+    let others = net.net.order(other);
+    net.report(&others[..3], other, valid(600));
+    net.report(&others[3..4], other, timeout());
+    hint(&mut net, &order[4..5], block, 12_000);
+    assert_eq!(net.called(block, Priority::Urgent), [order[3], order[5], order[6]]);
+    assert_eq!(net.duty(order[3], block).unwrap().peers.seconding_margin, 3);
+}
+
+#[test]
+fn the_last_of_a_bare_quorum_is_spared_a_refused_block_only_if_the_fourth_reports_on_nothing() {
+    for is_fourth_at_work in [false, true] {
+        let mut net = Planned::new(4, 1, 2);
+        let [block, older] = [(); 2].map(|()| net.act(Net::submit));
+        net.wait(11);
+        net.report(if is_fourth_at_work { &[2, 3] } else { &[2] }, older, valid(600));
+        refuse(&mut net, &[0, 1], block);
+        assert_eq!(net.duty(2, block).unwrap().peers.have_all_refused, !is_fourth_at_work);
+    }
+}
+
+/// Both halves have corrected their ratios, so the approvals look like one camp.
+#[test]
+fn a_block_on_which_the_hints_of_few_fall_into_camps_teaches_nothing() {
+    for (others_ms, teaches) in [(950, true), (300, false)] {
+        let mut net = Planned::new(4, 1, 2);
+        let block = net.act(Net::submit);
+        let order = net.net.order(block);
+        hint(&mut net, &order[2..], block, others_ms);
+        let approve = |id| report(id, block, valid(950));
+        let effects = net.net.log(&order[..3].iter().copied().map(approve).collect::<Vec<_>>());
+        net.planner.follow(&net.net.ledger, &effects);
+        let next = net.act(Net::submit);
+        let lengths = net.planner.agenda(&net.net.ledger, net.net.order(next)[0]).lengths.unwrap();
+        assert_eq!(lengths.of(&block).map(|length| length.is_some()), Some(teaches));
+    }
 }
