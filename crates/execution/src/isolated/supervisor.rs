@@ -93,6 +93,10 @@ impl Supervisor {
         if let Some(fatal) = self.suspects.finding_on(ticket.block) {
             return Err(fatal.into());
         }
+        // The lane makes room after an error. A death would cost all runs, and count against it.
+        if self.suspects.needs_room(ticket.block) && self.holds_memory() {
+            return Err("other runs hold the memory that it may need".into());
+        }
         self.runs_begun += 1;
         self.leave_for(ticket);
         self.served = Some(ticket);

@@ -51,6 +51,11 @@ impl Suspects {
         self.0.iter().find(|suspect| suspect.block == block)?.finding
     }
 
+    /// Whether it has died again beside other runs, and so is not to be begun beside any more.
+    pub fn needs_room(&self, block: BlockRef) -> bool {
+        self.0.iter().any(|suspect| suspect.block == block && suspect.deaths >= 2)
+    }
+
     pub fn has_hung(&self, block: BlockRef) -> bool {
         self.0.iter().any(|suspect| suspect.block == block && suspect.has_hung)
     }

@@ -5,8 +5,8 @@ use crate::{
     harness::{Net, pass, report},
 };
 use lattice_execution::{Fault, Output, Runner};
-use lattice_planner::{Duty, DutyKind::*};
-use lattice_protocol::{Decision, PassCause::Unavailable};
+use lattice_planner::{Duty, DutyKind::*, Priority};
+use lattice_protocol::{Block, Decision, PassCause::Unavailable};
 
 #[test]
 fn a_block_whose_data_comes_late_is_answered_in_every_role() {
@@ -119,6 +119,87 @@ fn a_run_that_the_lane_holds_gives_way_once_to_a_block_that_lacks_memory() {
     bench.assign(&[duty(Check, 2, 300_000), held]);
     assert!(matches!(bench.drain()[..], [Output::Report(block, _)] if block.slot == 0));
     assert_eq!(bench.script().begun, [0, 1, 0]);
+}
+
+/// A lane with room for one run, in which `held` has given way once and has begun again.
+fn crowded_by(held: Duty) -> Bench {
+    let mut bench = Bench::with(&[held]);
+    bench.script().room = Some(1);
+    bench.run_for(1);
+    bench.assign(&[duty(Check, 1, 300_000), held]);
+    assert!((0..10).any(|_| !bench.run_for(1).is_empty()));
+    bench.assign(&[held]);
+    bench.run_for(1);
+    assert_eq!(bench.script().begun, [0, 1, 0]);
+    bench
+}
+
+#[test]
+fn a_run_that_has_stopped_at_its_depth_always_gives_way() {
+    let mut bench =
+        crowded_by(Duty { rank: 9, peers: <_>::default(), ..duty(Back, 0, 6 * SECOND) });
+    bench.drain();
+    assert!(!bench.holds_memory() && bench.script().tests > 0, "its self-test had no room");
+    assert_eq!(bench.lane.figures().repeated, 0);
+}
+
+#[test]
+fn an_overdue_block_has_its_last_try_once_the_runs_in_its_way_have_ended() {
+    for is_missing in [false, true] {
+        let held = Duty { rank: 9, ..duty(Check, 0, 5 * SECOND) };
+        let overdue = Duty { priority: Priority::Urgent, rank: 0, ..duty(Check, 2, 300_000) };
+        let mut bench = crowded_by(held);
+        bench.script().missing = if is_missing { vec![2] } else { vec![] };
+        let answer = (0..100).find_map(|_| {
+            bench.now_us += SECOND / 4;
+            bench.assign(&[overdue, held]);
+            bench.run_for(1).into_iter().find(|output| match output {
+                Output::Report(block, _) | Output::Pass(block, _) => block.slot == 2,
+                _ => false,
+            })
+        });
+        assert_eq!(matches!(answer.unwrap(), Output::Pass(..)), is_missing);
+    }
+}
+
+fn of_shard(shard: u16, duty: Duty) -> Duty {
+    let block = Block { shard, ..duty.block };
+    Duty { block, reference: block.reference(), ..duty }
+}
+
+/// The slots that a lane begins, in order, where the blocks of slots under 10 end its worker.
+fn order_of_work(bench: &mut Bench, duties: &[Duty]) -> Vec<u32> {
+    bench.script().fatal = (0..10).collect();
+    bench.now_us += SECOND;
+    bench.assign(duties);
+    bench.drain();
+    let mut begun = std::mem::take(&mut bench.script().begun);
+    begun.dedup();
+    begun
+}
+
+#[test]
+fn shards_whose_blocks_end_the_worker_take_turns_after_all_others() {
+    let check = |(shard, slot)| of_shard(shard, duty(Check, slot, 300_000));
+    let mut bench = Bench::with(&[]);
+    assert_eq!(order_of_work(&mut bench, &[(1, 0), (1, 1), (0, 10)].map(check)), [0, 10, 1]);
+    assert_eq!(order_of_work(&mut bench, &[(2, 2)].map(check)), [2]);
+    assert_eq!(order_of_work(&mut bench, &[(2, 3), (1, 11), (0, 12)].map(check)), [12, 11, 3]);
+    // Shard 1 has been cleared by its good block, and a dispute is never set back.
+    let dispute = of_shard(2, duty(Dispute, 15, 300_000));
+    let duties = [check((2, 4)), check((1, 13)), check((0, 14)), dispute];
+    assert_eq!(order_of_work(&mut bench, &duties), [13, 14, 15, 4]);
+    bench.now_us += 600 * SECOND;
+    assert_eq!(order_of_work(&mut bench, &[(2, 16), (0, 17)].map(check)), [16, 17]);
+}
+
+#[test]
+fn missing_data_does_not_set_a_shard_back() {
+    let mut bench = Bench::with(&[]);
+    bench.script().missing = vec![20];
+    bench.answer(duty(Check, 20, 300_000));
+    let duties = [duty(Check, 21, 300_000), of_shard(1, duty(Check, 22, 300_000))];
+    assert_eq!(order_of_work(&mut bench, &duties), [20, 21, 22]);
 }
 
 #[test]

@@ -265,6 +265,17 @@ fn a_block_that_only_dies_beside_other_runs_gets_a_try_alone() {
     assert_eq!(execute(&mut meter, &second).unwrap().result, Some(RESULT));
 }
 
+fn a_block_that_has_died_twice_beside_other_runs_waits_for_room_and_is_not_banned() {
+    let mut meter = start();
+    let late = Block { slot: 0, ..block(HOLDS_MEMORY) };
+    for slot in 1..10 {
+        let _held = meter.begin(&Block { slot, ..block(HOLDS_MEMORY) }).unwrap();
+        assert!(!execute(&mut meter, &late).unwrap_err().is::<Fatal>());
+    }
+    assert_eq!(figures(&meter).crashes, 2);
+    assert_eq!(execute(&mut meter, &late).unwrap().result, Some(RESULT));
+}
+
 fn a_worker_tells_when_its_runs_hold_memory() {
     let mut meter = start();
     let _light = meter.begin(&block(SOUND)).unwrap();
@@ -330,6 +341,7 @@ fn main() {
         no_number_of_deaths_bans_the_test_block,
         a_success_clears_a_strike_and_a_stopped_worker_is_no_hang,
         a_block_that_only_dies_beside_other_runs_gets_a_try_alone,
+        a_block_that_has_died_twice_beside_other_runs_waits_for_room_and_is_not_banned,
         a_worker_tells_when_its_runs_hold_memory,
         an_executor_that_cannot_be_built_says_why,
         a_spinning_worker_ends_with_a_node_that_is_killed,
