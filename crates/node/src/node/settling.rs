@@ -155,13 +155,7 @@ impl Node {
         };
         let wait = self.dormancy().or(self.overlay.answers().map(joining).filter(is_due));
         let wait = wait.or(self.clients.standstill.wait(now)).filter(|_| !self.forks.is_outrun());
-        let is_news = |new: &Wait| match (new, published.wait) {
-            (Wait::Quorum { .. }, _) | (Wait::Handovers { .. }, Some(Wait::Handovers { .. })) => {
-                false
-            }
-            (_, old) => old != wait,
-        };
-        if let Some(wait) = wait.filter(is_news) {
+        if let Some(wait) = wait.filter(|&wait| is_news(wait, published.wait)) {
             tracing::warn!("{wait}");
         }
         published.wait = wait;
@@ -193,4 +187,23 @@ impl Node {
             ..self.clients.stats
         };
     }
+}
+
+/// Whether to log it. Counts change with every answer, and the status has them.
+fn is_news(wait: Wait, before: Option<Wait>) -> bool {
+    match (wait, before) {
+        (Wait::Quorum { .. }, _) | (Wait::Handovers { .. }, Some(Wait::Handovers { .. })) => false,
+        (Wait::Intact { silent, .. }, Some(Wait::Intact { silent: earlier, .. })) => {
+            (silent == 0) != (earlier == 0)
+        }
+        _ => before != Some(wait),
+    }
+}
+
+#[test]
+fn a_wait_for_intact_nodes_is_logged_again_only_when_its_advice_changes() {
+    let wait = |silent| Wait::Intact { intact: 300 - silent, needed: 301, silent };
+    let is_logged = |&silent: &u64| is_news(wait(silent), Some(wait(silent + 1)));
+    assert!(is_news(wait(300), None));
+    assert_eq!(Vec::from_iter((0..300).filter(is_logged)), [0]);
 }
