@@ -17,7 +17,7 @@ pub fn as_if_never_copied(folder: &Folder) {
     // A copy is written about as soon as its files are born.
     let unpacking = folder.0.path().metadata().unwrap().created().unwrap().elapsed().unwrap();
     std::thread::sleep(Duration::from_secs(1) + 2 * unpacking);
-    let script = "find . -name '*.signed' -o -name 'journal-?' | xargs touch";
+    let script = "find . -name '*.signed' -o -name journal-1 | xargs touch";
     let mut shell = std::process::Command::new("sh");
     assert!(shell.args(["-ec", script]).current_dir(&folder.0).status().unwrap().success());
 }
@@ -37,6 +37,18 @@ async fn backups_of_earlier_releases_wait_for_all_validators_and_their_originals
             status => status.wait.filter(|it| matches!(it, Wait::Intact { .. })).map(Some),
         });
         assert_eq!(wait.await, Some(Wait::Intact { intact: 0, needed: 2, silent: 1 }), "{archive}");
+    }
+}
+
+/// As `rsync -r --inplace` does, which leaves the empty `lock` alone.
+#[tokio::test]
+async fn a_backup_that_is_written_over_its_original_waits_too() {
+    for archive in ["0.1.0.tar.gz", "0.2.0-killed-early.tar.gz"] {
+        let folder = unpack(archive);
+        as_if_never_copied(&folder);
+        let files = crate::foreign_files::contents(&folder).into_iter();
+        files.filter(|it| !it.1.is_empty()).for_each(|it| fs::write(it.0, it.1).unwrap());
+        assert_three_wait_as_they_are(&folder).await;
     }
 }
 
@@ -71,6 +83,10 @@ async fn a_lone_record_that_is_written_back_beside_its_journal_is_not_intact() {
 /// Though their files have the times of originals.
 async fn assert_three_wait(folder: &Folder) {
     as_if_never_copied(folder);
+    assert_three_wait_as_they_are(folder).await;
+}
+
+async fn assert_three_wait_as_they_are(folder: &Folder) {
     let mut nodes = start_nodes::<3>(folder);
     let wait = nodes[0].eventually(folder, async |api| match api.status().await.ok()? {
         status if status.ready => Some(None),

@@ -14,6 +14,7 @@ use std::{
 /// A copy of a small file is written within this time of its birth.
 const COPIED_WITHIN: Duration = Duration::from_millis(500);
 const JOURNALS: [DataFile; 2] = [DataFile::JournalEven, DataFile::JournalOdd];
+const ARCHIVE: [DataFile; 3] = [DataFile::Verdicts, DataFile::Tree, DataFile::Index];
 
 /// A record that was written back by itself has the times of an original. So the journal must be one
 /// too: it then holds all that the record may have forgotten. Release 0.1.0's record is empty.
@@ -33,8 +34,16 @@ pub fn is_original(record: &Metadata, data: &Path) -> bool {
     let births = Vec::from_iter(made.filter_map(|file| file.created().ok()));
     let (first, last) = (births.iter().min().copied(), births.iter().max().copied());
     let in_use_after = COPIED_WITHIN.max(2 * between(first, last));
-    let mut journals = JOURNALS.into_iter().filter_map(of);
-    journals.any(|journal| is_unchanged(&journal) && written_after(&journal, last) > in_use_after)
+    let mut journals = Vec::from_iter(JOURNALS.into_iter().filter_map(of));
+    journals.sort_by_key(|journal| journal.modified().ok());
+    let Some(in_use) = journals.pop() else { return false };
+    // It writes one journal at every height, and the other files every 64. A restore in place keeps
+    // the births, but writes them one after another.
+    let others = ARCHIVE.into_iter().filter_map(of).chain(journals).filter(|file| file.len() > 0);
+    let rested_since = others.filter_map(|file| file.modified().ok()).chain(last).max();
+    is_unchanged(&in_use)
+        && written_after(&in_use, last) > in_use_after
+        && written_after(&in_use, rested_since) > COPIED_WITHIN
 }
 
 /// A tool that sets the time of the last write changes the file after it.
@@ -62,6 +71,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let data = folder.path();
         FILES.iter().for_each(|name| fs::write(data.join(name), "").unwrap());
+        FILES[2..].iter().for_each(|name| fs::write(data.join(name), "a height").unwrap());
         thread::sleep(8 * COPIED_WITHIN);
         written.iter().for_each(|name| fs::write(data.join(name), "a vote").unwrap());
         restore(data);
@@ -89,6 +99,28 @@ mod tests {
         for written in [&["journal-1"][..], &["journal-1", "record"]] {
             assert!(is_original_after(written, |_| ()));
             assert!(!is_original_after(written, overwrite), "a backup passes as the original");
+        }
+    }
+
+    /// In whichever order, and however long its verdicts take.
+    #[test]
+    fn nor_is_it_if_the_lock_is_left_alone() {
+        fn rewrite(data: &Path, names: [&str; 4]) {
+            for path in names.map(|name| data.join(name)) {
+                if path.ends_with("verdicts") {
+                    thread::sleep(2 * COPIED_WITHIN);
+                }
+                fs::write(&path, fs::read(&path).unwrap()).unwrap();
+            }
+        }
+        let restores: [fn(&Path); 3] = [
+            |data| rewrite(data, ["journal-0", "journal-1", "verdicts", "record"]),
+            |data| rewrite(data, ["record", "journal-0", "verdicts", "journal-1"]),
+            |data| rewrite(data, ["verdicts", "journal-1", "journal-0", "record"]),
+        ];
+        for restore in restores {
+            let is_original = is_original_after(&["journal-1", "record"], restore);
+            assert!(!is_original, "a backup passes as the original");
         }
     }
 
