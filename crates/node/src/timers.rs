@@ -51,6 +51,8 @@ pub const FORWARDED_AFTER: Duration = ms(400);
 pub const FORWARDED_UNTIL: Duration = secs(10);
 /// A leader looks this often for entries that should not wait for its usual pace.
 pub const POOL_WATCHED_EVERY: Duration = ms(25);
+/// Between a leader's repeats of one batch in a stall. Each costs every node its syncs, and four fit a term.
+pub const REPEATS_APART: Duration = ms(500);
 /// On a slow network a vote waits so long at most for the lane's answers. Most blocks take less.
 pub const LONGEST_FOR_LANE: Duration = secs(1);
 

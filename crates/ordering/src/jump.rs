@@ -27,6 +27,11 @@ pub fn has_jumped(newest: u64, view: u64) -> bool {
     view > newest + STRIDE
 }
 
+/// How many views the log has been through from `earlier` to `view`. Those that it jumped do not count.
+pub fn views_since(earlier: u64, view: u64) -> u64 {
+    view.saturating_sub(earlier) % STRIDE
+}
+
 /// The view that opens the era after `last`. It keeps the lead that jumps have won, or the lost
 /// history's next era would be ahead again.
 pub fn opening_after(last: &Header) -> u64 {
@@ -58,6 +63,11 @@ mod tests {
         let jumps = std::iter::successors(Some(0), |&newest| target(newest, newest + 1));
         assert_eq!(jumps.last(), Some(FURTHEST));
         assert_eq!(opening(4, ERA_VIEWS - 1), ERA_VIEWS + FURTHEST + 1);
+    }
+
+    #[test]
+    fn a_jump_is_no_run_of_views() {
+        assert_eq!(views_since(100, target(104, 105).unwrap() + 1), 5);
     }
 
     #[test]

@@ -1,8 +1,10 @@
 //! The batches that a node holds, and the ledger after each.
 
+mod pile;
 mod state;
 
 pub use lattice_protocol::SNAPSHOT_HEIGHTS;
+pub use pile::Pile;
 pub use state::State;
 
 use crate::NodeError;
@@ -119,6 +121,10 @@ impl Chain {
         let settled = self.recent.iter().map(|(_, batch)| batch);
         let held = self.held.values().map(|(batch, _)| batch);
         settled.filter(move |batch| batch.header.height > height).chain(held)
+    }
+
+    pub fn unsettled_batches(&self) -> usize {
+        self.held.len()
     }
 
     pub fn snapshot_height(&self) -> u64 {

@@ -1,8 +1,8 @@
 //! What goes to the journal.
 
 use super::Node;
-use crate::{NodeError, record::Record, timers::STAGGERED_SYNC};
-use lattice_ordering::Batch;
+use crate::{NodeError, chain::Pile, record::Record, timers::STAGGERED_SYNC};
+use lattice_ordering::{Batch, Progress, views_since};
 use tokio::time::Instant;
 
 /// Nodes restart their journals at different heights after a snapshot, so that no height finds
@@ -12,10 +12,22 @@ const STAGGER_HEIGHTS: u16 = 16;
 impl Node {
     /// A batch is journaled as it is taken, so the sync before any vote on it covers it.
     pub(super) fn hold(&mut self, batch: Batch, now: Instant) {
-        if self.chain.hold(batch.clone(), now) {
+        // One that was turned away is fetched if a quorum takes it, and its view is then over.
+        let is_proposed = batch.header.view >= self.overlay.progress().view;
+        let has_room = !is_proposed || self.pile().has_room_for(&batch.body);
+        if has_room && self.chain.hold(batch.clone(), now) {
             self.memory.append(&Record::Batch(batch));
         }
         self.may_advance = true;
+    }
+
+    pub(super) fn pile(&self) -> Pile {
+        let Progress { view, finalized, .. } = self.overlay.progress();
+        Pile {
+            batches: self.chain.unsettled_batches(),
+            views: views_since(finalized.max(self.seat.opening - 1), view),
+            has_batch_to_repeat: self.overlay.notarization().is_some(),
+        }
     }
 
     /// Prunes: starts a new journal at the latest snapshot, once the archive has its verdicts.

@@ -8,7 +8,7 @@ use crate::{
     chain::{Lineage, State},
     log_time::{Drift, Step},
     slack::Slack,
-    timers::POOL_WATCHED_EVERY,
+    timers::{POOL_WATCHED_EVERY, REPEATS_APART},
 };
 use lattice_ordering::Batch;
 use lattice_planner::Selection;
@@ -100,7 +100,8 @@ impl Node {
         let round = self.overlay.view_began().saturating_duration_since(parent.drift.seen);
         let due =
             parent.drift.seen + parent.planner.pace(&self.leading.pool, &parent.ledger, round);
-        let due = due.max(self.overlay.view_began() + self.slack.for_stragglers);
+        let rest = if self.pile().needs_repeat() { REPEATS_APART } else { Duration::ZERO };
+        let due = due.max(self.overlay.view_began() + self.slack.for_stragglers.max(rest));
         if parent.ends_term_before(view, self.overlay.longest_term()) {
             self.overlay.resign(now);
         } else if now < due {
@@ -115,11 +116,17 @@ impl Node {
     }
 
     fn build(&mut self, view: u64, parent: &State, now: Instant) -> Batch {
-        if self.ends_era(parent) {
+        let pile = self.pile();
+        if self.ends_era(parent) || pile.needs_repeat() {
             return self.chain.batch(&parent.digest).expect("an executed batch is held").clone();
         }
-        let petitions = self.select_petitions(view, parent, now);
-        let limit = parent.entry_limit.min(self.entries_that_the_line_carries());
+        let (petitions, limit) = match pile.is_full() {
+            true => (Vec::new(), 0),
+            false => (
+                self.select_petitions(view, parent, now),
+                parent.entry_limit.min(self.entries_that_the_line_carries()),
+            ),
+        };
         let (pool, committee) = (&mut self.leading.pool, &self.seat.committee);
         let verify = |entries: &[_]| committee.verify_entries(entries);
         let Selection { mut entries, forgers, is_crowded } =
@@ -189,8 +196,12 @@ impl Node {
         now: Instant,
     ) -> Check {
         let (view, digest) = (header.view, header.digest());
-        // The last batch of an era may be repeated and not built on, and no other may be repeated.
-        if self.ends_era(parent) != (digest == parent.digest) {
+        // The last batch of an era may be repeated and not built on. Others are repeated only in a stall.
+        let is_in_order = match digest == parent.digest {
+            true => self.ends_era(parent) || self.pile().allows_repeat(),
+            false => !self.ends_era(parent),
+        };
+        if !is_in_order {
             return Check::Invalid;
         }
         if let Some(state) = self.chain.state(&digest) {

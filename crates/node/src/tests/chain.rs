@@ -40,24 +40,6 @@ fn heights_that_are_not_final_keep_few_ledgers_and_the_rest_come_back_when_neede
     assert_eq!(stalled.snapshot_height(), 3 * SNAPSHOT_HEIGHTS);
 }
 
-/// A liar can keep heights notarized and not final while fewer than a quorum are honest and up.
-#[test]
-#[should_panic(expected = "every batch that is not final is in memory")]
-fn known_issue_batches_pile_up_in_memory_while_none_is_final() {
-    let (mut finalizing, mut stalled, mut bodies) = (empty_chain(), empty_chain(), Vec::new());
-    for _ in 0..16 * SNAPSHOT_HEIGHTS {
-        let batch = grow(&mut finalizing);
-        bodies.push(batch.body.clone());
-        stalled.hold(batch.clone(), Instant::now());
-        stalled.execute_lineage(&way_to(&stalled, batch.header.digest())).unwrap();
-    }
-    drop(finalizing);
-    let in_memory = bodies.iter().filter(|body| !body.is_unique()).count();
-    drop(stalled);
-    assert!(bodies.iter().all(|body| body.is_unique()), "something else holds a body");
-    assert!(in_memory < bodies.len(), "every batch that is not final is in memory");
-}
-
 /// Has `chain` execute an empty height of this protocol on `parent`, as if a quorum had signed it.
 fn certify(chain: &mut Chain, parent: Header, version: u16) -> Result<Header, NodeError> {
     let (view, body) = (parent.view + 1, body(parent.view + 1, &[]));

@@ -5,6 +5,7 @@ mod damage;
 mod door;
 mod eras;
 mod left_out;
+mod piles;
 mod restored;
 mod rivals;
 mod snapshots;
