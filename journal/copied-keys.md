@@ -15,6 +15,10 @@
 
 **Not closed.** The ledger's rule is as it was, and `known_issue_a_leader_spoils_a_rotation_by_copying_its_keys` still shows it. `propose --keys` and `--seat` do not hold the secret, so their operator must make new keys and propose again.
 
+**No fix is left outside the ledger.** Protocol 4 gives the keys to the first motion that is logged, and a motion must show them to its leader. So only voters could stop a copy, by refusing its batch.
+A copy and its original are equally valid, and a voter could only prefer the one that it heard first. A liar would then show its copy first to a third of the voters, and every honest leader that logged the original would lose its term. That trades a refused motion for a halt.
+Nor can a command choose an honest leader, though only a lying one sees the motion early: with a third lying, about two tries in three get through.
+
 **Test.** `a_rotation_outlasts_a_liar_that_logs_its_keys_first`, on real nodes, where a relay logs two copies.
 
 **Cost.** None.

@@ -33,10 +33,24 @@ A liar can ask for a jump, which is harmless but for using one of 25. We first l
 
 | Case | Why | Test |
 |---|---|---|
-| The lost history has itself jumped since the backups: they were trusted before, or a liar used an outage. Or it is over `10^8` views long, or all 25 jumps are used. Or the backups' last batch ends an era, so that the next one opens without the lead | Nothing that is up knows how far it got | `known_issue_a_second_trust_of_the_same_backups…` |
+| The lost history has itself jumped since the backups: they were trusted before, or a liar used an outage. Or it is over `10^8` views long, or all 25 jumps are used. Or the backups' last batch ends an era, so that the next one opens without the lead | Nothing that is up knows how far it got | `known_issue_a_second_trust_of_the_same_backups…`, `known_issue_backups_of_an_eras_last_batch…` |
 | A wiped node, or one that missed the jump, gets the lost handover before it hears of the trusted history | It knows nothing to set against it. It is then a stray too, and must be reset while the other is off | `known_issue_a_wiped_node_that_meets_a_lost_handover_first…` |
+| A running node's record certifies a batch that no one holds. A tester (a model that wrote none of the code) found it, 2 times of 2 | The others learn that certificate, and keep it. To pass it over, a trusted node would have to ignore a later certificate, which is the fix that was undone. `status` and the guide now give the way out | `known_issue_trust_ends_the_wait_beside_a_record…` |
 
-Only a new genesis rules out both.
+Only a new genesis rules out the first two.
+
+### A second attempt at the wiped node
+
+The trusted are a quorum, so strays are at most `f`. We therefore let a node that knows no batch take handovers only once `f + 1` peers claim to know as many. The wiped node then kept out of the lost history, and 53 of 54 nearby tests passed.
+
+It was not kept. A ring of one-way links halted (`a_handover_goes_round_a_ring…`), since each node there hears one peer. A node that needs the early handovers to learn where its peers have moved would wait for ever too.
+And by argument it can cost a verdict: a wiped node that alone hears the one validator that knows better now follows it, and so denies the trusted their quorum. With the rule it would complete that quorum.
+
+The attempt also showed that the test could never have passed. Its two trusted nodes have been stopped, and by design need `trust` again beside a wiped one. It now gives them that.
+
+### Why a second `trust` cannot outrank the first
+
+The same backups give the same bytes, and the nodes hear no one who saw the first history. So any jump that they work out is the same one, and a random jump wins only half the time. What is left is a clock or a number from the operator, which no peer can check.
 
 ## Sweeps
 

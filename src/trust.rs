@@ -29,6 +29,10 @@ Any verdict that all the running nodes lack may then be replaced by another, and
 node had stopped for the last time. A validator that comes back later with what was lost has forked,
 and must be reset. If no node has any history left, start afresh with a new genesis instead.
 
+It does not end a wait for history that no node holds. Some node's signing record proves that there was
+more, and the others have learnt that. Stop all nodes, reset each one whose data folder is lost or older
+than its record, and restore the others from their backups again. Then start all, and use this command.
+
 Examples:
   lattice trust --key alice.key --accept-loss
   lattice trust --config node.toml --accept-loss")]

@@ -76,7 +76,7 @@ impl fmt::Display for Wait {
                 write!(
                     f,
                     "the network waits for a node that holds the history up to view {view}: start \
-                     one whose data folder is intact"
+                     one whose data folder is intact. If there is none, see `lattice trust --help`"
                 )
             }
         }

@@ -1,7 +1,11 @@
 //! Three validators give up their history, and the fourth brings it back.
 
-use crate::cluster::{Cluster, Machine, pass};
-use lattice_protocol::{Change, Secret};
+use crate::{
+    cluster::{Cluster, Machine, pass},
+    piles::Withholding,
+};
+use lattice_node::Wait;
+use lattice_protocol::{Change, Secret, VoteKind};
 use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk, SigningDisk};
 use std::time::Duration;
 
@@ -262,5 +266,71 @@ async fn known_issue_a_wiped_node_that_meets_a_lost_handover_first_joins_the_tru
         0,
         "the wiped node followed the lost history"
     );
+    // Two that were stopped do not count without it.
+    for node in [0, 1] {
+        cluster.kill(node);
+        cluster.trust(node);
+        cluster.start(node, None);
+    }
     assert!(grows(&mut cluster).await && cluster.node(2).is_ready());
+}
+
+/// It is repeated after the jump, so the next era opens without the lead.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the trusted history has lost its jump")]
+async fn known_issue_backups_of_an_eras_last_batch_keep_the_jump() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    cluster.propose(0, vec![Change::Address { validator: 0, address: "second:1".into() }]).await;
+    for node in [2, 3] {
+        cluster.kill(node);
+        cluster.start(node, Some(Box::new(Withholding(&[VoteKind::Finalize], 0))));
+    }
+    cluster.produce(10).await;
+    assert_eq!(cluster.node(0).succession().current().era(), 0);
+    let backups = back_up(&cluster);
+    for node in [2, 3] {
+        cluster.kill(node);
+        cluster.start(node, None);
+    }
+    cluster.produce(20).await;
+    hand_over(&mut cluster, "third:1").await;
+    (0..4).for_each(|node| cluster.kill(node));
+    restore_and_trust_three(&mut cluster, &backups);
+    assert!(grows(&mut cluster).await);
+    cluster.start(3, None);
+    cluster.produce(3).await;
+    assert!(grows(&mut cluster).await, "the trusted history has lost its jump");
+}
+
+/// The fourth has lost its folder, and its lock is for a later height than the backups hold.
+async fn trusted_beside_a_kept_record() -> (Cluster, Backups) {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    let backups = back_up(&cluster);
+    cluster.produce(3).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.machines[3].disk = <_>::default();
+    cluster.start(3, None);
+    restore_and_trust_three(&mut cluster, &backups);
+    pass(20).await;
+    (cluster, backups)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they wait for a history that no one holds")]
+async fn known_issue_trust_ends_the_wait_beside_a_record_whose_folder_is_lost() {
+    let (mut cluster, _) = trusted_beside_a_kept_record().await;
+    assert!(grows(&mut cluster).await, "they wait for a history that no one holds");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reset_of_that_record_and_a_second_restore_end_it() {
+    let (mut cluster, backups) = trusted_beside_a_kept_record().await;
+    assert!(matches!(cluster.node(0).wait(), Some(Wait::History { .. })));
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.reset(3);
+    cluster.start(3, None);
+    restore_and_trust_three(&mut cluster, &backups);
+    assert!(grows(&mut cluster).await && cluster.node(3).is_ready());
 }
