@@ -31,7 +31,7 @@ pub struct Args {
 struct Overview {
     #[serde(flatten)]
     status: Status,
-    /// This validator as the final ledger has it. Unknown while the node is catching up.
+    /// This validator as the final ledger has it. Unknown while the node is catching up or frozen.
     standing: Option<ValidatorEntry>,
 }
 
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, caught_up)).await;
         }
         let status = client.status().await?;
-        let standing = match status.ready {
+        let standing = match status.ready && !status.is_frozen() {
             true => Some(client.validator(status.validator).await?.entry),
             false => None,
         };

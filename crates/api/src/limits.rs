@@ -22,7 +22,7 @@ pub const POINTS_BURST: u32 = 4000;
 /// A refusal is held back, or a client that ignores it would spin the thread on refusals.
 pub const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 
-/// Each address may use this fraction of a core for light requests, and again for bulk reads.
+/// Each address may use this fraction of a core for each weight of request.
 pub const CPU_SHARE_DIVISOR: u32 = 4;
 /// The CPU time that an address may use ahead of its share.
 pub const CPU_BURST: Duration = Duration::from_millis(500);

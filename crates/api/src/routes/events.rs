@@ -7,7 +7,7 @@ use crate::{
     limits::{EVENT_KEEP_ALIVE, EVENT_STEP_VERDICTS},
     server::{Peer, Weight},
     state::Api,
-    wire::{ErrorBody, ErrorCode, Event},
+    wire::{ErrorBody, ErrorCode, Event, FROZEN_MS},
 };
 use axum::{
     Extension,
@@ -22,9 +22,9 @@ use axum::{
         sse::{self, KeepAlive, Sse},
     },
 };
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
-use std::convert::identity;
+use std::{convert::identity, time::Duration};
 use tokio::{sync::broadcast::error::RecvError, time::timeout};
 use utoipa::IntoParams;
 
@@ -56,6 +56,7 @@ pub async fn stream_events(
     let resumed = after.map(str::parse::<Cursor>).transpose();
     let resumed = resumed.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
     let history = api.history()?;
+    time_to_freeze(&api).ok_or_else(|| ErrorCode::CatchingUp.because("the node is frozen"))?;
     let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(history.ledger()));
     if cursor.verdicts_behind(history.verdict_count()) == 0 {
         history.ensure_growing()?;
@@ -66,16 +67,21 @@ pub async fn stream_events(
     // Heights only wake the stream. It reads events from the history, so a lag loses nothing.
     let mut heights = api.node.subscribe();
     let attention = api.node.attend().await;
+    let frozen = frozen(api.clone());
     let events = async_stream::try_stream! {
         let _held = (lease, attention);
         // Lets a client that is cut off before its first event resume.
         yield sse::Event::default().id(cursor.to_string());
         loop {
-            let behind = cursor.verdicts_behind(History::of(&api.node).verdict_count());
-            let weight = if behind > EVENT_STEP_VERDICTS { Weight::Bulk } else { Weight::Light };
+            let history = History::of(&api.node);
+            let weight = match cursor.verdicts_behind(history.verdict_count()) {
+                0 => Weight::Light,
+                1..=EVENT_STEP_VERDICTS => Weight::Lookup,
+                _ => Weight::Bulk,
+            };
             let turn = api.admission.turn(peer, weight).await;
             let events;
-            (cursor, events) = api.admission.perform(turn, weight, step(api.clone(), cursor)).await?;
+            (cursor, events) = api.admission.perform(turn, weight, step(history, cursor)).await?;
             if events.is_empty() {
                 // No height announces that the node has lost its seat, or that a rival history has left it behind.
                 let is_closed = matches!(timeout(EVENT_KEEP_ALIVE, heights.recv()).await, Ok(Err(RecvError::Closed)));
@@ -88,13 +94,28 @@ pub async fn stream_events(
             }
         }
     };
-    let events = Sse::new(events.map_err(identity::<ErrorBody>));
+    let events = Sse::new(events.map_err(identity::<ErrorBody>).take_until(frozen));
     Ok((UNBUFFERED, events.keep_alive(KeepAlive::new().interval(EVENT_KEEP_ALIVE))).into_response())
 }
 
+/// How long the node's loop may yet stand still before `/health` says `frozen`.
+fn time_to_freeze(api: &Api) -> Option<Duration> {
+    Duration::from_millis(FROZEN_MS + 1).checked_sub(api.node.since_last_turn())
+}
+
+/// A loop that is stuck cannot announce it, and the stream may itself be waiting for the disk.
+async fn frozen(api: Api) {
+    while let Some(left) = time_to_freeze(&api) {
+        tokio::time::sleep(left).await;
+    }
+}
+
 /// The next events after `cursor`, if there are any, and the cursor after them.
-async fn step(api: Api, mut cursor: Cursor) -> Result<(Cursor, Vec<sse::Event>), ErrorBody> {
-    let (history, mut messages) = (History::of(&api.node), Vec::new());
+async fn step(
+    history: History,
+    mut cursor: Cursor,
+) -> Result<(Cursor, Vec<sse::Event>), ErrorBody> {
+    let mut messages = Vec::new();
     for _ in 0..EVENT_STEP_VERDICTS {
         let events = cursor.advance(history.ledger(), |sequence| history.verdict(sequence))?;
         if events.is_empty() {

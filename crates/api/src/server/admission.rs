@@ -35,6 +35,8 @@ pub struct Admission {
     health_points: DefaultKeyedRateLimiter<Peer>,
     requests: AtomicU32,
     light: Turns,
+    lookup: Turns,
+    finder: BulkReader,
     search: Turns,
     searcher: BulkReader,
     bulk: Turns,
@@ -45,8 +47,10 @@ pub struct Admission {
 /// An address's work of one weight never waits for its work of another.
 #[derive(Clone, Copy)]
 pub enum Weight {
-    /// Reads one verdict at most. It runs on the HTTP thread.
+    /// Reads only memory. It runs on the HTTP thread, which must outlast a disk that hangs.
     Light,
+    /// Reads a few verdicts at most, and may wait for a height. It has a [`BulkReader`] of its own.
+    Lookup,
     /// Looks for one validator's penalties. It has a [`BulkReader`] of its own.
     Search,
     /// Grows with the history or draws a page. It runs on the [`BulkReader`].
@@ -81,11 +85,12 @@ fn cost(method: &Method, path: &str) -> u32 {
 
 /// A route that is not named here counts as bulk, where it can hold up the least.
 fn weight(method: &Method, path: &str) -> Weight {
-    let folders = ["/v1/verdicts/", "/v1/blocks/", "/assets/"];
+    let folders = ["/v1/verdicts/", "/v1/blocks/"];
     match path {
-        _ if method == Method::POST => Weight::Light,
+        _ if method == Method::POST => Weight::Lookup,
         "/v1/status" | "/metrics" | "/v1/blocks" | "/v1/alarms" | "/v1/events" => Weight::Light,
-        _ if folders.iter().any(|folder| path.starts_with(folder)) => Weight::Light,
+        _ if folders.iter().any(|folder| path.starts_with(folder)) => Weight::Lookup,
+        _ if path.starts_with("/assets/") => Weight::Light,
         _ if path.starts_with("/v1/validators/") => Weight::Search,
         _ => Weight::Bulk,
     }
@@ -102,6 +107,8 @@ impl Admission {
             search: Turns::default(),
             searcher: BulkReader::default(),
             light: Turns::default(),
+            lookup: Turns::default(),
+            finder: BulkReader::default(),
             bulk: Turns::default(),
             reader: BulkReader::default(),
             unsent: Leases::new(limits::UNSENT_BYTES),
@@ -113,6 +120,7 @@ impl Admission {
             self.points.retain_recent();
             self.health_points.retain_recent();
             self.light.sweep();
+            self.lookup.sweep();
             self.search.sweep();
             self.bulk.sweep();
         }
@@ -130,6 +138,7 @@ impl Admission {
     pub async fn turn(&self, peer: Peer, weight: Weight) -> Turn {
         match weight {
             Weight::Light => self.light.wait(peer).await,
+            Weight::Lookup => self.lookup.wait(peer).await,
             Weight::Search => self.search.wait(peer).await,
             Weight::Bulk => self.bulk.wait(peer).await,
         }
@@ -144,10 +153,11 @@ impl Admission {
     ) -> T {
         let reader = match weight {
             Weight::Light => return turn.start(work).await,
+            Weight::Lookup => return self.finder.drive(turn.start(work)).await,
             Weight::Search => &self.searcher,
             Weight::Bulk => &self.reader,
         };
-        reader.run(turn, || futures::executor::block_on(work)).await
+        reader.run(|| turn.run(|| futures::executor::block_on(work))).await
     }
 
     async fn account_for(&self, peer: Peer, response: Response) -> Result<Response, ErrorBody> {
@@ -236,6 +246,42 @@ mod tests {
         assert_eq!(begun.recv().await.unwrap(), "modest");
         for read in reads {
             assert_eq!(read.await.unwrap().unwrap().status(), 200);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_read_that_hangs_holds_up_neither_health_nor_status() {
+        for (method, path) in
+            [("GET", "/v1/verdicts/0/1"), ("GET", "/v1/blocks/0/1"), ("POST", "/v1/blocks")]
+        {
+            let (begin, mut begun) = mpsc::unbounded_channel();
+            let (gate, held) = std::sync::mpsc::channel::<()>();
+            let held = Arc::new(std::sync::Mutex::new(held));
+            let answer = move |uri: Uri| {
+                if uri.query().is_some() {
+                    begin.send(()).unwrap();
+                    let waited = held.lock().unwrap().recv_timeout(limits::HEAD_TIMEOUT);
+                    assert_eq!(waited, Err(std::sync::mpsc::RecvTimeoutError::Disconnected));
+                }
+                async {}
+            };
+            let admission = from_fn_with_state(Arc::new(Admission::new()), admit);
+            let service = TowerToHyperService::new(Router::new().fallback(answer).layer(admission));
+            let ask = |method: &str, path: &str| {
+                let request = Request::builder().method(method).uri(path);
+                let request = request.extension(Peer::from(IpAddr::from([192, 0, 2, 1])));
+                tokio::spawn(service.call(request.body(Body::empty()).unwrap()))
+            };
+
+            let reads = [(); 2].map(|()| ask(method, &format!("{path}?hangs")));
+            begun.recv().await;
+            for path in ["/health", "/v1/status", "/metrics"] {
+                assert_eq!(ask("GET", path).await.unwrap().unwrap().status(), 200);
+            }
+            drop(gate);
+            for read in reads {
+                assert_eq!(read.await.unwrap().unwrap().status(), 200);
+            }
         }
     }
 

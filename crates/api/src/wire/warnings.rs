@@ -4,7 +4,7 @@ use super::{Health, Status};
 use lattice_node::Outdated;
 
 /// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
-const FROZEN_MS: u64 = 10_000;
+pub const FROZEN_MS: u64 = 10_000;
 /// Many times the usual gap between heights.
 const STALLED_MS: u64 = 10_000;
 /// A height waits for a few syncs, so from here on the disk sets the pace.
@@ -61,7 +61,8 @@ impl Status {
             self.standstill(),
             self.mismatch.clone(),
             self.slow_disk(),
-            self.overload.clone(),
+            // While nothing becomes final, blocks pile up however many lanes there are.
+            self.overload.clone().filter(|_| self.standstill().is_none()),
             self.missing_history(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
             self.lane
@@ -146,6 +147,17 @@ mod tests {
         });
         assert!(said.starts_with("nothing has become final for 42 s: check that 600"), "{said}");
         assert!(said.contains("\nthe disk is slow: syncs take 1.6 s"), "{said}");
+    }
+
+    #[test]
+    fn blocks_that_pile_up_in_an_outage_are_no_overload() {
+        let said = |final_age_ms| {
+            diagnosis(|status| {
+                (status.final_age_ms, status.overload) = (final_age_ms, Some("add lanes".into()));
+            })
+        };
+        assert_eq!(said(Some(400)), "add lanes");
+        assert!(!said(Some(42_000)).contains("add lanes"));
     }
 
     #[test]

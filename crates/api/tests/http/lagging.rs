@@ -359,3 +359,15 @@ async fn a_forked_node_does_not_pass_the_end_of_its_history_for_the_networks() {
     let ended = async { while stream.next().await.is_some() {} };
     tokio::time::timeout(Duration::from_secs(120), ended).await.expect("the stream goes on");
 }
+
+#[tokio::test]
+async fn a_stream_ends_when_its_nodes_loop_stops_turning() {
+    let network = Network::ready().await;
+    let mut stream = network.client(3).events(None).await.unwrap();
+    network.stop(3);
+    let ended = async { while stream.next().await.is_some() {} };
+    tokio::time::timeout(Duration::from_secs(60), ended).await.expect("the stream goes on");
+    assert!(matches!(network.client(3).health().await, Ok(Health::Frozen { .. })));
+    let refusal = network.client(3).events(None).await.err().map(code);
+    assert_eq!(refusal, Some(Some(ErrorCode::CatchingUp)));
+}
