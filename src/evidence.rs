@@ -2,7 +2,11 @@
 
 mod file;
 
-use crate::{exit::Unavailable, genesis, remote::Remote};
+use crate::{
+    exit::Unavailable,
+    genesis,
+    remote::{Remote, current_height},
+};
 use anyhow::{anyhow, ensure};
 use lattice_api::wire::ProvedVerdict;
 use lattice_protocol::{Rules, SignatureError, StakeProof, Succession, Verdict};
@@ -32,7 +36,13 @@ impl Source {
         let Some(file) = file else {
             let early =
                 Unavailable("stakes are proved every 64 heights, and have not been yet".into());
-            return self.remote.ask(async |client| Ok(client.stakes().await?.ok_or(early)?));
+            return self.remote.ask(async |client| {
+                let height = current_height(client).await?;
+                let proof = client.stakes().await?.ok_or(early)?;
+                let lagging = Unavailable("the stakes came from a node that lags".into());
+                ensure!(proof.finality.header.height >= height, lagging);
+                Ok(proof)
+            });
         };
         file::stakes(file)
     }

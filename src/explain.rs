@@ -22,7 +22,7 @@ Examples:
 
 Of many verdicts it explains those that slash or bench the validator, or else every dispute.
 It checks each proof and every report's signature first, and exits 1 if one is wrong.
-A block's own account is the node's word, with no proof.")]
+A block's own account is the node's word, with no proof. It exits 3 if that may be out of date.")]
 pub struct Args {
     /// A block as SHARD/SLOT, or a validator's number: its position in the genesis file, from 0
     #[arg(value_name = "BLOCK|VALIDATOR")]
@@ -71,9 +71,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (subject, Some(named)) = (&args.subject, &args.verdict) else {
         let (shard, slot) = evidence::shard_and_slot(&args.subject)
             .context("give a block as SHARD/SLOT, or a validator's number and a verdict")?;
-        let progress =
-            args.source.remote.ask(async |client| Ok(client.progress(shard, slot).await?))?;
-        args.output.print(&block::Account(progress))?;
+        args.source
+            .remote
+            .ask(async |client| block::tell(client, shard, slot, args.output).await)?;
         return Ok(ExitCode::SUCCESS);
     };
     let validator: ValidatorId =

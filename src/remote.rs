@@ -2,7 +2,10 @@
 
 use crate::exit::Unavailable;
 use anyhow::ensure;
-use lattice_api::client::{Client, ClientError};
+use lattice_api::{
+    client::{Client, ClientError},
+    wire::ErrorCode,
+};
 use lattice_protocol::{Digest, Succession};
 use std::{
     cell::Cell,
@@ -13,6 +16,8 @@ use url::Url;
 const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 /// One request that is lost can take longer than that.
 const FIRST_ANSWER_TRIES: u32 = 5;
+/// A node holds each for 5 s, which a few dead leaders in a row can outlast.
+const NEWS_TRIES: u32 = 3;
 const RETRY_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -60,9 +65,26 @@ pub async fn follow(client: &Client, succession: &mut Succession) -> Result<(), 
     }
 }
 
-/// Returns once the node has all that was final anywhere when this began.
-pub async fn await_news(client: &Client) -> Result<(), ClientError> {
-    persist(async || client.current_status().await).await.map(drop)
+/// Checks all handovers that were final anywhere when this began, and gives a height that covers
+/// all else that was. Behind a proxy the next answer may be another node's, so hold it to that.
+pub async fn await_news(client: &Client, succession: &mut Succession) -> Result<u64, ClientError> {
+    let status = persist(async || client.current_status().await).await?;
+    follow(client, succession).await?;
+    while succession.current().era() < status.era {
+        tokio::time::sleep(RETRY_GAP).await;
+        follow(client, succession).await?;
+    }
+    Ok(status.height)
+}
+
+/// The height of a node that has all that was final anywhere, for commands that have no timeout.
+pub async fn current_height(client: &Client) -> Result<u64, ClientError> {
+    let tries = Cell::new(0);
+    let may_pass = |error: &ClientError| {
+        tries.update(|count| count + 1);
+        error.code().is_some_and(ErrorCode::is_transient) && tries.get() < NEWS_TRIES
+    };
+    repeat(may_pass, async || Ok(Some(client.current_status().await?.height))).await
 }
 
 pub async fn check_network(client: &Client, ours: &Digest) -> anyhow::Result<()> {

@@ -152,8 +152,7 @@ impl Args {
                     check_network(client, succession.first().id()).await?;
                     remote::follow(client, succession).await?;
                     if !is_known(&shards_of(succession.current(), secret)) {
-                        await_news(client).await?;
-                        remote::follow(client, succession).await?;
+                        await_news(client, succession).await?;
                     }
                     anyhow::Ok(())
                 };
@@ -162,8 +161,9 @@ impl Args {
             })?;
             shards = shards_of(succession.current(), secret);
             // The block may be in the log from when the key was in force.
-            if shards.is_empty() {
-                shards = shards_ever_of(succession, secret);
+            let ever = shards_ever_of(succession, secret);
+            if !is_known(&shards) && (shards.is_empty() || is_known(&ever)) {
+                shards = ever;
             }
         }
         match (self.shard, &shards[..]) {

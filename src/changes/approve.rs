@@ -70,11 +70,8 @@ impl Args {
     }
 
     fn online(&self, id: Digest) -> anyhow::Result<Shown> {
-        self.access.read(async |network| {
-            if self.key.is_some() && self.out.is_none() {
-                network.catch_up().await?;
-            }
-            let motion = network.find_motion(&id).await?;
+        self.access.run(async |network| {
+            let motion = network.motion(&id)?.motion.clone();
             if let Some(unsent) = self.sign(&motion, &network.succession)? {
                 network.send(&Petition::Approval(unsent)).await?;
                 network.refresh().await?;

@@ -20,6 +20,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+use tokio::time::{Instant, timeout_at};
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -50,28 +51,21 @@ impl Access {
         genesis::succession(&self.genesis)
     }
 
-    /// For commands that sign something. What they do or refuse must not rest on an old state.
+    /// What a command shows, signs or refuses must not rest on an old state, so it waits for a node that lags.
     pub fn run<T>(
-        &self,
-        work: impl AsyncFnOnce(&mut Network) -> anyhow::Result<T>,
-    ) -> anyhow::Result<T> {
-        self.read(async |network| {
-            network.catch_up().await?;
-            work(network).await
-        })
-    }
-
-    /// Takes the node as it is, even while nothing becomes final.
-    pub fn read<T>(
         &self,
         work: impl AsyncFnOnce(&mut Network) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let succession = self.genesis()?;
         self.remote.ask(async |client| {
-            let all = async { work(&mut Network::open(client, succession).await?).await };
+            let deadline = Instant::now() + self.timeout;
             let time = humantime::format_duration(self.timeout);
+            let stale =
+                format!("in {time} the node has not shown that it is up to date; ask another");
+            let opened = timeout_at(deadline, Network::open(client, succession)).await;
+            let mut network = opened.map_err(|_| Unavailable(stale))??;
             let late = format!("it was not done in {time}; the same command carries on from here");
-            tokio::time::timeout(self.timeout, all).await.map_err(|_| Unavailable(late))?
+            timeout_at(deadline, work(&mut network)).await.map_err(|_| Unavailable(late))?
         })
     }
 }
@@ -93,28 +87,15 @@ impl Network {
     async fn open(client: &Client, mut succession: Succession) -> anyhow::Result<Self> {
         await_node(client).await?;
         check_network(client, succession.first().id()).await?;
-        let pending = persist(async || client.motions().await).await?;
+        let pending = motions_since(client, await_news(client, &mut succession).await?).await?;
         follow(client, &mut succession).await?;
         Ok(Self { client: client.clone(), succession, pending })
     }
 
     /// Motions are read first, so one that has left the list for a handover is not missed.
     pub async fn refresh(&mut self) -> anyhow::Result<()> {
-        self.pending = persist(async || self.client.motions().await).await?;
+        self.pending = motions_since(&self.client, self.pending.height).await?;
         Ok(follow(&self.client, &mut self.succession).await?)
-    }
-
-    pub async fn catch_up(&mut self) -> anyhow::Result<()> {
-        await_news(&self.client).await?;
-        self.refresh().await
-    }
-
-    /// A node that lacks the motion may only be behind.
-    pub async fn find_motion(&mut self, id: &Digest) -> anyhow::Result<Motion> {
-        if self.motion(id).is_err() {
-            self.catch_up().await?;
-        }
-        Ok(self.motion(id)?.motion.clone())
     }
 
     pub async fn refresh_until(&mut self, holds: impl Fn(&Self) -> bool) -> anyhow::Result<()> {
@@ -185,6 +166,12 @@ impl Network {
         }
         Ok(())
     }
+}
+
+/// Behind a proxy, the next node may be further back than the last.
+async fn motions_since(client: &Client, height: u64) -> Result<MotionPage, ClientError> {
+    let read = async || Ok(Some(client.motions().await?).filter(|page| page.height >= height));
+    repeat(ClientError::is_transient, read).await
 }
 
 /// What a change decides. A later change of the same subject undoes it.

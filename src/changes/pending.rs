@@ -30,9 +30,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let shown: Vec<_> = args.access.read(async |network| {
+    let shown: Vec<_> = args.access.run(async |network| {
         if args.wait {
-            network.catch_up().await?;
             let passed = network.pending.motions.iter().filter(|entry| entry.is_approved());
             let awaited: Vec<_> = passed.map(|entry| entry.id).collect();
             let is_done = |network: &Network| awaited.iter().all(|id| network.motion(id).is_err());
@@ -46,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 .map(|entry| network.show(&entry.motion))
                 .collect());
         };
-        let motion = &network.find_motion(id).await?;
+        let motion = &network.motion(id)?.motion;
         args.out.iter().try_for_each(|out| motion_file::write(out, motion, &network.succession))?;
         Ok(vec![network.show(motion)])
     })?;

@@ -30,7 +30,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let read = |path: &PathBuf| files::read_json::<Signed<Approval>>(path, "an approval");
     let approvals = args.approvals.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
-    let (outcomes, shown) = args.access.read(async |network| {
+    let (outcomes, shown) = args.access.run(async |network| {
         let send = async |signed| network.send(&Petition::Approval(signed)).await;
         let outcomes: Vec<_> =
             stream::iter(approvals.clone()).map(send).buffered(AT_ONCE).collect().await;

@@ -1,11 +1,32 @@
 //! `lattice explain SHARD/SLOT`: what a block waits or waited for.
 
-use lattice_api::wire::{Progress, Step, word};
+use crate::{output::Output, remote::current_height};
+use anyhow::Context;
+use lattice_api::{
+    client::Client,
+    wire::{ErrorCode, Progress, Step, word},
+};
 use serde::Serialize;
 use std::fmt;
 
 #[derive(Serialize)]
-pub struct Account(pub Progress);
+struct Account(Progress);
+
+/// Only a verdict is true on any node. One that lags may miss the block, or take it for open.
+pub async fn tell(client: &Client, shard: u16, slot: u32, output: Output) -> anyhow::Result<()> {
+    let first = match client.progress(shard, slot).await {
+        Ok(progress) if progress.step == Step::Final => {
+            return Ok(output.print(&Account(progress))?);
+        }
+        Err(error) if error.code() != Some(ErrorCode::NotFound) => return Err(error.into()),
+        answer => answer.ok(),
+    };
+    let news = current_height(client).await;
+    // In a halt no node is sure, and operators still need to see what the block waits for.
+    let latest = if news.is_ok() { Some(client.progress(shard, slot).await?) } else { first };
+    latest.into_iter().try_for_each(|progress| output.print(&Account(progress)))?;
+    news.map(drop).context("the block may have got further than this node knows")
+}
 
 impl fmt::Display for Account {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

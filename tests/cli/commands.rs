@@ -7,6 +7,7 @@ use lattice_protocol::{
 };
 use serde_json::{Value, json};
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     io::{BufRead, BufReader, Read, Write},
     net::TcpListener,
@@ -188,6 +189,118 @@ fn so_it_does_if_the_key_is_back_on_its_first_shard() {
 }
 
 #[test]
+fn so_it_does_if_it_names_the_shard_and_the_key_came_by_a_motion() {
+    let (ours, other) = (Secret::test_newcomer(1, 9), Secret::test_newcomer(1, 8));
+    let changes = [(0, &ours), (0, &other), (1, &ours)]
+        .map(|(shard, it)| Change::Producer { shard, key: it.signing_key() });
+    let page = json!({"handovers": [first_handover(changes.into())], "next": 1, "total": 1});
+    for (is_logged, code, said) in [(true, 0, "shard 0, slot 1: logged"), (false, 2, "shards [1]")]
+    {
+        let page = page.clone();
+        let node = node(move |path, times| match (path, times) {
+            ("/v1/blocks", _) if !is_logged => Some(refusal(403, "bad-signature")),
+            ("/v1/handovers", 0) => Some((200, page.clone())),
+            _ => None,
+        });
+        folder().says(&format!("{SUBMIT} --key new.key --shard 0 {node}"), code, said);
+    }
+}
+
+#[test]
+fn a_proxy_whose_next_node_lacks_a_proofs_handovers_is_no_bad_input() {
+    let node = node(|path, times| {
+        let mut verdict = vectors()["verdict_of_era_2"].take();
+        let handovers = verdict["proof"].as_object_mut().unwrap().remove("handovers");
+        match (path, times) {
+            ("/v1/handovers", 0) => None,
+            ("/v1/handovers", _) => {
+                Some((200, json!({"handovers": handovers, "next": 2, "total": 2})))
+            }
+            _ => Some((200, verdict)),
+        }
+    });
+    let verdict = vectors()["verdict_of_era_2"].take();
+    let verify = format!("verify {}/{} {node}", verdict["shard"], verdict["slot"]);
+    folder().run(&verify, 3);
+    folder().run(&verify, 0);
+}
+
+fn stakes() -> Value {
+    vectors()["stakes_of_era_2"].take()
+}
+
+fn open_motion() -> Value {
+    let id = vectors()["approval"]["json"]["message"]["motion"].take();
+    json!({
+        "id": id, "motion": vectors()["motion"]["json"]["message"],
+        "stage": "open", "approvals": [2], "expires_us": 9,
+    })
+}
+
+/// What a node says of stakes, motions and an open block.
+fn old_state(path: &str) -> Option<Answer> {
+    let answer = match path {
+        "/v1/stakes" => stakes(),
+        "/v1/handovers" => {
+            let handovers = stakes()["handovers"].as_array().cloned().unwrap_or_default();
+            json!({"handovers": handovers, "next": handovers.len(), "total": handovers.len()})
+        }
+        "/v1/blocks/0/1" => json!({
+            "shard": 0, "slot": 1, "digest": Digest::default(), "step": "backing",
+            "summary": "It waits.", "age_us": 1, "needs": 1, "awaits": [], "timeline": [],
+        }),
+        _ => return None,
+    };
+    Some((200, answer))
+}
+
+#[test]
+fn no_command_passes_off_a_lagging_nodes_state_as_the_networks() {
+    let current = node(|path, _| old_state(path));
+    let lagging = node(|path, times| cut_off(path, times).or_else(|| old_state(path)));
+    for (command, code) in [
+        ("verify --stakes", 0),
+        ("explain 0/1", 0),
+        ("explain 0/2", 2),
+        ("pending --timeout 5s", 0),
+    ] {
+        folder().run(&format!("{command} {current}"), code);
+        folder().run(&format!("{command} {lagging}"), 3);
+    }
+    // In a halt, operators need to see what a block waits for.
+    folder().says(&format!("explain 0/1 {lagging}"), 3, "It waits.");
+}
+
+#[test]
+fn nor_one_that_a_proxy_picks_after_a_node_that_is_up_to_date() {
+    let proxy = node(|path, times| match (path, times) {
+        (CURRENT, _) => {
+            let mut status = usual(CURRENT).1;
+            status["height"] = u64::MAX.into();
+            Some((200, status))
+        }
+        ("/v1/motions", 3..) => {
+            let mut page = motions(json!([open_motion()]));
+            page["height"] = u64::MAX.into();
+            Some((200, page))
+        }
+        _ => old_state(path),
+    });
+    folder().run(&format!("verify --stakes {proxy}"), 3);
+    folder().says(&format!("pending {proxy}"), 0, open_motion()["id"].as_str().unwrap());
+}
+
+#[test]
+fn status_asks_a_frozen_node_for_nothing_that_is_on_its_disk() {
+    let node = node(|path, _| {
+        let mut status = Status { ready: true, warnings: vec!["hung".into()], ..Status::default() };
+        status.process.last_turn_ms = 60_000;
+        Some(if path == "/v1/status" { (200, json!(status)) } else { (LOST, Value::Null) })
+    });
+    folder().says(&format!("status {node}"), 1, "hung");
+}
+
+#[test]
 fn a_key_is_called_no_producers_only_by_a_node_that_is_up_to_date() {
     let submit = format!("{SUBMIT} --key new.key");
     folder().says(&format!("{submit} {}", node(|_, _| None)), 2, "has not become one");
@@ -197,14 +310,12 @@ fn a_key_is_called_no_producers_only_by_a_node_that_is_up_to_date() {
 
 #[test]
 fn approve_waits_for_a_node_that_has_yet_to_see_the_motion() {
-    let id = vectors()["approval"]["json"]["message"]["motion"].take();
-    let entry = json!({
-        "id": id, "motion": vectors()["motion"]["json"]["message"],
-        "stage": "open", "approvals": [2], "expires_us": 9,
-    });
-    let approve = format!("approve {} --key v3.key", id.as_str().unwrap());
-    let behind = node(move |path, times| {
-        (path == "/v1/motions" && times > 0).then(|| (200, motions(json!([entry]))))
+    let entry = open_motion();
+    let approve = format!("approve {} --key v3.key", entry["id"].as_str().unwrap());
+    let is_current = Cell::new(false);
+    let behind = node(move |path, _| {
+        is_current.set(is_current.get() || path == CURRENT);
+        (path == "/v1/motions" && is_current.get()).then(|| (200, motions(json!([entry]))))
     });
     folder().run(&format!("{approve} {behind}"), 0);
     let cut_off = node(cut_off);

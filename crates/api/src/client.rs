@@ -273,9 +273,9 @@ impl Client {
         while all.len() < needed {
             let page = self.handovers(all.len()).await?.handovers;
             if page.is_empty() {
-                return Err(ClientError::Unexpected(
-                    "it lacks the handovers of its own proof".into(),
-                ));
+                // Behind a proxy, the proof may have come from another node.
+                let cause = format!("the node has only {} of {needed} handovers", all.len());
+                return Err(ErrorCode::CatchingUp.because(cause).into());
             }
             all.extend(page);
         }
