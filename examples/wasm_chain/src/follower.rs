@@ -33,7 +33,10 @@ pub struct Follower {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Books {
     next: u64,
-    /// Books of 0.3.0 have neither this nor `last`.
+    /// Verdicts before this were passed on under earlier books, and are only booked again.
+    #[serde(default)]
+    first_news: u64,
+    /// Books of 0.3.0 lack it.
     network: Option<Digest>,
     /// The leaf of the verdict before `next`. A network that is reset keeps its id.
     last: Option<Digest>,
@@ -41,8 +44,9 @@ struct Books {
     heads: BTreeMap<u16, u32>,
     /// What each seat's present operator has lost.
     stake_lost: BTreeMap<ValidatorId, u64>,
-    /// How many handovers `stake_lost` takes account of. Books of 0.3.0 do not say.
-    era: Option<usize>,
+    /// How many handovers `stake_lost` takes account of.
+    #[serde(default)]
+    era: usize,
     /// Every slash, by the key that signed the report, even if it has left its seat since.
     #[serde(default)]
     owed_by_key: BTreeMap<HexBytes<32>, u64>,
@@ -58,7 +62,7 @@ pub enum Fault {
 impl Books {
     /// A new operator starts with a whole stake.
     fn follow(&mut self, handovers: &[Handover]) {
-        let known = self.era.replace(handovers.len()).unwrap_or(handovers.len());
+        let known = std::mem::replace(&mut self.era, handovers.len());
         let changes = handovers.iter().skip(known).flat_map(|handover| &handover.changes);
         for seat in changes.filter(|it| it.gives_a_seat()).filter_map(Change::validator) {
             self.stake_lost.remove(&seat);
@@ -119,6 +123,10 @@ impl Follower {
         let handovers: Vec<Handover> = load(&handovers_path(&books_path))?;
         succession.extend(&handovers).context("the books are not of this genesis file")?;
         let mut books: Books = load(&books_path)?;
+        // 0.3.0 booked slashes by seat, whoever held it, so only the verdicts can say who owes what.
+        if books.network.is_none() {
+            books = Books { first_news: books.next, heads: books.heads, ..Books::default() };
+        }
         let network = *books.network.get_or_insert(*succession.first().id());
         anyhow::ensure!(
             network == *succession.first().id(),
@@ -137,11 +145,16 @@ impl Follower {
         self.take(page).map_err(Fault::False)
     }
 
+    /// Whether a verdict that [`Self::advance`] gave has yet to be passed on.
+    pub fn is_news(&self, verdict: &Verdict) -> bool {
+        verdict.sequence >= self.books.first_news
+    }
+
     async fn fetch(&mut self, node: &Client) -> Result<Vec<ProvedVerdict>, ClientError> {
         // With the last that was applied, which shows that this is still the same history.
         let next = self.books.next;
         let mut page = self.fetch_from(node, next - u64::from(self.books.last.is_some())).await?;
-        if page.total < next {
+        if page.total < next.max(self.books.first_news) {
             let cause = format!("it has only {} verdicts: it lags, or was reset", page.total);
             return Err(ErrorCode::CatchingUp.because(cause).into());
         }
@@ -311,14 +324,22 @@ mod tests {
     }
 
     #[test]
-    fn an_empty_page_does_not_make_old_handovers_news() {
+    fn books_of_an_earlier_release_are_made_again_and_no_verdict_is_passed_on_twice() {
         let (folder, vectors) = (TempDir::new().unwrap(), vectors());
-        let mut follower = follower(&folder);
-        // As 0.3.0 left them, after a slash of the operator who came with the second handover.
-        follower.books.stake_lost = [(1, 7)].into();
-        follower.take(Vec::new()).unwrap();
-        follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap();
-        assert_eq!(follower.books.stake_lost[&1], 7);
+        let path = folder.path().join("books.json");
+        let open = || Follower::open(read(&vectors["genesis"]), path.clone()).unwrap();
+        // They do not say which of seat 1's operators has lost this.
+        store(&path, &json!({"next": 6, "heads": {"0": 4}, "stake_lost": {"1": 7}})).unwrap();
+        open().store().unwrap();
+        let mut follower = open();
+        assert_eq!((follower.books.next, follower.books.heads[&0]), (0, 4));
+
+        follower.books.next = 5;
+        let booked = follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap().remove(0);
+        assert_eq!(follower.books.stake_lost, [(0, 1_000_000_000)].into());
+        assert_eq!(follower.books.owed_by_key.len(), 1);
+        assert!(!follower.is_news(&booked));
+        assert!(follower.is_news(&Verdict { sequence: 6, ..booked }));
     }
 
     #[test]
@@ -326,7 +347,7 @@ mod tests {
         let (folder, vectors) = (TempDir::new().unwrap(), vectors());
         let mut follower = follower(&folder);
         // The second handover gives seat 1 away, and seat 0 has only rotated its keys.
-        (follower.books.era, follower.books.stake_lost) = (Some(0), [(1, 7)].into());
+        (follower.books.era, follower.books.stake_lost) = (0, [(1, 7)].into());
         let proved: ProvedVerdict = read(&vectors["verdict_of_era_2"]);
         follower.take(vec![proved.clone()]).unwrap();
         let mut late_slash = Verdict { sequence: 6, ..proved.verdict };

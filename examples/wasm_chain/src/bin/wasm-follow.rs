@@ -34,8 +34,8 @@ async fn main() -> anyhow::Result<()> {
                 tokio::time::sleep(POLL).await;
             }
             Ok(verdicts) => {
-                for verdict in verdicts {
-                    println!("{}", serde_json::to_string(&verdict)?);
+                for verdict in verdicts.iter().filter(|verdict| follower.is_news(verdict)) {
+                    println!("{}", serde_json::to_string(verdict)?);
                 }
                 follower.store().context("cannot write the books")?;
                 nodes.push_front((node, None));

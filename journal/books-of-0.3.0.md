@@ -1,0 +1,13 @@
+# `wasm-follow` went on with books that it could not correct
+
+Found by a tester (a model that wrote none of the code). A seat was slashed and given away under 0.3.0. After the upgrade the new operator
+stayed charged with the leaver's 100,000,000, and `owed_by_key` lacked every earlier slash.
+
+Books of 0.3.0 hold a sum for each seat, and neither its signers nor an era. The follower counted all handovers as done. Counting none as
+done is as wrong: it forgives a slash of the new operator. Only the verdicts can tell the two apart.
+
+So books without a network id are made again from verdict 0. They keep their old `next` as `first_news`, and verdicts before it are booked and
+not printed. That also books the slashes of protocol 1, for which the changelog asked to delete the books. Cost: one reading of the history, during
+which the sums in the file are those up to its `next`.
+
+Test: `books_of_an_earlier_release_are_made_again_and_no_verdict_is_passed_on_twice`. It replaces one that demanded that the old sums be kept.
