@@ -122,3 +122,40 @@ class VectorTest(unittest.TestCase):
         with mock.patch("client.request", side_effect=answers):
             verdict = client.await_verdict("", VECTORS["block"]["json"], 2)
         self.assertEqual(verdict, VECTORS["verdict_of_era_2"])
+
+
+class SharedFolderTest(unittest.TestCase):
+    """Another run follows both handovers at the worst moment."""
+
+    def setUp(self) -> None:
+        self.file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "era.json"
+        self.verdict = copy.deepcopy(VECTORS["verdict_of_era_2"])
+        self.page = {"handovers": self.verdict["proof"].pop("handovers")}
+
+    def follow(self, goal: int) -> None:
+        with mock.patch("client.request", return_value=self.page):
+            client.follow("", VECTORS["genesis"], self.file, goal)
+
+    def test_its_note_is_neither_in_the_way_nor_undone(self) -> None:
+        write = Path.write_text
+
+        def write_and_be_overtaken(path: Path, text: str) -> None:
+            write(path, text)
+            with mock.patch.object(Path, "write_text", write):
+                self.follow(2)
+
+        with mock.patch.object(Path, "write_text", write_and_be_overtaken):
+            self.follow(1)
+        self.assertEqual(client.noted_era(VECTORS["genesis"], self.file).number, 2)
+        self.assertEqual(list(self.file.parent.iterdir()), [self.file])
+
+    def test_a_proof_that_its_note_has_outdated_is_fetched_again(self) -> None:
+        verdicts = [VECTORS["verdict"], self.verdict]
+
+        def overtaken(*_: object) -> object:
+            self.follow(2)
+            return verdicts.pop(0)
+
+        with mock.patch("client.await_verdict", overtaken):
+            verdict = client.verified_verdict("", VECTORS["genesis"], self.file, {})
+        self.assertEqual(verdict, self.verdict)
