@@ -31,8 +31,8 @@ def outline(verdict: Json) -> Json:
     reports = len(verdict["reports"]) if "reports" in verdict else verdict["report_count"]
     keys = ("sequence", "shard", "slot", "digest", "decision", "slashed", "alarm", "disputed")
     moments = ("logged_us", "disputed_us", "closed_us")
-    extras = {"report_count": reports, "reason": verdict.get("reason")}
-    return {key: verdict[key] for key in keys + moments} | extras
+    extras = {key: verdict.get(key) for key in ("reason", "penalties")}
+    return {key: verdict[key] for key in keys + moments} | extras | {"report_count": reports}
 
 
 class History:

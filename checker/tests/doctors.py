@@ -1,6 +1,7 @@
 """Ways to spoil the sample record, each with the check that must notice."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from typing import cast
 
 from checker import formats
@@ -24,6 +25,8 @@ from checker.tests.sample import (
 )
 
 Doctor = Callable[[Sample], object]
+
+GENERAL_ALARM: Json = {"kind": "overloaded", "at_us": 5, "block": None, "shard": None}
 
 
 def quorum_signs(sequence: int, /, **changes: Json) -> Doctor:
@@ -161,6 +164,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "reordered evidence": fork(reports=REPORTS[::-1]),
         "a reused sequence": fork(slot=7),
         "an event that differs": lambda s: s.events[0].data.update(decision="reject"),
+        "an event without its penalties": lambda s: s.events[2].data.update(penalties=[]),
     },
     "same-height": {"two states": answers("status", time_us=9)},
     "never-lost": {
@@ -181,7 +185,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "an alarm made up": lambda s: (
             s.exchanges["alarms"]
             .answer["alarms"]
-            .append({"kind": "inconclusive", "block": formats.reference(FINAL[1])})
+            .append({"kind": "inconclusive", "block": formats.reference(FINAL[1]), "at_us": 3})
         ),
     },
     "approvals": {
@@ -295,6 +299,12 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
             data=FINAL[3] | {"type": "verdict"}
         ),
         "an alarm repeated": lambda s: s.events.append(s.events[-1]),
+        "an alarm without a block skipped": lambda s: (
+            s.exchanges["alarms"].answer["alarms"].insert(0, GENERAL_ALARM)
+        ),
+        "an alarm without a block made up": lambda s: s.events.append(
+            replace(s.events[-1], data=GENERAL_ALARM | {"type": "alarm"})
+        ),
         "stalled": stalls,
     },
 }

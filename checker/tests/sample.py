@@ -198,7 +198,7 @@ def exchanges(final: list[Json]) -> dict[str, Exchange]:
         | evidence("checker", report(validator, "valid", slot=0))
         for validator in range(2)
     ]
-    alarm = {"kind": "no-quorum", "block": formats.reference(final[2])}
+    alarm = {"kind": "no-quorum", "block": formats.reference(final[2]), "at_us": 35_000_002}
     return {
         "block": post(1, block(0), "counted"),
         "rival block": post(1, block(0, "ff"), 409),
