@@ -10,7 +10,7 @@ A temporary trace printed the front at each step of a lane.
 |---|---|---|
 | `forge ×0.5`, 8410062: slashed at 374 ms of 770 | 25 forgers at 385 ms, 34 honest voices around 700, and 15 liars at 1,231 | It looked only at the outermost fifth, found that too far to lean to, and stayed put. The liars beyond the honest camp hid it |
 | The cartel, 8502035: benched at 168 ms of 306 | It read 219 ms. 23 liars hinted 100 ms, and censors let 12 honest voices through | It leaned toward the liars. The fifth that should have held it back reached only to the low end of the honest. The bench takes no stake, so no promise broke |
-| The cartel at `--percent 37`, 5: slashed at 215 ms of 446 | 28 liars at 159 ms, seven of them at the head of the order, and no one else | The lane was sure of itself, and needed a margin of 6. It sees the same on any ordinary block, so no rule of the lane mends this |
+| The cartel at `--percent 37`, 5: slashed at 215 ms of 446 | 28 liars at 159 ms, seven of them at the head of the order, and no one else | The lane was sure of itself, and needed a margin of 6. That has [its own entry](sure-after-a-missed-upgrade.md) |
 
 The last was new, and came in the first eight seeds of an attack that had not been swept. Seeds 8400525 and 8400529 still slash no one.
 
@@ -32,7 +32,7 @@ The *tail* counts honest approvals that were signed with no proof of safety, and
 | The first two, and a second run in a contested front | 410, 41, 2, 0 | |
 | The first, and a second run for any lane in great doubt | 400, 38, 3, 0 | |
 
-I expected the stricter rules to cut the tail, and none did. What is left is fronts in which liars are 40 of 96, and lucky orders. But the tail falls about eightfold with each tenth, so a factor of 2.2 is worth some 60 times fewer slashes.
+I expected the stricter rules to cut the tail, and none did. What is left is fronts in which liars are 40 of 96, and lucky orders. But the tail falls about eightfold with each tenth, so a factor of 2.2 should mean some 60 times fewer slashes in this attack.
 
 | `slash_factor` | `storm-40`, 588 bad blocks: backers who escape | Its disputed p99 | Good blocks lost to an objection at `overrun` |
 |---|---|---|---|

@@ -60,6 +60,11 @@ impl Bias {
         self.scatter.value
     }
 
+    /// The variance of one run on a machine whose bias is unknown.
+    pub fn error_afresh(&self) -> f64 {
+        self.scatter() + PRIOR
+    }
+
     pub fn start_afresh(&mut self) {
         (self.machine, self.doubt) = (Some(0.0), PRIOR);
         self.shards.clear();

@@ -16,7 +16,7 @@ const HARMLESS: f64 = 0.85;
 /// A machine whose reading is borne out within this power, 1.23×, has no stale bias to speak of.
 const CLOSE: f64 = 0.3;
 /// More would take the honest too long, beside a third that lies.
-const MOST_NEED: f64 = 14.0;
+pub(crate) const MOST_NEED: f64 = 14.0;
 /// No wait makes do with company that is further short of its doubt.
 const SHORTFALL_MAX: f64 = 8.0;
 /// Liars speak first. Until twice as many have spoken as they can be, the need holds for so long.

@@ -100,6 +100,21 @@ fn a_lane_does_not_use_up_that_slack() {
     assert_eq!(Bench::seasoned().wait(10 * SECOND, &[duty]), []);
 }
 
+/// Its test block may miss an upgrade too, and it would then be sure of a reading that is far off.
+#[test]
+fn a_lane_that_corrects_for_a_large_bias_needs_more_company() {
+    let outputs_beside = |hidden, forgers: usize| {
+        let mut bench = Bench::with(&[]);
+        bench.script().hidden = hidden;
+        bench.learn(1000..1040);
+        let mut duty = among(seat(0, 164_000), FRONT, &vec![134_000; forgers]);
+        duty.peers.front.0[forgers..].fill(Voice::Silent);
+        bench.wait(15 * SECOND, &[duty]).len()
+    };
+    assert_eq!([outputs_beside(1.35, 10), outputs_beside(0.74, 10)], [0, 0]);
+    assert_eq!([outputs_beside(1.35, 14), outputs_beside(1.0, 6)], [1, 1]);
+}
+
 /// No sample can rule this out.
 #[test]
 #[should_panic(expected = "forgers alone were company")]
