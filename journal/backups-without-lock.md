@@ -23,4 +23,5 @@ Sampled for 80 s on four running nodes, that held 0.9% and 2% of the time, and f
 
 **What no design can see.** A tool that writes back only the files that differ, from a backup of the same 64 heights, leaves the node's own folder of that moment with a later time on its journal and record. A node that was frozen before its last write leaves the same. That is [a snapshot](lone-files.md).
 
-**A lead that we did not close.** A start rewrites the journal's last batch and then opens the index. A copy whose node is killed in the moment between the two has a journal that looks like an original's. Any later kill now leaves the index as new as the journal.
+**A first start that is killed.** The same tester saw in the code that a start rewrites the journal's last batch before it saves the record. A copy whose node was killed in between then had the times of an original.
+A node that doubts an unsealed record now first writes to `lock`, which later starts take for a restore. The test is `a_copy_stays_one_if_its_first_start_ends…`, and it makes the journal's write by hand.

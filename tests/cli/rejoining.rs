@@ -52,6 +52,20 @@ async fn a_backup_that_is_written_over_its_original_waits_too() {
     }
 }
 
+/// The first start ends on a port that is taken. Its write to the journal is then made by hand,
+/// since no kill can be timed to follow it.
+#[tokio::test]
+async fn a_copy_stays_one_if_its_first_start_ends_just_after_it_rewrote_the_journal() {
+    let (folder, taken) =
+        (unpack("0.1.0.tar.gz"), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    for node in 0..3 {
+        let files = format!("--key v{node}.key --data data{node}");
+        folder.run(&format!("node {files} --listen {}", taken.local_addr().unwrap()), 3);
+    }
+    assert_three_wait(&folder).await;
+}
+
 #[tokio::test]
 async fn a_lone_journal_that_is_written_back_is_no_original() {
     let folder = unpack("0.1.0.tar.gz");

@@ -117,6 +117,13 @@ impl SigningFile {
         self
     }
 
+    /// For a node that has opened its data folder, and is about to write to it.
+    pub fn keep_doubt(&self, data: &Path) {
+        if !self.is_untouched && !self.is_sealed() {
+            released::mark_as_copy(data);
+        }
+    }
+
     /// A command may see other mounts and have other rights than the node, so it leaves the seal where it is.
     pub fn for_command(self) -> Self {
         Self { is_for_command: true, ..self }

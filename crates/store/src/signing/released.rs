@@ -5,7 +5,7 @@
 
 use crate::{DataFile, folder::LOCK};
 use std::{
-    fs::Metadata,
+    fs::{File, Metadata},
     os::unix::fs::MetadataExt,
     path::Path,
     time::{Duration, SystemTime},
@@ -20,7 +20,7 @@ const ARCHIVE: [DataFile; 3] = [DataFile::Verdicts, DataFile::Tree, DataFile::In
 /// too: it then holds all that the record may have forgotten. Release 0.1.0's record is empty.
 pub fn is_original(record: &Metadata, data: &Path) -> bool {
     let of = |file: DataFile| data.join(file.name()).metadata().ok();
-    // No node writes to its lock, so whatever has done so has written over the whole folder.
+    // Those releases never write to the lock, so a restore has, or a node that knew of one.
     let lock = data.join(LOCK).metadata();
     if lock.is_ok_and(|lock| written_after(&lock, lock.created().ok()) > COPIED_WITHIN) {
         return false;
@@ -44,6 +44,14 @@ pub fn is_original(record: &Metadata, data: &Path) -> bool {
     is_unchanged(&in_use)
         && written_after(&in_use, last) > in_use_after
         && written_after(&in_use, rested_since) > COPIED_WITHIN
+}
+
+/// A start rewrites the journal before it saves the record. If it ended in between, a copy would
+/// have the times of an original. This sets the time of `lock`, and needs only the right to write.
+pub fn mark_as_copy(data: &Path) {
+    let lock = File::options().write(true).open(data.join(LOCK));
+    // Without the mark this start is still in doubt, so a failure need not stop it.
+    _ = lock.and_then(|lock| lock.set_len(lock.metadata()?.len()).and_then(|()| lock.sync_all()));
 }
 
 /// A tool that sets the time of the last write changes the file after it.
