@@ -19,7 +19,7 @@ I had expected skip lists to matter here. They do not: slow links keep four heig
 | Seeds 10000085 and 10000119 | 67 and 82 s | Nearly all nodes restart on slow disks or links, with old or lost folders. When traced, the first height came 34 and 18 s after verdicts were owed. The second also has a silent third, and half a minute of work for each lane |
 | Seed 10000023 | 68 s | Not traced. It has 33 s of work after an outage of 77 s |
 | A silent third and a newcomer on slow disks | 65 to 70 s | Three of six answer, and a doubted shard's block needs four. The newcomer answers after 44 s, and no plan can add anything before |
-| `with_long_delays` at 31 validators | 62 and 63 s, on 2 seeds of 12 | A third is dead and up to a third lies. Not traced after the last mend |
+| `with_long_delays` at 31 validators | 62 and 63 s, on 2 seeds of 12 | A third is dead and up to a third lies. Not traced. On `77c27b6` the same 12 seeds take 49 to 55 s |
 
 Seed 10000727 passes with a second to spare. The lever for the first three rows is the time from a start to a first answer, which no change here touched.
 

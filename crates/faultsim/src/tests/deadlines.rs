@@ -108,9 +108,14 @@ fn with_hot_shards_on_slow_disks_then_long_delays_then_thin_lines() {
 #[test]
 #[should_panic(expected = "lines of 500 kbit/s made verdicts late")]
 fn known_issue_with_lines_of_half_that_rate() {
-    let failure = run(&disks_and_links(0, 500)).err().map(|error| format!("{error:#}"));
+    assert_not_late(&disks_and_links(0, 500), "lines of 500 kbit/s");
+}
+
+/// Names the `cause` only for a late verdict, so that no other failure passes for a known issue.
+fn assert_not_late(plan: &Plan, cause: &str) {
+    let failure = run(plan).err().map(|error| format!("{error:#}"));
     let is_late = |it: &String| it.starts_with("late:") || it.starts_with("no progress:");
-    assert!(!failure.as_ref().is_some_and(is_late), "lines of 500 kbit/s made verdicts late");
+    assert!(!failure.as_ref().is_some_and(is_late), "{cause} made verdicts late");
     assert_eq!(failure, None);
 }
 
@@ -141,4 +146,14 @@ fn with_a_third_hunted_down_as_leaders() {
 #[test]
 fn with_a_third_of_fewer_hunted_down_as_leaders() {
     assert_each_leader_costs_under_a_second(46);
+}
+
+/// Only luck puts faulty leaders in a row. The hunt stands in for it.
+#[test]
+#[should_panic(expected = "dead leaders in a row made verdicts late")]
+fn known_issue_ten_dead_leaders_in_a_row_on_slow_links() {
+    let hunt = Fault::Hunt { leaders: 10, freezes: false, lasts: FOR_GOOD };
+    let faults = vec![weather(0.01, 600, 20), hunt];
+    let plan = Plan { healed: (0..31).collect(), ..struck(31, 0, faults) };
+    assert_not_late(&plan, "dead leaders in a row");
 }

@@ -382,6 +382,24 @@ fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
     }
 }
 
+/// Waiting for it would hold lanes that the other dispute needs.
+#[test]
+#[should_panic(expected = "the witness kept its stake")]
+fn known_issue_a_late_witness_that_lies_is_slashed_beside_other_disputes_too() {
+    let slashes_beside = |others| {
+        let mut net = Net::new(30, 3, 5);
+        (0..others).for_each(|_| _ = net.disputed());
+        let (block, ..) = net.disputed();
+        let witnesses = net.unreported(block);
+        net.report_all(&witnesses[..22], block, valid(400));
+        net.log(&[report(witnesses[22], block, valid(2000))]);
+        net.wait(1);
+        net.ledger.validator(witnesses[22]).slashes
+    };
+    assert_eq!(slashes_beside(0), 1);
+    assert_eq!(slashes_beside(1), 1, "the witness kept its stake");
+}
+
 #[test]
 fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_28_s_old() {
     let mut net = Net::new(30, 3, 5);

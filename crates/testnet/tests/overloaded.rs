@@ -1,0 +1,48 @@
+//! What lanes that cannot carry their work cost, beyond time for all.
+
+use lattice_protocol::Alarm;
+use lattice_testnet::{
+    plan::{Plan, Truth},
+    scenario::Scenario,
+    sim::{Timing, simulate},
+    summary::Summary,
+};
+use std::time::Duration;
+
+/// Half of the shards send nothing but runaway blocks, which no one backs.
+#[test]
+#[should_panic(expected = "the flood's own blocks were late")]
+fn known_issue_a_flood_keeps_the_minute_on_its_own_shards() {
+    const FLOODING: u16 = 6;
+    let text = "duration = '90s'\nnetwork = { validators = 90, shards = 12, checkers = 8 }\n\
+        traffic = { hot_shards = 6, hot_slot = '2s' }";
+    let mut plan = Plan::new(Scenario::parse(text).unwrap());
+    for block in plan.blocks.iter_mut().filter(|block| block.shard < FLOODING) {
+        (block.truth, block.work) = (Truth::Slow, Duration::from_secs(30));
+    }
+    let records = simulate(plan, Timing::default());
+    let is_in_time = |floods: bool| {
+        let mut blocks = records.blocks.iter().filter(|it| (it.shard < FLOODING) == floods);
+        blocks.all(|it| it.final_s.is_some_and(|final_s| final_s <= it.submitted_s + 60.0))
+    };
+    assert!(is_in_time(false));
+    assert!(is_in_time(true), "the flood's own blocks were late");
+}
+
+/// The simulator's lanes never lack CPU. Answers that take longer than a window stand in for that.
+#[test]
+#[should_panic(expected = "a good block ran out of its window")]
+fn known_issue_starved_lanes_lose_no_good_block_to_a_false_objection() {
+    let text = "duration = '40s'
+        network = { validators = 40, shards = 2, checkers = 8 }
+        groups = { liar = { count = 1 }, starved = { count = 16 } }
+        event = [
+            { at = '5s', kind = 'lag', group = 'starved', delay = '40s' },
+            { at = '5s', kind = 'false-timeouts', group = 'liar', per_minute = 10 },
+        ]";
+    let records = simulate(Plan::new(Scenario::parse(text).unwrap()), Timing::default());
+    let summary = Summary::of(&records);
+    assert_eq!(summary.honest_slashed, 0, "{summary}");
+    let has_run_out = records.verdicts.iter().any(|it| it.alarm == Some(Alarm::NoQuorum));
+    assert!(!has_run_out, "a good block ran out of its window\n{summary}");
+}
