@@ -401,20 +401,26 @@ fn nor_on_the_word_of_liars_further_down_the_order() {
     assert!(!objects_beside(Bench::seasoned(), overrun_at(duty, 50..70)));
 }
 
-/// Half of ten read the block at 0.6 s. The others will come down to meet them, unless they object too.
+/// About half read the block at 0.6 s. The others will come down to meet them, unless they object too.
 #[test]
 fn nor_beside_others_of_its_kind_that_refuse_or_end_in_time() {
-    let mut duty = among(seat(0, 900_000), FRONT, &[&[2_600_000; 4][..], &[600_000; 5]].concat());
-    assert!(!objects_beside(network_of(10), duty));
-    duty.peers.front.0[..4].fill(Span { lower_us: 1_400_000, upper_us: None }.into());
-    assert!(!objects_beside(network_of(10), duty));
+    for (validators, slow, quick) in [(10, 4, 5), (13, 6, 6), (22, 10, 11)] {
+        let voices = [vec![2_600_000; slow], vec![600_000; quick]].concat();
+        let mut duty = among(seat(0, 900_000), FRONT, &voices);
+        assert!(!objects_beside(network_of(validators), duty), "{validators}");
+        duty.peers.front.0[..slow].fill(Span { lower_us: 1_400_000, upper_us: None }.into());
+        assert!(!objects_beside(network_of(validators), duty), "{validators}");
+    }
 }
 
 /// Liars lead the order and back the block, one more seconds it, and no honest checker is heard.
 #[test]
 #[should_panic(expected = "it objected on a liar's word")]
 fn known_issue_nor_does_it_on_one_liars_word_in_a_storm() {
-    let mut duty = overrun_at(vouched(seat(0, 900_000), 900_000), [50]);
+    let mut duty = vouched(seat(0, 900_000), 900_000);
+    duty.peers.front.0[3..].fill(Voice::Silent);
+    let mut duty = overrun_at(duty, [50]);
+    assert!(!objects_beside(Bench::seasoned(), duty), "it needs no storm");
     duty.peers.seconding_margin = 0;
     assert!(!objects_beside(Bench::seasoned(), duty), "it objected on a liar's word");
 }

@@ -378,12 +378,12 @@ fn a_seconded_machine_objects_to_a_runaway_block_at_once_after_one_run() {
     assert_eq!((bench.script().begun.len(), check_us < 20_000), (1, true));
 }
 
-/// The block is good, and no checker has been heard yet.
+/// The block is good, and no honest checker has been heard yet. Three liars second any objection.
 #[test]
 fn a_machine_that_spins_once_objects_only_in_company() {
     for (spin_us, noisy_runs, units) in [(3 * SECOND, 0, 150_000), (0, u32::MAX, ENDLESS)] {
         let mut bench = Bench::seasoned();
-        let duty = vouched(seat(0, units), 150_000);
+        let duty = overrun_at(vouched(seat(0, units), 150_000), 3..6);
         bench.script().spin_us = spin_us;
         bench.script().noisy_runs = noisy_runs;
         for output in bench.wait(10 * SECOND, &[duty]) {
@@ -526,6 +526,10 @@ fn a_repeat_is_not_dropped_for_a_run_that_falls_short_of_a_new_depth() {
     let covered = vouched(seat(0, ENDLESS), 300_000);
     bench.assign(&[covered]);
     bench.run_for(4 * SECOND);
+    bench.now_us += 10 * SECOND;
+    bench.assign(&[covered]);
+    bench.run_for(SECOND);
+    assert_eq!(bench.script().begun, [0, 0], "no repeat is under way");
     let deeper = Duty { depth_us: 5 * SECOND, reach_us: 5 * SECOND, ..duty(Dispute, 0, ENDLESS) };
     assert!(report(&mut bench, opposed(deeper, 301)).1.estimate_us() >= 5 * SECOND);
 }
