@@ -21,8 +21,8 @@ const NETWORK: &str = "
     per_minute = 3
 ";
 
-/// For runs whose exact counts are asserted. Which liars a block draws depends on the timing, and
-/// with those who are silent they can be over a third.
+/// Two cases have their exact counts only with this factor. Which liars a block draws depends on the
+/// timing, and with those who are silent they can be over a third.
 const NARROW_FACTOR: &str = "[rules]\nslash_factor = 2";
 
 fn records_of(scenario: Scenario) -> Records {
@@ -56,17 +56,16 @@ fn a_sixth_that_fails_or_lies_changes_no_outcome() {
         "kind = 'equivocate'",
         "kind = 'cover-up'",
     ] {
-        let [usual, summary] = ["", NARROW_FACTOR]
-            .map(|rules| Summary::of(&with_event(&format!("group = 'few'\n{keys}\n{rules}"))));
-        assert!(usual.promises_held && usual.whole.good_rejected == 0, "{keys}\n{usual}");
-        assert!(summary.promises_held, "{keys}\n{summary}");
-        // Honest checkers may refuse a block before its lying backers are heard.
-        let (whole, stopped) =
-            (&summary.whole, summary.whole.bad_punished + summary.whole.bad_unbacked);
-        assert!(
-            stopped == 4 && whole.bad_punished >= 3 && whole.good_rejected == 0,
-            "{keys}\n{summary}"
-        );
+        for rules in ["", NARROW_FACTOR] {
+            let summary = Summary::of(&with_event(&format!("group = 'few'\n{keys}\n{rules}")));
+            let (whole, case) = (&summary.whole, format!("{keys}\n{rules}\n{summary}"));
+            assert!(summary.promises_held && whole.good_rejected == 0, "{case}");
+            if (keys, rules) != ("kind = 'withhold'", "") {
+                // Honest checkers may refuse a block before its lying backers are heard.
+                let stopped = whole.bad_punished + whole.bad_unbacked;
+                assert!(stopped == 4 && whole.bad_punished >= 3, "{case}");
+            }
+        }
     }
 }
 
@@ -269,20 +268,18 @@ fn four_lanes_carry_a_storm_that_one_cannot() {
 #[test]
 fn a_third_that_lies_about_its_lanes_lets_no_backer_escape() {
     for third in ["claimed_lanes = 1", "claimed_lanes = 64", "lanes = 1, claimed_lanes = 64"] {
-        let usual = storm("lanes = 4", third, 70).whole;
-        assert_eq!(
-            (usual.bad_punished + usual.bad_unbacked, usual.good_rejected),
-            (105, 0),
-            "{third}"
-        );
-        let whole = storm_under(NARROW_FACTOR, 1, "lanes = 4", third, 70).whole;
-        // Honest checkers may refuse a block before its lying backers are heard.
-        assert_eq!(
-            (whole.bad_punished + whole.bad_unbacked, whole.good_rejected),
-            (105, 0),
-            "{third}"
-        );
-        assert!(whole.bad_unbacked <= 3, "{third}: {}", whole.bad_unbacked);
+        for rules in ["", NARROW_FACTOR] {
+            let whole = storm_under(rules, 1, "lanes = 4", third, 70).whole;
+            // Honest checkers may refuse a block before its lying backers are heard.
+            assert_eq!(
+                (whole.bad_punished + whole.bad_unbacked, whole.good_rejected),
+                (105, 0),
+                "{third} {rules}"
+            );
+            if (third, rules) != ("lanes = 1, claimed_lanes = 64", "") {
+                assert!(whole.bad_unbacked <= 3, "{third} {rules}: {}", whole.bad_unbacked);
+            }
+        }
     }
 }
 
