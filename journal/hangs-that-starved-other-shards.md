@@ -8,7 +8,7 @@ One such shard was enough on machines three times slower than the reference.
 **Cause.** A hang holds a lane for 4/3 of `overrun` and ends in a pass. The door [charges a shard](one-door-rule.md#the-charge) nothing for a pass, so its turns were never put back.
 
 **Fix.** The lane, which alone knows why it passed, puts the shard's next blocks after all other work. Such shards take turns there, so an honest one does not wait behind another's backlog.
-That ends with the first of its blocks that the validator answers, or after ten minutes. Disputes keep their place.
+That ends with the first of its blocks that the validator answers, or after ten minutes, which [proved too long](a-crash-that-starved-its-shard.md). Disputes keep their place.
 
 | Option that lost, by argument | Why |
 |---|---|

@@ -193,6 +193,50 @@ fn shards_whose_blocks_end_the_worker_take_turns_after_all_others() {
     assert_eq!(order_of_work(&mut bench, &[(2, 16), (0, 17)].map(check)), [16, 17]);
 }
 
+/// The slots that a lane begins first, each second, where shard 0 always has a later block for it.
+fn beside_a_flood(bench: &mut Bench, seconds: u32, mut duties: Vec<Duty>) -> Vec<u32> {
+    let first_begun = |second| {
+        let flood = duty(Check, 1000 + second, 300_000);
+        bench.now_us += SECOND;
+        bench.assign(&[&duties[..], &[flood]].concat());
+        while bench.script().begun.is_empty() {
+            bench.lane.turn().expect("it has work");
+        }
+        let slot = bench.script().begun[0];
+        duties.retain(|duty| duty.block.slot != slot);
+        bench.script().begun.clear();
+        slot
+    };
+    (0..seconds).map(first_begun).collect()
+}
+
+#[test]
+fn a_shard_goes_last_only_for_four_times_what_a_hang_costs_the_machine() {
+    for (slowness, rest_s) in [(1.0, 16), (3.0, 48)] {
+        let mut bench = Bench::with(&[]);
+        bench.script().slowness = slowness;
+        bench.learn(2000..2010);
+        assert_eq!(order_of_work(&mut bench, &[of_shard(1, duty(Check, 0, 300_000))]), [0]);
+        let begun = beside_a_flood(&mut bench, 100, vec![of_shard(1, duty(Check, 10, 300_000))]);
+        let waited_s = begun.iter().position(|&slot| slot == 10).expect("the block starves");
+        assert!(waited_s.abs_diff(rest_s) <= 2, "{waited_s}");
+    }
+}
+
+#[test]
+fn shards_that_keep_ending_the_worker_share_a_quarter_of_a_full_lane() {
+    for shards in [1, 3, 10] {
+        let mut bench = Bench::with(&[]);
+        bench.script().fatal = (0..1000).collect();
+        let hang = |slot| of_shard(1 + slot as u16 % shards, duty(Check, slot, 300_000));
+        let begun = beside_a_flood(&mut bench, 960, (0..200).map(hang).collect());
+        let hangs: Vec<_> = begun[320..].iter().filter(|&&slot| slot < 1000).collect();
+        // A hang takes 4 s.
+        assert!((36..=42).contains(&hangs.len()), "{shards} shards: {hangs:?}");
+        assert!((0..shards).all(|shard| hangs.iter().any(|&&slot| slot as u16 % shards == shard)));
+    }
+}
+
 #[test]
 fn missing_data_does_not_set_a_shard_back() {
     let mut bench = Bench::with(&[]);
