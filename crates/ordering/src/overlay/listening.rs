@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Listening {
-    /// Recovery may have taken long, so the node listens from its first question.
+    /// When it first heard a quorum. Until then its own network may have been down.
     since: Option<Instant>,
     /// Those that may know better and have not answered, with the last sign of each.
     awaited: BTreeMap<ValidatorId, Instant>,
@@ -48,8 +48,11 @@ impl Overlay {
     }
 
     pub(super) fn stop_listening_if_due(&mut self, now: Instant) {
-        let Self { listening, rejoin, .. } = self;
-        let listened = now - *listening.since.get_or_insert(now);
+        let Self { listening, rejoin, committee, .. } = self;
+        if !rejoin.lacks_a_quorum(committee.rules()) {
+            listening.since.get_or_insert(now);
+        }
+        let listened = now - listening.since.unwrap_or(now);
         let awaited = &mut listening.awaited;
         awaited
             .retain(|&peer, &mut at| now - at < LISTENED_FOR && rejoin.answer_of(peer).is_none());

@@ -131,6 +131,11 @@ impl Rejoin {
         matches!(self, Self::Asking { answers, .. } if answers.len() + 1 == usize::from(rules.validators))
     }
 
+    /// Whether it is in the first round, and too few have answered.
+    pub fn lacks_a_quorum(&self, rules: &Rules) -> bool {
+        matches!(self, Self::Asking { answers, forgotten: None } if answers.len() + 1 < rules.quorum())
+    }
+
     /// Whether every peer that is up has had its say.
     pub fn has_heard_enough(&self, Outlook { rules, has_listened, .. }: Outlook) -> bool {
         let Self::Asking { answers, .. } = self else { return true };

@@ -118,7 +118,12 @@ impl Overlay {
             lacking.into_iter().for_each(|quorum| self.send(vec![from], Message::Quorum(quorum)));
         }
         if !theirs.is_ahead_of(&self.progress()) && from != self.me {
+            let lacked_a_quorum = self.rejoin.lacks_a_quorum(self.committee.rules());
             self.rejoin.note(from, standing, theirs);
+            // Listening begins, and is too short for a far peer that is asked only after a back-off.
+            if lacked_a_quorum && !self.rejoin.lacks_a_quorum(self.committee.rules()) {
+                (self.asking.rounds, self.asking.next) = (0, now);
+            }
             self.end_round_if_due(now);
         }
     }

@@ -78,3 +78,30 @@ fn only_a_node_that_has_had_a_sign_itself_makes_others_wait() {
     (0..80).for_each(|_| _ = network.step());
     assert_eq!(told(&mut network), Intact);
 }
+
+/// Its machine started long before its network.
+#[test]
+fn the_time_counts_from_when_a_quorum_is_heard() {
+    for (has_signs, joined) in [(false, 33), (true, 50)] {
+        let heard_late = |network: &mut Network, second| {
+            if second >= 30 {
+                if has_signs {
+                    network.overlay.listen_for(3, network.now);
+                }
+                answer(network, 1, Intact);
+                answer(network, 2, Standing::Own);
+            }
+        };
+        assert_eq!(joins_in(Network::starting(<_>::default()), heard_late), joined);
+    }
+}
+
+#[test]
+fn the_silent_are_asked_as_that_time_begins() {
+    for steps in 600..624 {
+        let mut network = Network::starting(<_>::default());
+        (0..steps).for_each(|_| _ = network.step());
+        [1, 2].into_iter().for_each(|peer| answer(&mut network, peer, Doubtful));
+        assert!(network.step().iter().any(|sent| matches!(sent, (3, Message::Ask { .. }))));
+    }
+}
