@@ -3,10 +3,11 @@
 //! Such a node may know none of its peers' present keys, so these datagrams go outside the link. A
 //! handover proves itself, part by part. What is left is to keep strangers from wasting a node's
 //! time, or aiming it at another: each side gives the other a *token*, sent only to the addresses of
-//! the other's seat, and does no work for a datagram that is not sealed with it. The one
-//! exception is for a move, after which a token cannot reach the other side (`push.rs`).
+//! the other's seat, and does no work for a datagram that is not sealed with it. The
+//! exceptions (`push.rs`, `locks.rs`) are for a move, after which a token cannot reach the other side.
 
 mod gossip;
+mod locks;
 mod moves;
 mod push;
 
@@ -15,9 +16,10 @@ use crate::{
     timers::{CALLS_APART, FORGER_IGNORED_FOR, HANDOVERS_AWAITED_FOR},
 };
 use gossip::Gossip;
-use lattice_ordering::{Ballot, DATAGRAM_BYTES, Socket, opening_after};
+use lattice_ordering::{Ballot, DATAGRAM_BYTES, Quorum, Socket, opening_after};
 use lattice_protocol::{Change, Digest, Handover, HexBytes, ValidatorId, era_of};
 use lattice_store::{StoreError, StoredSuccession};
+use locks::Locks;
 use moves::Moves;
 use push::Pushing;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -64,6 +66,8 @@ enum Content {
     Parts { parts: Vec<Part>, ends_burst: Option<u8> },
     /// A whole datagram with another's call, to be passed on.
     Onward { to: ValidatorId, nonce: u64, call: Vec<u8> },
+    /// From a node that can give no answers, or passed on. It may lack one signer of a quorum.
+    Lock(Quorum),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,6 +139,8 @@ pub struct Courier {
     pub rival: Option<(ValidatorId, Handover)>,
     /// The node does not vote yet, and one true handover may keep it from replacing verdicts.
     pub is_listening: bool,
+    /// The node is still asking how far the network is.
+    pub is_joining: bool,
     /// The last seat in whose name a later era was claimed. Anyone can do that.
     claimant: Option<ValidatorId>,
     unchecked: Option<Unchecked>,
@@ -148,6 +154,7 @@ pub struct Courier {
     /// The tokens of peers that have claimed a later era since they were last called through others.
     ahead: BTreeMap<ValidatorId, Token>,
     gossip: Gossip,
+    locks: Locks,
     moves: Moves,
     pushing: Pushing,
     forgers: BTreeMap<ValidatorId, Instant>,
@@ -167,6 +174,7 @@ impl Courier {
             newest: None,
             rival: None,
             is_listening: false,
+            is_joining: false,
             claimant: None,
             unchecked,
             partial,
@@ -176,6 +184,7 @@ impl Courier {
             called,
             ahead: BTreeMap::new(),
             gossip: Gossip::default(),
+            locks: Locks::default(),
             moves: Moves::default(),
             pushing: Pushing::default(),
             forgers,
@@ -213,6 +222,11 @@ impl Courier {
         self.expecting.is_some_and(|(_, until)| now < until)
     }
 
+    /// Whether it has proof of an era that it has yet to reach.
+    pub fn knows_of_more(&self, now: Instant) -> bool {
+        self.is_expecting(now) || self.proven_view().is_some()
+    }
+
     pub fn take_claimant(&mut self) -> Option<ValidatorId> {
         self.claimant.take()
     }
@@ -242,6 +256,7 @@ impl Courier {
             for peer in self.leavers(peer).chain([peer.into()]) {
                 self.send_call((&peer, Token::default()), 0, socket);
             }
+            self.show_locks(peer, socket);
         }
     }
 
@@ -307,6 +322,7 @@ impl Courier {
                     self.pass_on(to, nonce, &call, socket);
                 }
             }
+            Content::Lock(lock) => self.take_lock(peer.seat, lock, now),
             _ if era == own_era => {}
             // One answer of the same size, with no limit that a forged call could use up.
             Content::Call { .. } if !is_sealed => self.send_call(to, 0, socket),

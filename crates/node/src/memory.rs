@@ -2,7 +2,7 @@
 
 mod claims;
 
-pub use claims::{begin_log, begin_record, reset, trust};
+pub use claims::{begin_log, begin_record, lock_in, reset, trust};
 
 use crate::{
     Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles,

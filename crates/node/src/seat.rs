@@ -3,12 +3,12 @@
 use crate::{
     Node, NodeError,
     courier::{Caller, Courier},
-    memory::begin_record,
+    memory::{begin_record, lock_in},
     reception::Newcomer,
     record::Record,
     timers::TICK,
 };
-use lattice_ordering::Socket;
+use lattice_ordering::{Quorum, Socket};
 use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId, era_of};
 use lattice_store::{
     Disk, Journaled, NO_SEAT, SigningDisk, SigningStore, StoreError, StoredSuccession,
@@ -19,11 +19,20 @@ use tokio::time::{Instant, timeout_at};
 /// Where a node looks for its seat's keys when they have been rotated.
 pub trait Keyring: Send {
     fn find(&mut self, identity: &Identity) -> Option<Secret>;
+
+    /// The few with which the node may last have voted, for when no handover says.
+    fn latest(&self) -> Vec<Secret> {
+        Vec::new()
+    }
 }
 
 impl Keyring for Vec<Secret> {
     fn find(&mut self, identity: &Identity) -> Option<Secret> {
         self.iter().find(|secret| secret.signing_key() == identity.signing_key).cloned()
+    }
+
+    fn latest(&self) -> Vec<Secret> {
+        self.clone()
     }
 }
 
@@ -65,6 +74,10 @@ pub async fn find_seat(
     let seat = succession.seat_of(&key).is_none().then(recalled).flatten();
     let caller = seat.map_or(Caller::Key(key), |seat| Caller::Recalling(key, seat));
     let mut courier = Courier::new(caller, succession, seed, Instant::now());
+    if let Some(seat) = seat {
+        let certificates = recalled_certificates(seat, genesis.id(), &*disk, &signing);
+        courier.recall(certificates.iter(), || vec![secret.clone()]);
+    }
     let record_seed = Digest::of(&[&seed, &signing.id()]);
     let mut newcomer = Newcomer::new(secret, *genesis.id(), genesis.rules(), record_seed);
     let mut next_call = Instant::now();
@@ -114,6 +127,22 @@ fn recalled_seat(
         _ => None,
     };
     journal.map(|journal| journal.validator).or_else(signer)
+}
+
+/// The record's lock, and those of the journal.
+fn recalled_certificates(
+    seat: ValidatorId,
+    network: &Digest,
+    disk: &dyn Disk,
+    signing: &Arc<dyn SigningDisk>,
+) -> Vec<Quorum> {
+    let journal = Journaled::read(disk, network).ok().flatten();
+    let certificate = |record: Vec<u8>| match postcard::from_bytes(&record).ok()? {
+        Record::Quorum(quorum) => Some(quorum),
+        _ => None,
+    };
+    let journaled = journal.into_iter().flat_map(|it| it.records).filter_map(certificate);
+    journaled.chain(lock_in(signing.clone(), network, seat)).collect()
 }
 
 /// The arrival puts the seat's holder out, so whatever would keep this node from starting must show first.

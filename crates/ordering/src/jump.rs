@@ -32,11 +32,15 @@ pub fn views_since(earlier: u64, view: u64) -> u64 {
     view.saturating_sub(earlier) % STRIDE
 }
 
+/// How far into its era `view` is, in whole strides. No later era of its history has less.
+pub fn lead_of(view: u64) -> u64 {
+    (view % ERA_VIEWS / STRIDE * STRIDE).min(FURTHEST)
+}
+
 /// The view that opens the era after `last`. It keeps the lead that jumps have won, or the lost
 /// history's next era would be ahead again.
 pub fn opening_after(last: &Header) -> u64 {
-    let lead = (last.view % ERA_VIEWS / STRIDE * STRIDE).min(FURTHEST);
-    let lead = if last.version >= KEPT_SINCE_PROTOCOL { lead } else { 0 };
+    let lead = if last.version >= KEPT_SINCE_PROTOCOL { lead_of(last.view) } else { 0 };
     (era_of(last.view) * ERA_VIEWS).saturating_add(ERA_VIEWS + lead + 1)
 }
 

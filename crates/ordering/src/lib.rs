@@ -18,7 +18,7 @@ mod term;
 mod ticket;
 pub mod timers;
 
-pub use jump::{has_jumped, opening_after, views_since};
+pub use jump::{has_jumped, lead_of, opening_after, views_since};
 pub use link::{Attendance, DATAGRAM_BYTES, Link, MESSAGES_VERSION, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
 pub use overlay::{Action, Answers, Claim, Delays, Mark, Overlay, Standing};

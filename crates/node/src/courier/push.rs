@@ -22,6 +22,21 @@ const DATAGRAMS_FOR_ALL: [u32; 2] = [10, 2000];
 /// time for the second number.
 const MOST_VAIN_CHECKS_A_SECOND: [usize; 2] = [8, 256];
 
+/// When the last second's were made.
+#[derive(Default)]
+pub struct VainChecks(VecDeque<Instant>);
+
+impl VainChecks {
+    pub fn allow_one(&mut self, is_listening: bool, now: Instant) -> bool {
+        self.0.retain(|&at| now - at < SECOND);
+        self.0.len() < MOST_VAIN_CHECKS_A_SECOND[usize::from(is_listening)]
+    }
+
+    pub fn note(&mut self, now: Instant) {
+        self.0.push_back(now);
+    }
+}
+
 /// The handovers from one era up to the move, on their way to one peer.
 struct Pass {
     first_era: u64,
@@ -36,7 +51,7 @@ pub struct Pushing {
     /// Empty for a node that has never moved.
     passes: VecDeque<Pass>,
     pushed: Option<Instant>,
-    vain_checks: VecDeque<Instant>,
+    vain_checks: VainChecks,
     /// When it last reported a pushed handover of a lost history, which keeps coming.
     rival_reported: Option<Instant>,
 }
@@ -139,16 +154,14 @@ impl Courier {
         changes: Digest,
         now: Instant,
     ) -> bool {
-        self.pushing.vain_checks.retain(|&at| now - at < SECOND);
-        let most = MOST_VAIN_CHECKS_A_SECOND[usize::from(self.is_listening)];
-        if self.pushing.vain_checks.len() >= most {
+        if !self.pushing.vain_checks.allow_one(self.is_listening, now) {
             return false;
         }
         let is_true = head.verify_head(self.succession.current(), changes).is_ok();
         if is_true && !self.is_passed_by(head) {
             return true;
         }
-        self.pushing.vain_checks.push_back(now);
+        self.pushing.vain_checks.note(now);
         if is_true && self.pushing.rival_reported.is_none_or(|at| now - at >= FORGER_IGNORED_FOR) {
             self.pushing.rival_reported = Some(now);
             self.rival = Some((peer, head.clone()));

@@ -6,7 +6,7 @@ use crate::{
     chain::State,
     timers::{KEY_SOUGHT_EVERY, TICK},
 };
-use lattice_ordering::{Ballot, Quorum, opening_after};
+use lattice_ordering::{Ballot, Message, Quorum, opening_after};
 use lattice_protocol::{Digest, Handover, Header, ValidatorId, VoteKind, era_of};
 use std::{collections::BTreeSet, future::poll_fn};
 use tokio::time::{Instant, timeout_at};
@@ -82,10 +82,15 @@ impl Node {
     /// A node whose disk has gone back must not go on in an era that has ended.
     pub(super) fn listen_across_eras(&mut self, strangers: BTreeSet<ValidatorId>, now: Instant) {
         strangers.into_iter().for_each(|peer| self.overlay.listen_for(peer, now));
-        if self.network.courier.is_expecting(now) {
+        if let Some(lock) = self.network.courier.take_news() {
+            // No peer is to blame for what came outside the link.
+            self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
+        }
+        if self.network.courier.knows_of_more(now) {
             self.overlay.listen_anew();
         }
         self.network.courier.is_listening = self.overlay.is_listening();
+        self.network.courier.is_joining = self.overlay.answers().is_some();
     }
 
     /// Every final state of an era holds its seed, and so does the last of the era before.
@@ -122,7 +127,7 @@ impl Node {
         forgotten.or(self.seat.lacks_key.then_some(Wait::Key { era }))
     }
 
-    /// Signs nothing and answers no peer, but follows and serves handovers.
+    /// Signs nothing and answers no peer, but follows and serves handovers, and shows its lock.
     pub(super) async fn lie_dormant(&mut self) -> Result<(), NodeError> {
         let (mut next_tick, mut key_sought) = (Instant::now(), Instant::now());
         while let Some(wait) = self.dormancy() {
@@ -131,6 +136,10 @@ impl Node {
                 next_tick = now + TICK;
                 let is_behind = matches!(wait, Wait::Handovers { .. });
                 let standing = if is_behind { Standing::Behind } else { Standing::Current };
+                let certificates =
+                    self.overlay.lock().into_iter().chain(&self.clients.finalization);
+                let keys = || self.seat.keyring.iter().flat_map(|it| it.latest()).collect();
+                self.network.courier.recall(certificates, keys);
                 self.network.call_strangers(standing, now);
                 self.publish(now);
                 self.clients.handle.note_turn(false, now);
@@ -144,6 +153,7 @@ impl Node {
             self.network.call_senders(Instant::now());
             self.follow_succession(Instant::now())?;
         }
+        self.network.courier.stop_recalling();
         Ok(())
     }
 }

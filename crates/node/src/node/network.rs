@@ -115,7 +115,8 @@ impl Network {
         if standing != Standing::Current {
             self.courier.call_through_others(&strangers, now, self.socket.as_mut());
         }
-        if standing == Standing::Behind || !strangers.is_empty() || self.courier.is_expecting(now) {
+        let is_behind = standing == Standing::Behind || self.courier.knows_of_more(now);
+        if is_behind || !strangers.is_empty() {
             self.courier.call_anyone(now, self.socket.as_mut());
         }
         strangers.iter().for_each(|&peer| self.courier.call(peer, now, self.socket.as_mut()));

@@ -153,7 +153,9 @@ impl Node {
             !matches!(wait, Wait::Intact { .. })
                 || self.clients.standstill.final_age(now) >= DOUBT_TOLD_AFTER
         };
-        let wait = self.dormancy().or(self.overlay.answers().map(joining).filter(is_due));
+        let proven = self.network.courier.proven_view();
+        let lost = proven.map(|view| Wait::History { view, is_folder_old: false });
+        let wait = self.dormancy().or(lost).or(self.overlay.answers().map(joining).filter(is_due));
         let wait = wait.or(self.clients.standstill.wait(now)).filter(|_| !self.forks.is_outrun());
         if let Some(wait) = wait.filter(|&wait| is_news(wait, published.wait)) {
             tracing::warn!("{wait}");

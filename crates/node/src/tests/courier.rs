@@ -4,7 +4,7 @@ use crate::{
     timers::{SECOND, TICK},
 };
 use lattice_ordering::{
-    DATAGRAM_BYTES, Socket,
+    Ballot, DATAGRAM_BYTES, Quorum, Socket,
     timers::{ERA_SHOWN_FOR, LISTENED_AT_MOST},
 };
 use lattice_protocol::*;
@@ -322,4 +322,29 @@ fn without_the_token_no_datagram_gets_more_than_a_call_back() {
         assert!(answers.iter().map(|(_, answer)| answer.len()).sum::<usize>() <= valid.len());
     }
     assert_eq!(behind.settled(now).unwrap().unwrap().current().era(), 0);
+}
+
+/// What seat 1 takes as proved once seat 3 has shown it these votes, by seat and key.
+fn proven_by(view: u64, votes: &[(ValidatorId, ValidatorId)]) -> Option<u64> {
+    let now = Instant::now();
+    let [mut joining, mut liar] = [1, 3].map(|it| courier(Caller::Seat(it), succession(0, 0), now));
+    let ballot = Ballot { view, ..Ballot::notarize(&Header::default(), 0) };
+    let vote = |key| ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, key)).signature;
+    let votes = Vec::from_iter(votes.iter().map(|&(seat, key)| (seat, vote(key))));
+    let lock = Quorum { ballot, certificate: Certificate::aggregate(&votes).unwrap() };
+    liar.recall([lock].iter(), || vec![Secret::test_validator(0, 3)]);
+    let mut sent = Sent::default();
+    liar.call(1, now, &mut sent);
+    joining.is_joining = true;
+    sent.0.iter().for_each(|(_, datagram)| _ = answers(&mut joining, datagram, now));
+    joining.proven_view()
+}
+
+#[test]
+fn no_lock_proves_a_later_era_without_an_honest_vote_in_it() {
+    let later = ERA_VIEWS + 5;
+    assert_eq!(proven_by(later, &[(0, 0), (3, 3)]), Some(later));
+    assert_eq!(proven_by(later, &[(3, 3)]), None);
+    assert_eq!(proven_by(later, &[(0, 3), (2, 3), (3, 3)]), None);
+    assert_eq!(proven_by(5, &[(0, 0), (2, 2), (3, 3)]), None);
 }

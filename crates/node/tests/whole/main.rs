@@ -3,6 +3,7 @@
 mod cluster;
 mod damage;
 mod door;
+mod dormant;
 mod eras;
 mod left_out;
 mod piles;

@@ -56,6 +56,10 @@ impl Overlay {
         known.map(|quorum| quorum.ballot).max_by_key(|ballot| ballot.view)
     }
 
+    pub fn lock(&self) -> Option<&Quorum> {
+        self.record.lock.as_ref()
+    }
+
     /// That of this validator's lock. While it is later than the committee's, the node has
     /// forgotten a handover, and would understate how far the network is.
     pub fn locked_era(&self) -> u64 {

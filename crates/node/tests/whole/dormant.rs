@@ -1,0 +1,179 @@
+//! Three validators go back to snapshots. The fourth knows better, but has lost a handover or its key.
+
+use crate::cluster::{Cluster, pass};
+use lattice_node::Wait;
+use lattice_protocol::{Change, Secret, ValidatorId};
+use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk};
+
+type Snapshots = [(MemoryDisk, MemorySigningDisk); 3];
+
+fn new_key(validator: ValidatorId) -> Secret {
+    Secret::test_newcomer(0, validator)
+}
+
+fn take_snapshots(cluster: &Cluster) -> Snapshots {
+    [0, 1, 2].map(|it| &cluster.machines[it]).map(|it| (it.disk.copy(), it.signing.copy()))
+}
+
+/// All are stopped. The era ended by the rotation of this key, or else by a new address. Node 2
+/// was down afterwards, so every certificate has the votes of the rest.
+async fn after_an_era(rotated: Option<ValidatorId>) -> (Cluster, Snapshots) {
+    let mut cluster = Cluster::started(2);
+    for node in 0..4 {
+        cluster.kill(node);
+        cluster.machines[node].spare_keys.push(new_key(node as ValidatorId));
+        cluster.start(node, None);
+    }
+    cluster.produce(3).await;
+    let snapshots = take_snapshots(&cluster);
+    let validator = rotated.unwrap_or(0);
+    let change = match rotated {
+        Some(_) => Change::Keys { validator, identity: new_key(validator).identity() },
+        None => Change::Address { validator, address: "second:1".into() },
+    };
+    cluster.propose(validator, vec![change]).await;
+    cluster.await_changes().await;
+    cluster.kill(2);
+    cluster.produce(2).await;
+    [0, 1, 3].into_iter().for_each(|node| cluster.kill(node));
+    (cluster, snapshots)
+}
+
+fn restore(cluster: &mut Cluster, snapshots: &Snapshots, is_trusted: bool) {
+    for (node, (disk, signing)) in snapshots.iter().enumerate() {
+        let machine = &mut cluster.machines[node];
+        (machine.disk, machine.signing) = (disk.copy().into(), signing.copy().into());
+        if is_trusted {
+            cluster.trust(node);
+        }
+        cluster.start(node, None);
+    }
+}
+
+async fn assert_they_wait(cluster: &Cluster, seconds: u64) {
+    for second in 0..seconds {
+        pass(1).await;
+        let is_ready = |node| cluster.node(node).is_ready();
+        assert!(!(0..3).any(is_ready), "they went on without the witness after {second} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_lost_its_folder_proves_a_later_era_by_its_lock() {
+    for is_trusted in [false, true] {
+        let (mut cluster, snapshots) = after_an_era(None).await;
+        let whole = std::mem::take(&mut cluster.machines[3].disk);
+        cluster.start(3, None);
+        restore(&mut cluster, &snapshots, is_trusted);
+        assert_they_wait(&cluster, 60).await;
+        assert!(matches!(cluster.node(0).wait(), Some(Wait::History { .. })));
+        cluster.kill(3);
+        assert_they_wait(&cluster, 30).await;
+        cluster.machines[3].disk = whole;
+        cluster.start(3, None);
+        let served = cluster.served(3);
+        cluster.produce(3).await;
+        assert!(cluster.served(0).starts_with(&served));
+        // Otherwise their votes in the handover show that they have gone back.
+        assert_eq!(cluster.node(0).is_ready(), is_trusted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_has_lost_its_handovers_and_its_record_by_its_journal() {
+    let (mut cluster, snapshots) = after_an_era(None).await;
+    cluster.machines[3].disk.set_len(DataFile::Handovers, 0).unwrap();
+    cluster.machines[3].signing = <_>::default();
+    cluster.start(3, None);
+    restore(&mut cluster, &snapshots, false);
+    assert_they_wait(&cluster, 60).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_whose_own_key_only_the_lost_handover_names() {
+    for has_record in [true, false] {
+        let (mut cluster, snapshots) = after_an_era(Some(3)).await;
+        let machine = &mut cluster.machines[3];
+        if has_record {
+            machine.disk = <_>::default();
+        } else {
+            machine.disk.set_len(DataFile::Handovers, 0).unwrap();
+            machine.signing = <_>::default();
+        }
+        let _seeking = cluster.seek_on_its_disk(3, new_key(3));
+        restore(&mut cluster, &snapshots, false);
+        assert_they_wait(&cluster, 60).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_if_it_starts_with_its_retired_key() {
+    let (mut cluster, snapshots) = after_an_era(Some(3)).await;
+    cluster.machines[3].disk = <_>::default();
+    cluster.start(3, None);
+    restore(&mut cluster, &snapshots, false);
+    assert_they_wait(&cluster, 60).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_lost_its_key_proves_a_later_batch_of_their_own_era() {
+    let (mut cluster, _) = after_an_era(Some(3)).await;
+    (0..4).for_each(|node| cluster.start(node, None));
+    cluster.produce(2).await;
+    let snapshots = take_snapshots(&cluster);
+    cluster.produce(2).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.machines[3].spare_keys.clear();
+    cluster.start(3, None);
+    restore(&mut cluster, &snapshots, false);
+    assert_they_wait(&cluster, 60).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reset_of_that_node_ends_the_wait() {
+    let (mut cluster, snapshots) = after_an_era(None).await;
+    cluster.machines[3].disk = <_>::default();
+    cluster.start(3, None);
+    restore(&mut cluster, &snapshots, true);
+    assert_they_wait(&cluster, 30).await;
+    cluster.kill(3);
+    cluster.reset(3);
+    cluster.start(3, None);
+    cluster.produce(3).await;
+    assert!((0..4).all(|node| cluster.node(node).is_ready()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_of_a_history_that_trust_has_given_up_holds_up_no_restart() {
+    let (mut cluster, snapshots) = after_an_era(None).await;
+    restore(&mut cluster, &snapshots, true);
+    cluster.produce(3).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.machines[3].disk = <_>::default();
+    (0..4).for_each(|node| cluster.start(node, None));
+    cluster.produce(1).await;
+    assert!((0..3).all(|node| cluster.node(node).is_ready()));
+}
+
+async fn beside_a_lock_that_no_one_can_check() -> Cluster {
+    let (mut cluster, snapshots) = after_an_era(Some(1)).await;
+    cluster.machines[3].disk = <_>::default();
+    cluster.start(3, None);
+    restore(&mut cluster, &snapshots, false);
+    cluster
+}
+
+/// A liar could have made it up.
+#[tokio::test(start_paused = true)]
+async fn a_lock_that_no_one_can_check_is_only_a_sign() {
+    let mut cluster = beside_a_lock_that_no_one_can_check().await;
+    assert_they_wait(&cluster, 19).await;
+    cluster.produce(1).await;
+    assert!((0..3).all(|node| cluster.node(node).is_ready()));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they went on without the witness")]
+async fn known_issue_a_lock_under_a_key_that_all_have_forgotten_keeps_its_verdicts() {
+    assert_they_wait(&beside_a_lock_that_no_one_can_check().await, 60).await;
+}
