@@ -73,8 +73,8 @@ pub const NULLIFY_RETRY: Retry = Retry::between(ms(200), secs(2));
 pub const STILL_AFTER: Duration = BRISK_VIEW;
 /// Between asks for peers' certificates. After ten rounds at start-up, most are taken to be down.
 pub const ASK_RETRY: Retry = Retry::between(ticks(3), ticks(3).saturating_mul(4)).growing(400, 10);
-/// From hearing a quorum, before a node vouches for its record while some peers are silent. It covers the
-/// longest round trip of the envelope.
+/// From the question that a quorum answers, before a node vouches for its record while some peers are
+/// silent. It covers the longest round trip of the envelope.
 pub const LISTENED_FOR: Duration = secs(3);
 /// While signs of such a peer keep coming. It is what a stranger or a liar can add to a restart of
 /// the whole network, and leaves a validator that has moved 15 s to get a handover through.

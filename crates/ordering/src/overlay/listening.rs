@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Listening {
-    /// When it first heard a quorum. Until then its own network may have been down.
+    /// From the question that a quorum has answered. Before that its own network may have been down.
     since: Option<Instant>,
     /// Those that may know better and have not answered, with the last sign of each.
     awaited: BTreeMap<ValidatorId, Instant>,
@@ -22,6 +22,10 @@ pub struct Listening {
 impl Listening {
     pub fn awaits_a_peer(&self) -> bool {
         !self.is_over && !self.awaited.is_empty()
+    }
+
+    pub fn begin_no_sooner_than(&mut self, asked_at: Instant) {
+        self.since = self.since.map(|since| since.max(asked_at));
     }
 
     pub fn begin_anew(&mut self) {
@@ -49,10 +53,8 @@ impl Overlay {
 
     pub(super) fn stop_listening_if_due(&mut self, now: Instant) {
         let Self { listening, rejoin, committee, .. } = self;
-        if !rejoin.lacks_a_quorum(committee.rules()) {
-            listening.since.get_or_insert(now);
-        }
-        let listened = now - listening.since.unwrap_or(now);
+        let since = *listening.since.get_or_insert(now);
+        let listened = now - if rejoin.lacks_a_quorum(committee.rules()) { now } else { since };
         let awaited = &mut listening.awaited;
         awaited
             .retain(|&peer, &mut at| now - at < LISTENED_FOR && rejoin.answer_of(peer).is_none());

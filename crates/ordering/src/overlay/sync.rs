@@ -8,6 +8,7 @@ use crate::{
 };
 use lattice_protocol::{Digest, ValidatorId};
 use rand::{Rng, seq::IteratorRandom};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// Peers asked at once during start-up. Their answers must fit the socket's buffer.
@@ -16,8 +17,9 @@ const ASKED_AT_ONCE: usize = 200;
 const MOST_CERTIFICATES: usize = 3;
 
 pub struct Asking {
-    /// Marks answers to this run's questions.
+    /// Marks answers to this run's questions. It grows by the millisecond, and so dates them too.
     pub nonce: u64,
+    first: (u64, Instant),
     next: Instant,
     rounds: u32,
     last_asked: Option<ValidatorId>,
@@ -25,7 +27,20 @@ pub struct Asking {
 
 impl Asking {
     pub fn new(rng: &mut impl Rng, now: Instant) -> Self {
-        Self { nonce: rng.next_u64(), next: now, rounds: 0, last_asked: None }
+        let nonce = rng.next_u64();
+        Self { nonce, first: (nonce, now), next: now, rounds: 0, last_asked: None }
+    }
+
+    fn date_questions(&mut self, now: Instant) {
+        let (first, began) = self.first;
+        self.nonce = first.wrapping_add((now - began).as_millis() as u64);
+    }
+
+    /// `None` unless the question is of this run.
+    fn asked_at(&self, nonce: u64) -> Option<Instant> {
+        let (first, began) = self.first;
+        let [after, latest] = [nonce, self.nonce].map(|nonce| nonce.wrapping_sub(first));
+        (after <= latest).then(|| began + Duration::from_millis(after))
     }
 }
 
@@ -44,6 +59,7 @@ impl Overlay {
         }
         if self.rejoin.is_asking(self.progress()) {
             let peers = self.peers_to_ask();
+            self.asking.date_questions(now);
             self.ask(peers);
             self.asking.rounds += 1;
             self.asking.next = now + ASK_RETRY.after(self.asking.rounds);
@@ -109,9 +125,7 @@ impl Overlay {
             return self.blame(from, "sent a bad answer");
         }
         quorums.into_iter().for_each(|quorum| _ = self.on_quorum(from, quorum, now));
-        if nonce != self.asking.nonce {
-            return;
-        }
+        let Some(asked_at) = self.asking.asked_at(nonce) else { return };
         self.note_poll_answer(from, theirs);
         if self.takes_part() && self.is_still(now) {
             let lacking: Vec<_> = self.certificates.beyond(theirs).into_iter().cloned().collect();
@@ -120,7 +134,10 @@ impl Overlay {
         if !theirs.is_ahead_of(&self.progress()) && from != self.me {
             let lacked_a_quorum = self.rejoin.lacks_a_quorum(self.committee.rules());
             self.rejoin.note(from, standing, theirs);
-            // Listening begins, and is too short for a far peer that is asked only after a back-off.
+            if lacked_a_quorum {
+                self.listening.begin_no_sooner_than(asked_at);
+            }
+            // After a back-off, the listening time would hold too few questions to the rest.
             if lacked_a_quorum && !self.rejoin.lacks_a_quorum(self.committee.rules()) {
                 (self.asking.rounds, self.asking.next) = (0, now);
             }

@@ -79,10 +79,10 @@ fn only_a_node_that_has_had_a_sign_itself_makes_others_wait() {
     assert_eq!(told(&mut network), Intact);
 }
 
-/// Its machine started long before its network.
+/// Its machine started long before its network. The question that is answered left in second 29.
 #[test]
-fn the_time_counts_from_when_a_quorum_is_heard() {
-    for (has_signs, joined) in [(false, 33), (true, 50)] {
+fn the_time_counts_from_the_question_that_a_quorum_answers() {
+    for (has_signs, joined) in [(false, 32), (true, 49)] {
         let heard_late = |network: &mut Network, second| {
             if second >= 30 {
                 if has_signs {
