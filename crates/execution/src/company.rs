@@ -35,6 +35,11 @@ const SMALL_SPLIT_S: f64 = 4.0;
 /// Beyond the company that it needs, so many more positions have hinted after a second, and four
 /// times as many after two.
 const FURTHER_HINTS: f64 = 8.0;
+/// The first hints on a tiny block are overdue after so many heights, within these bounds. They may
+/// only be waiting in a backlog, which further hints would feed. While none has come that is the
+/// likelier cause, and they get twice as long.
+const HINTS_DUE_HEIGHTS: f64 = 10.0;
+const HINTS_DUE_S: (f64, f64) = (2.0, 20.0);
 
 /// How the front's voices stand to a reading.
 #[derive(Clone, Copy)]
@@ -238,6 +243,19 @@ impl Company<'_> {
         let next_height_s = self.waited_s + peers.step_us as f64 / 1e6;
         let called = self.need() + 1.0 + FURTHER_HINTS * next_height_s.powi(2);
         *position < FRONT && (self.is_front_everyone() || *position as f64 <= called)
+    }
+
+    /// L4. Tiny blocks can come as fast as the log carries them. So while no one disagrees, only those
+    /// hint who are company for each other, and the rest once their hints are overdue.
+    pub fn may_do_without_its_hint(&self) -> bool {
+        let Duty { position, peers, .. } = self.duty;
+        let ahead = peers.front.0.iter().take(*position).filter(|&&voice| voice != Voice::Gone);
+        let (Heard { near, far, .. }, (least_s, most_s)) = (self.heard(), HINTS_DUE_S);
+        let due_s = (HINTS_DUE_HEIGHTS * peers.step_us as f64 / 1e6).clamp(least_s, most_s);
+        !Front::are_very_few(self.rules)
+            && ahead.count() as f64 > self.need().ceil()
+            && far == 0
+            && self.waited_s < if near == 0 { 2.0 * due_s } else { due_s }
     }
 
     /// Only the block's seats are sure to run it, and some of those may be down or far off. More

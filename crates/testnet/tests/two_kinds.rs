@@ -69,6 +69,31 @@ fn nor_does_one_of_more_cost_those_a_stake_who_run_out_of_time() {
     }
 }
 
+/// One processor runs blocks of 0.26 s in 29 ms, which is far under `floor`.
+#[test]
+fn a_false_objector_costs_no_stake_to_a_processor_that_finds_the_blocks_tiny() {
+    for (validators, seed) in
+        [4, 7, 13, 40].into_iter().flat_map(|it| (1..=12).map(move |seed| (it, seed)))
+    {
+        let text = format!(
+            "seed = {seed}
+            duration = '2m'
+            network = {{ validators = {validators}, shards = 1, slot = '3s', backers = 1, checkers = 2 }}
+            groups.liars = {{ count = {} }}
+            event = [{{ at = '20s', kind = 'false-timeouts', group = 'liars', per_minute = 20 }}]",
+            (validators - 1) / 3
+        );
+        let mut plan = Plan::new(Scenario::parse(&text).unwrap());
+        plan.blocks.iter_mut().for_each(|block| block.work = Duration::from_millis(260));
+        let liars = plan.groups["liars"].clone();
+        let honest = (0..).zip(&mut plan.machines).filter(|(id, _)| !liars.contains(id));
+        honest.take(1).for_each(|(_, machine)| (machine.misfit, machine.slowness) = (0.11, 1.0));
+        let summary = Summary::of(&simulate(plan, Timing::default()));
+        assert!(summary.honest_slashed == 0, "an honest validator was slashed\n{summary}");
+        assert!(summary.promises_held && summary.false_objections > 0, "{summary}");
+    }
+}
+
 /// Of four, one covers for blocks of 5 s, and so many run them in this part of that.
 fn accepts_an_overlong_block(seed: u64, quick: usize, misfit: f64) -> bool {
     let text = format!(

@@ -340,11 +340,30 @@ fn an_upgrade_that_the_probe_misses_does_not_leave_a_stale_bias() {
 }
 
 #[test]
-fn no_backer_waits_on_a_block_that_is_far_under_the_floor() {
-    assert_eq!(report(&mut Bench::with(&[]), backing(0, 20_000)).0, 0);
-    let mut bench = Bench::seasoned();
-    bench.script().slowness = 0.6;
-    assert_eq!(report(&mut bench, backing(0, 20_000)).0, 0);
+fn a_reading_far_under_the_floor_needs_company_like_any_other() {
+    for tiny in [backing(0, 20_000), duty(Check, 0, 20_000)] {
+        let mut bench = Bench::seasoned();
+        assert_eq!(bench.wait(7 * SECOND, &[among(tiny, 0, &[])]), []);
+        assert_eq!(bench.hints.len(), 1);
+        let mut bench = Bench::seasoned();
+        assert_eq!(bench.wait(7 * SECOND, &[among(tiny, 0, &[100_000; 2])]), []);
+        assert_eq!(report(&mut Bench::with(&[]), among(tiny, 0, &[100_000; 7])).0, 0);
+    }
+}
+
+#[test]
+fn only_the_first_few_hint_at_it_until_they_are_overdue_or_opposed() {
+    let hints = |position, seconds, first_us: Option<u64>| {
+        let mut tiny = among(duty(Check, 0, 20_000), position, first_us.as_slice());
+        tiny.peers.front.0[usize::from(first_us.is_some())..].fill(Voice::Silent);
+        tiny.peers.step_us = 600_000;
+        let mut bench = Bench::seasoned();
+        assert_eq!(bench.wait(seconds * SECOND, &[tiny]), []);
+        bench.hints.len()
+    };
+    assert_eq!([hints(6, 1, None), hints(7, 11, None), hints(7, 13, None)], [1, 0, 1]);
+    assert_eq!([hints(7, 5, Some(100_000)), hints(7, 7, Some(100_000))], [0, 1]);
+    assert_eq!(hints(7, 1, Some(260_000)), 1);
 }
 
 #[test]

@@ -2,11 +2,11 @@
 
 use crate::{
     bench::{Bench, SECOND, duty, rounded},
-    harness::{Net, pass, report},
+    harness::{Net, pass, report, signed},
 };
 use lattice_execution::{Fault, Output, Runner};
 use lattice_planner::{Duty, DutyKind::*, Priority};
-use lattice_protocol::{Block, Decision, PassCause::Unavailable};
+use lattice_protocol::{Block, Decision, Entry, Pass, PassCause, PassCause::Unavailable};
 
 #[test]
 fn a_block_whose_data_comes_late_is_answered_in_every_role() {
@@ -40,6 +40,10 @@ fn a_network_accepts_a_block_whose_data_comes_late_to_everyone() {
                     Output::Report(block, reading) => Some(report(me, block, reading)),
                     Output::Pass(block, _) => Some(pass(me, block)),
                     Output::Hello { .. } | Output::Lanes(_) => None,
+                }));
+                entries.extend(bench.hints.drain(..).map(|estimate_us| {
+                    let cause = PassCause::Unsure { estimate_us: estimate_us as u32 };
+                    Entry::Pass(signed(Pass { validator: me, block, cause }))
                 }));
             }
             net.after(SECOND / 2, &entries).verdicts.pop()
