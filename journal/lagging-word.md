@@ -14,7 +14,7 @@ Only the commands that sign asked `/v1/status?current=true`. Going through all t
 | `status` | Unchanged: it is about the node |
 
 Behind a proxy, the node that is current need not give the next answer. So stakes and motions are held to its height, handovers to its
-era, and a list of motions never goes back. A block's account has no height, so there `explain` can still show a lagging node's.
+era, and a list of motions never goes back. [second-answer.md](second-answer.md) has what this missed.
 
 Cost: about a second a command. In a halt `pending` lists nothing and exits 3 at its timeout; `/v1/motions` still answers.
 

@@ -5,7 +5,7 @@ mod file;
 use crate::{
     exit::Unavailable,
     genesis,
-    remote::{Remote, current_height},
+    remote::{Remote, once_sure},
 };
 use anyhow::{anyhow, ensure};
 use lattice_api::wire::ProvedVerdict;
@@ -37,7 +37,7 @@ impl Source {
             let early =
                 Unavailable("stakes are proved every 64 heights, and have not been yet".into());
             return self.remote.ask(async |client| {
-                let height = current_height(client).await?;
+                let height = once_sure(async || client.current_status().await).await?.height;
                 let proof = client.stakes().await?.ok_or(early)?;
                 let lagging = Unavailable("the stakes came from a node that lags".into());
                 ensure!(proof.finality.header.height >= height, lagging);

@@ -77,14 +77,16 @@ pub async fn await_news(client: &Client, succession: &mut Succession) -> Result<
     Ok(status.height)
 }
 
-/// The height of a node that has all that was final anywhere, for commands that have no timeout.
-pub async fn current_height(client: &Client) -> Result<u64, ClientError> {
+/// Gives a node a few tries to make sure that it is up to date, for commands that have no timeout.
+pub async fn once_sure<T>(
+    request: impl AsyncFn() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
     let tries = Cell::new(0);
     let may_pass = |error: &ClientError| {
         tries.update(|count| count + 1);
         error.code().is_some_and(ErrorCode::is_transient) && tries.get() < NEWS_TRIES
     };
-    repeat(may_pass, async || Ok(Some(client.current_status().await?.height))).await
+    repeat(may_pass, async || request().await.map(Some)).await
 }
 
 pub async fn check_network(client: &Client, ours: &Digest) -> anyhow::Result<()> {

@@ -44,11 +44,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, caught_up)).await;
         }
         let status = client.status().await?;
-        let standing = match status.ready && !status.is_frozen() {
-            true => Some(client.validator(status.validator).await?.entry),
-            false => None,
-        };
-        Ok(Overview::new(status, standing))
+        let has_standing = |status: &Status| status.ready && !status.is_frozen();
+        if !has_standing(&status) {
+            return Ok(Overview::new(status, None));
+        }
+        match client.validator(status.validator).await {
+            Ok(detail) => Ok(Overview::new(status, Some(detail.entry))),
+            // Its disk may have begun to hang too lately for the first status to show it.
+            Err(error) => match client.status().await {
+                Ok(later) if !has_standing(&later) => Ok(Overview::new(later, None)),
+                _ => Err(error.into()),
+            },
+        }
     })?;
     args.output.print(&overview)?;
     Ok(exit::answer(overview.status.warnings.is_empty()))

@@ -76,7 +76,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
     let presumed = args.find_shard(&mut succession, &secret)?;
     let presumed_block = args.block(succession.current(), presumed, executor())?;
-    if args.shard.is_none() {
+    if args.shard.is_none() && succession.first().rules().shards > 1 {
         args.learn_changes(&mut succession)?;
     }
     let (mut refused, mut refusal) = (BTreeSet::new(), anyhow!("the key has no shard"));
@@ -151,7 +151,9 @@ impl Args {
                     await_node(client).await.with_context(|| unknown.clone())?;
                     check_network(client, succession.first().id()).await?;
                     remote::follow(client, succession).await?;
-                    if !is_known(&shards_of(succession.current(), secret)) {
+                    // No key is refused on the word of a node that may lag.
+                    let shards = shards_of(succession.current(), secret);
+                    if !is_known(&shards) || (self.shard.is_none() && shards.len() > 1) {
                         await_news(client, succession).await?;
                     }
                     anyhow::Ok(())
@@ -179,7 +181,7 @@ impl Args {
             let learn = async {
                 await_node(client).await?;
                 check_network(client, succession.first().id()).await?;
-                anyhow::Ok(remote::follow(client, succession).await?)
+                anyhow::Ok(await_news(client, succession).await.map(drop)?)
             };
             let late = |_| Unavailable("the node has not said which shard the key is for".into());
             tokio::time::timeout(self.timeout, learn).await.map_err(late)?

@@ -1,6 +1,6 @@
 //! `lattice explain SHARD/SLOT`: what a block waits or waited for.
 
-use crate::{output::Output, remote::current_height};
+use crate::{output::Output, remote::once_sure};
 use anyhow::Context;
 use lattice_api::{
     client::Client,
@@ -21,11 +21,16 @@ pub async fn tell(client: &Client, shard: u16, slot: u32, output: Output) -> any
         Err(error) if error.code() != Some(ErrorCode::NotFound) => return Err(error.into()),
         answer => answer.ok(),
     };
-    let news = current_height(client).await;
-    // In a halt no node is sure, and operators still need to see what the block waits for.
-    let latest = if news.is_ok() { Some(client.progress(shard, slot).await?) } else { first };
-    latest.into_iter().try_for_each(|progress| output.print(&Account(progress)))?;
-    news.map(drop).context("the block may have got further than this node knows")
+    // One request for both, since behind a proxy the next may go to another node.
+    match once_sure(async || client.current_progress(shard, slot).await).await {
+        Ok(progress) => Ok(output.print(&Account(progress))?),
+        Err(missing) if missing.code() == Some(ErrorCode::NotFound) => Err(missing.into()),
+        Err(unsure) => {
+            // In a halt no node is sure, and operators still need to see what the block waits for.
+            first.into_iter().try_for_each(|progress| output.print(&Account(progress)))?;
+            Err(unsure).context("the block may have got further than this node knows")
+        }
+    }
 }
 
 impl fmt::Display for Account {

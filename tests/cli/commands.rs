@@ -1,9 +1,10 @@
 //! The commands that ask a node, against one that lags, fails or lies as a script says.
 
 use crate::{Folder, vectors};
-use lattice_api::wire::Status;
+use lattice_api::{client::Client, wire::Status};
 use lattice_protocol::{
-    Certificate, Change, Checkpoint, Digest, Handover, Header, Secret, VoteKind,
+    Certificate, Change, Checkpoint, Committee, Digest, Handover, Header, Secret, Succession,
+    VoteKind,
 };
 use serde_json::{Value, json};
 use std::{
@@ -24,6 +25,10 @@ fn refusal(status: u16, code: &str) -> Answer {
 }
 
 const CURRENT: &str = "/v1/status?current=true";
+
+fn is_current(target: &str) -> bool {
+    target.ends_with("?current=true")
+}
 
 /// A node of the vectors' network that is up to date.
 fn usual(path: &str) -> Answer {
@@ -60,7 +65,7 @@ fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String
             let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
             let Some(target) = head.first().and_then(|it| it.split(' ').nth(1)) else { continue };
             let path =
-                target.split_once('?').filter(|_| target != CURRENT).map_or(target, |it| it.0);
+                target.split_once('?').filter(|_| !is_current(target)).map_or(target, |it| it.0);
             let length =
                 head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
             _ = stream.read_exact(&mut vec![0; length.unwrap_or(0)]);
@@ -79,7 +84,7 @@ fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String
 
 /// It answers as usual, and cannot make sure that this is the network's state.
 fn cut_off(path: &str, _: u64) -> Option<Answer> {
-    (path == CURRENT).then(|| refusal(503, "catching-up"))
+    is_current(path).then(|| refusal(503, "catching-up"))
 }
 
 fn first_handover(changes: Vec<Change>) -> Handover {
@@ -245,7 +250,7 @@ fn old_state(path: &str) -> Option<Answer> {
             let handovers = stakes()["handovers"].as_array().cloned().unwrap_or_default();
             json!({"handovers": handovers, "next": handovers.len(), "total": handovers.len()})
         }
-        "/v1/blocks/0/1" => json!({
+        "/v1/blocks/0/1" | "/v1/blocks/0/1?current=true" => json!({
             "shard": 0, "slot": 1, "digest": Digest::default(), "step": "backing",
             "summary": "It waits.", "age_us": 1, "needs": 1, "awaits": [], "timeline": [],
         }),
@@ -288,6 +293,92 @@ fn nor_one_that_a_proxy_picks_after_a_node_that_is_up_to_date() {
     });
     folder().run(&format!("verify --stakes {proxy}"), 3);
     folder().says(&format!("pending {proxy}"), 0, open_motion()["id"].as_str().unwrap());
+}
+
+#[test]
+fn explain_believes_only_an_account_that_is_itself_up_to_date() {
+    let proxy = node(|path, _| {
+        let (_, mut account) = old_state("/v1/blocks/0/1")?;
+        account["summary"] = "It has got on.".into();
+        (path != CURRENT && is_current(path)).then_some((200, account)).or_else(|| old_state(path))
+    });
+    for block in ["0/1", "0/2"] {
+        folder().says(&format!("explain {block} {proxy}"), 0, "It has got on.");
+    }
+}
+
+/// It is in era 1, but its first `stale` pages of handovers come from a node that is not.
+fn proxy_after(changes: Vec<Change>, stale: u64, refusals: u64) -> String {
+    let page = json!({"handovers": [first_handover(changes)], "next": 1, "total": 1});
+    node(move |path, times| match path {
+        CURRENT => {
+            let mut status = usual(CURRENT).1;
+            status["era"] = 1.into();
+            Some((200, status))
+        }
+        "/v1/handovers" if times == stale => Some((200, page.clone())),
+        "/v1/blocks" if times < refusals => Some(refusal(403, "bad-signature")),
+        _ => None,
+    })
+}
+
+#[test]
+fn submit_takes_no_lagging_nodes_word_for_its_keys_shard() {
+    let (ours, other) = (Secret::test_producer(1, 0), Secret::test_newcomer(1, 8));
+    let give = |(shard, it): (u16, &Secret)| Change::Producer { shard, key: it.signing_key() };
+    let (moved, back) = ([(0, &other), (1, &ours)].map(give), [(1, &ours), (1, &other)].map(give));
+    for (changes, refusals, shard, code, said) in [
+        (&moved, 1, "", 0, "shard 1, slot 1: logged"),
+        (&moved, 1, " --shard 0", 2, "for shards [1]"),
+        // The block is on the shard that the key had meanwhile, and must not be made again.
+        (&back, 0, "", 0, "shard 1, slot 1: logged"),
+    ] {
+        let proxy = proxy_after(changes.into(), 3, refusals);
+        folder().says(&format!("{SUBMIT} --key shard0.key {proxy}{shard}"), code, said);
+    }
+}
+
+#[test]
+fn a_client_takes_no_serial_or_handovers_from_before_the_motions_that_it_has_read() {
+    let vectors = vectors();
+    let genesis = serde_json::from_value(vectors["genesis"].clone()).unwrap();
+    let mut succession = Succession::new(Committee::new(genesis).unwrap().into());
+    let proxy = node(|path, height| match path {
+        "/v1/motions" => {
+            let mut page = motions(json!([]));
+            page["era"] = 1.into();
+            Some((200, page))
+        }
+        "/v1/validators/0" => Some((
+            200,
+            json!({
+                "validator": 0, "stake": 1, "slashes": 0, "benched": false, "absent": false,
+                "refused_ratio": false, "double_report": false, "suspected_co_scaler": false,
+                "offences": [], "next_serial": height, "height": height,
+            }),
+        )),
+        _ => None,
+    });
+    let client = Client::new(&proxy.replace("--node ", "http://"));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        client.motions().await.unwrap();
+        let stale = client.validator(0).await.map(|it| it.next_serial);
+        assert!(stale.as_ref().is_err_and(|it| it.is_transient()), "{stale:?}");
+        assert_eq!(client.validator(0).await.unwrap().next_serial, 1);
+        assert!(client.follow(&mut succession).await.is_err_and(|it| it.is_transient()));
+    });
+}
+
+#[test]
+fn status_shows_a_node_that_freezes_while_it_is_asked() {
+    let node = node(|path, times| {
+        let mut status = Status { ready: true, ..Status::default() };
+        status.process.last_turn_ms = times * 60_000;
+        status.warnings = status.diagnose();
+        Some(if path == "/v1/status" { (200, json!(status)) } else { (504, Value::Null) })
+    });
+    folder().says(&format!("status {node}"), 1, "frozen");
 }
 
 #[test]

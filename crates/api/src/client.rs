@@ -19,7 +19,13 @@ use lattice_protocol::{
 };
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 /// Longer than a node holds a receipt back, and than the gap between an event stream's keep-alives.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
@@ -65,11 +71,30 @@ pub type Events = BoxStream<'static, Result<(String, Event), ClientError>>;
 /// The id to resume from to get every event since the network began.
 pub const FIRST_EVENT_ID: &str = "0";
 
+/// The furthest height or era that a list of motions has shown. Behind a proxy the next answer may
+/// be a lagging node's, and what is read beside that list must not be older.
+#[derive(Clone, Debug, Default)]
+struct Floor(Arc<AtomicU64>);
+
+impl Floor {
+    fn raise(&self, to: u64) {
+        self.0.fetch_max(to, Relaxed);
+    }
+
+    fn check(&self, name: &str, given: u64) -> Result<(), ErrorBody> {
+        let least = self.0.load(Relaxed);
+        let cause = || format!("the node is at {name} {given}, and an earlier answer at {least}");
+        if given < least { Err(ErrorCode::CatchingUp.because(cause())) } else { Ok(()) }
+    }
+}
+
 /// Clones share one pool of connections.
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
     url: String,
+    height: Floor,
+    era: Floor,
 }
 
 impl Client {
@@ -82,12 +107,17 @@ impl Client {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("a client without TLS has nothing to load");
-        Self { http, url: String::new() }.at(url)
+        Self::with(http, url)
+    }
+
+    fn with(http: reqwest::Client, url: &str) -> Self {
+        let (height, era) = <_>::default();
+        Self { http, url: url.trim_end_matches('/').to_owned(), height, era }
     }
 
     /// A client of another node that shares this one's pool.
     pub fn at(&self, url: &str) -> Self {
-        Self { http: self.http.clone(), url: url.trim_end_matches('/').to_owned() }
+        Self::with(self.http.clone(), url)
     }
 
     pub fn url(&self) -> &str {
@@ -113,13 +143,17 @@ impl Client {
         }
     }
 
-    /// All pages as one.
+    /// All pages as one. From now on [`Self::follow`] and [`Self::validator`] give `catching-up` in
+    /// place of an answer that is older.
     pub async fn motions(&self) -> Result<MotionPage, ClientError> {
         let fetch =
             |from: usize| json::<MotionPage>(self.get("/v1/motions").query(&[("from", from)]));
         let mut all = fetch(0).await?;
+        self.height.raise(all.height);
+        self.era.raise(all.era);
         while all.motions.len() < all.total {
             let page = fetch(all.motions.len()).await?;
+            self.height.check("height", page.height)?;
             if page.motions.is_empty() {
                 break;
             }
@@ -136,7 +170,7 @@ impl Client {
             succession.extend(&page.handovers).map_err(ClientError::Handover)?;
             let known = succession.handovers().len();
             if known == from || known >= page.total {
-                return Ok(());
+                return Ok(self.era.check("era", known as u64)?);
             }
         }
     }
@@ -206,11 +240,19 @@ impl Client {
     }
 
     pub async fn validator(&self, validator: ValidatorId) -> Result<ValidatorDetail, ClientError> {
-        json(self.get(&format!("/v1/validators/{validator}"))).await
+        let detail: ValidatorDetail =
+            json(self.get(&format!("/v1/validators/{validator}"))).await?;
+        detail.height.map(|height| self.height.check("height", height)).transpose()?;
+        Ok(detail)
     }
 
     pub async fn progress(&self, shard: u16, slot: u32) -> Result<Progress, ClientError> {
         json(self.get(&format!("/v1/blocks/{shard}/{slot}"))).await
+    }
+
+    /// Given once the node has all that was final anywhere when it was asked.
+    pub async fn current_progress(&self, shard: u16, slot: u32) -> Result<Progress, ClientError> {
+        json(self.get(&format!("/v1/blocks/{shard}/{slot}?current=true"))).await
     }
 
     pub async fn alarms(&self) -> Result<AlarmList, ClientError> {

@@ -14,6 +14,8 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a receipt is held back in the hope of a final answer.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a scrape waits for the size of the data folder, which a hung network volume never gives.
+pub const MEASURE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const EVENT_KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 /// Each address's allowance. Points bound its requests, and the CPU share their work.

@@ -11,7 +11,7 @@ use crate::{
     producer_keys::ProducerKeys,
     progress::{self, Trace},
     recent::Recent,
-    server::{Admission, Leases},
+    server::{Admission, BulkReader, Leases},
     wire::{
         ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Progress, Status, word,
     },
@@ -26,7 +26,7 @@ use nix::sys::{
 };
 use std::{
     sync::{Arc, Mutex, MutexGuard},
-    time::{Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 use tokio::{
     sync::{
@@ -41,6 +41,8 @@ pub type Api = Arc<Shared>;
 pub struct Shared {
     pub node: Handle,
     pub(crate) admission: Arc<Admission>,
+    /// Measures the data folder, where a hang holds up nothing else.
+    pub(crate) measurer: BulkReader,
     pub(crate) totals: Totals,
     pub(crate) event_streams: Leases,
     lane: Arc<LaneStats>,
@@ -68,6 +70,7 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         pauses: Mutex::new(pauses),
         node,
         admission: Arc::new(Admission::new()),
+        measurer: BulkReader::default(),
         totals: Totals::default(),
         event_streams: Leases::new(limits::EVENT_STREAMS),
         lane,
@@ -186,6 +189,12 @@ impl Shared {
     pub fn progress_of_verdict(&self, verdict: &Verdict) -> Progress {
         let trace = self.recent().trace(verdict.block());
         progress::of_verdict(verdict, trace, &lock(&self.pauses))
+    }
+
+    /// Since the node last showed a height, or else saw one become final.
+    pub(crate) fn final_age(&self) -> Duration {
+        let shown = lock(&self.last_final).map(|at| at.elapsed());
+        shown.unwrap_or_else(|| Duration::from_micros(self.node.stats().final_age_us))
     }
 
     pub(crate) fn note_turned_away(&self) {

@@ -180,6 +180,7 @@ pub async fn list_motions(
     Ok(Json(MotionPage {
         height: history.header().height,
         time_us: ledger.now_us(),
+        era: history.succession().current().era(),
         coming_rules: ledger.coming_rules().clone(),
         next: from + motions.len(),
         total: MotionEntry::count(ledger),

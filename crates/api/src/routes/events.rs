@@ -7,7 +7,7 @@ use crate::{
     limits::{EVENT_KEEP_ALIVE, EVENT_STEP_VERDICTS},
     server::{Peer, Weight},
     state::Api,
-    wire::{ErrorBody, ErrorCode, Event, FROZEN_MS},
+    wire::{ErrorBody, ErrorCode, Event, FROZEN_MS, STALLED_MS},
 };
 use axum::{
     Extension,
@@ -60,6 +60,8 @@ pub async fn stream_events(
     let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(history.ledger()));
     if cursor.verdicts_behind(history.verdict_count()) == 0 {
         history.ensure_growing()?;
+        let stalled = || ErrorCode::CatchingUp.because("nothing has become final here lately");
+        time_to_stall(&api).ok_or_else(stalled)?;
     }
     let lease = api.event_streams.lease(peer, 1);
     let lease = lease.ok_or_else(|| ErrorCode::Busy.because("too many event streams are open"))?;
@@ -83,9 +85,12 @@ pub async fn stream_events(
             let events;
             (cursor, events) = api.admission.perform(turn, weight, step(history, cursor)).await?;
             if events.is_empty() {
-                // No height announces that the node has lost its seat, or that a rival history has left it behind.
-                let is_closed = matches!(timeout(EVENT_KEEP_ALIVE, heights.recv()).await, Ok(Err(RecvError::Closed)));
-                if is_closed || api.growing_history().is_err() {
+                // No height announces that the node is cut off, has lost its seat, or was left behind by a rival history.
+                let is_over = match timeout(time_to_stall(&api).unwrap_or_default(), heights.recv()).await {
+                    Ok(height) => matches!(height, Err(RecvError::Closed)),
+                    Err(_) => time_to_stall(&api).is_none(),
+                };
+                if is_over || api.growing_history().is_err() {
                     break;
                 }
             }
@@ -96,6 +101,11 @@ pub async fn stream_events(
     };
     let events = Sse::new(events.map_err(identity::<ErrorBody>).take_until(frozen));
     Ok((UNBUFFERED, events.keep_alive(KeepAlive::new().interval(EVENT_KEEP_ALIVE))).into_response())
+}
+
+/// How long the node may yet go without a height. It cannot tell a halt from being cut off.
+fn time_to_stall(api: &Api) -> Option<Duration> {
+    Duration::from_millis(STALLED_MS).checked_sub(api.final_age())
 }
 
 /// How long the node's loop may yet stand still before `/health` says `frozen`.

@@ -2,14 +2,14 @@
 
 use super::{
     extract::{NoKeys, Query},
-    receipts::{UNSURE, current},
+    receipts::CurrentQuery,
 };
 use crate::{
     history::History,
-    limits::RECEIPT_TIMEOUT,
+    limits::MEASURE_TIMEOUT,
     metrics,
     state::Api,
-    wire::{ErrorBody, ErrorCode, Health, HealthReport, Status, ValidatorEntry},
+    wire::{ErrorBody, Health, HealthReport, Status, ValidatorEntry},
 };
 use axum::{
     Json,
@@ -18,33 +18,17 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use lattice_protocol::Genesis;
-use serde::Deserialize;
 use tokio::time::timeout;
-use utoipa::IntoParams;
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct StatusQuery {
-    /// Answer only once the node has all that was final anywhere when the request came.
-    #[serde(default)]
-    #[param(default = false)]
-    current: bool,
-}
 
 /// Progress, resource use, and the margin to a slashing bound
-#[utoipa::path(get, path = "/v1/status", tag = "node", params(StatusQuery),
+#[utoipa::path(get, path = "/v1/status", tag = "node", params(CurrentQuery),
     responses((status = 200, description = "Ready or not", body = Status)),
 )]
 pub async fn get_status(
     State(api): State<Api>,
-    Query(query): Query<StatusQuery>,
+    Query(query): Query<CurrentQuery>,
 ) -> Result<Json<Status>, ErrorBody> {
-    if query.current {
-        api.growing_history()?;
-        let unsure = |_| ErrorCode::CatchingUp.because(UNSURE);
-        timeout(RECEIPT_TIMEOUT, current(&api)).await.map_err(unsure)?;
-    }
+    query.wait(&api).await?;
     Ok(Json(api.status()))
 }
 
@@ -79,7 +63,9 @@ pub async fn get_genesis(State(api): State<Api>, _: Query<NoKeys>) -> Response {
 pub async fn get_metrics(State(api): State<Api>, _: Query<NoKeys>) -> Response {
     // So that the counts of peers are fresh by the next scrape.
     api.node.attendance();
-    let data_bytes = api.node.archive().disk_bytes().ok();
+    let archive = api.node.archive().clone();
+    let measured = timeout(MEASURE_TIMEOUT, api.measurer.run(move || archive.disk_bytes()));
+    let data_bytes = measured.await.ok().and_then(Result::ok);
     // In this order, so that a node that is ready is not shown with the ledger from before.
     let status = api.status();
     let validators = ValidatorEntry::all(History::of(&api.node).ledger());

@@ -7,12 +7,35 @@ use crate::{
     state::Api,
     wire::{ErrorBody, ErrorCode},
 };
+use serde::Deserialize;
 use tokio::{
     sync::broadcast::error::RecvError,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
+use utoipa::IntoParams;
 
 pub const UNSURE: &str = "this node could not make sure that it has the newest height";
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CurrentQuery {
+    /// Answer only once the node has all that was final anywhere when the request came.
+    #[serde(default)]
+    #[param(default = false)]
+    current: bool,
+}
+
+impl CurrentQuery {
+    pub async fn wait(&self, api: &Api) -> Result<(), ErrorBody> {
+        if self.current {
+            api.growing_history()?;
+            let unsure = |_| ErrorCode::CatchingUp.because(UNSURE);
+            timeout(RECEIPT_TIMEOUT, current(api)).await.map_err(unsure)?;
+        }
+        Ok(())
+    }
+}
 
 /// Gives a refusal only if it holds beside all that was final anywhere when the request came.
 /// A node that lags or is cut off may not know the key, the motion or the dispute that would

@@ -1,6 +1,9 @@
 //! Views of the final ledger.
 
-use super::extract::{NoKeys, Path, Query};
+use super::{
+    extract::{NoKeys, Path, Query},
+    receipts::CurrentQuery,
+};
 use crate::{
     DisputeQuery,
     limits::LATEST_PENALTIES,
@@ -60,6 +63,7 @@ pub async fn get_validator(
         address: succession.current().genesis().validators[usize::from(validator)].address.clone(),
         holders: history.holders(validator)?,
         next_serial: history.ledger().next_serial(validator),
+        height: Some(history.header().height),
     }))
 }
 
@@ -89,7 +93,7 @@ pub async fn list_open_blocks(
 
 /// What a block waits for, or how long each of its steps took
 #[utoipa::path(get, path = "/v1/blocks/{shard}/{slot}", tag = "ledger",
-    params(("shard" = u16, Path), ("slot" = u32, Path)),
+    params(("shard" = u16, Path), ("slot" = u32, Path), CurrentQuery),
     responses(
         (status = 200, description = "Open or final", body = Progress),
         (status = 404, description = "`not-found`: it is not in the log", body = ErrorBody),
@@ -97,9 +101,10 @@ pub async fn list_open_blocks(
 )]
 pub async fn get_progress(
     State(api): State<Api>,
-    _: Query<NoKeys>,
+    Query(query): Query<CurrentQuery>,
     Path((shard, slot)): Path<(u16, u32)>,
 ) -> Result<Json<Progress>, ErrorBody> {
+    query.wait(&api).await?;
     let history = api.history_that(|it| matches!(it.find(shard, slot), Ok(Some(_))))?;
     Ok(Json(match history.ledger().open_block(shard, slot) {
         Some(open) => api.progress_of_open(&history, open),

@@ -6,6 +6,7 @@ mod leases;
 mod turns;
 
 pub(crate) use admission::{Admission, Weight, admit};
+pub(crate) use bulk::BulkReader;
 pub(crate) use leases::{Leases, Peer};
 
 use crate::limits;

@@ -39,6 +39,9 @@ pub struct MotionPage {
     /// The final height and the log time of this view.
     pub height: u64,
     pub time_us: u64,
+    /// So many handovers hold every motion that has left this list by coming into force.
+    #[serde(default)]
+    pub era: u64,
     /// Those that have passed, soonest first, and then the open ones by author.
     pub motions: Vec<MotionEntry>,
     /// The rules once all that has passed is in force. A new set of rules starts from these.

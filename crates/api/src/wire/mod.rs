@@ -26,7 +26,7 @@ pub use state::{
 };
 pub use status::{Health, HealthReport, Margin, ProcessStatus, Side, Status};
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};
-pub(crate) use warnings::FROZEN_MS;
+pub(crate) use warnings::{FROZEN_MS, STALLED_MS};
 
 /// A plain enum's name, as in JSON.
 pub fn word(value: &impl serde::Serialize) -> String {

@@ -50,6 +50,8 @@ pub struct ValidatorDetail {
     /// What the seat's next motion must have.
     #[serde(default)]
     pub next_serial: u32,
+    /// The final height of this view. Nodes before 0.4.0 leave it out.
+    pub height: Option<u64>,
 }
 
 /// What one verdict took from a validator.

@@ -6,7 +6,7 @@ use lattice_node::Outdated;
 /// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
 pub const FROZEN_MS: u64 = 10_000;
 /// Many times the usual gap between heights.
-const STALLED_MS: u64 = 10_000;
+pub const STALLED_MS: u64 = 10_000;
 /// A height waits for a few syncs, so from here on the disk sets the pace.
 const SLOW_SYNC_US: u64 = 500_000;
 

@@ -371,3 +371,41 @@ async fn a_stream_ends_when_its_nodes_loop_stops_turning() {
     let refusal = network.client(3).events(None).await.err().map(code);
     assert_eq!(refusal, Some(Some(ErrorCode::CatchingUp)));
 }
+
+#[tokio::test]
+async fn a_stream_ends_when_its_node_is_cut_off() {
+    let network = Network::ready().await;
+    let block = network.open(1).await;
+    let [_, checker] = network.back(block, 300).await;
+    network.count(checker, block, reading(Finding::Valid, 300)).await;
+    network.verdict(CUT_OFF, block).await;
+    let stale = network.client(CUT_OFF);
+    let mut stream = stale.events(None).await.unwrap();
+    network.cut_off(CUT_OFF, true);
+    let ended = async { while stream.next().await.is_some() {} };
+    tokio::time::timeout(Duration::from_secs(30), ended).await.expect("the stream goes on");
+    assert_eq!(stale.events(None).await.err().map(code), Some(Some(ErrorCode::CatchingUp)));
+    assert_eq!(stale.events(Some("0")).await.unwrap().count().await, 1, "it has one verdict");
+
+    network.cut_off(CUT_OFF, false);
+    eventually(async || stale.events(None).await.ok().map(drop)).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_gives_no_account_of_a_block_as_current() {
+    let network = Network::ready().await;
+    network.cut_off(CUT_OFF, true);
+    network.open(1).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let ask = async |node, slot| {
+        let url = format!("{}/v1/blocks/0/{slot}?current=true", network.client(node).url());
+        http.get(url).send().await.unwrap().status().as_u16()
+    };
+    assert_eq!(ask(CUT_OFF, 1).await, 503);
+    for (slot, status) in [(1, 200), (2, 404)] {
+        assert_eq!(
+            eventually(async || Some(ask(0, slot).await).filter(|it| *it != 503)).await,
+            status
+        );
+    }
+}

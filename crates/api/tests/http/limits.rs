@@ -2,7 +2,7 @@
 
 use crate::network::{Network, eventually};
 use lattice_api::{limits, wire::ErrorCode};
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::atomic::Ordering};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -81,4 +81,19 @@ async fn event_streams_are_bounded_and_freed_when_their_clients_leave() {
     assert_eq!(client.events(None).await.err().unwrap().code(), Some(ErrorCode::Busy));
     drop(streams);
     eventually(async || client.events(None).await.ok().map(drop)).await;
+}
+
+#[tokio::test]
+async fn metrics_do_not_wait_for_a_disk_that_hangs() {
+    let network = Network::partly(1).await;
+    let is_hung = &network.members[0].is_hung;
+    let lacks_size = async || {
+        let (status, text) = network.ask("GET", "/metrics", "").await;
+        assert_eq!(status, 200);
+        !text.contains("lattice_data_bytes")
+    };
+    is_hung.store(true, Ordering::Relaxed);
+    assert!(lacks_size().await && lacks_size().await, "it waited for the disk");
+    is_hung.store(false, Ordering::Relaxed);
+    eventually(async || (!lacks_size().await).then_some(())).await;
 }

@@ -12,7 +12,7 @@ use lattice_protocol::{
     Block, BlockRef, Committee, Finding, Genesis, HexBytes, Reading, Report, Rules, Secret, Signed,
     ValidatorId,
 };
-use lattice_store::{MemoryDisk, MemorySigningDisk};
+use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk};
 use std::{
     collections::VecDeque,
     io,
@@ -81,7 +81,50 @@ impl Socket for Cable {
     }
 }
 
+/// As on a network volume, even a file's length may have to wait.
+#[derive(Debug)]
+struct Volume {
+    disk: Arc<MemoryDisk>,
+    is_hung: Arc<AtomicBool>,
+}
+
+impl Disk for Volume {
+    fn len(&self, file: DataFile) -> io::Result<u64> {
+        let since = Instant::now();
+        // The limit only keeps a failing test from hanging.
+        while file == DataFile::Pauses
+            && self.is_hung.load(Ordering::Relaxed)
+            && since.elapsed().as_secs() < 30
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        self.disk.len(file)
+    }
+
+    fn read_at(&self, file: DataFile, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.read_at(file, offset, buffer)
+    }
+
+    fn write_at(&self, file: DataFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.write_at(file, offset, bytes)
+    }
+
+    fn set_len(&self, file: DataFile, len: u64) -> io::Result<()> {
+        self.disk.set_len(file, len)
+    }
+
+    fn sync(&self, file: DataFile) -> io::Result<()> {
+        self.disk.sync(file)
+    }
+
+    fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
+        self.disk.in_background(job);
+    }
+}
+
 pub struct Member {
+    /// Holds up only the length of a file that the node's loop does not read.
+    pub is_hung: Arc<AtomicBool>,
     pub client: Client,
     pub address: SocketAddr,
     pub handle: Handle,
@@ -128,12 +171,12 @@ impl Member {
             delay_ms: delay_ms.clone(),
             under_way: VecDeque::new(),
         };
-        let disk = Arc::new(MemoryDisk::new());
+        let (disk, is_hung) = (Arc::new(MemoryDisk::new()), Arc::<AtomicBool>::default());
         let (handle, node) = lattice_node::start(Setup {
             keyring: None,
             committee: committee.clone(),
             secret: Secret::test_validator(SEED, me),
-            disk: disk.clone(),
+            disk: Arc::new(Volume { disk: disk.clone(), is_hung: is_hung.clone() }),
             signing,
             socket: Box::new(cable),
             tap: None,
@@ -148,7 +191,16 @@ impl Member {
             lattice_api::router(handle.clone(), Arc::default(), || 0, lattice_pages::routes());
         tokio::spawn(lattice_api::serve(listener, router));
         let client = Client::new(&format!("http://{address}"));
-        Self { client, address, handle, disk, is_cut, delay_ms, node: tokio::spawn(node.run()) }
+        Self {
+            is_hung,
+            client,
+            address,
+            handle,
+            disk,
+            is_cut,
+            delay_ms,
+            node: tokio::spawn(node.run()),
+        }
     }
 }
 
