@@ -42,6 +42,9 @@ struct Books {
     last: Option<Digest>,
     /// The highest accepted slot of each shard.
     heads: BTreeMap<u16, u32>,
+    /// The same by the verdicts before `first_news`. Nothing else ties books of 0.3.0 to a history.
+    #[serde(skip)]
+    heads_again: BTreeMap<u16, u32>,
     /// What each seat's present operator has lost.
     stake_lost: BTreeMap<ValidatorId, u64>,
     /// How many handovers `stake_lost` takes account of.
@@ -78,9 +81,16 @@ impl Books {
         anyhow::ensure!(verdict.sequence == self.next, "it left out verdict {}", self.next);
         (self.next, self.last) = (self.next + 1, Some(verdict.leaf()));
         if verdict.decision == Decision::Accept {
-            let head = self.heads.entry(verdict.shard).or_default();
+            let is_again = verdict.sequence < self.first_news;
+            let heads = if is_again { &mut self.heads_again } else { &mut self.heads };
+            let head = heads.entry(verdict.shard).or_default();
             *head = verdict.slot.max(*head);
         }
+        anyhow::ensure!(
+            self.next != self.first_news || self.heads_again == self.heads,
+            "it has another history than the books: its first {} verdicts lead to other heads",
+            self.next
+        );
         for penalty in
             verdict.penalties.clone().unwrap_or_else(|| self.work_out(verdict, succession))
         {
@@ -204,6 +214,10 @@ impl Follower {
 
     /// The handovers go first: a follower that forgot one would trust its retired keys again.
     pub fn store(&mut self) -> anyhow::Result<()> {
+        // Books of 0.3.0 stay as they are until they have proved to be of this history.
+        if self.books.next < self.books.first_news {
+            return Ok(());
+        }
         let handovers = self.succession.handovers();
         if handovers.len() > self.stored_handovers {
             store(&handovers_path(&self.books_path), &handovers)?;
@@ -334,12 +348,26 @@ mod tests {
         let mut follower = open();
         assert_eq!((follower.books.next, follower.books.heads[&0]), (0, 4));
 
-        follower.books.next = 5;
+        (follower.books.next, follower.books.heads_again) = (5, [(0, 4)].into());
         let booked = follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap().remove(0);
         assert_eq!(follower.books.stake_lost, [(0, 1_000_000_000)].into());
         assert_eq!(follower.books.owed_by_key.len(), 1);
         assert!(!follower.is_news(&booked));
         assert!(follower.is_news(&Verdict { sequence: 6, ..booked }));
+    }
+
+    #[test]
+    fn books_of_an_earlier_release_and_another_history_are_refused_and_kept() {
+        let (folder, vectors) = (TempDir::new().unwrap(), vectors());
+        let path = folder.path().join("books.json");
+        let old = json!({"next": 6, "heads": {"0": 505}, "stake_lost": {}});
+        store(&path, &old).unwrap();
+        let mut follower = Follower::open(read(&vectors["genesis"]), path.clone()).unwrap();
+        follower.books.next = 5;
+        follower.store().unwrap();
+        let refusal = follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap_err();
+        assert!(refusal.to_string().contains("another history"), "{refusal}");
+        assert_eq!(load::<Value>(&path).unwrap(), old);
     }
 
     #[test]
