@@ -36,3 +36,6 @@ Two tests in `crates/execution/tests/execution/checking.rs` replace `no_backer_w
 | 7, 40 or 300 validators, no fault: the median wait | 1.3 to 1.5 s | 1.4 to 1.5 s |
 | 40 or 300, a third withholds its reports: the median wait | 1.6 to 2.0 s | 4.0 to 4.2 s |
 | 22 to 300, heights of 2 s, a third down or withholding: the longest wait | 10 to 18 s | 26 to 40 s |
+
+**Left**, and as it was before this fix. A bare quorum of 4 or 7 that needs a processor 20 times quicker on blocks of 0.6 s missed the minute in 9 of 16 simulated runs. At 50 times it did in all, and at 15 times in none.
+By arithmetic that is where the correction which would spare it (L6) takes a ratio under the ledger's least, 0.1. Signing its own reading would risk its stake. The test is `known_issue_a_bare_quorum_keeps_its_minute_with_a_far_quicker_processor`.

@@ -94,6 +94,15 @@ fn a_false_objector_costs_no_stake_to_a_processor_that_finds_the_blocks_tiny() {
     }
 }
 
+/// To be spared it would have to correct its ratio to under 0.1, which the ledger refuses (C1).
+#[test]
+#[should_panic(expected = "blocks missed their minute")]
+fn known_issue_a_bare_quorum_keeps_its_minute_with_a_far_quicker_processor() {
+    let summary = summary(1, [4, 1, 1], 0.02);
+    assert_eq!(summary.honest_slashed, 0, "{summary}");
+    assert!(summary.promises_held, "blocks missed their minute\n{summary}");
+}
+
 /// Of four, one covers for blocks of 5 s, and so many run them in this part of that.
 fn accepts_an_overlong_block(seed: u64, quick: usize, misfit: f64) -> bool {
     let text = format!(
