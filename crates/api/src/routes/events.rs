@@ -104,8 +104,10 @@ pub async fn stream_events(
 }
 
 /// How long the node may yet go without a height. It cannot tell a halt from being cut off.
+/// The time since its loop last turned is left to [`frozen`], so that `/health` names that cause.
 fn time_to_stall(api: &Api) -> Option<Duration> {
-    Duration::from_millis(STALLED_MS).checked_sub(api.final_age())
+    let age = api.final_age().saturating_sub(api.node.since_last_turn());
+    Duration::from_millis(STALLED_MS).checked_sub(age)
 }
 
 /// How long the node's loop may yet stand still before `/health` says `frozen`.
