@@ -221,14 +221,15 @@ impl Company<'_> {
             && endless <= rules.faulty()
     }
 
-    /// Among few, those who cannot run the block have spoken too: there may be no others to wait for.
+    /// Among few, every answer counts, though it be no company: there may be no others to wait for.
     pub fn have_most_spoken(&self) -> bool {
+        let (front, own) = (&self.duty.peers.front, self.duty.position);
         let Heard { near, far, .. } = self.heard();
-        let unable = match self.is_front_everyone() {
-            true => self.duty.peers.front.how_many(self.duty.position, Voice::Unable),
-            false => 0,
+        let spoken = match self.is_front_everyone() {
+            true => front.spans(own).count() + front.how_many(own, Voice::Unable),
+            false => near + far,
         };
-        near + far + unable + 1 >= self.most()
+        spoken + 1 >= self.most()
     }
 
     /// A quorum or half of the front, counting its own voice.
