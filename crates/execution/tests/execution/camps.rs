@@ -454,3 +454,24 @@ fn a_witness_beside_those_who_stopped_early_claims_only_that_the_block_is_overlo
         report(&mut network_of(7), Duty { peers: seconded(seat(0, 0), 3).peers, ..witness }).1;
     assert_eq!((reading.finding, rounded(reading.time_us)), (Finding::Unfinished, 4_400_000));
 }
+
+/// Of four, a liar has backed a runaway block. The others' objections came from the bench.
+#[test]
+fn an_objector_among_few_does_not_wait_for_those_who_have_refused() {
+    let mut duty = among(seat(0, 20 * SECOND), 3, &[300_000]);
+    duty.peers.front.0[1..3].fill(Span { lower_us: 1_400_000, upper_us: None }.into());
+    let outputs = network_of(4).wait(25 * SECOND, &[duty]);
+    assert!(matches!(outputs[..], [Output::Pass(..)]), "{outputs:?}");
+}
+
+#[test]
+fn a_benched_objector_among_few_hints_before_it_signs() {
+    let mut duty = overrun_at(among(seat(0, 20 * SECOND), 2, &[300_000]), [1]);
+    duty.peers.would_hear_only_a_pass = true;
+    let mut bench = network_of(4);
+    assert_eq!(bench.wait(SECOND, &[duty]), []);
+    assert!(matches!(bench.hints[..], [us] if us >= 3 * SECOND), "{:?}", bench.hints);
+    duty.peers.would_hear_only_a_pass = false;
+    let (waited_s, reading) = report(&mut bench, duty);
+    assert_eq!((waited_s, reading.finding), (0, Finding::Unfinished));
+}
