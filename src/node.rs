@@ -12,7 +12,7 @@ use lattice_node::{Node, Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
-use lattice_store::{DataFile, Disk, FolderDisk, FolderView, Journaled, Known};
+use lattice_store::{DataFile, Disk, FolderDisk, FolderView, Known};
 use std::{
     io::{self, Write},
     net::{SocketAddr, TcpListener, ToSocketAddrs},
@@ -139,7 +139,7 @@ fn consult_folder(
     may_write: bool,
 ) -> anyhow::Result<(Arc<Committee>, Option<ValidatorId>)> {
     let folder = Arc::new(FolderView::open(&config.data)?);
-    let journal = Journaled::read(&*folder, genesis.id())?;
+    let journal = folder.ownership(genesis.id())?.journal;
     let Known { committee, is_cut_short } = match may_write && folder.len(DataFile::Handovers)? > 0
     {
         true => stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?.known(),

@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::{Context, bail, ensure};
 use lattice_protocol::{Committee, Secret, ValidatorId};
-use lattice_store::{DataFile, FolderDisk, FolderView, Journaled, Known, SigningFile};
+use lattice_store::{DataFile, FolderDisk, FolderView, Known, SigningFile};
 use std::{
     fs,
     io::{self, Write},
@@ -53,6 +53,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // The record and the folder are held, so that a running node is refused and none can start.
     let (path, record) = signing_record::open_existing(&config, genesis.id())?;
     let (latest, me) = recognise(&config, &genesis, &secrets, &path)?;
+    ensure!(
+        !Arc::new(FolderView::open(&config.data)?).ownership(genesis.id())?.is_in_doubt,
+        "nothing in {} says which network's history it holds, so nothing was changed. Give the \
+         same --data as the node gets. If you did, start the node once, and then reset it",
+        config.data.display()
+    );
     if !args.undo_changes {
         check_restart(&genesis, &latest, &secrets)?;
     }
@@ -87,7 +93,7 @@ pub fn recognise(
          start it once if its folder is gone",
         config.data.display()
     );
-    let journal = Journaled::read(&*folder, genesis.id())?;
+    let journal = folder.ownership(genesis.id())?.journal;
     let latest = Known::read(genesis.clone(), folder).committee;
     let owners: [(&Path, Option<ValidatorId>); 3] = [
         (&config.key, secrets.iter().find_map(|secret| latest.seat_of(&secret.signing_key()))),

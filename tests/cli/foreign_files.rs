@@ -2,6 +2,7 @@
 
 use crate::{
     Folder,
+    released::unpack,
     reset::{NODE, start},
     setup::network,
 };
@@ -41,6 +42,39 @@ fn another_network_s_folder_is_left_as_it_is() {
     }
     let join = format!("{NODE} --key p.key --join --genesis b.json");
     refuses(&folder, &join, 3, "data folder belongs to network");
+}
+
+fn remove(folder: &Folder, data: &str, names: &[&str]) {
+    names.iter().for_each(|name| fs::remove_file(folder.path(data).join(name)).unwrap());
+}
+
+#[test]
+fn another_network_s_folder_is_left_as_it_is_without_its_journals() {
+    let folder = network();
+    drop(start(&folder, "--key v0.key"));
+    for data in ["0.2.0-killed-after-handover", "0.3.0-killed-in-a-dispute"] {
+        let other = unpack(&format!("{data}.tar.gz"));
+        fs::rename(other.path("data0"), folder.path(data)).unwrap();
+        remove(&folder, data, &["journal-0", "journal-1"]);
+        let given = |command| format!("{command} --key v0.key --data {data}");
+        for (command, code) in [(RESET, 2), ("trust --accept-loss", 2), (NODE, 3)] {
+            refuses(&folder, &given(command), code, "data folder belongs to network");
+        }
+        remove(&folder, data, &["last-final"]);
+        refuses(&folder, &given(RESET), 2, "which network's history");
+    }
+}
+
+#[test]
+fn a_reset_knows_its_own_folder_by_its_last_certificate_or_its_handovers() {
+    for lost in ["handovers", "last-final"] {
+        let folder = unpack("0.2.0-killed-after-handover.tar.gz");
+        remove(&folder, "data0", &["journal-0", "journal-1"]);
+        folder.write(&format!("data0/{lost}"), "");
+        folder.write("empty.signed", "");
+        let own = "--key v0.key --data data0 --signing-record empty.signed --undo-changes";
+        folder.says(&format!("{RESET} {own}"), 0, "has forgotten the history");
+    }
 }
 
 #[test]

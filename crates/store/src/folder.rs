@@ -2,7 +2,7 @@
 
 mod view;
 
-pub use view::FolderView;
+pub use view::{FolderView, Ownership};
 
 use crate::{DataFile, Disk, StoreError};
 use std::{

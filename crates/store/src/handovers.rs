@@ -3,7 +3,7 @@
 
 mod shelf;
 
-pub(crate) use shelf::begins_with_handover;
+pub(crate) use shelf::{begins_with_handover, begins_with_handover_of};
 
 use crate::{Disk, StoreError};
 use lattice_protocol::{

@@ -17,7 +17,7 @@ mod signing;
 pub use archive::{Archive, Lack, Page};
 pub use disk::{DataFile, Disk};
 pub use error::StoreError;
-pub use folder::{FolderDisk, FolderView};
+pub use folder::{FolderDisk, FolderView, Ownership};
 pub use handovers::{Known, StoredSuccession};
 pub use journal::{Journal, Journaled};
 pub use memory::MemoryDisk;

@@ -2,13 +2,18 @@
 
 use super::LABEL;
 use crate::{
-    DataFile, Disk, StoreError, handovers::begins_with_handover, page::MAGIC, sealed::begins_sealed,
+    DataFile, Disk, Journaled, Note, StoreError,
+    handovers::{begins_with_handover, begins_with_handover_of},
+    page::MAGIC,
+    sealed::begins_sealed,
 };
+use lattice_protocol::Digest;
 use std::{
     fs::File,
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 /// A file that is missing reads as empty, and so does each in a missing folder.
@@ -16,6 +21,13 @@ use std::{
 pub struct FolderView {
     path: PathBuf,
     files: Vec<Option<File>>,
+}
+
+/// What a folder shows of its owner, if that is not another network.
+pub struct Ownership {
+    pub journal: Option<Journaled>,
+    /// It holds history, and nothing in it says of which network.
+    pub is_in_doubt: bool,
 }
 
 impl FolderView {
@@ -44,6 +56,26 @@ impl FolderView {
         label.is_ok_and(|label| label.is_file() && label.len() == 0)
             || [DataFile::JournalEven, DataFile::JournalOdd].into_iter().any(is_journal)
             || begins_sealed(self, DataFile::Index)
+    }
+
+    /// Refuses another network's folder. Verdicts name no network, so without a journal it goes by
+    /// the last certificate. Handovers can only confirm, since another network's look like damage.
+    pub fn ownership(self: &Arc<Self>, network: &Digest) -> Result<Ownership, StoreError> {
+        use DataFile::{Handovers, JournalEven, JournalOdd, Tree, Verdicts};
+        let journal = Journaled::read(&**self, network)?;
+        let noted = || {
+            let note = Note(self.clone(), DataFile::Note).read()?;
+            postcard::take_from_bytes::<Digest>(&note).ok().map(|(network, _)| network)
+        };
+        let named = journal.as_ref().map(|_| *network).or_else(noted);
+        if let Some(found) = named.filter(|found| found != network) {
+            return Err(StoreError::OtherNetwork { found, expected: *network });
+        }
+        let is_empty = |file| self.len(file).is_ok_and(|len| len == 0);
+        let is_in_doubt = named.is_none()
+            && !begins_with_handover_of(&**self, network)
+            && ![JournalEven, JournalOdd, Verdicts, Tree, Handovers].into_iter().all(is_empty);
+        Ok(Ownership { journal, is_in_doubt })
     }
 
     /// An empty node may be given another's handovers.

@@ -41,6 +41,14 @@ pub fn begins_with_handover(disk: &dyn Disk) -> bool {
         .is_some_and(|(record, _)| postcard::from_bytes::<Handover>(&record).is_ok())
 }
 
+pub fn begins_with_handover_of(disk: &dyn Disk, network: &Digest) -> bool {
+    unchecked_record(disk, 0).is_some_and(|(record, its)| checksum(network, &record) == its)
+}
+
+fn checksum(network: &Digest, record: &[u8]) -> u32 {
+    crc32fast::hash(&[&network.0, record].concat())
+}
+
 #[derive(Debug)]
 pub struct Shelf {
     disk: Arc<dyn Disk>,
@@ -89,7 +97,7 @@ impl Shelf {
     }
 
     fn checksum(&self, record: &[u8]) -> u32 {
-        crc32fast::hash(&[&self.genesis.id().0, record].concat())
+        checksum(self.genesis.id(), record)
     }
 
     /// Syncs the handovers at `*end`, which it moves on, and returns where each begins.
