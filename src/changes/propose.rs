@@ -164,7 +164,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let motion = network.propose(&operator, changes).await?;
         // One that only moves its author passes at once.
         if network.motion(&motion.id()).is_ok_and(|entry| entry.has_passed()) {
-            public_file::renew(&keys, &operator, &network.succession, &motion.changes);
+            public_file::renew(&keys, &operator, network, &motion.changes);
         }
         Ok(network.show(&motion))
     })?;

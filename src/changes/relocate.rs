@@ -42,12 +42,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let changes = vec![Change::Address { validator, address: address.clone() }];
         if !is_moving && *present == address {
             // An earlier run may have been interrupted, or others may have moved it.
-            public_file::renew(&keys, &operator, &network.succession, &changes);
+            public_file::renew(&keys, &operator, network, &changes);
             bail!("validator {validator} is at {address} already");
         }
         network.check_addresses(&changes)?;
         let motion = network.propose(&operator, changes).await?;
-        public_file::renew(&keys, &operator, &network.succession, &motion.changes);
+        public_file::renew(&keys, &operator, network, &motion.changes);
         Ok(network.show(&motion))
     })?;
     args.output.print(&shown)?;

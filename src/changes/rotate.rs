@@ -51,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let holder = await_key(network, &operator, &new).await?;
         // Before the key takes its name, after which a second run would make another.
         let made = Change::Keys { validator: operator.validator, identity: new.identity() };
-        public_file::renew(&keys, &operator, &network.succession, &[made]);
+        public_file::renew(&keys, &operator, network, &[made]);
         Ok((operator.validator, holder, keys.other_networks(network.succession.first().id())))
     })?;
     let retired_file = keys.promote()?;

@@ -233,6 +233,30 @@ fn rotations_and_moves_renew_the_public_key_file() {
     }
 }
 
+/// Putting the old file back leaves what release 0.3.0 did.
+#[test]
+fn a_move_mends_a_stale_key_and_a_rotation_a_stale_address() {
+    let folder = Folder::new();
+    let steps = r#"
+        cp alice/alice.pub bob/bob.pub .
+        lattice move 127.0.0.1:7611 --key bob/bob.key
+        cp bob.pub bob/
+        lattice rotate --key alice/alice.key &
+        lattice rotate --key bob/bob.key
+        wait $!
+        cp alice.pub alice/
+        rm alice/alice.key.retired-*
+        lattice move 127.0.0.1:7610 --key alice/alice.key"#;
+    follow_the_manual(&folder, steps);
+    let found = [("alice/alice", "7610"), ("bob/bob", "7611")].map(|(name, port)| {
+        let file = json(&folder, &format!("{name}.pub"));
+        let identity = secret(&folder, &format!("{name}.key")).identity();
+        let has_key = file["identity"] == serde_json::to_value(identity).unwrap();
+        (has_key, file["address"].as_str().unwrap().ends_with(port))
+    });
+    assert_eq!(found, [(true, true); 2]);
+}
+
 #[test]
 fn mistaken_motions_are_refused_with_their_cause() {
     let cases = [
