@@ -21,7 +21,7 @@ The same mistake was in three more places, found by reading:
 
 Cost: `submit` without `--shard`, on a network of several shards, first waits for a quorum's answer. That is about a second, and in a halt it sends nothing until the log goes on. Two answers gained a key.
 
-Left: after it has sent something, a command for changes may print the motion's stage from a node that has yet to see that.
+The stage that a command for changes prints after it has sent something is [mended apart](stage-before-the-receipt.md).
 
 Tests: `explain_believes_only_an_account_that_is_itself_up_to_date`, `a_node_that_is_cut_off_gives_no_account_of_a_block_as_current`, `submit_takes_no_lagging_nodes_word_for_its_keys_shard`,
 `a_client_takes_no_serial_or_handovers_from_before_the_motions_that_it_has_read`.

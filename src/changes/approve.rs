@@ -73,8 +73,9 @@ impl Args {
         self.access.run(async |network| {
             let motion = network.motion(&id)?.motion.clone();
             if let Some(unsent) = self.sign(&motion, &network.succession)? {
-                network.send(&Petition::Approval(unsent)).await?;
-                network.refresh().await?;
+                let petition = Petition::Approval(unsent);
+                network.send(&petition).await?;
+                network.refresh_after(&[petition]).await?;
             }
             Ok(network.show(&motion))
         })

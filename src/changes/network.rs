@@ -10,10 +10,10 @@ use crate::{
 use anyhow::{Context, bail};
 use lattice_api::{
     client::{Client, ClientError},
-    wire::{MotionEntry, MotionPage, Outcome},
+    wire::{MotionEntry, MotionPage, Outcome, Stage},
 };
 use lattice_protocol::{
-    Change, Committee, Digest, Motion, Petition, Secret, Succession, ValidatorId,
+    Change, Committee, Digest, Motion, Petition, Secret, Signed, Succession, ValidatorId,
 };
 use lattice_testnet::scenario::parse_period;
 use std::{
@@ -98,6 +98,31 @@ impl Network {
         Ok(follow(&self.client, &mut self.succession).await?)
     }
 
+    /// Behind a proxy, the list may come from a node that has yet to see what another has confirmed.
+    pub async fn refresh_after(&mut self, confirmed: &[Petition]) -> anyhow::Result<()> {
+        self.refresh().await?;
+        if confirmed.iter().any(|petition| self.may_lack(petition)) {
+            let height = await_news(&self.client, &mut self.succession).await?;
+            self.pending.height = self.pending.height.max(height);
+            self.refresh().await?;
+        }
+        Ok(())
+    }
+
+    fn may_lack(&self, petition: &Petition) -> bool {
+        match petition {
+            // A withdrawal is never listed.
+            Petition::Motion(Signed { message, .. }) => {
+                !message.changes.is_empty() && self.motion(&message.id()).is_err()
+            }
+            Petition::Approval(Signed { message, .. }) => matches!(
+                self.motion(&message.motion).map(|entry| &entry.stage),
+                Ok(Stage::Open { approvals, .. }) if !approvals.contains(&message.validator)
+            ),
+            Petition::Arrival(_) => false,
+        }
+    }
+
     pub async fn refresh_until(&mut self, holds: impl Fn(&Self) -> bool) -> anyhow::Result<()> {
         while !holds(self) {
             tokio::time::sleep(Duration::from_millis(500)).await;
@@ -140,8 +165,9 @@ impl Network {
         let serial = persist(async || self.client.validator(by.validator).await).await?.next_serial;
         let motion = Motion { validator: by.validator, serial, changes };
         self.committee().check_motion(&motion)?;
-        self.send(&Petition::Motion(by.secret.sign(self.committee().id(), motion.clone()))).await?;
-        self.refresh().await.map(|()| motion)
+        let petition = Petition::Motion(by.secret.sign(self.committee().id(), motion.clone()));
+        self.send(&petition).await?;
+        self.refresh_after(&[petition]).await.map(|()| motion)
     }
 
     pub fn show(&self, motion: &Motion) -> Shown {
@@ -205,7 +231,6 @@ fn standing_motion<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_api::wire::Stage;
 
     fn moving(validator: ValidatorId, address: &str) -> Vec<Change> {
         vec![Change::Address { validator, address: address.into() }]

@@ -34,7 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let send = async |signed| network.send(&Petition::Approval(signed)).await;
         let outcomes: Vec<_> =
             stream::iter(approvals.clone()).map(send).buffered(AT_ONCE).collect().await;
-        network.refresh().await?;
+        let confirmed = approvals.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
+        let confirmed = confirmed.map(|(signed, _)| Petition::Approval(*signed));
+        network.refresh_after(&Vec::from_iter(confirmed)).await?;
         let ids: BTreeSet<_> = approvals.iter().map(|signed| signed.message.motion).collect();
         let pending = ids.iter().flat_map(|id| network.motion(id));
         Ok((outcomes, pending.map(|entry| network.show(&entry.motion)).collect::<Vec<_>>()))

@@ -3,8 +3,8 @@
 use crate::{Folder, vectors};
 use lattice_api::{client::Client, wire::Status};
 use lattice_protocol::{
-    Certificate, Change, Checkpoint, Committee, Digest, Handover, Header, Secret, Succession,
-    VoteKind,
+    Certificate, Change, Checkpoint, Committee, Digest, Handover, Header, Motion, Secret,
+    Succession, VoteKind,
 };
 use serde_json::{Value, json};
 use std::{
@@ -293,6 +293,57 @@ fn nor_one_that_a_proxy_picks_after_a_node_that_is_up_to_date() {
     });
     folder().run(&format!("verify --stakes {proxy}"), 3);
     folder().says(&format!("pending {proxy}"), 0, open_motion()["id"].as_str().unwrap());
+}
+
+/// It confirms a petition at height 2, but its next list of motions is from height 1.
+fn proxy_behind_its_receipt(before: Value, after: Value) -> String {
+    node(move |path, times| {
+        let mut answer = match path {
+            CURRENT if times > 0 => usual(CURRENT).1,
+            // A petition is posted to the same path, and reads only `status` and `motion`.
+            "/v1/motions" => {
+                let mut page = motions(if times < 3 { before.clone() } else { after.clone() });
+                (page["status"], page["motion"]) = ("counted".into(), json!(Digest::default()));
+                if times < 3 {
+                    return Some((200, page));
+                }
+                page
+            }
+            "/v1/validators/3" => json!({
+                "validator": 3, "stake": 1, "slashes": 0, "benched": false, "absent": false,
+                "refused_ratio": false, "double_report": false, "suspected_co_scaler": false,
+                "offences": [], "next_serial": 0,
+            }),
+            _ => return None,
+        };
+        answer["height"] = 2.into();
+        Some((200, answer))
+    })
+}
+
+#[test]
+fn no_command_shows_a_motion_as_it_was_before_what_it_has_sent() {
+    let (folder, mut approved) = (folder(), open_motion());
+    approved["approvals"] = json!([2, 3]);
+    let approve = format!("approve {} --key v3.key", approved["id"].as_str().unwrap());
+    let proxy = || proxy_behind_its_receipt(json!([open_motion()]), json!([approved]));
+    folder.says(&format!("{approve} --out approval.json {}", proxy()), 0, "1 of 3 approvals");
+    for command in [&approve, "send approval.json"] {
+        folder.says(&format!("{command} {}", proxy()), 0, "2 of 3 approvals");
+    }
+
+    let changes =
+        vec![Change::Producer { shard: 0, key: Secret::test_newcomer(1, 8).signing_key() }];
+    let motion = Motion { validator: 3, serial: 0, changes };
+    (approved["id"], approved["motion"]) = (json!(motion.id()), json!(motion));
+    let public = json!({"version": 1, "identity": Secret::test_newcomer(1, 8).identity()});
+    folder.write("new.pub", public.to_string());
+    let proxy = proxy_behind_its_receipt(json!([]), json!([approved]));
+    folder.says(
+        &format!("propose --producer 0=new.pub --key v3.key {proxy}"),
+        0,
+        "2 of 3 approvals",
+    );
 }
 
 #[test]
