@@ -25,3 +25,4 @@ Sampled for 80 s on four running nodes, that held 0.9% and 2% of the time, and f
 
 **A first start that is killed.** The same tester saw in the code that a start rewrites the journal's last batch before it saves the record. A copy whose node was killed in between then had the times of an original.
 A node that doubts an unsealed record now first writes to `lock`, which later starts take for a restore. The test is `a_copy_stays_one_if_its_first_start_ends…`, and it makes the journal's write by hand.
+That mark failed on a folder without `lock`, and [a file has replaced it](killed-first-start.md). The cost of a restart has [an entry of its own](restart-in-a-pause.md).

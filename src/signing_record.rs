@@ -47,7 +47,7 @@ fn beside_key_and_link(config: &Config, network: &Digest) -> io::Result<(PathBuf
 /// Opens the record for a node, and moves one that lies beside the key's link to where it will last.
 pub fn open(config: &Config, network: &Digest, record: &Path) -> anyhow::Result<SigningFile> {
     let mut file = SigningFile::open(record)?.with_data_folder(&config.data);
-    file.keep_doubt(&config.data);
+    file.keep_judgement(&config.data)?;
     let (beside_key, beside_link) = beside_key_and_link(config, network)?;
     if config.signing_record.is_none() && record == beside_link && record != beside_key {
         let (data, in_data) = (&config.data, format!("record.{}", suffix(network)));

@@ -17,9 +17,13 @@ pub fn as_if_never_copied(folder: &Folder) {
     // A copy is written about as soon as its files are born.
     let unpacking = folder.0.path().metadata().unwrap().created().unwrap().elapsed().unwrap();
     std::thread::sleep(Duration::from_secs(1) + 2 * unpacking);
-    let script = "find . -name '*.signed' -o -name journal-1 | xargs touch";
+    touch(folder, "-name '*.signed' -o -name journal-1");
+}
+
+fn touch(folder: &Folder, found_by: &str) {
+    let script = format!("find . {found_by} | xargs touch");
     let mut shell = std::process::Command::new("sh");
-    assert!(shell.args(["-ec", script]).current_dir(&folder.0).status().unwrap().success());
+    assert!(shell.args(["-ec", &script]).current_dir(&folder.0).status().unwrap().success());
 }
 
 #[tokio::test]
@@ -56,14 +60,76 @@ async fn a_backup_that_is_written_over_its_original_waits_too() {
 /// since no kill can be timed to follow it.
 #[tokio::test]
 async fn a_copy_stays_one_if_its_first_start_ends_just_after_it_rewrote_the_journal() {
-    let (folder, taken) =
-        (unpack("0.1.0.tar.gz"), std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    let folder = unpack("0.1.0.tar.gz");
     tokio::time::sleep(Duration::from_secs(1)).await;
+    fail_to_start_three(&folder);
+    assert_three_wait(&folder).await;
+}
+
+/// A backup may leave it out, and an operator may take it for stale.
+#[tokio::test]
+async fn so_does_a_copy_without_its_lock() {
+    let folder = unpack("0.1.0.tar.gz");
+    (0..3).for_each(|node| fs::remove_file(folder.path(&format!("data{node}/lock"))).unwrap());
+    fail_to_start_three(&folder);
+    assert_three_wait(&folder).await;
+}
+
+#[tokio::test]
+async fn so_does_a_copy_beside_the_seal_of_a_lost_record() {
+    let (folder, upgraded) = (unpack("0.1.0.tar.gz"), unpack("0.1.0.tar.gz"));
+    let genesis = serde_json::from_str(&folder.read("genesis.json")).unwrap();
+    let network = *Committee::new(genesis).unwrap().id();
+    for validator in 0..3 {
+        let name = format!("v{validator}.key.{}.signed", &network.to_string()[..8]);
+        let file = Arc::new(SigningFile::open(upgraded.path(&name)).unwrap());
+        SigningStore::open(file, &network, validator).unwrap().0.save(vec![1]).unwrap();
+        let seal = format!("{name}.seal");
+        fs::rename(upgraded.path(&seal), folder.path(&seal)).unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    fail_to_start_three(&folder);
+    assert_three_wait(&folder).await;
+}
+
+#[tokio::test]
+async fn an_original_stays_one_if_its_first_start_ends_just_after_it_opened_the_index() {
+    for archive in ["0.1.0.tar.gz", "0.2.0-killed-early.tar.gz"] {
+        let folder = unpack(archive);
+        as_if_never_copied(&folder);
+        fail_to_start_three(&folder);
+        touch(&folder, "-name journal-1 -o -name index.redb");
+        assert!(do_three_go_on(&folder).await, "{archive}");
+    }
+}
+
+/// That start leaves the same times on a backup that was restored in place (`journal/restart-in-a-pause.md`).
+#[tokio::test]
+#[should_panic(expected = "the upgrade waits")]
+async fn known_issue_an_original_that_its_release_restarted_in_a_pause_goes_on() {
+    let folder = unpack("0.2.0-killed-early.tar.gz");
+    as_if_never_copied(&folder);
+    touch(&folder, "-name '*.signed' -o -name index.redb -o -name last-final");
+    assert!(do_three_go_on(&folder).await, "the upgrade waits");
+}
+
+async fn do_three_go_on(folder: &Folder) -> bool {
+    let mut nodes = start_nodes::<3>(folder);
+    let doubts = |node| folder.read(&format!("log{node}")).contains("may be a copy");
+    let outcome = nodes[0].eventually(folder, async |api| match (0..3).any(doubts) {
+        true => Some(false),
+        false => api.status().await.ok()?.ready.then_some(true),
+    });
+    outcome.await
+}
+
+/// Each has judged its files by then, and has not yet saved its record.
+fn fail_to_start_three(folder: &Folder) {
+    let taken = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     for node in 0..3 {
         let files = format!("--key v{node}.key --data data{node}");
         folder.run(&format!("node {files} --listen {}", taken.local_addr().unwrap()), 3);
     }
-    assert_three_wait(&folder).await;
 }
 
 #[tokio::test]

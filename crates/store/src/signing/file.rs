@@ -118,10 +118,16 @@ impl SigningFile {
     }
 
     /// For a node that has opened its data folder, and is about to write to it.
-    pub fn keep_doubt(&self, data: &Path) {
-        if !self.is_untouched && !self.is_sealed() {
-            released::mark_as_copy(data);
+    pub fn keep_judgement(&self, data: &Path) -> Result<(), StoreError> {
+        if self.is_of_this_release().map_err(StoreError::Signing)? {
+            return Ok(());
         }
+        let record = self.file.metadata().map_err(StoreError::Signing)?;
+        released::keep_judgement(self.is_untouched, &record, data)
+    }
+
+    fn is_of_this_release(&self) -> io::Result<bool> {
+        Ok(Saved::parse(&self.read()?).is_ok_and(|it| !it.is_released()))
     }
 
     /// A command may see other mounts and have other rights than the node, so it leaves the seal where it is.
@@ -262,7 +268,7 @@ impl SigningDisk for SigningFile {
     fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()> {
         // A crash must not leave a new or upgraded record without a seal. Any other that lacks one is in
         // doubt, and must say so itself before it gets one.
-        if !self.is_sealed() && Saved::parse(&self.read()?).ok().is_none_or(|it| it.is_released()) {
+        if !self.is_sealed() && !self.is_of_this_release()? {
             self.seal(saves - 1)?;
         }
         // A write to part of a block reads the rest of it first.

@@ -3,9 +3,14 @@
 //! All validators upgrade together, and the log must go on with two-thirds of them. Otherwise every
 //! such record would be taken for a copy, and this file deleted (`journal/backups-in-place.md`).
 
-use crate::{DataFile, folder::LOCK};
+use crate::{
+    DataFile, StoreError,
+    folder::{LOCK, sync_names},
+};
+use lattice_protocol::Digest;
 use std::{
-    fs::{File, Metadata},
+    fs::{self, File, Metadata},
+    io,
     os::unix::fs::MetadataExt,
     path::Path,
     time::{Duration, SystemTime},
@@ -15,12 +20,60 @@ use std::{
 const COPIED_WITHIN: Duration = Duration::from_millis(500);
 const JOURNALS: [DataFile; 2] = [DataFile::JournalEven, DataFile::JournalOdd];
 const ARCHIVE: [DataFile; 3] = [DataFile::Verdicts, DataFile::Tree, DataFile::Index];
+/// What the first start made of the folder: nothing for a copy, or the original's [`fingerprint`].
+const JUDGEMENT: &str = "lattice-upgrade";
+
+pub fn is_original(record: &Metadata, data: &Path) -> bool {
+    match fs::read(data.join(JUDGEMENT)) {
+        Ok(kept) if kept.is_empty() => false,
+        Ok(kept) => {
+            fingerprint(record, data).is_ok_and(|now| now == kept) || times_agree(record, data)
+        }
+        Err(error) => error.kind() == io::ErrorKind::NotFound && times_agree(record, data),
+    }
+}
+
+/// A start writes the journal and then the index before it saves the record. If it ended after the
+/// first, a copy would have the times of an original, and after the second an original those of a copy.
+pub fn keep_judgement(is_original: bool, record: &Metadata, data: &Path) -> Result<(), StoreError> {
+    let is_empty = |file: DataFile| data.join(file.name()).metadata().is_ok_and(|it| it.len() == 0);
+    if record.len() == 0 && JOURNALS.into_iter().all(is_empty) {
+        return Ok(());
+    }
+    let path = data.join(JUDGEMENT);
+    let judgement = if is_original { fingerprint(record, data) } else { Ok(Vec::new()) };
+    let kept = judgement.and_then(|judgement| {
+        if fs::read(&path).ok().as_ref() != Some(&judgement) {
+            fs::write(&path, judgement)?;
+        }
+        File::open(&path)?.sync_all()?;
+        sync_names(data)
+    });
+    match kept {
+        // A full disk leaves it empty. Without it the worst that can come is doubt.
+        Err(_) if is_original => _ = fs::remove_file(&path),
+        kept => kept.map_err(StoreError::unusable(data, JUDGEMENT))?,
+    }
+    Ok(())
+}
+
+/// What a start leaves alone until it saves the record. A restore changes it, and so does the old
+/// release if it runs on.
+fn fingerprint(record: &Metadata, data: &Path) -> io::Result<Vec<u8>> {
+    let mut journals = JOURNALS.map(|file| data.join(file.name()));
+    journals.sort_by_key(|journal| journal.metadata().and_then(|it| it.modified()).ok());
+    let [resting, in_use] = journals;
+    let verdicts = data.join(DataFile::Verdicts.name()).metadata()?;
+    let changes = [record, &resting.metadata()?, &verdicts]
+        .map(|file| [file.ino() as i64, file.ctime(), file.ctime_nsec()].map(i64::to_be_bytes));
+    Ok(Digest::of(&[changes.as_flattened().as_flattened(), &fs::read(in_use)?]).0.into())
+}
 
 /// A record that was written back by itself has the times of an original. So the journal must be one
 /// too: it then holds all that the record may have forgotten. Release 0.1.0's record is empty.
-pub fn is_original(record: &Metadata, data: &Path) -> bool {
+fn times_agree(record: &Metadata, data: &Path) -> bool {
     let of = |file: DataFile| data.join(file.name()).metadata().ok();
-    // Those releases never write to the lock, so a restore has, or a node that knew of one.
+    // Those releases never write to the lock, so a restore has.
     let lock = data.join(LOCK).metadata();
     if lock.is_ok_and(|lock| written_after(&lock, lock.created().ok()) > COPIED_WITHIN) {
         return false;
@@ -46,14 +99,6 @@ pub fn is_original(record: &Metadata, data: &Path) -> bool {
         && written_after(&in_use, rested_since) > COPIED_WITHIN
 }
 
-/// A start rewrites the journal before it saves the record. If it ended in between, a copy would
-/// have the times of an original. This sets the time of `lock`, and needs only the right to write.
-pub fn mark_as_copy(data: &Path) {
-    let lock = File::options().write(true).open(data.join(LOCK));
-    // Without the mark this start is still in doubt, so a failure need not stop it.
-    _ = lock.and_then(|lock| lock.set_len(lock.metadata()?.len()).and_then(|()| lock.sync_all()));
-}
-
 /// A tool that sets the time of the last write changes the file after it.
 fn is_unchanged(file: &Metadata) -> bool {
     (file.mtime(), file.mtime_nsec()) == (file.ctime(), file.ctime_nsec())
@@ -70,7 +115,7 @@ fn between(from: Option<SystemTime>, to: Option<SystemTime>) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::{fs, thread};
+    use std::thread;
 
     const FILES: [&str; 5] = ["lock", "record", "verdicts", "journal-0", "journal-1"];
 
@@ -129,6 +174,30 @@ mod tests {
         for restore in restores {
             let is_original = is_original_after(&["journal-1", "record"], restore);
             assert!(!is_original, "a backup passes as the original");
+        }
+    }
+
+    #[test]
+    fn a_kept_judgement_outlasts_a_start_and_not_a_restore() {
+        fn start(data: &Path) {
+            let record = data.join("record").metadata().unwrap();
+            keep_judgement(is_original(&record, data), &record, data).unwrap();
+            fs::write(data.join("journal-1"), fs::read(data.join("journal-1")).unwrap()).unwrap();
+            fs::write(data.join("index.redb"), "opened").unwrap();
+        }
+        fn start_and_rewrite(data: &Path, name: &str, contents: &str) {
+            start(data);
+            fs::write(data.join(name), contents).unwrap();
+        }
+        assert!(is_original_after(&["journal-1"], |data| (0..2).for_each(|_| start(data))));
+        let restores: [fn(&Path); 4] = [
+            |data| start_and_rewrite(data, "journal-0", "a height"),
+            |data| start_and_rewrite(data, "journal-1", "a height"),
+            |data| start_and_rewrite(data, "verdicts", "a height"),
+            |data| start_and_rewrite(data, "record", ""),
+        ];
+        for restore in restores {
+            assert!(!is_original_after(&["journal-1"], restore), "a backup passes as the original");
         }
     }
 
