@@ -22,7 +22,7 @@
 | Refusing to start in the last row | A node must repair its own folder, which may hold the last copy of a verdict |
 
 **Not closed.** A verdict names no network, and only a journal names the validator. So `node` takes another network's folder that has lost `last-final` too,
-and `reset` takes a folder of another validator of this network that has no journal.
+and `reset` takes a folder of another validator of this network that has no journal. The first is `known_issue_a_folder_that_names_no_network_is_refused_by_another`.
 
 **Tests.** `another_network_s_folder_is_left_as_it_is_without_its_journals`, and for the other side `a_reset_knows_its_own_folder_by_its_last_certificate_or_its_handovers`.
 

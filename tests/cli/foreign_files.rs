@@ -65,6 +65,17 @@ fn another_network_s_folder_is_left_as_it_is_without_its_journals() {
     }
 }
 
+/// Nothing else in it names a network, and a node must take its own folder in this state.
+#[test]
+#[should_panic(expected = "the node takes it")]
+fn known_issue_a_folder_that_names_no_network_is_refused_by_another() {
+    let (folder, other) = (network(), unpack("0.3.0-killed-in-a-dispute.tar.gz"));
+    fs::rename(other.path("data0"), folder.path("data")).unwrap();
+    remove(&folder, "data", &["journal-0", "journal-1", "last-final"]);
+    let code = folder.exit_code(&format!("{NODE} --key v0.key --print-config"));
+    assert!(code != 0, "the node takes it");
+}
+
 #[test]
 fn a_reset_knows_its_own_folder_by_its_last_certificate_or_its_handovers() {
     for lost in ["handovers", "last-final"] {
