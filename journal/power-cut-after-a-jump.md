@@ -12,4 +12,4 @@ Having such a record call for a jump by itself would also cover lost folders, bu
 
 **Test.** `a_kill_of_all_just_after_the_jump_halts_nothing`.
 
-**Cost.** A sync for each term between the jump and the first batch. If every node that learned the jump loses its folder in that second, operators must run `trust` again.
+**Cost.** One sync. At first it was [one for each term](seeds-at-the-limit.md) between the jump and the first batch. If every node that learned the jump loses its folder in that second, operators must run `trust` again.

@@ -27,6 +27,8 @@ pub struct Memory {
     pub journal_height: u64,
     /// The lowest view of a batch that the journal has not synced.
     unsynced_view: Option<u64>,
+    /// The view of the last jump that the journal has synced.
+    synced_jump: u64,
     /// When the last sync ended.
     pub synced_at: Instant,
     syncs: u64,
@@ -112,6 +114,7 @@ impl Memory {
             note,
             journal_height: chain.snapshot_height(),
             unsynced_view: None,
+            synced_jump: 0,
             synced_at: now,
             syncs: 0,
             time_in_syncs: Duration::ZERO,
@@ -139,6 +142,16 @@ impl Memory {
     pub fn sync(&mut self) -> Result<(), NodeError> {
         self.unsynced_view = None;
         self.timed(|memory| memory.journal.sync())
+    }
+
+    /// If the certificate of `view` is a jump from the batch in view `newest`, the record will name a
+    /// view that no run of failed terms could reach again. Terms that fail after it need no sync.
+    pub fn sync_a_jump(&mut self, newest: u64, view: u64) -> Result<(), NodeError> {
+        if lattice_ordering::has_jumped(newest.max(self.synced_jump), view) {
+            self.sync()?;
+            self.synced_jump = view;
+        }
+        Ok(())
     }
 
     /// A batch's verdicts follow from the journal alone: that is what makes them durable (P2).

@@ -329,11 +329,8 @@ impl Node {
                         self.uptime.note_quorum(self.overlay.allowance(), now);
                     }
                     self.memory.append(&Record::Quorum(quorum));
-                    // The record will name a view that no run of failed terms could reach again.
                     let newest = self.overlay.progress().notarized.max(self.seat.opening);
-                    if lattice_ordering::has_jumped(newest, ballot.view) {
-                        self.memory.sync()?;
-                    }
+                    self.memory.sync_a_jump(newest, ballot.view)?;
                     self.may_advance = true;
                 }
                 Action::MakeDurable(view, record) => {
