@@ -60,9 +60,8 @@ impl Planner {
         round.are_available = round.everyone().map(|id| round.is_available(id)).collect();
         by_turn.iter().for_each(|&block| round.ask_openers(block));
         by_turn.iter().for_each(|&block| round.ask_seconders(block));
-        if let Some(block) = round.plans.iter().position(|it| Some(it.block) == self.rescue.1) {
-            round.ask_everyone(block, Priority::Seated);
-        }
+        let rescued = round.plans.iter().position(|it| Some(it.block) == self.rescue.1);
+        rescued.into_iter().for_each(|block| round.ask_the_unseated(block));
         // Planning costs every node CPU, and must not grow with a backlog that it would then feed.
         let seated_max = self.settings.seated_blocks_max + usize::from(ledger.rules().shards);
         for block in by_turn {
@@ -72,6 +71,7 @@ impl Planner {
                 round.seat_dispute(block);
             }
         }
+        rescued.into_iter().for_each(|block| round.ask_everyone(block, Priority::Seated));
         self.door.measure(&round, self.usual_us, seated_max - calls.len());
         crews.retain(|&block| round.is_overdue(block) || round.staff_behind_seats(block));
         calls.into_iter().for_each(|(block, call)| round.hedge(block, call));
@@ -167,6 +167,15 @@ impl Round<'_> {
 
     pub fn is_stalled(&self, block: usize) -> bool {
         self.ledger.now_us() >= self.blocks[block].answered_us + self.settings.lost_after_us
+    }
+
+    /// W9: those with a seat come to it in its turn. Sooner, it would put off their older blocks.
+    fn ask_the_unseated(&mut self, block: usize) {
+        for id in self.everyone() {
+            if !self.plans[block].share(id).was_seated {
+                self.ask(block, id, self.kind(block), Priority::Seated);
+            }
+        }
     }
 
     fn ask_everyone(&mut self, block: usize, priority: Priority) {

@@ -154,3 +154,18 @@ fn a_list_of_the_living_leaves_no_block_short_of_seats() {
         assert!(net.net.ledger.open_block(block.shard, block.slot).is_none());
     }
 }
+
+#[test]
+fn a_rescue_puts_no_block_before_the_older_ones_of_a_lane_that_has_a_seat() {
+    let mut net = Planned::new(4, 1, 3);
+    let blocks = [1, 2].map(|slot| block(0, slot));
+    blocks.iter().for_each(|&it| _ = net.act(|net| net.log_one(Entry::Block(signed(it)))));
+    let seated = net.called(blocks[1].reference(), Seated);
+    let on_both =
+        net.called(blocks[0].reference(), Seated).into_iter().find(|it| seated.contains(it));
+    for _ in 0..16 {
+        net.wait(5);
+        let duties = net.planner.agenda(&net.net.ledger, on_both.unwrap()).duties;
+        assert_eq!(duties[0].block, blocks[0], "at {} us", net.net.ledger.now_us());
+    }
+}
