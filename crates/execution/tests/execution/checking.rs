@@ -704,3 +704,12 @@ fn the_last_of_a_bare_quorum_does_not_run_a_block_that_the_rest_have_refused() {
     assert_eq!(bench.answer(duty), (0, Output::Pass(duty.reference, Refused)));
     assert!(bench.script().begun.is_empty());
 }
+
+#[test]
+fn a_backer_that_refused_a_finished_run_counts_it_once_it_is_asked_to_check() {
+    let (mut bench, refused) = (Bench::seasoned(), invalid(backing(0, 300_000)));
+    assert_eq!(bench.answer(refused).1, Output::Pass(refused.reference, Refused));
+    let check = seconded(invalid(seat(0, 300_000)), 30);
+    assert_eq!(report(&mut bench, check).1.finding, Finding::Invalid);
+    assert_eq!(bench.script().begun.iter().filter(|&&slot| slot == 0).count(), 2);
+}
