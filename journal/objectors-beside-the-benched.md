@@ -1,0 +1,23 @@
+# Objectors waited for ever beside a benched validator
+
+**Found by** the check `fault-seeds`: 6 of its 800 seeds (88, 252, 380, 456, 473, 511), and later 9. [Giving objections company](objections-need-company.md) brought it in, and no release had it.
+That change was tried on 200 seeds, of which none showed it. The full set ran too late, and the work could not land.
+
+**How it showed.** In a small network a liar backed an overlong block, which then got no verdict.
+
+**Cause.** The log takes a benched validator's objection for a bare refusal (D1). A refusal is no company for a run that reached `overrun`, and such voices were also left out of the count of those who had spoken.
+So the other objectors had no company, and never saw a quorum speak, which they wait for before they pass.
+
+**Fix.** Among few every answer counts as spoken. A benched objector hints before it signs, since a hint stays its voice.
+
+| Longest wait on seeds 380, 252 and 88 | |
+|---|---|
+| Before | No verdict |
+| Refusals count as spoken | 80, 71 and 62 s: all wait 20 s, and pass |
+| The hint too | Under 44 s |
+
+On 1,000 new seeds the old code had four blocks without a verdict (20000449, 20000515, 20000590, 20000784). All four pass now.
+
+**Tests.** `an_objector_among_few_does_not_wait_for_those_who_have_refused`, `a_benched_objector_among_few_hints_before_it_signs`, and those seeds.
+
+**Cost.** A benched objector among few signs a height later.
