@@ -76,6 +76,17 @@ fn known_issue_a_folder_that_names_no_network_is_refused_by_another() {
     assert!(code != 0, "the node takes it");
 }
 
+/// Only a journal names the validator.
+#[test]
+#[should_panic(expected = "it was emptied")]
+fn known_issue_a_reset_spares_another_validator_s_folder_without_its_journals() {
+    let folder = unpack("0.2.0-killed-after-handover.tar.gz");
+    remove(&folder, "data1", &["journal-0", "journal-1"]);
+    folder.write("empty.signed", "");
+    let others = "--key v0.key --data data1 --signing-record empty.signed --undo-changes";
+    assert!(folder.exit_code(&format!("{RESET} {others}")) != 0, "it was emptied");
+}
+
 #[test]
 fn a_reset_knows_its_own_folder_by_its_last_certificate_or_its_handovers() {
     for lost in ["handovers", "last-final"] {

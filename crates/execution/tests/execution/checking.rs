@@ -687,6 +687,15 @@ fn known_issue_an_even_split_is_broken_however_the_quicker_half_differs() {
     assert!(matches!(bench.answer(duty).1, Output::Report(..)), "the tie was not broken");
 }
 
+/// These are also the voices of an overlong block that suits this processor, beside a liar.
+#[test]
+#[should_panic(expected = "the tie was not broken")]
+fn known_issue_an_even_split_is_broken_however_long_the_slower_half_takes() {
+    let overrun = Span { lower_us: 3 * SECOND, upper_us: None }.into();
+    let (mut bench, duty) = backer_among(4, 750_000, &[exactly(750_000), overrun, overrun]);
+    assert!(matches!(bench.answer(duty).1, Output::Report(..)), "the tie was not broken");
+}
+
 /// The block takes 4 s, and suits this processor. A liar has vouched for it.
 #[test]
 fn a_quick_processor_and_a_liar_do_not_outvote_one_objector_while_another_still_runs() {
