@@ -55,6 +55,11 @@ impl Cursor {
         verdict_count.saturating_sub(self.place / PLACES)
     }
 
+    /// A verdict's own id stands before its alarm's place, so it is still one behind.
+    pub fn has_passed(&self, verdict_count: u64) -> bool {
+        self.place.saturating_add(1) / PLACES >= verdict_count
+    }
+
     /// The next few events, each with the cursor that resumes after it. Empty when the cursor has
     /// reached `ledger`, or is ahead of it.
     pub fn advance<E>(

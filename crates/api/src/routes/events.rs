@@ -58,7 +58,7 @@ pub async fn stream_events(
     let history = api.history()?;
     time_to_freeze(&api).ok_or_else(|| ErrorCode::CatchingUp.because("the node is frozen"))?;
     let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(history.ledger()));
-    if cursor.verdicts_behind(history.verdict_count()) == 0 {
+    if cursor.has_passed(history.verdict_count()) {
         history.ensure_growing()?;
         let stalled = || ErrorCode::CatchingUp.because("nothing has become final here lately");
         time_to_stall(&api).ok_or_else(stalled)?;

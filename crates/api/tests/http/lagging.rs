@@ -386,6 +386,9 @@ async fn a_stream_ends_when_its_node_is_cut_off() {
     tokio::time::timeout(Duration::from_secs(30), ended).await.expect("the stream goes on");
     assert_eq!(stale.events(None).await.err().map(code), Some(Some(ErrorCode::CatchingUp)));
     assert_eq!(stale.events(Some("0")).await.unwrap().count().await, 1, "it has one verdict");
+    let (last_id, _) = stale.events(Some("0")).await.unwrap().next().await.unwrap().unwrap();
+    let resumed = stale.events(Some(&last_id)).await;
+    assert_eq!(resumed.err().map(code), Some(Some(ErrorCode::CatchingUp)));
 
     network.cut_off(CUT_OFF, false);
     eventually(async || stale.events(None).await.ok().map(drop)).await;
