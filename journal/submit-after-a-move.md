@@ -4,7 +4,7 @@
 
 **Cause.** Without `--shard`, the command chose the shard that the key has now. It looked at former shards only if the key had none.
 
-**Fix.** It reads the node's handovers first, and offers the block to each shard that the key has left. A node answers `repeat` there only if this key's block is in the log, and else `bad-signature`, so such an offer logs nothing.
+**Fix.** It reads the node's handovers first, and offers the block to each shard that the key has left. A node answers `repeat` there only if this key's block is in the log, and else `bad-signature`, so such an offer logs nothing. That was [wrong if the key returns](submit-as-a-key-returns.md).
 
 | Option | Why not |
 |---|---|

@@ -4,9 +4,9 @@ use crate::{
     genesis, key_files,
     output::{Output, describe},
     producing,
-    remote::{self, Remote, await_news, await_node, check_network, repeat},
+    remote::{self, Remote, await_news, await_node, check_network, persist, repeat},
 };
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use lattice_api::{
     client::{Client, ClientError},
     wire::{ErrorCode, Outcome, ProvedVerdict},
@@ -18,6 +18,8 @@ use lattice_protocol::{
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration};
+
+const UNSAID: &str = "the node has not said which shard the key is for";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -74,35 +76,35 @@ enum Answer {
 pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
     let (mut succession, secret) =
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
-    let presumed = args.find_shard(&mut succession, &secret)?;
-    let presumed_block = args.block(succession.current(), presumed, executor())?;
-    if args.shard.is_none() && succession.first().rules().shards > 1 {
-        args.learn_changes(&mut succession)?;
-    }
-    let (mut refused, mut refusal) = (BTreeSet::new(), anyhow!("the key has no shard"));
-    while let Some(shard) =
-        args.shards_to_try(&succession, &secret, presumed).find(|it| !refused.contains(it))
-    {
-        let block = match shard == presumed {
-            true => presumed_block,
-            false => args.block(succession.current(), shard, executor())?,
-        };
-        match submit(&args, &secret.sign(succession.first().id(), block), &mut succession) {
-            Err(error) if is_for_its_key(&error) => refusal = error,
-            outcome => return outcome,
+    args.learn_shards(&mut succession, &secret)?;
+    let mut refusal = None;
+    loop {
+        let era = succession.current().era();
+        for (shard, is_held) in args.shards_to_try(&succession, &secret) {
+            // The key may be back at any moment, and a block sent to a free slot would then count.
+            if !is_held && !args.is_taken(shard)? {
+                continue;
+            }
+            let block = args.block(succession.current(), shard, executor())?;
+            match submit(&args, &secret.sign(succession.first().id(), block), &mut succession) {
+                Err(error) => match error.downcast_ref().and_then(ClientError::code) {
+                    Some(ErrorCode::BadSignature) => refusal = Some(error),
+                    Some(ErrorCode::SlotTaken) if !is_held => {}
+                    _ => return Err(error),
+                },
+                outcome => return outcome,
+            }
         }
-        refused.insert(shard);
-        args.learn_changes(&mut succession)?;
+        args.learn_changes(&mut succession, UNSAID, |_| false)?;
+        if succession.current().era() == era || args.held_shard(&succession, &secret).is_none() {
+            break;
+        }
     }
-    let key = args.key.display();
-    Err(refusal.context(match &shards_of(succession.current(), &secret)[..] {
-        [] => format!("{key} has been replaced"),
-        shards => format!("{key} now produces for shards {shards:?}; choose one with --shard"),
-    }))
-}
-
-fn is_for_its_key(error: &anyhow::Error) -> bool {
-    error.downcast_ref().and_then(ClientError::code) == Some(ErrorCode::BadSignature)
+    let cause = args.why_not(&succession, &secret);
+    Err(match refusal {
+        Some(refusal) => refusal.context(cause),
+        None => anyhow!(cause),
+    })
 }
 
 fn submit(
@@ -111,15 +113,12 @@ fn submit(
     succession: &mut Succession,
 ) -> anyhow::Result<ExitCode> {
     let committee = succession.current();
-    let answer = args.remote.ask(async |client| {
-        let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
-        let late = format!("nothing was final in {time}; to try again, give --units {units}");
-        let answer = async {
-            await_node(client).await?;
-            check_network(client, committee.id()).await?;
-            Ok(follow(client, block, args.no_wait).await?)
-        };
-        tokio::time::timeout(args.timeout, answer).await.map_err(|_| Unavailable(late))?
+    let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
+    let late = format!("nothing was final in {time}; to try again, give --units {units}");
+    let answer = args.ask_in_time(&late, async |client| {
+        await_node(client).await?;
+        check_network(client, committee.id()).await?;
+        Ok(follow(client, block, args.no_wait).await?)
     })?;
     let mut is_rejected = false;
     if let Answer::Decided(proved) = &answer {
@@ -133,74 +132,98 @@ fn submit(
 }
 
 impl Args {
-    /// Asks the node only about a key that the genesis does not give the shard to.
-    fn find_shard(&self, succession: &mut Succession, secret: &Secret) -> anyhow::Result<u16> {
-        let (key, genesis) = (self.key.display(), self.genesis.display());
-        let is_known = |shards: &[u16]| match self.shard {
-            Some(shard) => shards.contains(&shard),
-            None => !shards.is_empty(),
-        };
-        let mut shards = shards_of(succession.current(), secret);
-        let count = succession.first().rules().shards;
-        if !is_known(&shards) && self.shard.is_none_or(|shard| shard < count) {
-            let unknown = format!(
-                "{key} is not a producer's key in {genesis}, and the node has not said whether it has become one"
-            );
-            self.remote.ask(async |client| {
-                let learn = async {
-                    await_node(client).await.with_context(|| unknown.clone())?;
-                    check_network(client, succession.first().id()).await?;
-                    remote::follow(client, succession).await?;
-                    // No key is refused on the word of a node that may lag.
-                    let shards = shards_of(succession.current(), secret);
-                    if !is_known(&shards) || (self.shard.is_none() && shards.len() > 1) {
-                        await_news(client, succession).await?;
-                    }
-                    anyhow::Ok(())
-                };
-                let late = |_| Unavailable(unknown.clone());
-                tokio::time::timeout(self.timeout, learn).await.map_err(late)?
-            })?;
-            shards = shards_of(succession.current(), secret);
-            // The block may be in the log from when the key was in force.
-            let ever = shards_ever_of(succession, secret);
-            if !is_known(&shards) && (shards.is_empty() || is_known(&ever)) {
-                shards = ever;
-            }
-        }
-        match (self.shard, &shards[..]) {
-            (_, []) => bail!("{key} is not a producer's key in {genesis}, and has not become one"),
-            (None, &[only]) => Ok(only),
-            (Some(shard), _) if shards.contains(&shard) => Ok(shard),
-            _ => bail!("{key} produces for shards {shards:?}; choose one with --shard"),
-        }
+    /// The shard, if there is no choice.
+    fn fixed_shard(&self, succession: &Succession) -> Option<u16> {
+        self.shard.or((succession.first().rules().shards == 1).then_some(0))
     }
 
-    fn learn_changes(&self, succession: &mut Succession) -> anyhow::Result<()> {
-        self.remote.ask(async |client| {
-            let learn = async {
-                await_node(client).await?;
-                check_network(client, succession.first().id()).await?;
-                anyhow::Ok(await_news(client, succession).await.map(drop)?)
+    /// The one shard on which this command may log a block, if the key has it.
+    fn held_shard(&self, succession: &Succession, secret: &Secret) -> Option<u16> {
+        let mut shards = shards_of(succession.current(), secret);
+        shards.retain(|&shard| self.shard.is_none_or(|named| named == shard));
+        shards.first().copied().filter(|_| shards.len() == 1)
+    }
+
+    /// Asks the node unless the genesis settles the shard, and refuses a key that never had it.
+    fn learn_shards(&self, succession: &mut Succession, secret: &Secret) -> anyhow::Result<()> {
+        let is_fixed = self.fixed_shard(succession).is_some();
+        let is_settled = |it: &Succession| is_fixed && self.held_shard(it, secret).is_some();
+        let exists = self.shard.is_none_or(|shard| shard < succession.first().rules().shards);
+        if exists && !is_settled(succession) {
+            let (key, genesis) = (self.key.display(), self.genesis.display());
+            let unsaid = match shards_of(succession.first(), secret).is_empty() {
+                true => &format!(
+                    "{key} is not a producer's key in {genesis}, and the node has not said whether it has become one"
+                ),
+                false => UNSAID,
             };
-            let late = |_| Unavailable("the node has not said which shard the key is for".into());
-            tokio::time::timeout(self.timeout, learn).await.map_err(late)?
+            self.learn_changes(succession, unsaid, is_settled)?;
+        }
+        let has_had_it = !self.shards_to_try(succession, secret).is_empty();
+        ensure!(has_had_it, self.why_not(succession, secret));
+        Ok(())
+    }
+
+    /// Takes a node's word, though it may lag, only if that `is_enough`.
+    fn learn_changes(
+        &self,
+        succession: &mut Succession,
+        unsaid: &str,
+        is_enough: impl Fn(&Succession) -> bool,
+    ) -> anyhow::Result<()> {
+        self.ask_in_time(unsaid, async |client| {
+            await_node(client).await.with_context(|| unsaid.to_owned())?;
+            check_network(client, succession.first().id()).await?;
+            remote::follow(client, succession).await?;
+            if !is_enough(succession) {
+                await_news(client, succession).await?;
+            }
+            Ok(())
         })
     }
 
-    /// Those that the key has left come first. A node takes the block there only if it is in the log
-    /// already, so a command that is repeated after a move makes no second block.
-    fn shards_to_try(
-        &self,
-        succession: &Succession,
-        secret: &Secret,
-        presumed: u16,
-    ) -> impl Iterator<Item = u16> + use<> {
+    /// Each with whether a new block may go there. Those that the key has left come first, so a
+    /// command that is repeated after a move finds its block, and makes no second one.
+    fn shards_to_try(&self, succession: &Succession, secret: &Secret) -> Vec<(u16, bool)> {
+        let ever = shards_ever_of(succession, secret).into_iter();
+        if let Some(fixed) = self.fixed_shard(succession) {
+            return ever.filter(|&shard| shard == fixed).map(|shard| (shard, true)).collect();
+        }
         let present = shards_of(succession.current(), secret);
-        let mut left = shards_ever_of(succession, secret);
-        left.retain(|shard| self.shard.is_none() && !present.contains(shard));
-        let only = present.first().filter(|_| self.shard.is_none() && present.len() == 1);
-        left.into_iter().chain([presumed]).chain(only.copied())
+        let left = ever.filter(|shard| !present.contains(shard)).map(|shard| (shard, false));
+        left.chain(self.held_shard(succession, secret).map(|shard| (shard, true))).collect()
+    }
+
+    fn is_taken(&self, shard: u16) -> anyhow::Result<bool> {
+        let unsaid = format!("the node has not said whether shard {shard} has the block");
+        self.ask_in_time(&unsaid, async |client| {
+            match persist(async || client.current_progress(shard, self.slot).await).await {
+                Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(false),
+                progress => Ok(progress.map(|_| true)?),
+            }
+        })
+    }
+
+    fn ask_in_time<T>(
+        &self,
+        late: &str,
+        request: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.remote.ask(async |client| {
+            let answer = tokio::time::timeout(self.timeout, request(client)).await;
+            answer.map_err(|_| Unavailable(late.into()))?
+        })
+    }
+
+    fn why_not(&self, succession: &Succession, secret: &Secret) -> String {
+        let (key, genesis) = (self.key.display(), self.genesis.display());
+        match &shards_of(succession.current(), secret)[..] {
+            [] if shards_ever_of(succession, secret).is_empty() => {
+                format!("{key} is not a producer's key in {genesis}, and has not become one")
+            }
+            [] => format!("{key} has been replaced"),
+            shards => format!("{key} produces for shards {shards:?}; choose one with --shard"),
+        }
     }
 
     fn block(

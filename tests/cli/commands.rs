@@ -3,8 +3,8 @@
 use crate::{Folder, vectors};
 use lattice_api::{client::Client, wire::Status};
 use lattice_protocol::{
-    Certificate, Change, Checkpoint, Committee, Digest, Handover, Header, Motion, Secret,
-    Succession, VoteKind,
+    Certificate, Change, Checkpoint, Committee, Digest, ERA_VIEWS, Handover, Header, Motion,
+    Secret, Succession, VoteKind,
 };
 use serde_json::{Value, json};
 use std::{
@@ -41,9 +41,17 @@ fn usual(path: &str) -> Answer {
         "/v1/motions" => motions(json!([])),
         "/v1/blocks" => json!({"status": "counted", "block": block, "conflicting": false}),
         "/v1/approvals" => json!({"status": "counted", "motion": Digest::default()}),
+        "/v1/blocks/0/1?current=true" | "/v1/blocks/1/1?current=true" => account("backing"),
         _ => return refusal(404, "not-found"),
     };
     (200, answer)
+}
+
+fn account(step: &str) -> Value {
+    json!({
+        "shard": 0, "slot": 1, "digest": Digest::default(), "step": step,
+        "summary": "It waits.", "age_us": 1, "needs": 1, "awaits": [], "timeline": [],
+    })
 }
 
 fn motions(all: Value) -> Value {
@@ -88,11 +96,19 @@ fn cut_off(path: &str, _: u64) -> Option<Answer> {
 }
 
 fn first_handover(changes: Vec<Change>) -> Handover {
-    let (stakes, state, view) = (Digest::default(), Digest::default(), 64);
-    let end = Checkpoint { height: view, stakes, changes: Change::digest_of(&changes), state };
-    let header = Header { height: view, view, snapshot: end.digest(), ..Header::default() };
-    let network = serde_json::from_value(vectors()["network"].take()).unwrap();
-    let vote = VoteKind::Finalize.message(header.version, &network, view, 0, &header.digest());
+    handover(0, changes)
+}
+
+fn handover(era: u64, changes: Vec<Change>) -> Handover {
+    handover_in(&serde_json::from_value(vectors()["network"].take()).unwrap(), era, changes)
+}
+
+fn handover_in(network: &Digest, era: u64, changes: Vec<Change>) -> Handover {
+    let (stakes, state, view) = (Digest::default(), Digest::default(), era * ERA_VIEWS + 64);
+    let height = (era + 1) * 64;
+    let end = Checkpoint { height, stakes, changes: Change::digest_of(&changes), state };
+    let header = Header { height, view, snapshot: end.digest(), ..Header::default() };
+    let vote = VoteKind::Finalize.message(header.version, network, view, 0, &header.digest());
     let votes = [0, 1, 2].map(|voter| (voter, Secret::test_validator(1, voter).vote(&vote)));
     let certificate = Certificate::aggregate(&votes).unwrap();
     Handover { header, view, parent_view: 0, certificate, stakes, state, changes }
@@ -211,6 +227,69 @@ fn so_it_does_if_it_names_the_shard_and_the_key_came_by_a_motion() {
     }
 }
 
+/// The genesis file's producer of shard 0 gets this shard, and loses the other.
+fn move_to(shard: u16) -> Vec<Change> {
+    let (ours, other) = (Secret::test_producer(1, 0), Secret::test_newcomer(1, 8));
+    let give = |(shard, it): (u16, Secret)| Change::Producer { shard, key: it.signing_key() };
+    [(shard, ours), (1 - shard, other)].map(give).into()
+}
+
+fn page_of(handovers: &[Handover]) -> Option<Answer> {
+    Some((200, json!({"handovers": handovers, "next": handovers.len(), "total": handovers.len()})))
+}
+
+/// The node would count a block on either shard, as it does once the key is back on shard 0.
+#[test]
+fn submit_sends_nothing_to_a_free_slot_of_a_shard_that_the_key_has_left() {
+    let node = node(|path, times| match (path, times) {
+        ("/v1/handovers", 0) => page_of(&[first_handover(move_to(1))]),
+        ("/v1/blocks/0/1?current=true", _) => Some(refusal(404, "not-found")),
+        _ => None,
+    });
+    folder().says(&format!("{SUBMIT} --key shard0.key {node}"), 0, "shard 1, slot 1: logged");
+}
+
+/// Shard 1 refuses the block, since the key has just gone back to shard 0.
+#[test]
+fn submit_follows_a_key_that_returns_to_its_shard_meanwhile() {
+    let is_back = Cell::new(false);
+    let node = node(move |path, times| match (path, times) {
+        ("/v1/handovers", 0) => page_of(&[first_handover(move_to(1))]),
+        ("/v1/handovers", _) if is_back.take() => page_of(&[handover(1, move_to(0))]),
+        ("/v1/blocks", 0) => Some(refusal(403, "bad-signature")),
+        ("/v1/blocks", 1) => {
+            is_back.set(true);
+            Some(refusal(403, "bad-signature"))
+        }
+        ("/v1/blocks/1/1?current=true", _) => Some(refusal(404, "not-found")),
+        _ => None,
+    });
+    folder().says(&format!("{SUBMIT} --key shard0.key {node}"), 0, "shard 0, slot 1: logged");
+}
+
+#[test]
+fn submit_needs_a_shard_just_while_the_key_has_several() {
+    let folder = folder();
+    let give = |key: &Secret| vec![Change::Producer { shard: 1, key: key.signing_key() }];
+    let gained = [first_handover(give(&Secret::test_producer(1, 0)))];
+    let node_after =
+        node(move |path, times| page_of(&gained).filter(|_| path == "/v1/handovers" && times == 0));
+    folder.says(&format!("{SUBMIT} --key shard0.key {node_after}"), 2, "for shards [0, 1]");
+
+    let mut genesis = vectors()["genesis"].take();
+    genesis["producers"][1] = genesis["producers"][0].clone();
+    folder.write("genesis.json", genesis.to_string());
+    let network = *Committee::new(serde_json::from_value(genesis).unwrap()).unwrap().id();
+    let lost = [handover_in(&network, 0, give(&Secret::test_newcomer(1, 8)))];
+    let node = node(move |path, times| match (path, times) {
+        ("/v1/status" | CURRENT, _) => Some((200, json!(Status { network, ..Status::default() }))),
+        ("/v1/handovers", 0) => page_of(&lost),
+        ("/v1/blocks/1/1?current=true", _) => Some(refusal(404, "not-found")),
+        _ => None,
+    });
+    folder.says(&format!("{SUBMIT} --key shard0.key {node}"), 0, "shard 0, slot 1: logged");
+}
+
 #[test]
 fn a_proxy_whose_next_node_lacks_a_proofs_handovers_is_no_bad_input() {
     let node = node(|path, times| {
@@ -250,10 +329,7 @@ fn old_state(path: &str) -> Option<Answer> {
             let handovers = stakes()["handovers"].as_array().cloned().unwrap_or_default();
             json!({"handovers": handovers, "next": handovers.len(), "total": handovers.len()})
         }
-        "/v1/blocks/0/1" | "/v1/blocks/0/1?current=true" => json!({
-            "shard": 0, "slot": 1, "digest": Digest::default(), "step": "backing",
-            "summary": "It waits.", "age_us": 1, "needs": 1, "awaits": [], "timeline": [],
-        }),
+        "/v1/blocks/0/1" | "/v1/blocks/0/1?current=true" => account("backing"),
         _ => return None,
     };
     Some((200, answer))
@@ -295,6 +371,14 @@ fn nor_one_that_a_proxy_picks_after_a_node_that_is_up_to_date() {
     folder().says(&format!("pending {proxy}"), 0, open_motion()["id"].as_str().unwrap());
 }
 
+fn seat_3() -> Value {
+    json!({
+        "validator": 3, "stake": 1, "slashes": 0, "benched": false, "absent": false,
+        "refused_ratio": false, "double_report": false, "suspected_co_scaler": false,
+        "offences": [], "next_serial": 0,
+    })
+}
+
 /// It confirms a petition at height 2, but its next list of motions is from height 1.
 fn proxy_behind_its_receipt(before: Value, after: Value) -> String {
     node(move |path, times| {
@@ -309,11 +393,7 @@ fn proxy_behind_its_receipt(before: Value, after: Value) -> String {
                 }
                 page
             }
-            "/v1/validators/3" => json!({
-                "validator": 3, "stake": 1, "slashes": 0, "benched": false, "absent": false,
-                "refused_ratio": false, "double_report": false, "suspected_co_scaler": false,
-                "offences": [], "next_serial": 0,
-            }),
+            "/v1/validators/3" => seat_3(),
             _ => return None,
         };
         answer["height"] = 2.into();
