@@ -7,8 +7,11 @@ use crate::{
     genesis,
     remote::{Remote, once_sure},
 };
-use anyhow::{anyhow, ensure};
-use lattice_api::wire::ProvedVerdict;
+use anyhow::{Context, anyhow, ensure};
+use lattice_api::{
+    client::Client,
+    wire::{ErrorCode, ProvedVerdict, Step},
+};
 use lattice_protocol::{Rules, SignatureError, StakeProof, Succession, Verdict};
 use lattice_rules::Claim;
 use std::{
@@ -53,13 +56,30 @@ impl Source {
             return file::verdicts(Path::new(named));
         };
         self.remote.ask(async |client| {
-            let missing = Unavailable(format!("shard {shard}, slot {slot} has no final verdict"));
-            let proved = client.verdict(shard, slot).await?.ok_or(missing)?;
+            let proved = fetch(client, shard, slot).await?;
             let served = (proved.verdict.shard, proved.verdict.slot);
             ensure!(served == (shard, slot), "the node served another block's verdict");
             Ok(vec![proved])
         })
     }
+}
+
+/// Only a node that is up to date can say that there is none.
+async fn fetch(client: &Client, shard: u16, slot: u32) -> anyhow::Result<ProvedVerdict> {
+    if let Some(proved) = client.verdict(shard, slot).await? {
+        return Ok(proved);
+    }
+    let block = format!("shard {shard}, slot {slot}");
+    let unsure = format!("the node lacks a verdict on {block}, and may lag");
+    let is_final = match once_sure(async || client.current_progress(shard, slot).await).await {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => false,
+        progress => progress.context(Unavailable(unsure))?.step == Step::Final,
+    };
+    ensure!(is_final, Unavailable(format!("{block} has no final verdict")));
+    // Behind a proxy, the next node may be the one that lags.
+    let lagging =
+        || ErrorCode::CatchingUp.because(format!("the node lacks the verdict on {block}"));
+    Ok(once_sure(async || Ok(client.verdict(shard, slot).await?.ok_or_else(lagging)?)).await?)
 }
 
 pub fn shard_and_slot(named: &str) -> Option<(u16, u32)> {

@@ -291,6 +291,29 @@ fn submit_needs_a_shard_just_while_the_key_has_several() {
 }
 
 #[test]
+fn a_verdict_is_called_missing_only_by_a_node_that_is_up_to_date() {
+    let verdict = vectors()["verdict_of_era_2"].take();
+    let block = format!("{}/{}", verdict["shard"], verdict["slot"]);
+    for command in ["verify", "explain 0"] {
+        for (current, code, said) in [
+            ((200, account("final")), 0, "hard"),
+            ((200, account("backing")), 3, "has no final verdict"),
+            (refusal(404, "not-found"), 3, "has no final verdict"),
+            (refusal(503, "catching-up"), 3, "may lag"),
+        ] {
+            let verdict = verdict.clone();
+            let proxy = node(move |path, times| match path {
+                "/v1/handovers" => old_state(path),
+                _ if is_current(path) => Some(current.clone()),
+                _ if times < 2 => Some(refusal(404, "not-final")),
+                _ => Some((200, verdict.clone())),
+            });
+            folder().says(&format!("{command} {block} {proxy}"), code, said);
+        }
+    }
+}
+
+#[test]
 fn a_proxy_whose_next_node_lacks_a_proofs_handovers_is_no_bad_input() {
     let node = node(|path, times| {
         let mut verdict = vectors()["verdict_of_era_2"].take();
