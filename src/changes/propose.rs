@@ -162,9 +162,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let changes = args.wishes.changes(&network.pending.coming_rules)?;
         args.check(network, &operator, &changes)?;
         let motion = network.propose(&operator, changes).await?;
-        // One that only moves its author passes at once.
-        if network.motion(&motion.id()).is_ok_and(|entry| entry.has_passed()) {
-            public_file::renew(&keys, &operator, network, &motion.changes);
+        // One that only moves its author passes at once, and may be in force and off the list already.
+        let is_open = network.motion(&motion.id()).is_ok_and(|entry| !entry.has_passed());
+        if !is_open && !args.wishes.withdraw {
+            public_file::renew(&keys, &operator, network, &[]);
         }
         Ok(network.show(&motion))
     })?;

@@ -449,6 +449,29 @@ fn no_command_shows_a_motion_as_it_was_before_what_it_has_sent() {
     );
 }
 
+/// The move is in force by the time the node lists motions again.
+#[test]
+fn propose_renews_the_public_file_after_a_move_that_is_no_longer_listed() {
+    let (folder, to) = (folder(), "127.0.0.1:9");
+    let identity = Secret::test_validator(1, 3).identity();
+    let public = json!({"version": 1, "identity": identity, "address": "127.0.0.1:8"});
+    folder.write("v3.pub", public.to_string());
+    let moved = [first_handover(vec![Change::Address { validator: 3, address: to.into() }])];
+    let is_sent = Cell::new(false);
+    let node = node(move |path, times| match path {
+        "/v1/handovers" if is_sent.take() => page_of(&moved),
+        "/v1/motions" if times == 1 => {
+            is_sent.set(true);
+            Some((200, json!({"status": "counted", "motion": Digest::default()})))
+        }
+        "/v1/validators/3" => Some((200, seat_3())),
+        _ => None,
+    });
+    folder.run(&format!("propose --address 3={to} --key v3.key {node}"), 0);
+    let public = std::fs::read_to_string(folder.path("v3.pub")).unwrap();
+    assert!(public.contains(to), "{public}");
+}
+
 #[test]
 fn explain_believes_only_an_account_that_is_itself_up_to_date() {
     let proxy = node(|path, _| {
