@@ -30,6 +30,8 @@ const SPARE_COMPANY: f64 = 6.0;
 const LEANING_PART: usize = 4;
 /// When a lane that is sure of itself stops hoping for a margin. An unsure one hopes for longer.
 const SPLIT_S: (f64, f64) = (12.0, 20.0);
+/// By then most of an honest camp that is half of a sample have signed, though they began later.
+const BLUFF_S: f64 = 30.0;
 /// In a small network a quorum soon has answered, and B4 then leaves 12 s for a wait and a second run.
 const SMALL_SPLIT_S: f64 = 4.0;
 /// Beyond the company that it needs, so many more positions have hinted after a second, and four
@@ -190,7 +192,49 @@ impl Company<'_> {
     /// Its camp is about half of a sample or more, which leaves room for chance.
     pub fn has_half_a_sample(&self) -> bool {
         let Heard { near, far, .. } = self.heard();
-        !self.is_front_everyone() && 9 * (near + 1) >= 4 * (near + far + 1)
+        !self.is_front_everyone()
+            && (9 * (near + 1) >= 4 * (near + far + 1)
+                || self.leads_a_camp_across_overrun()
+                || self.is_outvoted_by_a_bluff())
+    }
+
+    /// `overrun` cuts a camp in two, whose parts are no company for each other. The larger part may
+    /// go first if together they are half of a sample.
+    fn leads_a_camp_across_overrun(&self) -> bool {
+        let (front, own) = (&self.duty.peers.front, self.duty.position);
+        let (own_us, overrun_us) = (self.span.lower_us, self.rules.overrun_us);
+        let reach_us = (overrun_us as f64 / self.factor(NEAR)) as u64;
+        let stopped = Span { lower_us: overrun_us, upper_us: None };
+        let beyond = front.how_many(own, stopped.into());
+        let other_part = match self.span.upper_us {
+            Some(_) if (reach_us..=overrun_us).contains(&own_us) => beyond,
+            None if (overrun_us..self.rules.check_limit_us).contains(&own_us) => {
+                let low_us = (own_us as f64 / self.factor(NEAR)) as u64;
+                let is_in_time = |us| (low_us..overrun_us).contains(&us);
+                front.spans(own).filter(|span| span.upper_us.is_some_and(is_in_time)).count()
+            }
+            _ => return false,
+        };
+        let part = self.heard().near + 1;
+        part >= other_part && 9 * (part + other_part) >= 4 * (front.spans(own).count() + 1)
+    }
+
+    /// Those who outvote its approval would have signed long ago if they were honest, yet hardly any
+    /// has done more than hint. Its own camp must still be more than liars usually are.
+    fn is_outvoted_by_a_bluff(&self) -> bool {
+        let (Heard { near, far, .. }, peers) = (self.heard(), &self.duty.peers);
+        let answered = peers.front.only(peers.answered);
+        self.span.upper_us.is_some()
+            && self.waited_s >= BLUFF_S
+            && 8 * (near + 1) >= 3 * FRONT
+            && 8 * answered.count(self.duty.position, self.ends_us(NEAR))[1] <= far
+    }
+
+    /// L6: whether those who outvote it are more than liars. They can be over half of a sample, but
+    /// not four-fifths.
+    pub fn is_truly_outvoted(&self) -> bool {
+        let Heard { near, far, .. } = self.heard();
+        self.is_front_everyone() || 4 * near < far || self.duty.peers.refusals > self.rules.faulty()
     }
 
     /// Those who cannot slash it are the larger camp, and with its own voice over half of those that
@@ -275,12 +319,16 @@ impl Company<'_> {
         aimed_factor(self.rules).powf(power)
     }
 
-    fn within(&self, power: f64) -> Heard {
+    fn ends_us(&self, power: f64) -> [u64; 2] {
         let factor = self.factor(power);
         let low_us = (self.span.lower_us as f64 / factor) as u64;
         let high_us = self.span.upper_us.map_or(u64::MAX, |us| (us as f64 * factor) as u64);
+        [low_us, high_us]
+    }
+
+    fn within(&self, power: f64) -> Heard {
         let (front, own) = (&self.duty.peers.front, self.duty.position);
-        let ends_us = [low_us, high_us];
+        let ends_us @ [low_us, _] = self.ends_us(power);
         // A refuser's run may end in time. Whoever's does can still join a camp that would slash it (L6).
         let Rules { overrun_us, check_limit_us, .. } = *self.rules;
         let front = match (overrun_us..check_limit_us).contains(&self.span.lower_us) {

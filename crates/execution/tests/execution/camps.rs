@@ -475,3 +475,77 @@ fn a_benched_objector_among_few_hints_before_it_signs() {
     let (waited_s, reading) = report(&mut bench, duty);
     assert_eq!((waited_s, reading.finding), (0, Finding::Unfinished));
 }
+
+/// So many liars lead the order of a block of 700 ms and hint 193 ms. The rest of the front is honest.
+fn behind_liars(liars: usize) -> Duty {
+    let voices = [vec![193_000; liars], vec![700_000; FRONT - liars]].concat();
+    among(backing(0, 700_000), FRONT, &voices)
+}
+
+#[test]
+fn liars_who_are_most_of_a_sample_do_not_turn_a_vouch_into_a_refusal() {
+    let mut duty = behind_liars(70);
+    duty.peers.refusals = Rules::default().faulty();
+    assert_eq!(Bench::seasoned().wait(60 * SECOND, &[duty]), []);
+    duty.peers.refusals += 1;
+    assert_eq!(Bench::seasoned().answer(duty).1, Output::Pass(duty.reference, PassCause::Refused));
+}
+
+#[test]
+fn nor_do_they_hold_it_up_for_ever_by_hints_alone() {
+    let mut duty = behind_liars(56);
+    duty.peers.answered = u128::MAX << 56;
+    let (waited_s, reading) = report(&mut Bench::seasoned(), duty);
+    assert_within(reading, 1.001, 700_000);
+    assert_eq!(waited_s, 30);
+}
+
+/// Here the lane may be the outlier, and its camp the liars.
+#[test]
+fn a_larger_camp_that_has_begun_to_sign_is_no_bluff() {
+    let mut duty = behind_liars(56);
+    duty.peers.answered = 0xff;
+    assert_eq!(Bench::seasoned().wait(60 * SECOND, &[duty]), []);
+}
+
+/// No sample can rule this out. It takes an order that liars get for one block in 100,000.
+#[test]
+#[should_panic(expected = "it never vouched")]
+fn known_issue_no_order_lets_liars_outvote_a_good_block() {
+    let mut duty = behind_liars(56);
+    duty.peers.front.0[..56].fill(Span { lower_us: 1_400_000, upper_us: None }.into());
+    (duty.peers.answered, duty.peers.refusals) = ((1 << 56) - 1, Rules::default().faulty());
+    let outputs = Bench::seasoned().wait(60 * SECOND, &[duty]);
+    assert!(matches!(outputs[..], [Output::Report(..)]), "it never vouched");
+}
+
+/// What a lane reports behind liars who claim 0.8 s, so many voices of 2.7 s, and the rest at `overrun`.
+fn across_overrun(read_us: u64, liars: usize, in_time: usize) -> Option<Finding> {
+    let voices = [vec![800_000; liars], vec![2_700_000; in_time]].concat();
+    let mut duty = overrun_at(among(seat(0, read_us), FRONT, &voices), voices.len()..FRONT);
+    // Liars lead the order, though not without a gap, and all are mixed behind them.
+    duty.peers.front.0.swap(7, liars);
+    let rest = duty.peers.front.0[16..].to_vec();
+    (0..80).for_each(|at| duty.peers.front.0[16 + at] = rest[at * 33 % 80]);
+    match Bench::seasoned().wait(60 * SECOND, &[duty])[..] {
+        [] => None,
+        [Output::Report(_, reading)] => Some(reading.finding),
+        ref outputs => panic!("{outputs:?}"),
+    }
+}
+
+#[test]
+fn the_larger_part_of_a_camp_that_overrun_cuts_in_two_goes_first() {
+    let findings =
+        |liars, in_time| [2_700_000, 3_300_000].map(|us| across_overrun(us, liars, in_time));
+    assert_eq!(findings(45, 32), [Some(Finding::Valid), None]);
+    assert_eq!(findings(45, 19), [None, Some(Finding::Unfinished)]);
+    assert_eq!([findings(55, 26), findings(55, 15)], [[None; 2]; 2]);
+}
+
+#[test]
+fn those_who_ran_out_of_time_are_no_camp_for_a_reading_far_under_overrun() {
+    let voices = [vec![400_000; 45], vec![1_800_000; 32]].concat();
+    let duty = overrun_at(among(seat(0, 1_800_000), FRONT, &voices), 77..FRONT);
+    assert_eq!(Bench::seasoned().wait(60 * SECOND, &[duty]), []);
+}

@@ -95,6 +95,18 @@ fn a_sample_with_camps_keeps_showing_what_its_lanes_hinted_before_they_leaned() 
 }
 
 #[test]
+fn lanes_are_told_who_has_done_more_than_hint() {
+    let mut net = Planned::new(120, 3, 30);
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    hint(&mut net, &order[..5], block, 400);
+    net.report(&order[1..2], block, valid(400));
+    net.act(|net| net.log(&[pass(order[3], block), pass(order[110], block)]));
+    let peers = net.duty(order[0], block).unwrap().peers;
+    assert_eq!((peers.answered, peers.refusals), (0b1010, 2));
+}
+
+#[test]
 fn a_small_network_seats_more_others_than_can_lie_and_as_many_again_once_they_disagree() {
     for (validators, seats) in [(4, [3, 4]), (7, [4, 6])] {
         let mut net = Planned::new(validators, 1, validators / 3);
