@@ -508,7 +508,7 @@ fn a_larger_camp_that_has_begun_to_sign_is_no_bluff() {
     assert_eq!(Bench::seasoned().wait(60 * SECOND, &[duty]), []);
 }
 
-/// No sample can rule this out. It takes an order that liars get for one block in 100,000.
+/// No sample can rule this out. It takes 52 positions, which liars get for one block in 140,000.
 #[test]
 #[should_panic(expected = "it never vouched")]
 fn known_issue_no_order_lets_liars_outvote_a_good_block() {
