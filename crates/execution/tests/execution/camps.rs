@@ -340,6 +340,24 @@ fn known_issue_no_bare_quorum_lets_liars_lure_an_approval() {
     assert!(!signs_against(network_of(7), duty, 600_000), "it signed on the liars' word");
 }
 
+/// Of seven, a liar has approved at 145 ms. Another has hinted that, and an honest lane 300 ms.
+#[test]
+fn a_liars_low_approval_does_not_make_the_rest_give_up_on_a_good_block() {
+    let beside = |own_us| {
+        let voices = [145_000, 145_000, 300_000, own_us, own_us, own_us];
+        let mut duty = among(seat(0, own_us), FRONT, &voices);
+        duty.peers.stakes = [145_000].into_iter().collect();
+        duty
+    };
+    let (mut bench, mut duty) = (network_of(7), beside(700_000));
+    assert_eq!(bench.wait(8 * SECOND, &[duty]), []);
+    duty.peers.is_stake_heeded = true;
+    assert_within(report(&mut bench, duty).1, slash_factor(), 145_000);
+    let mut long = beside(2_500_000);
+    long.peers.is_stake_heeded = true;
+    assert!(matches!(network_of(7).answer(long).1, Output::Pass(..)));
+}
+
 #[test]
 fn where_that_would_risk_its_own_stake_it_stays_out() {
     assert_eq!(network_of(4).wait(60 * SECOND, &[last_of_four(600_000)]), []);

@@ -687,6 +687,17 @@ fn known_issue_an_even_split_is_broken_however_the_quicker_half_differs() {
     assert!(matches!(bench.answer(duty).1, Output::Report(..)), "the tie was not broken");
 }
 
+/// Two of six are down. Either pair could be the liars, and no time is safe from both.
+#[test]
+#[should_panic(expected = "it refused a good block")]
+fn known_issue_a_block_that_all_find_short_is_not_refused_however_far_apart_they_are() {
+    for (own_us, others_us) in [(600_000, 150_000), (150_000, 600_000)] {
+        let (mut bench, duty) =
+            backer_among(6, own_us, &[own_us, others_us, others_us].map(exactly));
+        assert!(matches!(bench.answer(duty).1, Output::Report(..)), "it refused a good block");
+    }
+}
+
 /// These are also the voices of an overlong block that suits this processor, beside a liar.
 #[test]
 #[should_panic(expected = "the tie was not broken")]
