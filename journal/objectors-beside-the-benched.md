@@ -18,6 +18,10 @@ So the other objectors had no company, and never saw a quorum speak, which they 
 
 On 1,000 new seeds the old code had four blocks without a verdict (20000449, 20000515, 20000590, 20000784). All four pass now.
 
-**Tests.** `an_objector_among_few_does_not_wait_for_those_who_have_refused`, `a_benched_objector_among_few_hints_before_it_signs`, and those seeds.
+**The same mistake again.** D1 also takes for a refusal the objection of one who has another dispute open, and I had covered only the bench.
+The test `no_one_waits_out_the_term_in_which_all_restarted` showed that, with a wait of 79 s. Now the ledger's own `may_open` decides.
+Two objections of one validator that are on their way at once still get no hint. The block is then rejected late or as `unavailable`, but only beside more than `f` faults: otherwise the rest are company for each other.
 
-**Cost.** A benched objector among few signs a height later.
+**Tests.** `an_objector_with_another_dispute_open_is_told…`, `an_objector_among_few_does_not_wait_for_those_who_have_refused`, `a_benched_objector_among_few_hints_before_it_signs`, and those seeds.
+
+**Cost.** Such an objector among few signs a height later.

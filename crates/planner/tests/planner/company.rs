@@ -167,6 +167,22 @@ fn a_low_approval_is_heeded_after_8_s_unless_enough_have_reported_above_it() {
 }
 
 #[test]
+fn an_objector_with_another_dispute_open_is_told_that_it_would_only_pass_until_it_hints() {
+    let mut net = Planned::new(4, 1, 2);
+    let [disputed, other] = [(); 2].map(|()| net.act(Net::submit));
+    let [order, others] = [disputed, other].map(|block| net.net.order(block));
+    let opener = *others[1..3].iter().find(|&&id| id != order[0]).unwrap();
+    net.report(&order[..1], disputed, valid(600));
+    net.report(&others[..1], other, valid(600));
+    let is_told = |net: &Planned| net.duty(opener, other).unwrap().peers.would_hear_only_a_pass;
+    assert!(!is_told(&net));
+    net.report(&[opener], disputed, timeout());
+    assert!(is_told(&net));
+    hint(&mut net, &[opener], other, 12_000);
+    assert!(!is_told(&net));
+}
+
+#[test]
 fn an_objectors_hint_has_no_upper_end() {
     let mut net = Planned::new(4, 1, 1);
     let block = net.act(Net::submit);
