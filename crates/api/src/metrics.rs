@@ -140,7 +140,7 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_datagrams_dropped_total", "Forged, replayed, foreign or excess datagrams.", whole(node.datagrams_dropped)),
         ("lattice_datagrams_relayed_total", "Datagrams passed on for validators that do not reach each other.", whole(node.datagrams_relayed)),
         ("lattice_send_errors_total", "Sends to validators that failed on this machine.", whole(node.send_errors)),
-        ("lattice_peers_reached", "Other validators that answered when last asked, directly or through others.", whole(u64::from(rules.validators) - 1 + node.peers_detoured - node.peers_silent)),
+        ("lattice_peers_reached", "Other validators that answered when last asked, directly or through others.", whole(status.peers_reached())),
         ("lattice_peers_silent", "Validators that do not answer this node directly.", whole(node.peers_silent)),
         ("lattice_peers_detoured", "Validators that answer only through others.", whole(node.peers_detoured)),
         ("lattice_peers_shunned_total", "Times that a peer sent what no honest node would.", whole(node.peers_shunned)),

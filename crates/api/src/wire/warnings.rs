@@ -1,7 +1,7 @@
 //! What is wrong with a node, in words that tell its operator what to do.
 
 use super::{Health, Status};
-use lattice_node::Outdated;
+use lattice_node::{Outdated, Wait};
 
 /// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
 pub const FROZEN_MS: u64 = 10_000;
@@ -22,6 +22,11 @@ impl Status {
     /// Whether a rival history has left this node's behind.
     pub fn is_outrun(&self) -> bool {
         self.fork.as_ref().is_some_and(|fork| fork.is_outrun)
+    }
+
+    pub(crate) fn peers_reached(&self) -> u64 {
+        let unreached = self.node.peers_silent.saturating_sub(self.node.peers_detoured);
+        u64::from(self.rules.validators).saturating_sub(1 + unreached)
     }
 
     /// Damage counts as a lack: until it is repaired, the node cannot tell how far it reaches.
@@ -84,15 +89,25 @@ impl Status {
         if self.is_frozen() || self.is_outrun() || self.outdated.is_some() {
             return None;
         }
-        if let Some(wait) = self.wait {
-            return Some(wait.to_string());
+        let (reached, needed) = (self.peers_reached() + 1, self.rules.quorum());
+        match self.wait {
+            // The others may be going on without it, and then no history is lost.
+            Some(Wait::History { view, .. }) if reached < needed as u64 => {
+                return Some(format!(
+                    "only {reached} of the {needed} validators that a quorum needs are in this \
+                     node's reach, and none of them holds the history up to view {view}: check its \
+                     link, and start those that are down"
+                ));
+            }
+            Some(wait) => return Some(wait.to_string()),
+            None => {}
         }
         if !self.ready {
             return Some("the node is catching up, or cannot reach a quorum".into());
         }
         let age_ms = self.final_age_ms.unwrap_or(self.node.final_age_us / 1000);
         (age_ms > STALLED_MS).then(|| {
-            let (seconds, needed) = (age_ms / 1000, self.rules.quorum());
+            let seconds = age_ms / 1000;
             format!(
                 "nothing has become final for {seconds} s: check that {needed} validators are up \
                  and in reach"
@@ -125,7 +140,7 @@ impl Status {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_node::{Fork, Rival, Wait};
+    use lattice_node::{Fork, Rival};
     use lattice_protocol::{Certificate, Digest};
 
     fn diagnosis(change: impl FnOnce(&mut Status)) -> String {
@@ -188,6 +203,31 @@ mod tests {
         assert!(status.is_voting());
         assert!(status.diagnose()[0].starts_with("verdict 7 does not match its hash; the node is"));
         assert_eq!(status.health(), Health::CatchingUp { mismatch: None });
+    }
+
+    #[test]
+    fn a_node_that_is_cut_off_does_not_say_that_the_network_has_lost_its_history() {
+        let said = |peers_silent, peers_detoured| {
+            diagnosis(|status| {
+                status.wait = Some(Wait::History { view: 7, is_folder_old: false });
+                (status.node.peers_silent, status.node.peers_detoured) =
+                    (peers_silent, peers_detoured);
+            })
+        };
+        for said in [said(899, 0), said(301, 0)] {
+            assert!(said.contains("check its link") && !said.contains("trust"), "{said}");
+        }
+        for said in [said(300, 0), said(899, 599)] {
+            assert!(said.starts_with("the network waits"), "{said}");
+        }
+    }
+
+    /// The log and a 503 give the wait in its own words, whoever is in reach.
+    #[test]
+    #[should_panic(expected = "it names no link")]
+    fn known_issue_the_log_of_a_cut_off_node_names_its_link() {
+        let said = Wait::History { view: 7, is_folder_old: false }.to_string();
+        assert!(said.contains("link"), "it names no link: {said}");
     }
 
     #[test]
