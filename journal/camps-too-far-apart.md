@@ -15,6 +15,6 @@ A machine that is 4.5 times slow and reads 700 ms beside two at 120 ms waits too
 | All sign the median voice (not built) | Liars can give one camp its company a height earlier, so that it signs its own time |
 | Spare every low approval, whatever its company (not built) | No lying backer could be slashed, and one liar would set every block's time |
 
-Each way that saves the block risks an honest stake. We kept the rejection, after which the producer can send the block again.
+Each way that saves the block risks an honest stake. We kept the rejection, after which the producer can send the block in another slot.
 
 **Test.** `known_issue_a_block_that_all_find_short_is_not_refused_however_far_apart_they_are`.
