@@ -10,6 +10,6 @@ Dropping the wait lost: the node does lack that history, and if the others are d
 
 **Test.** `a_node_that_is_cut_off_does_not_say_that_the_network_has_lost_its_history`, which failed before.
 
-**Still open.** The node's log and the text of its 503 use the wait's own words. No change to those was tried: `known_issue_the_log_of_a_cut_off_node_names_its_link`.
+The node's log and its 503 use the wait's own words, which now name the link too: `the_log_of_a_cut_off_node_names_its_link`.
 
 **Cost.** None.

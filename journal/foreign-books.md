@@ -7,4 +7,4 @@ It writes nothing until then, so refused books stay as they were.
 
 Cost: a restart during that replay begins it again. Two histories with the same heads after the same number of verdicts cannot be told apart, since the old books hold nothing else that can be checked.
 
-Test: `books_of_an_earlier_release_and_another_history_are_refused_and_kept`.
+Tests: `books_of_an_earlier_release_and_another_history_are_refused_and_kept`, and `known_issue_so_are_they_if_they_have_the_same_heads` for what is left.

@@ -75,8 +75,9 @@ impl fmt::Display for Wait {
                 }
                 write!(
                     f,
-                    "the network waits for a node that holds the history up to view {view}: start \
-                     one whose data folder is intact. If there is none, see `lattice trust --help`"
+                    "the network waits for a node that holds the history up to view {view}, unless \
+                     this node's link is down. Start one whose data folder is intact. If there is \
+                     none, see `lattice trust --help`"
                 )
             }
         }

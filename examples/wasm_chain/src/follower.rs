@@ -370,6 +370,19 @@ mod tests {
         assert_eq!(load::<Value>(&path).unwrap(), old);
     }
 
+    /// They name no network, and 0.3.0 counted their penalties in another way.
+    #[test]
+    #[should_panic(expected = "it adopted them")]
+    fn known_issue_so_are_they_if_they_have_the_same_heads() {
+        let (folder, vectors) = (TempDir::new().unwrap(), vectors());
+        let path = folder.path().join("books.json");
+        store(&path, &json!({"next": 6, "heads": {"0": 4}, "stake_lost": {"77": 7}})).unwrap();
+        let mut follower = Follower::open(read(&vectors["genesis"]), path).unwrap();
+        (follower.books.next, follower.books.heads_again) = (5, [(0, 4)].into());
+        let taken = follower.take(vec![read(&vectors["verdict_of_era_2"])]);
+        assert!(taken.is_err(), "it adopted them");
+    }
+
     #[test]
     fn a_new_operator_has_lost_nothing_by_its_seats_past() {
         let (folder, vectors) = (TempDir::new().unwrap(), vectors());

@@ -224,8 +224,7 @@ mod tests {
 
     /// The log and a 503 give the wait in its own words, whoever is in reach.
     #[test]
-    #[should_panic(expected = "it names no link")]
-    fn known_issue_the_log_of_a_cut_off_node_names_its_link() {
+    fn the_log_of_a_cut_off_node_names_its_link() {
         let said = Wait::History { view: 7, is_folder_old: false }.to_string();
         assert!(said.contains("link"), "it names no link: {said}");
     }
