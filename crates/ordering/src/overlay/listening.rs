@@ -4,9 +4,9 @@
 //! Anyone can fake such a sign, so signs put off the end only for a while.
 
 use super::{Overlay, Standing};
-use crate::timers::{LISTENED_AT_MOST, LISTENED_FOR};
+use crate::timers::{HELD_UNNOTICED_FOR, LISTENED_AT_MOST, LISTENED_FOR};
 use lattice_protocol::ValidatorId;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub struct Listening {
     since: Option<Instant>,
     /// Those that may know better and have not answered, with the last sign of each.
     awaited: BTreeMap<ValidatorId, Instant>,
+    /// When each of that quorum answered, and how long it had taken.
+    first_answers: BTreeMap<ValidatorId, (Instant, Duration)>,
     has_said_why: bool,
     pub is_over: bool,
 }
@@ -24,7 +26,28 @@ impl Listening {
         !self.is_over && !self.awaited.is_empty()
     }
 
-    pub fn begin_no_sooner_than(&mut self, asked_at: Instant) {
+    /// A network that is down may hold a question, which then says nothing of when it came up. The
+    /// same peer's next answer shows that by being far quicker, and is given some time to come.
+    pub fn note_answer(
+        &mut self,
+        peer: ValidatorId,
+        asked_at: Instant,
+        lacked_a_quorum: bool,
+        now: Instant,
+    ) {
+        let took = now - asked_at;
+        if lacked_a_quorum {
+            self.begin_no_sooner_than(now - took.min(LISTENED_FOR - HELD_UNNOTICED_FOR));
+            self.first_answers.entry(peer).or_insert((now, took));
+        }
+        if let Some(&(answered_at, first)) = self.first_answers.get(&peer)
+            && first > took + took.max(HELD_UNNOTICED_FOR)
+        {
+            self.begin_no_sooner_than(answered_at);
+        }
+    }
+
+    fn begin_no_sooner_than(&mut self, asked_at: Instant) {
         self.since = self.since.map(|since| since.max(asked_at));
     }
 

@@ -134,9 +134,7 @@ impl Overlay {
         if !theirs.is_ahead_of(&self.progress()) && from != self.me {
             let lacked_a_quorum = self.rejoin.lacks_a_quorum(self.committee.rules());
             self.rejoin.note(from, standing, theirs);
-            if lacked_a_quorum {
-                self.listening.begin_no_sooner_than(asked_at);
-            }
+            self.listening.note_answer(from, asked_at, lacked_a_quorum, now);
             // After a back-off, the listening time would hold too few questions to the rest.
             if lacked_a_quorum && !self.rejoin.lacks_a_quorum(self.committee.rules()) {
                 (self.asking.rounds, self.asking.next) = (0, now);

@@ -105,3 +105,24 @@ fn the_silent_are_asked_as_that_time_begins() {
         assert!(network.step().iter().any(|sent| matches!(sent, (3, Message::Ask { .. }))));
     }
 }
+
+/// The network comes up in second 30, and delivers a question that it has held.
+#[test]
+fn the_time_for_which_a_question_was_held_does_not_count() {
+    for held_for in [2, 5] {
+        let mut held = None;
+        let heard_late = |network: &mut Network, second| {
+            if second < 30 - held_for {
+                held = Some(network.overlay.asking.nonce);
+            } else if second >= 30 {
+                let nonce = held.take().unwrap_or(network.overlay.asking.nonce);
+                for (peer, standing) in [(1, Intact), (2, Standing::Own)] {
+                    let (progress, quorums) = (network.overlay.progress(), Vec::new());
+                    let answer = Message::Answer { nonce, progress, quorums, standing, mark: None };
+                    network.receive(peer, answer);
+                }
+            }
+        };
+        assert!((32..=33).contains(&joins_in(Network::starting(<_>::default()), heard_late)));
+    }
+}
