@@ -5,9 +5,9 @@ use crate::{
     keys::Keys,
     load::Load,
     network::Weather,
-    plan::{Aftermath, FOR_GOOD, Fault, Style, Traffic},
+    plan::{Aftermath, FOR_GOOD, Fault, Reform, Style, Traffic},
     run,
-    tests::{crash, plan},
+    tests::{Lies, crash, plan},
 };
 use rayon::prelude::*;
 
@@ -49,4 +49,21 @@ fn slowest_is_back_first(seed: u64) -> Plan {
 fn a_lane_runs_the_open_blocks_while_its_node_waits_for_a_quorum() {
     let waited_ms = mean_ms(slowest_is_back_first, |it| it.longest_wait_ms);
     assert!(waited_ms < 33_000, "{waited_ms} ms");
+}
+
+/// Exactly a quorum has a power cut, on links of 1.2 s. Validator 6 has missed an era's end, and
+/// hears no one. The wait is 72 s, and 47 s if it is down.
+#[test]
+#[should_panic(expected = "the listening made verdicts late")]
+fn known_issue_a_restart_on_slow_links_beside_a_deaf_laggard() {
+    let deaf = Fault::Partition { cut: (0..6).map(|it| (it, 6)).collect(), lasts: FOR_GOOD };
+    let far = Fault::Weather(Weather { delay: 1200, jitter: 20, ..Weather::default() });
+    let mut faults = vec![(1000, deaf.clone())];
+    faults.extend((0..6).map(|machine| (100_000, crash(machine, Aftermath::PowerCut, FOR_GOOD))));
+    faults.extend([(101_000, deaf), (101_000, far)]);
+    let reforms = vec![(2000, Reform::Rules)];
+    let mut plan = Plan { seed: 3, reforms, ..plan(7, 101_000, faults) };
+    // It tells no lie, but only a liar may stay up without ever catching up.
+    plan.hosts[6].lies = Some(Lies { tricks: Vec::new(), gang: vec![6] });
+    super::assert_not_late(&plan, "the listening");
 }
