@@ -17,7 +17,7 @@ The same held for a node that lacked its seat's key, and for one that was still 
 | **Show the lock, and check it under the receiver's keys** | Chosen. Keys outlive most eras, and an honest vote in a later era proves that this one has ended |
 
 Only the last was built. [The rule](../docs/ordering.md#listening) is in the manual. The proof only keeps a node listening, so `f + 1` running nodes still let it join.
-It gives a liar nothing that a handover would not, with one exception: a history that was given up without a jump. Its lock holds up a restart of two-thirds until all answer, as they do once its owner is reset.
+It gives a liar nothing that a handover would not, with one exception: a history that was given up without a jump. Its lock [holds up a restart](lock-without-a-jump.md) of two-thirds.
 
 **A wrong guess.** The first build took the sender's vote out under the key with which the node had started. The tests passed, and the tester's case with a rotation did not:
 a node without its folder starts with its retired key, which is the one that the genesis names. It now tries its two latest keys.

@@ -31,7 +31,8 @@ and must be reset. If no node has any history left, start afresh with a new gene
 
 It does not end a wait for history that no node holds. Some node's signing record proves that there was
 more, and the others have learnt that. Stop all nodes, reset each one whose data folder is lost or older
-than its record, and restore the others from their backups again. Then start all, and use this command.
+than its record, and restore the others from their backups again, unless they have made verdicts since.
+Then start all, and use this command.
 
 Examples:
   lattice trust --key alice.key --accept-loss

@@ -139,8 +139,6 @@ pub struct Courier {
     pub rival: Option<(ValidatorId, Handover)>,
     /// The node does not vote yet, and one true handover may keep it from replacing verdicts.
     pub is_listening: bool,
-    /// The node is still asking how far the network is.
-    pub is_joining: bool,
     /// The last seat in whose name a later era was claimed. Anyone can do that.
     claimant: Option<ValidatorId>,
     unchecked: Option<Unchecked>,
@@ -174,7 +172,6 @@ impl Courier {
             newest: None,
             rival: None,
             is_listening: false,
-            is_joining: false,
             claimant: None,
             unchecked,
             partial,
@@ -225,6 +222,11 @@ impl Courier {
     /// Whether it has proof of an era that it has yet to reach.
     pub fn knows_of_more(&self, now: Instant) -> bool {
         self.is_expecting(now) || self.proven_view().is_some()
+    }
+
+    /// Then a peer that has lost its handovers may know no address of those that go on.
+    pub fn has_a_quorum_moved(&self) -> bool {
+        self.moves.count() >= self.succession.current().rules().quorum()
     }
 
     pub fn take_claimant(&mut self) -> Option<ValidatorId> {

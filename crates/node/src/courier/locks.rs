@@ -17,6 +17,7 @@ pub struct Locks {
     proven: Option<Quorum>,
     /// Likewise of this era, until the node takes it.
     news: Option<Quorum>,
+    is_heeded: bool,
     vain_checks: VainChecks,
 }
 
@@ -51,23 +52,31 @@ impl Courier {
         self.locks.news.take()
     }
 
-    /// A view of a later era, in which a peer has proved to this joining node that there was a batch.
+    /// While the node is joining, or its log stands still. A log that moves has not ended its era.
+    pub fn heed_locks(&mut self, is_heeded: bool) {
+        self.locks.is_heeded = is_heeded;
+        self.locks.proven.take_if(|_| !is_heeded);
+    }
+
+    /// A view of a later era, in which a peer has proved to this node that there was a batch.
     pub fn proven_view(&self) -> Option<u64> {
         self.proof().map(|lock| lock.ballot.view)
     }
 
-    fn proof(&self) -> Option<&Quorum> {
+    pub fn proof(&self) -> Option<&Quorum> {
         let is_later = |ballot: &Ballot| era_of(ballot.view) > self.era() && self.is_beyond(ballot);
-        self.locks.proven.as_ref().filter(|lock| self.is_joining && is_later(&lock.ballot))
+        self.locks.proven.as_ref().filter(|lock| is_later(&lock.ballot))
     }
 
-    /// Whether it is of a newer batch, and not of a history that this node's has jumped over.
+    /// Whether it is of a newer batch, and not of a history that this node's has jumped over or
+    /// left at an earlier protocol.
     fn is_beyond(&self, ballot: &Ballot) -> bool {
         let newest = self.newest.map_or(0, |newest| newest.view);
         era_of(ballot.view) >= self.era()
             && ballot.kind != VoteKind::Nullify
             && ballot.view > newest
             && lead_of(ballot.view) >= lead_of(newest)
+            && self.newest.is_none_or(|newest| ballot.protocol >= newest.protocol)
     }
 
     /// A proof is passed on, since in a large network its owner reaches only a few in time.
@@ -81,7 +90,7 @@ impl Courier {
     /// Anyone may have sent it. One that fails the check may be under keys that this node has yet
     /// to learn, so it is still a sign.
     pub(super) fn take_lock(&mut self, peer: ValidatorId, lock: Quorum, now: Instant) {
-        if !self.is_joining || !self.is_beyond(&lock.ballot) || self.proof().is_some() {
+        if !self.locks.is_heeded || !self.is_beyond(&lock.ballot) || self.proof().is_some() {
             return;
         }
         self.claimant = Some(peer);

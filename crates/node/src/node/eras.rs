@@ -80,17 +80,31 @@ impl Node {
     }
 
     /// A node whose disk has gone back must not go on in an era that has ended.
-    pub(super) fn listen_across_eras(&mut self, strangers: BTreeSet<ValidatorId>, now: Instant) {
+    pub(super) fn listen_across_eras(
+        &mut self,
+        mut strangers: BTreeSet<ValidatorId>,
+        standing: Standing,
+        now: Instant,
+    ) {
+        // Such a peer can give no sign until a handover has been pushed to it.
+        if self.overlay.is_listening() && self.network.courier.has_a_quorum_moved() {
+            let seats = 0..self.seat.committee.rules().validators;
+            strangers.extend(seats.filter(|&seat| seat != self.seat.me));
+        }
         strangers.into_iter().for_each(|peer| self.overlay.listen_for(peer, now));
         if let Some(lock) = self.network.courier.take_news() {
             // No peer is to blame for what came outside the link.
             self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
         }
+        if let Some(proof) = self.network.courier.proof() {
+            self.overlay.check_own_vote(proof);
+        }
         if self.network.courier.knows_of_more(now) {
             self.overlay.listen_anew();
         }
         self.network.courier.is_listening = self.overlay.is_listening();
-        self.network.courier.is_joining = self.overlay.answers().is_some();
+        let is_joining = self.overlay.answers().is_some();
+        self.network.courier.heed_locks(is_joining || standing != Standing::Current);
     }
 
     /// Every final state of an era holds its seed, and so does the last of the era before.

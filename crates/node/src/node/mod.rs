@@ -271,7 +271,7 @@ impl Node {
         let is_stranded = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
         let standing = if is_stranded { Standing::Stranded } else { Standing::Current };
         let strangers = self.network.tick(standing, now);
-        self.listen_across_eras(strangers, now);
+        self.listen_across_eras(strangers, standing, now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });

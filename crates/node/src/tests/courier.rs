@@ -326,16 +326,24 @@ fn without_the_token_no_datagram_gets_more_than_a_call_back() {
 
 /// What seat 1 takes as proved once seat 3 has shown it these votes, by seat and key.
 fn proven_by(view: u64, votes: &[(ValidatorId, ValidatorId)]) -> Option<u64> {
+    proven_after(None, Ballot { view, ..Ballot::notarize(&Header::default(), 0) }, votes)
+}
+
+fn proven_after(
+    newest: Option<Ballot>,
+    ballot: Ballot,
+    votes: &[(ValidatorId, ValidatorId)],
+) -> Option<u64> {
     let now = Instant::now();
     let [mut joining, mut liar] = [1, 3].map(|it| courier(Caller::Seat(it), succession(0, 0), now));
-    let ballot = Ballot { view, ..Ballot::notarize(&Header::default(), 0) };
+    joining.newest = newest;
     let vote = |key| ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, key)).signature;
     let votes = Vec::from_iter(votes.iter().map(|&(seat, key)| (seat, vote(key))));
     let lock = Quorum { ballot, certificate: Certificate::aggregate(&votes).unwrap() };
     liar.recall([lock].iter(), || vec![Secret::test_validator(0, 3)]);
     let mut sent = Sent::default();
     liar.call(1, now, &mut sent);
-    joining.is_joining = true;
+    joining.heed_locks(true);
     sent.0.iter().for_each(|(_, datagram)| _ = answers(&mut joining, datagram, now));
     joining.proven_view()
 }
@@ -347,4 +355,15 @@ fn no_lock_proves_a_later_era_without_an_honest_vote_in_it() {
     assert_eq!(proven_by(later, &[(3, 3)]), None);
     assert_eq!(proven_by(later, &[(0, 3), (2, 3), (3, 3)]), None);
     assert_eq!(proven_by(5, &[(0, 0), (2, 2), (3, 3)]), None);
+}
+
+/// Its release's `trust` made no jump.
+#[test]
+fn a_lock_of_an_earlier_protocol_than_the_newest_batch_proves_nothing() {
+    let of = |protocol, view| Ballot { protocol, view, ..Ballot::notarize(&Header::default(), 0) };
+    let proves = |ours, theirs| {
+        proven_after(Some(of(ours, 9)), of(theirs, ERA_VIEWS + 5), &[(0, 0), (3, 3)]).is_some()
+    };
+    assert!(proves(3, 3) && proves(3, 4) && proves(4, 4));
+    assert!(!proves(4, 3));
 }

@@ -24,6 +24,8 @@ use tokio::{sync::mpsc, task::JoinHandle};
 type Wires = Arc<Mutex<HashMap<String, mpsc::UnboundedSender<Vec<u8>>>>>;
 
 struct Wired {
+    seat: ValidatorId,
+    cuts: Arc<Mutex<Vec<[ValidatorId; 2]>>>,
     wires: Wires,
     letters_to: Arc<Mutex<[usize; 4]>>,
     incoming: mpsc::UnboundedReceiver<Vec<u8>>,
@@ -46,6 +48,10 @@ impl Socket for Wired {
     fn send_to(&mut self, to: ValidatorId, address: &str, datagrams: &[u8]) {
         self.letters_to.lock().unwrap()[usize::from(to)] +=
             usize::from(datagrams[..2] == [0xff; 2]);
+        let is_cut = |cut: &[ValidatorId; 2]| [[self.seat, to], [to, self.seat]].contains(cut);
+        if self.cuts.lock().unwrap().iter().any(is_cut) {
+            return;
+        }
         if let Some(wire) = self.wires.lock().unwrap().get(address) {
             datagrams.chunks(DATAGRAM_BYTES).for_each(|datagram| _ = wire.send(datagram.to_vec()));
         }
@@ -88,6 +94,7 @@ pub struct Cluster {
     pub machines: [Machine; 4],
     /// The courier's datagrams, by the seat that they were for.
     pub letters_to: Arc<Mutex<[usize; 4]>>,
+    cuts: Arc<Mutex<Vec<[ValidatorId; 2]>>>,
     wires: Wires,
     starts: u8,
     slot: u32,
@@ -105,9 +112,16 @@ impl Cluster {
     pub fn started(shards: u16) -> Self {
         let rules = Rules { validators: 4, shards, backers: 1, checkers: 1, ..Rules::default() };
         let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
-        let (machines, wires, letters_to) = <_>::default();
-        let mut cluster =
-            Self { committee: committee.into(), machines, letters_to, wires, starts: 0, slot: 0 };
+        let (machines, wires, letters_to, cuts) = <_>::default();
+        let mut cluster = Self {
+            committee: committee.into(),
+            machines,
+            letters_to,
+            cuts,
+            wires,
+            starts: 0,
+            slot: 0,
+        };
         (0..4).for_each(|node| cluster.start(node, None));
         cluster
     }
@@ -118,6 +132,8 @@ impl Cluster {
         let own = self.machines[node].address.as_ref().unwrap_or(&addresses[node]);
         self.wires.lock().unwrap().insert(own.clone(), wire);
         Wired {
+            seat: node as ValidatorId,
+            cuts: self.cuts.clone(),
             wires: self.wires.clone(),
             letters_to: self.letters_to.clone(),
             incoming,
@@ -182,6 +198,11 @@ impl Cluster {
         })
         .unwrap();
         machine.process = Some((handle, tokio::spawn(running.run())));
+    }
+
+    /// From now on these pairs of seats, and no others, cannot reach each other directly.
+    pub fn cut(&self, pairs: &[[ValidatorId; 2]]) {
+        *self.cuts.lock().unwrap() = pairs.into();
     }
 
     pub fn trust(&self, node: usize) {

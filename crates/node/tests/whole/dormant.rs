@@ -39,7 +39,7 @@ async fn after_an_era(rotated: Option<ValidatorId>) -> (Cluster, Snapshots) {
     (cluster, snapshots)
 }
 
-fn restore(cluster: &mut Cluster, snapshots: &Snapshots, is_trusted: bool) {
+fn restore(cluster: &mut Cluster, snapshots: &[(MemoryDisk, MemorySigningDisk)], is_trusted: bool) {
     for (node, (disk, signing)) in snapshots.iter().enumerate() {
         let machine = &mut cluster.machines[node];
         (machine.disk, machine.signing) = (disk.copy().into(), signing.copy().into());
@@ -153,6 +153,111 @@ async fn a_lock_of_a_history_that_trust_has_given_up_holds_up_no_restart() {
     (0..4).for_each(|node| cluster.start(node, None));
     cluster.produce(1).await;
     assert!((0..3).all(|node| cluster.node(node).is_ready()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn their_own_votes_in_the_lock_keep_them_in_doubt_once_the_witness_is_gone() {
+    for is_wiped in [false, true] {
+        let (mut cluster, snapshots) = after_an_era(None).await;
+        cluster.machines[3].disk = <_>::default();
+        cluster.start(3, None);
+        restore(&mut cluster, &snapshots, false);
+        assert_they_wait(&cluster, 10).await;
+        cluster.kill(3);
+        if is_wiped {
+            cluster.reset(3);
+            cluster.start(3, None);
+        } else {
+            (0..3).for_each(|node| cluster.kill(node));
+            (0..3).for_each(|node| cluster.start(node, None));
+        }
+        assert_they_wait(&cluster, 60).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_laggard_that_has_kept_running_passes_the_lock_on() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(3).await;
+    cluster.cut(&[[2, 0], [2, 1], [2, 3]]);
+    let snapshots = take_snapshots(&cluster);
+    cluster.propose(0, vec![Change::Address { validator: 0, address: "second:1".into() }]).await;
+    cluster.produce(12).await;
+    assert_eq!(cluster.node(3).succession().current().era(), 1);
+    [0, 1, 3].into_iter().for_each(|node| cluster.kill(node));
+    cluster.cut(&[[3, 0], [3, 1]]);
+    cluster.machines[3].disk = <_>::default();
+    cluster.start(3, None);
+    restore(&mut cluster, &snapshots[..2], false);
+    for _ in 0..60 {
+        pass(1).await;
+        assert!(!(0..2).any(|node| cluster.node(node).is_ready()), "they went on");
+    }
+}
+
+/// It can give no sign until one of them has got the handovers to it.
+#[tokio::test(start_paused = true)]
+async fn a_quorum_that_has_moved_waits_for_a_far_witness_that_knows_only_its_first_addresses() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(1).await;
+    for validator in 0..3 {
+        let (node, address) = (usize::from(validator), format!("second:{}", validator + 1));
+        let change = Change::Address { validator, address: address.clone() };
+        cluster.propose(validator, vec![change]).await;
+        cluster.await_changes().await;
+        cluster.kill(node);
+        cluster.machines[node].address = Some(address);
+        cluster.start(node, None);
+        cluster.produce(2).await;
+    }
+    let snapshots = take_snapshots(&cluster);
+    cluster.produce(2).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.cut(&[[3, 0], [3, 1], [3, 2]]);
+    cluster.machines[3].disk = <_>::default();
+    cluster.start(3, None);
+    restore(&mut cluster, &snapshots, false);
+    assert_they_wait(&cluster, 5).await;
+    cluster.cut(&[]);
+    assert_they_wait(&cluster, 60).await;
+}
+
+/// The three have gone on from their snapshots with no jump, as after 0.3.0's `trust`, and restart.
+async fn beside_the_lock_of_a_history_that_was_given_up() -> Cluster {
+    let (mut cluster, snapshots) = after_an_era(None).await;
+    restore(&mut cluster, &snapshots, false);
+    cluster.produce(20).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.machines[3].disk = <_>::default();
+    (0..4).for_each(|node| cluster.start(node, None));
+    cluster.produce(6).await;
+    cluster
+}
+
+/// Their files are those of three that have gone back to snapshots.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lock holds them up")]
+async fn known_issue_a_lock_that_no_jump_has_passed_holds_up_no_restart() {
+    let cluster = beside_the_lock_of_a_history_that_was_given_up().await;
+    assert!((0..3).all(|node| cluster.node(node).is_ready()), "the lock holds them up");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reset_of_its_owner_and_trust_end_that_wait_and_lose_nothing() {
+    let mut cluster = beside_the_lock_of_a_history_that_was_given_up().await;
+    let served = cluster.served(0);
+    cluster.kill(3);
+    cluster.reset(3);
+    cluster.start(3, None);
+    for node in 0..2 {
+        cluster.kill(node);
+        cluster.trust(node);
+        cluster.start(node, None);
+    }
+    cluster.produce(3).await;
+    assert!(
+        (0..4).all(|it| cluster.node(it).is_ready() && cluster.served(it).starts_with(&served))
+    );
 }
 
 async fn beside_a_lock_that_no_one_can_check() -> Cluster {

@@ -101,8 +101,8 @@ impl Overlay {
         }
     }
 
-    /// Takes a valid certificate. A nullify vote leaves no trace in the record.
-    pub(super) fn check_own_vote(&mut self, Quorum { ballot, certificate }: &Quorum) {
+    /// Takes votes that have been verified. A nullify vote leaves no trace in the record.
+    pub fn check_own_vote(&mut self, Quorum { ballot, certificate }: &Quorum) {
         if ballot.kind != VoteKind::Nullify && certificate.signers.contains(self.me) {
             self.note_own_signature(ballot.view);
         }
