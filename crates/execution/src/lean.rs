@@ -92,6 +92,11 @@ impl<'a> Camps<'a> {
         ]
     }
 
+    /// Whether a report this low would count against a staked approval that its own reading spares.
+    pub fn is_too_low(&self, estimate_us: u64) -> bool {
+        (estimate_us as f64).ln() < self.sparing()[0]
+    }
+
     /// It lies between two camps, too far apart for a lean to make it safe from both.
     pub fn leave_no_room(&self) -> bool {
         self.outermost().is_some_and(|[low, high]| {

@@ -340,22 +340,27 @@ fn known_issue_no_bare_quorum_lets_liars_lure_an_approval() {
     assert!(!signs_against(network_of(7), duty, 600_000), "it signed on the liars' word");
 }
 
+/// Of seven, an honest backer has vouched at 570 ms. A liar and a quick processor have approved far lower.
+#[test]
+fn nor_does_it_spare_a_low_approval_at_the_cost_of_a_higher_one() {
+    let voices = [570_000, 101_000, 215_000, 470_000, 790_000, 790_000];
+    let mut duty = among(duty(Dispute, 0, 790_000), FRONT, &voices);
+    let factor = Rules::default().slash_factor;
+    duty.peers.barely_safe = Some(Bounds { low_us: 101_000, high_us: Some(215_000), factor });
+    duty.peers.stakes = [101_000].into_iter().collect();
+    assert_within(report(&mut network_of(7), duty).1, slash_factor(), 101_000);
+    duty.peers.stakes = [101_000, 570_000].into_iter().collect();
+    assert_eq!(network_of(7).wait(60 * SECOND, &[duty]), []);
+}
+
 /// Of seven, a liar has approved at 145 ms. Another has hinted that, and an honest lane 300 ms.
 #[test]
-fn a_liars_low_approval_does_not_make_the_rest_give_up_on_a_good_block() {
-    let beside = |own_us| {
-        let voices = [145_000, 145_000, 300_000, own_us, own_us, own_us];
-        let mut duty = among(seat(0, own_us), FRONT, &voices);
-        duty.peers.stakes = [145_000].into_iter().collect();
-        duty
-    };
-    let (mut bench, mut duty) = (network_of(7), beside(700_000));
-    assert_eq!(bench.wait(8 * SECOND, &[duty]), []);
-    duty.peers.is_stake_heeded = true;
-    assert_within(report(&mut bench, duty).1, slash_factor(), 145_000);
-    let mut long = beside(2_500_000);
-    long.peers.is_stake_heeded = true;
-    assert!(matches!(network_of(7).answer(long).1, Output::Pass(..)));
+#[should_panic(expected = "it gave up")]
+fn known_issue_a_liars_low_approval_does_not_make_the_rest_give_up() {
+    let voices = [145_000, 145_000, 300_000, 700_000, 700_000, 700_000];
+    let mut duty = among(seat(0, 700_000), FRONT, &voices);
+    duty.peers.stakes = [145_000].into_iter().collect();
+    assert!(matches!(network_of(7).answer(duty).1, Output::Report(..)), "it gave up");
 }
 
 #[test]

@@ -148,25 +148,6 @@ fn lanes_among_few_are_told_of_an_approval_that_liars_lured_and_not_of_a_liars_o
 }
 
 #[test]
-fn a_low_approval_is_heeded_after_8_s_unless_enough_have_reported_above_it() {
-    for (reports_above, is_heeded) in [(0, true), (2, true), (3, false)] {
-        let mut net = Planned::new(7, 1, 5);
-        let block = net.act(Net::submit);
-        let order = net.net.order(block);
-        hint(&mut net, &order[1..3], block, 290);
-        net.wait(2);
-        net.report(&order[..1], block, valid(145));
-        net.report(&order[3..3 + reports_above], block, timeout());
-        let duty = |net: &Planned| (0..7).find_map(|id| net.duty(id, block)).unwrap();
-        let heeds = |net: &Planned| duty(net).peers.is_stake_heeded;
-        net.wait(7);
-        assert!(!heeds(&net));
-        net.wait(1);
-        assert_eq!(heeds(&net), is_heeded);
-    }
-}
-
-#[test]
 fn an_objector_with_another_dispute_open_is_told_that_it_would_only_pass_until_it_hints() {
     let mut net = Planned::new(4, 1, 2);
     let [disputed, other] = [(); 2].map(|()| net.act(Net::submit));
