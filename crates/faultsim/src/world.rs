@@ -225,7 +225,9 @@ impl<'a> World<'a> {
         let honest = self.machines.iter().filter(|machine| machine.is_honest());
         let first = honest.filter_map(Machine::serving).max_by_key(|p| p.handle.stats().view);
         let Some(machine) = first.and_then(Process::leader).map(usize::from) else { return };
-        if self.machines[machine].is_honest() && self.machines[machine].is_steady() {
+        // One that is still looking for its seat has no process to strike.
+        let target = &self.machines[machine];
+        if target.is_honest() && target.is_steady() && target.serving().is_some() {
             let crash = Crash { moment: Moment::Now, aftermath: Aftermath::Kill, down_for: lasts };
             let pause = Fault::Pause { machine, lasts, clock_runs: true };
             self.inflict(&if freezes { pause } else { Fault::Crash(machine, crash) });
