@@ -47,16 +47,28 @@ fn a_handover_goes_round_a_ring_in_which_several_in_a_row_have_missed_it() {
 }
 
 /// A queue holds three datagrams, and a line needs several round trips for a proposal's burst.
-#[test]
-fn forty_validators_on_thin_lines_with_short_queues_carry_a_steady_load() {
+fn forty_on_thin_lines() -> Plan {
     let line = Line::Thin { kbit_s: 1000, queue: 25 };
     let weather = Weather { loss: 0.03, delay: 60, jitter: 40, ..Weather::default() };
     let lines = (0..40).map(|machine| Fault::Line { machine, line, lasts: FOR_GOOD });
     let faults = lines.chain([Fault::Weather(weather)]).map(|fault| (10_000, fault)).collect();
     let scenario = "traffic = { work = '20ms', hot_shards = 2, hot_slot = '1500ms' }".into();
     let traffic = Traffic { scenario, liars: Vec::new(), lasts: 60_000 };
-    let plan = Plan { traffic, healed: (0..40).collect(), ..plan(40, 10_000, faults) };
-    let summary = run(&plan).unwrap();
+    Plan { traffic, healed: (0..40).collect(), ..plan(40, 10_000, faults) }
+}
+
+#[test]
+fn forty_validators_on_thin_lines_with_short_queues_carry_a_steady_load() {
+    let summary = run(&forty_on_thin_lines()).unwrap();
     assert_eq!(summary.outcome, Outcome::Recovered);
     assert!(summary.longest_standstill_ms < 10_000, "{summary:?}");
+}
+
+/// The blocks nearly fill the log, and each also takes seven hints. Seeds 1 and 4 wait 61 and 62 s.
+#[test]
+#[should_panic(expected = "late: a wait of")]
+fn known_issue_tiny_blocks_on_thin_lines_keep_their_minute_on_any_seed() {
+    for seed in 1..=4 {
+        run(&Plan { seed, ..forty_on_thin_lines() }).unwrap();
+    }
 }
