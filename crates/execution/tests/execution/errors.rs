@@ -228,6 +228,34 @@ fn a_shard_goes_last_only_for_four_times_what_a_hang_costs_the_machine() {
 }
 
 #[test]
+fn the_first_hangs_of_other_shards_do_not_use_up_a_shards_rest() {
+    let check = |(shard, slot)| of_shard(shard, duty(Check, slot, 300_000));
+    let mut bench = Bench::with(&[]);
+    for shard in 1..=3 {
+        assert_eq!(order_of_work(&mut bench, &[check((shard, 0))]), [0]);
+        bench.now_us += 3 * SECOND;
+    }
+    // Three hangs have taken 12 s, and are a quarter of 48 s.
+    let begun = beside_a_flood(&mut bench, 100, vec![check((1, 10))]);
+    let waited_s = begun.iter().position(|&slot| slot == 10).expect("the block starves");
+    assert!(waited_s.abs_diff(36) <= 2, "{waited_s}");
+}
+
+#[test]
+#[should_panic(expected = "it waits for 6 hangs")]
+fn known_issue_shards_that_begin_to_hang_at_once_leave_the_others_their_minute() {
+    let mut bench = Bench::with(&[]);
+    bench.script().slowness = 3.0;
+    bench.learn(2000..2010);
+    let hangs = (1..=6).map(|shard| of_shard(shard, duty(Check, shard.into(), 300_000)));
+    let duties: Vec<_> = hangs.chain([duty(Check, 10, 300_000)]).collect();
+    let begun = order_of_work(&mut bench, &duties);
+    let hangs = begun.iter().position(|&slot| slot == 10).expect("the block starves");
+    // A hang takes 12 s on this machine.
+    assert!(12 * hangs < 60, "it waits for {hangs} hangs");
+}
+
+#[test]
 fn shards_that_keep_ending_the_worker_share_a_quarter_of_a_full_lane() {
     for shards in [1, 3, 10] {
         let mut bench = Bench::with(&[]);
