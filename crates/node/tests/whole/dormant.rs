@@ -195,12 +195,12 @@ async fn a_laggard_that_has_kept_running_passes_the_lock_on() {
     }
 }
 
-/// It can give no sign until one of them has got the handovers to it.
-#[tokio::test(start_paused = true)]
-async fn a_quorum_that_has_moved_waits_for_a_far_witness_that_knows_only_its_first_addresses() {
+/// So many of the three have moved. The witness can give no sign until one of them has got the
+/// handovers to it, and for 5 s none can.
+async fn assert_they_wait_for_a_witness_that_knows_only_first_addresses(movers: ValidatorId) {
     let mut cluster = Cluster::started(2);
     cluster.produce(1).await;
-    for validator in 0..3 {
+    for validator in 0..movers {
         let (node, address) = (usize::from(validator), format!("second:{}", validator + 1));
         let change = Change::Address { validator, address: address.clone() };
         cluster.propose(validator, vec![change]).await;
@@ -218,8 +218,19 @@ async fn a_quorum_that_has_moved_waits_for_a_far_witness_that_knows_only_its_fir
     cluster.start(3, None);
     restore(&mut cluster, &snapshots, false);
     assert_they_wait(&cluster, 5).await;
-    cluster.cut(&[]);
+    cluster.cut(if movers < 3 { &[[3, 2]] } else { &[] });
     assert_they_wait(&cluster, 60).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quorum_that_has_moved_waits_for_a_far_witness_that_knows_only_its_first_addresses() {
+    assert_they_wait_for_a_witness_that_knows_only_first_addresses(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they went on without the witness")]
+async fn known_issue_so_do_two_movers_if_it_is_cut_off_from_the_third() {
+    assert_they_wait_for_a_witness_that_knows_only_first_addresses(2).await;
 }
 
 /// The three have gone on from their snapshots with no jump, as after 0.3.0's `trust`, and restart.
@@ -257,6 +268,42 @@ async fn a_reset_of_its_owner_and_trust_end_that_wait_and_lose_nothing() {
     cluster.produce(3).await;
     assert!(
         (0..4).all(|it| cluster.node(it).is_ready() && cluster.served(it).starts_with(&served))
+    );
+}
+
+/// Node 0 hears the lock while its log stands still. Its owner is reset before the other two return.
+async fn after_a_running_node_has_kept_such_a_lock() -> Cluster {
+    let (mut cluster, snapshots) = after_an_era(None).await;
+    restore(&mut cluster, &snapshots, false);
+    cluster.produce(20).await;
+    cluster.machines[3].disk = <_>::default();
+    cluster.start(3, None);
+    (1..3).for_each(|node| cluster.kill(node));
+    pass(8).await;
+    cluster.kill(3);
+    cluster.reset(3);
+    (1..3).for_each(|node| cluster.start(node, None));
+    cluster.produce(6).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lock holds them up")]
+async fn known_issue_a_lock_that_no_jump_has_passed_holds_up_no_one_once_its_owner_is_gone() {
+    let cluster = after_a_running_node_has_kept_such_a_lock().await;
+    assert!((0..3).all(|node| cluster.node(node).is_ready()), "the lock holds them up");
+}
+
+#[tokio::test(start_paused = true)]
+async fn trust_ends_that_wait_too_if_all_are_stopped_at_once() {
+    let mut cluster = after_a_running_node_has_kept_such_a_lock().await;
+    let served = cluster.served(0);
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..2).for_each(|node| cluster.trust(node));
+    (0..3).for_each(|node| cluster.start(node, None));
+    cluster.produce(3).await;
+    assert!(
+        (0..3).all(|it| cluster.node(it).is_ready() && cluster.served(it).starts_with(&served))
     );
 }
 
