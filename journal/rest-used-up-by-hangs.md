@@ -1,0 +1,18 @@
+# Hanging shards made the other shards' blocks late
+
+**Found by** a tester (a model that wrote none of the code), on four real nodes with one down, and a machine 2.2 times slow. **It is mended only in part.**
+
+**How it showed.** Three shards sent a hanging block every 6 s. In 2 of 4 runs good blocks of other shards missed their minute, by up to 20 s. The slow lane hung for 9.4 s of every 12.
+
+**Causes.** The first shard to hang was set back for four hangs, as if it were alone. The other shards' first hangs used that time up, so it was back at once.
+Also, a lane that only waits for the log has spare time, and a hang that begins then cannot be interrupted.
+
+**Fix.** For the first: earlier suspects rest as long as a later one does.
+
+**Dropped.** A respite after each hang, in which a lane with other work runs no suspect's block, was built for the second. It is not in the code, and its figures were not kept.
+
+**On real nodes** the lateness did not come back on either build, so the fix's gain there is not shown. Four runs each took at most 36 to 38 s before, and 33 to 40 s after.
+
+**Tests.** `the_first_hangs_of_other_shards_do_not_use_up_a_shards_rest` fails without the fix. `known_issue_shards_that_begin_to_hang_at_once_leave_the_others_their_minute` shows what is left.
+
+**Cost.** On a full lane, the good blocks of the first shard that hangs wait as long as those of the last.
