@@ -34,7 +34,15 @@ def check(history: History, findings: Findings) -> None:
         if (verdict := history.verdicts.get(block)) and verdict["disputed"]:
             kept = [r["signature"] for r in verdict["reports"] if r["validator"] == validator]
             _check_against_verdict(posts, kept, findings)
+    # A copy of what may have been logged while its key still held the seat shows nothing.
+    in_time = {
+        post.body["signature"]
+        for post in history.reports
+        if is_in(post) or receipt(post) in ("pending", "unknown")
+    }
     for post in history.outdated:
+        if post.body["signature"] in in_time:
+            continue
         # A node that has not seen the handover yet may give any other answer.
         verdict = history.verdicts.get(formats.place(post.body["message"]["block"]), {})
         is_kept = any(r["signature"] == post.body["signature"] for r in verdict.get("reports", []))
