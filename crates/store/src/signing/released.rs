@@ -44,13 +44,17 @@ pub fn keep_judgement(is_original: bool, record: &Metadata, data: &Path) -> Resu
     let judgement = if is_original { fingerprint(record, data) } else { Ok(Vec::new()) };
     let kept = judgement.and_then(|judgement| {
         if fs::read(&path).ok().as_ref() != Some(&judgement) {
-            fs::write(&path, judgement)?;
+            // A start that ended between making and writing it would leave the mark of a copy.
+            let next = path.with_added_extension("next");
+            fs::write(&next, judgement)?;
+            File::open(&next)?.sync_all()?;
+            fs::rename(next, &path)?;
         }
         File::open(&path)?.sync_all()?;
         sync_names(data)
     });
     match kept {
-        // A full disk leaves it empty. Without it the worst that can come is doubt.
+        // Without it the worst that can come is doubt.
         Err(_) if is_original => _ = fs::remove_file(&path),
         kept => kept.map_err(StoreError::unusable(data, JUDGEMENT))?,
     }
@@ -199,6 +203,16 @@ mod tests {
         for restore in restores {
             assert!(!is_original_after(&["journal-1"], restore), "a backup passes as the original");
         }
+    }
+
+    #[test]
+    fn a_judgement_is_never_written_in_place() {
+        assert!(is_original_after(&["journal-1"], |data| {
+            fs::write(data.join(JUDGEMENT), "earlier").unwrap();
+            let earlier = File::open(data.join(JUDGEMENT)).unwrap();
+            keep_judgement(true, &data.join("record").metadata().unwrap(), data).unwrap();
+            assert_eq!(io::read_to_string(earlier).unwrap(), "earlier");
+        }));
     }
 
     #[test]
