@@ -9,9 +9,15 @@ Also, a lane that only waits for the log has spare time, and a hang that begins 
 
 **Fix.** For the first: earlier suspects rest as long as a later one does.
 
-**Dropped.** A respite after each hang, in which a lane with other work runs no suspect's block, was built for the second. It is not in the code, and its figures were not kept.
+| Longest wait of another shard's good block, on real nodes | Before | After |
+|---|---|---|
+| The tester's script, four runs each | 36 to 38 s | 33 to 40 s |
+| The same on an overloaded host, one run each | Over 100 s | Over 100 s |
+| Hangs that sleep, in shards that also send good blocks, one run each | 79 s | 50 s |
 
-**On real nodes** the lateness did not come back on either build, so the fix's gain there is not shown. Four runs each took at most 36 to 38 s before, and 33 to 40 s after.
+So the gain shows only in the last row. Hangs are limited in CPU time, which is the likely cause of the second.
+
+**Dropped.** A respite after each hang, in which a lane with other work runs no suspect's block. It took the last row to about 33 s, but the suspects' own good blocks from 125 to about 200 s.
 
 **Tests.** `the_first_hangs_of_other_shards_do_not_use_up_a_shards_rest` fails without the fix. `known_issue_shards_that_begin_to_hang_at_once_leave_the_others_their_minute` shows what is left.
 
