@@ -5,7 +5,9 @@
 **Cause.** A report was counted 0.2 s before a handover replaced its key. The recorder sent the same bytes again 0.5 s after that handover, and rightly got `repeat`.
 The checker took that copy for a new report by the old key, and found its signature in the verdict. No node did wrong.
 
-**Fix.** A copy is not held against the key if the same signature was sent while the key held the seat, and was counted then or may have been. One that was late or refused the first time still is.
-Reports that the recorder signs with a replaced key are always new, so all of those are judged as before. The failing run's record now passes.
+**Fix.** If the same signature was told `counted` or `repeat` while its key held the seat, the copy is judged like any other copy. The failing run's record now passes.
+
+**A wrong turn.** My first version skipped such copies, and also those of posts with no clear answer. A reviewer (a model that wrote none of the code) showed two breaches that then passed, and wrote this version.
+A report that was `pending` and did get in is still blamed, as before.
 
 **Test.** `test_a_report_may_be_sent_again_after_its_key_is_replaced_only_if_it_got_in`.

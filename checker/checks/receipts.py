@@ -26,7 +26,10 @@ def is_in(post: Exchange) -> bool:
 
 def check(history: History, findings: Findings) -> None:
     by_reporter: defaultdict[tuple[Place, int], list[Exchange]] = defaultdict(list)
-    for post in history.reports:
+    # A copy of what was logged while its key held the seat is judged like any other copy.
+    in_time = {post.body["signature"] for post in history.reports if is_in(post)}
+    copies = [post for post in history.outdated if post.body["signature"] in in_time]
+    for post in sorted([*history.reports, *copies], key=lambda post: post.received):
         report = post.body["message"]
         by_reporter[formats.place(report["block"]), report["validator"]].append(post)
     for (block, validator), posts in by_reporter.items():
@@ -34,12 +37,6 @@ def check(history: History, findings: Findings) -> None:
         if (verdict := history.verdicts.get(block)) and verdict["disputed"]:
             kept = [r["signature"] for r in verdict["reports"] if r["validator"] == validator]
             _check_against_verdict(posts, kept, findings)
-    # A copy of what may have been logged while its key still held the seat shows nothing.
-    in_time = {
-        post.body["signature"]
-        for post in history.reports
-        if is_in(post) or receipt(post) in ("pending", "unknown")
-    }
     for post in history.outdated:
         if post.body["signature"] in in_time:
             continue

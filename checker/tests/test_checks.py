@@ -64,11 +64,15 @@ class Checks(unittest.TestCase):
             self.assertEqual("one-version" not in broken, excused)
 
     def test_a_report_may_be_sent_again_after_its_key_is_replaced_only_if_it_got_in(self) -> None:
-        for first, excused in (("counted", True), ("pending", True), ("late", False), (403, False)):
+        for first, again, broken in (
+            ("counted", "repeat", []),
+            ("counted", "counted", ["one-version"]),
+            ("pending", "counted", ["replaced-key"]),
+            ("late", "counted", ["replaced-key"]),
+        ):
             sample, body = Sample(), report(0, "valid", slot=3)
-            sample.exchanges |= {"first": post(26, body, first), "copy": post(109, body, "counted")}
-            broken = check_record(sample.record(), []).broken()
-            self.assertEqual("replaced-key" not in broken, excused, first)
+            sample.exchanges |= {"first": post(101, body, first), "copy": post(109, body, again)}
+            self.assertEqual(check_record(sample.record(), []).broken(), broken, first)
 
     def test_approvals_are_owed_only_where_every_report_was_read(self) -> None:
         for change in ({"complete": False}, {"next": 0}):

@@ -205,6 +205,23 @@ mod tests {
         }
     }
 
+    /// As `rsync -rc --delete` does after a first start that was killed in its sync of the journal.
+    #[test]
+    #[should_panic(expected = "a backup passes as the original")]
+    fn known_issue_a_copy_stays_one_if_a_second_restore_deletes_its_judgement() {
+        let is_original = is_original_after(&["journal-1"], |data| {
+            overwrite(data);
+            fs::remove_file(data.join("lock")).unwrap();
+            keep_judgement(false, &data.join("record").metadata().unwrap(), data).unwrap();
+            fs::write(data.join("lock"), "").unwrap();
+            fs::write(data.join("record"), "").unwrap();
+            thread::sleep(8 * COPIED_WITHIN);
+            fs::write(data.join("journal-1"), "a vote").unwrap();
+            fs::remove_file(data.join(JUDGEMENT)).unwrap();
+        });
+        assert!(!is_original, "a backup passes as the original");
+    }
+
     #[test]
     fn a_judgement_is_never_written_in_place() {
         assert!(is_original_after(&["journal-1"], |data| {
