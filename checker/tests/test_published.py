@@ -50,6 +50,10 @@ class VectorsOfProtocol3(Vectors):
     file = "vectors-v3.json"
 
 
+class VectorsOfProtocol4(Vectors):
+    file = "vectors-v4.json"
+
+
 class VectorsOfLaterEras(unittest.TestCase):
     def test_handovers_lead_to_the_verdict_and_the_stakes(self) -> None:
         vectors = json.loads((ROOT / "docs/vectors.json").read_text())

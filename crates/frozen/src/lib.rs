@@ -1,10 +1,10 @@
-//! The ledgers of protocols 1 to 3, as releases 0.1.0 to 0.3.0 ran them. **What they compute may
+//! The ledgers of protocols 1 to 4, as releases 0.1.0 to 0.4.0 ran them. **What they compute may
 //! not change**, faults included: a quorum has signed it, down to the encoding of their state.
 //!
 //! A [`FrozenLedger`] replays the old heights that a journal or a peer still holds, and leaves an
 //! [`Inheritance`] to today's ledger. From other crates this one takes only what clients' proofs fix
 //! for good, and `Log2`. The numbers in comments (B1, D2, ...) are those of each release's docs.
-//! What two protocols had in common is in the modules beside `v1`, `v2` and `v3`.
+//! What two protocols had in common is in the modules beside `v1` to `v4`.
 
 mod calibration;
 mod governance;
@@ -18,12 +18,13 @@ mod tests;
 mod v1;
 mod v2;
 mod v3;
+mod v4;
 mod verdict;
 mod wire;
 
 pub use v1::follows_from_reports as follows_protocol_1;
 pub use v2::bequest as protocol_2;
-pub use v3::{Ledger as Inheritance, inheritance};
+pub use v4::{Ledger as Inheritance, inheritance};
 pub use wire::StoredEntry;
 
 use lattice_protocol::{
@@ -43,6 +44,7 @@ enum Protocol {
     First(Box<v1::Ledger>),
     Second(Box<v2::Ledger>),
     Third(Box<v3::Ledger>),
+    Fourth(Box<v4::Ledger>),
 }
 
 /// What one height did.
@@ -63,6 +65,7 @@ impl FrozenLedger {
             1 => Protocol::First(v1::Ledger::new(rules).into()),
             2 => Protocol::Second(v2::Ledger::new(rules, *reference_probe_ns).into()),
             3 => Protocol::Third(v3::Ledger::new(rules, *reference_probe_ns).into()),
+            4 => Protocol::Fourth(v4::Ledger::new(rules, *reference_probe_ns).into()),
             _ => return None,
         }))
     }
@@ -73,6 +76,7 @@ impl FrozenLedger {
             1 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::First(old), tree)),
             2 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Second(old), tree)),
             3 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Third(old), tree)),
+            4 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Fourth(old), tree)),
             _ => return None,
         };
         read.ok().map(|(ledger, verdicts)| (Self(ledger), verdicts))
@@ -93,6 +97,11 @@ impl FrozenLedger {
             Protocol::Third(ledger) => {
                 let stakes = ledger.roster.validators().iter().map(|it| it.stake).collect();
                 postcard::to_extend(&(ledger, verdicts), head(stakes, &ledger.governance.enacted))
+            }
+            Protocol::Fourth(ledger) => {
+                let stakes = ledger.roster.validators().iter().map(|it| it.stake).collect();
+                let enacted = &ledger.governance.motions.enacted;
+                postcard::to_extend(&(ledger, verdicts), head(stakes, enacted))
             }
         };
         encoded.expect("a ledger is plain data")
@@ -115,18 +124,31 @@ impl FrozenLedger {
                 let mut ledger = match &self.0 {
                     Protocol::First(ledger) => Box::new(ledger.as_ref().into()),
                     Protocol::Second(ledger) => ledger.clone(),
-                    Protocol::Third(_) => return None,
+                    Protocol::Third(_) | Protocol::Fourth(_) => return None,
                 };
                 let replayed = v2::Ledger::apply(&mut ledger, header.time_us, &seed, &entries);
                 ledger.govern(header.height, &petitions);
                 (Protocol::Second(ledger), replayed)
             }
             (_, 3) => {
-                let v3::Body { seed, entries, petitions, skipped } = v3::Body::decode(body)?;
-                let (mut ledger, chance) = (self.inheritance(), v3::Chance::new(seed, header.view));
+                let (v3::Body { seed, entries, petitions, skipped }, _) = v3::Body::decode(body)?;
+                let (mut ledger, chance) =
+                    (self.as_protocol_3()?, v3::Chance::new(seed, header.view));
                 let replayed = ledger.apply(header.time_us, chance, &entries, &skipped);
                 ledger.govern(header.height, &petitions);
                 (Protocol::Third(ledger.into()), replayed)
+            }
+            (_, 4) => {
+                let (v3::Body { seed, entries, petitions, skipped }, rest) =
+                    v3::Body::decode(body)?;
+                let is_crowded = postcard::from_bytes(rest).ok()?;
+                let (mut ledger, chance) = (self.inheritance(), v3::Chance::new(seed, header.view));
+                let mut replayed = ledger.apply(header.time_us, chance, &entries, &skipped);
+                if is_crowded {
+                    ledger.note_crowding(&mut replayed);
+                }
+                ledger.govern(header.height, &petitions);
+                (Protocol::Fourth(ledger.into()), replayed)
             }
             _ => return None,
         };
@@ -136,9 +158,24 @@ impl FrozenLedger {
     /// The state as the last frozen protocol has it, or would take it over.
     pub fn inheritance(&self) -> Inheritance {
         match &self.0 {
+            Protocol::Fourth(ledger) => ledger.as_ref().clone(),
+            _ => self.as_protocol_3().expect("it is of an earlier protocol").into(),
+        }
+    }
+
+    /// `None` if it is of a later protocol.
+    fn as_protocol_3(&self) -> Option<v3::Ledger> {
+        Some(match &self.0 {
             Protocol::First(ledger) => Bequest::from(v2::Ledger::from(ledger.as_ref())).into(),
             Protocol::Second(ledger) => Bequest::from(ledger.as_ref().clone()).into(),
             Protocol::Third(ledger) => ledger.as_ref().clone(),
-        }
+            Protocol::Fourth(_) => return None,
+        })
+    }
+}
+
+impl From<Bequest> for Inheritance {
+    fn from(old: Bequest) -> Self {
+        v3::Ledger::from(old).into()
     }
 }

@@ -109,16 +109,6 @@ fn seats_given(motion: &Motion) -> usize {
 }
 
 impl Governance {
-    /// For an upgrade. Protocol 2 kept one public seed for all eras, so a key that came by a motion may
-    /// have been chosen to win terms. A handover that changes nothing brings a new seed.
-    pub fn replace_public_seed(&mut self, rules: &Rules) {
-        let logged: u64 = self.authors.values().map(|it| u64::from(it.next_serial)).sum();
-        let pending = (self.open.len() + self.scheduled.len()) as u64;
-        if self.ticket_seed.is_none() && logged > pending {
-            self.owed_change = Some(Change::Rules(rules.clone()));
-        }
-    }
-
     pub fn next_serial(&self, validator: ValidatorId) -> u32 {
         self.authorship(validator).next_serial
     }

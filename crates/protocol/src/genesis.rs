@@ -107,8 +107,8 @@ impl Genesis {
         match self.version {
             1 | 2 => self.rules.validate_v1()?,
             // Scenarios that were written for protocol 3 must still run.
-            PROTOCOL_VERSION if !self.testnet => self.rules.validate()?,
-            3 | PROTOCOL_VERSION => self.rules.validate_v3()?,
+            4 | PROTOCOL_VERSION if !self.testnet => self.rules.validate()?,
+            3..=PROTOCOL_VERSION => self.rules.validate_v3()?,
             unknown => return Err(GenesisError::Version(unknown)),
         }
         if self.reference_probe_ns.is_some_and(|probe_ns| probe_ns == 0 || self.version == 1) {

@@ -45,4 +45,4 @@ pub use verdict::{Alarm, Decision, Evidence, Extension, Penalty, Reason, Role, S
 pub type ValidatorId = u16;
 
 /// The rules by which this build extends the log. It replays and proves heights of earlier ones.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;

@@ -1,4 +1,4 @@
-//! Entries and bodies as protocol 3 encoded them.
+//! Entries and bodies as protocol 3 encoded them. Protocol 4 added one flag to a body.
 
 use crate::wire::{Hello, Lanes, Packed, Petition};
 use lattice_protocol::{Block, BlockRef, Digest, Report, Signed, Signers, ValidatorId};
@@ -35,10 +35,11 @@ pub(crate) struct Body {
 }
 
 impl Body {
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (packed, petitions, skipped): (Packed<Entry>, _, Signers) =
-            postcard::from_bytes(bytes).ok()?;
+    /// With the bytes that follow it.
+    pub fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let ((packed, petitions, skipped), rest): ((Packed<Entry>, _, Signers), _) =
+            postcard::take_from_bytes(bytes).ok()?;
         let (seed, entries) = packed.unpack(Entry::Report);
-        Some(Self { seed, entries, petitions, skipped: skipped.iter().collect() })
+        Some((Self { seed, entries, petitions, skipped: skipped.iter().collect() }, rest))
     }
 }
