@@ -11,8 +11,11 @@ mod watcher;
 
 use crate::{
     clock::ScenarioClock,
+    machine::ExecutionLog,
     plan::Plan,
-    records::{BlockRecord, Estimates, Measurements, Records, Served, Silence, files},
+    records::{
+        BlockCounts, BlockRecord, Costs, Estimates, Measurements, Records, Served, Silence, files,
+    },
     scenario::VERDICT_LIMIT,
     tell,
 };
@@ -51,11 +54,13 @@ pub struct Observer {
     genesis: Genesis,
     clock: ScenarioClock,
     nodes: Vec<Node>,
-    tallies_file: PathBuf,
+    out: PathBuf,
     sightings: Mutex<Sightings>,
     /// Every verdict, as it was first served, by many different nodes.
     history: Mutex<Vec<ProvedVerdict>>,
     estimates: Mutex<Estimates>,
+    /// The readings and reports that were counted on each block.
+    entries: Mutex<BlockCounts>,
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -70,8 +75,7 @@ impl Observer {
         out: &Path,
     ) -> Result<Arc<Self>> {
         let connections = Client::new("");
-        let tallies_file = out.join(files::TALLIES);
-        let mut earlier = meter::recall(&tallies_file);
+        let mut earlier = meter::recall(&out.join(files::TALLIES));
         let node = |(id, url): (_, String)| Node {
             id,
             api: connections.at(&url),
@@ -84,7 +88,8 @@ impl Observer {
             sightings: Mutex::new(Sightings::open(&plan, &out.join(files::SIGHTINGS))?),
             history: Mutex::default(),
             estimates: Mutex::default(),
-            tallies_file,
+            entries: Mutex::default(),
+            out: out.to_owned(),
             plan,
             clock,
         }))
@@ -144,9 +149,19 @@ impl Observer {
         let sightings = locked(&self.sightings);
         let history = std::mem::take(&mut *locked(&self.history));
         let eras = history.iter().flat_map(|one| &one.proof.handovers).map(Into::into).collect();
-        let (verdicts, proofs) = history.into_iter().map(|one| (one.verdict, one.proof)).unzip();
+        let (verdicts, proofs): (Vec<_>, _) =
+            history.into_iter().map(|one| (one.verdict, one.proof)).unzip();
+        let costs = Costs {
+            entries: locked(&self.entries).undisputed_mean(verdicts.iter()),
+            executions: ExecutionLog::mean(
+                &self.out,
+                self.plan.rules().validators,
+                verdicts.iter(),
+            )?,
+        };
         let measurements = Measurements {
             end_s,
+            costs,
             estimates: std::mem::take(&mut *locked(&self.estimates)).windows(),
             other_alarms: sightings.other_alarms(),
             usage: tallies().map(|(_, tally)| tally.usage()).collect(),

@@ -1,8 +1,10 @@
 //! A test validator's hardware: a workload, slowed by burning more real CPU.
 
+mod executions;
 mod hardware;
 mod load;
 
+pub use executions::{ExecutionLog, Executions};
 pub use hardware::{Corruption, Hardware, TEST_SHARD};
 pub use load::Load;
 

@@ -85,6 +85,11 @@ pub struct Summary {
     /// Like `estimate_shift`, but against the true median machine and not the run's first value.
     #[serde(default)]
     pub estimate_bias: Option<f64>,
+    /// The means over undisputed blocks: the log's entries about one, and how often it was run.
+    #[serde(default)]
+    pub entries_per_block: Option<f64>,
+    #[serde(default)]
+    pub executions_per_block: Option<f64>,
     pub executions: u64,
     pub executions_repeated: u64,
     pub executions_withheld: u64,
@@ -210,6 +215,8 @@ impl Summary {
             estimate_shift: estimate_shift(&measured.estimates),
             estimate_shift_over_s: seconds_estimated(&measured.estimates, duration_s),
             estimate_bias: estimate_bias(&measured.estimates),
+            entries_per_block: measured.costs.entries.map(round),
+            executions_per_block: measured.costs.executions.map(round),
             executions: total(|usage| usage.executions),
             executions_repeated: total(|usage| usage.repeated),
             executions_withheld: total(|usage| usage.withheld),

@@ -10,7 +10,7 @@ mod tests;
 pub use liar::ScriptedLiar;
 pub use socket::FaultySocket;
 
-use crate::{clock::ScenarioClock, conduct, plan::Plan, records::files};
+use crate::{clock::ScenarioClock, conduct, machine::ExecutionLog, plan::Plan, records::files};
 use anyhow::{Result, ensure};
 use keys::SeatKeys;
 use lattice_execution::CpuShare;
@@ -81,7 +81,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (sender, outputs) = tokio::sync::mpsc::channel(OUTPUT_QUEUE);
         let share = CpuShare::new(args.cpu_share)?;
         let clock = clock.without_io();
-        let (worker, lane) = conduct::spawn(plan.clone(), me, share, clock.clone(), sender)?;
+        let log = ExecutionLog::open(&args.run, me)?;
+        let (worker, lane) = conduct::spawn(plan.clone(), me, share, clock.clone(), sender, log)?;
         let committee = Arc::new(Committee::new(genesis)?);
         let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());
         let keys = liar.as_ref().map_or(SeatKeys::new(plan.scenario.seed, me), ScriptedLiar::keys);

@@ -105,6 +105,7 @@ fn stop_everyone(records: &mut Records, at_s: u64, until_s: u64) {
         group: Some(EVERYONE.into()),
         from: None,
         data_for: None,
+        unstaked: false,
         kind,
     });
 }
@@ -116,6 +117,7 @@ fn everyone_does(plan: &mut Plan, kind: Kind) {
         group: Some(EVERYONE.into()),
         from: None,
         data_for: None,
+        unstaked: false,
         kind,
     };
     plan.scenario.events.push(event);

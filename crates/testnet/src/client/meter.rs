@@ -109,7 +109,7 @@ impl Observer {
             sleep(Duration::from_secs_f64(INTERVAL_S)).await;
             let tallies: Vec<_> =
                 self.nodes.iter().map(|node| locked(&node.tally).clone()).collect();
-            files::write_json(&self.tallies_file, &tallies)?;
+            files::write_json(&self.out.join(files::TALLIES), &tallies)?;
         }
     }
 

@@ -40,6 +40,7 @@ impl Observer {
                     let CountedReport { shard, slot, validator, finding, .. } = report;
                     let (block, by) = ((shard, slot), (validator, finding));
                     locked(&self.estimates).add(&self.plan, block, by, report.estimate_us);
+                    locked(&self.entries).extend([block]);
                     if let Some(seen) =
                         blocks.entry(block).or_default().add(self.plan.rules(), report)
                     {

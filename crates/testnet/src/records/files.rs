@@ -35,7 +35,9 @@ pub const START: &str = "start.json";
 pub const SESSION: &str = "session.json";
 /// What the client has learnt of each node so far, in case it is restarted.
 pub const TALLIES: &str = "tallies.json";
-const ALL: [&str; 14] = [
+/// The blocks that this machine's validators have begun to run.
+pub const EXECUTIONS: &str = "executions.jsonl";
+const ALL: [&str; 15] = [
     SCENARIO,
     CLUSTER,
     GENESIS,
@@ -50,6 +52,7 @@ const ALL: [&str; 14] = [
     START,
     SESSION,
     TALLIES,
+    EXECUTIONS,
 ];
 
 const FORMAT: u32 = 1;

@@ -82,6 +82,7 @@ struct EventTable {
     declares: Option<Spanned<Period>>,
     data_for: Option<Spanned<String>>,
     silent: Option<Spanned<bool>>,
+    unstaked: Option<Spanned<bool>>,
     factor: Option<Spanned<Multiplier>>,
     disk: Option<Spanned<Disk>>,
     one_way: Option<Spanned<bool>>,
@@ -324,11 +325,12 @@ impl EventTable {
         let from = from.map(|from| other_side(from, group.as_deref(), scenario)).transpose()?;
         let data_for = self.data_for.take_if(|_| kind.makes_bad_blocks());
         let data_for = data_for.map(|name| known_group(name, scenario)).transpose()?;
+        let unstaked = self.unstaked.take_if(|_| kind.is_lie()).is_some_and(Spanned::into_inner);
         if let Some(span) = self.unused_key() {
             return Err((span, format!("a {} event does not take this key", kind.name())));
         }
         let until = self.until.map(|until| until.get_ref().0);
-        Ok(Event { at, until, group, from, data_for, kind })
+        Ok(Event { at, until, group, from, data_for, unstaked, kind })
     }
 
     fn take_kind(&mut self, rules: &Rules) -> Result<Kind, Flaw> {
@@ -393,6 +395,7 @@ impl EventTable {
             self.claim.as_ref().map(Spanned::span),
             self.declares.as_ref().map(Spanned::span),
             self.data_for.as_ref().map(Spanned::span),
+            self.unstaked.as_ref().map(Spanned::span),
             self.silent.as_ref().map(Spanned::span),
             self.per_minute.as_ref().map(Spanned::span),
             self.work.as_ref().map(Spanned::span),

@@ -62,6 +62,8 @@ fn errors_name_the_line_and_the_cause() {
         (event("kind = 'change-rules'\nrules = { slash_factor = 1.1 }"), 3, "at least 1.6"),
         ("[hardware]\njitter = nan".into(), 2, "not from 0 to 2"),
         ("[groups]\na = { count = 600 }\nb = { count = 301 }".into(), 3, "901 of 900"),
+        ("[hardware]\nmisfits = 1.5".into(), 2, "not from 0 to 1"),
+        (event("kind = 'pause'\ngroup = 'all'\nunstaked = true"), 5, "does not take"),
         ("[groups]\nall = { count = 1 }".into(), 2, "built in"),
         (event("kind = \"crush\""), 3, "unknown variant `crush`"),
         (event("kind = \"pause\""), 3, "needs `group`"),

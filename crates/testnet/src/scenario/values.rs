@@ -84,7 +84,7 @@ fn multiplier<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     within(input, 0.001..=1000.0)
 }
 
-fn fraction<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+pub fn fraction<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     within(input, 0.0..=1.0)
 }
 

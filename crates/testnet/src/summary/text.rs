@@ -102,6 +102,8 @@ impl Summary {
         });
         let (lies, slashed) = (self.false_objections, self.false_objections_slashed);
         let (repeated, withheld) = (self.executions_repeated, self.executions_withheld);
+        let [entries, executions] = [self.entries_per_block, self.executions_per_block]
+            .map(|mean| or_dash(mean.map(|mean| format!("{mean:.1}"))));
         let mut rows = vec![
             (
                 "Verdicts",
@@ -141,6 +143,7 @@ impl Summary {
                 "Executions",
                 format!("{}, {repeated} repeated, {withheld} withheld", self.executions),
             ),
+            ("An undisputed block", format!("{entries} entries, {executions} executions")),
             ("Checks", format!("{:.1}% of lane time", self.check_percent)),
             ("Time without a quorum", format!("{:.0} s", self.outage_s)),
         ]);

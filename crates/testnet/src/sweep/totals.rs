@@ -73,6 +73,8 @@ impl From<&Summary> for Totals {
             ("estimate_shift", Most(run.estimate_shift)),
             ("estimate_bias", Most(run.estimate_bias)),
             ("check_percent", Most(Some(run.check_percent))),
+            ("entries_per_block", Most(run.entries_per_block)),
+            ("executions_per_block", Most(run.executions_per_block)),
             ("executions", Sum(run.executions)),
             ("repeated", Sum(run.executions_repeated)),
             ("withheld", Sum(run.executions_withheld)),

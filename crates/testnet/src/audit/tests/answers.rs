@@ -42,6 +42,7 @@ fn add_event(
         group: Some(name),
         from: None,
         data_for: None,
+        unstaked: false,
         kind,
     });
 }
