@@ -82,7 +82,15 @@ impl Load {
         // No lie about the last blocks is left to a machine that is down by then.
         let (at, group) = (Duration::from_millis(FOR_GOOD), Some("down".into()));
         let (until, from, data_for, kind) = (None, None, None, scenario::Kind::Pause);
-        script.scenario.events.push(Event { at, until, group, from, data_for, kind });
+        script.scenario.events.push(Event {
+            at,
+            until,
+            group,
+            from,
+            data_for,
+            unstaked: false,
+            kind,
+        });
         (0..)
             .zip(&plan.last_blocks)
             .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind));
@@ -146,7 +154,7 @@ fn add_last(script: &mut Script, slot: u32, kind: Kind) {
     let spoiled_by = (truth == Truth::Invalid).then_some(events.len());
     events.extend(lie.map(|(kind, group)| {
         let (until, group) = (Some(due + Duration::from_millis(1)), group.map(String::from));
-        Event { at: due, until, group, from: None, data_for: None, kind }
+        Event { at: due, until, group, from: None, data_for: None, unstaked: false, kind }
     }));
     let (shard, work) = (LAST_SHARD, LAST_WORK);
     script.blocks.push(PlannedBlock { shard, slot, due, truth, work, spoiled_by });

@@ -55,6 +55,14 @@ fn with_double_reporters(plan: &Plan, mut script: Script) -> Script {
     let (name, kind) = (String::from("doubles"), Kind::Equivocate);
     script.groups.insert(name.clone(), (0..plan.validators).filter(doubles).collect());
     let (at, group) = (Duration::ZERO, Some(name));
-    script.scenario.events.push(Event { at, until: None, group, from: None, data_for: None, kind });
+    script.scenario.events.push(Event {
+        at,
+        until: None,
+        group,
+        from: None,
+        data_for: None,
+        unstaked: false,
+        kind,
+    });
     script
 }
