@@ -4,8 +4,8 @@ use crate::petitions::fit_a_batch;
 use bytes::Bytes;
 use lattice_ledger::max_entries;
 use lattice_protocol::{
-    Beacon, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Rules, Secret,
-    Signature, Signed, Signers, ValidatorId,
+    Beacon, BlockReading, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Rules,
+    Secret, Signature, Signed, Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -23,12 +23,15 @@ pub struct Body {
     pub is_crowded: bool,
 }
 
-/// Reports on one block name it once, which saves a third.
+/// Reports or readings of one block name it once, which saves a third.
+type ByBlock = BTreeMap<BlockRef, Vec<(ValidatorId, Reading, Signature)>>;
+
 #[derive(Serialize, Deserialize)]
 struct Packed {
     beacon: Beacon,
     others: Vec<Entry>,
-    reports: BTreeMap<BlockRef, Vec<(ValidatorId, Reading, Signature)>>,
+    reports: ByBlock,
+    readings: ByBlock,
     petitions: Vec<Petition>,
     /// One bit for each validator.
     skipped: Signers,
@@ -50,6 +53,7 @@ impl Body {
             beacon,
             others: Vec::new(),
             reports: BTreeMap::new(),
+            readings: BTreeMap::new(),
             petitions: petitions.to_vec(),
             skipped: skipped.iter().copied().collect(),
             is_crowded,
@@ -62,6 +66,12 @@ impl Body {
                 }) => {
                     packed.reports.entry(block).or_default().push((validator, reading, signature));
                 }
+                Entry::Reading(Signed {
+                    message: BlockReading { validator, block, reading },
+                    signature,
+                }) => {
+                    packed.readings.entry(block).or_default().push((validator, reading, signature));
+                }
                 other => packed.others.push(other),
             }
         }
@@ -70,11 +80,24 @@ impl Body {
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let bytes = Some(bytes).filter(|bytes| bytes.len() <= MAX_BODY_BYTES)?;
-        let Packed { beacon, others: mut entries, reports, petitions, skipped, is_crowded } =
-            postcard::from_bytes(bytes).ok()?;
+        let Packed {
+            beacon,
+            others: mut entries,
+            reports,
+            readings,
+            petitions,
+            skipped,
+            is_crowded,
+        } = postcard::from_bytes(bytes).ok()?;
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
                 Entry::Report(Signed { message: Report { validator, block, reading }, signature })
+            }));
+        }
+        for (block, readings) in readings {
+            entries.extend(readings.into_iter().map(|(validator, reading, signature)| {
+                let message = BlockReading { validator, block, reading };
+                Entry::Reading(Signed { message, signature })
             }));
         }
         Some(Self { beacon, entries, petitions, skipped: skipped.iter().collect(), is_crowded })

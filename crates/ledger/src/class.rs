@@ -1,0 +1,87 @@
+//! What a block's votes amount to: its class (N2), or a rejection without a dispute (N3, B6, B7).
+
+use crate::{
+    LONG_SILENCE_US, OpenBlock, PATIENCE_US, SECOND_US, Vote, accepting_margin, helps_refuse,
+    margins::has_margin, rejecting_margin, roster::Roster,
+};
+use lattice_protocol::{Reason, Rules};
+use serde::{Deserialize, Serialize};
+
+/// The last resort for a block that no one answers.
+const ABANDONED_AFTER_US: u64 = 300 * SECOND_US;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// Valid, and quick enough.
+    Short,
+    /// Invalid, too long, or not to be had.
+    Bad,
+}
+
+/// N2. `is_contested` if it holds an objection that may open a dispute.
+pub(crate) fn of(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    is_contested: bool,
+    now_us: u64,
+) -> Option<Class> {
+    // P3: an objection must get its dispute even if no margin will come. That accepts nothing yet.
+    let is_short = || {
+        has_margin(rules, open, accepting_margin(rules), Vote::is_for)
+            || (is_contested && open.count_votes(Vote::is_for) > rules.faulty())
+    };
+    let refuses = |vote| helps_refuse(rules, open, vote);
+    if open.backed_us.is_some() && is_short() {
+        Some(Class::Short)
+    } else if has_margin(rules, open, rejecting_margin(rules), refuses) {
+        Some(Class::Bad)
+    } else {
+        let is_deserted = || is_deserted(rules, roster, open, now_us).then_some(Class::Bad);
+        tie(rules, open, now_us).or_else(is_deserted)
+    }
+}
+
+/// Liars vote first, so a quorum's votes alone are not enough. Either class takes an honest vote.
+fn tie(rules: &Rules, open: &OpenBlock, now_us: u64) -> Option<Class> {
+    let is_complete = open.readings.len() == usize::from(rules.validators);
+    if !is_complete && now_us < open.polled_us? + PATIENCE_US {
+        return None;
+    }
+    let [cast, ayes, approvals] =
+        [Vote::is_cast, Vote::is_for, Vote::approves].map(|it| open.count_votes(it));
+    if ayes > rules.faulty().max(cast - approvals) {
+        Some(Class::Short)
+    } else {
+        (cast - ayes > rules.faulty()).then_some(Class::Bad)
+    }
+}
+
+/// All who could still vote are long gone, and it is `f` against `f`, or more than can lie are against.
+fn is_deserted(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+    let mut voters = roster.validators().iter().zip(&open.votes);
+    now_us >= (open.logged_us + LONG_SILENCE_US).max(open.answered_us + PATIENCE_US)
+        && (open.polled_us.is_some() || open.count_votes(Vote::is_against) > rules.faulty())
+        && voters.all(|(it, vote)| vote.is_cast() || !it.is_heard_within(LONG_SILENCE_US, now_us))
+}
+
+/// B6: more than can be faulty are unable to run it, for certain or by the margin.
+pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
+    let is_unable = |vote| vote == Vote::Unable;
+    open.count_votes(is_unable) > rules.faulty()
+        || has_margin(rules, open, rejecting_margin(rules), is_unable)
+}
+
+/// For an undisputed block that is not short. A bad one with backers waits a while for an objection.
+pub(crate) fn rejection(rules: &Rules, open: &OpenBlock, now_us: u64) -> Option<Reason> {
+    let is_over = |classed_us| open.backers.is_empty() || now_us >= classed_us + PATIENCE_US;
+    if is_unavailable(rules, open) {
+        Some(Reason::Unavailable)
+    } else if open.classed_us.is_some_and(is_over) {
+        let unable = open.count_votes(|vote| vote == Vote::Unable);
+        let is_missing = 2 * unable > open.count_votes(|vote| helps_refuse(rules, open, vote));
+        Some(if is_missing { Reason::Unavailable } else { Reason::Refused })
+    } else {
+        (now_us >= open.answered_us + ABANDONED_AFTER_US).then_some(Reason::Unchecked)
+    }
+}
