@@ -255,6 +255,7 @@ impl Committee {
             Entry::Pass(signed) => self.validator_claim(signed.message.validator, signed),
             Entry::Hello(signed) => self.validator_claim(signed.message.validator, signed),
             Entry::Lanes(signed) => self.validator_claim(signed.message.validator, signed),
+            Entry::Reading(signed) => self.validator_claim(signed.message.validator, signed),
         }
     }
 

@@ -29,7 +29,8 @@ pub use committee::{
     Committee, KeyRegister, KeyUse, PetitionError, Seating, SignatureError, is_signed_by,
 };
 pub use entry::{
-    Block, BlockRef, Entry, Finding, Hello, Pass, PassCause, Reading, Report, Signed, Statement,
+    Block, BlockReading, BlockRef, Entry, Finding, Hello, Pass, PassCause, Reading, Report, Signed,
+    Statement,
 };
 pub use genesis::{Genesis, GenesisError, Member};
 pub use header::Header;
