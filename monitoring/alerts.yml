@@ -76,12 +76,12 @@ groups:
         annotations:
           summary: "Nothing is becoming final on {{ $labels.instance }}"
 
-      - alert: LatticeNearSlashingBound
+      - alert: LatticeOutlyingReadings
         expr: lattice_own_headroom < sqrt(lattice_slash_factor)
         for: 3m
-        labels: {severity: critical}
+        labels: {severity: warning}
         annotations:
-          summary: "The estimates of {{ $labels.instance }} are near a slashing bound"
+          summary: "The estimates of {{ $labels.instance }} are far from the others'"
 
       - alert: LatticeSlashed
         expr: lattice_own_stake < max_over_time(lattice_own_stake[1h])
@@ -102,14 +102,14 @@ groups:
           > 1 + 0.01 * increase(lattice_lane_executions_total[30m])
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} often cannot trust its own timing"
+          summary: "{{ $labels.instance }} often cannot run its blocks"
 
       - alert: LatticeLaneFault
         expr: lattice_lane_fault == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is withholding its reports: {{ $labels.cause }}"
+          summary: "{{ $labels.instance }} has a faulty lane: {{ $labels.cause }}"
 
       - alert: LatticeMisexecution
         expr: increase(lattice_lane_misexecuted_total[1h]) > 0

@@ -116,18 +116,18 @@ tests:
         exp_alerts:
           - exp_labels: {job: lattice, instance: a, severity: critical}
             exp_annotations: {summary: Nothing is becoming final on a}
-      - {alertname: LatticeNearSlashingBound, eval_time: 10m}
-      - alertname: LatticeNearSlashingBound
+      - {alertname: LatticeOutlyingReadings, eval_time: 10m}
+      - alertname: LatticeOutlyingReadings
         eval_time: 15m
         exp_alerts:
-          - exp_labels: {job: lattice, instance: a, severity: critical}
-            exp_annotations: {summary: The estimates of a are near a slashing bound}
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: The estimates of a are far from the others'}
       - {alertname: LatticeLaneFault, eval_time: 10m}
       - alertname: LatticeLaneFault
         eval_time: 15m
         exp_alerts:
           - exp_labels: {job: lattice, instance: a, cause: unreproduced, severity: critical}
-            exp_annotations: {summary: "a is withholding its reports: unreproduced"}
+            exp_annotations: {summary: "a has a faulty lane: unreproduced"}
       - {alertname: LatticeMisexecution, eval_time: 10m}
       - alertname: LatticeMisexecution
         eval_time: 15m
@@ -151,7 +151,7 @@ tests:
         eval_time: 25m
         exp_alerts:
           - exp_labels: {job: lattice, instance: a, severity: warning}
-            exp_annotations: {summary: a often cannot trust its own timing}
+            exp_annotations: {summary: a often cannot run its blocks}
       - {alertname: LatticeSlowDisk, eval_time: 10m}
       - alertname: LatticeSlowDisk
         eval_time: 25m

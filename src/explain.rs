@@ -167,10 +167,8 @@ impl Explanation {
 
 fn benched_for(cause: BenchCause) -> &'static str {
     match cause {
-        BenchCause::Backer => {
-            "it backed the block, and over half of the validators contradicted it"
-        }
-        BenchCause::Objector => "it objected, and over half of the validators contradicted it",
+        BenchCause::Backer => "it backed a block that was voted bad",
+        BenchCause::Objector => "it objected to a block that was voted short",
         BenchCause::Unconfirmed => "it opened the dispute, and too few others bore it out",
         BenchCause::Witness => "a quorum refuted its report",
     }
@@ -181,6 +179,9 @@ fn write_report(f: &mut fmt::Formatter<'_>, report: &Evidence, span: Span) -> fm
     let ratio = f64::from(report.ratio_ppm) / 1e6;
     let (finding, role) = (word(&report.finding), word(&report.role));
     writeln!(f, "  report       {finding} ({role}): {time} ÷ ratio {ratio} = {estimate}")?;
+    if report.reading().is_guarded() {
+        writeln!(f, "  guard        it could count only inside the block's band (N5)")?;
+    }
     writeln!(f, "  signature    {}", report.signature)?;
     let open_end = if span.upper_us.is_some() { "" } else { " or more" };
     writeln!(f, "  counts as    {}{open_end}", seconds(span.lower_us))

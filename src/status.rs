@@ -83,6 +83,10 @@ fn flag_warnings(own: &ValidatorEntry) -> impl Iterator<Item = &'static str> + u
             own.suspected_co_scaler,
             "this validator's speed keeps changing or is implausible: is its CPU throttled?",
         ),
+        (
+            own.often_refuted,
+            "this validator's votes keep being refuted: check its executor, and its CPU for throttling",
+        ),
     ];
     conditions.into_iter().filter_map(|(holds, text)| holds.then_some(text))
 }
@@ -90,7 +94,7 @@ fn flag_warnings(own: &ValidatorEntry) -> impl Iterator<Item = &'static str> + u
 fn near_bound(Margin { shard, slot, side, headroom, .. }: Margin) -> String {
     let place = if headroom < 1.0 { "beyond" } else { "nearing" };
     format!(
-        "estimates are {place} the {} slashing bound (shard {shard}, slot {slot}): look for \
+        "estimates are {place} the {} bound of the others' (shard {shard}, slot {slot}): look for \
          throttling or other load on this machine",
         word(&side)
     )
@@ -125,10 +129,17 @@ impl fmt::Display for Overview {
             f,
             "blocks     {verdict_count} decided, {open_blocks} open, {open_disputes} disputed"
         )?;
-        if let Some(ValidatorEntry { stake, ratio_ppm, .. }) = self.standing {
+        if let Some(ValidatorEntry {
+            stake, ratio_ppm, votes, outvoted_votes, refuted_votes, ..
+        }) = self.standing
+        {
             let ratio = ratio_ppm.map(|ppm| format!("{:.3}", f64::from(ppm) / 1e6));
             writeln!(f, "stake      {stake}")?;
             writeln!(f, "ratio      {}", ratio.as_deref().unwrap_or("not measured yet"))?;
+            writeln!(
+                f,
+                "votes      {votes} cast, {outvoted_votes} outvoted, {refuted_votes} refuted"
+            )?;
         }
         let lanes =
             if lane.lanes > 1 { format!(", on {} lanes", lane.lanes) } else { String::new() };
@@ -138,6 +149,11 @@ impl fmt::Display for Overview {
             lane.checked, lane.repeated, lane.misexecuted, lane.withheld
         );
         writeln!(f, "lane       {executed} executed ({doubts}), {queued} queued{lanes}")?;
+        writeln!(
+            f,
+            "reports    {} guarded, {} with a corrected ratio",
+            lane.guarded, lane.corrected
+        )?;
         match self.status.margin {
             None => write!(f, "margin     no recent estimates")?,
             Some(Margin { samples, side, headroom, .. }) => write!(

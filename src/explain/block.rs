@@ -46,9 +46,11 @@ impl fmt::Display for Account {
         for moment in timeline {
             write!(f, "\n  {:<12} after {}", word(&moment.milestone), seconds(moment.after_us))?;
         }
-        if !awaits.is_empty() {
-            let label = if *step == Step::Final { "silent" } else { "awaits" };
-            write!(f, "\n  {label:<12} validators {awaits:?}")?;
+        let missing = if *step == Step::Final { "silent" } else { "awaits" };
+        let lists =
+            [("backers", &self.0.backers), ("checkers", &self.0.checkers), (missing, awaits)];
+        for (label, validators) in lists.into_iter().filter(|(_, list)| !list.is_empty()) {
+            write!(f, "\n  {label:<12} validators {validators:?}")?;
         }
         Ok(())
     }

@@ -1,43 +1,64 @@
-//! How near a validator's recent estimates came to a slashing bound.
+//! How far a validator's recent readings lay from the others'.
 //!
-//! Disputes are rare, so routine checks are judged too, as if their reporters were the whole
-//! network: that warns an operator before there is a dispute to be slashed in.
+//! Each closed block is judged by R2 and R3, as if its readers were the whole network. A reading
+//! outside those bounds costs no stake, but a dispute would correct it, or it would be outvoted.
 
-use crate::wire::{CountedReport, Margin, Side};
-use lattice_protocol::{Role, Rules, ValidatorId};
+use crate::wire::{Margin, Side};
+use lattice_ledger::{Class, OpenBlock};
+use lattice_protocol::{BlockRef, Reading, Role, Rules, ValidatorId};
 use lattice_rules::{Bounds, Claim};
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
-/// With fewer reports the quantiles say little.
-const LEAST_REPORTS: usize = 3;
+/// With fewer readings the quantiles say little.
+const LEAST_READINGS: usize = 3;
+/// A few minutes of one validator's blocks among 900.
+const SAMPLES: usize = 32;
 
-pub fn margin<'a>(
-    rules: &Rules,
-    me: ValidatorId,
-    reports: impl Iterator<Item = &'a CountedReport> + Clone,
-) -> Option<Margin> {
-    let mine = reports.clone().filter(|report| report.validator == me);
-    let mut blocks: BTreeMap<_, Vec<Claim>> =
-        mine.map(|report| ((report.shard, report.slot), Vec::new())).collect();
-    // Backers report first and may all be lying, which would make an honest checker look wrong.
-    let telling = reports.filter(|report| report.role != Role::Backer || report.validator == me);
-    for &CountedReport { shard, slot, validator, role, finding, estimate_us, .. } in telling {
-        if let Some(claims) = blocks.get_mut(&(shard, slot)) {
-            claims.push(Claim { validator, role, finding, estimate_us });
+/// Each for one block, oldest first.
+#[derive(Clone, Default)]
+pub struct Margins(VecDeque<Margin>);
+
+impl Margins {
+    pub fn note_closed(&mut self, rules: &Rules, me: ValidatorId, open: &OpenBlock) {
+        // A bad block's backers read first and may all be lying, which would make the rest look wrong.
+        let is_telling =
+            |id| id == me || open.class != Some(Class::Bad) || !open.backers.contains(&id);
+        let readings = open.readings.iter().map(|(&id, &reading)| (id, reading));
+        if open.readings.contains_key(&me) {
+            self.note(rules, me, open.reference, readings.filter(|&(id, _)| is_telling(id)));
         }
     }
-    let judged: Vec<_> = blocks
-        .iter()
-        .filter_map(|(&block, claims)| Some((block, nearest_bound(rules, me, claims)?)))
-        .collect();
-    let &((shard, slot), (side, headroom)) =
-        judged.iter().min_by(|(_, (_, a)), (_, (_, b))| a.total_cmp(b))?;
-    let warning = headroom < f64::from(rules.slash_factor).sqrt();
-    Some(Margin { samples: judged.len(), shard, slot, side, headroom, warning })
+
+    fn note(
+        &mut self,
+        rules: &Rules,
+        me: ValidatorId,
+        BlockRef { shard, slot, .. }: BlockRef,
+        readings: impl Iterator<Item = (ValidatorId, Reading)>,
+    ) {
+        let claim = |(validator, it): (_, Reading)| Claim {
+            validator,
+            role: Role::Checker,
+            finding: it.finding,
+            estimate_us: it.estimate_us(),
+        };
+        let claims: Vec<_> = readings.map(claim).collect();
+        let Some((side, headroom)) = nearest_bound(rules, me, &claims) else { return };
+        let warning = headroom < f64::from(rules.slash_factor).sqrt();
+        if self.0.len() == SAMPLES {
+            self.0.pop_front();
+        }
+        self.0.push_back(Margin { samples: 1, shard, slot, side, headroom, warning });
+    }
+
+    pub fn worst(&self) -> Option<Margin> {
+        let worst = self.0.iter().min_by(|a, b| a.headroom.total_cmp(&b.headroom))?;
+        Some(Margin { samples: self.0.len(), ..*worst })
+    }
 }
 
 fn nearest_bound(rules: &Rules, me: ValidatorId, claims: &[Claim]) -> Option<(Side, f64)> {
-    if claims.len() < LEAST_REPORTS {
+    if claims.len() < LEAST_READINGS {
         return None;
     }
     let bounds = Bounds::at_rank(rules, claims, (2 * claims.len()).div_ceil(3))?;
@@ -49,27 +70,17 @@ fn nearest_bound(rules: &Rules, me: ValidatorId, claims: &[Claim]) -> Option<(Si
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_protocol::Finding;
+    use crate::fixtures::{block, valid};
 
-    /// Validator 0's margin, given its estimates on blocks that four other checkers put at 400 ms
-    /// and five backers at 1 ms.
+    /// Validator 0's margin, given its estimates on blocks that four others put at 400 ms.
     fn margin_of(estimates_ms: &[u64]) -> Option<Margin> {
-        let report = |slot, validator, estimate_ms: u64| CountedReport {
-            height: 1,
-            shard: 0,
-            slot,
-            validator,
-            role: if validator < 5 { Role::Checker } else { Role::Backer },
-            finding: Finding::Valid,
-            estimate_us: estimate_ms * 1000,
-            ratio_ppm: 1_000_000,
-        };
-        let blocks = (0..).zip(estimates_ms).flat_map(|(slot, &mine)| {
-            let estimates = [mine, 400, 400, 400, 400, 1, 1, 1, 1, 1];
-            (0..).zip(estimates).map(move |(validator, ms)| report(slot, validator, ms))
-        });
         let slash_factor = lattice_protocol::Factor::from_thousandths(2000);
-        margin(&Rules { slash_factor, ..Rules::default() }, 0, blocks.collect::<Vec<_>>().iter())
+        let (rules, mut margins) = (Rules { slash_factor, ..Rules::default() }, Margins::default());
+        for (slot, &mine) in (0..).zip(estimates_ms) {
+            let readings = [mine, 400, 400, 400, 400].map(|ms| valid(0, Role::Checker, ms * 1000));
+            margins.note(&rules, 0, block(0, slot), (0..).zip(readings.map(|it| it.reading())));
+        }
+        margins.worst()
     }
 
     #[test]
@@ -79,5 +90,11 @@ mod tests {
         assert_eq!(margin_of(&[250, 500]).map(view), Some((2, 0, Side::Low, 1.25, true)));
         assert_eq!(margin_of(&[1000]).map(view), Some((1, 0, Side::High, 0.8, true)));
         assert_eq!(margin_of(&[]), None);
+    }
+
+    #[test]
+    fn a_mended_machine_loses_its_warning() {
+        let warns = |later| margin_of(&[vec![1000], vec![400; later]].concat()).unwrap().warning;
+        assert_eq!([SAMPLES - 1, SAMPLES].map(warns), [true, false]);
     }
 }

@@ -65,7 +65,7 @@ impl Default for Totals {
             ),
             execution: histogram(
                 "lattice_execution_duration_seconds",
-                "Run times in this validator's counted reports.",
+                "Run times in this validator's counted readings.",
                 &EXECUTION_BUCKETS_S,
             ),
             registry,
@@ -104,8 +104,8 @@ impl Totals {
         for alarm in &effects.alarms {
             self.alarms.with_label_values(&[word(&alarm.kind)]).inc();
         }
-        for (_, report) in effects.counted.iter().filter(|(_, report)| report.validator == me) {
-            self.execution.observe(seconds(report.time_us));
+        for read in effects.read.iter().filter(|read| read.validator == me) {
+            self.execution.observe(seconds(read.reading.time_us));
         }
     }
 
@@ -160,13 +160,18 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_slash_factor", "The network's slash_factor.", Some(rules.slash_factor.into())),
         ("lattice_own_stake", "This validator's stake, or NaN while the node catches up.", Some(own.map_or(f64::NAN, |own| own.stake as f64))),
         ("lattice_own_ratio", "This machine's slowness against the reference machine.", own.and_then(|own| own.ratio_ppm).map(|ppm| f64::from(ppm) / 1e6)),
-        ("lattice_own_headroom", "The factor from the worst recent estimate to a slashing bound.", status.margin.map(|margin| margin.headroom)),
+        ("lattice_own_headroom", "The factor from the worst recent reading to the bounds that the others' set.", status.margin.map(|margin| margin.headroom)),
+        ("lattice_own_votes_total", "This validator's votes on blocks that got a class.", own.and_then(|own| whole(own.votes))),
+        ("lattice_own_outvoted_votes_total", "Those that did not help the class that won.", own.and_then(|own| whole(own.outvoted_votes))),
+        ("lattice_own_refuted_votes_total", "Those that were also further from the winning votes than slash_factor.", own.and_then(|own| whole(own.refuted_votes))),
         ("lattice_lane_queue_depth", "Duties waiting for the execution lane.", whole(lane.queue_depth)),
         ("lattice_lane_executions_total", "Blocks on which the lane began work.", whole(lane.executions)),
         ("lattice_lane_repeated_total", "Executions begun again for a doubtful measurement.", whole(lane.repeated)),
-        ("lattice_lane_withheld_total", "Blocks on which the lane stayed silent.", whole(lane.withheld)),
-        ("lattice_lane_checked_total", "Readings that the lane checked before signing.", whole(lane.checked)),
+        ("lattice_lane_withheld_total", "Blocks that the lane could not run.", whole(lane.withheld)),
+        ("lattice_lane_checked_total", "Blocks that were run more than once.", whole(lane.checked)),
         ("lattice_lane_check_seconds_total", "Lane time spent on those checks.", Some(seconds(lane.check_us))),
+        ("lattice_lane_guarded_total", "Guarded reports that the lane has signed in disputes.", whole(lane.guarded)),
+        ("lattice_lane_corrected_total", "Those whose ratio it corrected to reach the block's band.", whole(lane.corrected)),
         ("lattice_lane_misexecuted_total", "Blocks that gave two results on this machine.", whole(lane.misexecuted)),
         ("lattice_lane_crashes_total", "Executor workers that crashed or hung.", whole(lane.crashes)),
         ("lattice_lane_cpu_seconds_total", "The lane's CPU time.", Some(lane.cpu_ns as f64 / 1e9)),
@@ -203,7 +208,7 @@ pub fn encode(
     for flag in validators.iter().filter(|_| status.ready).flat_map(ValidatorEntry::flags) {
         flagged.with_label_values(&[flag]).inc();
     }
-    let faults = Opts::new("lattice_lane_fault", "1 if the lane is silent for this cause.");
+    let faults = Opts::new("lattice_lane_fault", "1 if the lane has this fault.");
     let faults = register(&now, GaugeVec::new(faults, &["cause"]));
     for fault in Fault::ALL {
         faults.with_label_values(&[&word(&fault)]).set((status.lane.fault == Some(fault)).into());

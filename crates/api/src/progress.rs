@@ -2,31 +2,49 @@
 
 use crate::{
     pauses::Pauses,
-    wire::{Milestone, Moment, Progress, Step, verdict_cause},
+    wire::{Class, Milestone, Moment, Progress, Step, verdict_cause},
 };
-use lattice_ledger::{Answer, Awaited, Dispute, Ledger, OpenBlock, PATIENCE_US, Phase};
+use lattice_ledger::{Awaited, Dispute, Lack, Ledger, OpenBlock, PATIENCE_US, Phase, Vote};
 use lattice_planner::Planner;
-use lattice_protocol::{Rules, ValidatorId, Verdict};
+use lattice_protocol::{Evidence, Role, Rules, ValidatorId, Verdict};
 
 /// What a verdict does not say of its block's way there.
 #[derive(Clone, Debug)]
 pub struct Trace {
     backed_us: Option<u64>,
     quorum_us: Option<u64>,
-    reports: usize,
+    class: Option<Class>,
+    readings: usize,
+    backers: Vec<ValidatorId>,
+    checkers: Vec<ValidatorId>,
     unanswered: Vec<ValidatorId>,
 }
 
 impl Trace {
     pub fn of(rules: &Rules, open: &OpenBlock) -> Self {
-        let is_silent = |&validator: &ValidatorId| open.answer(validator) == Answer::Silent;
+        let is_silent = |&validator: &ValidatorId| !open.has_answered(validator);
         Self {
             backed_us: open.backed_us,
             quorum_us: open.dispute().and_then(|dispute| dispute.quorum_us),
-            reports: open.evidence.len(),
+            class: open.class.map(Class::from),
+            readings: open.readings.len(),
+            backers: open.backers.clone(),
+            checkers: checkers(open),
             unanswered: open.sample(rules).iter().copied().filter(is_silent).collect(),
         }
     }
+}
+
+fn holders(reports: &[Evidence], role: Role) -> Vec<ValidatorId> {
+    reports.iter().filter(|report| report.role == role).map(|report| report.validator).collect()
+}
+
+fn checkers(open: &OpenBlock) -> Vec<ValidatorId> {
+    if open.dispute().is_some() {
+        return holders(&open.evidence, Role::Checker);
+    }
+    let is_checker = |id: &_| open.vote(*id).is_for() && !open.backers.contains(id);
+    open.readings.keys().copied().filter(is_checker).collect()
 }
 
 /// What one step has and lacks.
@@ -38,48 +56,59 @@ struct Need {
     summary: String,
 }
 
-fn backing(ledger: &Ledger, open: &OpenBlock) -> Need {
-    let has = open.count_answers(Answer::supports);
-    let answered = open.count_answers(|answer| answer != Answer::Silent);
-    let near = open.count_answers(|answer| answer == Answer::Near);
-    let (awaits, wait) = if answered >= ledger.rules_of(open).quorum() {
-        let left_us = (open.answered_us + PATIENCE_US).saturating_sub(ledger.now_us());
-        let wait = format!(
-            "It waits for its tie to be broken: a quorum has answered without deciding. That is in \
-             {} s at the latest, not counting outages, unless another answer comes first.",
-            left_us.div_ceil(1_000_000)
-        );
-        (Vec::new(), wait)
-    } else {
-        let awaits = Planner::fewest_awaited(ledger, open);
-        let wait = format!(
-            "It waits for backers: {} more at the front of its order must find it valid and quick.",
-            awaits.len()
-        );
-        (awaits, wait)
-    };
-    let summary = format!(
-        "{wait} So far {} found it quick, {near} just over the limit, and {} would not back it.",
-        has - near,
-        answered - has
-    );
-    Need { step: Step::Backing, has, needs: awaits.len(), awaits, summary }
+fn seconds_left(ledger: &Ledger, until_us: u64) -> u64 {
+    until_us.saturating_sub(ledger.now_us()).div_ceil(1_000_000)
 }
 
-fn checking(ledger: &Ledger, open: &OpenBlock) -> Need {
-    let awaits = Planner::fewest_awaited(ledger, open);
-    let (has, needs) = (open.evidence.len(), awaits.len());
+fn undisputed(ledger: &Ledger, open: &OpenBlock) -> Need {
+    let (step, helps): (_, fn(Vote) -> bool) = match open.phase {
+        Phase::Backing => (Step::Backing, Vote::supports),
+        _ => (Step::Checking, Vote::is_for),
+    };
+    let tie_s = open.polled_us.map(|polled_us| seconds_left(ledger, polled_us + PATIENCE_US));
+    let is_decided = open.class.is_some();
+    let awaits = match tie_s {
+        _ if is_decided => Vec::new(),
+        Some(1..) if step == Step::Backing => Vec::new(),
+        _ => Planner::fewest_awaited(ledger, open),
+    };
+    let (has, needs) = (open.count_votes(helps), awaits.len());
+    let wait = match (tie_s, step) {
+        _ if is_decided => format!(
+            "It has been voted bad, but its backers staked on it. An objection opens a dispute \
+             against them, and without one it is refused in {} s.",
+            seconds_left(ledger, open.classed_us.unwrap_or_default() + PATIENCE_US)
+        ),
+        (Some(tie_s @ 1..), _) => format!(
+            "It waits for its tie to be broken: a quorum has voted without deciding. That is in \
+             {tie_s} s, not counting outages, unless further votes decide it first."
+        ),
+        (_, Step::Backing) => format!(
+            "It waits for backers: {needs} more at the front of its order must find it valid and quick."
+        ),
+        _ => format!(
+            "It is backed, and waits for checkers: it needs {needs} more votes. Two further ones \
+             can stand in for each that stays silent."
+        ),
+    };
+    let quick = open.count_votes(|vote| vote == Vote::Quick);
+    let near = open.count_votes(Vote::is_for) - quick;
     let summary = format!(
-        "It is backed, and waits for checkers: {has} have approved it, and it needs {needs} more. \
-         Two further ones can stand in for each that stays silent."
+        "{wait} So far {quick} found it quick, {near} somewhat over the limit, and {} would not \
+         accept it.",
+        open.count_votes(Vote::is_cast) - quick - near
     );
-    Need { step: Step::Checking, has, needs, awaits, summary }
+    Need { step, has, needs, awaits, summary }
 }
 
 fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
     let (has, quorum) = (open.evidence.len(), ledger.rules_of(open).quorum());
-    let needs = quorum.saturating_sub(has);
+    let (needs, has_band) = (quorum.saturating_sub(has), open.lack() == Lack::Reports);
     let why = match ledger.awaited(open) {
+        _ if !has_band => &format!(
+            "lanes report once enough readings have fixed its band, and {} are in",
+            open.readings.len()
+        ),
         _ if needs > 0 => &format!("it needs {needs} more"),
         Some(Awaited::Rescue) => "it stays open because more reports could still save the block",
         Some(Awaited::Sanction) => {
@@ -87,13 +116,17 @@ fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
         }
         _ => "it gives the last validators a moment, in case one of them lies",
     };
-    let left_s = dispute.deadline_us.saturating_sub(ledger.now_us()).div_ceil(1_000_000);
     let summary = format!(
-        "Its dispute has {has} reports, and a quorum is {quorum}: {why}. It ends in {left_s} s at \
-         the latest, not counting outages or time spent behind older disputes."
+        "Its dispute has {has} reports, and a quorum is {quorum}: {why}. It ends in {} s at \
+         the latest, not counting outages or time spent behind older disputes.",
+        seconds_left(ledger, dispute.deadline_us)
     );
-    let missing = (0..).zip(&open.answers).filter(|&(_, &answer)| answer < Answer::Unable);
-    Need { step: Step::Disputed, has, needs, awaits: missing.map(|(id, _)| id).collect(), summary }
+    let is_missing = |&id: &ValidatorId| match open.vote(id) {
+        Vote::Unable => false,
+        vote => !open.has_reported(id) && (has_band || !vote.is_reading()),
+    };
+    let awaits = (0..ledger.rules().validators).filter(is_missing).collect();
+    Need { step: Step::Disputed, has, needs, awaits, summary }
 }
 
 fn timeline(pauses: &Pauses, logged_us: u64, later: &[(Milestone, Option<u64>)]) -> Vec<Moment> {
@@ -106,8 +139,7 @@ fn timeline(pauses: &Pauses, logged_us: u64, later: &[(Milestone, Option<u64>)])
 /// `stale_us` is the real time since the ledger's height became final.
 pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64) -> Progress {
     let Need { step, has, needs, awaits, summary } = match &open.phase {
-        Phase::Backing => backing(ledger, open),
-        Phase::Checking => checking(ledger, open),
+        Phase::Backing | Phase::Checking => undisputed(ledger, open),
         Phase::Disputed(dispute) => disputed(ledger, open, dispute),
     };
     let dispute = open.dispute();
@@ -126,6 +158,9 @@ pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64
         has: Some(has),
         needs,
         awaits,
+        class: open.class.map(Class::from),
+        backers: open.backers.clone(),
+        checkers: checkers(open),
         deadline_us: dispute.map(|dispute| dispute.deadline_us),
         timeline: timeline(pauses, open.logged_us, &milestones),
     }
@@ -139,6 +174,10 @@ pub fn of_verdict(verdict: &Verdict, trace: Option<Trace>, pauses: &Pauses) -> P
         (Milestone::Verdict, Some(verdict.closed_us)),
     ];
     let reports = verdict.disputed.then_some(verdict.reports.len());
+    let (backers, checkers) = match &trace {
+        Some(trace) if !verdict.disputed => (trace.backers.clone(), trace.checkers.clone()),
+        _ => (holders(&verdict.reports, Role::Backer), holders(&verdict.reports, Role::Checker)),
+    };
     Progress {
         shard: verdict.shard,
         slot: verdict.slot,
@@ -146,8 +185,11 @@ pub fn of_verdict(verdict: &Verdict, trace: Option<Trace>, pauses: &Pauses) -> P
         step: Step::Final,
         summary: verdict_cause(verdict).into(),
         age_us: pauses.between(verdict.logged_us, verdict.closed_us),
-        has: reports.or(trace.as_ref().map(|trace| trace.reports)),
+        has: reports.or(trace.as_ref().map(|trace| trace.readings)),
         needs: 0,
+        class: trace.as_ref().and_then(|trace| trace.class),
+        backers,
+        checkers,
         awaits: trace.map(|trace| trace.unanswered).unwrap_or_default(),
         deadline_us: None,
         timeline: timeline(pauses, verdict.logged_us, &milestones),

@@ -2,13 +2,15 @@
 
 use crate::{
     limits::PAGE_REPORTS,
+    margin::Margins,
     progress::Trace,
-    wire::{CountedReport, ReportPage, VerdictSummary},
+    wire::{CountedReading, CountedReport, ReportPage, VerdictSummary},
 };
-use lattice_protocol::{BlockRef, Evidence, Verdict};
+use lattice_ledger::Effects;
+use lattice_protocol::{BlockReading, BlockRef, Evidence};
 use std::collections::{BTreeMap, VecDeque};
 
-/// 512 KiB: about a minute of 40 shards, or 18 disputes among 900 validators.
+/// Of reports and of readings, 512 KiB each: a minute of 40 shards, or 18 disputes among 900 validators.
 const REPORTS: usize = 16_384;
 /// Five minutes of 40 shards.
 const TRACES: usize = 2048;
@@ -20,6 +22,8 @@ pub struct Recent {
     /// Every report after this height is held.
     complete_after: u64,
     reports: VecDeque<CountedReport>,
+    readings: VecDeque<CountedReading>,
+    pub(crate) margins: Margins,
     by_shard: BTreeMap<u16, VecDeque<VerdictSummary>>,
     traces: VecDeque<(BlockRef, Trace)>,
 }
@@ -31,13 +35,23 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, bound: usize) -> Option<T> 
     dropped
 }
 
+/// The height at which a page that starts after `after` is full.
+fn filling<T>(items: &VecDeque<T>, height: fn(&T) -> u64, after: u64) -> Option<u64> {
+    items.get(items.partition_point(|it| height(it) <= after) + PAGE_REPORTS - 1).map(height)
+}
+
+fn between<T: Copy>(items: &VecDeque<T>, height: fn(&T) -> u64, after: u64, last: u64) -> Vec<T> {
+    let end_of = |end| items.partition_point(|it| height(it) <= end);
+    items.range(end_of(after)..end_of(last)).copied().collect()
+}
+
 impl Recent {
-    pub fn record(&mut self, height: u64, counted: &[(BlockRef, Evidence)], verdicts: &[Verdict]) {
+    pub fn record(&mut self, height: u64, effects: &Effects) {
         if height > self.height + 1 {
             self.complete_after = height - 1;
         }
         self.height = height;
-        for &(BlockRef { shard, slot, .. }, evidence) in counted {
+        for &(BlockRef { shard, slot, .. }, evidence) in &effects.counted {
             let Evidence { validator, role, finding, estimate_us, ratio_ppm, .. } = evidence;
             let report = CountedReport {
                 height,
@@ -48,12 +62,27 @@ impl Recent {
                 finding,
                 estimate_us,
                 ratio_ppm,
+                guarded: evidence.reading().is_guarded(),
             };
             if let Some(dropped) = push_bounded(&mut self.reports, report, REPORTS) {
                 self.complete_after = self.complete_after.max(dropped.height);
             }
         }
-        for verdict in verdicts {
+        for &BlockReading { validator, block, reading } in &effects.read {
+            let counted = CountedReading {
+                height,
+                shard: block.shard,
+                slot: block.slot,
+                validator,
+                finding: reading.finding,
+                estimate_us: reading.estimate_us(),
+                ratio_ppm: reading.ratio_ppm,
+            };
+            if let Some(dropped) = push_bounded(&mut self.readings, counted, REPORTS) {
+                self.complete_after = self.complete_after.max(dropped.height);
+            }
+        }
+        for verdict in &effects.verdicts {
             let shard = self.by_shard.entry(verdict.shard).or_default();
             push_bounded(shard, verdict.into(), VERDICTS_PER_SHARD);
         }
@@ -67,24 +96,22 @@ impl Recent {
         self.traces.iter().find(|(traced, _)| *traced == block).map(|(_, trace)| trace.clone())
     }
 
-    /// Oldest first, as are the others.
-    pub fn reports(&self) -> VecDeque<CountedReport> {
-        self.reports.clone()
-    }
-
+    /// Oldest first.
     pub fn verdicts_of(&self, shard: u16) -> impl Iterator<Item = &VerdictSummary> {
         self.by_shard.get(&shard).into_iter().flatten()
     }
 
     pub fn reports_after(&self, after: u64) -> ReportPage {
-        let end_of = |height| self.reports.partition_point(|report| report.height <= height);
-        let start = end_of(after);
-        let filling = self.reports.get(start + PAGE_REPORTS - 1);
-        let next = filling.map_or(self.height.max(after), |report| report.height);
-        let reports = self.reports.range(start..end_of(next)).copied().collect();
+        let (of_report, of_reading) =
+            (|it: &CountedReport| it.height, |it: &CountedReading| it.height);
+        let fillings =
+            [filling(&self.reports, of_report, after), filling(&self.readings, of_reading, after)];
+        let next = fillings.into_iter().flatten().min().unwrap_or(self.height.max(after));
+        let reports = between(&self.reports, of_report, after, next);
+        let readings = between(&self.readings, of_reading, after, next);
         // Before its first height it cannot tell where the log stands.
         let complete = self.height > 0 && after >= self.complete_after;
-        ReportPage { reports, next, complete }
+        ReportPage { reports, readings, next, complete }
     }
 }
 
@@ -96,8 +123,8 @@ mod tests {
 
     fn recorded(heights: impl IntoIterator<Item = u64>, reports_each: usize) -> Recent {
         let counted = vec![(block(0, 0), valid(0, Role::Checker, 1)); reports_each];
-        let mut recent = Recent::default();
-        heights.into_iter().for_each(|height| recent.record(height, &counted, &[]));
+        let (effects, mut recent) = (Effects { counted, ..<_>::default() }, Recent::default());
+        heights.into_iter().for_each(|height| recent.record(height, &effects));
         recent
     }
 
@@ -109,6 +136,18 @@ mod tests {
         let second = recent.reports_after(first.next);
         assert_eq!((second.reports.len(), second.next), (5000, 10));
         assert_eq!(recent.reports_after(12).next, 12);
+    }
+
+    #[test]
+    fn readings_fill_a_page_as_reports_do() {
+        let report = valid(0, Role::Checker, 1);
+        let read = BlockReading { validator: 0, block: block(0, 0), reading: report.reading() };
+        let counted = vec![(block(0, 0), report)];
+        let effects = Effects { read: vec![read; 1000], counted, ..<_>::default() };
+        let mut recent = Recent::default();
+        (1..=10).for_each(|height| recent.record(height, &effects));
+        let first = recent.reports_after(0);
+        assert_eq!((first.readings.len(), first.reports.len(), first.next), (5000, 5, 5));
     }
 
     #[test]

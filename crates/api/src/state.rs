@@ -4,7 +4,6 @@ use crate::{
     disputes::{DisputeIndex, DisputeQuery, Found},
     history::History,
     limits,
-    margin::margin,
     metrics::Totals,
     overload,
     pauses::Pauses,
@@ -202,18 +201,12 @@ impl Shared {
     }
 
     pub fn health(&self) -> HealthReport {
-        let status = self.status_without_margin();
+        let status = self.status();
         HealthReport { health: status.health(), warnings: status.warnings }
     }
 
     pub fn status(&self) -> Status {
-        let reports = self.recent().reports();
-        let margin = margin(&self.rules(), self.node.validator(), reports.iter());
-        Status { margin, ..self.status_without_margin() }
-    }
-
-    /// The margin is the only part that takes any time.
-    fn status_without_margin(&self) -> Status {
+        let margin = self.recent().margins.worst();
         let (history, committee) = (History::of(&self.node), self.node.committee());
         let (header, open) = (history.header(), history.ledger().open_blocks());
         let status = Status {
@@ -245,7 +238,7 @@ impl Shared {
             node: self.node.stats(),
             lane: self.lane.snapshot(),
             process: self.process(),
-            margin: None,
+            margin,
         };
         Status { warnings: status.diagnose(), ..status }
     }
@@ -273,9 +266,11 @@ impl Shared {
             };
             let (height, effects) = (applied.header.height, &applied.effects);
             *lock(&self.last_final) = Some(Instant::now());
-            self.recent().record(height, &effects.counted, &effects.verdicts);
+            self.recent().record(height, effects);
             for open in &effects.closed {
-                self.recent().keep_trace(open.reference, Trace::of(&self.rules(), open));
+                let (rules, mut recent) = (self.rules(), self.recent());
+                recent.keep_trace(open.reference, Trace::of(&rules, open));
+                recent.margins.note_closed(&rules, self.node.validator(), open);
             }
             self.recorded.send_replace(height);
             let time_us = applied.header.time_us;

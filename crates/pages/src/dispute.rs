@@ -4,8 +4,8 @@ use crate::{
     plot,
     view::{claim, counted, duration, headings, ratio, stake_lost},
 };
-use lattice_api::wire::word;
-use lattice_ledger::{BenchCause, Sanction, sanctions};
+use lattice_api::wire::{benchings, opener, word};
+use lattice_ledger::{BenchCause, Sanction};
 use lattice_protocol::{
     Alarm, Decision, Evidence, Finding, Reason, Role, Rules, ValidatorId, Verdict,
 };
@@ -66,13 +66,10 @@ impl<'a> Dispute<'a> {
             || self.benched().iter().any(|sanction| sanction.validator == validator)
     }
 
-    /// Those benched without a slash. Protocol 1 had other grounds, which are not retold.
+    /// Those benched without a slash.
     fn benched(&self) -> Vec<Sanction> {
-        let is_spared = self.verdict.reason == Some(Reason::Unavailable);
-        let opener = opener(self.rules, &self.verdict.reports).filter(|_| !is_spared);
-        let opener = opener.map(|report| report.validator);
-        let mut all = sanctions(self.rules, &self.claims, self.bounds, opener);
-        all.retain(|sanction| sanction.slash.is_none() && self.verdict.version() > 1);
+        let mut all = benchings(self.rules, self.verdict);
+        all.retain(|sanction| sanction.slash.is_none());
         all
     }
 
@@ -184,12 +181,6 @@ impl Render for Dispute<'_> {
     }
 }
 
-/// An earlier protocol could open a dispute with no objection, and a witness then object first.
-fn opener<'a>(rules: &Rules, reports: &'a [Evidence]) -> Option<&'a Evidence> {
-    let first = reports.iter().find(|report| Claim::from(*report).is_objection(rules));
-    first.filter(|report| report.role == Role::Checker)
-}
-
 /// Why a dispute with these reports opened.
 pub fn opening(rules: &Rules, reports: &[Evidence], name: fn(ValidatorId) -> Markup) -> Markup {
     html! {
@@ -210,8 +201,8 @@ pub fn opening(rules: &Rules, reports: &[Evidence], name: fn(ValidatorId) -> Mar
 
 pub fn benched_for(cause: BenchCause) -> &'static str {
     match cause {
-        BenchCause::Backer => "backed a block, and most validators contradicted it",
-        BenchCause::Objector => "objected to a block, and most validators contradicted it",
+        BenchCause::Backer => "backed a block that was voted bad",
+        BenchCause::Objector => "objected to a block that was voted short",
         BenchCause::Unconfirmed => "opened a dispute that too few others bore out",
         BenchCause::Witness => "gave a report that a quorum refuted",
     }
@@ -233,7 +224,8 @@ mod tests {
             estimate_us: ms * 1000,
             time_us: ms * 1000,
             ratio_ppm: 1_000_000,
-            probe_ns: 1,
+            // Witnesses are honest here, and so guard their reports.
+            probe_ns: if role == Role::Escalation { 1 << 31 | 1 } else { 1 },
             signature: Signature::default(),
         };
         let reports: Vec<_> = (0..).zip(each).map(evidence).collect();

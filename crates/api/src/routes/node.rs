@@ -20,7 +20,7 @@ use axum::{
 use lattice_protocol::Genesis;
 use tokio::time::timeout;
 
-/// Progress, resource use, and the margin to a slashing bound
+/// Progress, resource use, and how far this validator's readings lie from the others'
 #[utoipa::path(get, path = "/v1/status", tag = "node", params(CurrentQuery),
     responses((status = 200, description = "Ready or not", body = Status)),
 )]

@@ -122,7 +122,7 @@ pub struct ReportQuery {
     after: u64,
 }
 
-/// Recently counted reports, on undisputed blocks too
+/// Recently counted reports and readings, on undisputed blocks too
 #[utoipa::path(get, path = "/v1/reports", tag = "ledger", params(ReportQuery),
     responses((status = 200, description = "In log order", body = ReportPage)),
 )]

@@ -30,10 +30,10 @@ pub fn verdict_cause(verdict: &Verdict) -> &'static str {
             "It was accepted, since its dispute refuted every objection and no backer."
         }
         (Decision::Accept, ..) => {
-            "It was accepted, since its checkers approved it and no one objected."
+            "It was accepted, since its checkers voted for it and no one staked an objection."
         }
         (_, Some(Reason::Refused), _) => {
-            "It was rejected, since the validators who ran it would not vouch for it."
+            "It was rejected, since the validators who ran it voted against it."
         }
         (_, Some(Reason::Unavailable), _) => {
             "It was rejected, since too many validators could not run it."

@@ -11,18 +11,18 @@ mod status;
 mod verdict;
 mod warnings;
 
-pub use bench::{BenchCause, bench_cause};
+pub use bench::{BenchCause, bench_cause, benchings, opener};
 pub use causes::{alarm_cause, verdict_cause};
 pub use changes::{
     HandoverPage, Holder, MotionEntry, MotionPage, PetitionReceipt, Stage, describe_change,
     rule_values,
 };
 pub use event::{AlarmRaised, DisputeOpened, Event};
-pub use progress::{Milestone, Moment, Progress, Step};
+pub use progress::{Class, Milestone, Moment, Progress, Step};
 pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt};
 pub use state::{
-    AlarmList, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase, ReportPage,
-    ValidatorDetail, ValidatorEntry, ValidatorList,
+    AlarmList, CountedReading, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase,
+    ReportPage, ValidatorDetail, ValidatorEntry, ValidatorList,
 };
 pub use status::{Health, HealthReport, Margin, ProcessStatus, Side, Status};
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};

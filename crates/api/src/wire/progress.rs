@@ -23,6 +23,25 @@ pub enum Milestone {
     Verdict,
 }
 
+/// What a block's votes amount to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Class {
+    /// Valid, and quick enough.
+    Short,
+    /// Invalid, too long, or not to be had.
+    Bad,
+}
+
+impl From<lattice_ledger::Class> for Class {
+    fn from(class: lattice_ledger::Class) -> Self {
+        match class {
+            lattice_ledger::Class::Short => Self::Short,
+            lattice_ledger::Class::Bad => Self::Bad,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Moment {
     pub milestone: Milestone,
@@ -44,13 +63,22 @@ pub struct Progress {
     pub summary: String,
     /// The real time from its logging until now, or until its verdict.
     pub age_us: u64,
-    /// The reports that help this step. Null for an undisputed block that ended long ago.
+    /// The votes or reports that help this step. Null for an undisputed block that ended long ago.
     pub has: Option<usize>,
     /// How many more it needs at least.
     pub needs: usize,
     /// Those whose answers would end this step soonest. For a block that ended lately, those of its
     /// sample who never answered.
     pub awaits: Vec<ValidatorId>,
+    /// Null until its votes have fixed one, and for a block that ended long ago.
+    #[serde(default)]
+    pub class: Option<Class>,
+    /// Those whose vouches backed it. Empty for an undisputed block that ended long ago, as is `checkers`.
+    #[serde(default)]
+    pub backers: Vec<ValidatorId>,
+    /// The others who voted for it. In a dispute, its opener and those of its sample who reported.
+    #[serde(default)]
+    pub checkers: Vec<ValidatorId>,
     /// The log time at which a dispute's window ends. It moves while older disputes take the lanes.
     pub deadline_us: Option<u64>,
     /// Oldest first. `backed` and `quorum` are forgotten after about 2,000 further verdicts.

@@ -1,7 +1,7 @@
 //! Views of the final ledger.
 
 use super::Holder;
-use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind, PATIENCE_US};
+use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind, PATIENCE_US, Vote};
 use lattice_protocol::{Digest, Finding, LaneCount, Role, Side, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -30,6 +30,18 @@ pub struct ValidatorEntry {
     pub double_report: bool,
     /// Its reports look as if it scales its time and ratio together. This has no effect on it.
     pub suspected_co_scaler: bool,
+    /// Its operator's votes on blocks that got a class.
+    #[serde(default)]
+    pub votes: u64,
+    /// Those that did not help the class that won.
+    #[serde(default)]
+    pub outvoted_votes: u64,
+    /// Those of the outvoted that were further from the winning votes than `slash_factor`.
+    #[serde(default)]
+    pub refuted_votes: u64,
+    /// Its votes keep being refuted: it lies, or its machine is badly off. That costs no stake.
+    #[serde(default)]
+    pub often_refuted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -109,6 +121,9 @@ pub struct OpenBlock {
     pub deadline_us: Option<u64>,
     /// Reports counted so far.
     pub report_count: usize,
+    /// Votes so far, passes included.
+    #[serde(default)]
+    pub vote_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -129,12 +144,30 @@ pub struct CountedReport {
     pub finding: Finding,
     pub estimate_us: u64,
     pub ratio_ppm: u32,
+    /// It could count only inside the block's band.
+    #[serde(default)]
+    pub guarded: bool,
 }
 
-/// Recently counted reports, in log order and in whole heights.
+/// A vote with a time. It stakes nothing, unless it came in a plain report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CountedReading {
+    /// The height that logged it.
+    pub height: u64,
+    pub shard: u16,
+    pub slot: u32,
+    pub validator: ValidatorId,
+    pub finding: Finding,
+    pub estimate_us: u64,
+    pub ratio_ppm: u32,
+}
+
+/// Recently counted reports and readings, in log order and in whole heights.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReportPage {
     pub reports: Vec<CountedReport>,
+    #[serde(default)]
+    pub readings: Vec<CountedReading>,
     /// The `after` of the next page.
     pub next: u64,
     /// False if the node has forgotten, or never saw, some heights after the one asked for.
@@ -157,6 +190,10 @@ impl ValidatorEntry {
             refused_ratio: false,
             double_report: false,
             suspected_co_scaler: ledger.is_suspected_co_scaler(validator),
+            votes: state.conduct.votes,
+            outvoted_votes: state.conduct.outvoted,
+            refuted_votes: state.conduct.refuted,
+            often_refuted: state.conduct.is_flagged(ledger.now_us()),
         };
         let mut entries: Vec<_> = (0..).zip(ledger.validators()).map(entry).collect();
         for offence in ledger.offences() {
@@ -174,7 +211,7 @@ impl ValidatorEntry {
         self.flag_states().into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
     }
 
-    pub(crate) fn flag_states(&self) -> [(&'static str, bool); 6] {
+    pub(crate) fn flag_states(&self) -> [(&'static str, bool); 7] {
         [
             ("slashed", self.slashes > 0),
             ("benched", self.benched),
@@ -182,6 +219,7 @@ impl ValidatorEntry {
             ("refused-ratio", self.refused_ratio),
             ("double-report", self.double_report),
             ("suspected-co-scaler", self.suspected_co_scaler),
+            ("often-refuted", self.often_refuted),
         ]
     }
 }
@@ -201,6 +239,7 @@ impl From<&lattice_ledger::OpenBlock> for OpenBlock {
             disputed_us: open.dispute().map(|dispute| dispute.opened_us),
             deadline_us: open.dispute().map(|dispute| dispute.deadline_us),
             report_count: open.evidence.len(),
+            vote_count: open.count_votes(Vote::is_cast),
         }
     }
 }

@@ -83,7 +83,8 @@ pub struct Status {
     pub node: Stats,
     /// For all `lanes` together, since the process started. It counts blocks begun (`executions`), run
     /// more than once (`checked`), `withheld` and `misexecuted`, tries `repeated` after an error, and
-    /// `crashes`, with the `last_crash`. Of `busy_us`, `check_us` went to checks; `cpu_ns` includes probes.
+    /// `crashes`, with the `last_crash`. It counts `readings` and `guarded` reports, and those of the latter
+    /// whose ratio was `corrected`. Of `busy_us`, `check_us` went to checks; `cpu_ns` includes probes.
     /// `fault`, `queue_depth`, `ratio_ppm` and `probe_ns` are as they are now.
     #[schema(value_type = Object)]
     pub lane: LaneFigures,
@@ -113,7 +114,7 @@ pub enum Side {
     High,
 }
 
-/// The recent estimate of this validator that came nearest to a slashing bound.
+/// The recent reading of this validator that came nearest to the bounds that the others' set.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Margin {
     /// How many estimates were compared.
@@ -122,7 +123,7 @@ pub struct Margin {
     pub slot: u32,
     /// The bound that it was nearest to.
     pub side: Side,
-    /// The factor by which it could have moved that way and not been slashed. Below 1 it is outside.
+    /// The factor by which it could have moved that way and stayed within them. Below 1 it is outside.
     pub headroom: f64,
     /// Whether `headroom` is below the square root of `slash_factor`: halfway, on a log scale.
     pub warning: bool,

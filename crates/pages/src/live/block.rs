@@ -20,7 +20,7 @@ use lattice_api::{
     Api, History, Path,
     wire::{ErrorBody, ErrorCode, Milestone, Progress, alarm_cause, word},
 };
-use lattice_ledger::{Ledger, OpenBlock};
+use lattice_ledger::{Ledger, OpenBlock, Vote};
 use lattice_protocol::{Alarm, Evidence, Verdict};
 use maud::{Markup, html};
 
@@ -75,22 +75,23 @@ fn content(
 
 fn open(ledger: &Ledger, title: &str, block: &OpenBlock, progress: &Progress) -> Markup {
     html! {
-        section {
-            h2 { (title) " " span.badge.warn { (word(&progress.step)) } }
-            p #summary { (progress.summary) }
-            (figures(&[
-                ("Reports so far", block.evidence.len().to_string()),
-                ("In the log for", duration(progress.age_us)),
-            ]))
+            section {
+                h2 { (title) " " span.badge.warn { (word(&progress.step)) } }
+                p #summary { (progress.summary) }
+                (figures(&[
+                    ("Votes so far", block.count_votes(Vote::is_cast).to_string()),
+    ("Reports so far", block.evidence.len().to_string()),
+                    ("In the log for", duration(progress.age_us)),
+                ]))
+            }
+            (timeline(progress))
+            @if block.dispute().is_some() { section {
+                h2 { "Estimates so far" }
+                p.story { (opening(ledger.rules_of(block), &block.evidence, validator_link)) }
+                p.muted { "Nothing here is final: the bounds move as reports come in." }
+                (plot::dispute(ledger.rules_of(block), &block.evidence))
+            } }
         }
-        (timeline(progress))
-        @if block.dispute().is_some() { section {
-            h2 { "Estimates so far" }
-            p.story { (opening(ledger.rules_of(block), &block.evidence, validator_link)) }
-            p.muted { "Nothing here is final: the bounds move as reports come in." }
-            (plot::dispute(ledger.rules_of(block), &block.evidence))
-        } }
-    }
 }
 
 /// So that no one takes a newcomer for the operator who was slashed.

@@ -61,12 +61,12 @@ fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
             ("Verdicts", status.verdict_count.to_string()),
             ("Open blocks", status.open_blocks.to_string()),
             ("Own ratio", own.ratio_ppm.map_or_else(unknown, ratio)),
-            ("Room to a slashing bound", headroom.unwrap_or_else(unknown)),
+            ("Own headroom", headroom.unwrap_or_else(unknown)),
         ]))
         @if let Some(margin) = status.margin.filter(|margin| margin.warning) {
             p.notice {
                 "This validator's estimate for block " (block_link(margin.shard, margin.slot))
-                " was near or past the " (word(&margin.side)) " slashing bound."
+                " was far from the others', on the " (word(&margin.side)) " side. That costs no stake."
             }
         }
         @for flag in own.flags() { p.notice { "This validator, " (validator_link(own.validator)) ", is flagged: " (flag) "." } }

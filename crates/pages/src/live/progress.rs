@@ -7,9 +7,10 @@ use lattice_api::{
     Api, History,
     wire::{Progress, Step, word},
 };
+use lattice_protocol::ValidatorId;
 use maud::{Markup, html};
 
-/// Of the validators that a block awaits, so many are named.
+/// Of a list of validators, so many are named.
 const NAMED: usize = 60;
 
 pub async fn page(State(api): State<Api>) -> Response {
@@ -43,7 +44,6 @@ pub fn oldest(api: &Api, history: &History, count: usize) -> Markup {
 }
 
 pub fn timeline(progress: &Progress) -> Markup {
-    let (named, rest) = progress.awaits.split_at(progress.awaits.len().min(NAMED));
     html! {
         section #timeline {
             h2 { "Timeline" }
@@ -53,14 +53,24 @@ pub fn timeline(progress: &Progress) -> Markup {
                     tr { td { (word(&moment.milestone)) } td { (duration(moment.after_us)) } }
                 } }
             }
-            @if !named.is_empty() {
+            @if !progress.backers.is_empty() { p #backers { "It was backed by" (named(&progress.backers)) } }
+            @if !progress.checkers.is_empty() { p #checkers { "It was checked by" (named(&progress.checkers)) } }
+            @if !progress.awaits.is_empty() {
                 p #awaited {
                     @if progress.step == Step::Final { "Its sample had no answer from" } @else { "It awaits" }
-                    @if progress.awaits.len() == 1 { " validator" } @else { " validators" }
-                    @for &validator in named { " " (validator_link(validator)) }
-                    @if !rest.is_empty() { " and " (rest.len()) " more" } "."
+                    (named(&progress.awaits))
                 }
             }
         }
+    }
+}
+
+/// The end of a sentence.
+fn named(validators: &[ValidatorId]) -> Markup {
+    let (named, rest) = validators.split_at(validators.len().min(NAMED));
+    html! {
+        @if validators.len() == 1 { " validator" } @else { " validators" }
+        @for &validator in named { " " (validator_link(validator)) }
+        @if !rest.is_empty() { " and " (rest.len()) " more" } "."
     }
 }

@@ -61,6 +61,8 @@ fn standing(
             ("Stake left", stake(entry.stake)),
             ("Ratio", entry.ratio_ppm.map_or("–".into(), ratio)),
             ("Slashes", entry.slashes.to_string()),
+            ("Votes", thousands(entry.votes)),
+            ("Outvoted", thousands(entry.outvoted_votes)),
             ("Bench", bench.unwrap_or("not on it".into())),
         ]))
         @if let Some(bench) = ledger.validator(validator).benched {
@@ -77,6 +79,12 @@ fn standing(
                 ". "
                 @if entry.stake == 0 { "It has no stake left, so its stay has no term." }
                 @else { "A full bench may release it sooner." }
+            }
+        }
+        @if entry.often_refuted {
+            p #refuted {
+                "Its votes keep being refuted, " (thousands(entry.refuted_votes)) " so far: it lies in its readings, "
+                "or its machine is badly off. That costs no stake."
             }
         }
         @if entry.absent {
