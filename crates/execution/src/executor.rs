@@ -65,8 +65,8 @@ pub trait Executor: Send + 'static {
     fn probe(&mut self);
 
     /// A valid block of 10 to 20 ms whose data is built in, and whose result is a constant in the
-    /// source. A lane runs it before it objects, to see that its own machine is sound. Without
-    /// one, it waits for other validators instead. Its shard should be `u16::MAX`.
+    /// source. A lane runs it after a wrong result, to see whether its own machine is at fault.
+    /// Its shard should be `u16::MAX`.
     fn test_block(&mut self) -> Option<Block> {
         None
     }

@@ -1,7 +1,7 @@
 //! A figure that one machine usually gives, as a natural logarithm.
 
 /// So many deviations from what is expected show a change, and no longer noise.
-pub(crate) const SURPRISE: f64 = 3.0;
+const SURPRISE: f64 = 3.0;
 /// No step under 1.25× counts as a change.
 const LEAST_STEP: f64 = 0.223;
 /// The mean and the variance follow about this many readings.
@@ -18,14 +18,12 @@ impl Level {
         Self { usual, variance: 0.0 }
     }
 
-    /// Follows a reading, and says whether it shows a change by so many `deviations`. If so, it
-    /// becomes the usual one.
-    pub fn follow(&mut self, reading: f64, deviations: f64) -> bool {
+    /// A reading that shows a change becomes the usual one.
+    pub fn follow(&mut self, reading: f64) {
         let gap = reading - self.usual;
-        let step = LEAST_STEP.max(deviations * self.variance.sqrt());
+        let step = LEAST_STEP.max(SURPRISE * self.variance.sqrt());
         let is_change = gap.abs() > step;
         self.variance += (gap.abs().min(step).powi(2) - self.variance) / MEMORY;
         self.usual += if is_change { gap } else { gap / MEMORY };
-        is_change
     }
 }

@@ -3,14 +3,17 @@
 use crate::{
     Clock, CpuShare, Executor, LocalError, Meter, RunState, Slice,
     noise::{Stretch, noise_among, without_noise},
+    sleep_watch::SleepWatch,
 };
 use lattice_protocol::{Block, Digest, HexBytes};
-use std::{ops::RangeInclusive, time::Duration};
+use std::{io, ops::RangeInclusive, time::Duration};
 
 /// Work is timed in batches of this many equal chunks. A probe is one batch.
 pub const CHUNKS: usize = 16;
 /// The most CPU between two looks at the agenda.
 const LONGEST_SLICE: Duration = Duration::from_millis(20);
+/// The same for sleep.
+const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 /// A run has at least this many slices, since a burst of interrupts can slow a whole one.
 const FEWEST_SLICES: u64 = 4;
 /// But no shorter ones than this, in which the clock's own cost would count.
@@ -50,6 +53,7 @@ pub struct Stopwatch<E> {
     batch: Batch,
     crowding: f64,
     most_units: u64,
+    sleep_watch: Option<SleepWatch>,
 }
 
 pub struct TimedRun<R> {
@@ -60,6 +64,8 @@ pub struct TimedRun<R> {
     state: RunState,
     /// Time outside whole chunks that no slice has reported yet. It counts in full.
     unchunked: Duration,
+    /// The same for the time that its calls have slept.
+    asleep: Duration,
     is_loaded: bool,
     has_short_calls: bool,
     batch: Batch,
@@ -74,8 +80,7 @@ impl<R> TimedRun<R> {
         self.unchunked += time;
     }
 
-    /// For a block that has hung the executor in a long call. That may have been this machine's
-    /// fault, and the time that it then reads be the calls' own cost. So all of that is in doubt.
+    /// For a block that has hung the executor in a long call.
     pub fn keep_calls_short(&mut self) {
         self.has_short_calls = true;
     }
@@ -114,7 +119,24 @@ impl<E: Executor> Stopwatch<E> {
                 .test_block()
                 .map_or(most, |block| (block.units / CHUNKS as u64).clamp(least, most)),
         };
-        Self { executor, clock, share, batch: Batch::UNKNOWN, crowding: 1.0, most_units }
+        let batch = Batch::UNKNOWN;
+        Self { executor, clock, share, batch, crowding: 1.0, most_units, sleep_watch: None }
+    }
+
+    /// Makes it measure [`Slice::asleep_us`], which takes a thread. The built-in workloads never sleep.
+    pub fn watching_sleep(self) -> io::Result<Self> {
+        Ok(Self { sleep_watch: Some(SleepWatch::start(self.clock)?), ..self })
+    }
+
+    /// Makes calls of the executor, and says for how long they slept.
+    fn watch<T>(&mut self, calls: impl FnOnce(&mut Self) -> T) -> (T, Duration) {
+        self.sleep_watch.iter().for_each(SleepWatch::begin_call);
+        (calls(self), self.sleep_watch.as_ref().map_or(Duration::ZERO, SleepWatch::end_call))
+    }
+
+    /// Calls that sleep use up no budget, and would hold the lane for as long as they like.
+    fn has_overslept(&self) -> bool {
+        self.sleep_watch.as_ref().is_some_and(|watch| watch.asleep() > LONGEST_SLEEP)
     }
 
     /// The most units in one call of the run's next slice.
@@ -142,6 +164,9 @@ impl<E: Executor> Stopwatch<E> {
             timed.is_loaded = self.executor.load(&mut timed.run)?;
             timed.state = self.executor.state(&timed.run);
             timed.unchunked = before + (self.clock.now() - start);
+            if self.has_overslept() {
+                break;
+            }
         }
         Ok(())
     }
@@ -177,16 +202,19 @@ impl<E: Executor> Stopwatch<E> {
             let steps = self.steps(timed).saturating_sub(steps_before);
             chunks.push(Stretch { steps, time: after - before });
             before = after;
+            if self.has_overslept() {
+                break;
+            }
         }
         Ok(chunks)
     }
 
-    /// Runs a batch, and returns its time, its doubt and the noise in the whole run so far.
+    /// Runs a batch, and returns its time and the noise in the whole run so far.
     fn execute(
         &mut self,
         timed: &mut TimedRun<E::Run>,
         budget: Duration,
-    ) -> Result<[Duration; 3], LocalError> {
+    ) -> Result<[Duration; 2], LocalError> {
         let done_before = timed.units_done;
         let part = timed.units.div_ceil(FEWEST_SLICES).max(timed.batch.units_in(FINEST_SLICE));
         let planned = timed.batch.units_in(budget).min(part);
@@ -217,7 +245,20 @@ impl<E: Executor> Stopwatch<E> {
                 self.batch = timed.batch;
             }
         }
-        Ok([time, doubt, noise])
+        Ok([time, noise])
+    }
+
+    /// All the calls of a slice. Returns what [`Self::execute`] does, and the result if the run has ended.
+    fn work(
+        &mut self,
+        timed: &mut TimedRun<E::Run>,
+        budget: Duration,
+    ) -> Result<([Duration; 2], Option<Digest>), LocalError> {
+        self.load(timed, budget)?;
+        let has_work = timed.is_loaded && timed.is_running();
+        let times = if has_work { self.execute(timed, budget)? } else { Default::default() };
+        let ended = !timed.is_running() || (timed.is_loaded && timed.units_done == timed.units);
+        Ok((times, ended.then(|| self.conclude(timed))))
     }
 
     /// An invalid block's result differs from the one that it claims, whichever that is.
@@ -251,7 +292,8 @@ impl<E: Executor> Meter for Stopwatch<E> {
 
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
         let start = self.clock.now();
-        let run = self.executor.begin(block)?;
+        let (run, asleep) = self.watch(|stopwatch| stopwatch.executor.begin(block));
+        let run = run?;
         Ok(TimedRun {
             state: self.executor.state(&run),
             run,
@@ -259,6 +301,7 @@ impl<E: Executor> Meter for Stopwatch<E> {
             units_done: 0,
             claimed: block.result,
             unchunked: self.clock.now() - start,
+            asleep,
             is_loaded: false,
             has_short_calls: false,
             batch: self.batch,
@@ -273,16 +316,12 @@ impl<E: Executor> Meter for Stopwatch<E> {
 
     fn run(&mut self, timed: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
         let budget = self.share.cpu_time(Duration::from_micros(budget_us)).min(LONGEST_SLICE);
-        self.load(timed, budget)?;
-        let has_work = timed.is_loaded && timed.is_running();
-        let [time, doubt, noise] =
-            if has_work { self.execute(timed, budget)? } else { Default::default() };
-        let ended = !timed.is_running() || (timed.is_loaded && timed.units_done == timed.units);
-        let result = ended.then(|| self.conclude(timed));
+        let (worked, asleep) = self.watch(|stopwatch| stopwatch.work(timed, budget));
+        let ([time, noise], result) = worked?;
         let lane_us = |time| self.share.lane_time(time).as_micros() as u64;
         Ok(Slice {
             time_us: lane_us(std::mem::take(&mut timed.unchunked) + time),
-            doubt_us: lane_us(if timed.has_short_calls { time } else { doubt }),
+            asleep_us: lane_us(std::mem::take(&mut timed.asleep) + asleep),
             noise_us: lane_us(noise),
             units_done: timed.units_done,
             result,

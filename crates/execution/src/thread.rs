@@ -40,8 +40,10 @@ pub fn spawn<E: Executor>(
     share: CpuShare,
     outputs: Sender<Output>,
 ) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+    let meters = (0..lanes.get()).map(|_| Stopwatch::new(executor(), share).watching_sleep());
+    let mut meters = meters.collect::<io::Result<Vec<_>>>()?;
     let prepare = |place| {
-        let (meter, rules) = (Stopwatch::new(executor(), share), rules.clone());
+        let (meter, rules) = (meters.pop().expect("each lane has one"), rules.clone());
         move || Lane::at(place, meter, rules)
     };
     spawn_if_timeable(me, lanes, prepare, outputs)
@@ -69,7 +71,7 @@ pub fn spawn_isolated(
 fn spawn_if_timeable<S: Runner, B: FnOnce() -> S + Send + 'static>(
     me: ValidatorId,
     lanes: LaneCount,
-    prepare: impl Fn(Place) -> B,
+    prepare: impl FnMut(Place) -> B,
     outputs: Sender<Output>,
 ) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
     if let Err(coarse) = check_cpu_clocks() {
@@ -104,7 +106,7 @@ impl Runner for Supervised {
 pub fn spawn_runners<S: Runner, B: FnOnce() -> S + Send + 'static>(
     me: ValidatorId,
     lanes: LaneCount,
-    prepare: impl Fn(Place) -> B,
+    mut prepare: impl FnMut(Place) -> B,
     outputs: Sender<Output>,
 ) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
     let (mailbox, stats) = (Arc::new(Mailbox::new(lanes)), Arc::<LaneStats>::default());

@@ -1,13 +1,13 @@
-//! This validator as the author of entries: it signs what its lane finds, never twice, and keeps
+//! This validator as the author of entries: it signs what its lane finds, and keeps
 //! each entry in the outbox until it is final.
 
 use crate::{Message, line::Line, outbox::Outbox, timers::TENDED_AT_LEAST_EVERY};
 use lattice_execution::Output;
-use lattice_ledger::{Answer, Ledger};
+use lattice_ledger::{Ledger, OpenBlock};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Pass, PassCause, Report, Secret,
-    ValidatorId,
+    BlockReading, BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Pass, PassCause,
+    Reading, Report, Secret, ValidatorId,
 };
 use tokio::time::Instant;
 
@@ -42,6 +42,10 @@ struct Situation {
     pending: usize,
 }
 
+fn open_block(ledger: &Ledger, block: BlockRef) -> Option<&OpenBlock> {
+    ledger.open_block(block.shard, block.slot).filter(|open| open.reference == block)
+}
+
 impl Author {
     pub fn new(me: ValidatorId, secret: Secret, network: Digest) -> Self {
         Self { me, secret, network, outbox: Outbox::default(), line: Line::default(), tended: None }
@@ -53,6 +57,7 @@ impl Author {
         let sign_again = |entry| match entry {
             Entry::Block(_) => entry,
             Entry::Report(old) => Entry::Report(secret.sign(network, old.message)),
+            Entry::Reading(old) => Entry::Reading(secret.sign(network, old.message)),
             Entry::Pass(old) => Entry::Pass(secret.sign(network, old.message)),
             Entry::Hello(old) => Entry::Hello(secret.sign(network, old.message)),
             Entry::Lanes(old) => Entry::Lanes(secret.sign(network, old.message)),
@@ -69,7 +74,15 @@ impl Author {
         let (network, secret, validator) = (&self.network, &self.secret, self.me);
         let seen_us = ledgers.tip.now_us();
         let entry = match output {
-            Output::Report(block, _) if self.has_reported(block, ledgers) => return None,
+            Output::Reading(block, _) if self.has_read(block, ledgers.settled) => return None,
+            Output::Reading(block, reading) => {
+                Entry::Reading(secret.sign(network, BlockReading { validator, block, reading }))
+            }
+            Output::Report(block, reading)
+                if self.has_reported(block, reading, ledgers.settled) =>
+            {
+                return None;
+            }
             Output::Report(block, reading) => {
                 Entry::Report(secret.sign(network, Report { validator, block, reading }))
             }
@@ -88,15 +101,24 @@ impl Author {
         Some(entry)
     }
 
-    /// After a restart the lane may be running a block again while its first report is counted and
-    /// leaves the outbox. A second version would be kept as evidence against us.
-    fn has_reported(&self, block: BlockRef, ledgers: Ledgers) -> bool {
-        let is_counted = |ledger: &Ledger| {
-            let open = ledger.open_block(block.shard, block.slot);
-            open.is_some_and(|open| open.reference == block && open.has_reported(self.me))
+    /// After a restart the lane may run a block again whose first reading is on its way.
+    fn has_read(&self, block: BlockRef, settled: &Ledger) -> bool {
+        let is_it = |own: &Entry| matches!(own, Entry::Reading(own) if own.message.block == block);
+        self.outbox.own().any(is_it)
+            || open_block(settled, block).is_some_and(|open| open.readings.contains_key(&self.me))
+    }
+
+    /// A second plain report would be kept as evidence against us. A guarded one is no offence, and
+    /// is called for when a lost batch has left the first outside the block's band.
+    fn has_reported(&self, block: BlockRef, reading: Reading, settled: &Ledger) -> bool {
+        let rules_out = |own: &Entry| match own {
+            Entry::Report(first) if first.message.block == block => {
+                first.message.reading == reading || !reading.is_guarded()
+            }
+            _ => false,
         };
-        let is_it = |own: &Entry| matches!(own, Entry::Report(own) if own.message.block == block);
-        self.outbox.own().any(is_it) || is_counted(ledgers.settled) || is_counted(ledgers.tip)
+        self.outbox.own().any(rules_out)
+            || open_block(settled, block).is_some_and(|open| open.has_reported(self.me))
     }
 
     fn has_passed(&self, block: BlockRef, cause: PassCause) -> bool {
@@ -109,19 +131,6 @@ impl Author {
         let is_needed = tip.validator(self.me).lanes.needs(count, tip.now_us());
         let is_sent = || self.outbox.own().any(|own| matches!(own, Entry::Lanes(_)));
         (is_needed && !is_sent()).then_some(Output::Lanes(count))
-    }
-
-    /// A validator whose one report cannot count has no way left to check the block. If it kept
-    /// silent and all others were as placed, the block would wait for five minutes.
-    pub fn due_passes(&self, settled: &Ledger) -> Vec<Output> {
-        let cause = PassCause::Unavailable;
-        let is_due = |block: &BlockRef| {
-            let open = settled.open_block(block.shard, block.slot);
-            open.is_some_and(|open| open.answer(self.me) < Answer::Unable)
-                && !self.has_passed(*block, cause)
-        };
-        let blocks = self.outbox.stranded(settled).filter(is_due);
-        blocks.map(|block| Output::Pass(block, cause)).collect()
     }
 
     /// The blocks that wait at this node's door, if `leader` should hear of any.

@@ -2,15 +2,15 @@
 
 use crate::{
     author::Ledgers,
-    timers::{ENTRY_KEPT_US, RESEND_RETRY, STRANDED_FOR_US},
+    timers::{ENTRY_KEPT_US, RESEND_RETRY},
 };
 use lattice_ledger::{Effects, Ledger, Refusal, Standing};
-use lattice_protocol::{BlockRef, Entry, ValidatorId};
+use lattice_protocol::{Entry, ValidatorId};
 use tokio::{sync::oneshot, time::Instant};
 
 const MAX_FROM_CLIENTS: usize = 1024;
-/// A block of an abandoned branch may be logged again at any time, and a report on it that was
-/// forgotten would be signed in a second version. Only a producer that gives up leaves any behind.
+/// A block of an abandoned branch may be logged again at any time, and the lane that has answered it
+/// may not do so again. Only a producer that gives up leaves any behind.
 const MAX_KEPT_FOR_LOST_BLOCKS: usize = 256;
 
 struct Pending {
@@ -19,8 +19,6 @@ struct Pending {
     /// A client that waits for the entry's final standing.
     reply: Option<oneshot::Sender<Standing>>,
     added_us: u64,
-    /// Since when it has been a report that only a dispute would take, with none in sight.
-    stranded_us: Option<u64>,
     /// To whom it last went, when, and how many times in a row.
     sent: Option<(ValidatorId, Instant, u32)>,
 }
@@ -45,7 +43,6 @@ impl Outbox {
             is_own: true,
             reply: None,
             added_us: now_us,
-            stranded_us: None,
             sent: None,
         });
     }
@@ -59,7 +56,6 @@ impl Outbox {
                 is_own: false,
                 reply,
                 added_us: now_us,
-                stranded_us: None,
                 sent: None,
             });
         }
@@ -86,7 +82,7 @@ impl Outbox {
         }
         let taken = entries.iter().zip(&effects.standings);
         let taken = taken.filter(|(_, it)| **it == Standing::Admissible).map(|(entry, _)| *entry);
-        // An early objection counts at the backing, in a height that need not hold it.
+        // A held objection counts at the class, in a height that need not hold it.
         let reports = effects.counted.iter().map(|(block, it)| Entry::Report(it.report(*block)));
         for entry in taken.filter(|entry| !matches!(entry, Entry::Report(_))).chain(reports) {
             let waits = |pending: &&mut Pending| {
@@ -115,9 +111,6 @@ impl Outbox {
                 matches!(standing, Standing::Repeat | Standing::Conflicting | Standing::Late);
             let is_refused =
                 standing != Standing::Admissible && standing == tip.standing(&pending.entry);
-            let is_stranded = is_refused && standing == Refusal::NotDisputed.into();
-            pending.stranded_us =
-                is_stranded.then(|| pending.stranded_us.unwrap_or(settled.now_us()));
             // A client that is told of a refusal may rely on its report never counting, and any
             // node may hold an earlier copy.
             let is_under_way = matches!(pending.entry, Entry::Report(_)) && standing.may_count();
@@ -125,27 +118,13 @@ impl Outbox {
             {
                 _ = reply.send(standing);
             }
-            // Our own report may be refused now, and wanted once its block is backed or disputed.
+            // Our own report may be refused now, and wanted once its block has a band or a dispute.
             let may_count = pending.reply.is_some() || (pending.is_own && !is_over);
             let is_young = settled.now_us() < pending.added_us + ENTRY_KEPT_US;
             let may_return = has_room && standing == Standing::UnknownBlock;
             (pending.is_own && (standing.may_count() || may_return))
                 || (is_young && (may_count || settled.wants(&pending.entry)))
         });
-    }
-
-    /// The blocks on which our report was made for a dispute that fell with its branch, and has
-    /// not been opened again.
-    pub fn stranded(&self, settled: &Ledger) -> impl Iterator<Item = BlockRef> {
-        let now_us = settled.now_us();
-        self.pending.iter().filter_map(move |pending| match pending.entry {
-            Entry::Report(report)
-                if pending.is_own && now_us >= pending.stranded_us? + STRANDED_FOR_US =>
-            {
-                Some(report.message.block)
-            }
-            _ => None,
-        })
     }
 
     /// What to send `leader` now, given the ledger that it will build on.

@@ -3,7 +3,6 @@
 //! costs one round trip, and none of that counts as the block's time.
 
 mod process;
-mod procfs;
 mod serve;
 mod supervisor;
 mod suspects;

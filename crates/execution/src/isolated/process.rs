@@ -1,9 +1,10 @@
 //! One worker process, as its lane sees it: it answers in time, or it is ended.
 
 use super::{
-    Cause, procfs,
+    Cause,
     wire::{Answer, Line, Reply, Request},
 };
+use crate::procfs;
 use rustix::{
     net::sockopt::{Timeout, set_socket_timeout},
     process::{Pid, Signal, kill_process_group},

@@ -1,10 +1,7 @@
 //! The worker's side: it confines itself, and then times its executor for one lane.
 
-use super::{
-    procfs,
-    wire::{Line, Reply, Request, RunId, clipped},
-};
-use crate::{Clock, CpuShare, Executor, LocalError, Meter, Stopwatch, thread::NICENESS};
+use super::wire::{Line, Reply, Request, RunId, clipped};
+use crate::{Clock, CpuShare, Executor, LocalError, Meter, Stopwatch, procfs, thread::NICENESS};
 use rustix::process::{self, Resource, Rlimit, Signal};
 use std::{
     collections::HashMap,
@@ -28,7 +25,7 @@ pub fn serve<E: Executor>(executor: impl FnOnce() -> E) -> io::Result<()> {
     confine(E::MEMORY_LIMIT)?;
     // This fails if the node died too early for the kernel to be told to end the worker with it.
     answer(&mut line, Reply::Done)?;
-    let work = || Desk::new(executor()).work(&mut line);
+    let work = || Desk::new(executor())?.work(&mut line);
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
@@ -87,9 +84,9 @@ struct Desk<E: Executor> {
 }
 
 impl<E: Executor> Desk<E> {
-    fn new(executor: E) -> Self {
-        let stopwatch = Stopwatch::on(Clock::Process, executor, CpuShare::FULL);
-        Self { runs: HashMap::new(), stopwatch, served: None, counted: Duration::ZERO }
+    fn new(executor: E) -> io::Result<Self> {
+        let stopwatch = Stopwatch::on(Clock::Process, executor, CpuShare::FULL).watching_sleep()?;
+        Ok(Self { runs: HashMap::new(), stopwatch, served: None, counted: Duration::ZERO })
     }
 
     fn work(mut self, line: &mut Line) -> io::Result<()> {

@@ -202,7 +202,7 @@ impl Supervisor {
         (self.deaths, self.served) = (self.deaths + 1, None);
         let lost = std::mem::take(&mut self.runs);
         let (cause, detail) = (death.cause, death.detail.as_str());
-        // Without its test block a lane could neither vouch alone nor object, so nothing bans that.
+        // Without its test block a lane could find no block invalid, so nothing bans that.
         let test_block = self.test_block.map(|block| block.reference());
         let Some(Ticket { run, block, has_long_calls }) =
             under.filter(|it| Some(it.block) != test_block)

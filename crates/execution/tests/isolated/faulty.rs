@@ -66,7 +66,7 @@ fn recurse(depth: u64) -> u64 {
     if frame[0] == u64::MAX { 0 } else { recurse(depth + 1) + black_box(frame)[1] }
 }
 
-fn compute(time: Duration) {
+pub fn compute(time: Duration) {
     let until = thread_cpu_time() + time;
     while thread_cpu_time() < until {}
 }

@@ -1,8 +1,8 @@
 use super::{SECOND, block, ledger};
 use crate::{author::Ledgers, outbox::Outbox};
-use lattice_ledger::{Chance, Effects, Ledger, Refusal, Standing};
+use lattice_ledger::{Effects, Ledger, Refusal, Standing};
 use lattice_planner::Planner;
-use lattice_protocol::{Digest, Entry, Evidence, Finding, Reading, Report, Role, Signed};
+use lattice_protocol::{Entry, Evidence, Finding, Reading, Report, Role, Signed};
 use tokio::{
     sync::oneshot::{self, Receiver, error::TryRecvError},
     time::Instant,
@@ -144,19 +144,6 @@ fn such_reports_cannot_fill_the_outbox() {
     reports.iter().for_each(|&report| outbox.add_own(report, 0));
     review(&mut outbox, &later, &later);
     assert_eq!(outbox.len(), 0);
-}
-
-#[test]
-fn a_report_for_a_dispute_that_is_not_opened_again_is_given_up_after_twelve_seconds() {
-    let (mut outbox, shallow) = (Outbox::default(), report(1, Finding::Unfinished, 1_000_000));
-    outbox.add_own(shallow, 0);
-    let mut undisputed = ledger(1, &[block(0, 1, 1)]);
-    for (now_us, stranded) in [(20_000_000, 0), (31_900_000, 0), (32_000_000, 1)] {
-        let chance = Chance { beacon: Digest::default(), term: now_us, starts_term: true };
-        undisputed.apply(now_us, chance, &[], &[]);
-        review(&mut outbox, &undisputed, &undisputed);
-        assert_eq!((outbox.stranded(&undisputed).count(), outbox.len()), (stranded, 1));
-    }
 }
 
 /// The ledger holds an early objection, and counts it in a later height that has no copy of it.

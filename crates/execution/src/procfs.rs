@@ -20,11 +20,23 @@ pub fn is_stopped(pid: u32) -> bool {
     stat_fields(&format!("/proc/{pid}")).is_some_and(|fields| ["T", "t"].contains(&&*fields[0]))
 }
 
+pub fn threads(pid: u32) -> io::Result<impl Iterator<Item = i32>> {
+    let folders = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+    Ok(folders.filter_map(|folder| folder.file_name().to_str()?.parse().ok()))
+}
+
+fn has_state(pid: u32, thread: i32, state: &str) -> bool {
+    stat_fields(&format!("/proc/{pid}/task/{thread}")).is_some_and(|fields| fields[0] == state)
+}
+
 /// Those that are on a core or wait for one.
 pub fn runnable_threads(pid: u32) -> io::Result<usize> {
-    let threads = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
-    let states = threads.filter_map(|thread| stat_fields(thread.path().to_str()?));
-    Ok(states.filter(|fields| fields[0] == "R").count())
+    Ok(threads(pid)?.filter(|&thread| has_state(pid, thread, "R")).count())
+}
+
+/// As on a socket, a lock or a timer. A wait for the disk is another state, and so is a stop.
+pub fn is_asleep(pid: u32, thread: i32) -> bool {
+    has_state(pid, thread, "S")
 }
 
 /// The writable memory, which `RLIMIT_DATA` bounds: field 6 of proc_pid_statm(5).
