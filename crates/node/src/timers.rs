@@ -35,9 +35,6 @@ pub const RESEND_RETRY: Retry = Retry::between(ms(700), ms(4 * 700));
 pub const TENDED_AT_LEAST_EVERY: Duration = RESEND_RETRY.first.checked_div(2).unwrap();
 /// In log time, so that an outage does not count. Our own answers to open blocks are kept longer.
 pub const ENTRY_KEPT_US: u64 = 60_000_000;
-/// How long a report waits for a lost dispute to be opened again. It is more than one step of log
-/// time, so an objector that is up gets its chance, and the backers are judged.
-pub const STRANDED_FOR_US: u64 = 12_000_000;
 /// Most blocks are logged sooner, and leaders need not hear of their waits.
 pub const LINE_TOLD_AFTER: Duration = ms(2000);
 /// A client that honours `Retry-After` sends its block again within this.
