@@ -20,6 +20,9 @@ pub struct Sources {
     config: Option<PathBuf>,
     #[command(flatten)]
     flags: Choices,
+    /// Take the data folder for this validator's, although it has lost its label and its journal
+    #[arg(long)]
+    adopt: bool,
 }
 
 /// The flags, which are also the file's keys.
@@ -80,13 +83,14 @@ pub struct Config {
     pub api: SocketAddr,
     pub lanes: LaneCount,
     pub join: bool,
+    pub adopt: bool,
     pub log_format: LogFormat,
     pub log_level: Level,
 }
 
 impl Config {
     /// Paths in the file, and the default ones, start from the file's folder.
-    pub fn resolve(Sources { config, flags }: Sources) -> anyhow::Result<Self> {
+    pub fn resolve(Sources { config, flags, adopt }: Sources) -> anyhow::Result<Self> {
         let file = config.as_deref();
         let home = file.and_then(Path::parent).unwrap_or(Path::new(""));
         let file = file.map(|path| files::read_toml::<Choices>(path, "a node's configuration"));
@@ -103,6 +107,7 @@ impl Config {
             api: flags.api.or(file.api).unwrap_or(DEFAULT_API.parse()?),
             lanes: flags.lanes.or(file.lanes).unwrap_or_default(),
             join: flags.join || file.join,
+            adopt,
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
             log_level: flags.log_level.or(file.log_level).unwrap_or(Level::INFO),
         })

@@ -1,5 +1,6 @@
 use crate::{
     config::{Config, Sources},
+    data_folder,
     exit::{UNAVAILABLE, Unavailable},
     genesis,
     keyring::KeyFiles,
@@ -12,7 +13,7 @@ use lattice_node::{Node, Setup, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
-use lattice_store::{DataFile, Disk, FolderDisk, FolderView, Known};
+use lattice_store::{DataFile, Disk, FolderDisk, Known, Owner, label_folder};
 use std::{
     io::{self, Write},
     net::{SocketAddr, TcpListener, ToSocketAddrs},
@@ -64,7 +65,7 @@ pub fn run<E: Executor>(
     let is_testnet = committee.genesis().testnet;
     ensure!(!is_testnet, "{genesis} is a test network's genesis, whose keys anyone can derive");
     lattice_process::init_logs(config.log_format, config.log_level);
-    let known = consult_folder(&config, &committee, process.is_some());
+    let known = consult_folder(&config, &committee, &secrets, process.is_some());
     let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
     let (secret, listen) = place(&config, known, &secrets)?;
     let record = signing_record::place(&config, committee.id())?;
@@ -97,6 +98,9 @@ pub fn run<E: Executor>(
         let succession =
             find_seat(&committee, &secret, disk.clone(), signing.clone(), &mut *socket).await?;
         let me = succession.seat_of(&key).expect("it returns once the key has a seat");
+        let owner = Owner { network: *committee.id(), validator: me };
+        owner.check(&*disk)?;
+        label_folder(&config.data, Some(owner))?;
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
         let rules = succession.current().rules().clone();
         let (worker, lane) = match placement {
@@ -136,21 +140,29 @@ pub fn run<E: Executor>(
 fn consult_folder(
     config: &Config,
     genesis: &Arc<Committee>,
+    secrets: &[Secret],
     may_write: bool,
 ) -> anyhow::Result<(Arc<Committee>, Option<ValidatorId>)> {
-    let folder = Arc::new(FolderView::open(&config.data)?);
-    let journal = folder.ownership(genesis.id())?.journal;
+    let (folder, ownership) = data_folder::inspect(config, genesis.id())?;
+    let check_seat_in = |committee: &Committee| {
+        let seat = secrets.iter().find_map(|secret| committee.seat_of(&secret.signing_key()));
+        let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });
+        owner.map_or(Ok(()), |owner| owner.check(&*folder))
+    };
+    // Before anything is written, if the genesis has the key.
+    check_seat_in(genesis)?;
     let Known { committee, is_cut_short } = match may_write && folder.len(DataFile::Handovers)? > 0
     {
         true => stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?.known(),
-        false => Known::read(genesis.clone(), folder),
+        false => Known::read(genesis.clone(), folder.clone()),
     };
     if is_cut_short {
         let (file, era) = (DataFile::Handovers, committee.era());
         tracing::error!("the data folder's file `{file}` is damaged or torn after {era} handovers");
     }
+    check_seat_in(&committee)?;
     let is_ahead = |journal: &_| is_cut_short || Node::era_reached(journal) > committee.era();
-    let seat = journal.filter(is_ahead).map(|journal| journal.validator);
+    let seat = ownership.journal.filter(is_ahead).map(|journal| journal.validator);
     Ok((committee, seat))
 }
 

@@ -1,12 +1,12 @@
 use crate::{
     config::{Config, Sources},
-    files, genesis,
+    data_folder, files, genesis,
     keyring::KeyFiles,
     signing_record,
 };
 use anyhow::{Context, bail, ensure};
 use lattice_protocol::{Committee, Secret, ValidatorId};
-use lattice_store::{DataFile, FolderDisk, FolderView, Known, SigningFile};
+use lattice_store::{DataFile, Disk, FolderDisk, Known, SigningFile, label_folder};
 use std::{
     fs,
     io::{self, Write},
@@ -53,12 +53,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // The record and the folder are held, so that a running node is refused and none can start.
     let (path, record) = signing_record::open_existing(&config, genesis.id())?;
     let (latest, me) = recognise(&config, &genesis, &secrets, &path)?;
-    ensure!(
-        !Arc::new(FolderView::open(&config.data)?).ownership(genesis.id())?.is_in_doubt,
-        "nothing in {} says which network's history it holds, so nothing was changed. Give the \
-         same --data as the node gets. If you did, start the node once, and then reset it",
-        config.data.display()
-    );
     if !args.undo_changes {
         check_restart(&genesis, &latest, &secrets)?;
     }
@@ -67,6 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let deleted = fs::remove_file(&file).and_then(|()| files::sync_folder(&file));
         deleted.with_context(|| format!("cannot delete {}", file.display()))?;
     }
+    label_folder(&config.data, None)?;
     // The record goes last: without it, an interrupted reset would leave a node that may misvote.
     let (data, path, network) = (config.data.display(), path.display(), genesis.id());
     lattice_node::reset(Arc::new(record), network, me)?;
@@ -86,18 +81,19 @@ pub fn recognise(
     secrets: &[Secret],
     record: &Path,
 ) -> anyhow::Result<(Arc<Committee>, ValidatorId)> {
-    let folder = Arc::new(FolderView::open(&config.data)?);
+    let (folder, ownership) = data_folder::inspect(config, genesis.id())?;
     ensure!(
         folder.is_a_node_s(),
         "no node has run in {}, so nothing was changed. Give the same --data as the node gets, or \
          start it once if its folder is gone",
         config.data.display()
     );
-    let journal = folder.ownership(genesis.id())?.journal;
+    let labelled = folder.label().map(|label| label.validator);
     let latest = Known::read(genesis.clone(), folder).committee;
-    let owners: [(&Path, Option<ValidatorId>); 3] = [
+    let owners: [(&Path, Option<ValidatorId>); 4] = [
         (&config.key, secrets.iter().find_map(|secret| latest.seat_of(&secret.signing_key()))),
-        (&config.data, journal.map(|journal| journal.validator)),
+        (&config.data, ownership.validator),
+        (&config.data, labelled),
         (record, SigningFile::signer(record)?.map(|(_, validator)| validator)),
     ];
     let owners =

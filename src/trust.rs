@@ -6,7 +6,7 @@ use crate::{
     signing_record,
 };
 use anyhow::ensure;
-use lattice_store::SigningFile;
+use lattice_store::{Owner, SigningFile, label_folder};
 use std::{
     io::{self, Write},
     process::ExitCode,
@@ -59,6 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (has_record, path) = (SigningFile::signer(&path)?.is_some(), path.display());
     ensure!(has_record, "{path} holds no record; start the node once, so that it makes one");
     lattice_node::trust(Arc::new(record), genesis.id(), me)?;
+    label_folder(&config.data, Some(Owner { network: *genesis.id(), validator: me }))?;
     writeln!(io::stdout(), "The signing record {path} now counts as intact.")?;
     Ok(ExitCode::SUCCESS)
 }

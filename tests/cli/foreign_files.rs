@@ -9,6 +9,8 @@ use crate::{
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
 const RESET: &str = "reset --forget-history";
+const TRUST: &str = "trust --accept-loss";
+const UNCLAIMED: &str = "confirm that once with --adopt";
 
 /// Every file in the folder, and below it.
 pub fn contents(folder: &Folder) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -57,46 +59,74 @@ fn another_network_s_folder_is_left_as_it_is_without_its_journals() {
         fs::rename(other.path("data0"), folder.path(data)).unwrap();
         remove(&folder, data, &["journal-0", "journal-1"]);
         let given = |command| format!("{command} --key v0.key --data {data}");
-        for (command, code) in [(RESET, 2), ("trust --accept-loss", 2), (NODE, 3)] {
+        for (command, code) in [(RESET, 2), (TRUST, 2), (NODE, 3)] {
             refuses(&folder, &given(command), code, "data folder belongs to network");
         }
         remove(&folder, data, &["last-final"]);
-        refuses(&folder, &given(RESET), 2, "which network's history");
+        refuses(&folder, &given(RESET), 2, UNCLAIMED);
     }
 }
 
-/// Nothing else in it names a network, and a node must take its own folder in this state.
+/// Nothing else in it names a network, so only its operator can say that it is a node's own.
 #[test]
-#[should_panic(expected = "the node takes it")]
-fn known_issue_a_folder_that_names_no_network_is_refused_by_another() {
+fn a_folder_that_names_no_network_is_refused_by_another() {
     let (folder, other) = (network(), unpack("0.3.0-killed-in-a-dispute.tar.gz"));
+    drop(start(&folder, "--key v0.key --data own"));
     fs::rename(other.path("data0"), folder.path("data")).unwrap();
     remove(&folder, "data", &["journal-0", "journal-1", "last-final"]);
-    let code = folder.exit_code(&format!("{NODE} --key v0.key --print-config"));
-    assert!(code != 0, "the node takes it");
+    let print = "node --print-config";
+    for (command, code) in [(print, 3), (NODE, 3), (RESET, 2), (TRUST, 2)] {
+        refuses(&folder, &format!("{command} --key v0.key"), code, UNCLAIMED);
+    }
 }
 
-/// Only a journal names the validator.
+/// An earlier release left no label, so only a journal names the validator.
 #[test]
-#[should_panic(expected = "it was emptied")]
-fn known_issue_a_reset_spares_another_validator_s_folder_without_its_journals() {
+fn a_reset_spares_another_validator_s_folder_without_its_journals() {
     let folder = unpack("0.2.0-killed-after-handover.tar.gz");
     remove(&folder, "data1", &["journal-0", "journal-1"]);
     folder.write("empty.signed", "");
     let others = "--key v0.key --data data1 --signing-record empty.signed --undo-changes";
-    assert!(folder.exit_code(&format!("{RESET} {others}")) != 0, "it was emptied");
+    refuses(&folder, &format!("{RESET} {others}"), 2, UNCLAIMED);
 }
 
 #[test]
-fn a_reset_knows_its_own_folder_by_its_last_certificate_or_its_handovers() {
-    for lost in ["handovers", "last-final"] {
-        let folder = unpack("0.2.0-killed-after-handover.tar.gz");
-        remove(&folder, "data0", &["journal-0", "journal-1"]);
-        folder.write(&format!("data0/{lost}"), "");
-        folder.write("empty.signed", "");
-        let own = "--key v0.key --data data0 --signing-record empty.signed --undo-changes";
-        folder.says(&format!("{RESET} {own}"), 0, "has forgotten the history");
+fn a_label_speaks_for_lost_journals_and_no_adoption_overrides_it() {
+    let folder = unpack("0.3.0-killed-in-a-dispute.tar.gz");
+    let (stranger, own) = (network(), "--key v1.key --data data1");
+    drop(start(&folder, own));
+    remove(&folder, "data1", &["journal-0", "journal-1", "last-final"]);
+    for (command, code) in [(NODE, 3), (RESET, 2), (TRUST, 2)] {
+        let command = format!("{command} --key v0.key --data data1 --adopt");
+        refuses(&folder, &command, code, "validator 1");
     }
+    let data = folder.path("data1");
+    let elsewhere = format!("{NODE} --key v1.key --adopt --data {}", data.display());
+    refuses(&stranger, &elsewhere, 3, "data folder belongs to network");
+    drop(start(&folder, own));
+}
+
+#[test]
+fn a_damaged_label_is_written_again_from_the_journal() {
+    let folder = network();
+    drop(start(&folder, "--key v0.key"));
+    let label = folder.read("data/lattice-data");
+    folder.write("data/lattice-data", label.replace("validator 0", "validator 1"));
+    drop(start(&folder, "--key v0.key"));
+    assert_eq!(folder.read("data/lattice-data"), label);
+}
+
+#[test]
+fn an_operator_adopts_a_folder_once() {
+    let folder = unpack("0.2.0-killed-after-handover.tar.gz");
+    for seat in 0..2 {
+        remove(&folder, &format!("data{seat}"), &["journal-0", "journal-1"]);
+    }
+    drop(start(&folder, "--key v0.key --data data0 --adopt"));
+    remove(&folder, "data0", &["journal-0", "journal-1"]);
+    drop(start(&folder, "--key v0.key --data data0"));
+    let own = "--key v1.key --data data1 --undo-changes --adopt";
+    folder.says(&format!("{RESET} {own}"), 0, "has forgotten the history");
 }
 
 #[test]
@@ -117,7 +147,7 @@ fn a_folder_that_no_node_made_is_neither_overwritten_nor_emptied() {
     drop(start(&folder, "--key v0.key"));
     fs::create_dir(folder.path("notes")).unwrap();
     refuses(&folder, &format!("{RESET} --key v0.key --data notes"), 2, "no node has run");
-    for name in ["verdicts", "tree", "journal-1", "handovers", "index.redb"] {
+    for name in ["verdicts", "tree", "journal-1", "handovers", "index.redb", "lattice-data"] {
         folder.write(&format!("notes/{name}"), "what a user wrote");
         let reason = format!("`{name}` that no node wrote");
         refuses(&folder, &format!("{RESET} --key v0.key --data notes"), 2, &reason);

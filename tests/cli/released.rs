@@ -287,6 +287,7 @@ async fn a_released_folder_that_has_lost_both_journals_catches_up() {
         for journal in ["data0/journal-0", "data0/journal-1"] {
             std::fs::remove_file(folder.path(journal)).unwrap();
         }
+        drop(crate::reset::start(&folder, "--key v0.key --data data0 --adopt"));
         let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
         let old = folder.read("verdicts.jsonl").lines().map(parse).collect();
         let mut nodes = start_nodes(&folder);

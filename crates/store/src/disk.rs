@@ -1,5 +1,6 @@
 //! The few file operations that the store needs, so that a simulation can stand in for them.
 
+use crate::Owner;
 use std::{fmt, io};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,4 +63,8 @@ pub trait Disk: fmt::Debug + Send + Sync {
     fn sync(&self, file: DataFile) -> io::Result<()>;
     /// Runs `job` so that its syncs do not hold up the caller.
     fn in_background(&self, job: Box<dyn FnOnce() + Send>);
+    /// Whom the folder's label named when it was opened.
+    fn label(&self) -> Option<Owner> {
+        None
+    }
 }

@@ -12,7 +12,7 @@ pub enum StoreError {
     #[error("cannot use the data folder {}: {cause}", path.display())]
     Folder { path: PathBuf, cause: io::Error },
     #[error("{} holds a `{file}` that no node wrote, so it is no data folder", path.display())]
-    Foreign { path: PathBuf, file: DataFile },
+    Foreign { path: PathBuf, file: &'static str },
     #[error("the data folder {} is in use by another process", .0.display())]
     Locked(PathBuf),
     #[error("the data folder has format version {0}, and this build reads only {FORMAT_VERSION}")]

@@ -1,10 +1,13 @@
 //! A real data folder.
 
+mod label;
 mod view;
 
+pub use label::label_folder;
 pub use view::{FolderView, Ownership};
 
-use crate::{DataFile, Disk, StoreError};
+use crate::{DataFile, Disk, Owner, StoreError};
+use label::{FolderLabel, LABEL};
 use std::{
     fs::{self, File, TryLockError},
     io,
@@ -13,12 +16,11 @@ use std::{
 };
 
 pub(crate) const LOCK: &str = "lock";
-/// An empty file that says whose folder this is, however damaged the others are.
-const LABEL: &str = "lattice-data";
 
 #[derive(Debug)]
 pub struct FolderDisk {
     files: Vec<File>,
+    label: Option<Owner>,
     /// The kernel releases it however the process ends, so it is never stale.
     _lock: File,
 }
@@ -40,7 +42,7 @@ impl FolderDisk {
             TryLockError::WouldBlock => StoreError::Locked(path.into()),
             TryLockError::Error(cause) => unusable(cause),
         })?;
-        // A command that root ran may have made it, and it is never written.
+        // A command that root ran may have made it, and it is never written in place.
         if !path.join(LABEL).exists() {
             open(LABEL)?;
         }
@@ -48,7 +50,7 @@ impl FolderDisk {
         for folder in [path, &path.join("..")] {
             sync_names(folder).map_err(unusable)?;
         }
-        Ok(Self { files, _lock: lock })
+        Ok(Self { files, label: FolderLabel::read(path).owner(), _lock: lock })
     }
 }
 
@@ -90,6 +92,10 @@ impl Disk for FolderDisk {
 
     fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
         std::thread::spawn(job);
+    }
+
+    fn label(&self) -> Option<Owner> {
+        self.label
     }
 }
 

@@ -8,33 +8,13 @@ mod recovery;
 pub use recovery::Journaled;
 
 use crate::{
-    DataFile, Disk, StoreError,
+    DataFile, Disk, Owner, StoreError,
     page::{Label, PAGE, PAYLOAD},
 };
-use lattice_protocol::{Digest, HexBytes, ValidatorId};
 use std::{io, mem, sync::Arc};
 
 /// The most written in one call, and the step by which a file is prewritten.
 const CHUNK_PAGES: usize = 64;
-
-/// The first record of every generation.
-#[derive(Clone, Copy)]
-pub(crate) struct Owner {
-    pub network: Digest,
-    pub validator: ValidatorId,
-}
-
-impl Owner {
-    fn to_bytes(self) -> Vec<u8> {
-        [&self.network.0[..], &self.validator.to_be_bytes()].concat()
-    }
-
-    fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (network, validator) = bytes.split_first_chunk()?;
-        let validator = ValidatorId::from_be_bytes(validator.try_into().ok()?);
-        Some(Self { network: HexBytes(*network), validator })
-    }
-}
 
 pub struct Journal {
     disk: Arc<dyn Disk>,

@@ -10,6 +10,7 @@ mod handovers;
 mod journal;
 mod memory;
 mod note;
+mod owner;
 mod page;
 mod sealed;
 mod signing;
@@ -17,16 +18,16 @@ mod signing;
 pub use archive::{Archive, Lack, Page};
 pub use disk::{DataFile, Disk};
 pub use error::StoreError;
-pub use folder::{FolderDisk, FolderView, Ownership};
+pub use folder::{FolderDisk, FolderView, Ownership, label_folder};
 pub use handovers::{Known, StoredSuccession};
 pub use journal::{Journal, Journaled};
 pub use memory::MemoryDisk;
 pub use note::Note;
+pub use owner::Owner;
 pub use signing::{
     FileId, Found, MemorySigningDisk, NO_SEAT, SigningDisk, SigningFile, SigningStore,
 };
 
-use journal::Owner;
 use lattice_protocol::{Digest, ValidatorId};
 use std::sync::Arc;
 
@@ -50,6 +51,7 @@ pub fn open(
     validator: ValidatorId,
 ) -> Result<Store, StoreError> {
     let owner = Owner { network: *network, validator };
+    disk.label().map_or(Ok(()), |found| owner.must_be(found))?;
     let (journal, records, damage) = Journal::recover(disk.clone(), owner)?;
     let journal_damage = damage.map(|damage| damage.to_string());
     journal_damage.iter().for_each(|damage| tracing::error!("{damage}; keeping what came before"));

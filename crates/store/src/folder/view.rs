@@ -1,13 +1,13 @@
 //! A data folder to look at: it takes no lock and changes nothing, so a node may be running on it.
 
-use super::LABEL;
+use super::{FolderLabel, LABEL};
 use crate::{
-    DataFile, Disk, Journaled, Note, StoreError,
+    DataFile, Disk, Journaled, Note, Owner, StoreError,
     handovers::{begins_with_handover, begins_with_handover_of},
-    page::MAGIC,
+    page::{MAGIC, PAGE},
     sealed::begins_sealed,
 };
-use lattice_protocol::Digest;
+use lattice_protocol::{Digest, ValidatorId};
 use std::{
     fs::File,
     io,
@@ -21,13 +21,16 @@ use std::{
 pub struct FolderView {
     path: PathBuf,
     files: Vec<Option<File>>,
+    label: FolderLabel,
 }
 
 /// What a folder shows of its owner, if that is not another network.
 pub struct Ownership {
     pub journal: Option<Journaled>,
-    /// It holds history, and nothing in it says of which network.
-    pub is_in_doubt: bool,
+    /// By its journal or its label.
+    pub validator: Option<ValidatorId>,
+    /// It holds history, and neither says whose.
+    pub is_unclaimed: bool,
 }
 
 impl FolderView {
@@ -39,8 +42,10 @@ impl FolderView {
             opened => opened.map(Some).map_err(StoreError::unusable(path, file.name())),
         };
         let files = DataFile::ALL.iter().map(open).collect::<Result<_, _>>()?;
-        let view = Self { path: path.into(), files };
-        match DataFile::ALL.into_iter().find(|&file| !view.is_a_node_s() && view.is_foreign(file)) {
+        let view = Self { path: path.into(), files, label: FolderLabel::read(path) };
+        let foreign = DataFile::ALL.into_iter().find(|&file| view.is_foreign(file));
+        let foreign_label = (view.label == FolderLabel::Unreadable).then_some(LABEL);
+        match foreign.map(DataFile::name).or(foreign_label).filter(|_| !view.is_a_node_s()) {
             Some(file) => Err(StoreError::Foreign { path: view.path, file }),
             None => Ok(view),
         }
@@ -52,30 +57,38 @@ impl FolderView {
             let mut start = [0; MAGIC.len()];
             self.read_at(file, 0, &mut start).is_ok() && start == *MAGIC
         };
-        let label = self.path.join(LABEL).metadata();
-        label.is_ok_and(|label| label.is_file() && label.len() == 0)
+        matches!(self.label, FolderLabel::Blank | FolderLabel::Names(_))
             || [DataFile::JournalEven, DataFile::JournalOdd].into_iter().any(is_journal)
             || begins_sealed(self, DataFile::Index)
     }
 
-    /// Refuses another network's folder. Verdicts name no network, so without a journal it goes by
-    /// the last certificate. Handovers can only confirm, since another network's look like damage.
+    /// Refuses a folder that its label, its journal or its last certificate gives to another network.
     pub fn ownership(self: &Arc<Self>, network: &Digest) -> Result<Ownership, StoreError> {
-        use DataFile::{Handovers, JournalEven, JournalOdd, Tree, Verdicts};
         let journal = Journaled::read(&**self, network)?;
-        let noted = || {
-            let note = Note(self.clone(), DataFile::Note).read()?;
-            postcard::take_from_bytes::<Digest>(&note).ok().map(|(network, _)| network)
-        };
-        let named = journal.as_ref().map(|_| *network).or_else(noted);
+        let validator = journal.as_ref().map(|it| it.validator);
+        let validator = validator.or(self.label().map(|label| label.validator));
+        let named = self.label().map(|label| label.network);
+        let named = named.or(journal.as_ref().map(|_| *network)).or_else(|| self.noted_network());
         if let Some(found) = named.filter(|found| found != network) {
             return Err(StoreError::OtherNetwork { found, expected: *network });
         }
-        let is_empty = |file| self.len(file).is_ok_and(|len| len == 0);
-        let is_in_doubt = named.is_none()
-            && !begins_with_handover_of(&**self, network)
-            && ![JournalEven, JournalOdd, Verdicts, Tree, Handovers].into_iter().all(is_empty);
-        Ok(Ownership { journal, is_in_doubt })
+        let is_unclaimed = validator.is_none() && self.needs_an_owner(network);
+        Ok(Ownership { journal, validator, is_unclaimed })
+    }
+
+    fn noted_network(self: &Arc<Self>) -> Option<Digest> {
+        let note = Note(self.clone(), DataFile::Note).read()?;
+        postcard::take_from_bytes(&note).ok().map(|(network, _)| network)
+    }
+
+    /// This network's handovers are the same for all, and a newcomer has them before it has a seat.
+    fn needs_an_owner(&self, network: &Digest) -> bool {
+        use DataFile::{Index, JournalEven, JournalOdd, Note, Tree, Verdicts};
+        let exceeds = |file, bytes| !self.len(file).is_ok_and(|len| len <= bytes);
+        // A journal's first write is one blank page.
+        [JournalEven, JournalOdd].into_iter().any(|file| exceeds(file, PAGE as u64))
+            || [Verdicts, Tree, Index, Note].into_iter().any(|file| exceeds(file, 0))
+            || (begins_with_handover(self) && !begins_with_handover_of(self, network))
     }
 
     /// An empty node may be given another's handovers.
@@ -109,5 +122,9 @@ impl Disk for FolderView {
 
     fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
         job();
+    }
+
+    fn label(&self) -> Option<Owner> {
+        self.label.owner()
     }
 }

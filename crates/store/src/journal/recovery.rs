@@ -4,9 +4,9 @@
 //! nothing later is on disk, and damage if something is. Either way the batches before it are
 //! kept, which is what the journal held at some earlier time.
 
-use super::{Journal, Owner, file_of};
+use super::{Journal, file_of};
 use crate::{
-    DataFile, Disk, StoreError,
+    DataFile, Disk, Owner, StoreError,
     page::{self, Label, PAGE},
 };
 use lattice_protocol::{Digest, ValidatorId};
@@ -189,9 +189,7 @@ impl Journal {
             return Ok((begin_anew(generation, &[])?, Vec::new(), damage));
         };
         let Journaled { validator, records } = Journaled::of(records, generation, &owner.network)?;
-        if validator != owner.validator {
-            return Err(StoreError::OtherValidator { found: validator, expected: owner.validator });
-        }
+        owner.must_be(Owner { validator, ..owner })?;
         if damage.is_some() {
             return Ok((begin_anew(past_all, &records)?, records, damage));
         }

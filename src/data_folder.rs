@@ -1,0 +1,20 @@
+//! What every command makes sure of before it uses a data folder.
+
+use crate::config::Config;
+use anyhow::ensure;
+use lattice_protocol::Digest;
+use lattice_store::{FolderView, Ownership};
+use std::sync::Arc;
+
+/// Refuses another network's folder, and history that nothing claims. It changes nothing.
+pub fn inspect(config: &Config, network: &Digest) -> anyhow::Result<(Arc<FolderView>, Ownership)> {
+    let folder = Arc::new(FolderView::open(&config.data)?);
+    let ownership = folder.ownership(network)?;
+    ensure!(
+        config.adopt || !ownership.is_unclaimed,
+        "{} holds history, but neither a label nor a journal says whose, so nothing was changed. If \
+         it is this validator's, in this network, confirm that once with --adopt",
+        config.data.display()
+    );
+    Ok((folder, ownership))
+}
