@@ -22,7 +22,7 @@ async fn announce(folder: &Folder, to: u16, signers: &[u16]) {
     let mut socket = UdpSocket::bind(address, committee.genesis()).unwrap();
     Link::new(committee, secret(folder, 3), 3, 1).send(&[to], message.encode(), &mut socket);
     // A new socket sends once it is polled. The nodes keep calling on validator 3.
-    poll_fn(|context| socket.poll_receive(context, &mut |_| {})).await.unwrap();
+    poll_fn(|context| socket.poll_receive(context, &mut |_, _| {})).await.unwrap();
 }
 
 async fn assert_outdated(folder: &Folder, node: &mut Node) {

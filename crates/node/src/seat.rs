@@ -103,7 +103,7 @@ pub async fn find_seat(
         }
         let mut datagrams = Vec::new();
         let read = poll_fn(|context| {
-            socket.poll_receive(context, &mut |one| datagrams.push(one.to_vec()))
+            socket.poll_receive(context, &mut |one, _| datagrams.push(one.to_vec()))
         });
         timeout_at(next_call, read).await.unwrap_or(Ok(()))?;
         for datagram in &datagrams {

@@ -161,7 +161,7 @@ impl Network {
     fn poll_read_once(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut datagrams = Vec::new();
         ready!(
-            self.socket.poll_receive(context, &mut |datagram| datagrams.push(datagram.to_vec()))
+            self.socket.poll_receive(context, &mut |datagram, _| datagrams.push(datagram.to_vec()))
         )?;
         let now = Instant::now();
         for datagram in datagrams {

@@ -26,10 +26,14 @@ impl Socket for Sent {
         self.0.push((to, datagram.to_vec()));
     }
 
+    fn reply(&mut self, _: std::net::SocketAddr, _: &[u8]) {
+        unreachable!("no test has a leaver");
+    }
+
     fn poll_receive(
         &mut self,
         _: &mut Context<'_>,
-        _: &mut dyn FnMut(&[u8]),
+        _: &mut dyn FnMut(&[u8], std::net::SocketAddr),
     ) -> Poll<io::Result<()>> {
         Poll::Pending
     }

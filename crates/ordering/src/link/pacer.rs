@@ -114,10 +114,14 @@ mod tests {
             self.0 += datagrams.len().div_ceil(DATAGRAM_BYTES);
         }
 
+        fn reply(&mut self, _: std::net::SocketAddr, _: &[u8]) {
+            unreachable!("a link answers no source");
+        }
+
         fn poll_receive(
             &mut self,
             _: &mut Context,
-            _: &mut dyn FnMut(&[u8]),
+            _: &mut dyn FnMut(&[u8], std::net::SocketAddr),
         ) -> Poll<io::Result<()>> {
             Poll::Pending
         }

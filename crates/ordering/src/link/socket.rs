@@ -28,12 +28,15 @@ pub trait Socket: Send {
     /// Sends `datagrams`, which lie end to end: [`DATAGRAM_BYTES`] each, but for the last.
     fn send(&mut self, to: ValidatorId, datagrams: &[u8]);
 
-    /// Hands some datagrams to `deliver`, one by one. It is polled again after every `send`, so a
-    /// socket may do delayed sending here.
+    /// Sends one datagram to where another came from. Anyone can forge that source.
+    fn reply(&mut self, to: SocketAddr, datagram: &[u8]);
+
+    /// Hands some datagrams to `deliver`, one by one and each with its source. It is polled again
+    /// after every `send`, so a socket may do delayed sending here.
     fn poll_receive(
         &mut self,
         context: &mut Context<'_>,
-        deliver: &mut dyn FnMut(&[u8]),
+        deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>>;
 
     /// `peer` does not answer, so it may have moved.
@@ -180,6 +183,12 @@ impl Socket for UdpSocket {
         }
     }
 
+    /// It bypasses `quinn_udp`, which gives up segmentation offload for all peers if the kernel
+    /// finds one destination invalid. A forged source may be, so a failure is not reported either.
+    fn reply(&mut self, to: SocketAddr, datagram: &[u8]) {
+        _ = self.socket.try_send_to(datagram, to);
+    }
+
     fn look_up(&mut self, peer: ValidatorId) {
         self.peers.doubt(peer.into());
     }
@@ -198,7 +207,7 @@ impl Socket for UdpSocket {
     fn poll_receive(
         &mut self,
         context: &mut Context<'_>,
-        deliver: &mut dyn FnMut(&[u8]),
+        deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
         self.poll_backlog(context);
         loop {
@@ -210,7 +219,8 @@ impl Socket for UdpSocket {
             });
             // An error is either "nothing left" or the echo of an earlier send that failed.
             if received.is_ok() {
-                self.buffer[..meta[0].len].chunks(meta[0].stride.max(1)).for_each(deliver);
+                let [RecvMeta { len, stride, addr: source, .. }] = meta;
+                self.buffer[..len].chunks(stride.max(1)).for_each(|one| deliver(one, source));
                 return Poll::Ready(Ok(()));
             }
         }
@@ -263,5 +273,22 @@ mod tests {
         assert_eq!(socket.send_errors(), 2);
         let (ipv6_head, udp_head) = (40, 8);
         assert_eq!(peer.recv(&mut [0; 2000]).await.unwrap() + ipv6_head + udp_head, 1280);
+    }
+
+    #[tokio::test]
+    async fn a_reply_reaches_a_source_that_no_genesis_names() {
+        let mut genesis = committee(4).genesis().clone();
+        genesis.validators.iter_mut().for_each(|member| member.address = "127.0.0.1:0".into());
+        let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into(), &genesis).unwrap();
+        let stranger = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        stranger.send_to(&[7], socket.socket.local_addr().unwrap()).await.unwrap();
+        let mut source = None;
+        let mut note = |_: &[u8], from| source = Some(from);
+        std::future::poll_fn(|context| socket.poll_receive(context, &mut note)).await.unwrap();
+        let segments = socket.state.max_gso_segments();
+        socket.reply(([127, 0, 0, 1], 0).into(), &[8]);
+        socket.reply(source.unwrap(), &[8, 9]);
+        assert_eq!(stranger.recv(&mut [0; 9]).await.unwrap(), 2);
+        assert_eq!((socket.send_errors(), socket.state.max_gso_segments()), (0, segments));
     }
 }

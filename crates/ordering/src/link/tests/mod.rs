@@ -30,10 +30,14 @@ impl Socket for Datagrams {
         self.extend(datagrams.chunks(DATAGRAM_BYTES).map(Vec::from));
     }
 
+    fn reply(&mut self, _: std::net::SocketAddr, _: &[u8]) {
+        unreachable!("a link answers no source");
+    }
+
     fn poll_receive(
         &mut self,
         _: &mut Context<'_>,
-        _: &mut dyn FnMut(&[u8]),
+        _: &mut dyn FnMut(&[u8], std::net::SocketAddr),
     ) -> Poll<io::Result<()>> {
         Poll::Pending
     }

@@ -10,10 +10,14 @@ impl Socket for Addressed {
         self.0.extend(datagrams.chunks(DATAGRAM_BYTES).map(|datagram| (to, datagram.to_vec())));
     }
 
+    fn reply(&mut self, _: std::net::SocketAddr, _: &[u8]) {
+        unreachable!("a link answers no source");
+    }
+
     fn poll_receive(
         &mut self,
         _: &mut Context<'_>,
-        _: &mut dyn FnMut(&[u8]),
+        _: &mut dyn FnMut(&[u8], std::net::SocketAddr),
     ) -> Poll<io::Result<()>> {
         Poll::Pending
     }
