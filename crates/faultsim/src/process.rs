@@ -13,6 +13,7 @@ use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Entry, Petition, Secret, ValidatorId};
 use std::{
     io,
+    net::SocketAddr,
     sync::{Arc, mpsc as queue},
     task::{Context, Poll, ready},
     time::Duration,
@@ -56,16 +57,20 @@ impl Socket for MemorySocket {
         }
     }
 
+    /// Machines have no addresses here.
+    fn reply(&mut self, _: SocketAddr, _: &[u8]) {}
+
     fn poll_receive(
         &mut self,
         context: &mut Context<'_>,
-        deliver: &mut dyn FnMut(&[u8]),
+        deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
         let now = Instant::now();
         let polls = self.polls.filter(|&(at, _)| at == now).map_or(0, |(_, polls)| polls + 1);
         assert!(polls < MAX_POLLS_AT_ONCE, "the node spins");
         self.polls = Some((now, polls));
-        deliver(&ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?);
+        let datagram = ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?;
+        deliver(&datagram, ([0; 4], 0).into());
         Poll::Ready(Ok(()))
     }
 }

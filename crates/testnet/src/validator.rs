@@ -93,13 +93,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if !args.run.join(files::START).exists() && signing.read()?.is_empty() {
             begin_log(signing.clone(), committee.id(), me)?;
         }
+        let socket = FaultySocket::new(socket, &committee.genesis().validators, plan, me, clock);
         let setup = Setup {
             secret: keys.in_use(),
             keyring: Some(Box::new(keys)),
             committee,
             disk: Arc::new(FolderDisk::open(&args.data)?),
             signing,
-            socket: Box::new(FaultySocket::new(socket, plan, me, clock)),
+            socket: Box::new(socket),
             tap: liar.map(|liar| Box::new(liar) as _),
             worker,
             outputs,

@@ -51,7 +51,7 @@ struct Cable {
     is_cut: Arc<AtomicBool>,
     delay_ms: Arc<AtomicU64>,
     /// Each with the moment at which it arrives. The node looks at least once a tick.
-    under_way: VecDeque<(Instant, Vec<u8>)>,
+    under_way: VecDeque<(Instant, Vec<u8>, SocketAddr)>,
 }
 
 impl Socket for Cable {
@@ -61,20 +61,27 @@ impl Socket for Cable {
         }
     }
 
+    fn reply(&mut self, to: SocketAddr, datagram: &[u8]) {
+        if !self.is_cut.load(Ordering::Relaxed) {
+            self.socket.reply(to, datagram);
+        }
+    }
+
     fn poll_receive(
         &mut self,
         context: &mut Context<'_>,
-        deliver: &mut dyn FnMut(&[u8]),
+        deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
         let now = Instant::now();
         let arrival = now + Duration::from_millis(self.delay_ms.load(Ordering::Relaxed));
-        let mut polled = self.socket.poll_receive(context, &mut |datagram| {
+        let mut polled = self.socket.poll_receive(context, &mut |datagram, source| {
             if !self.is_cut.load(Ordering::Relaxed) {
-                self.under_way.push_back((arrival, datagram.to_vec()));
+                self.under_way.push_back((arrival, datagram.to_vec(), source));
             }
         })?;
-        while let Some((_, datagram)) = self.under_way.pop_front_if(|(due, _)| *due <= now) {
-            deliver(&datagram);
+        while let Some((_, datagram, source)) = self.under_way.pop_front_if(|(due, ..)| *due <= now)
+        {
+            deliver(&datagram, source);
             polled = Poll::Ready(());
         }
         polled.map(Ok)

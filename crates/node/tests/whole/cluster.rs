@@ -7,28 +7,36 @@ use lattice_node::{Handle, NodeError, Setup, Tap, begin_log};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    Block, Committee, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret,
+    Block, Committee, Digest, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret,
     ValidatorId, Verdict, era_of,
 };
 use lattice_store::{MemoryDisk, MemorySigningDisk, SigningDisk};
 use std::{
     collections::HashMap,
     io,
+    net::SocketAddr,
     sync::{Arc, Mutex},
     task::{Context, Poll, ready},
     time::Duration,
 };
 use tokio::{sync::mpsc, task::JoinHandle};
 
-/// By address.
-type Wires = Arc<Mutex<HashMap<String, mpsc::UnboundedSender<Vec<u8>>>>>;
+type Packet = (Vec<u8>, SocketAddr);
+/// By address, the seat of the machine that is there, and the way to it.
+type Wires = Arc<Mutex<HashMap<SocketAddr, (ValidatorId, mpsc::UnboundedSender<Packet>)>>>;
+
+/// Stands in for a look-up of the name.
+fn resolved(address: &str) -> SocketAddr {
+    (*Digest::of(&[address.as_bytes()]).0.first_chunk::<4>().unwrap(), 1).into()
+}
 
 struct Wired {
     seat: ValidatorId,
+    own: SocketAddr,
     cuts: Arc<Mutex<Vec<[ValidatorId; 2]>>>,
     wires: Wires,
     letters_to: Arc<Mutex<[usize; 4]>>,
-    incoming: mpsc::UnboundedReceiver<Vec<u8>>,
+    incoming: mpsc::UnboundedReceiver<Packet>,
     addresses: [String; 4],
 }
 
@@ -48,21 +56,25 @@ impl Socket for Wired {
     fn send_to(&mut self, to: ValidatorId, address: &str, datagrams: &[u8]) {
         self.letters_to.lock().unwrap()[usize::from(to)] +=
             usize::from(datagrams[..2] == [0xff; 2]);
-        let is_cut = |cut: &[ValidatorId; 2]| [[self.seat, to], [to, self.seat]].contains(cut);
-        if self.cuts.lock().unwrap().iter().any(is_cut) {
-            return;
-        }
-        if let Some(wire) = self.wires.lock().unwrap().get(address) {
-            datagrams.chunks(DATAGRAM_BYTES).for_each(|datagram| _ = wire.send(datagram.to_vec()));
+        self.reply(resolved(address), datagrams);
+    }
+
+    fn reply(&mut self, to: SocketAddr, datagrams: &[u8]) {
+        let Some((seat, wire)) = self.wires.lock().unwrap().get(&to).cloned() else { return };
+        let is_cut = |cut: &[ValidatorId; 2]| [[self.seat, seat], [seat, self.seat]].contains(cut);
+        if !self.cuts.lock().unwrap().iter().any(is_cut) {
+            datagrams.chunks(DATAGRAM_BYTES).for_each(|one| _ = wire.send((one.into(), self.own)));
         }
     }
 
     fn poll_receive(
         &mut self,
         context: &mut Context<'_>,
-        deliver: &mut dyn FnMut(&[u8]),
+        deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
-        deliver(&ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?);
+        let (datagram, source) =
+            ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?;
+        deliver(&datagram, source);
         Poll::Ready(Ok(()))
     }
 }
@@ -129,10 +141,11 @@ impl Cluster {
     fn plug_in(&self, node: usize) -> Wired {
         let (wire, incoming) = mpsc::unbounded_channel();
         let addresses = [0, 1, 2, 3].map(first_address);
-        let own = self.machines[node].address.as_ref().unwrap_or(&addresses[node]);
-        self.wires.lock().unwrap().insert(own.clone(), wire);
+        let own = resolved(self.machines[node].address.as_ref().unwrap_or(&addresses[node]));
+        self.wires.lock().unwrap().insert(own, (node as ValidatorId, wire));
         Wired {
             seat: node as ValidatorId,
+            own,
             cuts: self.cuts.clone(),
             wires: self.wires.clone(),
             letters_to: self.letters_to.clone(),

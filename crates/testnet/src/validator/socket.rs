@@ -2,12 +2,13 @@
 
 use crate::{machine::Clock, plan::Plan, scenario::Kind};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Member, ValidatorId};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::{
     collections::BTreeMap,
     io,
+    net::SocketAddr,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -20,6 +21,7 @@ const MOST_DELAYED_BYTES: usize = 16 << 20;
 
 pub struct FaultySocket<S, C> {
     inner: S,
+    seats: BTreeMap<SocketAddr, ValidatorId>,
     plan: Arc<Plan>,
     me: ValidatorId,
     clock: C,
@@ -31,10 +33,22 @@ pub struct FaultySocket<S, C> {
 
 impl<S: Socket, C: Clock> FaultySocket<S, C> {
     /// Call it inside a Tokio runtime.
-    pub fn new(inner: S, plan: Arc<Plan>, me: ValidatorId, clock: C) -> Self {
+    pub fn new(inner: S, members: &[Member], plan: Arc<Plan>, me: ValidatorId, clock: C) -> Self {
         let (rng, timer) =
             (plan.scenario.rng("loss", me.into()), Box::pin(sleep_until(Instant::now())));
-        Self { inner, plan, me, clock, rng, delayed: BTreeMap::new(), delayed_bytes: 0, timer }
+        let seat_at = |(seat, member): (_, &Member)| Some((member.address.parse().ok()?, seat));
+        let seats = (0..).zip(members).filter_map(seat_at).collect();
+        Self {
+            inner,
+            seats,
+            plan,
+            me,
+            clock,
+            rng,
+            delayed: BTreeMap::new(),
+            delayed_bytes: 0,
+            timer,
+        }
     }
 
     /// The delay on the way to a validator, and the share of datagrams that arrive.
@@ -82,10 +96,17 @@ impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
         }
     }
 
+    /// Every operator of a seat listens at its first address, and suffers that seat's faults.
+    fn reply(&mut self, to: SocketAddr, datagram: &[u8]) {
+        if let Some(&seat) = self.seats.get(&to) {
+            self.send(seat, datagram);
+        }
+    }
+
     fn poll_receive(
         &mut self,
         context: &mut Context<'_>,
-        deliver: &mut dyn FnMut(&[u8]),
+        deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
         self.release(context);
         self.inner.poll_receive(context, deliver)

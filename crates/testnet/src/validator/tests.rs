@@ -49,7 +49,15 @@ impl Socket for Recorder {
         self.0.send((to, datagrams.len() / DATAGRAM_BYTES, Instant::now())).unwrap();
     }
 
-    fn poll_receive(&mut self, _: &mut Context, _: &mut dyn FnMut(&[u8])) -> Poll<io::Result<()>> {
+    fn reply(&mut self, _: std::net::SocketAddr, _: &[u8]) {
+        unreachable!("a faulty socket sends by seat");
+    }
+
+    fn poll_receive(
+        &mut self,
+        _: &mut Context,
+        _: &mut dyn FnMut(&[u8], std::net::SocketAddr),
+    ) -> Poll<io::Result<()>> {
         Poll::Pending
     }
 }
@@ -57,9 +65,9 @@ impl Socket for Recorder {
 /// Of 1,000 datagrams, how many leave and after what delay.
 async fn sent(event: &str, from: u16, to: u16, clock: fn() -> Duration) -> Option<(usize, u128)> {
     let ((recorder, record), began) = (mpsc::channel(), Instant::now());
-    let mut socket = FaultySocket::new(Recorder(recorder), plan(3, event), from, clock);
+    let mut socket = FaultySocket::new(Recorder(recorder), &[], plan(3, event), from, clock);
     socket.send(to, &vec![0; 1000 * DATAGRAM_BYTES]);
-    let receive = poll_fn(|context| socket.poll_receive(context, &mut |_| ()));
+    let receive = poll_fn(|context| socket.poll_receive(context, &mut |_, _| ()));
     timeout(Duration::from_secs(9), receive).await.unwrap_err();
     record.try_recv().ok().map(|(_, count, at)| (count, (at - began).as_millis()))
 }
