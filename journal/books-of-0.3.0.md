@@ -11,3 +11,10 @@ not printed. That also books the slashes of protocol 1, for which the changelog 
 which the sums in the file are those up to its `next`.
 
 Test: `books_of_an_earlier_release_are_made_again_and_no_verdict_is_passed_on_twice`. It replaces one that demanded that the old sums be kept.
+
+## Books with the same heads
+
+0.4.0 compared the heads of such books with the verdicts. Two networks that number their slots alike have the same heads, so another
+network's books were adopted, and none of the verdicts that they counted was passed on. The books hold nothing else that could tell:
+0.3.0 summed penalties by seat in another way, and most networks have none. So the follower now refuses books that name no network until
+its operator gives `--adopt`, as a node does with a data folder. The comparison of heads stays, since it catches a wrong `--adopt`.

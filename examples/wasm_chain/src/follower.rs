@@ -128,13 +128,22 @@ impl Books {
 }
 
 impl Follower {
-    pub fn open(genesis: Genesis, books_path: PathBuf) -> anyhow::Result<Self> {
+    /// With `adopts`, the operator vouches that books which name no network are of this one.
+    pub fn open(genesis: Genesis, books_path: PathBuf, adopts: bool) -> anyhow::Result<Self> {
         let mut succession = Succession::new(Committee::new(genesis)?.into());
         let handovers: Vec<Handover> = load(&handovers_path(&books_path))?;
         succession.extend(&handovers).context("the books are not of this genesis file")?;
         let mut books: Books = load(&books_path)?;
         // 0.3.0 booked slashes by seat, whoever held it, so only the verdicts can say who owes what.
         if books.network.is_none() {
+            // Another network's books can have the very same heads.
+            anyhow::ensure!(
+                adopts || books.next == 0,
+                "{} names no network, so its {} verdicts may be another's; give --adopt if it was \
+                 kept for this genesis file",
+                books_path.display(),
+                books.next
+            );
             books = Books { first_news: books.next, heads: books.heads, ..Books::default() };
         }
         let network = *books.network.get_or_insert(*succession.first().id());
@@ -270,7 +279,7 @@ mod tests {
     /// Started in this folder, and about to read the vectors' verdict.
     fn follower(folder: &TempDir) -> Follower {
         let books = folder.path().join("books.json");
-        let mut follower = Follower::open(read(&vectors()["genesis"]), books).unwrap();
+        let mut follower = Follower::open(read(&vectors()["genesis"]), books, false).unwrap();
         follower.books = Books { next: 5, network: follower.books.network, ..Books::default() };
         follower
     }
@@ -305,7 +314,7 @@ mod tests {
         let vectors: Value =
             serde_json::from_str(include_str!("../../../docs/vectors-v1.json")).unwrap();
         let books = TempDir::new().unwrap().path().join("books.json");
-        let mut follower = Follower::open(read(&vectors["genesis"]), books).unwrap();
+        let mut follower = Follower::open(read(&vectors["genesis"]), books, false).unwrap();
         follower.books.next = 5;
         follower.take(vec![read(&vectors["verdict"])]).unwrap();
         assert_eq!(follower.books.stake_lost, [(0, 1_000_000_000)].into());
@@ -324,7 +333,7 @@ mod tests {
         follower.store().unwrap();
         fs::remove_file(handovers_path(&follower.books_path)).unwrap();
         let renamed = Genesis { name: "other".into(), ..read(&vectors["genesis"]) };
-        assert!(Follower::open(renamed, follower.books_path).is_err());
+        assert!(Follower::open(renamed, follower.books_path, true).is_err());
     }
 
     #[test]
@@ -341,7 +350,7 @@ mod tests {
     fn books_of_an_earlier_release_are_made_again_and_no_verdict_is_passed_on_twice() {
         let (folder, vectors) = (TempDir::new().unwrap(), vectors());
         let path = folder.path().join("books.json");
-        let open = || Follower::open(read(&vectors["genesis"]), path.clone()).unwrap();
+        let open = || Follower::open(read(&vectors["genesis"]), path.clone(), true).unwrap();
         // They do not say which of seat 1's operators has lost this.
         store(&path, &json!({"next": 6, "heads": {"0": 4}, "stake_lost": {"1": 7}})).unwrap();
         open().store().unwrap();
@@ -362,7 +371,7 @@ mod tests {
         let path = folder.path().join("books.json");
         let old = json!({"next": 6, "heads": {"0": 505}, "stake_lost": {}});
         store(&path, &old).unwrap();
-        let mut follower = Follower::open(read(&vectors["genesis"]), path.clone()).unwrap();
+        let mut follower = Follower::open(read(&vectors["genesis"]), path.clone(), true).unwrap();
         follower.books.next = 5;
         follower.store().unwrap();
         let refusal = follower.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap_err();
@@ -372,15 +381,14 @@ mod tests {
 
     /// They name no network, and 0.3.0 counted their penalties in another way.
     #[test]
-    #[should_panic(expected = "it adopted them")]
-    fn known_issue_so_are_they_if_they_have_the_same_heads() {
+    fn so_are_they_with_the_same_heads_until_their_operator_adopts_them() {
         let (folder, vectors) = (TempDir::new().unwrap(), vectors());
         let path = folder.path().join("books.json");
-        store(&path, &json!({"next": 6, "heads": {"0": 4}, "stake_lost": {"77": 7}})).unwrap();
-        let mut follower = Follower::open(read(&vectors["genesis"]), path).unwrap();
-        (follower.books.next, follower.books.heads_again) = (5, [(0, 4)].into());
-        let taken = follower.take(vec![read(&vectors["verdict_of_era_2"])]);
-        assert!(taken.is_err(), "it adopted them");
+        let old = json!({"next": 6, "heads": {"0": 4}, "stake_lost": {"77": 7}});
+        store(&path, &old).unwrap();
+        let refusal = Follower::open(read(&vectors["genesis"]), path.clone(), false).err();
+        assert!(refusal.expect("it adopted them").to_string().contains("--adopt"));
+        assert_eq!(load::<Value>(&path).unwrap(), old);
     }
 
     #[test]

@@ -19,13 +19,16 @@ struct Args {
     /// The handovers that have been checked are kept beside it
     #[arg(long, default_value = "books.json")]
     books: PathBuf,
+    /// Take books of 0.3.0, which name no network, as those of this genesis file
+    #[arg(long)]
+    adopt: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let genesis = fs::read(&args.genesis).context("cannot read the genesis file")?;
-    let mut follower = Follower::open(serde_json::from_slice(&genesis)?, args.books)?;
+    let mut follower = Follower::open(serde_json::from_slice(&genesis)?, args.books, args.adopt)?;
     let mut nodes = VecDeque::from_iter(args.nodes.iter().map(|url| (Client::new(url), None)));
     while let Some((node, last_failure)) = nodes.pop_front() {
         match follower.advance(&node).await {
