@@ -46,6 +46,11 @@ impl Ballot {
         self.kind.message(self.protocol, network, self.view, self.parent_view, &self.header)
     }
 
+    /// What a vote of this committee's on it signs.
+    pub fn message_in(&self, committee: &Committee) -> Vec<u8> {
+        self.message(committee.history_at(self.view))
+    }
+
     pub fn sign(self, network: &Digest, secret: &Secret) -> Vote {
         Vote { ballot: self, signature: secret.vote(&self.message(network)) }
     }
@@ -77,7 +82,7 @@ pub struct Quorum {
 impl Quorum {
     pub fn is_valid(&self, committee: &Committee) -> bool {
         era_of(self.ballot.view) == committee.era()
-            && committee.verify_certificate(&self.ballot.message(committee.id()), &self.certificate)
+            && committee.verify_certificate(&self.ballot.message_in(committee), &self.certificate)
     }
 }
 

@@ -43,7 +43,8 @@ pub enum PetitionError {
 #[derive(Clone, Debug)]
 pub struct Committee {
     genesis: Genesis,
-    id: Digest,
+    /// The id of each history, oldest first.
+    histories: Vec<Digest>,
     era: u64,
     /// By seat, oldest first: where its present operator was before its present address.
     former_addresses: Vec<Vec<String>>,
@@ -161,7 +162,7 @@ impl Committee {
         });
         let voting_keys: Vec<_> = voting_keys.collect::<Result<_, _>>()?;
         Ok(Self {
-            id: genesis.id(),
+            histories: genesis.histories(),
             era: 0,
             former_addresses: vec![Vec::new(); genesis.validators.len()],
             used_keys: (0..).zip(identities()).flat_map(used_keys).collect(),
@@ -207,8 +208,30 @@ impl Committee {
         &self.genesis.rules
     }
 
+    /// The network's, which blocks, reports and motions are signed under in every history.
     pub fn id(&self) -> &Digest {
-        &self.id
+        &self.histories[0]
+    }
+
+    /// The id of the history in force. It is the network's, unless history has been given up.
+    pub fn history(&self) -> &Digest {
+        &self.histories[self.genesis.anchors.len()]
+    }
+
+    /// Oldest first, up to [`Self::history`].
+    pub fn histories(&self) -> &[Digest] {
+        &self.histories
+    }
+
+    /// The id under which votes in `view` are signed (`docs/recovery.md`, rule G2).
+    pub fn history_at(&self, view: u64) -> &Digest {
+        let passed = self.genesis.anchors.iter().rposition(|anchor| anchor.view < view);
+        &self.histories[passed.map_or(0, |index| index + 1)]
+    }
+
+    /// The view after which the history in force has its own batches.
+    pub fn anchored_view(&self) -> u64 {
+        self.genesis.anchors.last().map_or(0, |anchor| anchor.view)
     }
 
     pub fn signing_keys(&self) -> &[VerifyingKey] {
@@ -228,7 +251,7 @@ impl Committee {
         signed: &Signed<T>,
         error: SignatureError,
     ) -> Claim<'a> {
-        let message = signed_bytes(&self.id, &signed.message);
+        let message = signed_bytes(self.id(), &signed.message);
         let signature = decode_signature(&signed.signature);
         Claim { key, namespace: T::NAMESPACE, message, signature, error }
     }
@@ -276,7 +299,7 @@ impl Committee {
             Petition::Motion(signed) => self.verify_statement(validator, signed),
             Petition::Approval(signed) => self.verify_statement(validator, signed),
             Petition::Arrival(signed) => {
-                let is_signed = is_signed_by(&signed.message.signing_key, &self.id, signed);
+                let is_signed = is_signed_by(&signed.message.signing_key, self.id(), signed);
                 is_signed.then_some(()).ok_or(SignatureError::NotValidator(validator))
             }
         }

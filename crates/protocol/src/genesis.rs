@@ -1,7 +1,7 @@
 //! The genesis file: a network's rules and keys.
 
 use crate::{
-    Digest, HexBytes, Identity, IdentityError, PROTOCOL_VERSION, Rules, RulesError, Secret,
+    Anchor, Digest, HexBytes, Identity, IdentityError, PROTOCOL_VERSION, Rules, RulesError, Secret,
     ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,9 @@ pub struct Genesis {
     /// Each shard's producer's Ed25519 key.
     #[schema(value_type = Vec<String>)]
     pub producers: Vec<HexBytes<32>>,
+    /// One for each time that history was given up, oldest first. They are no part of the network's id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub anchors: Vec<Anchor>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,10 +74,11 @@ impl Genesis {
             validators: (0..rules.validators).map(member).collect(),
             producers: (0..rules.shards).map(producer).collect(),
             rules,
+            anchors: Vec::new(),
         }
     }
 
-    /// The network's id, which every signature covers.
+    /// The network's id, which every signature covers, directly or through a history's id.
     pub fn id(&self) -> Digest {
         let keys = self.validators.iter().flat_map(|member| member.identity.keys());
         let keys: Vec<u8> = keys.chain(self.producers.iter().flat_map(|key| key.0)).collect();
@@ -88,6 +92,13 @@ impl Genesis {
             &keys,
             self.name.as_bytes(),
         ])
+    }
+
+    /// The id of each history, oldest first. The first is the network's.
+    pub fn histories(&self) -> Vec<Digest> {
+        let mut ids = vec![self.id()];
+        self.anchors.iter().for_each(|anchor| ids.push(anchor.id_after(&ids[ids.len() - 1])));
+        ids
     }
 
     /// Checks every key and proof of possession, at about a millisecond a validator. A signature or

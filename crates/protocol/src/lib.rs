@@ -1,6 +1,7 @@
 //! What validators, producers and clients must agree on: messages, keys, the genesis file and
 //! proofs. Everything that is signed or hashed has a fixed big-endian layout (`docs/formats.md`).
 
+mod anchor;
 mod beacon;
 mod bls;
 mod change;
@@ -21,6 +22,7 @@ pub mod text;
 mod verdict;
 mod versioned;
 
+pub use anchor::Anchor;
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use change::{Approval, Arrival, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Petition};

@@ -79,7 +79,7 @@ pub(crate) fn finalizing_vote(
     }
     Ok(VoteKind::Finalize.message(
         header.version,
-        committee.id(),
+        committee.history_at(view),
         view,
         parent_view,
         &header.digest(),

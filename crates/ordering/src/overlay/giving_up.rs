@@ -87,7 +87,7 @@ impl Overlay {
         let retry_at = now + NULLIFY_RETRY.first;
         self.given_up = Some(GivenUp { view, since: now, retry_at, is_resignation: false });
         let ballot = Ballot::nullify(view);
-        let sign = || ballot.sign(self.committee.id(), &self.secret);
+        let sign = || ballot.sign(self.committee.history_at(ballot.view), &self.secret);
         self.own_votes.entry((ballot.view, ballot.kind)).or_insert_with(sign);
         // The next leader must build on the highest lock, or its holders will not vote.
         if let (Some(next), Some(quorum)) = (self.leader(ballot.opens()), self.notarization()) {

@@ -21,7 +21,7 @@ impl Overlay {
         if self.joined().is_none() || self.has_given_up_for(JUMPS_AFTER, now) {
             let ballot = Ballot::nullify(view);
             self.jump_vote.take_if(|vote| vote.ballot != ballot);
-            let sign = || ballot.sign(self.committee.id(), &self.secret);
+            let sign = || ballot.sign(self.committee.history_at(ballot.view), &self.secret);
             let vote = *self.jump_vote.get_or_insert_with(sign);
             self.send(vec![from], Message::Vote(vote));
         }

@@ -42,7 +42,7 @@ impl Tally {
                 Certificate::aggregate(votes).map(|certificate| Quorum { ballot, certificate });
             count.quorum = sum.filter(|quorum| quorum.is_valid(committee));
             if count.quorum.is_none() {
-                find_forgers(committee, &ballot.message(committee.id()), votes, &mut count.forgers);
+                find_forgers(committee, &ballot.message_in(committee), votes, &mut count.forgers);
                 votes.retain(|(voter, _)| !count.forgers.contains(voter));
             }
         }

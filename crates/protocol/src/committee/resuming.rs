@@ -51,8 +51,8 @@ impl Committee {
     pub fn resume(&self, seating: Seating, register: Arc<dyn KeyRegister>) -> Option<Self> {
         let Seating { era, rules, validators, former_addresses, producers } = seating;
         let genesis = Genesis { rules, validators, producers, ..self.genesis.clone() };
-        let mut resumed =
-            Self { id: self.id, era, former_addresses, ..Self::decode(genesis).ok()? };
+        let histories = self.histories.clone();
+        let mut resumed = Self { histories, era, former_addresses, ..Self::decode(genesis).ok()? };
         resumed.rest_on(register);
         Some(resumed)
     }
