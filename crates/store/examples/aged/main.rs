@@ -78,6 +78,7 @@ impl Args {
         let (validators, shards) = (self.validators, SHARDS as u16);
         let (backers, checkers) = if validators < 100 { (1, 1) } else { (3, 30) };
         Ok(Arc::new(Committee::new(Genesis {
+            anchors: Vec::new(),
             version: PROTOCOL,
             name: "aged".into(),
             testnet: false,
