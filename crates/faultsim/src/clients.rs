@@ -31,6 +31,13 @@ struct Unlogged {
     send_at: Millis,
 }
 
+impl Unlogged {
+    fn new(keys: &Keys, block: Block, now: Millis) -> Self {
+        let block = keys.producers[usize::from(block.shard)].sign(keys.network(), block);
+        Self { block, made_at: now, send_at: now }
+    }
+}
+
 pub struct Clients {
     script: Arc<Script>,
     /// Each with its time.
@@ -67,8 +74,7 @@ impl Clients {
             if kind.is_some() || !self.unlogged.iter().any(is_stuck) {
                 let block = sim::block(&planned, &self.script);
                 self.made.push(Made { block: block.reference(), at: now, kind });
-                let block = keys.producers[usize::from(block.shard)].sign(keys.network(), block);
-                self.unlogged.push(Unlogged { block, made_at: now, send_at: now });
+                self.unlogged.push(Unlogged::new(keys, block, now));
             }
         }
         let send = |unlogged: &mut Unlogged| {
@@ -76,6 +82,17 @@ impl Clients {
             Entry::Block(unlogged.block)
         };
         self.unlogged.iter_mut().filter(|unlogged| now >= unlogged.send_at).map(send).collect()
+    }
+
+    /// As if the blocks that are `lost` were made now.
+    pub fn send_again(&mut self, keys: &Keys, is_lost: impl Fn(&BlockRef) -> bool, now: Millis) {
+        self.unlogged.clear();
+        for made in self.made.iter_mut().filter(|made| is_lost(&made.block)) {
+            let planned = self.script.block(made.block.shard, made.block.slot);
+            let block = sim::block(planned.expect("a planned block"), &self.script);
+            made.at = now;
+            self.unlogged.push(Unlogged::new(keys, block, now));
+        }
     }
 
     pub fn hear(&mut self, entry: Entry, standing: Standing) -> Result<()> {

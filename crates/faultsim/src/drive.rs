@@ -6,13 +6,17 @@ use rand::RngExt;
 use std::{
     io,
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Waker},
     time::Duration,
 };
 
 /// A write to the archive takes four, or six if its index must grow.
 const SYNCS_IN_A_JOB: Millis = 6;
+const GARBAGE: u8 = 0xa5;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Slowness {
@@ -27,6 +31,8 @@ pub struct Drive {
     pub folder: Arc<MemoryDisk>,
     record: Arc<MemorySigningDisk>,
     slowness: Arc<Mutex<Slowness>>,
+    /// The power goes in the next write to the signing record.
+    is_record_doomed: Arc<AtomicBool>,
 }
 
 impl Drive {
@@ -46,11 +52,12 @@ impl Drive {
 
     /// A copy, with another data folder.
     pub fn with_folder(&self, folder: MemoryDisk) -> Self {
-        Self {
-            folder: Arc::new(folder),
-            record: Arc::new(self.record.copy()),
-            slowness: Arc::default(),
-        }
+        Self { folder: Arc::new(folder), record: Arc::new(self.record.copy()), ..Self::default() }
+    }
+
+    /// That write then fails, and leaves garbage in every block of the drive that it touched.
+    pub fn tear_record(&self) {
+        self.is_record_doomed.store(true, Relaxed);
     }
 
     pub fn slowness(&self) -> MutexGuard<'_, Slowness> {
@@ -97,6 +104,10 @@ impl SigningDisk for Drive {
 
     fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()> {
         self.block(None);
+        if self.is_record_doomed.load(Relaxed) {
+            self.record.write(&vec![GARBAGE; bytes.len()], saves)?;
+            return Err(io::Error::other("the power has gone"));
+        }
         self.record.write(bytes, saves)
     }
 

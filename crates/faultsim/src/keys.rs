@@ -1,14 +1,21 @@
 //! The committee of a run, with every secret.
 
-use crate::{Millis, plan::Reform};
+use crate::{Millis, address::Site, plan::Reform};
 use lattice_protocol::{Committee, Digest, Entry, Genesis, Rules, Secret, Signed, ValidatorId};
 use lattice_testnet::sim::MEDIAN_PROBE_NS;
 use std::sync::Arc;
 
 pub const SHARDS: u16 = 3;
 
+/// The version is part of the network's id, from which leaders and orders follow. Held at 3, it lets
+/// a seed keep its run, and each begins with an upgrade.
+pub const SEEDED_VERSION: u16 = 3;
+
+#[derive(Clone)]
 pub struct Keys {
     seed: u64,
+    /// How many histories were given up before the one that these keys are used in.
+    pub branch: usize,
     pub committee: Arc<Committee>,
     validators: Vec<Secret>,
     pub producers: Vec<Secret>,
@@ -27,17 +34,21 @@ pub fn fault_budget(validators: u16) -> usize {
 }
 
 impl Keys {
+    #[cfg(test)]
     pub fn new(seed: u64, validators: u16) -> Self {
+        Self::of_version(seed, validators, SEEDED_VERSION)
+    }
+
+    pub fn of_version(seed: u64, validators: u16, version: u16) -> Self {
         let (backers, checkers) = (1 + validators / 8, 1 + validators / 4);
         let rules = Rules { validators, shards: SHARDS, backers, checkers, ..Rules::default() };
-        // The version is part of the network's id, from which leaders and orders follow. Held at 3,
-        // it lets a seed keep its run, and each begins with an upgrade.
-        let mut genesis =
-            Genesis { version: 3, ..Genesis::for_test(seed, rules, |_| String::new()) };
+        let address = |seat| Site::First.of(seat).to_string();
+        let mut genesis = Genesis { version, ..Genesis::for_test(seed, rules, address) };
         genesis.reference_probe_ns = Some(MEDIAN_PROBE_NS as u32);
         let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));
         Self {
             seed,
+            branch: 0,
             committee,
             validators: (0..validators).map(|id| Secret::test_validator(seed, id)).collect(),
             producers: (0..SHARDS).map(|shard| Secret::test_producer(seed, shard)).collect(),
@@ -51,6 +62,10 @@ impl Keys {
             _ => None,
         });
         Self { rotations: rotations.collect(), ..self }
+    }
+
+    pub fn next_branch(&self) -> Self {
+        Self { branch: self.branch + 1, ..self.clone() }
     }
 
     /// Those that the seat's first operator rotates to.
@@ -83,6 +98,10 @@ impl Keys {
     /// That of the seat's second operator.
     pub fn newcomer(&self, validator: ValidatorId) -> Secret {
         self.spare(validator, 2)
+    }
+
+    pub fn is_newcomers(&self, committee: &Committee, seat: ValidatorId) -> bool {
+        committee.seat_of(&self.newcomer(seat).signing_key()) == Some(seat)
     }
 
     pub fn next_producer(&self, shard: u16) -> Secret {

@@ -4,6 +4,7 @@
 //! `lattice_node` on a paused Tokio runtime of its own, so it can be frozen, skewed or killed with
 //! all of its tasks. The same seed always gives the same trace.
 
+mod address;
 mod ambush;
 mod checks;
 mod clients;

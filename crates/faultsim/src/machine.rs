@@ -2,21 +2,22 @@
 
 use crate::{
     Millis, Rng,
+    address::{Datagram, Site},
     drive::{Drive, Slowness},
     keys::Keys,
     liar::Liar,
     load::Load,
-    plan::{Aftermath, Crash, Host, Moment},
-    process::{Cable, Process, Sent},
+    plan::{Aftermath, Crash, Host, KeyFiles, Moment},
+    process::{Cable, Operator, Process, Sent},
     seeker::Seeker,
     witness::Deed,
 };
 use anyhow::{Result, bail};
 use lattice_node::{NodeError, Tap};
-use lattice_protocol::Secret;
-use lattice_store::{DataFile, MemoryDisk};
+use lattice_protocol::{Committee, Header};
+use lattice_store::{DataFile, Disk, MemoryDisk};
 use rand::{RngExt, SeedableRng};
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 /// A crash that waits for a send or a write comes anyway after this long.
 const FUSE_BURNS: Millis = 2500;
@@ -26,8 +27,14 @@ const TERM_ENDS: Millis = 12_000;
 pub struct Machine {
     pub host: Host,
     load: Load,
+    /// With the genesis file that it has.
+    pub keys: Arc<Keys>,
+    pub key_files: KeyFiles,
+    pub site: Site,
     pub drive: Drive,
-    backup: Drive,
+    backup: (Drive, Arc<Keys>),
+    /// A leaver's, before it has left or after it has gone.
+    is_vacant: bool,
     pub process: Option<Process>,
     /// Whether a new operator has taken the seat over.
     pub is_newcomer: bool,
@@ -40,6 +47,8 @@ pub struct Machine {
     pub pause: Option<(Millis, bool)>,
     /// Until when its syncs are slow, and how long each takes.
     pub slow_syncs: (Millis, Millis),
+    pub slow_fetching_until: Millis,
+    pub has_lost_folder: bool,
     /// Whether a bit has ever flipped on its drive.
     pub has_rotted: bool,
     /// Or its handovers: a node cannot rebuild either from its other files.
@@ -58,18 +67,31 @@ pub struct Step {
     pub started: bool,
     pub ran: bool,
     pub deeds: Vec<Deed>,
-    pub datagrams: Vec<Sent>,
+    /// Each with how long after this step it leaves.
+    pub datagrams: Vec<(Datagram, Millis)>,
     pub crashed: Option<Aftermath>,
 }
 
+impl Step {
+    fn send(&mut self, from: SocketAddr, sent: Vec<Sent>) {
+        let addressed =
+            |Sent { to, datagram, late }| (Datagram { from, to, bytes: datagram }, late);
+        self.datagrams.extend(sent.into_iter().map(addressed));
+    }
+}
+
 impl Machine {
-    pub fn new(host: Host, load: Load, rng: Rng) -> Self {
-        let (drive, backup, slow_syncs, missed) = <_>::default();
+    pub fn new(host: Host, keys: Arc<Keys>, load: Load, rng: Rng) -> Self {
+        let (drive, slow_syncs, missed) = <_>::default();
         Self {
+            is_vacant: host.is_leaver,
             host,
             load,
+            backup: (Drive::default(), keys.clone()),
+            keys,
+            key_files: KeyFiles::All,
+            site: Site::First,
             drive,
-            backup,
             process: None,
             is_newcomer: false,
             seeker: None,
@@ -77,6 +99,8 @@ impl Machine {
             start_at: 0,
             pause: None,
             slow_syncs,
+            slow_fetching_until: 0,
+            has_lost_folder: false,
             has_rotted: false,
             verdicts_have_rotted: false,
             has_skipped: false,
@@ -90,6 +114,11 @@ impl Machine {
         self.host.lies.is_none()
     }
 
+    /// Whether it is honest, has a seat, and is in the history of these keys.
+    pub fn is_member(&self, keys: &Keys) -> bool {
+        self.is_honest() && !self.host.is_leaver && self.keys.branch == keys.branch
+    }
+
     /// The process, if it can answer a client.
     pub fn serving(&self) -> Option<&Process> {
         self.process.as_ref().filter(|_| self.pause.is_none())
@@ -100,46 +129,111 @@ impl Machine {
         (self.serving().is_some() || self.seeker.is_some()) && self.doom.is_none()
     }
 
-    pub fn cables(&self) -> impl Iterator<Item = &Cable> {
-        let successor = self.successor.iter().flat_map(|(_, seeker)| seeker);
-        let seeking = self.seeker.iter().chain(successor).map(|seeker| &seeker.cable);
-        self.process.iter().map(|process| &process.cable).chain(seeking)
+    fn address(&self) -> SocketAddr {
+        self.site.of(self.host.validator)
     }
 
-    pub fn begin_log(&self, keys: &Keys) -> Result<(), NodeError> {
-        lattice_node::begin_log(Arc::new(self.drive.clone()), keys.network(), self.host.validator)
+    /// Those that listen at this address, or at any if it is `None`.
+    pub fn cables(&self, at: Option<SocketAddr>) -> impl Iterator<Item = &Cable> {
+        let is_at = |address| at.is_none_or(|at| at == address);
+        let own =
+            self.process.iter().map(|it| &it.cable).chain(self.seeker.iter().map(|it| &it.cable));
+        let successor = self.successor.iter().flat_map(|(_, seeker)| seeker).map(|it| &it.cable);
+        let (is_own, is_successors) =
+            (is_at(self.address()), is_at(Site::Newcomer.of(self.host.validator)));
+        own.filter(move |_| is_own).chain(successor.filter(move |_| is_successors))
     }
 
-    pub fn trust(&self, keys: &Keys) -> Result<(), NodeError> {
-        lattice_node::trust(Arc::new(self.drive.clone()), keys.network(), self.host.validator)
+    pub fn begin_log(&self) -> Result<(), NodeError> {
+        lattice_node::begin_log(
+            Arc::new(self.drive.clone()),
+            self.keys.network(),
+            self.host.validator,
+        )
     }
 
-    pub fn secret(&self, keys: &Keys) -> Secret {
+    pub fn trust(&self) -> Result<(), NodeError> {
+        lattice_node::trust(Arc::new(self.drive.clone()), self.keys.network(), self.host.validator)
+    }
+
+    pub fn reset(&mut self) -> Result<(), NodeError> {
+        self.drive = self.drive.with_folder(MemoryDisk::new());
+        lattice_node::reset(Arc::new(self.drive.clone()), self.keys.network(), self.host.validator)
+    }
+
+    /// Puts it in another history, and where that history's committee looks for it.
+    pub fn enter(&mut self, keys: Arc<Keys>, committee: &Committee) {
         let seat = self.host.validator;
-        if self.is_newcomer { keys.newcomer(seat) } else { keys.secret(seat).clone() }
+        let logged = &committee.genesis().validators[usize::from(seat)].address;
+        if self.site == Site::Moved && *logged != self.address().to_string() {
+            self.site = Site::First;
+        }
+        self.keys = keys;
+        self.restart_successor();
+    }
+
+    /// The last header that its stopped node would show as final.
+    pub fn newest_held(&self) -> Option<Header> {
+        let _span = tracing::error_span!("copy").entered();
+        let copy = Process::start(
+            &self.keys,
+            &self.load,
+            self.operator(),
+            self.drive.copy(),
+            None,
+            [0; 32],
+        );
+        copy.ok()?.handle.settled().finality.as_ref().map(|finality| finality.header)
+    }
+
+    pub fn operator(&self) -> Operator {
+        let (seat, first) = (self.host.validator, Operator::first(&self.keys, self.host.validator));
+        match self.key_files {
+            _ if self.is_newcomer => Operator { secret: self.keys.newcomer(seat), ..first },
+            KeyFiles::All => first,
+            KeyFiles::OnlyFirst => Operator { keyring: Vec::new(), ..first },
+            KeyFiles::OnlyRotated => Operator { secret: self.keys.spare(seat, 0), ..first },
+        }
     }
 
     /// The seat's new operator starts with nothing but its key and the genesis file.
-    pub fn start_successor(&mut self, keys: &Keys) {
+    pub fn start_successor(&mut self) {
         // Its record is another file than that of a machine that is wiped later.
         self.successor = Some((Drive::default().restored(), None));
-        self.restart_successor(keys);
+        self.restart_successor();
     }
 
-    pub fn restart_successor(&mut self, keys: &Keys) {
+    pub fn restart_successor(&mut self) {
         if let Some((drive, seeker)) = &mut self.successor {
-            *seeker = Some(Seeker::start(keys, keys.newcomer(self.host.validator), drive.clone()));
+            let secret = self.keys.newcomer(self.host.validator);
+            *seeker = Some(Seeker::start(&self.keys, secret, drive.clone()));
         }
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.successor.is_some()
+    }
+
+    /// This becomes the machine of `old`'s operator, whose node runs on.
+    pub fn take_over_from(&mut self, old: &mut Self) {
+        (self.process, self.drive) = (old.process.take(), old.drive.clone());
+        (self.keys, self.backup) = (old.keys.clone(), old.backup.clone());
+        (self.site, self.has_skipped, self.is_vacant) = (old.site, old.has_skipped, false);
     }
 
     pub fn swap(&mut self, now: Millis) {
         (self.is_newcomer, self.process, self.start_at) = (true, None, now);
         (self.drive, self.seeker) = self.successor.take().expect("it has arrived");
-        self.backup = Drive::default();
+        (self.site, self.backup) = (Site::Newcomer, (Drive::default(), self.keys.clone()));
     }
 
     pub fn back_up(&mut self) {
-        self.backup = self.drive.copy();
+        self.backup = (self.drive.copy(), self.keys.clone());
+    }
+
+    pub fn truncate(&mut self, file: DataFile) {
+        self.drive.folder.set_len(file, 0).expect("its drive is sound");
+        (self.has_rotted, self.verdicts_have_rotted) = (true, true);
     }
 
     pub fn rot(&mut self, file: DataFile) {
@@ -152,18 +246,30 @@ impl Machine {
     /// A crash on a write can also hit the next start of a machine that is down.
     pub fn doom(&mut self, crash: Crash, now: Millis) {
         match (crash.moment, &self.process) {
-            _ if self.doom.is_some() => return,
+            _ if self.doom.is_some() || self.is_vacant => return,
+            (Moment::EvenIfDown, _) => {
+                self.doom = Some((now, crash));
+                return;
+            }
+            (Moment::RecordWrite, _) => self.drive.tear_record(),
             (Moment::Write(operations), _) => self.drive.folder.fail_after(operations),
             (Moment::Send(fuse), Some(process)) => process.notebook.open().fuse = Some(fuse),
             (Moment::Now | Moment::NewLeader, Some(_)) => {}
             (_, None) => return,
         }
         let wait = match crash.moment {
-            Moment::Now => 0,
-            Moment::Write(_) | Moment::Send(_) => FUSE_BURNS,
+            Moment::Now | Moment::EvenIfDown => 0,
+            Moment::Write(_) | Moment::RecordWrite | Moment::Send(_) => FUSE_BURNS,
             Moment::NewLeader => TERM_ENDS,
         };
         self.doom = Some((now.max(self.start_at).saturating_add(wait), crash));
+    }
+
+    /// Its operator stops it at once, and starts it again in the next step.
+    pub fn stop(&mut self, now: Millis) -> Aftermath {
+        let kill = Crash { moment: Moment::Now, aftermath: Aftermath::Kill, down_for: 0 };
+        self.doom.get_or_insert((now, kill)).1.down_for = 0;
+        self.crash(self.drive.copy(), now)
     }
 
     /// From now on it stays up, or stays down.
@@ -179,13 +285,16 @@ impl Machine {
         self.start_at = now.saturating_add(down_for);
     }
 
-    pub fn step(&mut self, keys: &Arc<Keys>, now: Millis, length: Millis) -> Result<Step> {
-        let mut step = self.step_own(keys, now, length)?;
+    pub fn step(&mut self, now: Millis, length: Millis) -> Result<Step> {
+        if self.is_vacant {
+            return Ok(Step::default());
+        }
+        let mut step = self.step_own(now, length)?;
         if let Some((_, seeking)) = &mut self.successor
             && let Some(seeker) = seeking
         {
             let (sent, ended) = seeker.run_for(Duration::from_millis(length));
-            step.datagrams.extend(sent);
+            step.send(Site::Newcomer.of(self.host.validator), sent);
             if ended.transpose()?.is_some() {
                 *seeking = None;
             }
@@ -193,7 +302,7 @@ impl Machine {
         Ok(step)
     }
 
-    fn step_own(&mut self, keys: &Arc<Keys>, now: Millis, length: Millis) -> Result<Step> {
+    fn step_own(&mut self, now: Millis, length: Millis) -> Result<Step> {
         let mut step = Step::default();
         if self.doom.is_some_and(|(by, _)| now >= by) {
             step.crashed = Some(self.crash(self.drive.copy(), now));
@@ -202,15 +311,13 @@ impl Machine {
         let (until, each_sync) = self.slow_syncs;
         *self.drive.slowness() = Slowness { each_sync, left: until.saturating_sub(now) };
         if self.process.is_none() && now >= self.start_at {
-            match self
-                .seek(keys, length, &mut step)
-                .map(|found| found.and_then(|()| self.start(keys)))
-            {
+            match self.seek(length, &mut step).map(|found| found.and_then(|()| self.start())) {
                 Some(Ok(process)) => (self.process, step.started) = (Some(process), true),
                 Some(Err(error)) => step.crashed = Some(self.stop_on(error, now)?),
                 None => {}
             }
         }
+        let address = self.address();
         let Some(process) = &mut self.process else { return Ok(step) };
         let time = Duration::from_micros(length * self.host.clock_permille);
         self.pause = self.pause.filter(|&(until, _)| now < until);
@@ -222,11 +329,13 @@ impl Machine {
             process.skip(std::mem::take(&mut self.missed));
         }
         let leader = process.leader();
+        process.notebook.open().is_fetching_slow =
+            now < self.slow_fetching_until && process.handle.archive().missing() > 0;
         process.run_for(time);
         step.ran = true;
         // Here, since it may crash in the very step in which it takes a snapshot.
         self.has_skipped |= process.handle.stats().snapshots_installed > 0;
-        step.datagrams = process.take_sent();
+        step.send(address, process.take_sent());
         step.deeds = std::mem::take(&mut process.notebook.open().deeds);
         let awaits_leader = self.doom.is_some_and(|(_, crash)| crash.moment == Moment::NewLeader);
         let blown = process.notebook.open().blown.take();
@@ -241,33 +350,28 @@ impl Machine {
     }
 
     /// `None` while the machine does not know its seat.
-    fn seek(
-        &mut self,
-        keys: &Keys,
-        length: Millis,
-        step: &mut Step,
-    ) -> Option<Result<(), NodeError>> {
-        if !self.is_newcomer {
+    fn seek(&mut self, length: Millis, step: &mut Step) -> Option<Result<(), NodeError>> {
+        if !self.is_newcomer && self.key_files != KeyFiles::OnlyRotated {
             return Some(Ok(()));
         }
-        let start = || Seeker::start(keys, self.secret(keys), self.drive.clone());
+        let start = || Seeker::start(&self.keys, self.operator().secret, self.drive.clone());
         let mut seeker = self.seeker.is_none().then(start).or(self.seeker.take())?;
-        let ended;
-        (step.datagrams, ended) = seeker.run_for(Duration::from_millis(length));
+        let (sent, ended) = seeker.run_for(Duration::from_millis(length));
+        step.send(self.address(), sent);
         self.seeker = ended.is_none().then_some(seeker);
         ended
     }
 
-    fn start(&mut self, keys: &Arc<Keys>) -> Result<Process, NodeError> {
+    fn start(&mut self) -> Result<Process, NodeError> {
         let me = self.host.validator;
         let liar = self.host.lies.clone().map(|lies| {
-            Box::new(Liar::new(keys.clone(), me, lies, Rng::from_rng(&mut self.rng)))
+            Box::new(Liar::new(self.keys.clone(), me, lies, Rng::from_rng(&mut self.rng)))
                 as Box<dyn Tap>
         });
         Process::start(
-            keys,
+            &self.keys,
             &self.load,
-            (me, self.secret(keys)),
+            self.operator(),
             self.drive.clone(),
             liar,
             self.rng.random(),
@@ -277,9 +381,10 @@ impl Machine {
     /// Only a write that was made to fail may stop a node.
     fn stop_on(&mut self, error: NodeError, now: Millis) -> Result<Aftermath> {
         match (&error, self.doom) {
-            (NodeError::Store(_), Some((_, Crash { moment: Moment::Write(_), .. }))) => {
-                Ok(self.crash(self.drive.copy(), now))
-            }
+            (
+                NodeError::Store(_),
+                Some((_, Crash { moment: Moment::Write(_) | Moment::RecordWrite, .. })),
+            ) => Ok(self.crash(self.drive.copy(), now)),
             _ => bail!("stopped: {error}"),
         }
     }
@@ -295,14 +400,22 @@ impl Machine {
                 drive.rot(DataFile::JournalOdd, &mut self.rng);
                 drive
             }
-            Aftermath::RestoredFolder => drive.with_folder(self.backup.folder.copy()),
+            Aftermath::RestoredFolder => drive.with_folder(self.backup.0.folder.copy()),
             Aftermath::EmptyFolder => drive.with_folder(MemoryDisk::new()),
-            Aftermath::RestoredMachine => self.backup.copy(),
-            Aftermath::CopiedMachine => self.backup.restored(),
+            Aftermath::RestoredMachine => self.backup.0.copy(),
+            Aftermath::CopiedMachine => self.backup.0.restored(),
             Aftermath::MovedMachine => drive.restored(),
             Aftermath::LostRecord => Drive::default().with_folder(drive.folder.copy()),
-            Aftermath::EmptyMachine => Drive::default(),
+            Aftermath::EmptyMachine | Aftermath::BegunAgain => Drive::default(),
         };
+        self.has_lost_folder |= aftermath.loses_folder();
+        match aftermath {
+            Aftermath::RestoredMachine | Aftermath::CopiedMachine => {
+                self.keys = self.backup.1.clone()
+            }
+            Aftermath::BegunAgain => self.begin_log().expect("its drive is empty"),
+            _ => {}
+        }
         (self.process, self.pause, self.missed) = (None, None, Duration::ZERO);
         (self.seeker, self.start_at) = (None, now.saturating_add(down_for));
         aftermath

@@ -1,6 +1,6 @@
 //! Datagrams between machines.
 
-use crate::{Millis, Rng};
+use crate::{Millis, Rng, address::Datagram};
 use rand::{RngExt, seq::IndexedRandom};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -51,8 +51,8 @@ struct Queue {
 
 impl Queue {
     /// When the packet is through, if it gets through.
-    fn pass(&mut self, line: Option<Line>, datagram: &[u8], now: Millis) -> Option<Millis> {
-        let bytes = datagram.len() + HEADER_BYTES;
+    fn pass(&mut self, line: Option<Line>, datagram: &Datagram, now: Millis) -> Option<Millis> {
+        let bytes = datagram.bytes.len() + HEADER_BYTES;
         match line {
             Some(Line::Long { delay }) => Some(now + delay),
             Some(Line::Narrow { mtu }) => (bytes <= mtu).then_some(now),
@@ -75,7 +75,7 @@ pub struct Port {
     inward: Queue,
     outward: Queue,
     /// Some of all that was ever sent to the machine, its earlier processes included.
-    recorded: Vec<Vec<u8>>,
+    recorded: Vec<Datagram>,
 }
 
 impl Port {
@@ -86,7 +86,7 @@ impl Port {
 
 struct Packet {
     to: usize,
-    datagram: Vec<u8>,
+    datagram: Datagram,
     has_queued: bool,
 }
 
@@ -132,7 +132,7 @@ impl Network {
         self.ports.iter_mut().for_each(|port| port.line = None);
     }
 
-    pub fn send(&mut self, from: usize, to: usize, datagram: &[u8], now: Millis) {
+    pub fn send(&mut self, from: usize, to: usize, datagram: &Datagram, now: Millis) {
         (from, to, datagram, now).hash(&mut self.trace);
         let line = self.ports[from].line(now);
         let Some(left) = self.ports[from].outward.pass(line, datagram, now) else { return };
@@ -145,10 +145,10 @@ impl Network {
         for _ in 0..=u8::from(self.rng.random_bool(duplication)) {
             let spread = if self.rng.random_bool(stragglers) { STRAGGLER_DELAY } else { jitter };
             let arrival = left + delay + self.ports[to].lag + self.rng.random_range(0..=spread);
-            let mut datagram = datagram.to_vec();
+            let mut datagram = datagram.clone();
             if self.rng.random_bool(damage) {
-                let index = self.rng.random_range(0..datagram.len());
-                datagram[index] = self.rng.random();
+                let index = self.rng.random_range(0..datagram.bytes.len());
+                datagram.bytes[index] = self.rng.random();
             }
             self.fly(arrival, Packet { to, datagram, has_queued: false });
         }
@@ -166,7 +166,7 @@ impl Network {
         }
     }
 
-    pub fn next_arrival(&mut self, now: Millis) -> Option<(usize, Vec<u8>)> {
+    pub fn next_arrival(&mut self, now: Millis) -> Option<(usize, Datagram)> {
         loop {
             let packet = self.in_flight.first_entry().filter(|at| at.key().0 <= now)?.remove();
             let port = &mut self.ports[packet.to];
@@ -184,25 +184,28 @@ impl Network {
         self.in_flight.insert((arrival, self.sent), packet);
     }
 
-    fn record(&mut self, to: usize, datagram: &[u8]) {
+    fn record(&mut self, to: usize, datagram: &Datagram) {
         let recorded = &mut self.ports[to].recorded;
         if recorded.len() == RECORDED_DATAGRAMS {
             recorded.swap_remove(self.rng.random_range(0..RECORDED_DATAGRAMS));
         }
-        recorded.push(datagram.to_vec());
+        recorded.push(datagram.clone());
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::address::Site;
     use rand::SeedableRng;
 
     /// When each of a burst of datagrams arrives.
     fn arrivals(line: Line, on: usize, datagram_bytes: usize) -> Vec<Millis> {
         let mut network = Network::new(2, Rng::seed_from_u64(0));
         network.ports[on].line = Some((Millis::MAX, line));
-        (0..100).for_each(|_| network.send(0, 1, &vec![0; datagram_bytes], 0));
+        let [from, to] = [0, 1].map(|seat| Site::First.of(seat));
+        let datagram = Datagram { from, to, bytes: vec![0; datagram_bytes] };
+        (0..100).for_each(|_| network.send(0, 1, &datagram, 0));
         let count = |now| vec![now; std::iter::from_fn(|| network.next_arrival(now)).count()];
         (0..1000).flat_map(count).collect()
     }

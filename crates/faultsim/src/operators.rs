@@ -1,6 +1,6 @@
 //! Operators, who put each of the plan's reforms to node after node until one shows that it has passed.
 
-use crate::{Millis, keys::Keys, plan::Reform};
+use crate::{Millis, address::Site, keys::Keys, plan::Reform};
 use lattice_node::Handle;
 use lattice_protocol::{Approval, Change, Motion, Petition, Rules, ValidatorId};
 
@@ -18,13 +18,15 @@ pub struct Operators {
 }
 
 fn change_for(keys: &Keys, reform: Reform) -> Change {
-    let address = "moved:1".to_owned();
     match reform {
         Reform::Rotate(validator, nth) => {
             Change::Keys { validator, identity: keys.spare(validator, nth).identity() }
         }
-        Reform::Move(validator) => Change::Address { validator, address },
+        Reform::Move(validator) => {
+            Change::Address { validator, address: Site::Moved.of(validator).to_string() }
+        }
         Reform::Reseat(validator) => {
+            let address = Site::Newcomer.of(validator).to_string();
             Change::Seat { validator, identity: keys.newcomer(validator).identity(), address }
         }
         Reform::Producer(shard) => {

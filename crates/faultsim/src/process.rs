@@ -2,6 +2,7 @@
 
 use crate::{
     Millis,
+    address::Site,
     drive::Drive,
     keys::Keys,
     load::Load,
@@ -12,6 +13,7 @@ use lattice_node::{Applied, Attention, Handle, NodeError, Setup, Tap};
 use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Entry, Petition, Secret, ValidatorId};
 use std::{
+    collections::BTreeMap,
     io,
     net::SocketAddr,
     sync::{Arc, mpsc as queue},
@@ -31,34 +33,55 @@ const BUFFERED_DATAGRAMS: usize = 3000;
 const MAX_POLLS_AT_ONCE: u32 = 200_000;
 
 pub struct MemorySocket {
-    incoming: mpsc::Receiver<Vec<u8>>,
-    outgoing: queue::Sender<(Instant, ValidatorId, Vec<u8>)>,
+    /// Each with its source.
+    incoming: mpsc::Receiver<(SocketAddr, Vec<u8>)>,
+    outgoing: queue::Sender<(Instant, SocketAddr, Vec<u8>)>,
+    /// Of the peers that are not where the genesis file says.
+    addresses: BTreeMap<ValidatorId, SocketAddr>,
     polls: Option<(Instant, u32)>,
 }
 
 /// The network's end of a [`MemorySocket`].
 pub struct Cable {
-    pub incoming: mpsc::Sender<Vec<u8>>,
-    pub outgoing: queue::Receiver<(Instant, ValidatorId, Vec<u8>)>,
+    pub incoming: mpsc::Sender<(SocketAddr, Vec<u8>)>,
+    pub outgoing: queue::Receiver<(Instant, SocketAddr, Vec<u8>)>,
 }
 
 impl MemorySocket {
     pub fn new() -> (Self, Cable) {
         let (deliver, incoming) = mpsc::channel(BUFFERED_DATAGRAMS);
         let (outgoing, sent) = queue::channel();
-        (Self { incoming, outgoing, polls: None }, Cable { incoming: deliver, outgoing: sent })
+        let socket = Self { incoming, outgoing, addresses: BTreeMap::new(), polls: None };
+        (socket, Cable { incoming: deliver, outgoing: sent })
     }
-}
 
-impl Socket for MemorySocket {
-    fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
+    fn transmit(&mut self, to: SocketAddr, datagrams: &[u8]) {
         for datagram in datagrams.chunks(DATAGRAM_BYTES) {
             _ = self.outgoing.send((Instant::now(), to, datagram.to_vec()));
         }
     }
+}
 
-    /// Machines have no addresses here.
-    fn reply(&mut self, _: SocketAddr, _: &[u8]) {}
+fn parse(address: &str) -> SocketAddr {
+    address.parse().expect("plans name no hosts")
+}
+
+impl Socket for MemorySocket {
+    fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
+        self.transmit(self.addresses.get(&to).copied().unwrap_or(Site::First.of(to)), datagrams);
+    }
+
+    fn send_to(&mut self, _: ValidatorId, address: &str, datagram: &[u8]) {
+        self.transmit(parse(address), datagram);
+    }
+
+    fn reply(&mut self, to: SocketAddr, datagram: &[u8]) {
+        self.transmit(to, datagram);
+    }
+
+    fn set_address(&mut self, peer: ValidatorId, address: &str) {
+        self.addresses.insert(peer, parse(address));
+    }
 
     fn poll_receive(
         &mut self,
@@ -69,17 +92,31 @@ impl Socket for MemorySocket {
         let polls = self.polls.filter(|&(at, _)| at == now).map_or(0, |(_, polls)| polls + 1);
         assert!(polls < MAX_POLLS_AT_ONCE, "the node spins");
         self.polls = Some((now, polls));
-        let datagram = ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?;
-        deliver(&datagram, ([0; 4], 0).into());
+        let (source, datagram) =
+            ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?;
+        deliver(&datagram, source);
         Poll::Ready(Ok(()))
     }
 }
 
 pub struct Sent {
-    pub to: ValidatorId,
+    pub to: SocketAddr,
     pub datagram: Vec<u8>,
     /// How long after this step it leaves, since slow syncs came before it.
     pub late: Millis,
+}
+
+/// Who starts a node, and with which key files.
+pub struct Operator {
+    pub seat: ValidatorId,
+    pub secret: Secret,
+    pub keyring: Vec<Secret>,
+}
+
+impl Operator {
+    pub fn first(keys: &Keys, seat: ValidatorId) -> Self {
+        Self { seat, secret: keys.secret(seat).clone(), keyring: keys.keyring(seat) }
+    }
 }
 
 pub struct Process {
@@ -109,7 +146,7 @@ impl Process {
     pub fn start(
         keys: &Keys,
         load: &Load,
-        (me, secret): (ValidatorId, Secret),
+        Operator { seat: me, secret, keyring }: Operator,
         drive: Drive,
         liar: Option<Box<dyn Tap>>,
         seed: [u8; 32],
@@ -123,7 +160,7 @@ impl Process {
         let (handle, node) = lattice_node::start(Setup {
             committee: keys.committee.clone(),
             secret,
-            keyring: Some(Box::new(keys.keyring(me))),
+            keyring: Some(Box::new(keyring)),
             disk: Arc::new(drive.clone()),
             signing: Arc::new(drive.clone()),
             socket: Box::new(socket),

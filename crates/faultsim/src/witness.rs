@@ -1,7 +1,7 @@
 //! The tap on every process: it notes what the node says, and can cut the power as it does.
 
 use crate::drive::Drive;
-use lattice_node::{Message, Tap};
+use lattice_node::{Fetch, Item, Message, Tap};
 use lattice_ordering::{self as ordering, Ballot};
 use lattice_protocol::{Entry, ValidatorId, VoteKind};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -35,6 +35,8 @@ pub struct Notes {
     /// The drive at the moment that the fuse blew. The process runs on to the end of its step, but
     /// nothing more leaves it.
     pub blown: Option<Drive>,
+    /// Its requests for verdicts are lost meanwhile, which stands for a history that is long to fetch.
+    pub is_fetching_slow: bool,
 }
 
 #[derive(Clone, Default)]
@@ -86,7 +88,9 @@ impl Tap for Witness {
         message: Message,
     ) -> Vec<(Vec<ValidatorId>, Message)> {
         let mut notes = self.notebook.open();
-        if notes.blown.is_some() {
+        let asks_for_verdicts =
+            matches!(message, Message::Fetch(Fetch { item: Item::Verdicts { .. }, .. }));
+        if notes.blown.is_some() || (notes.is_fetching_slow && asks_for_verdicts) {
             return Vec::new();
         }
         if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &message

@@ -1,23 +1,25 @@
 //! Plays a plan, step by step, under the eyes of the checks.
 
 mod deadlines;
+mod histories;
 mod rejoining;
+mod seats;
 
 use crate::{
     Millis, Rng,
+    address::seat_at,
     ambush::Ambush,
-    checks::{Conduct, History, Losses, Reader, check_durable, check_verdicts},
+    checks::{Conduct, History, Losses, Reach, Reader, check_durable, check_verdicts},
     clients::Clients,
     keys::Keys,
     load::Load,
     machine::Machine,
     network::Network,
     operators::Operators,
-    plan::{Aftermath, Crash, FOR_GOOD, Fault, Host, Moment, Plan, Reform, Style},
-    process::{Process, Sent},
+    plan::{Aftermath, Crash, FOR_GOOD, Fault, Host, KeyFiles, Moment, Plan, Relapse},
+    process::Process,
 };
-use anyhow::{Context, Result};
-use lattice_node::Wait;
+use anyhow::{Context, Result, ensure};
 use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{Finality, ValidatorId, VoteKind, era_of};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
@@ -54,6 +56,11 @@ pub struct Summary {
     pub starts: u64,
     pub folders_lost: u64,
     pub handovers: u64,
+    /// Histories that operators gave up, or that were lost in a way that no node can see.
+    pub histories_given_up: u64,
+    pub verdicts_given_up: u64,
+    /// Starts in which a stray said that a rival history had left it behind.
+    pub strays_outrun: u64,
     /// Those whose last batch had to be proposed again.
     pub repeated_handovers: u64,
     pub snapshots_installed: u64,
@@ -91,6 +98,10 @@ struct World<'a> {
     /// When a seat's machine was last swapped.
     swapped_at: Millis,
     history: History,
+    /// The earlier ones, by their `Keys::branch`.
+    given_up: Vec<History>,
+    relapse: Option<Relapse>,
+    reach: Reach,
     conduct: Conduct,
     losses: Losses,
     /// Those that are still to come.
@@ -116,9 +127,11 @@ impl<'a> World<'a> {
     fn new(plan: &'a Plan) -> Self {
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let mut fork = || Rng::from_rng(&mut rng);
-        let keys = Arc::new(Keys::new(plan.seed, plan.validators).for_reforms(&plan.reforms));
+        let keys = Arc::new(
+            Keys::of_version(plan.seed, plan.validators, plan.version).for_reforms(&plan.reforms),
+        );
         let load = Load::new(plan, &keys);
-        let machine = |host: &Host| Machine::new(host.clone(), load.clone(), fork());
+        let machine = |host: &Host| Machine::new(host.clone(), keys.clone(), load.clone(), fork());
         Self {
             plan,
             keys: keys.clone(),
@@ -133,6 +146,9 @@ impl<'a> World<'a> {
             ambush: Ambush::default(),
             swapped_at: 0,
             history: History::new(&keys),
+            given_up: Vec::new(),
+            relapse: plan.relapse(),
+            reach: Reach::default(),
             conduct: Conduct::default(),
             losses: Losses::new(plan),
             faults: &plan.faults,
@@ -144,7 +160,7 @@ impl<'a> World<'a> {
 
     fn play(&mut self) -> Result<Summary> {
         if !self.plan.do_all_start() {
-            self.machines.iter().try_for_each(|machine| machine.begin_log(&self.keys))?;
+            self.machines.iter().try_for_each(Machine::begin_log)?;
         }
         while self.now < self.plan.heal_at {
             self.step()?;
@@ -153,7 +169,7 @@ impl<'a> World<'a> {
         self.heal()?;
         self.clients.finish(self.plan.traffic.lasts, &self.plan.last_blocks, self.now);
         if !self.await_recovery(false)? {
-            self.recall();
+            self.recall()?;
             // The last copy of a verdict can rot too.
             let holds = |&machine: &usize| {
                 !self.machines[machine].verdicts_have_rotted
@@ -174,6 +190,7 @@ impl<'a> World<'a> {
             handovers: handovers.len() as u64,
             repeated_handovers: handovers.iter().filter(|end| end.view > end.header.view).count()
                 as u64,
+            histories_given_up: self.given_up.len() as u64,
             trace: self.network.trace(),
             heights: self.history.height(),
             verdicts: verdicts.len() as u64,
@@ -185,7 +202,7 @@ impl<'a> World<'a> {
         })
     }
 
-    fn inflict(&mut self, fault: &Fault) {
+    fn inflict(&mut self, fault: &Fault) -> Result<()> {
         let now = self.now;
         tracing::info!(ms = now, ?fault);
         match *fault {
@@ -208,32 +225,39 @@ impl<'a> World<'a> {
                 self.machines[machine].rot(file);
                 self.readers[machine].verdicts = 0;
             }
+            Fault::SlowFetching { machine, lasts } => {
+                self.machines[machine].slow_fetching_until = now + lasts
+            }
+            Fault::Keys(machine, files) => self.machines[machine].key_files = files,
+            Fault::Truncate(machine, file) => self.machines[machine].truncate(file),
+            Fault::GiveUp(ref members) => return self.give_up(members),
+            Fault::Adopt(machine) => return self.adopt(machine),
             Fault::Hunt { .. } => self.hunt = Some(fault.clone()),
             Fault::Crash(machine, crash) => self.machines[machine].doom(crash, now),
             Fault::Backup(machine) => self.machines[machine].back_up(),
-            Fault::RestartSuccessor(machine) => {
-                self.machines[machine].restart_successor(&self.keys)
-            }
+            Fault::RestartSuccessor(machine) => self.machines[machine].restart_successor(),
         }
+        Ok(())
     }
 
     /// Strikes the leader that the node with the highest view names.
-    fn hunt(&mut self) {
+    fn hunt(&mut self) -> Result<()> {
         let Some(Fault::Hunt { leaders: leaders @ 1.., freezes, lasts }) = self.hunt else {
-            return;
+            return Ok(());
         };
         let honest = self.machines.iter().filter(|machine| machine.is_honest());
         let first = honest.filter_map(Machine::serving).max_by_key(|p| p.handle.stats().view);
-        let Some(machine) = first.and_then(Process::leader).map(usize::from) else { return };
+        let Some(machine) = first.and_then(Process::leader).map(usize::from) else { return Ok(()) };
         // One that is still looking for its seat has no process to strike.
         let target = &self.machines[machine];
         if target.is_honest() && target.is_steady() && target.serving().is_some() {
             let crash = Crash { moment: Moment::Now, aftermath: Aftermath::Kill, down_for: lasts };
             let pause = Fault::Pause { machine, lasts, clock_runs: true };
-            self.inflict(&if freezes { pause } else { Fault::Crash(machine, crash) });
+            self.inflict(&if freezes { pause } else { Fault::Crash(machine, crash) })?;
             self.hunt = Some(Fault::Hunt { leaders: leaders - 1, freezes, lasts });
             self.healed.retain(|&healed| healed != machine || lasts < FOR_GOOD);
         }
+        Ok(())
     }
 
     /// Ends all faults so far, and plays the last ones.
@@ -243,25 +267,40 @@ impl<'a> World<'a> {
         self.network.mend();
         (self.healed, self.hunt) = (healed.clone(), None);
         for (index, machine) in self.machines.iter_mut().enumerate() {
-            let stays_up = healed.contains(&index) || (*liars_stay && !machine.is_honest());
+            let is_other = !machine.is_member(&self.keys);
+            let stays_up =
+                healed.contains(&index) || machine.host.is_leaver || (*liars_stay && is_other);
             machine.settle(stays_up, self.now);
         }
         loop {
             self.step()?;
             if self.faults.is_empty() && self.healed.iter().all(|&i| self.machines[i].is_steady()) {
-                let honest = self.machines.iter().filter(|machine| machine.is_honest());
-                assert_eq!(honest.filter(|machine| machine.is_steady()).count(), self.healed.len());
+                let members = self.machines.iter().filter(|it| it.is_member(&self.keys));
+                assert_eq!(
+                    members.filter(|machine| machine.is_steady()).count(),
+                    self.healed.len()
+                );
                 return Ok(());
             }
         }
     }
 
-    /// Brings back every honest machine.
-    fn recall(&mut self) {
+    /// Brings back every honest machine that has a seat, but for the witnesses of a relapse.
+    fn recall(&mut self) -> Result<()> {
         tracing::info!(ms = self.now, behind = ?self.losses.behind(), "recalling all");
         self.hunt = None;
-        self.healed = (0..self.machines.len()).filter(|&i| self.machines[i].is_honest()).collect();
+        for index in 0..usize::from(self.plan.validators) {
+            let machine = &mut self.machines[index];
+            if machine.is_honest() && !machine.is_member(&self.keys) && self.relapse.is_none() {
+                self.adopt(index)?;
+            } else if std::mem::replace(&mut machine.key_files, KeyFiles::All) != KeyFiles::All {
+                self.stop(index);
+            }
+        }
+        self.healed =
+            (0..self.machines.len()).filter(|&i| self.machines[i].is_member(&self.keys)).collect();
         self.healed.iter().for_each(|&index| self.machines[index].settle(true, self.now));
+        Ok(())
     }
 
     fn step(&mut self) -> Result<()> {
@@ -269,25 +308,31 @@ impl<'a> World<'a> {
             self.faults.split_first().filter(|((at, _), _)| *at <= self.now)
         {
             self.faults = later;
-            self.inflict(fault);
+            self.inflict(fault)?;
+        }
+        // By now its crashes have struck.
+        if let Some(relapse) =
+            self.relapse.clone().filter(|it| it.at.next_multiple_of(STEP) + STEP == self.now)
+        {
+            self.relapse(&relapse)?;
         }
         self.load.set_time(self.now);
-        self.hunt();
+        self.hunt()?;
         self.network.replay(self.now, STEP);
         while let Some((to, datagram)) = self.network.next_arrival(self.now) {
-            for cable in self.machines[to].cables() {
-                _ = cable.incoming.try_send(datagram.clone());
+            for cable in self.machines[to].cables(self.plan.has_sites.then_some(datagram.to)) {
+                _ = cable.incoming.try_send((datagram.from, datagram.bytes.clone()));
             }
         }
         for entry in self.clients.due(&self.keys, self.now) {
             let far = self.network.far_machine(self.now);
             let doors = far.map_or(&self.machines[..], |far| &self.machines[far..=far]);
-            let honest = doors.iter().filter(|machine| machine.is_honest());
+            let honest = doors.iter().filter(|machine| machine.is_member(&self.keys));
             if let Some(process) = honest.filter_map(Machine::serving).choose(&mut self.rng) {
                 process.submit(&self.keys, entry);
             }
         }
-        self.reform();
+        self.reform()?;
         self.note_who_can_join();
         for index in 0..self.machines.len() {
             let _span = tracing::error_span!("at", ms = self.now, machine = index).entered();
@@ -297,60 +342,27 @@ impl<'a> World<'a> {
         Ok(())
     }
 
-    fn reform(&mut self) {
-        if self.plan.style == Style::Chaos
-            && !self.plan.reforms.is_empty()
-            && self.now < self.plan.heal_at
-        {
-            let faults = self.ambush.faults(&self.machines, &mut self.rng, self.now);
-            faults.iter().for_each(|fault| self.inflict(fault));
-        }
-        for &(from, reform) in &self.plan.reforms {
-            if let Reform::Reseat(seat) = reform
-                && self.now == from.next_multiple_of(STEP)
-            {
-                self.machines[usize::from(seat)].start_successor(&self.keys);
-            }
-        }
-        let honest = || self.machines.iter().filter(|machine| machine.is_honest());
-        if self.operators.is_due(self.now)
-            && let Some(process) = honest().filter_map(Machine::serving).choose(&mut self.rng)
-        {
-            let petitions = self.operators.petitions(&self.keys, &process.handle, self.now);
-            petitions.into_iter().for_each(|petition| process.petition(petition));
-        }
-        // An operator that has lost its seat stays until the news is sure to outlast it.
-        let is_relieved = |machine: &Machine| {
-            let Some(Wait::Key { era }) = machine.serving().and_then(|old| old.handle.wait())
-            else {
-                return false;
-            };
-            let knows = |process: &&Process| process.handle.succession().current().era() >= era;
-            let others = honest().filter_map(Machine::serving).filter(knows).count() - 1;
-            machine.is_steady() && others > usize::from(self.plan.validators) - self.keys.quorum()
-        };
-        let leaver =
-            self.machines.iter().position(|machine| machine.is_honest() && is_relieved(machine));
-        if let Some(index) = leaver {
-            tracing::info!(ms = self.now, machine = index, "a new operator takes over");
-            self.machines[index].swap(self.now);
-            self.swapped_at = self.now;
-            self.note_crash(index, Aftermath::EmptyFolder);
-        }
+    fn stop(&mut self, index: usize) {
+        let aftermath = self.machines[index].stop(self.now);
+        self.note_crash(index, aftermath);
     }
 
     fn note_crash(&mut self, index: usize, aftermath: Aftermath) {
-        self.conduct.crashed(self.plan.hosts[index].validator, aftermath);
-        self.losses.crashed(index, aftermath);
+        self.conduct.crashed(index, aftermath);
+        if !self.plan.hosts[index].is_leaver {
+            self.losses.crashed(index, aftermath);
+        }
         self.summary.folders_lost += u64::from(aftermath.loses_folder());
     }
 
     fn step_machine(&mut self, index: usize) -> Result<()> {
         let (plan, now) = (self.plan, self.now);
         let validator = plan.hosts[index].validator;
-        let step = self.machines[index].step(&self.keys, now, STEP)?;
-        for Sent { to, datagram, late } in &step.datagrams {
-            for (to, _) in plan.hosts.iter().enumerate().filter(|(_, host)| host.validator == *to) {
+        let step = self.machines[index].step(now, STEP)?;
+        for (datagram, late) in &step.datagrams {
+            let seat = seat_at(datagram.to);
+            for (to, _) in plan.hosts.iter().enumerate().filter(|(_, host)| host.validator == seat)
+            {
                 self.network.send(index, to, datagram, now + late);
             }
         }
@@ -362,9 +374,15 @@ impl<'a> World<'a> {
             self.network.ports[index].lag = if leader == Some(validator) { lies.lag() } else { 0 };
             return Ok(());
         }
+        if let Some(old) = self.given_up.get(self.machines[index].keys.branch) {
+            if step.started {
+                self.readers[index] = old.new_reader();
+            }
+            return self.read_stray(index);
+        }
         for deed in step.deeds {
             tracing::debug!(?deed);
-            self.conduct.note(plan, validator, deed, now)?;
+            self.conduct.note(plan, index, deed, now)?;
         }
         if let Some(aftermath) = step.crashed {
             self.note_crash(index, aftermath);
@@ -383,6 +401,9 @@ impl<'a> World<'a> {
         reader.has_holes = process.handle.archive().missing() > 0;
         if process.handle.is_ready() && !reader.has_holes {
             self.losses.caught_up(index);
+            if machine.is_newcomer {
+                self.reach.has_fetched(machine.host.validator);
+            }
         }
         for (entry, standing) in process.receipts.try_iter() {
             self.clients.hear(entry, standing)?;
@@ -391,8 +412,30 @@ impl<'a> World<'a> {
         self.summary.snapshots_installed += installed - reader.snapshots_installed;
         reader.snapshots_installed = installed;
         reader.excuses_holes = machine.has_skipped;
+        let era = self.history.eras.succession.current().era();
         let finality = self.history.read(&self.keys, process, reader, self.now)?;
+        let seated = self.history.eras.succession.current();
+        if seated.era() > era {
+            self.reach.check(&self.keys, seated)?;
+        }
         finality.map_or(Ok(()), |finality| self.check_signers(finality))
+    }
+
+    /// It must keep what it has served, and may show nothing of another history.
+    fn read_stray(&mut self, index: usize) -> Result<()> {
+        let (machine, reader) = (&mut self.machines[index], &mut self.readers[index]);
+        let Some(process) = &mut machine.process else { return Ok(()) };
+        let is_outrun = process.handle.fork().is_some_and(|fork| fork.is_outrun);
+        ensure!(!is_outrun || !process.handle.is_ready(), "fork: it is outrun, and still ready");
+        self.summary.strays_outrun += u64::from(is_outrun && !reader.is_outrun);
+        reader.is_outrun |= is_outrun;
+        (reader.excuses_damage, reader.excuses_holes) = (machine.has_rotted, machine.has_skipped);
+        let history = &mut self.given_up[machine.keys.branch];
+        // Under one id, a node that holds nothing cannot tell which of two histories is its own.
+        if history.is_contested && machine.has_lost_folder {
+            return Ok(());
+        }
+        history.read(&machine.keys, process, reader, self.now).map(drop)
     }
 
     fn check_signers(&mut self, finality: Finality) -> Result<()> {
@@ -412,17 +455,16 @@ impl<'a> World<'a> {
         let signers = finalization.certificate.signers.iter();
         for signer in signers.filter(|&signer| self.conduct.has_stored(signer, &ballot)) {
             let machine = &self.machines[usize::from(signer)];
-            if machine.has_rotted {
+            if machine.has_rotted || machine.keys.branch != self.keys.branch {
                 continue;
             }
             let drive = machine.drive.after_power_cut(self.rng.random());
             let _span = tracing::error_span!("copy", signer).entered();
             let committee = self.history.eras.succession.committee(era_of(ballot.view));
-            let (committee, secret) =
-                (committee.expect("its proof was checked").clone(), machine.secret(&self.keys));
+            let committee = committee.expect("its proof was checked").clone();
             check_durable(
                 (&self.keys, &self.load),
-                (signer, secret),
+                machine.operator(),
                 committee,
                 drive,
                 &finalization,

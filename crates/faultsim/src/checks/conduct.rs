@@ -25,9 +25,12 @@ struct Memory {
 
 #[derive(Default)]
 pub struct Conduct {
-    memories: BTreeMap<ValidatorId, Memory>,
+    /// By machine.
+    memories: BTreeMap<usize, Memory>,
     /// Every honest vote, from any disk.
     cast: BTreeSet<(ValidatorId, Ballot)>,
+    /// The notarize votes among them that were cast in the present history.
+    notarizing: BTreeSet<(ValidatorId, Ballot)>,
     /// When each view had its first honest vote.
     first_votes: BTreeMap<u64, Millis>,
     last_ran: BTreeMap<ValidatorId, Millis>,
@@ -39,8 +42,8 @@ impl Conduct {
         self.last_ran.insert(validator, now);
     }
 
-    pub fn crashed(&mut self, validator: ValidatorId, aftermath: Aftermath) {
-        let memory = self.memories.entry(validator).or_default();
+    pub fn crashed(&mut self, machine: usize, aftermath: Aftermath) {
+        let memory = self.memories.entry(machine).or_default();
         memory.relayed.clear();
         if aftermath.loses_folder() {
             memory.stored.clear();
@@ -51,16 +54,26 @@ impl Conduct {
         }
     }
 
+    /// Another history begins, in which no one owes the batches of the last.
+    pub fn forget_batches(&mut self) {
+        self.notarizing.clear();
+    }
+
+    /// It has an id of its own, so no vote in it clashes with an earlier one.
+    pub fn forget_votes(&mut self) {
+        self.memories.values_mut().for_each(|memory| memory.votes.clear());
+    }
+
     /// Whether it cast this vote from the data folder that it has now.
     pub fn has_stored(&self, validator: ValidatorId, ballot: &Ballot) -> bool {
-        self.memories.get(&validator).is_some_and(|memory| memory.stored.contains(ballot))
+        self.memories.get(&validator.into()).is_some_and(|memory| memory.stored.contains(ballot))
     }
 
     /// Whether it has stored all that may be final, as far as any node can tell: the newest batch
     /// that may have been notarized.
     pub fn holds_history(&self, plan: &Plan, validator: ValidatorId) -> bool {
         let mut voters = BTreeMap::<Ballot, usize>::new();
-        for (_, ballot) in self.cast.iter().filter(|(_, b)| b.kind == VoteKind::Notarize) {
+        for (_, ballot) in &self.notarizing {
             *voters.entry(*ballot).or_insert_with(|| plan.liars()) += 1;
         }
         voters.retain(|_, voters| *voters >= quorum_of(plan.validators));
@@ -71,8 +84,9 @@ impl Conduct {
     }
 
     /// Takes a deed of an honest validator.
-    pub fn note(&mut self, plan: &Plan, by: ValidatorId, deed: Deed, now: Millis) -> Result<()> {
-        let memory = self.memories.entry(by).or_default();
+    pub fn note(&mut self, plan: &Plan, machine: usize, deed: Deed, now: Millis) -> Result<()> {
+        let (by, memory) =
+            (plan.hosts[machine].validator, self.memories.entry(machine).or_default());
         match deed {
             Deed::Voted(ballot) => {
                 let first = *memory.votes.entry((ballot.view, ballot.kind)).or_insert(ballot);
@@ -88,6 +102,7 @@ impl Conduct {
                 }
                 memory.stored.insert(ballot);
                 self.cast.insert((by, ballot));
+                self.notarizing.extend((ballot.kind == VoteKind::Notarize).then_some((by, ballot)));
                 self.first_votes.entry(ballot.view).or_insert(now);
             }
             Deed::Signed(Entry::Report(report)) => {

@@ -1,10 +1,16 @@
 //! A finalize vote promises that its height is on the voter's disk.
 
-use crate::{drive::Drive, keys::Keys, load::Load, process::MemorySocket, process::Process};
+use crate::{
+    address::Site,
+    drive::Drive,
+    keys::Keys,
+    load::Load,
+    process::{MemorySocket, Operator, Process},
+};
 use anyhow::{Context, Result, ensure};
 use lattice_node::Message;
 use lattice_ordering::{self as ordering, Link, Quorum};
-use lattice_protocol::{Committee, Secret, ValidatorId, Verdict};
+use lattice_protocol::{Committee, Verdict};
 use lattice_store::StoreError;
 use std::{sync::Arc, time::Duration};
 
@@ -12,21 +18,22 @@ use std::{sync::Arc, time::Duration};
 /// It must then serve all of `verdicts`, but may have skipped the first `final_before`.
 pub fn check_durable(
     (keys, load): (&Keys, &Load),
-    (signer, secret): (ValidatorId, Secret),
+    operator: Operator,
     committee: Arc<Committee>,
     drive: Drive,
     finalization: &Quorum,
     (verdicts, final_before): (&[Verdict], u64),
 ) -> Result<()> {
+    let signer = operator.seat;
     let mut process =
-        Process::start(keys, load, (signer, secret), drive, None, [0; 32]).context("durability")?;
+        Process::start(keys, load, operator, drive, None, [0; 32]).context("durability")?;
     let peer = (signer + 1) % keys.validators();
     let (mut socket, cable) = MemorySocket::new();
     let message = Message::Ordering(ordering::Message::Quorum(finalization.clone()));
     let mut link = Link::new(committee.clone(), keys.holder(&committee, peer), peer, 0);
     link.send(&[signer], message.encode(), &mut socket);
     for (_, _, datagram) in cable.outgoing.try_iter() {
-        process.cable.incoming.try_send(datagram)?;
+        process.cable.incoming.try_send((Site::First.of(peer), datagram))?;
     }
     process.run_for(Duration::from_millis(1));
 

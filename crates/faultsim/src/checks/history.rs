@@ -23,6 +23,8 @@ const OUTAGE_STEP_US: u64 = 3_500_000;
 
 pub struct History {
     pub eras: Eras,
+    /// Whether another history has its id, so that nodes may hold evidence of a fork.
+    pub is_contested: bool,
     headers: BTreeMap<u64, Header>,
     /// When the highest of them was first shown.
     pub grew_at: Millis,
@@ -36,6 +38,7 @@ pub struct History {
     checked: BTreeMap<u64, Finality>,
 }
 
+#[derive(Clone, Copy)]
 pub struct Decided {
     pub sequence: u64,
     /// About when a node first served it.
@@ -57,13 +60,33 @@ pub struct Reader {
     /// Only a machine that has taken a snapshot may have.
     pub excuses_holes: bool,
     pub snapshots_installed: u64,
+    /// It has said that a rival history has left its own behind.
+    pub is_outrun: bool,
 }
 
 impl History {
     pub fn new(keys: &Keys) -> Self {
         let eras = Eras { succession: Succession::new(keys.committee.clone()) };
         let (headers, grew_at, verdicts, decided, accepted, counted, checked) = <_>::default();
-        Self { eras, headers, grew_at, verdicts, decided, accepted, counted, checked }
+        let is_contested = false;
+        Self { eras, is_contested, headers, grew_at, verdicts, decided, accepted, counted, checked }
+    }
+
+    /// One that is the same as `old` up to `anchor`, and no further.
+    pub fn sharing(old: &Self, anchor: Option<Header>, keys: &Keys, now: Millis) -> Result<Self> {
+        let mut new = Self { grew_at: now, ..Self::new(keys) };
+        let Some(Header { height, verdict_count, .. }) = anchor else { return Ok(new) };
+        let handovers = old.eras.succession.handovers();
+        let shared = handovers.partition_point(|handover| handover.header.height <= height);
+        new.eras.succession.extend(&handovers[..shared]).context("proof: a shared handover")?;
+        new.headers.extend(old.headers.range(..=height));
+        new.checked.extend(old.checked.range(..=height).map(|(&at, it)| (at, it.clone())));
+        new.verdicts.extend(old.verdicts.iter().take(verdict_count as usize).cloned());
+        new.decided.extend(old.decided.iter().filter(|(_, it)| it.sequence < verdict_count));
+        new.accepted.clone_from(&old.accepted);
+        new.accepted.retain(|block, _| new.decided.contains_key(block));
+        new.counted.extend(old.counted.iter().filter(|&(_, &at)| at <= height));
+        Ok(new)
     }
 
     pub fn height(&self) -> u64 {
@@ -116,7 +139,7 @@ impl History {
         while let Ok(applied) = process.applied.try_recv() {
             self.note_height(&applied, now)?;
         }
-        if let Some(fork) = process.handle.fork() {
+        if let Some(fork) = process.handle.fork().filter(|_| !self.is_contested) {
             bail!("fork: it holds the evidence: {fork:?}");
         }
         let (is_ready, settled) = (process.handle.is_ready(), process.handle.settled());

@@ -75,6 +75,19 @@ impl Losses {
         self.able_since.remove(&machine);
     }
 
+    /// It lacks the height from which a new history begins.
+    pub fn lags(&mut self, machine: usize) {
+        self.crashed(machine, Aftermath::EmptyFolder);
+    }
+
+    /// Its disk has gone back, but is as good as any in the history that begins from there.
+    pub fn excuse(&mut self, machine: usize) {
+        for account in [&mut self.planned, &mut self.claimed] {
+            account.caught_up(machine);
+            account.forgetful.remove(&machine);
+        }
+    }
+
     /// `unhindered` are the honest machines that the plan lets run on good links and disks.
     pub fn pass_time(&mut self, plan: &Plan, unhindered: &[usize], now: Millis) {
         let is_up = self.planned.is_quorum_up(plan, unhindered, self.joined_among(unhindered));

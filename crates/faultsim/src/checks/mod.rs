@@ -7,6 +7,7 @@ mod eras;
 mod history;
 mod losses;
 mod progress;
+mod reach;
 mod verdicts;
 
 pub use calm::check_calm_waits;
@@ -16,4 +17,5 @@ pub use eras::readable_handovers;
 pub use history::{History, Reader};
 pub use losses::Losses;
 pub use progress::{Debt, HOPELESS, PROMISED};
+pub use reach::Reach;
 pub use verdicts::check_verdicts;

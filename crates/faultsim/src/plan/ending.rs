@@ -53,7 +53,8 @@ impl Draw<'_> {
             | Style::Rolling
             | Style::Hunt
             | Style::SlowLog
-            | Style::Backslide => (0.0, 0.0),
+            | Style::Backslide
+            | Style::Disaster => (0.0, 0.0),
         };
         if style == Style::Brink {
             self.add(Fault::Weather(Weather { delay: self.fair.delay, ..MILD }));

@@ -15,7 +15,7 @@ use rand::{
 };
 
 pub struct Draw<'a> {
-    hosts: &'a [Host],
+    pub(super) hosts: &'a [Host],
     pub(super) validators: u16,
     pub(super) rng: &'a mut Rng,
     pub(super) faults: Vec<(Millis, Fault)>,
@@ -39,7 +39,12 @@ impl<'a> Draw<'a> {
         }
         self.add(Fault::Weather(self.fair));
         match style {
-            Style::Calm | Style::Hunt | Style::Brink | Style::Hardship | Style::SlowLog => {}
+            Style::Calm
+            | Style::Hunt
+            | Style::Brink
+            | Style::Hardship
+            | Style::SlowLog
+            | Style::Disaster => {}
             Style::Outage => self.outage(),
             Style::Rolling => self.rolling(end),
             Style::Amnesia => {

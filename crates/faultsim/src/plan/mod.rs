@@ -1,19 +1,23 @@
 //! All that will go wrong in a run, drawn from its seed.
 
+mod disasters;
 mod ending;
 mod faults;
+mod limit;
 mod lost_records;
 mod reforms;
 mod shrinking;
 mod traffic;
 
+use disasters::DISASTERS_FROM_SEED;
+pub use limit::Relapse;
 use lost_records::{ANY_LOSS_FROM_SEED, HISTORY_BY};
 pub use reforms::Reform;
 pub use traffic::Traffic;
 
 use crate::{
     Millis, Rng,
-    keys::{fault_budget, quorum_of},
+    keys::{SEEDED_VERSION, fault_budget, quorum_of},
     liar::{Lies, Trick},
     load::Kind,
     network::{Cut, Line, Weather},
@@ -36,7 +40,11 @@ pub struct Plan {
     pub(crate) seed: u64,
     pub(crate) style: Style,
     pub(crate) validators: u16,
-    /// One for each validator, in order, and then the twins.
+    /// Of the genesis file.
+    pub(crate) version: u16,
+    /// Whether a machine hears only at its own address, and moves. If not, at all of its seat's.
+    pub(crate) has_sites: bool,
+    /// One for each validator, in order, and then the twins and the leavers.
     pub(crate) hosts: Vec<Host>,
     /// In order of time. Those from `heal_at` on leave a quorum up and connected, once they are over
     /// or if they last for good.
@@ -46,7 +54,7 @@ pub struct Plan {
     /// The honest machines that stay up then: exactly a quorum, unless leaders are still to die or
     /// the log is to be slow.
     pub(crate) healed: Vec<usize>,
-    /// Whether liars stay up after the healing. All other machines outside it go down.
+    /// Whether liars and strays stay up after the healing. All other machines outside it go down.
     pub(crate) liars_stay: bool,
     /// Whether its ending is outside P5's envelope. Verdicts must then keep coming, and be right.
     pub(crate) may_be_late: bool,
@@ -79,6 +87,8 @@ pub enum Style {
     Backslide,
     /// A random choice of faults and liars, which may end as the last two do.
     Chaos,
+    /// Disks go back or are lost while addresses, keys and seats change, and witnesses come late.
+    Disaster,
 }
 
 #[derive(Clone, Debug)]
@@ -88,6 +98,8 @@ pub struct Host {
     pub lies: Option<Lies>,
     /// Whether it is within the fault budget, and so may be rolled back, or lose its record beside liars.
     pub may_forget: bool,
+    /// It stands empty until its seat is given away, and is then the old operator's machine.
+    pub is_leaver: bool,
     /// How fast its clock runs.
     pub clock_permille: u64,
 }
@@ -114,7 +126,22 @@ pub enum Fault {
         each: Millis,
         lasts: Millis,
     },
+    /// It gets none of the verdicts that it has skipped.
+    SlowFetching {
+        machine: usize,
+        lasts: Millis,
+    },
     Crash(usize, Crash),
+    /// The operators of these machines give up all that none of them holds, and go on.
+    GiveUp(Vec<usize>),
+    /// The operator of one that was left out follows them.
+    Adopt(usize),
+    /// Its next start finds only these keys, until all machines are recalled.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    Keys(usize, KeyFiles),
+    /// While it is down, this file is emptied.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    Truncate(usize, DataFile),
     Backup(usize),
     /// The machine of the operator who waits for this one's seat.
     RestartSuccessor(usize),
@@ -127,6 +154,14 @@ pub enum Fault {
     },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(test), expect(dead_code, reason = "only written plans lose keys"))]
+pub enum KeyFiles {
+    All,
+    OnlyFirst,
+    OnlyRotated,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Crash {
     pub moment: Moment,
@@ -137,6 +172,10 @@ pub struct Crash {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
     Now,
+    /// Now, and its drive meets its fate even if no process runs.
+    EvenIfDown,
+    /// As it writes its signing record, whose block is torn.
+    RecordWrite,
     /// After this many more writes and syncs, the next fails.
     Write(u64),
     Send(Fuse),
@@ -166,6 +205,9 @@ pub enum Aftermath {
     LostRecord,
     /// Nothing but its key.
     EmptyMachine,
+    /// The same, and its operator falsely says that this is its first start.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    BegunAgain,
 }
 
 impl Aftermath {
@@ -186,6 +228,9 @@ const HUNTED_SIZES: [u16; 4] = [25, 46, 61, 66];
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
+        if seed >= DISASTERS_FROM_SEED {
+            return Self::disaster(seed);
+        }
         let mut rng = Rng::seed_from_u64(seed);
         let style = match seed % 64 {
             0 => Style::Calm,
@@ -216,26 +261,51 @@ impl Plan {
         draw.before_healing(style, heal_at);
         draw.ending(style, heal_at, &healed);
         let faults = draw.in_order();
-        let last_blocks = Kind::ALL.map(|kind| (0, kind)).into();
         let plan = Self {
             seed,
             style,
-            validators,
             hosts,
             faults,
             heal_at,
             healed,
             liars_stay,
-            may_be_late: false,
-            traffic: Traffic::default(),
-            last_blocks,
-            reforms: Vec::new(),
+            ..Self::calm(validators)
         };
         let plan = if seed % 128 < 64 { plan } else { plan.with_reforms() };
         let loses_records = seed % 256 >= 128 || seed >= ANY_LOSS_FROM_SEED;
         let plan = if loses_records { plan.with_lost_records() } else { plan };
         let may_be_late = plan.is_past_envelope();
         Self { may_be_late, ..plan.with_traffic() }
+    }
+
+    /// Honest machines with true clocks, and no faults. The lowest numbers are healed.
+    pub(crate) fn calm(validators: u16) -> Self {
+        Self {
+            seed: 0,
+            style: Style::Calm,
+            validators,
+            version: SEEDED_VERSION,
+            has_sites: false,
+            hosts: (0..validators).map(Host::honest).collect(),
+            faults: Vec::new(),
+            heal_at: 0,
+            healed: (0..quorum_of(validators)).collect(),
+            liars_stay: true,
+            may_be_late: false,
+            traffic: Traffic::default(),
+            last_blocks: Kind::ALL.map(|kind| (0, kind)).into(),
+            reforms: Vec::new(),
+        }
+    }
+
+    /// Its movers really move, and its leavers run on at their own addresses.
+    pub(crate) fn with_sites(mut self) -> Self {
+        for &(_, reform) in &self.reforms {
+            if let Reform::Reseat(seat) = reform {
+                self.hosts.push(Host { is_leaver: true, ..self.hosts[usize::from(seat)].clone() });
+            }
+        }
+        Self { has_sites: true, ..self }
     }
 
     pub fn style(&self) -> Style {
@@ -259,6 +329,12 @@ impl Plan {
     }
 }
 
+impl Host {
+    fn honest(validator: ValidatorId) -> Self {
+        Self { validator, lies: None, may_forget: false, is_leaver: false, clock_permille: 1000 }
+    }
+}
+
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { style, validators, heal_at, healed, liars_stay, .. } = self;
@@ -270,6 +346,7 @@ impl fmt::Display for Plan {
         }
         self.faults.iter().try_for_each(|(at, fault)| writeln!(f, "{at:>7} {fault:?}"))?;
         self.reforms.iter().try_for_each(|(at, reform)| writeln!(f, "{at:>7} {reform:?}"))?;
+        self.relapse().iter().try_for_each(|it| writeln!(f, "no node can see {it:?}"))?;
         writeln!(f, "{}\nliars = {:?}", self.traffic.scenario, self.traffic.liars)?;
         write!(f, "healed at {heal_at}: {healed:?}, liars stay: {liars_stay}")
     }
@@ -278,16 +355,19 @@ impl fmt::Display for Plan {
 /// Liars and machines that forget what they signed share the fault budget, and a quorum is honest.
 fn draw_hosts(style: Style, validators: u16, rng: &mut Rng) -> Vec<Host> {
     let honest = |validator| Host {
-        validator,
-        lies: None,
-        may_forget: false,
         clock_permille: rng.random_range(990..=1010),
+        ..Host::honest(validator)
     };
     let mut hosts: Vec<Host> = (0..validators).map(honest).collect();
     let has_faulty = match style {
         Style::Chaos | Style::Backslide => true,
         Style::Amnesia | Style::Brink | Style::Hardship => rng.random_bool(0.3),
-        Style::Calm | Style::Outage | Style::Rolling | Style::Hunt | Style::SlowLog => false,
+        Style::Calm
+        | Style::Outage
+        | Style::Rolling
+        | Style::Hunt
+        | Style::SlowLog
+        | Style::Disaster => false,
     };
     if !has_faulty {
         return hosts;

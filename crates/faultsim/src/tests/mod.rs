@@ -11,38 +11,22 @@ mod regressions;
 
 use crate::{
     Millis, Plan,
-    keys::{Keys, quorum_of},
+    address::Site,
+    keys::Keys,
     liar::{Lies, Trick},
-    load::{Kind, Load},
-    plan::{Aftermath, Crash, Fault, Host, Moment, Style, Traffic},
-    process::Process,
+    load::Load,
+    plan::{Aftermath, Crash, Fault, Moment, Style, Traffic},
+    process::{Operator, Process},
     run,
 };
 use std::time::Duration;
 
 /// Honest machines with true clocks. The lowest numbers are healed.
 pub(crate) fn plan(validators: u16, heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan {
-    let host = |validator| Host { validator, lies: None, may_forget: false, clock_permille: 1000 };
-    let hosts = (0..validators).map(host).collect();
-    let healed = (0..quorum_of(validators)).collect();
-    let (style, last_blocks) = (Style::Calm, Kind::ALL.map(|kind| (0, kind)).into());
-    Plan {
-        seed: 0,
-        style,
-        validators,
-        hosts,
-        faults,
-        heal_at,
-        healed,
-        liars_stay: true,
-        may_be_late: false,
-        traffic: Traffic::default(),
-        last_blocks,
-        reforms: Vec::new(),
-    }
+    Plan { heal_at, faults, ..Plan::calm(validators) }
 }
 
-fn crash(machine: usize, aftermath: Aftermath, down_for: Millis) -> Fault {
+pub(crate) fn crash(machine: usize, aftermath: Aftermath, down_for: Millis) -> Fault {
     Fault::Crash(machine, Crash { moment: Moment::Now, aftermath, down_for })
 }
 
@@ -120,14 +104,14 @@ fn nodes_with_different_geneses_tell_their_operators_why() {
     let mut nodes = [0, 1].map(|me| {
         let keys = Keys::new(me.into(), 4);
         let load = Load::new(&plan(4, 0, Vec::new()), &keys);
-        Process::start(&keys, &load, (me, keys.secret(me).clone()), <_>::default(), None, [0; 32])
+        Process::start(&keys, &load, Operator::first(&keys, me), <_>::default(), None, [0; 32])
             .unwrap()
     });
     for turn in 0..100 {
         let (from, to) = (turn % 2, 1 - turn % 2);
         nodes[from].run_for(Duration::from_millis(10));
         for (_, _, datagram) in nodes[from].cable.outgoing.try_iter() {
-            nodes[to].cable.incoming.try_send(datagram).unwrap();
+            nodes[to].cable.incoming.try_send((Site::First.of(from as u16), datagram)).unwrap();
         }
     }
     for (node, other) in nodes.iter().zip([1, 0]) {

@@ -19,7 +19,7 @@ impl World<'_> {
             let is_unhindered = |&index: &usize| {
                 let machine = &self.machines[index];
                 let is_quick = self.now >= machine.slow_syncs.0;
-                is_good && is_quick && machine.is_honest() && machine.serving().is_some()
+                is_good && is_quick && machine.is_member(&self.keys) && machine.serving().is_some()
             };
             let unhindered = Vec::from_iter((0..self.machines.len()).filter(is_unhindered));
             self.losses.pass_time(self.plan, &unhindered, self.now);
@@ -42,7 +42,7 @@ impl World<'_> {
                 let stop = Crash { moment: Moment::Now, aftermath: Aftermath::Kill, down_for: 100 };
                 self.machines[index].doom(stop, self.now);
                 self.step()?;
-                self.machines[index].trust(&self.keys)?;
+                self.machines[index].trust()?;
                 self.pass(TRUSTED_APART)?;
             }
         }

@@ -1,0 +1,96 @@
+//! What operators do as the log changes their seats and addresses.
+
+use super::{STEP, World};
+use crate::{
+    Millis,
+    address::Site,
+    machine::Machine,
+    plan::{Aftermath, Reform, Style},
+    process::Process,
+};
+use anyhow::Result;
+use lattice_node::Wait;
+use rand::seq::IteratorRandom;
+
+const LOOKED_AT_EVERY: Millis = 500;
+
+impl World<'_> {
+    pub(super) fn reform(&mut self) -> Result<()> {
+        if self.plan.style == Style::Chaos
+            && !self.plan.reforms.is_empty()
+            && self.now < self.plan.heal_at
+        {
+            let faults = self.ambush.faults(&self.machines, &mut self.rng, self.now);
+            faults.iter().try_for_each(|fault| self.inflict(fault))?;
+        }
+        for &(from, reform) in &self.plan.reforms {
+            if let Reform::Reseat(seat) = reform
+                && self.now == from.next_multiple_of(STEP)
+            {
+                self.machines[usize::from(seat)].start_successor();
+            }
+        }
+        let members = self.machines.iter().filter(|machine| machine.is_member(&self.keys));
+        if self.operators.is_due(self.now)
+            && let Some(process) = members.filter_map(Machine::serving).choose(&mut self.rng)
+        {
+            let petitions = self.operators.petitions(&self.keys, &process.handle, self.now);
+            petitions.into_iter().for_each(|petition| process.petition(petition));
+        }
+        if let Some(index) = self.machines.iter().position(|machine| self.is_relieved(machine)) {
+            self.hand_over(index);
+        }
+        let is_time = self.now.is_multiple_of(LOOKED_AT_EVERY) && self.now < self.plan.heal_at;
+        if self.plan.has_sites && is_time {
+            (0..self.machines.len()).for_each(|index| self.move_if_due(index));
+        }
+        Ok(())
+    }
+
+    /// An operator that has lost its seat stays until the news is sure to outlast it.
+    fn is_relieved(&self, machine: &Machine) -> bool {
+        let old = machine.serving().filter(|_| machine.has_successor());
+        let Some(Wait::Key { era }) = old.and_then(|old| old.handle.wait()) else { return false };
+        let knows = |process: &&Process| process.handle.succession().current().era() >= era;
+        let members = self.machines.iter().filter(|machine| machine.is_member(&self.keys));
+        let spare = usize::from(self.plan.validators) - self.keys.quorum();
+        machine.is_member(&self.keys)
+            && machine.is_steady()
+            && members.filter_map(Machine::serving).filter(knows).count() - 1 > spare
+    }
+
+    /// The seat's machine is now the new operator's. The old one runs on, if the plan has room for it.
+    fn hand_over(&mut self, index: usize) {
+        tracing::info!(ms = self.now, machine = index, "a new operator takes over");
+        let seat = self.plan.hosts[index].validator;
+        if let Some(room) =
+            self.plan.hosts.iter().position(|it| it.is_leaver && it.validator == seat)
+        {
+            let [old, leaver] =
+                self.machines.get_disjoint_mut([index, room]).expect("two machines");
+            leaver.take_over_from(old);
+            self.readers.swap(index, room);
+        }
+        self.machines[index].swap(self.now);
+        self.swapped_at = self.now;
+        self.note_crash(index, Aftermath::EmptyFolder);
+    }
+
+    /// Once its own node shows that its new address is in force.
+    fn move_if_due(&mut self, index: usize) {
+        let (machine, seat) = (&self.machines[index], self.plan.hosts[index].validator);
+        let is_due = |process: &Process| {
+            let succession = process.handle.succession();
+            let member = &succession.current().genesis().validators[usize::from(seat)];
+            member.address == Site::Moved.of(seat).to_string()
+        };
+        if machine.site == Site::First
+            && machine.is_steady()
+            && machine.serving().is_some_and(is_due)
+        {
+            tracing::info!(ms = self.now, machine = index, "it moves");
+            self.stop(index);
+            self.machines[index].site = Site::Moved;
+        }
+    }
+}
