@@ -22,9 +22,9 @@ use axum::{
         sse::{self, KeepAlive, Sse},
     },
 };
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use serde::Deserialize;
-use std::{convert::identity, time::Duration};
+use std::{convert::Infallible, time::Duration};
 use tokio::{sync::broadcast::error::RecvError, time::timeout};
 use utoipa::IntoParams;
 
@@ -56,7 +56,8 @@ pub async fn stream_events(
     let resumed = after.map(str::parse::<Cursor>).transpose();
     let resumed = resumed.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
     let history = api.history()?;
-    time_to_freeze(&api).ok_or_else(|| ErrorCode::CatchingUp.because("the node is frozen"))?;
+    let is_frozen = || ErrorCode::CatchingUp.because("the node is frozen");
+    time_to_freeze(&api).ok_or_else(is_frozen)?;
     let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(history.ledger()));
     if cursor.has_passed(history.verdict_count()) {
         history.ensure_growing()?;
@@ -69,21 +70,18 @@ pub async fn stream_events(
     // Heights only wake the stream. It reads events from the history, so a lag loses nothing.
     let mut heights = api.node.subscribe();
     let attention = api.node.attend().await;
+    // Lets a client that is cut off before its first event resume.
+    let opening = sse::Event::default().id(cursor.to_string());
+    // Only a status can tell the client that a verdict is not at hand, so the first are read before it.
+    let mut events = tokio::select! {
+        first = step_in_turn(&api, peer, &mut cursor) => first?,
+        () = frozen(api.clone()) => return Err(is_frozen()),
+    };
     let frozen = frozen(api.clone());
-    let events = async_stream::try_stream! {
+    let events = async_stream::stream! {
         let _held = (lease, attention);
-        // Lets a client that is cut off before its first event resume.
-        yield sse::Event::default().id(cursor.to_string());
+        yield opening;
         loop {
-            let history = History::of(&api.node);
-            let weight = match cursor.verdicts_behind(history.verdict_count()) {
-                0 => Weight::Light,
-                1..=EVENT_STEP_VERDICTS => Weight::Lookup,
-                _ => Weight::Bulk,
-            };
-            let turn = api.admission.turn(peer, weight).await;
-            let events;
-            (cursor, events) = api.admission.perform(turn, weight, step(history, cursor)).await?;
             if events.is_empty() {
                 // No height announces that the node is cut off, has lost its seat, or was left behind by a rival history.
                 let is_over = match timeout(time_to_stall(&api).unwrap_or_default(), heights.recv()).await {
@@ -97,9 +95,12 @@ pub async fn stream_events(
             for event in events {
                 yield event;
             }
+            // The client learns the cause when it resumes.
+            let Ok(next) = step_in_turn(&api, peer, &mut cursor).await else { break };
+            events = next;
         }
     };
-    let events = Sse::new(events.map_err(identity::<ErrorBody>).take_until(frozen));
+    let events = Sse::new(events.map(Ok::<_, Infallible>).take_until(frozen));
     Ok((UNBUFFERED, events.keep_alive(KeepAlive::new().interval(EVENT_KEEP_ALIVE))).into_response())
 }
 
@@ -122,17 +123,36 @@ async fn frozen(api: Api) {
     }
 }
 
-/// The next events after `cursor`, if there are any, and the cursor after them.
+async fn step_in_turn(
+    api: &Api,
+    peer: Peer,
+    cursor: &mut Cursor,
+) -> Result<Vec<sse::Event>, ErrorBody> {
+    let history = History::of(&api.node);
+    let weight = match cursor.verdicts_behind(history.verdict_count()) {
+        0 => Weight::Light,
+        1..=EVENT_STEP_VERDICTS => Weight::Lookup,
+        _ => Weight::Bulk,
+    };
+    let turn = api.admission.turn(peer, weight).await;
+    let (next, events) = api.admission.perform(turn, weight, step(history, *cursor)).await?;
+    *cursor = next;
+    Ok(events)
+}
+
+/// The next events after `cursor`, if there are any, and the cursor after them. A verdict that
+/// cannot be read is an error only if nothing comes before it.
 async fn step(
     history: History,
     mut cursor: Cursor,
 ) -> Result<(Cursor, Vec<sse::Event>), ErrorBody> {
     let mut messages = Vec::new();
     for _ in 0..EVENT_STEP_VERDICTS {
-        let events = cursor.advance(history.ledger(), |sequence| history.verdict(sequence))?;
-        if events.is_empty() {
-            break;
-        }
+        let events = match cursor.advance(history.ledger(), |sequence| history.verdict(sequence)) {
+            Err(cause) if messages.is_empty() => return Err(cause),
+            Ok(events) if !events.is_empty() => events,
+            _ => break,
+        };
         for (id, event) in events {
             let named = sse::Event::default().id(id.to_string()).event(event.name());
             messages.push(named.json_data(event).map_err(ErrorBody::internal)?);
