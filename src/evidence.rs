@@ -7,12 +7,12 @@ use crate::{
     genesis,
     remote::{Remote, once_sure},
 };
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use lattice_api::{
     client::Client,
     wire::{ErrorCode, ProvedVerdict, Step},
 };
-use lattice_protocol::{Rules, SignatureError, StakeProof, Succession, Verdict};
+use lattice_protocol::{Rules, SNAPSHOT_HEIGHTS, SignatureError, StakeProof, Succession, Verdict};
 use lattice_rules::Claim;
 use std::{
     collections::BTreeMap,
@@ -37,14 +37,15 @@ impl Source {
 
     pub fn stakes(&self, file: Option<&Path>) -> anyhow::Result<StakeProof> {
         let Some(file) = file else {
-            let early =
-                Unavailable("stakes are proved every 64 heights, and have not been yet".into());
             return self.remote.ask(async |client| {
-                let height = once_sure(async || client.current_status().await).await?.height;
-                let proof = client.stakes().await?.ok_or(early)?;
-                let lagging = Unavailable("the stakes came from a node that lags".into());
-                ensure!(proof.finality.header.height >= height, lagging);
-                Ok(proof)
+                let height = once_sure(|| client.current_status()).await?.height;
+                let early = "stakes are proved every 64 heights, and have not been yet";
+                match client.stakes_since(height).await {
+                    Err(error) if error.is_transient() && height < SNAPSHOT_HEIGHTS => {
+                        bail!(Unavailable(early.into()))
+                    }
+                    proof => Ok(proof?),
+                }
             });
         };
         file::stakes(file)
@@ -66,7 +67,7 @@ impl Source {
 
 /// Only a node that is up to date can say that there is none.
 async fn fetch(client: &Client, shard: u16, slot: u32) -> anyhow::Result<ProvedVerdict> {
-    if let Some(proved) = client.verdict(shard, slot).await? {
+    if let Some(proved) = once_sure(|| client.verdict(shard, slot)).await? {
         return Ok(proved);
     }
     let block = format!("shard {shard}, slot {slot}");

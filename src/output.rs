@@ -1,7 +1,7 @@
 //! Results for people, or with `--json` for programs.
 
 use lattice_api::wire::{VerdictSummary, word};
-use lattice_protocol::{Decision, Reason};
+use lattice_protocol::Reason;
 use lattice_testnet::printable;
 use serde::Serialize;
 use std::{
@@ -38,13 +38,7 @@ pub fn seconds(micros: u64) -> String {
 /// A verdict in a line, such as "shard 3, slot 20: reject, disputed with 612 reports, slashed [17]".
 pub fn describe(verdict: &VerdictSummary) -> String {
     let mut parts = vec![word(&verdict.decision)];
-    match verdict.reason {
-        Some(reason @ (Reason::Unavailable | Reason::Unchecked)) => parts.push(word(&reason)),
-        _ if verdict.decision == Decision::Reject && !verdict.disputed => {
-            parts.push("unbacked".into())
-        }
-        _ => {}
-    }
+    parts.extend(verdict.reason.filter(|reason| *reason != Reason::Disputed).map(|it| word(&it)));
     if verdict.disputed {
         parts.push(format!("disputed with {} reports", verdict.report_count));
     }

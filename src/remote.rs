@@ -2,23 +2,20 @@
 
 use crate::exit::Unavailable;
 use anyhow::ensure;
-use lattice_api::{
-    client::{Client, ClientError},
-    wire::ErrorCode,
-};
+pub use lattice_api::client::once_sure;
+use lattice_api::client::{Client, ClientError, RETRY_GAP};
 use lattice_protocol::{Digest, Succession};
 use std::{
     cell::Cell,
     time::{Duration, Instant},
 };
+use tokio::time::{timeout, timeout_at};
 use url::Url;
 
 const FIRST_ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 /// One request that is lost can take longer than that.
 const FIRST_ANSWER_TRIES: u32 = 5;
-/// A node holds each for 5 s, which a few dead leaders in a row can outlast.
-const NEWS_TRIES: u32 = 3;
-const RETRY_GAP: Duration = Duration::from_millis(250);
+const CAUSE_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Remote {
@@ -77,16 +74,21 @@ pub async fn await_news(client: &Client, succession: &mut Succession) -> Result<
     Ok(status.height)
 }
 
-/// Gives a node a few tries to make sure that it is up to date, for commands that have no timeout.
-pub async fn once_sure<T>(
-    request: impl AsyncFn() -> Result<T, ClientError>,
-) -> Result<T, ClientError> {
-    let tries = Cell::new(0);
-    let may_pass = |error: &ClientError| {
-        tries.update(|count| count + 1);
-        error.code().is_some_and(ErrorCode::is_transient) && tries.get() < NEWS_TRIES
+/// Gives up at `deadline`, with `late` and whatever the node then says is wrong.
+pub async fn by_deadline<T>(
+    client: &Client,
+    (deadline, late): (tokio::time::Instant, &str),
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    if let Ok(outcome) = timeout_at(deadline, work).await {
+        return outcome;
+    }
+    let cause = match timeout(CAUSE_PATIENCE, client.status()).await {
+        Ok(Ok(status)) if status.warnings.is_empty() => String::new(),
+        Ok(Ok(status)) => format!("\nThe node warns: {}", status.warnings.join("; ")),
+        _ => "\nThe node gives no status.".into(),
     };
-    repeat(may_pass, async || request().await.map(Some)).await
+    Err(Unavailable(format!("{late}{cause}")).into())
 }
 
 pub async fn check_network(client: &Client, ours: &Digest) -> anyhow::Result<()> {

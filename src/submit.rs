@@ -1,10 +1,8 @@
 use crate::{
-    evidence,
-    exit::{self, Unavailable},
-    genesis, key_files,
+    evidence, exit, genesis, key_files,
     output::{Output, describe},
     producing,
-    remote::{self, Remote, await_news, await_node, check_network, persist, repeat},
+    remote::{self, Remote, await_news, await_node, by_deadline, check_network, persist, repeat},
 };
 use anyhow::{Context, anyhow, ensure};
 use lattice_api::{
@@ -18,8 +16,9 @@ use lattice_protocol::{
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration};
+use tokio::time::Instant;
 
-const UNSAID: &str = "the node has not said which shard the key is for";
+const NOT_READY: &str = "the block is not logged, since the node is not ready";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -95,7 +94,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
                 outcome => return outcome,
             }
         }
-        args.learn_changes(&mut succession, UNSAID, |_| false)?;
+        args.learn_changes(&mut succession, NOT_READY, |_| false)?;
         if succession.current().era() == era || args.held_shard(&succession, &secret).is_none() {
             break;
         }
@@ -155,7 +154,7 @@ impl Args {
                 true => &format!(
                     "{key} is not a producer's key in {genesis}, and the node has not said whether it has become one"
                 ),
-                false => UNSAID,
+                false => NOT_READY,
             };
             self.learn_changes(succession, unsaid, is_settled)?;
         }
@@ -210,8 +209,7 @@ impl Args {
         request: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         self.remote.ask(async |client| {
-            let answer = tokio::time::timeout(self.timeout, request(client)).await;
-            answer.map_err(|_| Unavailable(late.into()))?
+            by_deadline(client, (Instant::now() + self.timeout, late), request(client)).await
         })
     }
 

@@ -2,10 +2,9 @@
 
 use super::shown::Shown;
 use crate::{
-    exit::Unavailable,
     genesis,
     keyring::KeyFiles,
-    remote::{Remote, await_news, await_node, check_network, follow, persist, repeat},
+    remote::{Remote, await_news, await_node, by_deadline, check_network, follow, persist, repeat},
 };
 use anyhow::{Context, bail};
 use lattice_api::{
@@ -20,7 +19,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -62,10 +61,10 @@ impl Access {
             let time = humantime::format_duration(self.timeout);
             let stale =
                 format!("in {time} the node has not shown that it is up to date; ask another");
-            let opened = timeout_at(deadline, Network::open(client, succession)).await;
-            let mut network = opened.map_err(|_| Unavailable(stale))??;
+            let opening = Network::open(client, succession);
+            let mut network = by_deadline(client, (deadline, &stale), opening).await?;
             let late = format!("it was not done in {time}; the same command carries on from here");
-            timeout_at(deadline, work(&mut network)).await.map_err(|_| Unavailable(late))?
+            by_deadline(client, (deadline, &late), work(&mut network)).await
         })
     }
 }

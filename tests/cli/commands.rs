@@ -1,5 +1,7 @@
 //! The commands that ask a node, against one that lags, fails or lies as a script says.
 
+mod proxies;
+
 use crate::{Folder, vectors};
 use lattice_api::{client::Client, wire::Status};
 use lattice_protocol::{
@@ -314,22 +316,11 @@ fn a_verdict_is_called_missing_only_by_a_node_that_is_up_to_date() {
 }
 
 #[test]
-fn a_proxy_whose_next_node_lacks_a_proofs_handovers_is_no_bad_input() {
-    let node = node(|path, times| {
-        let mut verdict = vectors()["verdict_of_era_2"].take();
-        let handovers = verdict["proof"].as_object_mut().unwrap().remove("handovers");
-        match (path, times) {
-            ("/v1/handovers", 0) => None,
-            ("/v1/handovers", _) => {
-                Some((200, json!({"handovers": handovers, "next": 2, "total": 2})))
-            }
-            _ => Some((200, verdict)),
-        }
-    });
+fn a_node_that_lacks_a_proofs_handovers_is_no_bad_input() {
     let verdict = vectors()["verdict_of_era_2"].take();
-    let verify = format!("verify {}/{} {node}", verdict["shard"], verdict["slot"]);
-    folder().run(&verify, 3);
-    folder().run(&verify, 0);
+    let verify = format!("verify {}/{}", verdict["shard"], verdict["slot"]);
+    let node = node(move |path, _| (path != "/v1/handovers").then(|| (200, verdict.clone())));
+    folder().says(&format!("{verify} {node}"), 3, "only 0 of 2 handovers");
 }
 
 fn stakes() -> Value {

@@ -20,18 +20,25 @@ use lattice_protocol::{
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use std::{
+    fmt::Display,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
+use tokio::time::Instant;
 
 /// Longer than a node holds a receipt back, and than the gap between an event stream's keep-alives.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Shorter than a node keeps an idle connection, so that no request races its closing.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+pub const RETRY_GAP: Duration = Duration::from_millis(250);
+/// A node holds each for up to 5 s, which a few dead leaders in a row can outlast.
+const LEAST_TRIES: u32 = 3;
+/// A dozen refusals that come at once, so that a proxy gets past several nodes that lag.
+const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -65,6 +72,32 @@ impl ClientError {
     }
 }
 
+/// Gives a node a few tries to make sure that it is up to date, or a proxy to find one that is.
+///
+/// `request` should be one request. Two that must both succeed can stay in step with a proxy that
+/// takes its nodes in turn.
+pub async fn once_sure<T, Answer>(request: impl Fn() -> Answer) -> Result<T, ClientError>
+where
+    Answer: Future<Output = Result<T, ClientError>>,
+{
+    let (deadline, mut tries) = (Instant::now() + LEAST_PATIENCE, 0);
+    loop {
+        tries += 1;
+        match request().await {
+            Err(error @ ClientError::Transport(_)) => return Err(error),
+            Err(error)
+                if error.is_transient() && (tries < LEAST_TRIES || Instant::now() < deadline) => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(RETRY_GAP).await;
+    }
+}
+
+/// For an answer that is older than one that came before it.
+fn lagging(cause: impl Display) -> ClientError {
+    ErrorCode::CatchingUp.because(cause).into()
+}
+
 /// Events with their ids. Pass the last id to [`Client::events`], on any node, to resume.
 pub type Events = BoxStream<'static, Result<(String, Event), ClientError>>;
 
@@ -81,10 +114,10 @@ impl Floor {
         self.0.fetch_max(to, Relaxed);
     }
 
-    fn check(&self, name: &str, given: u64) -> Result<(), ErrorBody> {
+    fn check(&self, name: &str, given: u64) -> Result<(), ClientError> {
         let least = self.0.load(Relaxed);
         let cause = || format!("the node is at {name} {given}, and an earlier answer at {least}");
-        if given < least { Err(ErrorCode::CatchingUp.because(cause())) } else { Ok(()) }
+        if given < least { Err(lagging(cause())) } else { Ok(()) }
     }
 }
 
@@ -152,8 +185,11 @@ impl Client {
         self.height.raise(all.height);
         self.era.raise(all.era);
         while all.motions.len() < all.total {
-            let page = fetch(all.motions.len()).await?;
-            self.height.check("height", page.height)?;
+            let page = once_sure(|| async {
+                let page = fetch(all.motions.len()).await?;
+                self.height.check("height", page.height).map(|()| page)
+            });
+            let page = page.await?;
             if page.motions.is_empty() {
                 break;
             }
@@ -170,7 +206,7 @@ impl Client {
             succession.extend(&page.handovers).map_err(ClientError::Handover)?;
             let known = succession.handovers().len();
             if known == from || known >= page.total {
-                return Ok(self.era.check("era", known as u64)?);
+                return self.era.check("era", known as u64);
             }
         }
     }
@@ -179,6 +215,17 @@ impl Client {
     pub async fn stakes(&self) -> Result<Option<StakeProof>, ClientError> {
         let Some(proof) = self.bare::<StakeProof>("/v1/stakes").await? else { return Ok(None) };
         Ok(Some(StakeProof { handovers: self.handovers_before(&proof.finality).await?, ..proof }))
+    }
+
+    /// As they were at `height` or later, from a node that has got so far.
+    pub async fn stakes_since(&self, height: u64) -> Result<StakeProof, ClientError> {
+        let proof = once_sure(|| async {
+            let proof = self.bare::<StakeProof>("/v1/stakes").await?;
+            let recent = proof.filter(|proof| proof.finality.header.height >= height);
+            recent.ok_or_else(|| lagging("the stakes came from a node that lags"))
+        });
+        let proof = proof.await?;
+        Ok(StakeProof { handovers: self.handovers_before(&proof.finality).await?, ..proof })
     }
 
     /// `None` until the verdict is final.
@@ -313,12 +360,13 @@ impl Client {
     async fn handovers_before(&self, finality: &Finality) -> Result<Vec<Handover>, ClientError> {
         let (needed, mut all) = (era_of(finality.header.view) as usize, Vec::new());
         while all.len() < needed {
-            let page = self.handovers(all.len()).await?.handovers;
-            if page.is_empty() {
-                // Behind a proxy, the proof may have come from another node.
-                let cause = format!("the node has only {} of {needed} handovers", all.len());
-                return Err(ErrorCode::CatchingUp.because(cause).into());
-            }
+            // Behind a proxy, the proof may have come from another node.
+            let page = once_sure(|| async {
+                let page = self.handovers(all.len()).await?.handovers;
+                let cause = || format!("the node has only {} of {needed} handovers", all.len());
+                if page.is_empty() { Err(lagging(cause())) } else { Ok(page) }
+            });
+            let page = page.await?;
             all.extend(page);
         }
         all.truncate(needed);

@@ -1,0 +1,90 @@
+//! A proxy that gives its requests in turn to a node that is up to date and to one that is not.
+
+use super::*;
+
+/// The first request goes to the node that is up to date if `phase` is 0.
+fn in_turn(phase: u64, laggard: impl Fn(&str) -> Answer + Send + 'static) -> String {
+    let turn = Cell::new(phase);
+    node(move |path, _| {
+        let is_laggard = turn.replace(turn.get() + 1) % 2 == 1;
+        match path {
+            _ if is_laggard => Some(laggard(path)),
+            _ if is_current(path) && path != CURRENT => Some((200, account("final"))),
+            CURRENT => {
+                let mut status = usual(CURRENT).1;
+                status["height"] = stakes()["finality"]["header"]["height"].take();
+                Some((200, status))
+            }
+            _ if path.starts_with("/v1/verdicts/") => {
+                Some((200, vectors()["verdict_of_era_2"].take()))
+            }
+            _ => old_state(path),
+        }
+    })
+}
+
+fn missed_the_handovers(path: &str) -> Answer {
+    match path {
+        _ if is_current(path) => refusal(503, "catching-up"),
+        _ if path == "/v1/stakes" || path.starts_with("/v1/verdicts/") => refusal(404, "not-final"),
+        _ => usual(path),
+    }
+}
+
+fn has_old_stakes(path: &str) -> Answer {
+    let mut old = stakes();
+    old["finality"]["header"]["height"] = 1.into();
+    if path == "/v1/stakes" { (200, old) } else { missed_the_handovers(path) }
+}
+
+#[test]
+fn proofs_are_fetched_whatever_is_wrong_with_every_other_node() {
+    let verdict = vectors()["verdict_of_era_2"].take();
+    let verify = format!("verify {}/{}", verdict["shard"], verdict["slot"]);
+    let laggards: [fn(&str) -> Answer; 4] = [
+        missed_the_handovers,
+        has_old_stakes,
+        |_| refusal(503, "catching-up"),
+        |_| (502, Value::Null),
+    ];
+    for (laggard, phase) in laggards.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        for command in [&verify, "verify --stakes"] {
+            folder().says(&format!("{command} {}", in_turn(phase, laggard)), 0, "(final: ");
+        }
+    }
+}
+
+/// `submit` repeats this call until it succeeds, and so would stay in step with the proxy.
+#[tokio::test]
+async fn a_client_keeps_a_proof_while_it_asks_again_for_the_handovers() {
+    let client = Client::new(&in_turn(0, missed_the_handovers).replace("--node ", "http://"));
+    assert_eq!(client.verdict(0, 1).await.unwrap().unwrap().proof.handovers.len(), 2);
+}
+
+#[test]
+fn stakes_are_called_unproved_only_before_the_first_snapshot() {
+    for (height, said) in [(63, "have not been yet"), (64, "lags")] {
+        let node = node(move |path, _| match path {
+            CURRENT => Some((200, json!(Status { height, ..Status::default() }))),
+            _ => Some(missed_the_handovers(path)),
+        });
+        folder().says(&format!("verify --stakes {node}"), 3, said);
+    }
+}
+
+#[test]
+fn a_command_that_runs_out_of_time_says_what_the_node_waits_for() {
+    let waiting = node(|path, _| match path {
+        "/health" => Some((503, json!({"status": "catching-up", "warnings": ["no quorum yet"]}))),
+        "/v1/status" => {
+            let mut status = usual(path).1;
+            status["warnings"] = json!(["no quorum yet"]);
+            Some((200, status))
+        }
+        _ => Some(refusal(503, "catching-up")),
+    });
+    let submit = format!("{SUBMIT} --key shard0.key");
+    for command in [&submit, &format!("{submit} --shard 0"), "pending"] {
+        folder().says(&format!("{command} --timeout 1s {waiting}"), 3, "no quorum yet");
+    }
+}
