@@ -77,7 +77,7 @@ fn repeats_mistakes_and_restarts_end_as_the_manual_says() {
     );
     let codes: Vec<_> = printed.lines().filter_map(|line| line.strip_prefix("exit ")).collect();
     assert_eq!(codes, ["0", "2", "1", "3", "3", "3", "0"], "{printed}");
-    assert!(printed.contains("slot 2: reject, unbacked"), "{printed}");
+    assert!(printed.contains("slot 2: reject, refused"), "{printed}");
     assert!(printed.contains("in use by another process"), "{printed}");
 }
 
