@@ -2,8 +2,9 @@
 //! keys, so every sector carries a checksum and a bad one fails the read. It also panics on some
 //! files that were cut short, so a first page of our own says how long the file must be.
 //!
-//! A write that the disk loses leaves older sectors, which pass. redb checks every page as it opens,
-//! and from then on a page must read as it was last seen.
+//! A write that the disk loses leaves older sectors or blank ones, which pass: redb's contract has new
+//! space read as zeros. redb checks every page as it opens, and from then on a page must read as it
+//! was last seen.
 
 use crate::{DataFile, Disk, page::PAGE};
 use parking_lot::Mutex;
@@ -88,7 +89,7 @@ impl Sealed {
         self.disk()?.read_at(self.file, first * SECTOR as u64, &mut sectors)?;
         for ((number, part), sector) in parts.into_iter().zip(sectors.chunks(SECTOR)) {
             let (stored, content) = sector.split_at(CHECKSUM);
-            if stored != checksum(number, content) {
+            if stored != checksum(number, content) && sector != [0; SECTOR] {
                 return Err(io::Error::other(format!("sector {number} fails its checksum")));
             }
             io::Write::write_all(&mut out, &content[part])?;
@@ -102,6 +103,12 @@ impl Sealed {
         let mut sectors = vec![0; parts.len() * SECTOR];
         for ((number, part), sector) in parts.into_iter().zip(sectors.chunks_mut(SECTOR)) {
             let (stored, content) = sector.split_at_mut(CHECKSUM);
+            let within = (number % SECTORS_A_PAGE) as usize * CONTENT;
+            let whole = &mut content[..CONTENT.min(PAGE - within)];
+            if part.len() < whole.len() {
+                let start = number / SECTORS_A_PAGE * PAGE as u64 + within as u64;
+                self.unseal(start, whole).inspect_err(|_| self.condemn())?;
+            }
             io::Read::read_exact(&mut data, &mut content[part])?;
             stored.copy_from_slice(&checksum(number, content));
         }
@@ -110,16 +117,23 @@ impl Sealed {
 
     /// Remembers the whole pages in `bytes`. Returns whether all are as they were last seen.
     fn see(&self, offset: u64, bytes: &[u8]) -> bool {
-        // The first page is the header, which is written in part and checks itself.
-        let pages = (offset as usize / PAGE..).zip(bytes.chunks_exact(PAGE));
+        let first = (offset as usize).div_ceil(PAGE);
+        let aligned = bytes.get(first * PAGE - offset as usize..).unwrap_or_default();
+        let pages = (first..).zip(aligned.chunks_exact(PAGE));
         let (mut seen, mut is_same) = (self.seen.lock(), true);
-        for (number, page) in pages.filter(|(number, _)| *number > 0) {
+        for (number, page) in pages {
             let len = seen.len().max(number + 1);
             seen.resize(len, None);
             let now = NonZeroU32::MIN | crc32fast::hash(page);
             is_same &= seen[number].replace(now).is_none_or(|before| before == now);
         }
         is_same
+    }
+
+    /// For pages that are about to change.
+    fn unsee(&self, bytes: Range<u64>) {
+        let (first, end) = (bytes.start as usize / PAGE, (bytes.end as usize).div_ceil(PAGE));
+        self.seen.lock().iter_mut().take(end).skip(first).for_each(|page| *page = None);
     }
 
     fn pages(&self) -> io::Result<u64> {
@@ -129,7 +143,7 @@ impl Sealed {
     pub fn is_long_enough(&self) -> bool {
         let mut least = [0; 8];
         self.unseal(0, &mut least).is_ok()
-            && self.pages().is_ok_and(|pages| pages >= u64::from_be_bytes(least))
+            && self.pages().is_ok_and(|pages| (1..=pages).contains(&u64::from_be_bytes(least)))
     }
 }
 
@@ -149,7 +163,11 @@ impl redb::StorageBackend for Sealed {
 
     /// In such an order that no crash leaves the file shorter than it says.
     fn set_len(&self, len: u64) -> Result<(), redb::BackendError> {
-        let (disk, pages) = (self.disk()?, 1 + len.div_ceil(PAGE as u64));
+        if !len.is_multiple_of(PAGE as u64) {
+            return Err(io::Error::other("an index consists of whole pages").into());
+        }
+        let (disk, pages) = (self.disk()?, 1 + len / PAGE as u64);
+        self.seen.lock().truncate(len as usize / PAGE);
         let resize = || disk.set_len(self.file, pages * SECTORS_A_PAGE * SECTOR as u64);
         let declare = || self.seal(0, &pages.to_be_bytes());
         if pages < self.pages()? {
@@ -163,11 +181,54 @@ impl redb::StorageBackend for Sealed {
         Ok(self.disk()?.sync(self.file)?)
     }
 
-    /// redb writes whole pages, or its header, which has a sector to itself. So nothing else in a
-    /// sector needs keeping.
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), redb::BackendError> {
-        assert!(offset.is_multiple_of(PAGE as u64), "redb wrote inside a page");
+        self.unsee(offset..offset + data.len() as u64);
         self.see(offset, data);
         Ok(self.seal(PAGE as u64 + offset, data)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use redb::StorageBackend;
+
+    #[test]
+    fn it_reads_like_a_plain_file_wherever_it_is_written_grown_or_reopened() {
+        let (disk, mut rng) = (Arc::new(MemoryDisk::new()), ChaCha8Rng::seed_from_u64(1));
+        let (mut sealed, mut plain) = (Sealed::new(disk.clone(), DataFile::Index), Vec::new());
+        for step in 0..2000 {
+            if step % 20 == 0 {
+                plain.resize(rng.random_range(1..6) * PAGE, 0);
+                sealed.set_len(plain.len() as u64).unwrap();
+            } else if step % 50 == 1 {
+                sealed = Sealed::new(disk.clone(), DataFile::Index);
+            }
+            let unit = [1, PAGE][rng.random_range(0..2)];
+            let ends = [(); 2].map(|()| rng.random_range(0..=plain.len() / unit) * unit);
+            let (start, end) = (ends[0].min(ends[1]), ends[0].max(ends[1]));
+            if rng.random_bool(0.3) {
+                rng.fill(&mut plain[start..end]);
+                sealed.write(start as u64, &plain[start..end]).unwrap();
+            }
+            let mut read = vec![1; end - start];
+            sealed.read(start as u64, &mut read).unwrap();
+            assert!(read == plain[start..end], "step {step}");
+            assert_eq!(sealed.len().unwrap(), plain.len() as u64);
+        }
+        assert!(sealed.read(plain.len() as u64, &mut [0]).is_err());
+    }
+
+    #[test]
+    fn a_sector_that_goes_blank_under_a_page_that_was_seen_is_damage() {
+        let disk = Arc::new(MemoryDisk::new());
+        let sealed = Sealed::new(disk.clone(), DataFile::Index);
+        sealed.set_len(PAGE as u64).unwrap();
+        sealed.write(0, &[7; PAGE]).unwrap();
+        disk.write_at(DataFile::Index, (SECTORS_A_PAGE + 2) * SECTOR as u64, &[0; SECTOR]).unwrap();
+        assert!(sealed.read(0, &mut [0; PAGE]).is_err() && sealed.is_broken());
     }
 }
