@@ -4,9 +4,22 @@ use crate::files;
 use anyhow::{Context, anyhow, ensure};
 use lattice_protocol::{HexBytes, Identity, IdentityError, Secret};
 use serde::{Deserialize, Serialize};
-use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::NonZeroU16,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
 
 const VERSION: u16 = 1;
+/// With a port, this is as long as a motion's address may be.
+const MAX_NAME_BYTES: usize = 249;
+
+/// A pipe gives its key once, and commands and nodes look for their keys again.
+static PIPED: Mutex<BTreeMap<PathBuf, Secret>> = Mutex::new(BTreeMap::new());
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +57,10 @@ pub fn write_secret(
 }
 
 pub fn read_secret(path: &Path) -> anyhow::Result<Secret> {
+    let piped = || PIPED.lock().expect("no holder panics");
+    if let Some(secret) = piped().get(path) {
+        return Ok(secret.clone());
+    }
     let name = path.display();
     // The parser's own message could quote the secret.
     let file: SecretFile = serde_json::from_str(&files::read_text(path)?).map_err(|error| {
@@ -58,7 +75,11 @@ pub fn read_secret(path: &Path) -> anyhow::Result<Secret> {
         "{name} is open to others (mode {mode:o}); run `chmod 600 {name}`, or mount it with mode 0440 \
          for the node's group"
     );
-    Ok(Secret::from_seed(file.secret))
+    let secret = Secret::from_seed(file.secret);
+    if !metadata.is_file() {
+        piped().insert(path.into(), secret.clone());
+    }
+    Ok(secret)
 }
 
 /// Root may lend a key to a service through the group, which is how Kubernetes mounts a secret.
@@ -81,29 +102,52 @@ impl PublicFile {
             IdentityError::Key(key) => anyhow!("the {key} in {name} is not a valid public key"),
         })?;
         if let Some(address) = &file.address {
-            parse_address(address).with_context(|| name.to_string())?;
+            parse_reachable(address).with_context(|| name.to_string())?;
         }
         Ok(file)
     }
 }
 
-/// Checks the form only: a name may not resolve until its machine is set up.
-fn parse_address(address: &str) -> anyhow::Result<String> {
-    let is_host = |host: &str| url::Host::parse(host).is_ok();
-    let is_port = |port: &str| port.parse::<std::num::NonZeroU16>().is_ok();
-    ensure!(
-        address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port)),
-        "{address:?} is not an address like \"192.0.2.1:7600\" or \"alice.example:7600\""
-    );
+/// An address to which others can send. It checks the form only, since a name may not resolve until
+/// its machine is set up.
+pub fn parse_reachable(address: &str) -> anyhow::Result<String> {
+    let malformed = || {
+        anyhow!("{address:?} is not an address like \"192.0.2.1:7600\" or \"alice.example:7600\"")
+    };
+    let (host, port) = address.rsplit_once(':').ok_or_else(malformed)?;
+    let is_port = port.parse().is_ok_and(|number: NonZeroU16| number.to_string() == port);
+    let read = url::Host::parse(host).ok().filter(|_| is_port).ok_or_else(malformed)?;
+    match address.parse::<SocketAddr>() {
+        Ok(socket) => {
+            check_ip(socket.ip()).map_err(|why| anyhow!("no node can be at {address}: {why}"))?
+        }
+        Err(_) => {
+            // The rules for URLs forgive octal, short and invisible forms, and resolvers do not agree.
+            ensure!(
+                matches!(&read, url::Host::Domain(name) if name.eq_ignore_ascii_case(host)),
+                "{host:?} may be taken for {read}; write a plain IP address or name"
+            );
+            ensure!(is_name(host), malformed());
+        }
+    }
     Ok(address.into())
 }
 
-pub fn parse_reachable(address: &str) -> anyhow::Result<String> {
-    ensure!(
-        !address.parse().is_ok_and(|socket: SocketAddr| socket.ip().is_unspecified()),
-        "that is for `node --listen`; give the address to which other validators send"
-    );
-    parse_address(address)
+fn check_ip(ip: IpAddr) -> anyhow::Result<()> {
+    const OWN: &str = "give the address to which other validators send";
+    ensure!(ip == ip.to_canonical(), "write it as {}", ip.to_canonical());
+    ensure!(!ip.is_unspecified(), "that is for `node --listen`; {OWN}");
+    ensure!(!ip.is_multicast() && ip != Ipv4Addr::BROADCAST, "that is a group's; {OWN}");
+    let needs_interface = matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local());
+    ensure!(!needs_interface, "that is link-local, and names no interface; {OWN}");
+    Ok(())
+}
+
+/// Underscores are no part of a host name, but containers' resolvers serve them.
+fn is_name(host: &str) -> bool {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    let is_label = |label: &str| (1..=63).contains(&label.len()) && label.bytes().all(is_plain);
+    host.len() <= MAX_NAME_BYTES && host.strip_suffix('.').unwrap_or(host).split('.').all(is_label)
 }
 
 #[cfg(test)]

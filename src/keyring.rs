@@ -101,6 +101,7 @@ impl KeyFiles {
             "{name} is mounted from elsewhere, so a new key would be lost with this folder. Mount \
              the folder that holds it, or rotate the key where it is kept"
         );
+        ensure!(self.0.is_file(), "{name} is no plain file, so a new key cannot take its place");
         ensure!(
             file.stx_nlink == 1,
             "{name} has another hard link, which would keep the old key. Make one a symbolic link"

@@ -19,8 +19,10 @@ pub fn place(config: &Config, network: &Digest) -> anyhow::Result<PathBuf> {
     }
     let suffix = suffix(network);
     let data = resolved(&config.data)?;
-    let (beside_key, beside_link) = beside_key_and_link(config, network)?;
     let in_data = data.join(format!("record.{suffix}"));
+    let Some((beside_key, beside_link)) = beside_key_and_link(config, network) else {
+        return Ok(in_data);
+    };
     // Earlier releases put it beside the link, or beside the data folder if not beside the key.
     // One beside the link's target is from before there was a link, unless this release has used it.
     let beside_data = data.with_added_extension(&suffix);
@@ -37,19 +39,24 @@ fn suffix(network: &Digest) -> String {
     format!("{}.signed", &network.to_string()[..8])
 }
 
-/// They differ if the key file is a link, which may be made anew at every deploy.
-fn beside_key_and_link(config: &Config, network: &Digest) -> io::Result<(PathBuf, PathBuf)> {
-    let key = if config.key.is_symlink() { config.key.canonicalize()? } else { config.key.clone() };
-    let beside = |key: &Path| path::absolute(key.with_added_extension(suffix(network)));
-    Ok((beside(&key)?, beside(&config.key)?))
+/// They differ if the key file is a link, which may be made anew at every deploy. `None` for a
+/// key that lies in no folder, as a shell's pipe does.
+fn beside_key_and_link(config: &Config, network: &Digest) -> Option<(PathBuf, PathBuf)> {
+    let key =
+        if config.key.is_symlink() { config.key.canonicalize().ok()? } else { config.key.clone() };
+    let beside = |key: &Path| path::absolute(key.with_added_extension(suffix(network))).ok();
+    Some((beside(&key)?, beside(&config.key)?))
 }
 
 /// Opens the record for a node, and moves one that lies beside the key's link to where it will last.
 pub fn open(config: &Config, network: &Digest, record: &Path) -> anyhow::Result<SigningFile> {
     let mut file = SigningFile::open(record)?.with_data_folder(&config.data);
     file.keep_judgement(&config.data)?;
-    let (beside_key, beside_link) = beside_key_and_link(config, network)?;
-    if config.signing_record.is_none() && record == beside_link && record != beside_key {
+    if let Some((beside_key, beside_link)) = beside_key_and_link(config, network)
+        && config.signing_record.is_none()
+        && record == beside_link
+        && record != beside_key
+    {
         let (data, in_data) = (&config.data, format!("record.{}", suffix(network)));
         let is_key_folder_fit = is_lasting(files::folder_of(&beside_key), data);
         let places =
@@ -97,7 +104,7 @@ pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathB
     let record = place(config, network)?;
     for (what, path) in [("data folder", &config.data), ("signing record", &record)] {
         ensure!(
-            path.try_exists()?,
+            path.try_exists().with_context(|| format!("cannot read {}", path.display()))?,
             "there is no {what} at {}, so nothing was changed. Give the same --data and \
                  --signing-record as the node gets: it logs both as it starts, and makes them if \
                  they are gone",

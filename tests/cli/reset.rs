@@ -23,6 +23,10 @@ impl Drop for Running {
 pub fn start(folder: &Folder, arguments: &str) -> Running {
     let mut command = Command::new(LATTICE);
     command.args(NODE.split(' ').chain(arguments.split(' '))).current_dir(&folder.0);
+    started(command)
+}
+
+fn started(mut command: Command) -> Running {
     let mut node = Running(command.stderr(Stdio::piped()).spawn().unwrap());
     let mut log = BufReader::new(node.0.stderr.take().unwrap()).lines();
     assert!(log.any(|line| line.unwrap().contains("started")));
@@ -50,6 +54,28 @@ fn a_key_folder_that_will_not_last_leaves_the_record_to_the_data_folder() {
     drop(start(&folder, &format!("--key {}", key.display())));
     let [record] = &records(&folder, "data")[..] else { panic!("no record in the data folder") };
     folder.says(&format!("{NODE} --key {} --print-config", key.display()), 0, record);
+}
+
+#[test]
+fn a_key_may_come_through_a_pipe() {
+    let folder = network();
+    let piped = |arguments: &str| {
+        let script = format!("exec {LATTICE} {arguments} --key <(cat v0.key)");
+        let mut command = Command::new("bash");
+        command.args(["-c", &script]).current_dir(&folder.0);
+        command
+    };
+    drop(started(piped(&format!("{NODE} --data apart --signing-record apart.signed"))));
+    drop(started(piped(NODE)));
+    assert_eq!(records(&folder, "data").len(), 1);
+    // It reads the key twice, and gets as far as looking for a node.
+    let absent = tokio::net::TcpSocket::new_v4().unwrap();
+    absent.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let node = format!("--node {}", absent.local_addr().unwrap());
+    let moved = piped(&format!("move 127.0.0.1:1 {node}")).output().unwrap();
+    assert_eq!(moved.status.code(), Some(3), "{moved:?}");
+    let rotated = piped(&format!("rotate {node}")).output().unwrap();
+    assert!(String::from_utf8_lossy(&rotated.stderr).contains("no plain file"), "{rotated:?}");
 }
 
 #[test]

@@ -51,6 +51,42 @@ fn an_address_needs_a_host_and_a_port() {
 }
 
 #[test]
+fn no_command_takes_an_address_that_can_never_work() {
+    let folder = keys();
+    let long = format!("{}example:7600", "long.".repeat(60));
+    for (address, reason) in [
+        ("127.000.000.010:7600", "may be taken for 127.0.0.8"),
+        ("192.0.2:7600", "may be taken for 192.0.0.2"),
+        ("127.0.0.10\u{200b}:7600", "\\u{200b}"),
+        ("b\u{fc}cher.example:7600", "may be taken for xn--bcher-kva.example"),
+        ("0.0.0.0:7600", "that is for `node --listen`"),
+        ("224.0.0.1:7600", "a group's"),
+        ("255.255.255.255:7600", "a group's"),
+        ("[::ffff:192.0.2.1]:7600", "write it as 192.0.2.1"),
+        ("[fe80::1]:7600", "link-local"),
+        ("a..example:7600", "is not an address like"),
+        ("a,b.example:7600", "is not an address like"),
+        ("127.0.0.1:07600", "is not an address like"),
+        (&long, "is not an address like"),
+    ] {
+        folder.edit_json("v3.pub", |file| file["address"] = address.into());
+        folder.says(&format!("{GENESIS} {PINNED}"), 2, "v3.pub: ");
+        for command in [
+            format!("{GENESIS} {PINNED}"),
+            format!("keygen k --address {address}"),
+            format!("move {address} --key v0.key"),
+            format!("propose --key v0.key --address 1={address}"),
+            "propose --key v0.key --seat 3=v3.pub".into(),
+        ] {
+            folder.says(&command, 2, reason);
+        }
+    }
+    for (name, host) in ["Alice.Example.", "node_1", "[2001:DB8:0::1]"].iter().enumerate() {
+        folder.run(&format!("keygen {name} --address {host}:7600"), 0);
+    }
+}
+
+#[test]
 fn files_saved_on_windows_give_the_same_network() {
     let folder = keys();
     let (public, rules) = (folder.read("v1.pub"), "slash_factor = 2.5\ndepth = \"3s\"\n");
