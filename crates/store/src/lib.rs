@@ -25,7 +25,8 @@ pub use memory::MemoryDisk;
 pub use note::Note;
 pub use owner::Owner;
 pub use signing::{
-    FileId, Found, MemorySigningDisk, NO_SEAT, SigningDisk, SigningFile, SigningStore,
+    FileId, Found, MemorySigningDisk, NO_SEAT, SIGNING_BLOCK, SigningDisk, SigningFile,
+    SigningStore,
 };
 
 use lattice_protocol::{Digest, ValidatorId};

@@ -1,8 +1,12 @@
 //! The signing record's contents.
 //!
-//! The file holds two copies, each in a sector of its own, and every save writes both. So a power
-//! cut leaves the old record or the new, and damage to one sector loses nothing. A record names the
-//! file that it was written to, so one that has come back from a backup is known for what it is.
+//! The file holds two copies, each in a block of its own. A save writes one and syncs it, and then
+//! mirrors it in the other, which it does not sync. The next save begins with that other block. So only one
+//! block is ever on its way to the disk, and a power cut that garbles it leaves every save that has
+//! returned. At rest both hold the latest, so damage to one loses nothing either.
+//!
+//! A record names the file that it was written to, so one that has come back from a backup is known
+//! for what it is.
 
 mod file;
 mod released;
@@ -16,6 +20,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{fmt, io, sync::Arc};
 
+/// The most that a drive is taken to tear at once.
+pub const SIGNING_BLOCK: usize = 4096;
+/// A copy fills the first sector of its block. Up to release 0.4.0 both lay in the first block.
 const SECTOR: usize = 512;
 const CHECKSUM: usize = 4;
 
@@ -28,8 +35,10 @@ pub type FileId = [u8; 8];
 /// One small file, which is empty at first.
 pub trait SigningDisk: fmt::Debug + Send + Sync {
     fn read(&self) -> io::Result<Vec<u8>>;
-    /// Overwrites it from the start, and returns once that is durable. `saves` counts such calls.
-    fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()>;
+    /// Overwrites the block at byte `at`, and returns once that is durable. `saves` counts such calls.
+    fn write(&self, at: usize, block: &[u8], saves: u64) -> io::Result<()>;
+    /// Overwrites the other block, and does not wait for the disk.
+    fn mirror(&self, at: usize, block: &[u8]) -> io::Result<()>;
     fn id(&self) -> FileId;
     /// The same from inside a container and from its host.
     fn portable_id(&self) -> FileId {
@@ -76,8 +85,15 @@ impl SigningDisk for MemorySigningDisk {
         Ok(self.bytes.lock().clone())
     }
 
-    fn write(&self, bytes: &[u8], _saves: u64) -> io::Result<()> {
-        *self.bytes.lock() = bytes.to_vec();
+    fn write(&self, at: usize, block: &[u8], _saves: u64) -> io::Result<()> {
+        self.mirror(at, block)
+    }
+
+    fn mirror(&self, at: usize, block: &[u8]) -> io::Result<()> {
+        let mut bytes = self.bytes.lock();
+        let len = bytes.len().max(at + block.len());
+        bytes.resize(len, 0);
+        bytes[at..][..block.len()].copy_from_slice(block);
         Ok(())
     }
 
@@ -110,10 +126,6 @@ struct Saved {
 }
 
 impl Saved {
-    fn read(disk: &dyn SigningDisk) -> Result<Result<Self, Found>, StoreError> {
-        Ok(Self::parse(&disk.read().map_err(StoreError::Signing)?))
-    }
-
     fn parse(bytes: &[u8]) -> Result<Self, Found> {
         let newest = bytes.chunks(SECTOR).filter_map(Self::from_sector).max_by_key(|it| it.saves);
         let is_blank = bytes.iter().all(|&byte| byte == 0);
@@ -141,12 +153,12 @@ impl Saved {
         }
     }
 
-    fn to_sector(&self) -> [u8; SECTOR] {
-        let mut sector = [0; SECTOR];
-        let (checksum, payload) = sector.split_at_mut(CHECKSUM);
+    fn to_block(&self) -> [u8; SIGNING_BLOCK] {
+        let mut block = [0; SIGNING_BLOCK];
+        let (checksum, payload) = block[..SECTOR].split_at_mut(CHECKSUM);
         postcard::to_slice(self, payload).expect("the largest certificate fits a sector");
         checksum.copy_from_slice(&crc32fast::hash(payload).to_be_bytes());
-        sector
+        block
     }
 
     fn from_sector(sector: &[u8]) -> Option<Self> {
@@ -172,6 +184,8 @@ pub enum Found {
 pub struct SigningStore {
     disk: Arc<dyn SigningDisk>,
     latest: Saved,
+    /// Where the next save begins: the block that the latest does not depend on.
+    spare_at: usize,
 }
 
 impl SigningStore {
@@ -181,7 +195,8 @@ impl SigningStore {
         network: &Digest,
         validator: ValidatorId,
     ) -> Result<(Self, Found), StoreError> {
-        let (saves, found) = match Saved::read(&*disk)? {
+        let bytes = disk.read().map_err(StoreError::Signing)?;
+        let (saves, found) = match Saved::parse(&bytes) {
             Ok(saved) if saved.network != *network && saved.record.is_empty() => {
                 (saved.saves, Found::Nothing)
             }
@@ -197,7 +212,9 @@ impl SigningStore {
         };
         let (record, origin) = (Vec::new(), Origin::Doubtful);
         let latest = Saved { saves, network: *network, validator, record, origin };
-        Ok((Self { disk, latest }, found))
+        let first = Saved::parse(&bytes[..bytes.len().min(SIGNING_BLOCK)]);
+        let spare_at = if first.is_ok_and(|it| it.saves == saves) { SIGNING_BLOCK } else { 0 };
+        Ok((Self { disk, latest, spare_at }, found))
     }
 
     /// `record` has at most 450 bytes. It is next found as [`Found::Record`], unless it is copied.
@@ -216,7 +233,10 @@ impl SigningStore {
     fn save_as(&mut self, record: Vec<u8>, origin: Origin) -> Result<(), StoreError> {
         let saves = self.latest.saves + 1;
         self.latest = Saved { saves, record, origin, ..self.latest };
-        self.disk.write(&self.latest.to_sector().repeat(2), saves).map_err(StoreError::Signing)
+        let block = self.latest.to_block();
+        self.disk.write(self.spare_at, &block, saves).map_err(StoreError::Signing)?;
+        self.spare_at = SIGNING_BLOCK - self.spare_at;
+        self.disk.mirror(self.spare_at, &block).map_err(StoreError::Signing)
     }
 }
 
@@ -230,7 +250,7 @@ mod tests {
     }
 
     #[test]
-    fn the_newer_whole_copy_is_read_whichever_sector_is_stale_or_damaged() {
+    fn the_newer_whole_copy_is_read_whichever_block_is_stale_or_damaged() {
         let disk = Arc::new(MemorySigningDisk::default());
         let (mut store, first) = SigningStore::open(disk.clone(), &Digest::default(), 3).unwrap();
         assert_eq!(first, Found::Nothing);
@@ -240,14 +260,15 @@ mod tests {
             disk.read().unwrap()
         });
         let newest = Found::Record(vec![2; 450]);
-        for torn in [[&old[..SECTOR], &new[SECTOR..]], [&new[..SECTOR], &old[SECTOR..]]] {
-            assert_eq!(found(&torn.concat(), 3).unwrap(), newest);
+        for (first, second) in [(&old, &new), (&new, &old)] {
+            let torn = [&first[..SIGNING_BLOCK], &second[SIGNING_BLOCK..]].concat();
+            assert_eq!(found(&torn, 3).unwrap(), newest);
         }
-        for at in 0..new.len() {
+        for at in (0..SECTOR).flat_map(|at| [at, SIGNING_BLOCK + at]) {
             let mut damaged = new.clone();
             damaged[at] ^= 1;
             assert_eq!(found(&damaged, 3).unwrap(), newest);
-            damaged[(at + SECTOR) % new.len()] ^= 1;
+            damaged[(at + SIGNING_BLOCK) % new.len()] ^= 1;
             assert_eq!(found(&damaged, 3).unwrap(), Found::Damage);
         }
         assert!(matches!(found(&new, 4), Err(StoreError::OtherSigner { validator: 3, .. })));

@@ -1,7 +1,7 @@
 //! The signing record on a real file system, where no tool can copy a file's number and birth time.
 
 use super::{
-    FileId, Found, SECTOR, Saved, SigningDisk, released,
+    FileId, Found, SIGNING_BLOCK, Saved, SigningDisk, released,
     stamp::{self, SEAL, STAMP},
 };
 use crate::{StoreError, folder::sync_names};
@@ -22,8 +22,8 @@ use std::{
 const MACHINE_ID: &str = "/etc/machine-id";
 /// The magic numbers of tmpfs, ramfs, and overlayfs, which is a container's root.
 const PASSING_FILE_SYSTEMS: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x794c_7630];
-/// Stands for a record of which nothing whole can be read. It parses as damage.
-const UNREADABLE: [u8; 1] = [0xff];
+/// Stands for a block that cannot be read. It parses as damage.
+const UNREADABLE: [u8; SIGNING_BLOCK] = [0xff; SIGNING_BLOCK];
 
 #[derive(Debug)]
 pub struct SigningFile {
@@ -49,12 +49,12 @@ impl SigningFile {
         for stamp in [path.into()].into_iter().chain(path.canonicalize()).flat_map(stamp::paths) {
             has_stamp |= exists_within(&stamp, stamp::BYTES)?;
         }
-        if !exists_within(path, 2 * SECTOR as u64)? {
+        if !exists_within(path, 2 * SIGNING_BLOCK as u64)? {
             return Ok(None);
         }
         // Nothing in a damaged record says what it is, so its name or its stamp must.
         let is_marked = has_stamp || path.extension().is_some_and(|it| it == "signed");
-        match Saved::parse(&read_sectors(path)?) {
+        match Saved::parse(&read_blocks(path)?) {
             Ok(saved) => Ok(Some((saved.network, saved.validator))),
             Err(Found::Damage) if !is_marked => Err(foreign(path)),
             Err(_) => Ok(None),
@@ -85,7 +85,8 @@ impl SigningFile {
             TryLockError::WouldBlock => StoreError::KeyInUse(path.clone()),
             TryLockError::Error(cause) => unusable(cause),
         })?;
-        sync_names(&path.with_file_name(".")).map_err(unusable)?;
+        // A killed run may have left a block on its way, and a save must not put both at risk.
+        file.sync_data().and_then(|()| sync_names(&path.with_file_name("."))).map_err(unusable)?;
         // A disk's snapshot keeps numbers and times, so it shows only on another machine.
         let machine = fs::read(MACHINE_ID).unwrap_or_default();
         let opened = Self::on_machine(path.clone(), file, &machine).map_err(unusable)?;
@@ -215,26 +216,25 @@ fn outlasts_a_boot(machine_id: &Path) -> bool {
     !SigningFile::is_passing(machine_id) && lasting_home(machine_id).is_ok_and(|it| it.is_some())
 }
 
-fn read_sectors(path: &Path) -> io::Result<Vec<u8>> {
+fn read_blocks(path: &Path) -> io::Result<Vec<u8>> {
     let file = File::open(path)?;
-    readable_sectors(|sector, at| file.read_at(sector, at))
+    readable_blocks(|block, at| file.read_at(block, at))
 }
 
-/// Either holds the whole record, so one that cannot be read is left out. Most file systems keep
-/// both in one block, though, and lose them together.
-fn readable_sectors(read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>) -> io::Result<Vec<u8>> {
-    let sectors = [0, SECTOR as u64].map(|at| {
-        let mut sector = [0; SECTOR];
-        read_at(&mut sector, at).map(|length| sector[..length].to_vec())
-    });
-    match sectors {
-        [Ok(first), Ok(second)] => Ok([first, second].concat()),
-        [Ok(whole), Err(_)] | [Err(_), Ok(whole)] if Saved::parse(&whole).is_ok() => Ok(whole),
-        [Err(error), _] | [_, Err(error)] => match Errno::from_io_error(&error) {
-            Some(Errno::IO) => Ok(UNREADABLE.into()),
-            _ => Err(error),
-        },
+/// Either holds the whole record. A drive replaces a bad one when it is next written.
+fn readable_blocks(read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    for at in [0, SIGNING_BLOCK as u64] {
+        let mut block = [0; SIGNING_BLOCK];
+        match read_at(&mut block, at) {
+            Ok(length) => bytes.extend(&block[..length]),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                bytes.extend(UNREADABLE)
+            }
+            Err(error) => return Err(error),
+        }
     }
+    Ok(bytes)
 }
 
 fn exists_within(path: &Path, most_bytes: u64) -> io::Result<bool> {
@@ -262,20 +262,16 @@ pub(super) fn id_of(file: &File, machine: &[u8]) -> io::Result<FileId> {
 
 impl SigningDisk for SigningFile {
     fn read(&self) -> io::Result<Vec<u8>> {
-        read_sectors(&self.path)
+        read_blocks(&self.path)
     }
 
-    fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()> {
+    fn write(&self, at: usize, block: &[u8], saves: u64) -> io::Result<()> {
         // A crash must not leave a new or upgraded record without a seal. Any other that lacks one is in
         // doubt, and must say so itself before it gets one.
         if !self.is_sealed() && !self.is_of_this_release()? {
             self.seal(saves - 1)?;
         }
-        // A write to part of a block reads the rest of it first.
-        if self.home.get().is_none() && self.read()? == UNREADABLE {
-            self.file.set_len(0)?;
-        }
-        self.file.write_all_at(bytes, 0)?;
+        self.file.write_all_at(block, at as u64)?;
         self.file.sync_data()?;
         let home = match self.home.get() {
             Some(home) => home,
@@ -288,6 +284,10 @@ impl SigningDisk for SigningFile {
         // It only adds to the seal, for backups that were made during this run.
         _ = stamp::stamp(home, saves);
         Ok(())
+    }
+
+    fn mirror(&self, at: usize, block: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(block, at as u64)
     }
 
     fn id(&self) -> FileId {
@@ -392,22 +392,22 @@ mod tests {
     }
 
     #[test]
-    fn one_readable_sector_will_do() {
+    fn one_readable_block_will_do() {
         let (network, origin) = (Digest::default(), super::super::Origin::Unnamed);
-        let whole = Saved { saves: 9, network, validator: 0, record: vec![1], origin }.to_sector();
-        let read = |good: &[u64]| {
-            readable_sectors(|sector, at| {
-                sector.copy_from_slice(&whole);
-                good.contains(&at).then_some(SECTOR).ok_or(io::ErrorKind::Other.into())
-            })
-        };
-        assert_eq!((read(&[0]).unwrap(), read(&[512]).unwrap()), (whole.into(), whole.into()));
-        assert!(read(&[]).is_err());
+        let whole = Saved { saves: 9, network, validator: 0, record: vec![1], origin }.to_block();
+        for good in [0, SIGNING_BLOCK as u64] {
+            let bytes = readable_blocks(|block, at| {
+                block.copy_from_slice(&whole);
+                (at == good).then_some(SIGNING_BLOCK).ok_or(Errno::IO.into())
+            });
+            assert_eq!(Saved::parse(&bytes.unwrap()).unwrap().record, [1]);
+        }
+        assert!(readable_blocks(|_, _| Err(io::ErrorKind::Other.into())).is_err());
     }
 
     #[test]
-    fn a_record_whose_block_is_unreadable_counts_as_damaged() {
-        let bytes = readable_sectors(|_, _| Err(Errno::IO.into())).unwrap();
+    fn a_record_whose_blocks_are_unreadable_counts_as_damaged() {
+        let bytes = readable_blocks(|_, _| Err(Errno::IO.into())).unwrap();
         assert!(matches!(Saved::parse(&bytes), Err(Found::Damage)));
     }
 
@@ -444,7 +444,7 @@ mod tests {
         [&old, &journal].into_iter().for_each(|path| drop(File::create(path).unwrap()));
         std::thread::sleep(Duration::from_secs(1));
         fs::write(&journal, "a batch").unwrap();
-        fs::write(&old, saved.to_sector().repeat(2)).unwrap();
+        fs::write(&old, saved.to_block()[..512].repeat(2)).unwrap();
         std::thread::sleep(Duration::from_millis(20));
         open(&old).move_to(&new).unwrap();
         assert_eq!(store_in(open(&new)).1, Found::Record(vec![1]));
@@ -457,8 +457,8 @@ mod tests {
             fs::write(folder.path().join(name), vec![7; length]).unwrap();
             SigningFile::open(folder.path().join(name)).is_ok()
         };
-        assert!(!opens("v.key", 80) && !opens("sectors", 1024) && !opens("long.signed", 1025));
-        assert!(opens("empty", 0) && opens("cut.signed", 80) && opens("garbled.signed", 1024));
+        assert!(!opens("v.key", 80) && !opens("sectors", 1024) && !opens("long.signed", 8193));
+        assert!(opens("empty", 0) && opens("cut.signed", 80) && opens("garbled.signed", 8192));
     }
 
     #[test]
@@ -481,7 +481,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("record.signed");
         let first = SigningFile::open(&path).unwrap();
-        first.write(b"saved", 1).unwrap();
+        first.write(0, b"saved", 1).unwrap();
         assert!(matches!(SigningFile::open(&path), Err(StoreError::KeyInUse(_))));
         assert_eq!(first.read().unwrap(), b"saved");
 

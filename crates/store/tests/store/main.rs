@@ -6,6 +6,7 @@ mod folder;
 mod handovers;
 mod holes;
 mod repairs;
+mod signing;
 
 use lattice_protocol::{Decision, Digest, Evidence, Finding, HexBytes, Role, Verdict};
 use lattice_store::{MemoryDisk, Store, StoreError};
