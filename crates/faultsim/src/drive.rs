@@ -102,13 +102,17 @@ impl SigningDisk for Drive {
         self.record.read()
     }
 
-    fn write(&self, bytes: &[u8], saves: u64) -> io::Result<()> {
+    fn write(&self, at: usize, block: &[u8], saves: u64) -> io::Result<()> {
         self.block(None);
         if self.is_record_doomed.load(Relaxed) {
-            self.record.write(&vec![GARBAGE; bytes.len()], saves)?;
+            self.record.write(at, &vec![GARBAGE; block.len()], saves)?;
             return Err(io::Error::other("the power has gone"));
         }
-        self.record.write(bytes, saves)
+        self.record.write(at, block, saves)
+    }
+
+    fn mirror(&self, at: usize, block: &[u8]) -> io::Result<()> {
+        self.record.mirror(at, block)
     }
 
     fn id(&self) -> FileId {

@@ -11,7 +11,7 @@ use crate::{
 use lattice_ordering::{Quorum, Socket};
 use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId, era_of};
 use lattice_store::{
-    Disk, Journaled, NO_SEAT, SigningDisk, SigningStore, StoreError, StoredSuccession,
+    Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError, StoredSuccession,
 };
 use std::{future::poll_fn, sync::Arc};
 use tokio::time::{Instant, timeout_at};
@@ -152,9 +152,7 @@ fn prepare_for(
     disk: &dyn Disk,
     signing: &Arc<dyn SigningDisk>,
 ) -> Result<(), NodeError> {
-    if let Some(other) = Journaled::read(disk, network)?.filter(|it| it.validator != seat) {
-        return Err(StoreError::OtherValidator { found: other.validator, expected: seat }.into());
-    }
+    Owner { network: *network, validator: seat }.check(disk)?;
     // The motion may lapse, so only the record of the seat's last key is kept under that seat.
     let is_unseated = SigningStore::open(signing.clone(), network, NO_SEAT).is_ok();
     begin_record(signing.clone(), network, if is_unseated { NO_SEAT } else { seat })
