@@ -34,6 +34,8 @@ RULES = (
     "high_penalty_percent",
 )
 U64_MAX = 2**64 - 1
+GUARD = 1 << 31
+"""The mark of a guarded report, in its probe."""
 
 
 class Malformed(ValueError):
@@ -126,6 +128,11 @@ def reading_bytes(reading: Json) -> bytes:
 def report_bytes(report: Json) -> bytes:
     validator = struct.pack(">H", report["validator"])
     return validator + reference_bytes(report["block"]) + reading_bytes(report["reading"])
+
+
+def is_guarded(report: Json) -> bool:
+    """Of a report in a verdict, or of one that GET /v1/reports lists without its probe."""
+    return bool(report["probe_ns"] & GUARD if "probe_ns" in report else report.get("guarded"))
 
 
 def estimate_us(reading: Json) -> int:

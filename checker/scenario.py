@@ -31,6 +31,8 @@ class Fault:
     share: float = 0.0
     """Of executions in which a bit flips."""
     withholds_data: bool = False
+    unstaked: bool = False
+    """Its lies are told in readings, so it makes no report a lie."""
 
     def sides(self, validator: int) -> tuple[bool, bool]:
         """Whether it is in a partition's group, and whether it is on the other side."""
@@ -71,6 +73,7 @@ def faults(setup: Setup) -> list[Fault]:
                 factor=options.get("factor", 1.0),
                 opposite=frozenset(setup.groups[event["from"]]) if event.get("from") else None,
                 withholds_data=bool(event.get("data_for")),
+                unstaked=event.get("unstaked", False),
                 loss=options.get("loss", 0.0),
                 share=options.get("share", 0.0),
             )

@@ -63,11 +63,12 @@ class History:
             self.first_seen.setdefault(formats.place(seen.verdict), seen)
             if "reports" in seen.verdict:
                 self.verdicts.setdefault(formats.place(seen.verdict), seen.verdict)
-        self.counted: list[Json] = [
-            report
-            for page in self.answered(r"/v1/reports\?.*")
-            for report in page.answer["reports"]
+        pages = self.answered(r"/v1/reports\?.*")
+        self.counted: list[Json] = [each for page in pages for each in page.answer["reports"]]
+        self.readings: list[Json] = [
+            each for page in pages for each in page.answer.get("readings", [])
         ]
+        """Votes, which are listed from protocol 5 on. A plain report stands for one too."""
         self.blocks: list[Exchange] = []
         self.reports: list[Exchange] = []
         self.forgeries: list[Exchange] = []

@@ -11,13 +11,13 @@ class Lies:
     def __init__(self, history: History) -> None:
         end = history.record.end
         self._rules = history.rules
-        self._faults = history.faults
+        self._faults = [fault for fault in history.faults if not fault.unstaked]
         self._blocks = {formats.place(block): block for block in end.blocks}
         self._claims = {formats.place(line): line["claims_us"] for line in end.claims}
 
     def is_lie(self, verdict: Json, report: Json) -> bool:
         block = self._blocks.get(formats.place(verdict))
-        if block is None:
+        if block is None or formats.is_guarded(report):
             return False
         good = block["truth"] == "good"
         if not good and self._is_made_up_vouch(block, report):
@@ -29,7 +29,9 @@ class Lies:
             "rubber-stamp": good
             and report["finding"] == "valid"
             and report["time_us"] == _marked(_time_us(report, self._rules["floor_us"])),
-            "equivocate": says_timeout or _says(report, "valid", self._rules["back_limit_us"] // 2),
+            "equivocate": says_timeout
+            or _says(report, "valid", self._rules["back_limit_us"] // 2)
+            or (report["finding"] == "valid" and report["time_us"] % 1000 == MADE_UP_MARK_US),
         }
         return any(
             (fits.get(fault.kind) or (fault.kind == "misreport" and fault.factor != 1))

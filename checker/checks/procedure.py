@@ -7,7 +7,7 @@ from math import inf
 from checker import formats
 from checker.checks.findings import Findings
 from checker.checks.history import History
-from checker.checks.rule import is_objection
+from checker.checks.rule import first_reports, is_objection
 from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
@@ -17,24 +17,33 @@ REJECTING_MARGIN = 33
 
 
 def check(history: History, findings: Findings) -> None:
-    counted: defaultdict[Place, list[Json]] = defaultdict(list)
-    for report in history.counted:
-        counted[formats.place(report)].append(report)
+    counted, readings = _by_block(history.counted), _by_block(history.readings)
     unread, protocol = _unread_times(history), _latest_protocol(history)
     for block, verdict in history.verdicts.items():
         reports = verdict["reports"] if verdict["disputed"] else counted[block]
         rules = history.eras.rules_of(verdict)
-        _check_admission(rules, verdict, reports, findings)
+        # A block that was open at an upgrade has reports from before it, and readings from after.
+        votes = first_reports(readings[block] + reports)
+        is_born_in_5 = history.genesis["version"] >= 5
+        _check_admission(rules, is_born_in_5, verdict, reports, findings)
+        is_read = all(
+            verdict["closed_us"] < start or end < verdict["logged_us"] for start, end in unread
+        )
         if verdict["disputed"] and verdict.get("reason") == "disputed":
-            _check_window(history, verdict, findings)
-        elif (
-            not verdict["disputed"]
-            and verdict["decision"] == "accept"
-            and all(
-                verdict["closed_us"] < start or end < verdict["logged_us"] for start, end in unread
-            )
-        ):
+            _check_window(history, verdict, votes, findings)
+        elif verdict["disputed"] or verdict["decision"] != "accept" or not is_read:
+            continue
+        elif is_born_in_5 or readings[block]:
+            _check_votes(rules, verdict, votes, findings)
+        else:
             _check_sample(rules, protocol, verdict, reports, findings)
+
+
+def _by_block(answers: list[Json]) -> defaultdict[Place, list[Json]]:
+    grouped = defaultdict(list)
+    for answer in answers:
+        grouped[formats.place(answer)].append(answer)
+    return grouped
 
 
 def _latest_protocol(history: History) -> int:
@@ -49,7 +58,7 @@ def _near_limit_us(rules: Json) -> int:
 
 
 def _backing_limit_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
-    """B4: supporters may stand in for vouchers, if they are more than can lie."""
+    """Before protocol 5, supporters may stand in for vouchers, if they are more than can lie."""
     limit_us: int = rules["back_limit_us"]
     near_us = _near_limit_us(rules)
     valid = (report for report in reports if report["finding"] == "valid")
@@ -59,27 +68,31 @@ def _backing_limit_us(rules: Json, verdict: Json, reports: list[Json]) -> int:
     return near_us if may_be_current and len(supporters) > rules["validators"] // 3 else limit_us
 
 
-def _check_admission(rules: Json, verdict: Json, reports: list[Json], findings: Findings) -> None:
-    """E3, E4, B1 and B4 of docs/protocol.md."""
+def _check_admission(
+    rules: Json, is_born_in_5: bool, verdict: Json, reports: list[Json], findings: Findings
+) -> None:
+    """E3, E4, B1 and N5 of docs/protocol.md."""
     vouches_us = [report["estimate_us"] for report in reports if report["role"] == "backer"]
     highest_vouch_us = max([*vouches_us, rules["floor_us"]])
     # Supporters stand in only to make up the number.
-    is_made_up = len(vouches_us) == rules["backers"]
+    is_made_up = len(vouches_us) == rules["backers"] and not is_born_in_5
     limit_us = _backing_limit_us(rules, verdict, reports) if is_made_up else rules["back_limit_us"]
     for report in reports:
         finding, estimate_us = report["finding"], report["estimate_us"]
+        is_guarded = formats.is_guarded(report)
         if report["role"] == "backer":
             admitted = finding == "valid" and estimate_us <= limit_us
         elif not verdict["disputed"]:
             in_time = estimate_us <= rules["overrun_us"] or formats.protocol(verdict) == 1
             admitted = report["role"] == "checker" and finding == "valid" and in_time
+            admitted = admitted and not is_guarded
         else:
             refutes = estimate_us * 1000 > highest_vouch_us * formats.factor_thousandths(rules)
             objects = is_objection(rules, report, formats.protocol(verdict))
-            admitted = finding != "unfinished" or refutes or objects
+            admitted = finding != "unfinished" or refutes or objects or is_guarded
         findings.expect(
             "admission",
-            admitted and report["ratio_ppm"] in RATIOS_PPM,
+            admitted and (is_guarded or report["ratio_ppm"] in RATIOS_PPM),
             f"{formats.place(verdict)} counts {report}",
         )
 
@@ -92,11 +105,14 @@ def _may_look_bad(rules: Json, reports: list[Json]) -> bool:
     return bool(against >= min(REJECTING_MARGIN, rules["validators"] // 3 + 1, sample // 2 + 1))
 
 
-def _check_window(history: History, verdict: Json, findings: Findings) -> None:
+def _check_window(history: History, verdict: Json, votes: list[Json], findings: Findings) -> None:
     """D2. Before protocol 4 every window ended by the block's due age."""
     rules = history.eras.rules_of(verdict)
     deadline_us = verdict["disputed_us"] + rules["window_us"]
-    may_be_cut = history.genesis["version"] < 4 or _may_look_bad(rules, verdict["reports"])
+    is_classed_bad = any(
+        formats.is_guarded(r) and r["finding"] != "valid" for r in verdict["reports"]
+    )
+    may_be_cut = history.genesis["version"] < 4 or is_classed_bad or _may_look_bad(rules, votes)
     if may_be_cut and verdict["disputed_us"] < verdict["logged_us"] + DUE_AGE_US:
         deadline_us = min(deadline_us, verdict["logged_us"] + DUE_AGE_US)
     count, early_us = len(verdict["reports"]), deadline_us - verdict["closed_us"]
@@ -107,10 +123,29 @@ def _check_window(history: History, verdict: Json, findings: Findings) -> None:
     )
 
 
+def _check_votes(rules: Json, verdict: Json, votes: list[Json], findings: Findings) -> None:
+    """What a short class needs at the least, by a margin or in a tie, in any order."""
+
+    def within(limit_us: int) -> int:
+        return sum(each["finding"] == "valid" and each["estimate_us"] <= limit_us for each in votes)
+
+    validators, faulty = rules["validators"], rules["validators"] - formats.quorum(rules)
+    ayes = within(min(2 * rules["back_limit_us"], rules["overrun_us"]))
+    vouches = within(rules["back_limit_us"])
+    margin = min((rules["backers"] + rules["checkers"]) * 17 // 16, validators // 2 + 1)
+    is_tied = len(votes) == validators or verdict["closed_us"] >= verdict["logged_us"] + PATIENCE_US
+    wins_tie = is_tied and ayes > max(faulty, len(votes) - within(rules["overrun_us"]))
+    findings.expect(
+        "approvals",
+        (vouches >= rules["backers"] and ayes >= margin) or wins_tie,
+        f"{formats.place(verdict)} is accepted on {ayes} of {len(votes)} votes, {vouches} vouching",
+    )
+
+
 def _check_sample(
     rules: Json, protocol: int, verdict: Json, reports: list[Json], findings: Findings
 ) -> None:
-    """What B2, B4 and B5 need at the least, whatever the block's order."""
+    """The same for the approving reports of protocols 1 to 4."""
     valid = {r["validator"]: r for r in reports if r["finding"] == "valid"}.values()
     limit_us = _backing_limit_us(rules, verdict, reports)
     vouches = sum(report["estimate_us"] <= limit_us for report in valid)

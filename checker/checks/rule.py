@@ -196,6 +196,10 @@ def _check_counted_once(history: History, findings: Findings) -> None:
         for verdict in history.disputes()
         for report in verdict["reports"]
     }
+    votes: dict[object, Json] = {}
+    for reading in history.readings:
+        first = votes.setdefault((formats.place(reading), reading["validator"]), reading)
+        findings.expect("counted-once", first == reading, f"{reading} is a vote, after {first}")
     disputed = {formats.place(verdict) for verdict in history.disputes()}
     firsts: dict[object, Json] = {}
     for report in history.counted:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from checker.checks import (
     agreement,
     answers,
+    bands,
     events,
     honesty,
     procedure,
@@ -28,7 +29,7 @@ def check_record(
     if not history.sightings:
         raise BadInput("no node served a verdict in this record, so it shows no promise to hold")
     findings = Findings()
-    for module in (proofs, agreement, rule, procedure, receipts, events, honesty, answers):
+    for module in (proofs, agreement, rule, procedure, receipts, events, honesty, bands, answers):
         module.check(history, findings)
     timing.check(history, findings)
     return findings

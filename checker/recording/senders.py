@@ -2,6 +2,7 @@
 
 Every signed statement is true, so the run's own audit has nothing to object to. Blocks are valid,
 and reports copy an honest validator's finding, in the name of one that would report anyway.
+The copy of a guarded report is guarded too, so it cannot be slashed.
 """
 
 import random
@@ -86,11 +87,16 @@ class Senders:
     def _honest_model(self, counted: list[Json]) -> Json:
         """The median report among those that the scenario cannot have made a lie."""
         others = [r for r in counted if r["validator"] not in self._liars]
+        # From protocol 5 on the feed says which are guarded, and only those are honest lanes'.
+        guarded = [r for r in others if formats.is_guarded(r)]
+        others = [r for r in others if "guarded" not in r]
         # Anyone may have made up a vouch, in any role, so one is copied only among witnesses who
         # found nothing else.
-        honest = [r for r in others if not self._is_vouch(r)] or [
-            r for r in others if r["role"] == "escalation"
-        ]
+        honest = (
+            guarded
+            or [r for r in others if not self._is_vouch(r)]
+            or [r for r in others if r["role"] == "escalation"]
+        )
         honest.sort(key=lambda r: (formats.FINDINGS.index(r["finding"]), r["estimate_us"]))
         return honest[len(honest) // 2] if honest else None
 
@@ -122,7 +128,8 @@ class Senders:
             "finding": model["finding"],
             "time_us": model["estimate_us"] * ratio // 1_000_000 + extra_us,
             "ratio_ppm": ratio,
-            "probe_ns": lane.get("probe_ns") or 20_000,
+            "probe_ns": (lane.get("probe_ns") or 20_000)
+            | formats.GUARD * formats.is_guarded(model),
         }
         return {"validator": validator, "block": formats.reference(block), "reading": reading}
 

@@ -105,6 +105,22 @@ def replaced_keys_sign(**header: Json) -> Doctor:
     return doctor
 
 
+def guarded_times(*times_us: int) -> Doctor:
+    reports = [report(by, "valid", time_us, guarded=True) for by, time_us in enumerate(times_us)]
+    return quorum_signs(1, reports=[evidence("checker", each) for each in reports])
+
+
+def vote(validator: int, estimate_us: int, finding: str = "valid") -> Json:
+    """On the undisputed block."""
+    about = {"height": 1, "shard": 0, "slot": 0, "validator": validator}
+    return about | {"finding": finding, "estimate_us": estimate_us, "ratio_ppm": 10**6}
+
+
+def votes(*estimates_us: int) -> Doctor:
+    readings = [vote(by, estimate_us) for by, estimate_us in enumerate(estimates_us)]
+    return answers("feed", reports=[], readings=readings)
+
+
 def rogue_key(sample: Sample) -> None:
     validators = sample.setup.genesis["validators"]
     validators[2]["identity"]["possession"] = validators[1]["identity"]["possession"]
@@ -189,6 +205,10 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         ),
     },
     "approvals": {
+        "one vote too few": votes(300_000),
+        "a vote past twice the limit": votes(300_000, 2_000_001),
+        "no vote that vouches": votes(1_000_001, 1_000_001),
+        "a tie that is lost": votes(1_500_000, 1_500_000, 3_000_001, 3_000_001),
         "one too few": lambda s: feed(s).pop(1),
         "no vouch": lambda s: [each.update(estimate_us=1_000_001) for each in feed(s)],
     },
@@ -210,6 +230,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "a vouch over the limit": quorum_signs(
             1, reports=[evidence("backer", report(0, "valid", 1_000_001)), *REPORTS[1:]]
         ),
+        "guarded without a dispute": lambda s: feed(s)[1].update(probe_ns=formats.GUARD),
         "a wild ratio": lambda s: feed(s)[1].update(ratio_ppm=99_999),
         "stopped too soon": quorum_signs(
             1, reports=[*REPORTS[:3], evidence("escalation", report(3, "unfinished", 2 * VOUCH_US))]
@@ -227,6 +248,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "a checker escalates": quorum_signs(
             1, reports=[*REPORTS, evidence("escalation", report(1, "timeout"))]
         ),
+        "two votes": answers("feed", readings=[vote(3, 300_000), vote(3, 300_001)]),
         "replaced": answers("feed", reports=[OBJECTION | {"slot": 1, "validator": 1}]),
     },
     "one-version": {
@@ -256,8 +278,19 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
     },
     "honest-spared": {
         "the block was good": lambda s: s.blocks[0].update(truth="good"),
+        "a guarded vouch": quorum_signs(
+            1,
+            reports=[evidence("backer", report(0, "valid", VOUCH_US, guarded=True)), *REPORTS[1:]],
+        ),
         "no claim to make": lambda s: s.claims[0].update(claims_us=[None] * 4),
         "another validator's claim": lambda s: s.claims[0].update(claims_us=CLAIMS_US[::-1]),
+    },
+    "one-band": {
+        "too far apart": guarded_times(300_000, 600_001),
+        "past overrun": guarded_times(2_900_000, 3_000_001),
+        "both classes": quorum_signs(
+            1, reports=[*REPORTS[:3], evidence("escalation", report(3, "valid", guarded=True))]
+        ),
     },
     "right-answer": {
         "a good block unbacked": quorum_signs(0, decision="reject"),

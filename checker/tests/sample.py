@@ -66,8 +66,11 @@ def reference(signed_block: Json) -> Json:
     return formats.reference(message | {"digest": formats.block_digest(message)})
 
 
-def report(validator: int, finding: str, time_us: int = 300_000, slot: int = 1) -> Json:
-    reading = {"finding": finding, "time_us": time_us, "ratio_ppm": 10**6, "probe_ns": 1}
+def report(
+    validator: int, finding: str, time_us: int = 300_000, slot: int = 1, guarded: bool = False
+) -> Json:
+    probe_ns = 1 | formats.GUARD * guarded
+    reading = {"finding": finding, "time_us": time_us, "ratio_ppm": 10**6, "probe_ns": probe_ns}
     message = {"validator": validator, "block": reference(block(slot)), "reading": reading}
     return formats.sign(NETWORK, SEED, message)
 
@@ -94,7 +97,7 @@ def verdicts() -> list[Json]:
     rejected |= {"reason": "disputed"}
     reports = [
         evidence("backer", report(0, "valid", VOUCH_US)),
-        evidence("checker", report(1, "invalid")),
+        evidence("checker", report(1, "invalid", guarded=True)),
         evidence("escalation", report(2, "invalid")),
         evidence("escalation", report(3, "invalid")),
     ]

@@ -9,7 +9,7 @@ from checker.checks.timing import outages
 from checker.formats import Json
 from checker.record import BadInput
 from checker.scenario import Fault
-from checker.tests.doctors import DOCTORS, quorum_signs
+from checker.tests.doctors import DOCTORS, guarded_times, quorum_signs, votes
 from checker.tests.sample import (
     VOUCH_US,
     Sample,
@@ -55,6 +55,25 @@ class Checks(unittest.TestCase):
             procedure.check(history, findings)
             self.assertEqual(findings.broken(), broken)
 
+    def test_votes_accept_a_block_by_their_margin_or_in_a_tie(self) -> None:
+        for estimates_us in ((10**6, 2 * 10**6), (1_500_000, 1_500_000, 3_000_000, 3_000_001)):
+            sample = Sample()
+            votes(*estimates_us)(sample)
+            self.assertEqual(check_record(sample.record(), []).broken(), [])
+
+    def test_a_band_is_as_wide_as_the_factor_and_begins_no_lower_than_the_floor(self) -> None:
+        for times_us in ((300_000, 600_000), (1, 200_000), (1_500_000, 3_000_000)):
+            sample = Sample()
+            guarded_times(*times_us)(sample)
+            self.assertNotIn("one-band", check_record(sample.record(), []).broken())
+
+    def test_only_a_guarded_report_may_stop_at_any_depth(self) -> None:
+        for guarded in (False, True):
+            sample, shallow = Sample(), report(2, "unfinished", 1000, guarded=guarded)
+            others = [each for each in verdicts()[1]["reports"] if each["validator"] != 2]
+            quorum_signs(1, reports=[*others, evidence("escalation", shallow)])(sample)
+            self.assertEqual("admission" not in check_record(sample.record(), []).broken(), guarded)
+
     def test_only_another_node_may_say_counted_again(self) -> None:
         for node, excused in ((0, False), (1, True)):
             sample = Sample()
@@ -89,11 +108,11 @@ def slashed_for(finding: str, time_us: int, role: str = "checker") -> Sample:
     return sample
 
 
-def is_excused(sample: Sample, lie: Json = None, start_s: int = 0) -> bool:
+def is_excused(sample: Sample, lie: Json = None, start_s: int = 0, unstaked: bool = False) -> bool:
     if lie:
         sample.setup.groups["liars"] = [0]
         at = {"secs": start_s, "nanos": 0}
-        event = {"at": at, "until": None, "group": "liars", "kind": lie}
+        event = {"at": at, "until": None, "group": "liars", "kind": lie, "unstaked": unstaked}
         sample.setup.scenario["events"].append(event)
     return "honest-spared" not in check_record(sample.record(), []).broken()
 
@@ -128,6 +147,10 @@ class Lies(unittest.TestCase):
                     sample = slashed_for(finding, time_us + extra_us)
                     sample.blocks[0]["truth"] = "good"
                     self.assertEqual(is_excused(sample, lie, start_s), excused)
+
+    def test_an_event_that_lies_only_in_readings_excuses_no_report(self) -> None:
+        lie = {"misreport": {"factor": 3}}
+        self.assertFalse(is_excused(slashed_for("valid", 900_000), lie, unstaked=True))
 
     def test_a_scaled_report_is_a_lie_but_not_on_the_checkers_own_block(self) -> None:
         for factor, is_ours, excused in ((3, False, True), (1, False, False), (3, True, False)):
