@@ -1,9 +1,9 @@
-//! The lies that a validator can tell with its own keys: second versions of its votes, proposals
-//! and reports. Test networks tell them as a scenario says, and the fault simulation at random.
+//! The lies that a validator can tell with its own keys: second versions of its votes, proposals,
+//! readings and reports. Test networks tell them as a scenario says, and the fault simulation at random.
 
 use lattice_node::Message;
 use lattice_ordering::{Ballot, Batch, Proposal, Vote};
-use lattice_protocol::{Digest, Entry, Reading, Report, Secret, ValidatorId};
+use lattice_protocol::{BlockReading, Digest, Entry, Reading, Report, Secret, ValidatorId};
 
 /// What a [`lattice_node::Tap`] sends in place of one message.
 pub type Sends = Vec<(Vec<ValidatorId>, Message)>;
@@ -48,5 +48,17 @@ impl Signer {
         let report = Some(signed.message).filter(|report| report.validator == self.me)?;
         let second = Report { reading: reread(&report)?, ..report };
         Some(Entry::Report(self.secret.sign(&self.network, second)))
+    }
+
+    /// A second version of `entry`, if that is its own reading.
+    pub fn second_reading(
+        &self,
+        entry: &Entry,
+        reread: impl FnOnce(Reading) -> Reading,
+    ) -> Option<Entry> {
+        let Entry::Reading(signed) = entry else { return None };
+        let first = Some(signed.message).filter(|read| read.validator == self.me)?;
+        let second = BlockReading { reading: reread(first.reading), ..first };
+        Some(Entry::Reading(self.secret.sign(&self.network, second)))
     }
 }

@@ -85,13 +85,11 @@ fn cell(args: &Args, work_ms: u64, colluders: u16) -> anyhow::Result<String> {
     let plan = plan(args, work_ms, colluders)?;
     let members = plan.groups["colluders"].clone();
     let tamper = |ledger: &Ledger, entry: &mut Entry| {
-        let lie = match *entry {
-            Entry::Pass(Signed { message, .. }) => vouch(ledger, message.validator, message.block),
-            Entry::Report(Signed { message, .. }) if members.contains(&message.validator) => {
-                vouch(ledger, message.validator, message.block)
-            }
-            _ => None,
-        };
+        let lie = entry.validator().zip(entry.subject()).and_then(|(validator, block)| {
+            let open = ledger.open_block(block.shard, block.slot)?;
+            let backs = open.order.first(open.backing_margin.into()).contains(&validator);
+            vouch(ledger, validator, block).filter(|_| backs || members.contains(&validator))
+        });
         *entry = lie.unwrap_or(*entry);
     };
     let mut verdicts = simulate_with(plan, Timing::default(), tamper, |_, _| {}).verdicts;

@@ -59,7 +59,7 @@ pub struct Observer {
     /// Every verdict, as it was first served, by many different nodes.
     history: Mutex<Vec<ProvedVerdict>>,
     estimates: Mutex<Estimates>,
-    /// The readings and reports that were counted on each block.
+    /// The readings that were counted on each block, alone or in plain reports. No node lists passes.
     entries: Mutex<BlockCounts>,
 }
 

@@ -107,7 +107,8 @@ impl Plan {
         self.events_of(validator).filter(move |event| event.covers(due))
     }
 
-    fn spoiler(&self, block: &PlannedBlock) -> Option<&Event> {
+    /// The event that made the block bad.
+    pub(crate) fn spoiler(&self, block: &PlannedBlock) -> Option<&Event> {
         self.scenario.events.get(block.spoiled_by?)
     }
 
@@ -166,6 +167,18 @@ impl Plan {
             u64::from(block.slot) << 32 | u64::from(block.shard) << 16 | u64::from(validator);
         let limit_us = self.rules().back_limit_us;
         Some(self.scenario.rng("claim", index).random_range(limit_us / 2..=limit_us))
+    }
+
+    /// The same, but `None` too if it would say so only in a reading.
+    pub(crate) fn staked_claim_us(
+        &self,
+        block: &PlannedBlock,
+        validator: ValidatorId,
+    ) -> Option<u64> {
+        let backing = self.spoiler(block).filter(|_| self.backs_falsely(block, validator));
+        let covering = self.events_on(validator, block).filter(|event| event.kind == Kind::CoverUp);
+        let is_staked = backing.into_iter().chain(covering).any(|event| !event.unstaked);
+        self.false_claim_us(block, validator).filter(|_| is_staked)
     }
 }
 

@@ -123,20 +123,14 @@ fn row(name: &str, runs: &[Run]) -> String {
         format!("{:.2}", most(|run| run.exposure.farthest)),
         if steered.is_empty() { String::new() } else { format!("{:.2}", steering.exp()) },
         format!(
-            "{} ({}) of {:.1}M",
+            "{} of {:.1}M",
             sum(|run| run.exposure.beyond),
-            sum(|run| run.exposure.at_risk),
             sum(|run| run.exposure.estimates) as f64 / 1e6
         ),
         format!(
             "{:.2} / {:.2}",
             most(|run| run.summary.estimate_shift.unwrap_or(1.0)),
             most(|run| run.summary.estimate_bias.unwrap_or(1.0))
-        ),
-        format!(
-            "{:.1} / {:.0}",
-            most(|run| run.summary.check_percent),
-            sum(|run| run.exposure.hints) as f64 / sum(|run| run.summary.whole.blocks) as f64
         ),
         format!(
             "{} / {}",
@@ -177,9 +171,9 @@ fn main() -> anyhow::Result<()> {
     println!(
         "| Attack | Disputes | Honest slashed | Honest objections \
          | Good rejected: unbacked / lying backer / other | Bad accepted \
-         | Headroom | Farthest | Victim | Beyond the factor (at risk) | Shift / bias | % checks / hints a block | Suspected: liars / honest \
+         | Headroom | Farthest | Victim | Beyond the factor | Shift / bias | Suspected: liars / honest \
          | % repeated / withheld | p99: undisputed / disputed | Runs that broke a promise |\n{}|\n{}",
-        "|---".repeat(16),
+        "|---".repeat(15),
         rows.join("\n")
     );
     Ok(())

@@ -1,24 +1,36 @@
 //! Simulates a third that lies in concert, with the producers of some shards, and prints one line
-//! for each seed. `journal/protocol-3-review.md` has the runs.
+//! for each seed. It exits with 1 if an honest validator is slashed or a verdict breaks P1, P3 or P4.
 //!
 //! `cargo run --release -p lattice-testnet --example cartel -- --seats unable --work 800ms`
+//!
+//! `cargo run --release -p lattice-testnet --example cartel -- --draw --seeds 200`
 
+mod draw;
 mod liars;
+mod replays;
+mod tactic;
 mod tally;
 
 use clap::Parser;
 use humantime::parse_duration;
 use lattice_testnet::{
+    audit::{Audit, Promise},
     plan::{Plan, Truth},
     scenario::Scenario,
     sim::{Timing, simulate_against},
 };
-use liars::{Liars, Tactic};
-use std::time::Duration;
+use liars::{Liars, Memory};
+use rayon::prelude::*;
+use std::{process::ExitCode, time::Duration};
+use tactic::Tactic;
 use tally::Tally;
 
+/// Set RAYON_NUM_THREADS to use fewer cores than all.
 #[derive(Parser)]
 struct Args {
+    /// Each seed draws an attack on a small network, in place of all other options.
+    #[arg(long)]
+    draw: bool,
     #[command(flatten)]
     tactic: Tactic,
     #[arg(long, default_value_t = 900)]
@@ -46,6 +58,9 @@ struct Args {
     upgraded: u16,
     #[arg(long, default_value_t = 0.04)]
     jitter: f64,
+    /// The share of machines that are 3 to 10 times off on blocks.
+    #[arg(long, default_value_t = 0.0)]
+    misfits: f64,
     /// The time between heights. By default the planner's pace.
     #[arg(long, value_parser = parse_duration)]
     height: Option<Duration>,
@@ -74,12 +89,12 @@ struct Args {
 
 impl Args {
     fn plan(&self, seed: u64) -> anyhow::Result<Plan> {
-        let Self { validators, pick, jitter, producers, their_slot, duration, .. } = self;
+        let Self { validators, pick, jitter, misfits, producers, their_slot, duration, .. } = self;
         // The seats of `lattice genesis`, and as much routine work for each lane as at 900.
         let (backers, checkers) = (3.min(validators / 4), 30.min(validators / 3));
         let shards = (3 * validators / 2 / (backers + checkers)).min(40);
         let mut text = format!(
-            "seed = {seed}\nduration = '{duration}'\nhardware.jitter = {jitter}\n\
+            "seed = {seed}\nduration = '{duration}'\nhardware = {{ jitter = {jitter}, misfits = {misfits} }}\n\
              network = {{ validators = {validators}, shards = {shards}, backers = {backers}, checkers = {checkers} }}\n\
              groups.liars = {{ count = {}, pick = '{pick}' }}\n",
             self.liars.unwrap_or(validators / 3).max(1)
@@ -96,6 +111,8 @@ impl Args {
         text += "[[event]]\nat = '0s'\nkind = 'slow-blocks'\nper_minute = 0.001\nwork = '30s'\n\
                  group = 'liars'\ndata_for = 'all'\n\
                  [[event]]\nat = '0s'\nkind = 'withhold'\ngroup = 'liars'\n";
+        // Their lanes are silent, so this only tells the audit that their plain reports are lies.
+        text += "[[event]]\nat = '0s'\nkind = 'misreport'\ngroup = 'liars'\nfactor = 1.001\n";
         if self.censor {
             text += "[[event]]\nat = '20s'\nkind = 'censor'\ngroup = 'liars'\n\
                      [[event]]\nat = '20s'\nkind = 'lag'\ngroup = 'liars'\ndelay = '300ms'\n";
@@ -122,23 +139,53 @@ impl Args {
         plan.scenario.events[0].data_for = Some("fed".into());
         Ok(plan)
     }
-}
 
-fn main() -> anyhow::Result<()> {
-    let args = Args::parse();
-    for seed in args.seed..args.seed + args.seeds {
-        let plan = args.plan(seed)?;
-        let (liars, mut tally) = (Liars::new(args.tactic, &plan), Tally::default());
+    /// Its line, and the promises that it broke.
+    fn attack(&self, seed: u64) -> anyhow::Result<(String, Vec<Promise>)> {
+        if self.draw {
+            let words = draw::attack(seed);
+            let args = Self::try_parse_from(["cartel"].into_iter().chain(words.split(' ')))?;
+            return args.attack(seed).map(|(line, broken)| (format!("{line} | {words}"), broken));
+        }
+        let plan = self.plan(seed)?;
+        let liars = Liars::new(self.tactic, &plan);
+        let (mut memory, mut tally) = (Memory::default(), Tally::default());
         let records = simulate_against(
             plan.clone(),
-            Timing { height_interval: args.height, ..Timing::default() },
+            Timing { height_interval: self.height, ..Timing::default() },
             |ledger, entry| liars.tamper(ledger, entry),
             |ledger, planner, effects| {
                 tally.note(&plan, ledger, effects);
-                liars.answers(ledger, planner)
+                liars.answers(&mut memory, ledger, planner, effects)
             },
         );
-        println!("seed {seed}: {}", tally.line(&records, args.producers));
+        let (broken, line) = (Audit::of(&records).broken(), tally.line(&records, self.producers));
+        Ok((format!("seed {seed}: broken {broken:?} | {line}"), broken))
     }
-    Ok(())
+}
+
+/// Enough noise beside a whole third of liars can make a verdict late or wrong. It can do no more.
+fn is_safe(broken: &[Promise]) -> bool {
+    broken.iter().all(|promise| matches!(promise, Promise::P5 | Promise::P7))
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let args = Args::parse();
+    let run = |seed| {
+        let (line, broken) = args.attack(seed)?;
+        println!("{line}");
+        Ok(is_safe(&broken))
+    };
+    let seeds = (args.seed..args.seed + args.seeds).into_par_iter();
+    let safe = seeds.map(run).collect::<anyhow::Result<Vec<_>>>()?;
+    Ok(if safe.contains(&false) { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+#[test]
+fn no_drawn_attack_slashes_an_honest_validator() {
+    let args = Args::parse_from(["cartel", "--draw"]);
+    for seed in 0..100 {
+        let (line, broken) = args.attack(seed).unwrap();
+        assert!(is_safe(&broken), "{line}");
+    }
 }

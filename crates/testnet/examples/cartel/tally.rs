@@ -1,13 +1,13 @@
 //! What an attack cost the honest and the liars.
 
 use crate::liars::times_off;
-use lattice_ledger::{Effects, INITIAL_STAKE, Ledger};
-use lattice_protocol::{Decision, Finding, ValidatorId};
-use lattice_rules::{Claim, judge};
+use lattice_ledger::{Band, Effects, INITIAL_STAKE, Ledger};
+use lattice_protocol::{BlockReading, Decision, Finding, ValidatorId};
 use lattice_testnet::{
     plan::{Plan, Truth},
     records::Records,
 };
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Tally {
@@ -26,8 +26,10 @@ pub struct Tally {
     approvals: [usize; 4],
     /// How many times off the worst of them is.
     farthest: f64,
-    /// The least factor by which an honest report was clear of a slash.
-    headroom: Option<f64>,
+    /// How many times the truth lay outside a short band, at the most.
+    drag: f64,
+    /// The honest validators and the liars that were ever flagged for their votes.
+    flagged: [BTreeSet<ValidatorId>; 2],
 }
 
 impl Tally {
@@ -41,11 +43,6 @@ impl Tally {
             let is_free = !verdict.reports.iter().any(|it| has_paid(it.validator));
             let is_good =
                 plan.block(verdict.shard, verdict.slot).is_some_and(|it| it.truth == Truth::Good);
-            let bounds = judge(plan.rules(), &verdict.reports).bounds;
-            let honest = verdict.reports.iter().filter(|it| !liars.contains(&it.validator));
-            let headrooms =
-                honest.filter_map(|it| bounds?.headroom(Claim::from(it).span(plan.rules())));
-            self.headroom = headrooms.map(|(_, by)| by).chain(self.headroom).reduce(f64::min);
             self.disputes += 1;
             self.free += usize::from(is_free);
             self.free_rejections +=
@@ -58,16 +55,23 @@ impl Tally {
             self.lengths += 1;
             self.forged += usize::from(!(1.0 / 1.5..1.5).contains(&error));
         }
-        for (block, report) in &effects.counted {
+        for open in &effects.closed {
+            let block = plan.block(open.block.shard, open.block.slot);
+            if let Some((Band::Short { low_us, high_us }, block)) = open.band.zip(block) {
+                let work_us = plan.rules().floor_us.max(block.work.as_micros() as u64);
+                self.drag = self.drag.max(times_off(work_us.clamp(low_us, high_us), work_us));
+            }
+        }
+        for BlockReading { validator, block, reading } in &effects.read {
             let block = plan.block(block.shard, block.slot).filter(|it| it.truth == Truth::Good);
-            let is_honest = liars.binary_search(&report.validator).is_err();
-            let Some(block) = block.filter(|_| is_honest && report.finding == Finding::Valid)
+            let is_honest = liars.binary_search(validator).is_err();
+            let Some(block) = block.filter(|_| is_honest && reading.finding == Finding::Valid)
             else {
                 continue;
             };
             let floored = |us: u64| us.max(plan.rules().floor_us);
             let off =
-                times_off(floored(report.estimate_us), floored(block.work.as_micros() as u64));
+                times_off(floored(reading.estimate_us()), floored(block.work.as_micros() as u64));
             self.farthest = self.farthest.max(off);
             for (count, least) in self.approvals.iter_mut().zip([0.0, 1.5, 1.75, 2.0]) {
                 *count += usize::from(off > least);
@@ -76,13 +80,18 @@ impl Tally {
         let is_suspect =
             |id: &_| ledger.is_suspected_co_scaler(*id) && liars.binary_search(id).is_err();
         self.suspects = self.suspects.max((0..plan.rules().validators).filter(is_suspect).count());
+        for (id, validator) in (0..).zip(ledger.validators()) {
+            if validator.conduct.is_flagged(ledger.now_us()) {
+                self.flagged[usize::from(liars.contains(&id))].insert(id);
+            }
+        }
         self.ledger = Some(ledger.clone());
     }
 
     /// The first so many shards' `producers` are liars.
     pub fn line(&self, records: &Records, producers: u16) -> String {
         let Self { ledger, disputes, free, free_rejections, suspects, lengths, forged, .. } = self;
-        let Self { approvals, farthest, .. } = self;
+        let Self { approvals, farthest, drag, flagged, .. } = self;
         let (ledger, liars) = (ledger.as_ref().expect("it ran"), &records.plan.groups["liars"]);
         let (mut waits_s, mut rejected, mut undisputed) = (Vec::new(), 0, 0);
         let (mut theirs, mut accepted, mut longest_s) = (0, 0, 0f64);
@@ -100,7 +109,8 @@ impl Tally {
             }
         }
         waits_s.sort_by(f64::total_cmp);
-        let [median, longest] = [50, 100].map(|it| waits_s[(waits_s.len() - 1) * it / 100]);
+        let at = |percent| waits_s.get(waits_s.len().saturating_sub(1) * percent / 100).copied();
+        let [median, longest] = [50, 100].map(|percent| at(percent).unwrap_or(0.0));
         let late = waits_s.iter().filter(|&&wait_s| wait_s > 60.0).count();
         let (mut benched, mut stakes, mut trims) = ([0; 2], [0.0; 2], Vec::new());
         for (id, validator) in (0..).zip(ledger.validators()) {
@@ -114,15 +124,16 @@ impl Tally {
         format!(
             "good {} rejected {rejected} (undisputed {undisputed}) late {late} wait {median:.1}/{longest:.1} s | \
              theirs {theirs} accepted {accepted} longest {longest_s:.0} s | disputes {disputes} free {free} (good rejected {free_rejections}) | \
-             liars benched {} stakes {:.1} | honest benched {} stakes {:.1} suspects {suspects} trim {}% | \
-             lengths {lengths} forged {forged} | approvals {approvals:?} farthest {farthest:.2} headroom {:.2}",
+             liars benched {} stakes {:.1} flagged {} | honest benched {} stakes {:.1} flagged {} suspects {suspects} trim {}% | \
+             lengths {lengths} forged {forged} | approvals {approvals:?} farthest {farthest:.2} drag {drag:.2}",
             waits_s.len(),
             benched[1],
             stakes[1],
+            flagged[1].len(),
             benched[0],
             stakes[0],
+            flagged[0].len(),
             trims[trims.len() / 2],
-            self.headroom.unwrap_or(f64::INFINITY),
         )
     }
 }

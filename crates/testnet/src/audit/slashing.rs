@@ -1,6 +1,6 @@
 //! P1, P3, P4 and P6: what each verdict says, against the reports that it carries.
 
-use super::{about, is_lie};
+use super::{about, bands::is_guarded, is_lie};
 use crate::records::{Records, Seen};
 use lattice_protocol::{
     Alarm, Decision, Evidence, Finding, Reason, Role, Rules, ValidatorId, Verdict,
@@ -24,7 +24,7 @@ pub fn is_objection(rules: &Rules, verdict: &Verdict, report: &Evidence) -> bool
 }
 
 /// The least and the most that the reporter's estimate can be, in microseconds.
-fn estimate_range(rules: &Rules, report: &Evidence) -> (u128, u128) {
+pub(super) fn estimate_range(rules: &Rules, report: &Evidence) -> (u128, u128) {
     let (estimate, endless) = (report.estimate_us.max(rules.floor_us).into(), u64::MAX.into());
     match report.finding {
         Finding::Valid => (estimate, estimate),
@@ -98,12 +98,13 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
     records.verdicts.iter().filter_map(breach).collect()
 }
 
-/// B4. Supporters stand in only to make up the number, and only if they are more than can lie.
+/// Before reports were guarded, supporters stood in to make up the number if they were more than can lie.
 fn has_fitting_backers(rules: &Rules, verdict: &Verdict) -> bool {
     let near_us = (rules.back_limit_us * 7 / 5).min(rules.overrun_us);
     let supports = |it: &&Evidence| it.finding == Finding::Valid && it.estimate_us <= near_us;
     let backers: Vec<_> = verdict.reports.iter().filter(|it| it.role == Role::Backer).collect();
-    let may_stand_in = backers.len() == usize::from(rules.backers)
+    let may_stand_in = !verdict.reports.iter().any(is_guarded)
+        && backers.len() == usize::from(rules.backers)
         && verdict.reports.iter().filter(supports).count() > rules.faulty();
     backers.iter().all(|it| supports(it) && (may_stand_in || it.estimate_us <= rules.back_limit_us))
 }

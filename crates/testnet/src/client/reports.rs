@@ -1,5 +1,5 @@
-//! Reads every counted report. An undisputed block's verdict carries none, and there are too many
-//! to record, so this keeps their estimates and those that the audit may hold against a verdict.
+//! Reads every counted reading and report. An undisputed block's verdict carries none, and there are too many
+//! to record, so this keeps the readings' estimates, and the reports that the audit may hold against a verdict.
 
 use super::{
     Observer, locked,
@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{audit::objects, records::Seen};
 use anyhow::Result;
-use lattice_api::wire::CountedReport;
+use lattice_api::wire::{CountedReading, CountedReport};
 use lattice_protocol::{Rules, Signers};
 use std::{collections::HashMap, sync::Arc};
 use tokio::time::{sleep, timeout};
@@ -36,11 +36,14 @@ impl Observer {
         loop {
             let node = self.some_node();
             if let Ok(Ok(page)) = timeout(QUIET_LIMIT, node.api.reports(height)).await {
-                for report in page.reports {
-                    let CountedReport { shard, slot, validator, finding, .. } = report;
+                for reading in page.readings {
+                    let CountedReading { shard, slot, validator, finding, .. } = reading;
                     let (block, by) = ((shard, slot), (validator, finding));
-                    locked(&self.estimates).add(&self.plan, block, by, report.estimate_us);
+                    locked(&self.estimates).add(&self.plan, block, by, reading.estimate_us);
                     locked(&self.entries).extend([block]);
+                }
+                for report in page.reports {
+                    let block = (report.shard, report.slot);
                     if let Some(seen) =
                         blocks.entry(block).or_default().add(self.plan.rules(), report)
                     {

@@ -24,12 +24,12 @@ impl EstimateWindow {
     }
 }
 
-/// Collects counted reports by the window in which their block was due.
+/// Collects readings by the window in which their block was due.
 #[derive(Debug, Default)]
 pub struct Estimates(BTreeMap<u64, Vec<f32>>);
 
 impl Estimates {
-    /// Takes any counted report, and keeps the honest approvals of good blocks.
+    /// Takes any reading, and keeps the honest approvals of good blocks.
     pub fn add(
         &mut self,
         plan: &Plan,

@@ -77,8 +77,8 @@ struct VerdictLine<'a> {
 struct ClaimsLine {
     shard: u16,
     slot: u32,
-    /// For each validator, the estimate that it claims if it vouches for this bad block. Null for
-    /// one that never would.
+    /// For each validator, the estimate that it claims if it vouches for this bad block in a
+    /// report. Null for one that never would.
     claims_us: Vec<Option<u64>>,
 }
 
@@ -86,7 +86,7 @@ fn claims_lines(plan: &Plan) -> impl Iterator<Item = ClaimsLine> {
     let line = |block: &PlannedBlock| ClaimsLine {
         shard: block.shard,
         slot: block.slot,
-        claims_us: (0..plan.rules().validators).map(|v| plan.false_claim_us(block, v)).collect(),
+        claims_us: (0..plan.rules().validators).map(|v| plan.staked_claim_us(block, v)).collect(),
     };
     plan.blocks.iter().filter(|block| block.truth != Truth::Good).map(line)
 }

@@ -1,7 +1,12 @@
 //! `censor`, `equivocate` and `double-sign`, done to an honest node's messages.
 
 use super::keys::SeatKeys;
-use crate::{conduct::false_version, machine::Clock, plan::Plan, scenario::Kind};
+use crate::{
+    conduct::{equivocates, false_version},
+    machine::Clock,
+    plan::Plan,
+    scenario::Kind,
+};
 use lattice_liar::{Sends, Signer};
 use lattice_node::{Message, Tap};
 use lattice_ordering::{self as ordering, Ballot, Proposal, Ticket, Vote};
@@ -50,14 +55,13 @@ impl<C: Clock> ScriptedLiar<C> {
     }
 
     fn false_twin(&self, entry: &Entry) -> Option<Entry> {
-        self.signer.second_report(entry, |report| {
-            let block = self.plan.block(report.block.shard, report.block.slot)?;
-            self.plan.events_on(report.validator, block).find(|e| e.kind == Kind::Equivocate)?;
-            Some(false_version(report.reading, self.plan.rules()))
-        })
+        let entry = Some(entry).filter(|entry| equivocates(&self.plan, entry))?;
+        let oppose = |reading| false_version(reading, self.plan.rules());
+        let report = self.signer.second_report(entry, |report| Some(oppose(report.reading)));
+        report.or_else(|| self.signer.second_reading(entry, oppose))
     }
 
-    /// The leader gets one version of each report, and the next leader gets the other.
+    /// The leader gets one version of each answer, and the next leader gets the other.
     fn equivocate(&mut self, to: Vec<ValidatorId>, mut entries: Vec<Entry>) -> Sends {
         let mut others = Vec::new();
         for entry in &mut entries {

@@ -1,0 +1,39 @@
+//! What P6 rests on: a verdict's guarded reports lie in one band, so that none can refute another.
+//! This shows a broken guard long before it costs anyone a stake.
+
+use super::{about, slashing::estimate_range};
+use crate::records::Records;
+use lattice_protocol::{Evidence, Finding, Rules, Verdict};
+
+/// The mark is the top bit of the signed probe.
+pub fn is_guarded(report: &Evidence) -> bool {
+    report.probe_ns >> 31 == 1
+}
+
+/// A band holds either reports with no upper end, or approvals within the slashing factor.
+fn flaw(rules: &Rules, verdict: &Verdict) -> Option<String> {
+    let guarded = verdict.reports.iter().filter(|report| is_guarded(report));
+    let (valid, open): (Vec<_>, Vec<_>) = guarded.partition(|it| it.finding == Finding::Valid);
+    let estimates_us = || valid.iter().map(|report| estimate_range(rules, report).0);
+    let (least_us, most_us) = estimates_us().min().zip(estimates_us().max())?;
+    if let Some(other) = open.first() {
+        Some(format!("guarded reports say both Valid and {:?}", other.finding))
+    } else if most_us * 1000 > least_us * u128::from(rules.slash_factor.thousandths()) {
+        Some(format!("guarded reports of {least_us} and {most_us} µs are not in one band"))
+    } else if most_us > rules.overrun_us.into() {
+        Some(format!("a guarded report of {most_us} µs is past overrun"))
+    } else {
+        None
+    }
+}
+
+pub fn strays(records: &Records) -> Vec<String> {
+    let breach = |verdict: &Verdict| {
+        Some(about(
+            verdict.shard,
+            verdict.slot,
+            flaw(records.rules_at(verdict.logged_us), verdict)?,
+        ))
+    };
+    records.verdicts.iter().filter_map(breach).collect()
+}
