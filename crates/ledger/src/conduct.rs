@@ -3,8 +3,9 @@
 
 use crate::{Class, OpenBlock, SECOND_US, Vote, margins::is_borne_out, near_limit_us};
 use lattice_protocol::{Rules, ValidatorId};
-use lattice_rules::Span;
+use lattice_rules::{Bounds, Span};
 use serde::{Deserialize, Serialize};
+use std::cell::LazyCell;
 
 /// A refuted vote adds this much doubt, and one that agrees takes off 1. So doubt grows only while
 /// over a fifth of the votes are refuted.
@@ -19,7 +20,7 @@ pub(crate) enum Mark {
     Agreed,
     /// It did not help the class that won.
     Outvoted,
-    /// It was also further from the winning votes than the slashing factor.
+    /// It helped the class that lost, and was further from the others than the slashing factor.
     Refuted,
 }
 
@@ -27,10 +28,10 @@ pub(crate) enum Mark {
 pub struct Conduct {
     /// Its votes on blocks that got a class.
     pub votes: u64,
-    /// Those that did not help the class that won.
+    /// Those that did not help the class that won, or were refuted.
     pub outvoted: u64,
-    /// Those of the outvoted that were further from the winners than the slashing factor. A block that
-    /// is merely near a limit causes none.
+    /// Those that helped the class that lost, and were further from the others than the slashing
+    /// factor. A block that is merely near a limit causes none.
     pub refuted: u64,
     /// By class, so that true votes on the many short blocks do not hide lies on the few bad ones.
     doubts: [u8; 2],
@@ -69,27 +70,49 @@ impl Conduct {
     }
 }
 
-/// One for each vote on a block that has closed with a class. A split block outvotes no one.
+/// One for each vote on a block that has closed with a class.
 pub(crate) fn marks(rules: &Rules, open: &OpenBlock) -> Vec<(ValidatorId, Mark)> {
-    let Some(class) = open.class else { return Vec::new() };
-    let helps = |id| match (class, open.vote(id)) {
-        (Class::Short, vote) => vote.is_for(),
-        // A producer can give its data to only a few, who are then right to vote for the block.
-        (Class::Bad, vote) => vote.is_against(),
+    let [wins, loses] = match open.class {
+        None => return Vec::new(),
+        Some(Class::Short) => [Vote::is_for, Vote::is_against],
+        Some(Class::Bad) => [Vote::is_against, Vote::is_for],
     };
-    let is_clear = is_borne_out(rules, open, |id| helps(id) && open.vote(id) != Vote::Unable);
-    let span = |id| match open.vote(id) {
-        Vote::Refuses => Some(Span { lower_us: near_limit_us(rules), upper_us: None }),
-        _ => open.readings.get(&id).map(|&reading| Span::of(rules, reading)),
-    };
-    let is_refuted = |own: Span| {
-        let refutes = |id| helps(id) && span(id).is_some_and(|it| it.is_apart_from(own, rules));
-        is_borne_out(rules, open, refutes)
-    };
-    let mark = |id| match span(id) {
-        _ if helps(id) || !is_clear => Mark::Agreed,
-        Some(own) if is_refuted(own) => Mark::Refuted,
+    // A split block outvotes no one. Nor does missing data: a producer may have given it to only a few.
+    let is_clear =
+        is_borne_out(rules, open, |id| wins(open.vote(id)) && open.vote(id) != Vote::Unable);
+    let bounds = LazyCell::new(|| agreed_bounds(rules, open));
+    let is_refuted = |id| span(rules, open, id).is_some_and(|it| bounds.excludes(it).is_some());
+    let mark = |id| match open.vote(id) {
+        _ if !is_clear => Mark::Agreed,
+        vote if loses(vote) && is_refuted(id) => Mark::Refuted,
+        vote if wins(vote) => Mark::Agreed,
         _ => Mark::Outvoted,
     };
     (0..rules.validators).filter(|&id| open.vote(id).is_cast()).map(|id| (id, mark(id))).collect()
+}
+
+/// The run times that a vote stands for.
+fn span(rules: &Rules, open: &OpenBlock, voter: ValidatorId) -> Option<Span> {
+    match open.vote(voter) {
+        Vote::Refuses => Some(Span { lower_us: near_limit_us(rules), upper_us: None }),
+        _ => open.readings.get(&voter).map(|&reading| Span::of(rules, reading)),
+    }
+}
+
+/// Like R2's, with a margin in place of a quorum: liars can be most of those who have voted.
+fn agreed_bounds(rules: &Rules, open: &OpenBlock) -> Bounds {
+    let spans = Vec::from_iter((0..rules.validators).map(|id| span(rules, open, id)));
+    let is_agreed = |says: &dyn Fn(Span) -> bool| {
+        is_borne_out(rules, open, |id| spans[usize::from(id)].is_some_and(says))
+    };
+    let mut ends_us = Vec::from_iter(spans.iter().flatten().map(|span| span.lower_us));
+    ends_us.sort_unstable();
+    let lows = ends_us.partition_point(|&us| is_agreed(&|span| span.lower_us >= us));
+    let is_within = |span: Span, us| span.upper_us.is_some_and(|upper_us| upper_us <= us);
+    let high = ends_us.partition_point(|&us| !is_agreed(&|span| is_within(span, us)));
+    Bounds {
+        low_us: ends_us[..lows].last().copied().unwrap_or(0),
+        high_us: ends_us.get(high).copied(),
+        factor: rules.slash_factor,
+    }
 }

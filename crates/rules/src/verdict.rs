@@ -68,15 +68,6 @@ impl Span {
     pub fn of(rules: &Rules, reading: Reading) -> Self {
         Self::new(rules, reading.finding, reading.estimate_us())
     }
-
-    /// Whether either refutes the other.
-    pub fn is_apart_from(self, other: Self, rules: &Rules) -> bool {
-        let is_above = |high: Self, low: Self| {
-            low.upper_us
-                .is_some_and(|upper_us| refutes(high.lower_us, upper_us, rules.slash_factor))
-        };
-        is_above(self, other) || is_above(other, self)
-    }
 }
 
 /// Whether `higher_us` is strictly beyond `lower_us × factor`.

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, Answer, OffenceKind, Refusal, Standing};
+use lattice_ledger::{AlarmKind, Class, OffenceKind, Refusal, Standing, Vote};
 use lattice_protocol::*;
 
 #[test]
@@ -86,14 +86,14 @@ fn outside_a_dispute_a_report_approves_or_objects() {
 }
 
 #[test]
-fn an_objection_before_the_backing_stands_for_a_pass_and_counts_after_it() {
+fn an_objection_before_the_class_is_a_vote_and_counts_after_it() {
     let mut net = Net::new(30, 3, 5);
     let block = net.submit();
     let objector = net.order(block)[5];
     let objection = report(objector, block, timeout());
     assert!(net.ledger.wants(&objection));
     assert_eq!(net.log_one(objection), Refusal::MayNotOpen.into());
-    assert_eq!(net.open(block).answer(objector), Answer::Refuses);
+    assert_eq!(net.open(block).vote(objector), Vote::Bad);
     assert!(!net.ledger.wants(&objection));
 
     // It comes first in the batch, and all the approvals that would accept the block after it.
@@ -115,19 +115,31 @@ fn a_pass_is_no_report() {
 }
 
 #[test]
-fn a_hint_is_kept_once_and_is_no_answer() {
-    let mut net = Net::new(4, 1, 1);
+fn a_validators_first_reading_replaces_its_pass_and_is_no_report() {
+    let mut net = Net::new(30, 3, 5);
     let block = net.submit();
-    let hint = |validator, estimate_us| {
-        Entry::Pass(signed(Pass { validator, block, cause: PassCause::Unsure { estimate_us } }))
-    };
-    let standings = [hint(0, 400_000), hint(0, 400_000), hint(0, 1)].map(|it| net.log_one(it));
-    assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Standing::Late]);
-    assert!(net.log(&[hint(1, 0), hint(2, u32::MAX)]).verdicts.is_empty());
-    assert_eq!(net.open(block).hints, [(0, 400_000), (1, 0), (2, u32::MAX)].into());
-    assert_eq!(net.open(block).answers, [Answer::Silent; 4]);
-    assert_eq!(net.log_one(report(3, block, valid(400))), Standing::Admissible);
-    assert_eq!(net.log_one(hint(3, 400_000)), Standing::Late);
+    let entries = [pass(0, block), read(0, block, valid(1500))];
+    for entry in entries {
+        assert_eq!([entry; 2].map(|it| net.log_one(it)), [Standing::Admissible, Standing::Repeat]);
+    }
+    assert_eq!(
+        net.log(&[read(0, block, valid(400)), unable(0, block)]).standings,
+        [Standing::Late; 2]
+    );
+    assert!(!net.open(block).has_reported(0) && net.ledger.offences().next().is_none());
+
+    assert_eq!(net.log_one(report(0, block, valid(400))), Standing::Admissible);
+    assert_eq!(net.open(block).vote(0), Vote::Slow);
+    let wild = Reading { ratio_ppm: 0, ..valid(400) };
+    assert_eq!(net.log_one(read(1, block, wild)), Refusal::RatioOutOfRange.into());
+}
+
+#[test]
+fn an_earlier_protocols_hint_counts_for_nothing() {
+    let mut net = Net::new(4, 1, 1);
+    let (block, cause) = (net.submit(), PassCause::Unsure { estimate_us: 400_000 });
+    let hint = Entry::Pass(signed(Pass { validator: 0, block, cause }));
+    assert_eq!((net.ledger.standing(&hint), net.ledger.wants(&hint)), (Standing::Late, false));
 }
 
 #[test]
@@ -145,7 +157,7 @@ fn a_further_hello_counts_after_a_silence_and_cannot_be_replayed() {
 #[test]
 fn a_second_version_is_kept_as_evidence_once_and_never_counted() {
     let mut net = Net::new(9, 2, 3);
-    let (block, backers, _) = net.disputed();
+    let (block, backers, _) = net.disputed(Class::Bad);
     assert_eq!(net.log_one(report(backers[0], block, valid(400))), Standing::Repeat);
 
     let second = report(backers[0], block, timeout());
@@ -161,7 +173,7 @@ fn a_second_version_is_kept_as_evidence_once_and_never_counted() {
 #[test]
 fn a_wild_ratio_is_refused_and_kept_as_evidence() {
     let mut net = Net::new(9, 2, 3);
-    let (block, ..) = net.disputed();
+    let (block, ..) = net.disputed(Class::Bad);
     let validator = net.unreported(block)[0];
     let with_ratio = |ratio_ppm| report(validator, block, Reading { ratio_ppm, ..valid(400) });
     for ratio_ppm in [0, 99_999, 10_000_001] {
@@ -174,7 +186,7 @@ fn a_wild_ratio_is_refused_and_kept_as_evidence() {
 #[test]
 fn an_unfinished_report_must_refute_the_backers() {
     let mut net = Net::new(9, 2, 3);
-    let (block, ..) = net.disputed();
+    let (block, ..) = net.disputed(Class::Bad);
     let validator = net.unreported(block)[0];
     let stopped_at = |ms| report(validator, block, reading(Finding::Unfinished, ms));
     assert_eq!(net.log_one(stopped_at(880)), Refusal::TooShallow.into());

@@ -1,6 +1,7 @@
 //! Liars who choose their slots, claims and moments.
 
 use crate::harness::*;
+use lattice_ledger::Class;
 use lattice_protocol::*;
 
 /// Validators below this number lie.
@@ -36,12 +37,18 @@ fn a_third_that_answers_first_cannot_make_a_dispute_free() {
 /// Liars lead every height, name the honest to be skipped, and are all who are heard.
 #[test]
 fn liars_alone_get_no_block_accepted_refused_or_found_unavailable() {
-    let lies: [fn(_, _) -> _; 3] = [|liar, block| report(liar, block, valid(100)), pass, unable];
+    let lies: [fn(_, _) -> _; 5] = [
+        |liar, block| report(liar, block, valid(100)),
+        |liar, block| read(liar, block, valid(100)),
+        |liar, block| read(liar, block, overrun()),
+        pass,
+        unable,
+    ];
     let mut net = Net::new(900, 3, 30);
     net.skip(LIARS..2 * LIARS);
     for round in 0..240 {
         let block = net.submit();
-        let entries: Vec<_> = (0..LIARS).map(|liar| lies[round % 3](liar, block)).collect();
+        let entries: Vec<_> = (0..LIARS).map(|liar| lies[round % 5](liar, block)).collect();
         assert_eq!(net.after(SECOND, &entries).verdicts, []);
     }
 }
@@ -73,14 +80,13 @@ fn liars_who_approve_from_outside_the_sample_do_not_set_a_length() {
 }
 
 #[test]
-fn liars_who_approve_from_outside_the_sample_cost_an_honest_opener_only_its_right_to_open() {
+fn liars_who_approve_from_outside_the_sample_cost_an_honest_opener_nothing() {
     let mut net = Net::new(900, 3, 30);
-    let (block, _) = net.backed();
-    net.report_all(&net.order(block)[603..], block, valid(150));
-    let checkers = net.checkers(block);
-    net.report_all(&checkers, block, overrun());
+    let (block, backers) = net.backed();
+    let order = net.order(block);
+    net.report_all(&order[603..], block, valid(150));
+    net.report_all(&order[3..41], block, overrun());
+    assert_eq!(net.open(block).class, Some(Class::Bad));
     assert_eq!(net.verdict_within(35).alarm, Some(Alarm::NoQuorum));
-    let benched: Vec<_> = (0..900).filter(|&id| net.benched(id).is_some()).collect();
-    assert!(benched.len() <= 1 && benched.iter().all(|id| checkers.contains(id)), "{benched:?}");
-    benched.into_iter().for_each(|opener| net.assert_only_unconfirmed(opener));
+    assert!((0..900).filter(|&id| net.benched(id).is_some()).eq(backers));
 }

@@ -59,7 +59,7 @@ fn new_hardware_is_calibrated_before_the_ledger_has_heard_of_it() {
 fn one_bad_probe_costs_no_trim() {
     let mut net = network();
     run(&mut net, 100, |v| Some((if v == 0 { 1.25 } else { 1.0 }, 1.0)));
-    let (block, ..) = net.disputed();
+    let block = net.backed_without(0);
     net.log_one(report(0, block, Reading { probe_ns: 2 * PROBE_NS, ..valid(400) }));
     net.report_all(&net.unreported(block), block, valid(400));
     assert!(net.ledger.calibration(0).unwrap().profile.trim.scale(100) > 120);

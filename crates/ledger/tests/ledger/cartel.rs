@@ -1,7 +1,7 @@
 //! A lying third that also leads and produces, and so chooses orders, data and moments.
 
 use crate::harness::*;
-use lattice_ledger::Answer;
+use lattice_ledger::{Class, Phase};
 use lattice_protocol::*;
 
 /// A backed block, and the liars and the honest in its order. The liars are its backers and every
@@ -35,7 +35,7 @@ fn late_passes_do_not_free_backers_whom_a_majority_has_refuted() {
 }
 
 #[test]
-fn a_producer_that_starves_an_openers_fellows_costs_it_only_its_right_to_open() {
+fn a_producer_that_starves_an_openers_fellows_costs_it_nothing() {
     for is_shed in [false, true] {
         let mut net = Net::new(900, 3, 30);
         let (block, liars, honest) = cast(&mut net);
@@ -49,9 +49,8 @@ fn a_producer_that_starves_an_openers_fellows_costs_it_only_its_right_to_open() 
             net.log(&all_unable(starved, block));
             net.report_all(fed, block, overrun());
         }
-        assert_eq!(net.verdict_within(35).decision, Decision::Reject);
-        assert_eq!(benched(&net, &honest[1..]), 0, "shed: {is_shed}");
-        net.assert_only_unconfirmed(honest[0]);
+        assert_eq!(net.verdict_within(300).decision, Decision::Reject);
+        assert_eq!(benched(&net, &honest), 0, "shed: {is_shed}");
     }
 }
 
@@ -59,15 +58,18 @@ fn a_producer_that_starves_an_openers_fellows_costs_it_only_its_right_to_open() 
 fn a_false_opener_is_benched_though_its_fellows_fill_the_sample_and_the_honest_are_slow() {
     for fellows_pass in [false, true] {
         let mut net = Net::new(900, 3, 30);
-        let (block, _, opener) = net.disputed();
-        let fellows = &net.checkers(block)[..25];
+        let (block, ..) = net.objected();
+        let fellows = &net.silent(block)[..25];
         if fellows_pass {
             net.log(&all_unable(fellows, block));
         } else {
             net.report_all(fellows, block, timeout());
         }
+        assert_eq!(net.wait(60).verdicts, [], "they alone reject nothing");
+        net.read_until_band(block, valid(400));
+        let opener = net.open(block).dispute().unwrap().opener.unwrap();
         assert_eq!(net.verdict_within(35).reason, Some(Reason::Disputed));
-        assert!(net.benched(opener).is_some());
+        assert!((0..900).filter(|&id| net.benched(id).is_some()).eq([opener]));
     }
 }
 
@@ -79,6 +81,7 @@ fn an_objection_just_before_the_deadline_is_not_free() {
     net.wait(54);
     net.report_all(&liars[3..13], block, valid(1510));
     net.log(&[report(liars[13], block, timeout())]);
+    net.read_until_band(block, valid(400));
     let verdict = net.verdict_within(35);
     assert!(verdict.decision == Decision::Accept || benched(&net, &liars) > 0);
 }
@@ -90,7 +93,7 @@ fn the_drawn_cannot_let_others_vouch_in_their_place() {
     let order = net.order(block);
     net.report_all(&order[..6], block, valid(1395));
     net.report_all(&order[100..103], block, valid(999));
-    assert_eq!(net.open(block).count_answers(|answer| answer == Answer::Vouch), 0);
+    assert_eq!(net.open(block).phase, Phase::Backing);
 }
 
 #[test]
@@ -104,62 +107,31 @@ fn lying_passes_neither_spare_a_false_opener_nor_blame_the_producer() {
     assert_eq!(benched(&net, &liars), 1);
 }
 
-/// Whether its objection opened a dispute, which then ran out.
+/// Whether its objection to a short block opened a dispute, which then ran out.
 fn open_in_vain(net: &mut Net, opener: ValidatorId) -> bool {
     let block = net.backed_without(opener);
-    let opens = net.log(&[report(opener, block, timeout())]).opened == [block];
+    net.log(&[report(opener, block, timeout())]);
+    let opens = net.read_until_band(block, valid(400)).opened == [block];
     opens && net.verdict_within(35).alarm == Some(Alarm::NoQuorum)
 }
 
 #[test]
-fn honest_openers_on_the_bench_release_no_liar() {
+fn openers_of_bad_blocks_disputes_take_no_liars_place_on_the_bench() {
+    let mut net = Net::new(30, 1, 7);
+    assert!((0..9).all(|liar| open_in_vain(&mut net, liar)));
+    let (_, backers, opener) = net.disputed(Class::Bad);
+    assert_eq!(net.verdict_within(35).alarm, Some(Alarm::NoQuorum));
+    assert!(net.benched(opener).is_none() && net.benched(backers[0]).is_some());
+    assert!(!(0..9).any(|liar| open_in_vain(&mut net, liar)));
+}
+
+#[test]
+fn the_benched_open_a_bad_blocks_dispute_too() {
     let mut net = Net::new(30, 3, 5);
-    assert!((0..20).all(|opener| open_in_vain(&mut net, opener)));
-    assert!(!(0..10).any(|liar| open_in_vain(&mut net, liar)));
-}
-
-#[test]
-fn with_a_third_dead_most_of_the_living_open_a_dispute_though_benched() {
-    for (are_all_heard, opens) in [(false, true), (true, false)] {
-        let mut net = Net::new(6, 1, 2);
-        assert!((0..6).all(|opener| open_in_vain(&mut net, opener)));
-        if are_all_heard {
-            net.greet(0..6);
-        }
-        let (block, _) = net.backed();
-        let objectors = net.unreported(block);
-        for _ in 0..2 {
-            assert_eq!(net.report_all(&objectors[..2], block, timeout()).opened, []);
-        }
-        net.report_all(&objectors[2..3], block, timeout());
-        net.report_all(&objectors[..3], block, timeout());
-        assert_eq!(net.open(block).dispute().is_some(), opens);
-    }
-}
-
-#[test]
-fn with_everyone_benched_a_margin_of_objections_opens_a_dispute_and_a_third_does_not() {
-    let mut net = Net::new(30, 3, 5);
-    assert!((0..30).all(|opener| open_in_vain(&mut net, opener)));
-    let (block, backers) = net.backed();
-    let objectors = net.unreported(block);
-    for _ in 0..2 {
-        assert_eq!(net.report_all(&objectors[..10], block, timeout()).opened, []);
-    }
-    assert_eq!(net.report_all(&objectors[10..], block, timeout()).opened, [block]);
-    assert_eq!(net.report_all(&objectors, block, timeout()).verdicts[0].slashed, backers);
-}
-
-#[test]
-fn free_hints_neither_fill_the_log_nor_pass_for_signs_of_life() {
-    let mut net = Net::new(900, 3, 30);
-    let (block, cause) = (net.submit(), PassCause::Unsure { estimate_us: 1 });
-    net.wait(12);
-    net.log(&Vec::from_iter(
-        (0..900).map(|validator| Entry::Pass(signed(Pass { validator, block, cause }))),
-    ));
-    assert_eq!(net.open(block).hints.len(), lattice_ledger::FRONT);
-    assert!(net.ledger.validators().iter().all(|it| !it.is_heard_lately(net.ledger.now_us())));
+    assert!(open_in_vain(&mut net, 0));
+    let block = net.backed_without(0);
+    assert_eq!(net.log(&[report(0, block, timeout())]).opened, []);
+    assert_eq!(net.read_until_band(block, overrun()).opened, [block]);
 }
 
 #[test]

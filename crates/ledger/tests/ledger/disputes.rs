@@ -1,12 +1,12 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, Awaited, BenchCause, INITIAL_STAKE};
+use lattice_ledger::{AlarmKind, Awaited, BenchCause, Class, INITIAL_STAKE};
 use lattice_protocol::*;
 use std::ops::Range;
 
 #[test]
 fn lying_backers_lose_their_whole_stake() {
     let mut net = Net::new(30, 3, 5);
-    let (block, backers, _) = net.disputed();
+    let (block, backers, _) = net.disputed(Class::Bad);
     let verdict = net.report_all(&net.unreported(block), block, timeout()).verdicts.remove(0);
     assert_eq!((verdict.decision, &verdict.slashed), (Decision::Reject, &backers));
     let count = |role| verdict.reports.iter().filter(|report| report.role == role).count();
@@ -20,7 +20,7 @@ fn lying_backers_lose_their_whole_stake() {
 #[test]
 fn a_false_objector_loses_a_tenth() {
     let mut net = Net::new(30, 3, 5);
-    let (block, _, objector) = net.disputed();
+    let (block, _, objector) = net.disputed(Class::Short);
     let verdict = net.report_all(&net.unreported(block), block, valid(450)).verdicts.remove(0);
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
     assert_eq!(net.ledger.validators()[usize::from(objector)].stake, INITIAL_STAKE / 10 * 9);
@@ -31,7 +31,7 @@ fn a_false_objector_loses_a_tenth() {
 #[test]
 fn a_short_window_rejects_and_raises_an_alarm() {
     let mut net = Net::new(30, 3, 5);
-    let (block, ..) = net.disputed();
+    let (block, ..) = net.disputed(Class::Short);
     net.report_all(&net.unreported(block)[..15], block, valid(400));
     assert_eq!(net.wait(34).verdicts, []);
     let effects = net.wait(1);
@@ -48,7 +48,7 @@ fn a_short_window_rejects_and_raises_an_alarm() {
 #[test]
 fn liars_in_the_first_quorum_do_not_close_the_dispute() {
     let mut net = Net::new(30, 3, 5);
-    let (block, backers, _) = net.disputed();
+    let (block, backers, _) = net.disputed(Class::Bad);
     let rest = net.unreported(block);
     net.report_all(&rest[..5], block, valid(400));
     net.report_all(&rest[5..23], block, timeout());
@@ -63,7 +63,7 @@ fn liars_in_the_first_quorum_do_not_close_the_dispute() {
 #[test]
 fn a_bare_quorum_slashes_no_one_but_benches_the_liar() {
     let mut net = Net::new(30, 3, 5);
-    let (block, _, objector) = net.disputed();
+    let (block, _, objector) = net.disputed(Class::Short);
     net.report_all(&net.unreported(block)[..16], block, valid(400));
     let verdict = net.wait(35).verdicts.remove(0);
     assert_eq!((verdict.alarm, verdict.slashed), (Some(Alarm::Inconclusive), vec![]));
@@ -74,20 +74,17 @@ fn a_bare_quorum_slashes_no_one_but_benches_the_liar() {
 #[test]
 fn an_overlong_block_is_rejected_with_exactly_a_quorum_up() {
     let mut net = Net::new(30, 3, 5);
-    let (block, backers, objector) = net.disputed();
+    let (block, backers, objector) = net.disputed(Class::Bad);
     net.report_all(&net.unreported(block)[..16], block, valid(4000));
     let verdict = net.wait(35).verdicts.remove(0);
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Reject, vec![]));
-    assert_eq!(
-        (net.benched(backers[0]), net.benched(objector)),
-        (Some(BenchCause::Backer), Some(BenchCause::Objector))
-    );
+    assert_eq!((net.benched(backers[0]), net.benched(objector)), (Some(BenchCause::Backer), None));
 }
 
 #[test]
 fn validators_that_seem_gone_are_waited_for_while_they_could_save_the_block() {
     let mut net = Net::new(30, 3, 5);
-    let (block, _, objector) = net.disputed();
+    let (block, _, objector) = net.disputed(Class::Short);
     let rest = net.unreported(block);
     net.report_all(&rest[..16], block, valid(400));
     assert!((0..27).all(|_| net.wait(1).verdicts.is_empty()));
@@ -104,79 +101,54 @@ fn no_length_of_block_gives_a_free_dispute() {
         net.log_one(report(backer, block, valid(1000)));
         let accuser = net.checkers(block)[0];
         net.log_one(report(accuser, block, overrun()));
+        let others = &net.silent(block)[..18];
+        assert_eq!(net.read_all(others, block, valid(time_ms)).opened, [block]);
         // With exactly a quorum no one can be slashed.
-        net.report_all(&net.unreported(block)[..18], block, valid(time_ms));
+        net.report_all(others, block, valid(time_ms));
         assert_eq!(net.wait(35).verdicts[0].slashed, [0; 0]);
         let benched = (net.benched(accuser).is_some(), net.benched(backer).is_some());
-        assert_eq!(benched, (time_ms < 2000, time_ms > 1500), "{time_ms} ms");
+        assert_eq!(benched, (time_ms <= 2000, time_ms > 2000), "{time_ms} ms");
     }
 }
 
 #[test]
 fn the_backer_of_a_good_block_is_not_benched_for_noise() {
     let mut net = Net::new(30, 3, 5);
-    let (block, backers, _) = net.disputed();
+    let (block, backers, _) = net.disputed(Class::Short);
     net.report_all(&net.unreported(block), block, valid(790));
     assert_eq!(net.benched(backers[0]), None);
 }
 
 #[test]
-fn without_a_quorum_only_more_objections_than_there_can_be_liars_clear_the_opener() {
-    for (further_objections, benched) in [(0, true), (9, true), (10, false)] {
+fn without_a_quorum_the_class_says_who_is_benched() {
+    for class in [Class::Short, Class::Bad] {
         let mut net = Net::new(30, 3, 5);
-        let (block, _, opener) = net.disputed();
-        let mut others = net.order(block);
-        others.retain(|&validator| !net.open(block).has_reported(validator));
-        net.report_all(&others[..further_objections], block, overrun());
+        let (block, backers, opener) = net.disputed(class);
+        net.report_all(&net.silent(block)[..9], block, overrun());
         assert_eq!(net.wait(35).verdicts[0].alarm, Some(Alarm::NoQuorum));
-        assert_eq!(net.benched(opener), benched.then_some(BenchCause::Unconfirmed));
+        let benched = Vec::from_iter((0..30).filter(|&id| net.benched(id).is_some()));
+        assert_eq!(benched, if class == Class::Short { vec![opener] } else { backers });
     }
-}
-
-#[test]
-fn liars_who_answer_first_cannot_close_a_dispute_before_it_costs_a_party() {
-    let mut net = Net::new(30, 1, 5);
-    let block = net.submit();
-    let backer = net.backers(block)[0];
-    net.log_one(report(backer, block, valid(1000)));
-    let checkers = net.checkers(block);
-    net.log_one(report(checkers[0], block, overrun()));
-    net.report_all(&checkers[1..], block, valid(2200));
-    let rest = net.unreported(block);
-    net.report_all(&rest[..10], block, valid(1500));
-    net.report_all(&rest[10..14], block, valid(2200));
-    net.report_all(&rest[14..19], block, valid(2000));
-    assert_eq!((net.wait(2).verdicts, net.wait(2).verdicts), (vec![], vec![]));
-    net.report_all(&rest[19..], block, valid(2200));
-    assert_eq!(net.benched(backer), Some(BenchCause::Backer));
 }
 
 #[test]
 fn a_window_ends_by_an_age_of_55_s_unless_the_block_is_older_or_may_be_good() {
-    for (objections, opened_s, closed_s) in
-        [(11, 10, 45), (11, 40, 55), (11, 70, 105), (10, 10, 45), (10, 40, 75), (10, 70, 105)]
-    {
+    let (bad, short) = (overrun(), valid(400));
+    for (reading, opened_s, closed_s) in [
+        (bad, 10, 45),
+        (bad, 40, 55),
+        (bad, 70, 105),
+        (short, 10, 45),
+        (short, 40, 75),
+        (short, 70, 105),
+    ] {
         let mut net = Net::new(30, 3, 5);
-        let (block, _) = net.backed();
+        let (block, ..) = net.objected();
         net.wait(opened_s);
-        net.report_all(&net.unreported(block)[..objections], block, timeout());
+        net.read_until_band(block, reading);
         let verdict = net.verdict_within(36);
         assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
         assert_eq!(verdict.reason, Some(Reason::Disputed));
-    }
-}
-
-#[test]
-fn so_does_that_of_a_block_whose_sample_is_against_it_until_a_checker_approves() {
-    for (approvals, closed_s) in [(0, 55), (1, 75)] {
-        let mut net = Net::new(900, 3, 30);
-        let (block, _) = net.backed();
-        net.wait(40);
-        let checkers = net.checkers(block);
-        net.report_all(&checkers[..18], block, timeout());
-        net.report_all(&checkers[18..][..approvals], block, valid(400));
-        let verdict = net.verdict_within(36);
-        assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
     }
 }
 
@@ -184,7 +156,8 @@ fn so_does_that_of_a_block_whose_sample_is_against_it_until_a_checker_approves()
 fn queue(net: &mut Net, length: ValidatorId) -> Vec<BlockRef> {
     let open = |liar| {
         let block = net.backed_without(liar);
-        assert_eq!(net.log(&[report(liar, block, timeout())]).opened, [block]);
+        net.log(&[report(liar, block, timeout())]);
+        assert_eq!(net.read_until_band(block, valid(400)).opened, [block]);
         block
     };
     (0..length).map(open).collect()
@@ -229,16 +202,18 @@ fn neither_fewer_than_a_quorum_nor_younger_disputes_prolong_a_window() {
     }
 }
 
+/// A third can vote against a good block for free, and one honest reading can be high.
 #[test]
-fn a_block_that_a_margin_has_discredited_loses_the_time_that_the_queue_gave_it() {
+fn a_short_block_loses_the_time_that_the_queue_gave_it_only_once_no_quorum_can_approve() {
     let mut net = Net::new(900, 3, 30);
-    let [(older, ..), (block, ..)] = [net.disputed(), net.disputed()];
+    let [(older, ..), (block, ..)] = [Class::Short; 2].map(|class| net.disputed(class));
     net.wait(30);
     net.report_all(&net.unreported(older), older, valid(400));
     assert_eq!(net.wait(10).verdicts, []);
-    let order = net.order(block);
-    assert_eq!(net.report_all(&order[4..38], block, timeout()).verdicts, []);
-    let verdicts = net.report_all(&order[38..39], block, timeout()).verdicts;
+    let silent = net.silent(block);
+    assert_eq!(net.read_all(&silent[..300], block, timeout()).verdicts, []);
+    assert_eq!(net.read_all(&silent[301..400], block, valid(2900)).verdicts, []);
+    let verdicts = net.read_all(&silent[300..301], block, timeout()).verdicts;
     assert_eq!(verdicts[0].alarm, Some(Alarm::NoQuorum));
 }
 
@@ -264,7 +239,7 @@ fn a_few_censors_in_a_row_do_not_end_the_wait_for_a_report_that_would_save_the_b
 /// A dispute with exactly a quorum, all but the backers against the block, and those who are missing.
 fn short_of_a_slash(net: &mut Net) -> (BlockRef, Vec<ValidatorId>) {
     net.wait(60);
-    let (block, ..) = net.disputed();
+    let (block, ..) = net.objected();
     net.report_all(&net.unreported(block)[..16], block, timeout());
     assert_eq!(net.ledger.awaited(net.open(block)), Some(Awaited::Sanction));
     (block, net.unreported(block))
@@ -333,30 +308,6 @@ fn a_first_slash_is_awaited_until_the_missing_are_unheard_for_28_s_or_the_block_
 }
 
 #[test]
-fn a_first_sanction_is_awaited_until_an_age_of_40_s_and_for_12_s_after_the_quorum() {
-    // Within the window, stragglers then get their second.
-    for (opened_s, closed_s) in [(2, 37), (20, 41), (35, 48)] {
-        let mut net = Net::new(30, 3, 5);
-        let (block, _) = net.backed();
-        net.wait(opened_s);
-        let others = net.unreported(block);
-        net.report_all(&others[..15], block, timeout());
-        net.report_all(&others[15..17], block, valid(400));
-        assert_eq!(net.ledger.awaited(net.open(block)), Some(Awaited::Sanction));
-        let verdict = (0..).find_map(|second| {
-            // The missing stay alive by answering other blocks.
-            if second % 8 == 1 {
-                let other = net.submit();
-                net.log(&Vec::from_iter(others[17..].iter().map(|&by| pass(by, other))));
-            }
-            net.wait(1).verdicts.pop()
-        });
-        let verdict = verdict.unwrap();
-        assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
-    }
-}
-
-#[test]
 fn on_slow_heights_a_wait_for_a_slash_leaves_the_block_six_of_them() {
     let mut net = Net::new(30, 3, 5);
     let (block, _) = net.backed();
@@ -375,8 +326,9 @@ fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
         [(valid(400), 0, true), (valid(400), 1, false), (timeout(), 0, false)]
     {
         let mut net = Net::new(30, 3, 5);
-        (0..others).for_each(|_| _ = net.disputed());
-        let (block, ..) = net.disputed();
+        (0..others).for_each(|_| _ = net.disputed(Class::Short));
+        let class = if reading == timeout() { Class::Bad } else { Class::Short };
+        let (block, ..) = net.disputed(class);
         let verdicts = net.report_all(&net.unreported(block)[..22], block, reading).verdicts;
         assert_eq!((verdicts.is_empty(), !net.wait(1).verdicts.is_empty()), (waits, waits));
     }
@@ -388,8 +340,8 @@ fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
 fn known_issue_a_late_witness_that_lies_is_slashed_beside_other_disputes_too() {
     let slashes_beside = |others| {
         let mut net = Net::new(30, 3, 5);
-        (0..others).for_each(|_| _ = net.disputed());
-        let (block, ..) = net.disputed();
+        (0..others).for_each(|_| _ = net.disputed(Class::Short));
+        let (block, ..) = net.disputed(Class::Short);
         let witnesses = net.unreported(block);
         net.report_all(&witnesses[..22], block, valid(400));
         net.log(&[report(witnesses[22], block, valid(2000))]);
@@ -434,6 +386,6 @@ fn early_objections_open_one_dispute_for_each_objector() {
     let blocks = [net.submit(), net.submit()];
     let liar = (0..90).find(|it| blocks.iter().all(|&b| !net.backers(b).contains(it))).unwrap();
     net.log(&blocks.map(|block| report(liar, block, timeout())));
-    let opened = blocks.map(|block| net.report_all(&net.backers(block), block, valid(400)).opened);
+    let opened = blocks.map(|block| net.read_until_band(block, valid(400)).opened);
     assert_eq!(opened, [vec![blocks[0]], vec![]]);
 }

@@ -23,7 +23,7 @@ enum Truth {
     Good,
     /// A checker objects to it.
     Accused,
-    /// A checker objects to it, and no one answers.
+    /// A checker objects to it, and no one answers its dispute.
     Ignored,
     /// A checker objects to it, and it takes too long for that to be slashed.
     Borderline,
@@ -80,25 +80,31 @@ fn accuser(open: &OpenBlock) -> Option<ValidatorId> {
     open.order.validators[12..].iter().copied().find(|v| v % 3 == 1)
 }
 
-fn answer(open: &OpenBlock, validator: ValidatorId, height: u32) -> Entry {
+/// Lies are plain reports. The truth is a reading, or a guarded report once there is a band.
+fn answer(rules: &Rules, open: &OpenBlock, validator: ValidatorId, height: u32) -> Option<Entry> {
     let (block, truth) = (open.reference, truth(open.block));
     let (backs, is_cartel) = (open.phase == Phase::Backing, validator % 4 == 1);
-    let accuser = accuser(open);
     let noise = lot(&[validator.into(), block.shard.into(), block.slot], 100);
     let honest_ms = (300 + lot(&[block.slot], 300) + noise).into();
-    let claim = match truth {
-        Truth::Accused | Truth::Ignored if accuser == Some(validator) => timeout(),
-        Truth::Borderline if accuser == Some(validator) => overrun(),
-        Truth::Borderline => valid(if backs { 1000 } else { 1700 }),
-        Truth::Withheld if !is_cartel => return unable(validator, block),
-        Truth::Flood if backs && !is_cartel => return pass(validator, block),
-        Truth::Overlong | Truth::Flood if !backs && !is_cartel => overrun(),
-        Truth::Invalid if !backs => reading(Finding::Invalid, honest_ms),
-        _ => valid(honest_ms),
+    let (claim, is_lie) = match truth {
+        Truth::Accused | Truth::Ignored if accuser(open) == Some(validator) => (timeout(), true),
+        Truth::Borderline if accuser(open) == Some(validator) => (overrun(), true),
+        Truth::Borderline => (valid(if backs { 1000 } else { 1700 }), false),
+        Truth::Withheld if !is_cartel => return Some(unable(validator, block)),
+        Truth::Flood if backs && !is_cartel => return Some(pass(validator, block)),
+        Truth::Overlong | Truth::Flood if !backs && !is_cartel => (overrun(), false),
+        Truth::Invalid if !backs => (reading(Finding::Invalid, honest_ms), false),
+        Truth::Good | Truth::Accused | Truth::Ignored => (valid(honest_ms), false),
+        _ => (valid(honest_ms), true),
     };
     let probe_ns = probe_ns(validator, height);
     let time_us = (claim.time_us * u64::from(probe_ns)).div_ceil(PROBE_NS.into());
-    report(validator, block, Reading { time_us, ratio_ppm: probe_ns, probe_ns, ..claim })
+    let reading = Reading { time_us, ratio_ppm: probe_ns, probe_ns, ..claim };
+    Some(match open.band {
+        _ if is_lie => report(validator, block, reading),
+        Some(band) => report(validator, block, band.restate(rules, reading)?),
+        None => read(validator, block, reading),
+    })
 }
 
 fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
@@ -120,16 +126,20 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
         let age_s = ((ledger.now_us() - open.logged_us) / SECOND) as usize;
         let mut asked: Vec<ValidatorId> = match (open.phase, truth(open.block)) {
             (Phase::Disputed(_), Truth::Ignored) | (_, Truth::Abandoned) => Vec::new(),
-            (Phase::Checking, Truth::Borderline | Truth::Ignored) => Vec::from_iter(accuser(open)),
+            (Phase::Checking, Truth::Borderline | Truth::Ignored) if open.held.is_empty() => {
+                Vec::from_iter(accuser(open))
+            }
             (Phase::Backing, _) => open.order.first(6 + 4 * age_s).to_vec(),
             (Phase::Checking, _) => open.order.first(33 + 8 * age_s).to_vec(),
             (Phase::Disputed(_), _) => (0..VALIDATORS).collect(),
         };
         asked.retain(|&validator| !open.has_reported(validator));
         let answers_now = |&v: &ValidatorId| is_up(v, height) && lot(&[v.into(), height], 2) == 0;
-        entries.extend(asked.into_iter().filter(answers_now).map(|v| answer(open, v, height)));
+        let answer = |v| answer(ledger.rules_of(open), open, v, height);
+        entries.extend(asked.into_iter().filter(answers_now).filter_map(answer));
         // One second version and one wild ratio, for the evidence that the ledger keeps.
-        if let Some(first) = open.evidence.first().filter(|_| height == 30) {
+        if let Some(first) = open.evidence.first().filter(|_| height.is_multiple_of(30)) {
+            entries.push(guarded(8, open.reference, valid(1)));
             entries.push(report(first.validator, open.reference, timeout()));
             entries.push(report(7, open.reference, Reading { ratio_ppm: 1, ..valid(1) }));
         }
@@ -189,8 +199,8 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         }
     }
     let covered = "NoQuorum Inconclusive ReferenceAdrift BenchFull Overloaded Unchecked \
-        BadProducer DoubleReport RefusedRatio Backer Witness Unconfirmed Objector Refused Unavailable \
-        Disputed Refused(MayNotOpen)";
+        BadProducer DoubleReport RefusedRatio Backer Witness Objector Refused Unavailable \
+        Disputed Refused(MayNotOpen) Refused(NoBand) Refused(OutsideBand)";
     let missed: Vec<_> = covered.split(' ').filter(|&case| !seen.contains(case)).collect();
     assert_eq!(missed, [""; 0], "the log no longer meets these cases");
     if std::env::var_os("UPDATE_GOLDEN").is_some() {

@@ -1,6 +1,6 @@
 //! A ledger with shorthand for feeding it. Signatures are blank, since it does not check them.
 
-use lattice_ledger::{BenchCause, Chance, Effects, Ledger, OpenBlock, Standing};
+use lattice_ledger::{BenchCause, Chance, Class, Effects, Ledger, OpenBlock, Standing};
 use lattice_protocol::*;
 
 pub const SECOND: u64 = 1_000_000;
@@ -32,6 +32,14 @@ pub fn overrun() -> Reading {
 
 pub fn report(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
     Entry::Report(signed(Report { validator, block, reading }))
+}
+
+pub fn guarded(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
+    report(validator, block, reading.guarded())
+}
+
+pub fn read(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
+    Entry::Reading(signed(BlockReading { validator, block, reading }))
 }
 
 pub fn pass(validator: ValidatorId, block: BlockRef) -> Entry {
@@ -142,14 +150,6 @@ impl Net {
         sample.filter(|&validator| !open.has_reported(validator)).collect()
     }
 
-    /// If it is benched at all, it keeps its stake and may still vouch.
-    #[track_caller]
-    pub fn assert_only_unconfirmed(&self, validator: ValidatorId) {
-        let state = self.ledger.validator(validator);
-        assert!(self.benched(validator).is_none_or(|cause| cause == BenchCause::Unconfirmed));
-        assert!(state.may_vouch() && state.stake == lattice_ledger::INITIAL_STAKE);
-    }
-
     pub fn benched(&self, validator: ValidatorId) -> Option<BenchCause> {
         self.ledger.validator(validator).benched.map(|bench| bench.cause)
     }
@@ -165,31 +165,61 @@ impl Net {
         }
     }
 
+    /// Those with no report that counts or is held.
     pub fn unreported(&self, block: BlockRef) -> Vec<ValidatorId> {
-        (0..self.ledger.rules().validators).filter(|&v| !self.open(block).has_reported(v)).collect()
+        let (open, all) = (self.open(block), 0..self.ledger.rules().validators);
+        all.filter(|v| !open.has_reported(*v) && !open.held.contains_key(v)).collect()
     }
 
     pub fn report_all(&mut self, by: &[ValidatorId], block: BlockRef, reading: Reading) -> Effects {
         self.log(&by.iter().map(|&v| report(v, block, reading)).collect::<Vec<_>>())
     }
 
-    /// A block that its backers claim takes 400 ms, and those backers, sorted.
+    pub fn read_all(&mut self, by: &[ValidatorId], block: BlockRef, reading: Reading) -> Effects {
+        self.log(&by.iter().map(|&v| read(v, block, reading)).collect::<Vec<_>>())
+    }
+
+    /// Those who have neither voted nor reported, along its order.
+    pub fn silent(&self, block: BlockRef) -> Vec<ValidatorId> {
+        let mut silent = self.order(block);
+        silent.retain(|&validator| !self.open(block).has_answered(validator));
+        silent
+    }
+
+    /// A block that its backers claim in plain reports takes 400 ms, and those backers, sorted.
     pub fn backed(&mut self) -> (BlockRef, Vec<ValidatorId>) {
         let block = self.submit();
         self.report_all(&self.backers(block), block, valid(400));
-        let mut backers: Vec<_> =
-            self.open(block).reports_as(Role::Backer).map(|report| report.validator).collect();
+        let mut backers = self.open(block).backers.clone();
         backers.sort();
         (block, backers)
     }
 
-    /// A backed block to which a checker has objected, its backers and that checker.
-    pub fn disputed(&mut self) -> (BlockRef, Vec<ValidatorId>, ValidatorId) {
+    /// A backed block that holds a checker's plain objection, its backers and that checker.
+    pub fn objected(&mut self) -> (BlockRef, Vec<ValidatorId>, ValidatorId) {
         let (block, backers) = self.backed();
-        let is_free =
-            |&v: &ValidatorId| !self.open(block).has_reported(v) && self.ledger.may_open(v);
-        let objector = self.order(block).into_iter().find(is_free).unwrap();
-        assert_eq!(self.log(&[report(objector, block, timeout())]).opened, [block]);
+        let objector = self.silent(block).into_iter().find(|&v| self.ledger.may_open(v)).unwrap();
+        self.log(&[report(objector, block, timeout())]);
+        (block, backers, objector)
+    }
+
+    /// Logs, in one height, the fewest readings along its order that give it a band.
+    pub fn read_until_band(&mut self, block: BlockRef, reading: Reading) -> Effects {
+        let silent = self.silent(block);
+        let is_enough = |count: &usize| {
+            let mut trial = Self { ledger: self.ledger.clone(), skipped: Vec::new(), next_slot: 0 };
+            trial.read_all(&silent[..*count], block, reading);
+            trial.ledger.open_block(block.shard, block.slot).is_none_or(|open| open.band.is_some())
+        };
+        let count = (0..=silent.len()).find(is_enough).expect("these readings can fix a band");
+        self.read_all(&silent[..count], block, reading)
+    }
+
+    /// The same as [`Self::objected`], once readings have given it this class, a dispute and a band.
+    pub fn disputed(&mut self, class: Class) -> (BlockRef, Vec<ValidatorId>, ValidatorId) {
+        let (block, backers, objector) = self.objected();
+        let reading = if class == Class::Short { valid(400) } else { overrun() };
+        assert_eq!(self.read_until_band(block, reading).opened, [block]);
         (block, backers, objector)
     }
 
@@ -200,9 +230,9 @@ impl Net {
         let sample = self.checkers(block).len();
         for round in 1.. {
             let open = self.open(block);
-            let asked = open.order.first(round * sample).iter().filter(|&&v| !open.has_reported(v));
-            let reports = asked.filter_map(|&v| Some(report(v, block, answer(v)?)));
-            let effects = self.after(2 * SECOND, &reports.collect::<Vec<_>>());
+            let asked = open.order.first(round * sample).iter().filter(|&&v| !open.has_answered(v));
+            let readings = asked.filter_map(|&v| Some(read(v, block, answer(v)?)));
+            let effects = self.after(2 * SECOND, &readings.collect::<Vec<_>>());
             if !effects.verdicts.is_empty() {
                 return effects;
             }

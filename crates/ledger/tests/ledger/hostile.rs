@@ -23,7 +23,8 @@ fn entry() -> impl Strategy<Value = Entry> {
             probe_ns,
         });
     let reading =
-        prop_oneof![4 => Just(valid(400)), 1 => Just(timeout()), 1 => Just(overrun()), 2 => wild];
+        prop_oneof![4 => Just(valid(400)), 1 => Just(timeout()), 1 => Just(overrun()), 2 => wild]
+            .boxed();
     prop_oneof![
         1 => block().prop_map(|block| Entry::Block(signed(block))),
         1 => (validator(), block()).prop_map(|(v, block)| pass(v, block.reference())),
@@ -34,6 +35,8 @@ fn entry() -> impl Strategy<Value = Entry> {
         1 => (validator(), prop_oneof![Just(0), 0..60 * SECOND], 1..=64u64).prop_map(
             |(validator, seen_us, n)| Entry::Lanes(signed(Lanes { validator, seen_us, count: n.try_into().unwrap() }))
         ),
+        5 => (validator(), block(), reading.clone()).prop_map(|(v, b, r)| read(v, b.reference(), r)),
+        5 => (validator(), block(), reading.clone()).prop_map(|(v, b, r)| guarded(v, b.reference(), r)),
         20 => (validator(), block(), reading).prop_map(|(v, b, r)| report(v, b.reference(), r)),
     ]
 }

@@ -1,10 +1,13 @@
 mod admission;
 mod attacks;
+mod bands;
 mod calibration;
 mod cartel;
 mod changes;
+mod conduct;
 mod disputes;
 mod golden;
+mod guard;
 mod harness;
 mod hostile;
 mod lanes;

@@ -1,7 +1,7 @@
 //! From the logging to an undisputed verdict.
 
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, Answer, Phase};
+use lattice_ledger::{AlarmKind, Class, Phase};
 use lattice_protocol::*;
 
 fn passes(by: &[ValidatorId], block: BlockRef, pass: fn(u16, BlockRef) -> Entry) -> Vec<Entry> {
@@ -15,8 +15,8 @@ fn a_block_is_accepted_at_its_margin_and_each_silence_costs_an_approval() {
         let (block, _) = net.backed();
         let order = net.order(block);
         let needed = &order[3 + silent..35 + 2 * silent];
-        assert_eq!(net.report_all(&needed[1..], block, valid(400)).verdicts, []);
-        let verdict = net.report_all(&needed[..1], block, valid(400)).verdicts.remove(0);
+        assert_eq!(net.read_all(&needed[1..], block, valid(400)).verdicts, []);
+        let verdict = net.read_all(&needed[..1], block, valid(400)).verdicts.remove(0);
         assert_eq!((verdict.decision, verdict.reason), (Decision::Accept, None));
     }
 }
@@ -40,8 +40,7 @@ fn the_backers_are_the_vouchers_in_the_prefix_that_has_the_margin() {
     net.report_all(&order[20..24], block, valid(400));
     assert_eq!(net.open(block).phase, Phase::Backing);
     net.report_all(&order[4..8], block, valid(400));
-    let backers = net.open(block).reports_as(Role::Backer).map(|report| report.validator);
-    assert!(backers.eq(order[4..7].iter().copied()));
+    assert_eq!(net.open(block).backers, order[4..7]);
 }
 
 #[test]
@@ -51,39 +50,36 @@ fn a_margin_of_passes_reject_a_block_with_their_cause() {
         let mut net = Net::new(900, 3, 30);
         let block = net.submit();
         let order = net.order(block);
-        assert_eq!(net.log(&passes(&order[..32], block, pass)).verdicts, []);
-        let verdict = net.log(&passes(&order[32..33], block, pass)).verdicts.remove(0);
+        assert_eq!(net.log(&passes(&order[..34], block, pass)).verdicts, []);
+        let verdict = net.log(&passes(&order[34..35], block, pass)).verdicts.remove(0);
         assert_eq!((verdict.reason, verdict.disputed, verdict.alarm), (Some(reason), false, None));
     }
 }
 
 #[test]
 fn withheld_data_rejects_a_backed_or_disputed_block_and_costs_no_validator() {
-    for is_disputed in [false, true] {
+    for class in [None, Some(Class::Short), Some(Class::Bad)] {
         let mut net = Net::new(900, 3, 30);
-        let block = if is_disputed { net.disputed().0 } else { net.backed().0 };
-        let rest = &net.order(block)[4..];
-        assert_eq!(net.log(&passes(&rest[..80], block, pass)).verdicts, []);
-        let verdict = net.log(&passes(&rest[..37], block, unable)).verdicts.remove(0);
-        assert_eq!((verdict.reason, verdict.disputed), (Some(Reason::Unavailable), is_disputed));
-        assert_eq!(verdict.alarm, is_disputed.then_some(Alarm::NoQuorum));
+        let block = if let Some(class) = class { net.disputed(class).0 } else { net.backed().0 };
+        let verdict = net.log(&passes(&net.silent(block)[..80], block, unable)).verdicts.remove(0);
+        assert_eq!(
+            (verdict.reason, verdict.disputed),
+            (Some(Reason::Unavailable), class.is_some())
+        );
+        assert_eq!(verdict.alarm, class.map(|_| Alarm::NoQuorum));
         assert!((0..900).all(|validator| net.benched(validator).is_none()));
     }
 }
 
 #[test]
-fn only_more_passes_than_liars_can_send_spare_the_opener_and_none_spare_contradicted_backers() {
-    for (reports, passers, reason) in
-        [(550, 301, Reason::Unavailable), (296, 300, Reason::Disputed)]
-    {
+fn only_more_passes_than_liars_can_send_spare_the_opener() {
+    for (passers, reason) in [(301, Reason::Unavailable), (300, Reason::Disputed)] {
         let mut net = Net::new(900, 3, 30);
-        let (block, backers, opener) = net.disputed();
-        let rest = net.unreported(block);
-        net.report_all(&rest[40..][..reports], block, timeout());
-        let mut verdicts = net.log(&passes(&rest[rest.len() - passers..], block, unable)).verdicts;
+        let (block, _, opener) = net.disputed(Class::Short);
+        let mut verdicts =
+            net.log(&passes(&net.order(block)[900 - passers..], block, unable)).verdicts;
         let verdict = verdicts.pop().unwrap_or_else(|| net.verdict_within(35));
         assert_eq!((verdict.reason, net.benched(opener).is_none()), (Some(reason), passers > 300));
-        assert!(backers.iter().all(|&backer| net.benched(backer).is_some() == (reports > 450)));
     }
 }
 
@@ -94,20 +90,21 @@ fn stranded(net: &mut Net, time_ms: u64) -> (BlockRef, Vec<ValidatorId>) {
     let answer = |by| match by % 12 {
         0..4 => None,
         4..7 => Some(unable(by, block)),
-        _ => Some(report(by, block, valid(time_ms))),
+        _ => Some(read(by, block, valid(time_ms))),
     };
     let answers = Vec::from_iter(net.unreported(block).into_iter().filter_map(answer));
+    let silent = net.unreported(block).into_iter().filter(|by| by % 12 < 4).collect();
     assert_eq!(net.log(&answers).verdicts, []);
-    (block, net.unreported(block).into_iter().filter(|by| by % 12 < 4).collect())
+    (block, silent)
 }
 
 #[test]
 fn a_valid_block_whose_data_some_lack_has_its_verdict_within_the_minute() {
-    for (time_ms, reason) in [(400, None), (1001, Some(Reason::Unavailable))] {
+    for time_ms in [400, 1001, 1400] {
         let mut net = Net::new(900, 3, 30);
         stranded(&mut net, time_ms);
         let verdict = (0..60).find_map(|_| net.wait(1).verdicts.pop());
-        assert_eq!(verdict.expect("no verdict within the minute").reason, reason);
+        assert_eq!(verdict.expect("no verdict within the minute").reason, None);
     }
 }
 
@@ -133,39 +130,53 @@ fn so_it_has_if_the_silent_answer_other_blocks() {
     assert_eq!(decision_while_they_answer_others(&mut net, block, &silent), Decision::Accept);
 }
 
-/// Any of the three thirds may be the liars, so the block may be good, or invalid.
+/// A backed block that a third approves and a third cannot run. Any of the thirds may be the liars,
+/// so it may be good, or invalid. Returns the silent third.
+fn deadlocked(net: &mut Net) -> (BlockRef, Vec<ValidatorId>) {
+    let (block, _) = net.backed();
+    let rest = net.silent(block);
+    let third = |nth| Vec::from_iter(rest.iter().copied().skip(nth).step_by(3));
+    let (lacking, approving) = (third(0), third(2));
+    net.log(&passes(&[&lacking[..], &approving[..1]].concat(), block, unable));
+    net.read_all(&approving[2..], block, valid(400));
+    (block, net.silent(block))
+}
+
 #[test]
 #[should_panic(expected = "no verdict within the minute")]
 fn known_issue_so_it_has_if_those_who_vouch_could_all_be_lying() {
     let mut net = Net::new(900, 3, 30);
-    let (block, _) = net.backed();
-    let rest = net.unreported(block);
-    let third = |nth| Vec::from_iter(rest.iter().copied().skip(nth).step_by(3));
-    let (lacking, silent, approving) = (third(0), third(1), third(2));
-    net.log(&passes(&[&lacking[..], &approving[..1]].concat(), block, unable));
-    net.report_all(&approving[2..], block, valid(400));
+    let (block, silent) = deadlocked(&mut net);
     decision_while_they_answer_others(&mut net, block, &silent);
 }
 
 /// Here those who claim to lack the data lie, and the silent are honest lanes with a backlog.
 #[test]
-fn a_block_waits_for_silent_validators_that_are_heard_or_have_hinted() {
+fn a_third_against_a_third_waits_for_the_rest_only_while_those_are_heard() {
     let mut net = Net::new(900, 3, 30);
-    let (block, silent) = stranded(&mut net, 1001);
+    let (block, silent) = deadlocked(&mut net);
     for _ in 0..10 {
         assert_eq!(net.wait(25).verdicts, []);
-        net.greet(silent.clone());
+        net.greet([silent[0]]);
     }
-    assert_eq!(net.report_all(&silent, block, valid(400)).accepted.len(), 1);
+    assert_eq!(net.read_all(&silent[..1], block, valid(400)).accepted.len(), 1);
 
-    for (time_ms, decisions) in [(1001, &[][..]), (400, &[Decision::Accept])] {
-        let mut net = Net::new(4, 1, 2);
-        let (block, _) = net.backed();
-        let (order, cause) = (net.order(block), PassCause::Unsure { estimate_us: 400_000 });
-        let hint = Entry::Pass(signed(Pass { validator: order[2], block, cause }));
-        net.log(&[unable(order[1], block), hint, report(order[3], block, valid(time_ms))]);
-        assert_eq!(Vec::from_iter(net.wait(200).verdicts.iter().map(|it| it.decision)), decisions);
-    }
+    net.greet(0..900);
+    deadlocked(&mut net);
+    assert_eq!(net.wait(27).verdicts, []);
+    // Its plain backers then wait 12 s for an objection.
+    assert_eq!(net.verdict_within(13).reason, Some(Reason::Unavailable));
+}
+
+/// Too few are left for a margin or a tie, and the backers are still held to account.
+#[test]
+fn a_block_that_more_than_can_lie_are_against_is_bad_once_the_rest_are_gone() {
+    let mut net = Net::new(10, 2, 3);
+    let (block, ..) = net.objected();
+    net.read_all(&net.silent(block)[..3], block, overrun());
+    assert_eq!(net.wait(27).opened, []);
+    assert_eq!(net.wait(1).opened, [block]);
+    assert_eq!(net.verdict_within(27).alarm, Some(Alarm::NoQuorum));
 }
 
 /// The fourth is down. The pass may be for missing data or a stalled worker, or be a liar's.
@@ -183,104 +194,99 @@ fn one_pass_in_a_bare_quorum_does_not_cost_a_good_block() {
 }
 
 #[test]
-fn without_a_margin_it_takes_a_quorum_with_an_honest_vouch_and_no_more_against_than_can_lie() {
-    let cases = [([11, 0, 9], true), ([10, 1, 9], false), ([11, 0, 8], false)];
-    for ([vouches, near, against], is_accepted) in
-        cases.into_iter().chain([([11, 0, 10], true), ([11, 0, 11], false)])
-    {
+fn a_tie_takes_a_quorum_and_an_honest_vote_for_the_class_that_wins() {
+    let (accepted, refused) = (Some(None), Some(Some(Reason::Refused)));
+    for ([ayes, long, against], end) in [
+        ([11, 0, 9], accepted),
+        ([11, 0, 8], None),
+        ([10, 0, 10], None),
+        ([11, 0, 11], refused),
+        ([12, 0, 11], accepted),
+        ([11, 5, 10], accepted),
+        ([10, 11, 0], refused),
+    ] {
         let mut net = Net::new(30, 3, 5);
         let block = net.submit();
         let order = net.order(block);
         net.log(&passes(&order[3..][..against], block, pass));
-        net.report_all(&order[15..][..near], block, valid(1001));
-        net.report_all(&[&order[..3], &order[33 - vouches..]].concat(), block, valid(1000));
-        assert_eq!(net.open(block).phase, Phase::Checking);
-        assert_eq!(
-            net.wait(12).accepted.len(),
-            usize::from(is_accepted),
-            "{vouches} {near} {against}"
-        );
+        net.read_all(&order[3 + against..][..long], block, valid(2001));
+        net.read_all(&[&order[..3], &order[33 - ayes..]].concat(), block, valid(1000));
+        assert_eq!(net.wait(11).verdicts, []);
+        assert_eq!(net.wait(1).verdicts.pop().map(|it| it.reason), end, "{ayes} {long} {against}");
     }
 }
 
 #[test]
-fn a_block_whose_data_came_too_late_for_some_is_unavailable_within_the_minute() {
+fn a_block_whose_data_came_too_late_for_some_has_its_verdict_within_the_minute() {
     let mut net = Net::new(4, 1, 2);
     let (block, _) = net.backed();
     let order = net.order(block);
     net.after(34 * SECOND, &[unable(order[1], block), report(order[3], block, valid(1200))]);
     assert_eq!(net.wait(11).verdicts, []);
-    assert_eq!(net.verdict_within(1).reason, Some(Reason::Unavailable));
+    assert_eq!(net.verdict_within(1).reason, None);
 }
 
 #[test]
-fn an_early_objection_that_is_the_last_answer_does_not_refuse_a_block_with_its_vouches() {
+fn a_tie_needs_no_backing_and_its_first_vouchers_are_the_backers() {
     let mut net = Net::new(30, 3, 5);
     let block = net.submit();
     let order = net.order(block);
-    net.log(&passes(&order[..14], block, pass));
-    net.report_all(&order[15..], block, valid(900));
-    assert_eq!(net.log(&[report(order[14], block, timeout())]).verdicts, []);
-    net.wait(1);
-    assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
-}
-
-#[test]
-fn a_split_quorum_decides_the_backing_once_no_one_else_answers() {
-    for vouches in [2, 3] {
-        let mut net = Net::new(30, 3, 5);
-        let block = net.submit();
-        let order = net.order(block);
-        net.log(&passes(&order[..15], block, pass));
-        net.report_all(&order[15..15 + vouches], block, valid(900));
-        net.wait(60);
-        assert_eq!(net.open(block).phase, Phase::Backing, "no quorum has answered");
-        if vouches == 3 {
-            net.greet([order[29]]);
-            net.report_all(&order[18..20], block, valid(900));
-            net.wait(10);
-            net.greet([order[28]]);
-            assert_eq!(net.open(block).phase, Phase::Backing, "some who are alive may yet answer");
-            net.wait(2);
-            assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
-        } else {
-            net.report_all(&order[17..20], block, valid(1200));
-            assert_eq!(net.verdict_within(12).reason, Some(Reason::Refused));
-        }
-    }
+    net.log(&passes(&order[..9], block, pass));
+    net.read_all(&order[19..], block, valid(900));
+    assert_eq!(net.open(block).phase, Phase::Backing);
+    assert_eq!(net.wait(12).accepted[0].open.backers, order[19..22]);
 }
 
 #[test]
 fn a_few_that_read_just_over_the_limit_leave_a_small_network_its_last_word() {
-    for (last_ms, backer) in [(900, 3), (1010, 3), (1500, 1)] {
+    for last_ms in [900, 1010, 1500] {
         let mut net = Net::new(4, 1, 2);
         let block = net.submit();
         let order = net.order(block);
-        let early =
-            order.iter().zip([1200, 1100, 1300]).map(|(&v, ms)| report(v, block, valid(ms)));
+        let early = order.iter().zip([1200, 1100, 1300]).map(|(&v, ms)| read(v, block, valid(ms)));
         assert_eq!(net.log(&early.collect::<Vec<_>>()).verdicts, []);
-        assert_eq!(net.open(block).phase, Phase::Backing);
-        let accepted = net.report_all(&order[3..], block, valid(last_ms)).accepted.remove(0);
-        let backers = accepted.open.reports_as(Role::Backer).map(|report| report.validator);
-        assert_eq!(backers.collect::<Vec<_>>(), [order[backer]]);
+        assert_eq!(net.read_all(&order[3..], block, valid(last_ms)).accepted.len(), 1);
     }
 }
 
 #[test]
-fn supporters_make_up_for_vouches_only_if_they_cannot_all_be_lying() {
-    for supporters in [4, 5] {
-        let mut net = Net::new(12, 3, 4);
+fn a_liar_and_one_quick_processor_accept_no_overlong_block() {
+    for (validators, checkers) in [(4, 1), (7, 2)] {
+        let mut net = Net::new(validators, 1, checkers);
         let block = net.submit();
         let order = net.order(block);
-        net.report_all(&order[11..], block, valid(900));
-        net.report_all(&order[12 - supporters..11], block, valid(1400));
-        net.log(&passes(&order[4..12 - supporters], block, pass));
-        if supporters == 4 {
-            assert_eq!(net.verdict_within(12).reason, Some(Reason::Refused));
-        } else {
-            net.wait(12);
-            assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
-            assert_eq!(net.open(block).answer(order[11]), Answer::Vouch);
+        let (wrong, right) = order.split_at(net.ledger.rules().faulty() + 1);
+        assert_eq!(net.read_all(wrong, block, valid(900)).verdicts, []);
+        assert_eq!(net.read_all(right, block, overrun()).verdicts[0].reason, Some(Reason::Refused));
+    }
+}
+
+#[test]
+fn a_list_of_the_dead_spares_the_living_on_a_bad_block_too() {
+    let mut net = Net::new(900, 3, 30);
+    net.skip(0..300);
+    let block = net.submit();
+    let alive = Vec::from_iter(net.order(block).into_iter().filter(|&validator| validator >= 300));
+    assert_eq!(net.log(&passes(&alive[..41], block, pass)).verdicts.len(), 1);
+}
+
+#[test]
+fn a_bad_block_is_disputed_only_if_plain_vouches_backed_it_and_someone_objects() {
+    for (plain, is_objected_to) in [(2, true), (3, false), (3, true)] {
+        let mut net = Net::new(900, 3, 30);
+        let block = net.submit();
+        let order = net.order(block);
+        net.read_all(&order[plain..3], block, valid(900));
+        net.report_all(&[&order[..plain], &order[9..12]].concat(), block, valid(900));
+        let verdicts = net.read_until_band(block, overrun()).verdicts;
+        assert_eq!(verdicts.is_empty(), plain == 3);
+        if plain == 3 && is_objected_to {
+            assert_eq!(net.log(&[guarded(order[3], block, overrun())]).opened, [block]);
+            let backers = net.open(block).reports_as(Role::Backer).map(|it| it.validator);
+            assert!(backers.eq(order[..3].iter().copied()));
+        } else if plain == 3 {
+            assert_eq!(net.wait(11).verdicts, []);
+            assert_eq!(net.verdict_within(1).reason, Some(Reason::Refused));
         }
     }
 }
@@ -329,15 +335,4 @@ fn a_block_that_is_logged_before_the_start_gets_the_first_reference() {
     let block = net.submit();
     net.greet(0..9);
     assert!(net.ledger.calibration_for(net.open(block), 0).is_some());
-}
-
-#[test]
-fn a_split_quorum_does_not_wait_for_the_dead_to_back_a_block() {
-    let mut net = Net::new(30, 3, 5);
-    let block = net.submit();
-    let order = net.order(block);
-    net.log(&passes(&order[..15], block, pass));
-    net.wait(12);
-    net.report_all(&order[15..20], block, valid(900));
-    assert_eq!(net.open(block).reports_as(Role::Backer).count(), 3);
 }

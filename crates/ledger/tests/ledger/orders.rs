@@ -92,7 +92,7 @@ fn a_list_of_the_dead_spares_the_living_and_one_of_the_living_costs_nothing() {
 #[test]
 fn the_slashed_come_last_while_they_are_benched() {
     let mut net = Net::new(30, 3, 5);
-    let (block, _, liar) = net.disputed();
+    let (block, _, liar) = net.objected();
     net.report_all(&net.unreported(block), block, valid(400));
     let places = |net: &mut Net| -> BTreeSet<usize> {
         let blocks: Vec<_> = (0..9).map(|_| net.submit()).collect();

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, BenchCause, Phase, Refusal};
+use lattice_ledger::{AlarmKind, BenchCause, Class, Phase, Refusal};
 use lattice_protocol::*;
 
 const HOUR: u64 = 3600;
@@ -16,42 +16,41 @@ fn object_falsely(net: &mut Net, liar: ValidatorId) {
 
 /// Has a backer lose its whole stake.
 fn back_falsely(net: &mut Net) -> (ValidatorId, Vec<AlarmKind>) {
-    let (block, backers, _) = net.disputed();
+    let (block, backers, _) = net.objected();
     let alarms = net.report_all(&net.unreported(block), block, timeout()).alarms;
     (backers[0], alarms.iter().map(|alarm| alarm.kind).collect())
 }
 
 #[test]
-fn an_opener_starts_no_second_dispute_until_a_verdict_clears_it() {
+fn an_opener_starts_no_second_dispute_on_a_short_block_until_a_verdict_clears_it() {
     let mut net = Net::new(12, 1, 3);
-    let (first, second) = (net.backed_without(0), net.backed_without(0));
-    assert_eq!(net.log(&[report(0, first, timeout())]).opened, [first]);
-    assert_eq!(net.log_one(report(0, second, timeout())), Refusal::MayNotOpen.into());
-    assert!(net.open(second).dispute().is_none() && !net.open(second).has_reported(0));
-    net.report_all(&net.unreported(first), first, timeout());
-    assert_eq!(net.log(&[report(0, second, timeout())]).opened, [second]);
+    let [first, second, third] = [(); 3].map(|()| net.backed_without(0));
+    net.log(&[first, second, third].map(|block| report(0, block, timeout())));
+    assert_eq!(net.read_until_band(first, overrun()).opened, [first]);
+    let effects = net.read_until_band(second, valid(400));
+    assert_eq!((effects.opened, effects.accepted.len()), (vec![], 1));
+    net.report_all(&net.unreported(first), first, timeout().guarded());
+    assert_eq!(net.read_until_band(third, valid(400)).opened, [third]);
 }
 
 #[test]
-fn the_benched_keep_their_places_without_a_slash_and_only_the_unconfirmed_vouch() {
+fn the_benched_keep_their_places_without_a_slash_and_neither_vouch_nor_open() {
     let mut net = Net::new(12, 1, 3);
-    let (block, _, opener) = net.disputed();
+    let (block, _, opener) = net.disputed(Class::Short);
     assert_eq!(net.verdict_within(35).block(), block);
-    let (block, backers, _) = net.disputed();
+    let (block, backers, _) = net.disputed(Class::Bad);
     net.report_all(&net.unreported(block)[..6], block, timeout());
     assert!(net.verdict_within(35).slashed.is_empty());
 
     let blocks: Vec<_> = (0..80).map(|_| net.submit()).collect();
-    for (benched, cause, phase) in [
-        (opener, BenchCause::Unconfirmed, Phase::Checking),
-        (backers[0], BenchCause::Backer, Phase::Backing),
-    ] {
+    for (benched, cause) in [(opener, BenchCause::Objector), (backers[0], BenchCause::Backer)] {
         assert_eq!(net.benched(benched), Some(cause));
         let other = net.backed_without(benched);
         assert_eq!(net.log_one(report(benched, other, timeout())), Refusal::MayNotOpen.into());
+        assert_eq!(net.read_until_band(other, valid(400)).opened, []);
         let led = *blocks.iter().find(|&&block| net.order(block)[0] == benched).unwrap();
         net.log_one(report(benched, led, valid(400)));
-        assert_eq!(net.open(led).phase, phase);
+        assert_eq!(net.open(led).phase, Phase::Backing);
     }
 }
 
@@ -108,17 +107,6 @@ fn a_validator_is_absent_while_it_is_unheard_and_most_leaders_name_it() {
     assert!((0..12).filter(|&validator| net.ledger.is_absent(validator)).eq([0, 11]));
 }
 
-#[test]
-fn the_unconfirmed_return_once_as_many_are_slashed_as_can_lie() {
-    let mut net = Net::new(9, 1, 3);
-    let (_, _, opener) = net.disputed();
-    net.verdict_within(35);
-    for (slashed, liar) in (1..).zip((0..9).filter(|&it| it != opener).take(3)) {
-        object_falsely(&mut net, liar);
-        assert_eq!(net.benched(opener).is_none(), slashed == 3);
-    }
-}
-
 /// Slashing it would take a dispute, which is what the bench denies it.
 #[test]
 #[should_panic(expected = "the second lie cost nothing")]
@@ -134,8 +122,7 @@ fn known_issue_a_false_objection_from_the_bench_is_slashed() {
 
 /// A backer is benched only by a verdict, and may back any number of blocks before the first.
 #[test]
-#[should_panic(expected = "one lying backer got two good blocks rejected")]
-fn known_issue_a_lying_backer_forces_at_most_one_rejection() {
+fn a_lying_backer_forces_no_rejection() {
     let mut net = Net::new(10, 1, 2);
     let blocks: Vec<_> = (0..11).map(|_| net.submit()).collect();
     let led_by =
@@ -148,6 +135,6 @@ fn known_issue_a_lying_backer_forces_at_most_one_rejection() {
     let verdicts = led[..2]
         .iter()
         .flat_map(|&block| net.report_all(&net.unreported(block), block, valid(500)).verdicts);
-    let rejected = verdicts.filter(|it| it.decision == Decision::Reject).count();
-    assert!(rejected <= 1, "one lying backer got two good blocks rejected");
+    let ends = verdicts.map(|it| (it.decision, it.slashed.contains(&liar)));
+    assert_eq!(Vec::from_iter(ends), [(Decision::Accept, true); 2]);
 }

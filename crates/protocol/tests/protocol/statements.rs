@@ -1,14 +1,18 @@
 use crate::{block, committee, report, secret, single_changes};
-use lattice_protocol::{Entry, Finding, Hello, Pass, PassCause, Reading, SignatureError};
+use lattice_protocol::{
+    BlockReading, Entry, Finding, Hello, Pass, PassCause, Reading, Report, SignatureError, Signed,
+};
 
-fn entries(validators: u16) -> [Entry; 5] {
+fn entries(validators: u16) -> [Entry; 6] {
     let network = *committee(validators).id();
     let pass = Pass {
         validator: 1,
         block: block(&network).message.reference(),
         cause: PassCause::Refused,
     };
+    let Report { validator, block: about, reading } = report(&network, 1, Finding::Valid).message;
     [
+        Entry::Reading(secret(1).sign(&network, BlockReading { validator, block: about, reading })),
         Entry::Block(block(&network)),
         Entry::Report(report(&network, 1, Finding::Valid)),
         Entry::Pass(secret(1).sign(&network, pass)),
@@ -35,6 +39,21 @@ fn a_signature_covers_every_field_alone_and_in_a_batch() {
 #[test]
 fn a_signature_is_void_in_another_network_with_the_same_keys() {
     assert!(entries(5).iter().all(|entry| committee(4).verify_entry(entry).is_err()));
+}
+
+#[test]
+fn nothing_that_a_lane_signs_passes_for_a_plain_report() {
+    let committee = committee(4);
+    let plain = report(committee.id(), 1, Finding::Valid).message;
+    let Report { validator, block, reading } = plain;
+    let signatures = [
+        secret(1).sign(committee.id(), BlockReading { validator, block, reading }).signature,
+        secret(1).sign(committee.id(), Report { reading: reading.guarded(), ..plain }).signature,
+    ];
+    for signature in signatures {
+        let forged = Entry::Report(Signed { message: plain, signature });
+        assert!(committee.verify_entry(&forged).is_err());
+    }
 }
 
 #[test]
