@@ -19,17 +19,19 @@ pub struct Ambush {
 impl Ambush {
     /// What strikes now.
     pub fn faults(&mut self, machines: &[Machine], rng: &mut Rng, now: Millis) -> Vec<Fault> {
-        let is_next = |machine: &Machine| {
-            let settled = machine.serving()?.handle.settled();
-            let last = settled.ledger.scheduled().first()?.height;
-            (last > self.height && settled.finality.as_ref()?.header.height + 1 == last)
-                .then_some(last)
-        };
-        if let Some(last) = machines.iter().find_map(is_next) {
+        if let Some(last) = machines.iter().filter_map(ending_era).find(|&last| last > self.height)
+        {
             (self.height, self.laid) = (last, lay(machines, rng, now));
         }
         self.laid.extract_if(.., |(at, _)| *at <= now).map(|(_, fault)| fault).collect()
     }
+}
+
+/// The era's last height, if that is the next that this machine will settle.
+pub fn ending_era(machine: &Machine) -> Option<u64> {
+    let settled = machine.serving()?.handle.settled();
+    let last = settled.ledger.scheduled().first()?.height;
+    (settled.finality.as_ref()?.header.height + 1 == last).then_some(last)
 }
 
 fn lay(machines: &[Machine], rng: &mut Rng, now: Millis) -> Vec<(Millis, Fault)> {

@@ -330,7 +330,7 @@ impl Machine {
         }
         let leader = process.leader();
         process.notebook.open().is_fetching_slow =
-            now < self.slow_fetching_until && process.handle.archive().missing() > 0;
+            self.is_newcomer && now < self.slow_fetching_until;
         process.run_for(time);
         step.ran = true;
         // Here, since it may crash in the very step in which it takes a snapshot.
@@ -401,7 +401,7 @@ impl Machine {
                 drive
             }
             Aftermath::RestoredFolder => drive.with_folder(self.backup.0.folder.copy()),
-            Aftermath::EmptyFolder => drive.with_folder(MemoryDisk::new()),
+            Aftermath::EmptyFolder | Aftermath::Reset => drive.with_folder(MemoryDisk::new()),
             Aftermath::RestoredMachine => self.backup.0.copy(),
             Aftermath::CopiedMachine => self.backup.0.restored(),
             Aftermath::MovedMachine => drive.restored(),
@@ -413,6 +413,7 @@ impl Machine {
             Aftermath::RestoredMachine | Aftermath::CopiedMachine => {
                 self.keys = self.backup.1.clone()
             }
+            Aftermath::Reset => self.reset().expect("its drive is sound"),
             Aftermath::BegunAgain => self.begin_log().expect("its drive is empty"),
             _ => {}
         }

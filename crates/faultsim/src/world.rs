@@ -40,6 +40,9 @@ pub enum Outcome {
     Waited,
     /// Too few were intact even then. They did so once operators had trusted the others.
     Trusted,
+    /// Too few records had all their votes. They did so once operators had continued the history
+    /// under a new id.
+    Continued,
     /// No honest machine held the history any more, and none made one up.
     WaitsForEver,
 }
@@ -61,6 +64,8 @@ pub struct Summary {
     pub verdicts_given_up: u64,
     /// Starts in which a stray said that a rival history had left it behind.
     pub strays_outrun: u64,
+    /// The longest that the log stood still while a stray ran.
+    pub longest_pause_beside_strays_ms: u64,
     /// Those whose last batch had to be proposed again.
     pub repeated_handovers: u64,
     pub snapshots_installed: u64,
@@ -110,6 +115,7 @@ struct World<'a> {
     healed: Vec<usize>,
     /// A hunt, with the leaders that it has yet to strike.
     hunt: Option<Fault>,
+    backs_up_era_end: bool,
     summary: Summary,
 }
 
@@ -154,6 +160,7 @@ impl<'a> World<'a> {
             faults: &plan.faults,
             healed: plan.healed.clone(),
             hunt: None,
+            backs_up_era_end: false,
             summary: Summary::default(),
         }
     }
@@ -230,6 +237,8 @@ impl<'a> World<'a> {
             }
             Fault::Keys(machine, files) => self.machines[machine].key_files = files,
             Fault::Truncate(machine, file) => self.machines[machine].truncate(file),
+            Fault::Trust(machine) => self.machines[machine].trust()?,
+            Fault::BackupsAsEraEnds => self.backs_up_era_end = true,
             Fault::GiveUp(ref members) => return self.give_up(members),
             Fault::Adopt(machine) => return self.adopt(machine),
             Fault::Hunt { .. } => self.hunt = Some(fault.clone()),
@@ -374,12 +383,6 @@ impl<'a> World<'a> {
             self.network.ports[index].lag = if leader == Some(validator) { lies.lag() } else { 0 };
             return Ok(());
         }
-        if let Some(old) = self.given_up.get(self.machines[index].keys.branch) {
-            if step.started {
-                self.readers[index] = old.new_reader();
-            }
-            return self.read_stray(index);
-        }
         for deed in step.deeds {
             tracing::debug!(?deed);
             self.conduct.note(plan, index, deed, now)?;
@@ -387,11 +390,12 @@ impl<'a> World<'a> {
         if let Some(aftermath) = step.crashed {
             self.note_crash(index, aftermath);
         }
+        let old = self.given_up.get(self.machines[index].keys.branch);
         if step.started {
             self.summary.starts += 1;
-            self.readers[index] = self.history.new_reader();
+            self.readers[index] = old.unwrap_or(&self.history).new_reader();
         }
-        self.read(index)
+        if old.is_some() { self.read_stray(index) } else { self.read(index) }
     }
 
     fn read(&mut self, index: usize) -> Result<()> {
@@ -401,9 +405,6 @@ impl<'a> World<'a> {
         reader.has_holes = process.handle.archive().missing() > 0;
         if process.handle.is_ready() && !reader.has_holes {
             self.losses.caught_up(index);
-            if machine.is_newcomer {
-                self.reach.has_fetched(machine.host.validator);
-            }
         }
         for (entry, standing) in process.receipts.try_iter() {
             self.clients.hear(entry, standing)?;
@@ -414,6 +415,9 @@ impl<'a> World<'a> {
         reader.excuses_holes = machine.has_skipped;
         let era = self.history.eras.succession.current().era();
         let finality = self.history.read(&self.keys, process, reader, self.now)?;
+        if machine.is_newcomer && reader.has_all() {
+            self.reach.has_fetched(machine.host.validator);
+        }
         let seated = self.history.eras.succession.current();
         if seated.era() > era {
             self.reach.check(&self.keys, seated)?;
@@ -429,6 +433,8 @@ impl<'a> World<'a> {
         ensure!(!is_outrun || !process.handle.is_ready(), "fork: it is outrun, and still ready");
         self.summary.strays_outrun += u64::from(is_outrun && !reader.is_outrun);
         reader.is_outrun |= is_outrun;
+        let pause = &mut self.summary.longest_pause_beside_strays_ms;
+        *pause = (self.now - self.history.grew_at).max(*pause);
         (reader.excuses_damage, reader.excuses_holes) = (machine.has_rotted, machine.has_skipped);
         let history = &mut self.given_up[machine.keys.branch];
         // Under one id, a node that holds nothing cannot tell which of two histories is its own.

@@ -51,6 +51,8 @@ pub struct Reader {
     /// The highest height that any node had shown when this process started.
     owed: u64,
     height: u64,
+    /// Of that height.
+    verdict_count: u64,
     /// How many verdicts it has served, from the first on.
     pub verdicts: u64,
     /// Its drive has rotted, so it may say that it cannot read a verdict, until it is repaired.
@@ -62,6 +64,13 @@ pub struct Reader {
     pub snapshots_installed: u64,
     /// It has said that a rival history has left its own behind.
     pub is_outrun: bool,
+}
+
+impl Reader {
+    /// Whether it has served every verdict up to a height that was final before its start.
+    pub fn has_all(&self) -> bool {
+        self.height >= self.owed && self.verdicts == self.verdict_count
+    }
 }
 
 impl History {
@@ -163,7 +172,7 @@ impl History {
             }
             reader.verdicts += 1;
         }
-        reader.height = height;
+        (reader.height, reader.verdict_count) = (height, finality.header.verdict_count);
         if self.checked.insert(height, finality.clone()).as_ref() == Some(finality) {
             return Ok(None);
         }

@@ -161,7 +161,14 @@ impl Draw<'_> {
         let leavers = (0..self.hosts.len()).filter(|&it| self.hosts[it].is_leaver);
         let leavers = Vec::from_iter(leavers.take(usize::from(theme == Theme::Witnessed)));
         for &victim in cast.victims.iter().chain(&leavers) {
-            let fates = [RestoredMachine, CopiedMachine, EmptyMachine, EmptyFolder, LostRecord];
+            let fates = [
+                RestoredMachine,
+                CopiedMachine,
+                EmptyMachine,
+                EmptyFolder,
+                LostRecord,
+                Aftermath::Reset,
+            ];
             let fate = if is_mixed { self.pick(&fates) } else { RestoredMachine };
             let down_for = self.rng.random_range(1000..RESTORING);
             if theme != Theme::Exodus || victim == cast.victims[0] {

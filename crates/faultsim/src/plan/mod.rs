@@ -126,7 +126,7 @@ pub enum Fault {
         each: Millis,
         lasts: Millis,
     },
-    /// It gets none of the verdicts that it has skipped.
+    /// Its seat's new operator gets none of the verdicts that it has skipped.
     SlowFetching {
         machine: usize,
         lasts: Millis,
@@ -136,6 +136,12 @@ pub enum Fault {
     GiveUp(Vec<usize>),
     /// The operator of one that was left out follows them.
     Adopt(usize),
+    /// While it is down, its operator says that its signing record has all its votes.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    Trust(usize),
+    /// Each machine is backed up at the last moment before it learns that the first era is over.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    BackupsAsEraEnds,
     /// Its next start finds only these keys, until all machines are recalled.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     Keys(usize, KeyFiles),
@@ -205,7 +211,9 @@ pub enum Aftermath {
     LostRecord,
     /// Nothing but its key.
     EmptyMachine,
-    /// The same, and its operator falsely says that this is its first start.
+    /// What `lattice reset` leaves.
+    Reset,
+    /// Nothing but its key, and its operator falsely says that this is its first start.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     BegunAgain,
 }

@@ -102,30 +102,10 @@ fn the_last_of_a_running_quorum_goes_on_after_it_is_rolled_back() {
     assert_eq!(run(&plan).unwrap().outcome, Outcome::Recovered);
 }
 
-fn assert_remembers(plan: &Plan) {
-    let Err(error) = run(plan) else { return };
-    let cause = error.root_cause().to_string();
-    let has_forgotten = cause.starts_with("fork:") || cause.starts_with("disappearance:");
-    assert!(!has_forgotten, "a final height is forgotten: {cause}");
-    panic!("{error:#}");
-}
-
-/// To the three this is a power cut, after which they must go on (`journal/rejoining.md`).
 #[test]
-#[should_panic(expected = "a final height is forgotten")]
-fn known_issue_a_quorum_that_goes_back_to_one_moment_waits_for_the_rest() {
-    let backups = (0..3).map(|machine| (9000, Fault::Backup(machine)));
-    let restores = (0..3).map(|machine| (20_000, crash(machine, RestoredMachine, 1000)));
-    let faults = backups.chain(restores).chain([(20_000, crash(3, Kill, FOR_GOOD))]);
-    assert_remembers(&plan(4, 30_000, faults.collect()));
-}
-
-/// To them this is a first start.
-#[test]
-#[should_panic(expected = "a final height is forgotten")]
-fn known_issue_a_network_that_is_wiped_whole_does_not_begin_again() {
+fn a_network_that_is_wiped_whole_does_not_begin_again() {
     let wipes = (0..4).map(|machine| (20_000, crash(machine, EmptyMachine, 1000)));
-    assert_remembers(&plan(4, 30_000, wipes.collect()));
+    assert_eq!(run(&plan(4, 30_000, wipes.collect())).unwrap().outcome, Outcome::WaitsForEver);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod deadlines;
 mod halts;
 mod hardships;
+mod histories;
 mod kept_seeds;
 mod lost_folders;
 mod lost_records;

@@ -4,6 +4,7 @@ use super::{STEP, World};
 use crate::{
     Millis,
     address::Site,
+    ambush::ending_era,
     machine::Machine,
     plan::{Aftermath, Reform, Style},
     process::Process,
@@ -39,6 +40,11 @@ impl World<'_> {
         }
         if let Some(index) = self.machines.iter().position(|machine| self.is_relieved(machine)) {
             self.hand_over(index);
+        }
+        if self.backs_up_era_end {
+            let is_ending = |it: &&mut Machine| ending_era(it).is_some();
+            self.machines.iter_mut().filter(is_ending).for_each(Machine::back_up);
+            self.backs_up_era_end = self.history.eras.succession.handovers().is_empty();
         }
         let is_time = self.now.is_multiple_of(LOOKED_AT_EVERY) && self.now < self.plan.heal_at;
         if self.plan.has_sites && is_time {

@@ -1,0 +1,156 @@
+//! Three validators go back to snapshots. The fourth knows better, but is late, has moved, or has
+//! lost a handover or its key. The checks fail a run in which any node is ready without its verdicts.
+
+use super::{ALL, FOURTH, Story, THREE};
+use crate::{
+    Outcome, Summary,
+    plan::{
+        Aftermath::{EmptyFolder, Kill, LostRecord, Reset, RestoredFolder, RestoredMachine},
+        Fault, KeyFiles,
+        Reform::{self, Move, Reseat, Rotate},
+    },
+};
+use lattice_store::DataFile;
+
+/// All are stopped. Machine 2 was down after the era's end, so the last certificates have the votes
+/// of the rest.
+pub(super) fn after_an_era(end: Reform) -> Story {
+    Story::new().pass(30).back_up(&THREE).change(&[end]).stop(&[2]).pass(20).stop(&ALL).pass(1)
+}
+
+impl Story {
+    fn go_back(self) -> Self {
+        self.restart(&THREE, RestoredMachine, 1)
+    }
+
+    fn lose_handovers_and_record(self) -> Self {
+        self.then(Fault::Truncate(FOURTH, DataFile::Handovers)).restart(&[FOURTH], LostRecord, 0)
+    }
+
+    /// They wait for a minute beside the witness, then without it, and then beside it again.
+    #[track_caller]
+    fn assert_they_wait(self, handovers: u64) {
+        let summary = self.pass(60).heal(&THREE);
+        assert_eq!((summary.outcome, summary.handovers), (Outcome::WaitsForEver, handovers));
+    }
+}
+
+#[track_caller]
+fn assert_nothing_is_lost(summary: Summary) {
+    assert!(
+        summary.outcome != Outcome::WaitsForEver && summary.verdicts_given_up == 0,
+        "{summary:?}"
+    );
+}
+
+#[test]
+fn a_node_that_has_lost_its_folder_proves_a_later_era_by_its_record() {
+    for trusted in [&[][..], &THREE] {
+        let story = after_an_era(Move(0)).back_up(&[FOURTH]).restart(&[FOURTH], EmptyFolder, 0);
+        let story = story.restart(&THREE, RestoredMachine, 2).pass(1).each(trusted, Fault::Trust);
+        let story = story.pass(60).stop(&[FOURTH]).pass(40).restart(&[FOURTH], RestoredFolder, 0);
+        assert_nothing_is_lost(
+            story.pass(30).then(Fault::GiveUp(ALL.into())).pass(60).heal(&THREE),
+        );
+    }
+}
+
+#[test]
+fn so_does_one_that_has_lost_its_handovers_and_its_record_by_its_journal() {
+    after_an_era(Move(0)).lose_handovers_and_record().go_back().assert_they_wait(1);
+}
+
+#[test]
+fn so_does_one_whose_own_key_only_the_lost_handover_names() {
+    let story = after_an_era(Rotate(3, 0)).then(Fault::Keys(FOURTH, KeyFiles::OnlyRotated));
+    story.clone().restart(&[FOURTH], EmptyFolder, 0).go_back().assert_they_wait(1);
+    story.lose_handovers_and_record().go_back().assert_they_wait(1);
+}
+
+#[test]
+fn so_it_does_if_it_starts_with_its_retired_key() {
+    after_an_era(Rotate(3, 0)).restart(&[FOURTH], EmptyFolder, 0).go_back().assert_they_wait(1);
+}
+
+#[test]
+fn a_lock_under_a_key_that_all_have_forgotten_keeps_its_verdicts() {
+    after_an_era(Rotate(1, 0)).restart(&[FOURTH], EmptyFolder, 0).go_back().assert_they_wait(1);
+}
+
+#[test]
+fn a_node_that_has_lost_its_key_proves_a_later_batch_of_their_own_era() {
+    let story = Story::new().pass(10).change(&[Rotate(3, 0)]).back_up(&THREE).pass(20);
+    let story = story.then(Fault::Keys(FOURTH, KeyFiles::OnlyFirst)).restart(&[FOURTH], Kill, 0);
+    assert_nothing_is_lost(story.go_back().pass(60).heal(&THREE));
+}
+
+#[test]
+fn their_own_votes_keep_them_in_doubt_once_the_witness_is_gone() {
+    let story = after_an_era(Move(0)).restart(&[FOURTH], EmptyFolder, 0).go_back().pass(11);
+    story.clone().restart(&[FOURTH], Reset, 0).assert_they_wait(1);
+    story.stop(&[FOURTH]).restart(&THREE, Kill, 0).assert_they_wait(1);
+}
+
+#[test]
+fn a_laggard_that_has_kept_running_passes_the_proof_on() {
+    let story = Story::new().pass(30).cut(2, &[0, 1, 3], 120).back_up(&[0, 1]);
+    let story = story.change(&[Move(0)]).pass(65).cut(FOURTH, &[0, 1], 1000);
+    let story = story.restart(&[FOURTH], EmptyFolder, 0).restart(&[0, 1], RestoredMachine, 0);
+    story.assert_they_wait(1);
+}
+
+/// The witness's folder knew where the movers are, and for 5 s none of the three gets through.
+fn beside_a_far_witness(movers: u16) -> Story {
+    let moves = |story: Story, seat| story.change(&[Move(seat)]);
+    let story = (0..movers).fold(Story::new().pass(10), moves).with_sites();
+    let story = story.pass(10).back_up(&THREE).pass(20).cut(FOURTH, &THREE, 6);
+    story.restart(&[FOURTH], EmptyFolder, 0).go_back()
+}
+
+#[test]
+fn a_quorum_that_has_moved_waits_for_a_far_witness_that_has_lost_its_folder() {
+    beside_a_far_witness(3).assert_they_wait(3);
+}
+
+#[test]
+fn so_do_two_movers_if_it_is_cut_off_from_the_third() {
+    beside_a_far_witness(2).cut(FOURTH, &[2], 1000).assert_they_wait(2);
+}
+
+#[test]
+fn nodes_that_go_back_to_before_a_move_hear_the_mover_however_soon_they_start() {
+    for down_for in [0, 2, 12] {
+        let story = Story::new().pass(60).back_up(&THREE).change(&[Move(3)]).with_sites().pass(70);
+        let summary =
+            story.restart(&THREE, RestoredMachine, down_for).pass(40 + down_for).heal(&ALL);
+        assert_nothing_is_lost(summary);
+    }
+}
+
+#[test]
+fn restored_nodes_wait_for_a_running_witness_that_cannot_hear_them_at_first() {
+    let deaf = Fault::Partition { cut: THREE.map(|it| (it, FOURTH)).into(), lasts: 12_000 };
+    let story = Story::new().pass(60).back_up(&THREE).pass(70).then(deaf).go_back();
+    assert_nothing_is_lost(story.pass(40).heal(&ALL));
+}
+
+#[test]
+fn a_witness_that_starts_25_s_late_saves_the_verdicts() {
+    let story = Story::new().pass(30).back_up(&THREE);
+    for story in [story.clone().pass(20), story.change(&[Rotate(1, 0)])] {
+        let late =
+            |fate| story.clone().restart(&[FOURTH], fate, 26).go_back().pass(60).heal(&THREE);
+        assert_nothing_is_lost(late(Kill));
+        assert_eq!(late(EmptyFolder).outcome, Outcome::WaitsForEver);
+    }
+}
+
+/// Every seat answers at once.
+#[test]
+fn all_that_go_back_to_before_a_handover_hear_its_newcomer() {
+    const LEAVER: usize = 4;
+    let story = Story::new().pass(60).back_up(&ALL).change(&[Reseat(3)]).with_sites().pass(70);
+    let summary = story.restart(&[LEAVER], RestoredMachine, 1).go_back().pass(40).heal(&ALL);
+    assert_eq!(summary.handovers, 1);
+    assert_nothing_is_lost(summary);
+}
