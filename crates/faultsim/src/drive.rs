@@ -1,7 +1,9 @@
 //! All that a machine stores, on a drive whose syncs can take time.
 
 use crate::{Millis, Rng};
-use lattice_store::{DataFile, Disk, FileId, MemoryDisk, MemorySigningDisk, SigningDisk};
+use lattice_store::{
+    DataFile, Disk, FileId, MemoryDisk, MemorySigningDisk, SIGNING_BLOCK, SigningDisk,
+};
 use rand::RngExt;
 use std::{
     io,
@@ -31,6 +33,8 @@ pub struct Drive {
     pub folder: Arc<MemoryDisk>,
     record: Arc<MemorySigningDisk>,
     slowness: Arc<Mutex<Slowness>>,
+    /// Where a block of the record is written but not synced.
+    mirrored: Arc<Mutex<Option<usize>>>,
     /// The power goes in the next write to the signing record.
     is_record_doomed: Arc<AtomicBool>,
 }
@@ -47,15 +51,25 @@ impl Drive {
     }
 
     pub fn after_power_cut(&self, seed: u64) -> Self {
-        self.with_folder(self.folder.crash(seed))
+        let drive = self.with_folder(self.folder.crash(seed));
+        if let Some(at) = drive.mirrored().take().filter(|_| seed.is_multiple_of(2)) {
+            drive.record.mirror(at, &[GARBAGE; SIGNING_BLOCK]).expect("memory does not fail");
+        }
+        drive
     }
 
     /// A copy, with another data folder.
     pub fn with_folder(&self, folder: MemoryDisk) -> Self {
-        Self { folder: Arc::new(folder), record: Arc::new(self.record.copy()), ..Self::default() }
+        let (record, mirrored) =
+            (Arc::new(self.record.copy()), Arc::new(Mutex::new(*self.mirrored())));
+        Self { folder: Arc::new(folder), record, mirrored, ..Self::default() }
     }
 
-    /// That write then fails, and leaves garbage in every block of the drive that it touched.
+    fn mirrored(&self) -> MutexGuard<'_, Option<usize>> {
+        self.mirrored.lock().expect("no holder panics")
+    }
+
+    /// That write then fails, and leaves garbage in its whole block.
     pub fn tear_record(&self) {
         self.is_record_doomed.store(true, Relaxed);
     }
@@ -104,6 +118,7 @@ impl SigningDisk for Drive {
 
     fn write(&self, at: usize, block: &[u8], saves: u64) -> io::Result<()> {
         self.block(None);
+        *self.mirrored() = None;
         if self.is_record_doomed.load(Relaxed) {
             self.record.write(at, &vec![GARBAGE; block.len()], saves)?;
             return Err(io::Error::other("the power has gone"));
@@ -112,6 +127,7 @@ impl SigningDisk for Drive {
     }
 
     fn mirror(&self, at: usize, block: &[u8]) -> io::Result<()> {
+        *self.mirrored() = Some(at);
         self.record.mirror(at, block)
     }
 
