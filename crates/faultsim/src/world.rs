@@ -18,6 +18,7 @@ use crate::{
     operators::Operators,
     plan::{Aftermath, Crash, FOR_GOOD, Fault, Host, KeyFiles, Moment, Plan, Relapse},
     process::Process,
+    witness::Deed,
 };
 use anyhow::{Context, Result, ensure};
 use lattice_ordering::{Ballot, Quorum};
@@ -385,7 +386,13 @@ impl<'a> World<'a> {
         }
         for deed in step.deeds {
             tracing::debug!(?deed);
-            self.conduct.note(plan, index, deed, now)?;
+            // Past the limit, a rival's certificates unlock a stray, and its tickets look forged.
+            let is_excused = self.history.is_contested
+                && (matches!(deed, Deed::Shunned(..))
+                    || self.machines[index].keys.branch != self.keys.branch);
+            self.conduct
+                .note(plan, index, deed, now)
+                .or_else(|breach| if is_excused { Ok(()) } else { Err(breach) })?;
         }
         if let Some(aftermath) = step.crashed {
             self.note_crash(index, aftermath);

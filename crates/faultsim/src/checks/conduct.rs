@@ -89,6 +89,7 @@ impl Conduct {
             (plan.hosts[machine].validator, self.memories.entry(machine).or_default());
         match deed {
             Deed::Voted(ballot) => {
+                self.cast.insert((by, ballot));
                 let first = *memory.votes.entry((ballot.view, ballot.kind)).or_insert(ballot);
                 ensure!(first == ballot, "conflicting votes: {first:?}, then {ballot:?}");
                 // A finalize vote for a view, and a notarize vote that passes that view over.
@@ -101,7 +102,6 @@ impl Conduct {
                     bail!("conflicting votes: {other:?}, then {ballot:?}");
                 }
                 memory.stored.insert(ballot);
-                self.cast.insert((by, ballot));
                 self.notarizing.extend((ballot.kind == VoteKind::Notarize).then_some((by, ballot)));
                 self.first_votes.entry(ballot.view).or_insert(now);
             }
