@@ -6,9 +6,9 @@ use crate::{
     plan::{FOR_GOOD, Plan},
 };
 use lattice_execution::{Lane, LaneFigures, Output, Place, Runner, Worker};
-use lattice_ledger::{Ledger, near_limit_us};
+use lattice_ledger::{Band, Ledger, near_limit_us};
 use lattice_planner::{Agenda, Duty, Planner};
-use lattice_protocol::{BlockRef, ValidatorId};
+use lattice_protocol::{BlockRef, Reading, ValidatorId};
 use lattice_testnet::{
     conduct::{Backers, Conduct, Objections, Objectors},
     machine::Hardware,
@@ -17,8 +17,9 @@ use lattice_testnet::{
     sim::VirtualMachine,
 };
 use std::{
+    collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -50,6 +51,9 @@ impl Kind {
     pub const ALL: [Self; 4] = [Self::Covered, Self::Good, Self::Bad, Self::Slandered];
 }
 
+/// Those of each block, in every ledger that a lane has been shown.
+type Bands = Arc<Mutex<BTreeMap<BlockRef, Vec<Band>>>>;
+
 /// Clones are the same load.
 #[derive(Clone)]
 pub struct Load {
@@ -57,6 +61,7 @@ pub struct Load {
     backers: Backers,
     objectors: Objectors,
     now: Arc<AtomicU64>,
+    bands: Bands,
 }
 
 impl Load {
@@ -97,12 +102,17 @@ impl Load {
         script.blocks.sort_by_key(|block| (block.slot, block.shard));
         // The last blocks meet exactly a quorum, of which the objector is one.
         let objectors = Objectors::one_a_block_on(LAST_SHARD);
-        let (backers, now) = Default::default();
-        Self { script: Arc::new(script), backers, objectors, now }
+        let (backers, now, bands) = Default::default();
+        Self { script: Arc::new(script), backers, objectors, now, bands }
     }
 
     pub fn set_time(&self, now: Millis) {
         self.now.store(now, Relaxed);
+    }
+
+    pub fn has_shown_band(&self, block: BlockRef, reading: Reading) -> bool {
+        let bands = self.bands.lock().expect("no holder panics");
+        bands.get(&block).into_iter().flatten().any(|band| band.holds(self.script.rules(), reading))
     }
 
     /// The time for one run of each block, on the slowest machine that a quorum of these needs.
@@ -125,7 +135,7 @@ impl Load {
         me: ValidatorId,
         outputs: mpsc::Sender<Output>,
     ) -> impl Worker + use<> {
-        let Self { script, backers, objectors, now } = self.clone();
+        let Self { script, backers, objectors, now, bands } = self.clone();
         let mut objections = Objections::new(script.clone(), Some(me));
         (objections.backers, objections.objectors) = (backers, objectors);
         let clock = move || Duration::from_millis(now.load(Relaxed));
@@ -134,7 +144,7 @@ impl Load {
         let lane = Conduct::new(script, me, lane, clock, objections.clone());
         let (agendas, news) = watch::channel((Agenda::default(), Instant::now()));
         tokio::spawn(drive(lane, news, outputs));
-        Lookout { me, objections, agendas }
+        Lookout { me, objections, bands, agendas }
     }
 }
 
@@ -191,6 +201,7 @@ async fn drive(
 struct Lookout {
     me: ValidatorId,
     objections: Objections,
+    bands: Bands,
     /// Each with the time at which it was shown.
     agendas: watch::Sender<(Agenda, Instant)>,
 }
@@ -198,6 +209,11 @@ struct Lookout {
 impl Worker for Lookout {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         self.objections.observe(ledger);
+        let mut bands = self.bands.lock().expect("no holder panics");
+        for (block, band) in ledger.open_blocks().filter_map(|it| Some((it.reference, it.band?))) {
+            let shown = bands.entry(block).or_default();
+            shown.extend(Some(band).filter(|band| !shown.contains(band)));
+        }
         let agenda = planner.agenda(ledger, self.me);
         for Duty { reference: BlockRef { shard, slot, .. }, kind, priority, .. } in &agenda.duties {
             tracing::debug!(shard, slot, ?kind, ?priority, "duty");

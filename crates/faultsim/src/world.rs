@@ -391,7 +391,7 @@ impl<'a> World<'a> {
                 && (matches!(deed, Deed::Shunned(..))
                     || self.machines[index].keys.branch != self.keys.branch);
             self.conduct
-                .note(plan, index, deed, now)
+                .note((plan, &self.load), index, deed, now)
                 .or_else(|breach| if is_excused { Ok(()) } else { Err(breach) })?;
         }
         if let Some(aftermath) = step.crashed {

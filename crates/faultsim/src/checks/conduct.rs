@@ -1,14 +1,16 @@
 //! What honest nodes may say and do.
 
+use super::reports::Signed;
 use crate::{
     Millis,
     keys::quorum_of,
+    load::Load,
     plan::{Aftermath, Plan},
     witness::Deed,
 };
 use anyhow::{Result, bail, ensure};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{BlockRef, Entry, Reading, ValidatorId, VoteKind};
+use lattice_protocol::{ValidatorId, VoteKind};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a validator has sent and cannot have forgotten.
@@ -16,9 +18,9 @@ use std::collections::{BTreeMap, BTreeSet};
 struct Memory {
     /// Since it last lost its signing record.
     votes: BTreeMap<(u64, VoteKind), Ballot>,
-    /// Since it last lost its data folder, as are the reports.
+    /// Since it last lost its data folder, as are the readings and reports.
     stored: BTreeSet<Ballot>,
-    reports: BTreeMap<BlockRef, Reading>,
+    signed: Signed,
     /// Copies of proposals by view, since it last started.
     relayed: BTreeMap<u64, usize>,
 }
@@ -47,7 +49,7 @@ impl Conduct {
         memory.relayed.clear();
         if aftermath.loses_folder() {
             memory.stored.clear();
-            memory.reports.clear();
+            memory.signed = Signed::default();
         }
         if aftermath.loses_record() {
             memory.votes.clear();
@@ -84,7 +86,13 @@ impl Conduct {
     }
 
     /// Takes a deed of an honest validator.
-    pub fn note(&mut self, plan: &Plan, machine: usize, deed: Deed, now: Millis) -> Result<()> {
+    pub fn note(
+        &mut self,
+        (plan, load): (&Plan, &Load),
+        machine: usize,
+        deed: Deed,
+        now: Millis,
+    ) -> Result<()> {
         let (by, memory) =
             (plan.hosts[machine].validator, self.memories.entry(machine).or_default());
         match deed {
@@ -105,12 +113,7 @@ impl Conduct {
                 self.notarizing.extend((ballot.kind == VoteKind::Notarize).then_some((by, ballot)));
                 self.first_votes.entry(ballot.view).or_insert(now);
             }
-            Deed::Signed(Entry::Report(report)) => {
-                let (block, reading) = (report.message.block, report.message.reading);
-                let first = *memory.reports.entry(block).or_insert(reading);
-                ensure!(first == reading, "conflicting reports: {first:?}, then {report:?}");
-            }
-            Deed::Signed(_) => {}
+            Deed::Signed(entry) => memory.signed.note(entry, load)?,
             Deed::Relayed { view, copies } => {
                 let relayed = memory.relayed.entry(view).or_default();
                 *relayed += copies;

@@ -1,6 +1,6 @@
 //! One history, whichever node shows it and whenever.
 
-use super::eras::Eras;
+use super::{eras::Eras, reports::check_guard};
 use crate::{Millis, keys::Keys, process::Process};
 use anyhow::{Context, Result, bail, ensure};
 use lattice_ledger::OpenBlock;
@@ -234,6 +234,7 @@ impl History {
             return Ok(());
         }
         self.eras.check_verdict(node, finality, path, &verdict)?;
+        check_guard(&verdict)?;
         let reporters: BTreeSet<_> = verdict.reports.iter().map(|r| r.validator).collect();
         ensure!(reporters.len() == verdict.reports.len(), "counted twice: in {verdict:?}");
         let earlier = self.decided.insert(verdict.block(), Decided { sequence, at: self.grew_at });

@@ -8,6 +8,7 @@ mod history;
 mod losses;
 mod progress;
 mod reach;
+mod reports;
 mod verdicts;
 
 pub use calm::check_calm_waits;

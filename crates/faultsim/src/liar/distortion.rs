@@ -25,9 +25,12 @@ impl Liar {
             }
             Message::Entries(entries) => {
                 for entry in entries {
-                    if let Entry::Report(report) = entry {
-                        report.message.validator = self.rng.random_range(0..self.keys.validators());
-                    }
+                    let author = match entry {
+                        Entry::Report(report) => &mut report.message.validator,
+                        Entry::Reading(reading) => &mut reading.message.validator,
+                        _ => continue,
+                    };
+                    *author = self.rng.random_range(0..self.keys.validators());
                 }
             }
             _ => {}
@@ -69,13 +72,19 @@ impl Liar {
     pub(super) fn double_report(&mut self, message: Message) -> Message {
         let Message::Entries(entries) = message else { return message };
         let rules = self.keys.committee.rules().clone();
-        let other = |report: &Report| Some(false_version(report.reading, &rules));
-        let versions =
-            entries.into_iter().flat_map(|entry| match self.signer.second_report(&entry, other) {
+        let versions = entries.into_iter().flat_map(|entry| {
+            let is_guarded = self.rng.random();
+            let other = |report: &Report| {
+                let other = false_version(report.reading, &rules);
+                Some(if is_guarded { other.guarded() } else { other })
+            };
+            let reading = self.signer.second_reading(&entry, |it| false_version(it, &rules));
+            match reading.or_else(|| self.signer.second_report(&entry, other)) {
                 Some(other) if self.rng.random() => vec![entry, other],
                 Some(other) => vec![other, entry, entry],
                 None => vec![entry],
-            });
+            }
+        });
         Message::Entries(versions.collect())
     }
 

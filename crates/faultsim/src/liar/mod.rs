@@ -49,7 +49,7 @@ pub enum Trick {
     Forge,
     /// Lies to nodes that are catching up.
     Mislead,
-    /// Sends a second version of each report.
+    /// Sends a second version of each reading and report, and puts the guard on some false ones.
     DoubleReport,
     /// Replays old messages and sends absurd ones, in bursts.
     Flood,

@@ -1,7 +1,7 @@
 //! Makes a plan's machines lose their signing records with their folders, as containers and backups
 //! of a whole home do. It keeps to what P2 assumes, and no more.
 
-use super::{Aftermath, Crash, Fault, Moment, Plan, Reform, Style};
+use super::{Aftermath, Crash, Fault, Moment, Plan, Reform, Style, disasters::DISASTERS_FROM_SEED};
 use crate::{Millis, Rng, keys::quorum_of};
 use rand::{
     RngExt, SeedableRng,
@@ -22,12 +22,16 @@ const LOSSES: [Aftermath; 6] = {
 };
 
 impl Plan {
+    pub(super) fn loses_any_records(&self) -> bool {
+        (ANY_LOSS_FROM_SEED..DISASTERS_FROM_SEED).contains(&self.seed)
+    }
+
     /// Its own generator leaves the rest of the plan as the seed would have it without.
     pub(super) fn with_lost_records(mut self) -> Self {
         let mut rng = Rng::seed_from_u64(self.seed.rotate_left(32) ^ 2);
         self.put_off(HISTORY_BY);
         let is_honest = self.liars() == 0;
-        let is_any_loss = is_honest && self.seed >= ANY_LOSS_FROM_SEED;
+        let is_any_loss = is_honest && self.loses_any_records();
         if is_any_loss && self.style != Style::Hunt && rng.random_bool(0.5) {
             return self.with_one_disaster(&mut rng);
         }

@@ -11,9 +11,10 @@ mod traffic;
 
 use disasters::DISASTERS_FROM_SEED;
 pub use limit::Relapse;
-use lost_records::{ANY_LOSS_FROM_SEED, HISTORY_BY};
+use lost_records::HISTORY_BY;
 pub use reforms::Reform;
 pub use traffic::Traffic;
+use traffic::UNSTAKED_FROM_SEED;
 
 use crate::{
     Millis, Rng,
@@ -236,7 +237,7 @@ const HUNTED_SIZES: [u16; 4] = [25, 46, 61, 66];
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
-        if seed >= DISASTERS_FROM_SEED {
+        if (DISASTERS_FROM_SEED..UNSTAKED_FROM_SEED).contains(&seed) {
             return Self::disaster(seed);
         }
         let mut rng = Rng::seed_from_u64(seed);
@@ -280,7 +281,7 @@ impl Plan {
             ..Self::calm(validators)
         };
         let plan = if seed % 128 < 64 { plan } else { plan.with_reforms() };
-        let loses_records = seed % 256 >= 128 || seed >= ANY_LOSS_FROM_SEED;
+        let loses_records = seed % 256 >= 128 || plan.loses_any_records();
         let plan = if loses_records { plan.with_lost_records() } else { plan };
         let may_be_late = plan.is_past_envelope();
         Self { may_be_late, ..plan.with_traffic() }

@@ -2,8 +2,11 @@
 
 use super::{Fault, Plan, Style};
 use crate::{Millis, Rng, keys::quorum_of};
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{PROTOCOL_VERSION, ValidatorId};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+
+/// From this seed on a gang always lies, and in readings, and the genesis file has today's version.
+pub const UNSTAKED_FROM_SEED: u64 = 30_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Traffic {
@@ -50,7 +53,8 @@ impl Plan {
         let rng = &mut Rng::seed_from_u64(self.seed.rotate_left(32) ^ 3);
         let pick = |rng: &mut Rng, choices: &[&'static str]| *choices.choose(rng).expect("choices");
         // A gang is soon caught. Backers who lie whoever they are keep the disputes coming.
-        let is_gang = rng.random();
+        let is_unstaked = self.seed >= UNSTAKED_FROM_SEED;
+        let is_gang = rng.random::<bool>() || is_unstaked;
         let backers = if is_gang { "group = 'liars'\n" } else { "" };
         let declares = pick(rng, &["", "declares = '300ms'"]);
         let mut scenario = vec![
@@ -65,9 +69,16 @@ impl Plan {
             if silent {
                 self.share_with_hunt(&mut liars, rng);
             }
-            scenario.push(event(objection, 2.0, &format!("{backers}silent = {silent}")));
+            let (keys, rate) = if is_unstaked { ("unstaked = true\n", 20.0) } else { ("", 2.0) };
+            scenario.push(event(objection, rate, &format!("{backers}{keys}silent = {silent}")));
             scenario
                 .push(invalid(rng.random_range(0.0..1.0), &format!("{backers}data_for = 'liars'")));
+        }
+        if is_unstaked {
+            let kind =
+                pick(rng, &["'cover-up'", "'misreport'\nfactor = 0.2", "'misreport'\nfactor = 5"]);
+            scenario.push(format!("[[event]]\nat = '0s'\n{backers}unstaked = true\nkind = {kind}"));
+            self.version = PROTOCOL_VERSION;
         }
         let lasts = if self.style == Style::SlowLog { 90_000 } else { 15_000 };
         let traffic = Traffic { scenario: scenario.join("\n"), liars, lasts };

@@ -163,9 +163,16 @@ fn describe_open(node: &Handle) -> String {
     let describe = |open: &OpenBlock| {
         let (place, age_ms) =
             ((open.block.shard, open.block.slot), (ledger.now_us() - open.logged_us) / 1000);
-        let answers: Vec<_> =
-            open.order.validators.iter().map(|&id| (id, open.answer(id))).collect();
-        format!("\n  {place:?} is {age_ms} ms old, {:?}: {answers:?}", open.phase)
+        let answers: Vec<_> = open
+            .order
+            .validators
+            .iter()
+            .map(|&id| (id, open.vote(id), open.has_reported(id)))
+            .collect();
+        format!(
+            "\n  {place:?} is {age_ms} ms old, {:?}: {answers:?}",
+            (open.phase, open.class, open.band)
+        )
     };
     ledger.open_blocks().map(describe).collect()
 }
