@@ -11,9 +11,10 @@ mod traffic;
 
 use disasters::DISASTERS_FROM_SEED;
 pub use limit::Relapse;
-use lost_records::{ANY_LOSS_FROM_SEED, HISTORY_BY};
+use lost_records::HISTORY_BY;
 pub use reforms::Reform;
 pub use traffic::Traffic;
+use traffic::UNSTAKED_FROM_SEED;
 
 use crate::{
     Millis, Rng,
@@ -126,7 +127,7 @@ pub enum Fault {
         each: Millis,
         lasts: Millis,
     },
-    /// It gets none of the verdicts that it has skipped.
+    /// Its seat's new operator gets none of the verdicts that it has skipped.
     SlowFetching {
         machine: usize,
         lasts: Millis,
@@ -136,6 +137,12 @@ pub enum Fault {
     GiveUp(Vec<usize>),
     /// The operator of one that was left out follows them.
     Adopt(usize),
+    /// While it is down, its operator says that its signing record has all its votes.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    Trust(usize),
+    /// Each machine is backed up at the last moment before it learns that the first era is over.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    BackupsAsEraEnds,
     /// Its next start finds only these keys, until all machines are recalled.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     Keys(usize, KeyFiles),
@@ -205,7 +212,9 @@ pub enum Aftermath {
     LostRecord,
     /// Nothing but its key.
     EmptyMachine,
-    /// The same, and its operator falsely says that this is its first start.
+    /// What `lattice reset` leaves.
+    Reset,
+    /// Nothing but its key, and its operator falsely says that this is its first start.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     BegunAgain,
 }
@@ -228,7 +237,7 @@ const HUNTED_SIZES: [u16; 4] = [25, 46, 61, 66];
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
-        if seed >= DISASTERS_FROM_SEED {
+        if (DISASTERS_FROM_SEED..UNSTAKED_FROM_SEED).contains(&seed) {
             return Self::disaster(seed);
         }
         let mut rng = Rng::seed_from_u64(seed);
@@ -272,7 +281,7 @@ impl Plan {
             ..Self::calm(validators)
         };
         let plan = if seed % 128 < 64 { plan } else { plan.with_reforms() };
-        let loses_records = seed % 256 >= 128 || seed >= ANY_LOSS_FROM_SEED;
+        let loses_records = seed % 256 >= 128 || plan.loses_any_records();
         let plan = if loses_records { plan.with_lost_records() } else { plan };
         let may_be_late = plan.is_past_envelope();
         Self { may_be_late, ..plan.with_traffic() }
