@@ -18,7 +18,8 @@ Examples:
 
 Exits 0 if all is well, 1 if there is a warning, and 3 if the node does not answer.")]
 pub struct Args {
-    /// First wait up to this long for the node to start, catch up and vote
+    /// First wait up to this long for the node to start, catch up and vote, or, if it has left its
+    /// seat, until it is no longer needed
     #[arg(long, value_name = "TIME", value_parser = parse_period)]
     wait: Option<Duration>,
     #[command(flatten)]
@@ -38,7 +39,10 @@ struct Overview {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overview = args.remote.ask(async |client| {
         if let Some(patience) = args.wait {
-            let is_done = |status: Status| status.is_voting() && status.holds_all_verdicts();
+            let is_done = |status: Status| match status.departure {
+                Some(departure) => departure.is_safe(),
+                None => status.is_voting() && status.holds_all_verdicts(),
+            };
             let caught_up = async || Ok(is_done(client.status().await?).then_some(()));
             // However the wait ends, the status below says how the node is.
             _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, caught_up)).await;
@@ -102,6 +106,7 @@ impl fmt::Display for Overview {
         let Status { verdict_count, open_blocks, open_disputes, .. } = &self.status;
         let state = match self.status.health() {
             Health::Ready { .. } => "ready",
+            Health::CatchingUp { .. } if self.status.departure.is_some() => "has left",
             Health::CatchingUp { .. } => "catching up",
             Health::Frozen { .. } => "frozen",
             Health::Forked { .. } => "forked",

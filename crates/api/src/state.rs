@@ -227,6 +227,7 @@ impl Shared {
             ready: self.node.is_ready(),
             warnings: Vec::new(),
             wait: self.node.wait(),
+            departure: self.node.departure(),
             mismatch: self.node.refusal(),
             damage: self.node.archive().damage(),
             overload: overload::describe(

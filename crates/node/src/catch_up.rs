@@ -17,6 +17,7 @@ pub use uploads::Uploads;
 use crate::{
     Fetch, Fetched, Item,
     chain::{Chain, Lineage},
+    peer::Peer,
 };
 use bytes::Bytes;
 use downloads::Downloads;
@@ -79,10 +80,19 @@ pub struct CatchUp {
 
 impl CatchUp {
     pub fn new(me: ValidatorId, validators: u16, seed: [u8; 32], now: Instant) -> Self {
-        let others = (0..validators).filter(|&peer| peer != me).collect();
+        let others = (0..validators).filter(|&peer| peer != me).map(Peer::Seat).collect();
         let (goal, batches, anchor, continuation, history, repair, suspect) = <_>::default();
         let downloads = Downloads::new(others, seed, now);
         Self { downloads, goal, batches, anchor, continuation, history, repair, suspect }
+    }
+
+    /// They are asked for what no seat gives.
+    pub fn set_leavers(&mut self, leavers: impl Iterator<Item = Peer>) {
+        self.downloads.set_leavers(leavers);
+    }
+
+    pub fn is_at_a_loss(&self, now: Instant) -> bool {
+        self.downloads.is_at_a_loss(now)
     }
 
     pub fn anchor(&self) -> Option<&Anchor> {
@@ -192,7 +202,7 @@ impl CatchUp {
     /// Fetches one batch, if peers have it.
     pub fn inspect(&mut self, digest: Digest, peer: ValidatorId, now: Instant) {
         let item = *self.suspect.insert(Item::Batches { newest: digest, above: u64::MAX });
-        self.downloads.want(item, Some(peer), now);
+        self.downloads.want(item, Some(peer.into()), now);
     }
 
     pub fn is_inspecting(&self) -> bool {
@@ -200,11 +210,7 @@ impl CatchUp {
     }
 
     /// Call it after planning, after each answer, and on every tick.
-    pub fn requests(
-        &mut self,
-        signers: Option<&Signers>,
-        now: Instant,
-    ) -> Vec<(ValidatorId, Fetch)> {
+    pub fn requests(&mut self, signers: Option<&Signers>, now: Instant) -> Vec<(Peer, Fetch)> {
         self.suspect.take_if(|item| self.downloads.seems_gone(item, now));
         let snapshot = self.anchor.as_ref().map(|at| Item::Snapshot { digest: at.header.snapshot });
         let repair = self.repair.map(|(item, _)| item);
@@ -213,7 +219,7 @@ impl CatchUp {
         self.downloads.requests(signers, now)
     }
 
-    pub fn receive(&mut self, from: ValidatorId, answer: Fetched, now: Instant) -> Option<Arrival> {
+    pub fn receive(&mut self, from: Peer, answer: Fetched, now: Instant) -> Option<Arrival> {
         let (item, bytes) = self.downloads.receive(from, answer, now)?;
         let arrival = match (item, self.repair) {
             (Item::Batches { newest, .. }, _) => {

@@ -10,9 +10,13 @@ mod gossip;
 mod locks;
 mod moves;
 mod push;
+mod words;
+
+pub use words::Sender;
 
 use crate::{
     budget::Budget,
+    leavers::Word,
     timers::{CALLS_APART, FORGER_IGNORED_FOR, HANDOVERS_AWAITED_FOR},
 };
 use gossip::Gossip;
@@ -37,7 +41,7 @@ const MOST_DOUBLINGS: u8 = 4;
 /// More than a burst holds. A peer that never ends one cannot fill the memory.
 const MOST_UNCHECKED_PARTS: usize = 16_384;
 
-type Token = [u8; 8];
+pub type Token = [u8; 8];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Caller {
@@ -61,13 +65,24 @@ struct Letter {
 #[derive(Serialize, Deserialize)]
 enum Content {
     /// If the recipient knows a later era, it asks for the next handover from this part on.
-    Call { next_part: u32, doublings: u8 },
+    Call {
+        next_part: u32,
+        doublings: u8,
+    },
     /// The last of a burst gives its `doublings`.
-    Parts { parts: Vec<Part>, ends_burst: Option<u8> },
+    Parts {
+        parts: Vec<Part>,
+        ends_burst: Option<u8>,
+    },
     /// A whole datagram with another's call, to be passed on.
-    Onward { to: ValidatorId, nonce: u64, call: Vec<u8> },
+    Onward {
+        to: ValidatorId,
+        nonce: u64,
+        call: Vec<u8>,
+    },
     /// From a node that can give no answers, or passed on. It may lack one signer of a quorum.
     Lock(Quorum),
+    Word(Word),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -325,6 +340,7 @@ impl Courier {
                 }
             }
             Content::Lock(lock) => self.take_lock(peer.seat, lock, now),
+            Content::Word(_) => {}
             _ if era == own_era => {}
             // One answer of the same size, with no limit that a forged call could use up.
             Content::Call { .. } if !is_sealed => self.send_call(to, 0, socket),
@@ -366,7 +382,7 @@ impl Courier {
     }
 
     fn seal(&self, token: &Token, letter: &[u8]) -> Token {
-        short_hash(&[&self.succession.first().id().0, token, letter])
+        short_hash(&[&self.succession.first().history().0, token, letter])
     }
 
     /// Its claimed sender, and whether it is sealed with that one's token. A first call is sealed

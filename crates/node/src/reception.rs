@@ -29,8 +29,18 @@ const TURNS_FOR_ALL: u16 = 32;
 
 #[derive(Serialize, Deserialize)]
 pub enum Note {
-    Call { key: HexBytes<32>, nonce: Digest },
-    Welcome { from: ValidatorId, era: u64, nonce: Digest, arrival: Arrival },
+    /// One that follows another history could link with no one, so it is not welcomed.
+    Call {
+        key: HexBytes<32>,
+        history: Digest,
+        nonce: Digest,
+    },
+    Welcome {
+        from: ValidatorId,
+        era: u64,
+        nonce: Digest,
+        arrival: Arrival,
+    },
     Arrived(Signed<Arrival>),
 }
 
@@ -59,7 +69,10 @@ impl Note {
         socket: &mut dyn Socket,
     ) -> Option<Petition> {
         match self {
-            Self::Call { key, nonce } => {
+            Self::Call { history, .. } if history != *courier.succession().first().history() => {
+                None
+            }
+            Self::Call { key, nonce, .. } => {
                 let (arrival, address) =
                     ledger.awaited_operators().find(|(awaited, _)| awaited.signing_key == key)?;
                 courier.welcome(arrival.validator, key, address);
@@ -121,8 +134,9 @@ impl<'a> Newcomer<'a> {
         let is_expected = !self.welcomes.is_empty();
         for _ in 0..if is_expected { self.validators.div_ceil(TURNS_FOR_ALL) } else { 1 } {
             self.called = (self.called + 1) % self.validators;
-            let call =
-                Note::Call { key: self.secret.signing_key(), nonce: self.nonce(self.called) };
+            let (key, history) =
+                (self.secret.signing_key(), *courier.succession().first().history());
+            let call = Note::Call { key, history, nonce: self.nonce(self.called) };
             call.post(self.called, courier, socket);
         }
     }
@@ -157,7 +171,11 @@ mod tests {
     /// A newcomer that took its seat among nodes of another release could link to none of them.
     #[test]
     fn notes_pass_only_between_nodes_that_can_link() {
-        let call = Note::Call { key: HexBytes([1; 32]), nonce: Digest::default() };
+        let call = Note::Call {
+            key: HexBytes([1; 32]),
+            history: Digest::default(),
+            nonce: Digest::default(),
+        };
         let (ours, released) = (call.datagram(), postcard::to_extend(&call, vec![0xff, 0xfe]));
         assert!(Note::read(&ours).is_some());
         assert!(Note::read(&released.unwrap()).is_none(), "it reads a note of 0.3.0");

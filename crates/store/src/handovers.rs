@@ -76,12 +76,13 @@ impl StoredSuccession {
     pub fn open(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
         let mut succession = Self::empty(Arc::new(Shelf::new(genesis, disk)));
         let opened = succession.resume().and_then(|()| succession.read_on());
-        if let Err(damage @ StoreError::Corrupt { .. }) = &opened
-            && succession.shelf.has_index_file()
-        {
-            tracing::error!("{damage}");
+        let damage = opened.as_ref().err().map(StoreError::to_string);
+        let has_index = succession.shelf.has_index_file();
+        succession.rebuild_after(opened)?;
+        if has_index && !succession.shelf.is_given_up(succession.end) {
+            damage.inspect(|damage| tracing::error!("{damage}"));
         }
-        succession.rebuild_after(opened).map(|()| succession)
+        Ok(succession)
     }
 
     fn empty(shelf: Arc<Shelf>) -> Self {

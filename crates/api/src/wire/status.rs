@@ -1,7 +1,7 @@
 //! What a node says about itself.
 
 use lattice_execution::LaneFigures;
-use lattice_node::{Fork, Outdated, Stats, Wait};
+use lattice_node::{Departure, Fork, Outdated, Stats, Wait};
 use lattice_protocol::{Digest, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -58,6 +58,9 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// What keeps the node from voting, if it is more than catching up.
     pub wait: Option<Wait>,
+    /// Set once the seat has gone to another operator. It says when the data folder may be deleted.
+    #[serde(default)]
+    pub departure: Option<Departure>,
     /// If a peer with another genesis or protocol version was heard just now, what differs.
     pub mismatch: Option<String>,
     /// What is damaged in the data folder, until the node has repaired it.

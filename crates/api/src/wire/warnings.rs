@@ -89,6 +89,9 @@ impl Status {
         if self.is_frozen() || self.is_outrun() || self.outdated.is_some() {
             return None;
         }
+        if let Some(departure) = self.departure {
+            return Some(departure.to_string());
+        }
         let (reached, needed) = (self.peers_reached() + 1, self.rules.quorum());
         match self.wait {
             // The others may be going on without it, and then no history is lost.
@@ -117,7 +120,7 @@ impl Status {
 
     fn missing_history(&self) -> Option<String> {
         let (missing, all) = (self.missing_verdicts, self.verdict_count.max(self.missing_verdicts));
-        (missing > 0).then(|| {
+        (missing > 0 && self.departure.is_none()).then(|| {
             format!(
                 "the node holds {} of {all} verdicts and is fetching the rest: until then, wipe or \
                  retire no other node",

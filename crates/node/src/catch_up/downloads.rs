@@ -11,10 +11,11 @@ use super::{
 };
 use crate::{
     Fetch, Fetched, Item,
+    peer::Peer,
     timers::{FETCH_RETRY, FIRST_RACE_AFTER, SOURCE_KEPT_FOR, TRANSFER_TRIAL},
 };
 use bytes::Bytes;
-use lattice_protocol::{Signers, ValidatorId};
+use lattice_protocol::Signers;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,7 +57,7 @@ struct Download {
     /// Oldest first.
     transfers: Vec<Transfer>,
     /// The next to be asked is last.
-    untried: Vec<ValidatorId>,
+    untried: Vec<Peer>,
     tries: u32,
     next_try: Instant,
     refusals: u32,
@@ -92,25 +93,26 @@ impl Download {
 }
 
 pub struct Downloads {
-    others: Vec<ValidatorId>,
+    /// The other seats, and then leavers.
+    others: Vec<Peer>,
     rng: StdRng,
     /// Stamps count from here.
     epoch: Instant,
     next_id: u32,
     /// In the order in which they may spend a flow's allowance.
     downloads: Vec<Download>,
-    flows: BTreeMap<ValidatorId, Flow>,
+    flows: BTreeMap<Peer, Flow>,
     /// Peers that have delivered a true item.
-    sources: Vec<ValidatorId>,
+    sources: Vec<Peer>,
     recruiting: Option<Doubling>,
     /// Peers that have delivered a false one.
-    distrusted: BTreeSet<ValidatorId>,
+    distrusted: BTreeSet<Peer>,
     /// For a first answer from any peer.
     patience: Duration,
 }
 
 impl Downloads {
-    pub fn new(others: Vec<ValidatorId>, seed: [u8; 32], now: Instant) -> Self {
+    pub fn new(others: Vec<Peer>, seed: [u8; 32], now: Instant) -> Self {
         let (downloads, flows, sources, distrusted) = <_>::default();
         let mut rng = StdRng::from_seed(seed);
         Self {
@@ -128,7 +130,7 @@ impl Downloads {
     }
 
     /// Does nothing if it is wanted already. `first` is asked before any other peer.
-    pub fn want(&mut self, item: Item, first: Option<ValidatorId>, now: Instant) {
+    pub fn want(&mut self, item: Item, first: Option<Peer>, now: Instant) {
         if self.find(&item).is_some() {
             return;
         }
@@ -150,12 +152,22 @@ impl Downloads {
         self.downloads.retain(|download| is_wanted(&download.item));
     }
 
-    pub fn fastest_source(&self) -> Option<ValidatorId> {
+    pub fn set_leavers(&mut self, leavers: impl Iterator<Item = Peer>) {
+        self.others.truncate(self.others.partition_point(|peer| peer.seat().is_some()));
+        self.others.extend(leavers);
+    }
+
+    /// Whether something that it wants seems to be gone.
+    pub fn is_at_a_loss(&self, now: Instant) -> bool {
+        self.downloads.iter().any(|download| self.seems_gone(&download.item, now))
+    }
+
+    pub fn fastest_source(&self) -> Option<Peer> {
         self.sources.first().copied()
     }
 
     /// Whether another item should be wanted now, and of which peer if not of a new one.
-    pub fn room(&mut self, now: Instant) -> Option<Option<ValidatorId>> {
+    pub fn room(&mut self, now: Instant) -> Option<Option<Peer>> {
         let is_placed = |download: &Download| match &download.transfers[..] {
             [] => false,
             transfers => transfers.iter().any(|transfer| self.flows.contains_key(&transfer.peer)),
@@ -215,12 +227,8 @@ impl Downloads {
         self.downloads.iter().find(|download| download.item == *item)
     }
 
-    /// What to send now. `signers` are asked before other peers.
-    pub fn requests(
-        &mut self,
-        signers: Option<&Signers>,
-        now: Instant,
-    ) -> Vec<(ValidatorId, Fetch)> {
+    /// What to send now. `signers` are asked before other seats, and leavers last.
+    pub fn requests(&mut self, signers: Option<&Signers>, now: Instant) -> Vec<(Peer, Fetch)> {
         self.flows.retain(|_, flow| now - flow.heard < SOURCE_KEPT_FOR);
         self.sources.retain(|peer| self.flows.contains_key(peer));
         if self.flows.is_empty() {
@@ -298,8 +306,8 @@ impl Downloads {
         }
     }
 
-    fn candidates(&mut self, download: &Download, signers: Option<&Signers>) -> Vec<ValidatorId> {
-        if self.distrusted.len() == self.others.len() {
+    fn candidates(&mut self, download: &Download, signers: Option<&Signers>) -> Vec<Peer> {
+        if self.others.iter().all(|peer| self.distrusted.contains(peer)) {
             self.distrusted.clear();
         }
         let is_sending =
@@ -307,17 +315,13 @@ impl Downloads {
         let mut peers = self.others.clone();
         peers.retain(|peer| !self.distrusted.contains(peer) && !is_sending(*peer));
         peers.shuffle(&mut self.rng);
-        peers.sort_by_key(|&peer| signers.is_some_and(|signers| signers.contains(peer)));
+        let has_signed = |seat| signers.is_some_and(|signers| signers.contains(seat));
+        peers.sort_by_key(|peer| peer.seat().map(has_signed));
         peers
     }
 
     /// Returns an item that this completes. Say what it was worth with [`Self::judge`].
-    pub fn receive(
-        &mut self,
-        from: ValidatorId,
-        answer: Fetched,
-        now: Instant,
-    ) -> Option<(Item, Bytes)> {
+    pub fn receive(&mut self, from: Peer, answer: Fetched, now: Instant) -> Option<(Item, Bytes)> {
         let beside = self.filling_rate(now);
         let waited_ms = ((now - self.epoch).as_millis() as u32).wrapping_sub(answer.stamp);
         let round_trip = Duration::from_millis(waited_ms.into()).min(SOURCE_KEPT_FOR);
@@ -354,7 +358,7 @@ impl Downloads {
         Some((download.item, whole?))
     }
 
-    pub fn judge(&mut self, item: &Item, from: ValidatorId, is_true: bool) {
+    pub fn judge(&mut self, item: &Item, from: Peer, is_true: bool) {
         self.sources.retain(|&peer| peer != from);
         if !is_true {
             self.distrusted.insert(from);

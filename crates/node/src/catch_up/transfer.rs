@@ -2,9 +2,8 @@
 //! only its own transfer.
 
 use super::item::PIECE_BYTES;
-use crate::Piece;
+use crate::{Piece, peer::Peer};
 use bytes::Bytes;
-use lattice_protocol::ValidatorId;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -13,7 +12,7 @@ use tokio::time::Instant;
 
 pub struct Transfer {
     pub id: u32,
-    pub peer: ValidatorId,
+    pub peer: Peer,
     /// When the first piece came.
     pub started: Option<Instant>,
     /// When the last one did, or else when the transfer was opened.
@@ -27,7 +26,7 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(id: u32, peer: ValidatorId, guessed_count: u16, now: Instant) -> Self {
+    pub fn new(id: u32, peer: Peer, guessed_count: u16, now: Instant) -> Self {
         let (pieces, asked) = <_>::default();
         Self {
             id,

@@ -1,9 +1,8 @@
 //! Answers peers' requests for pieces.
 
 use super::item::{MAX_ASKED_PIECES, MAX_SNAPSHOT_BYTES, PIECE_BYTES};
-use crate::{Fetch, Fetched, Item, Piece, budget::Budget, timers::UPLOAD_KEPT_FOR};
+use crate::{Fetch, Fetched, Item, Piece, budget::Budget, peer::Peer, timers::UPLOAD_KEPT_FOR};
 use bytes::Bytes;
-use lattice_protocol::ValidatorId;
 use std::collections::VecDeque;
 use tokio::time::Instant;
 
@@ -26,7 +25,7 @@ impl Uploads {
     /// A peer that is past its budget gets nothing, and asks again.
     pub fn answer(
         &mut self,
-        from: ValidatorId,
+        from: Peer,
         Fetch { item, transfer, stamp, pieces }: Fetch,
         encode: impl FnOnce(&Item) -> Option<Bytes>,
         now: Instant,

@@ -121,6 +121,7 @@ impl Node {
         else {
             return;
         };
+        self.clients.handle.published().departure = None;
         self.overlay.enter(committee.clone(), secret.clone(), (ending, self.seat.opening), now);
         self.network.enter(committee.clone(), secret.clone());
         self.author.enter(secret.clone(), committee);
@@ -141,7 +142,8 @@ impl Node {
         forgotten.or(self.seat.lacks_key.then_some(Wait::Key { era }))
     }
 
-    /// Signs nothing and answers no peer, but follows and serves handovers, and shows its lock.
+    /// Casts no vote and links with no peer, but follows handovers, serves them and its history, and
+    /// shows its lock.
     pub(super) async fn lie_dormant(&mut self) -> Result<(), NodeError> {
         let (mut next_tick, mut key_sought) = (Instant::now(), Instant::now());
         while let Some(wait) = self.dormancy() {
@@ -155,6 +157,11 @@ impl Node {
                 let keys = || self.seat.keyring.iter().flat_map(|it| it.latest()).collect();
                 self.network.courier.recall(certificates, keys);
                 self.network.call_strangers(standing, now);
+                // It follows no log, but may have skipped verdicts that only it can pass on.
+                self.catch_up.abandon();
+                self.mend_archive(now)?;
+                self.send_fetches(now);
+                self.offer_history(now);
                 self.publish(now);
                 self.clients.handle.note_turn(false, now);
             }
@@ -165,6 +172,9 @@ impl Node {
             let read = poll_fn(|context| self.network.poll_read(context));
             timeout_at(next_tick, read).await.unwrap_or(Ok(()))?;
             self.network.call_senders(Instant::now());
+            while let Some((from, word)) = self.network.next_word() {
+                self.on_word(from, word, Instant::now())?;
+            }
             self.follow_succession(Instant::now())?;
         }
         self.network.courier.stop_recalling();

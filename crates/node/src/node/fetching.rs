@@ -5,6 +5,8 @@ use crate::{
     Fetch, Fetched, Item, Message, NodeError,
     catch_up::{Arrival, Gap},
     chain::Snapshot,
+    leavers::Word,
+    peer::Peer,
 };
 use bytes::Bytes;
 use lattice_ordering::Batch;
@@ -21,39 +23,56 @@ impl Node {
         self.send_fetches(now);
     }
 
-    /// Looks for damage, mends what it can and asks peers for the rest, prunes the journal, and
-    /// writes what has come of the skipped verdicts.
+    /// Prunes the journal, and mends the archive.
     pub(super) fn tend_archive(&mut self, now: Instant) -> Result<(), NodeError> {
+        self.upkeep.collect(&self.archive)?;
+        self.restart_journal_if_due(now)?;
+        self.mend_archive(now)
+    }
+
+    /// Looks for damage, mends what it can and asks peers for the rest, and writes what has come of
+    /// the skipped verdicts.
+    pub(super) fn mend_archive(&mut self, now: Instant) -> Result<(), NodeError> {
         self.uploads.prune(now);
+        self.seek_leavers(now);
         self.upkeep.collect(&self.archive)?;
         self.upkeep.scrub(&self.archive, self.network.courier.succession(), now);
-        self.restart_journal_if_due(now)?;
         self.catch_up.plan_repair(self.upkeep.lack(), now);
         self.catch_up.plan_history(self.upkeep.hole(&self.archive), now);
         self.upkeep.mend(&self.archive, self.catch_up.history(), now);
         Ok(())
     }
 
-    fn send_fetches(&mut self, now: Instant) {
+    pub(super) fn send_fetches(&mut self, now: Instant) {
         self.catch_up.plan_history(self.upkeep.hole(&self.archive), now);
         // The signers of our newest certificate hold all that leads up to it.
         let signers = self.overlay.notarization().map(|quorum| &quorum.certificate.signers);
         for (peer, fetch) in self.catch_up.requests(signers, now) {
-            tracing::trace!(peer, ?fetch, "fetching");
-            self.network.send(vec![peer], Message::Fetch(fetch));
+            tracing::trace!(?peer, ?fetch, "fetching");
+            match (peer, self.leavers.sender(peer)) {
+                (_, Some(leaver)) => self.network.tell(leaver, Word::Fetch(fetch)),
+                (Peer::Seat(seat), _) if self.dormancy().is_none() => {
+                    self.network.send(vec![seat], Message::Fetch(fetch));
+                }
+                _ => {}
+            }
         }
     }
 
     pub(super) fn on_fetch(&mut self, from: ValidatorId, fetch: Fetch, now: Instant) {
-        let encode = |item: &Item| item.encode(&self.chain, &self.archive);
-        for answer in self.uploads.answer(from, fetch, encode, now) {
+        for answer in self.answer_fetch(from.into(), fetch, now) {
             self.network.send(vec![from], Message::Fetched(answer));
         }
     }
 
+    pub(super) fn answer_fetch(&mut self, from: Peer, fetch: Fetch, now: Instant) -> Vec<Fetched> {
+        let encode = |item: &Item| item.encode(&self.chain, &self.archive);
+        self.uploads.answer(from, fetch, encode, now)
+    }
+
     pub(super) fn on_fetched(
         &mut self,
-        from: ValidatorId,
+        from: Peer,
         fetched: Fetched,
         now: Instant,
     ) -> Result<(), NodeError> {
@@ -67,7 +86,7 @@ impl Node {
             Some(Arrival::Snapshot(bytes)) => self.install(bytes, now)?,
             Some(Arrival::Repair(page)) => {
                 self.upkeep.supply(page);
-                self.tend_archive(now)?;
+                self.mend_archive(now)?;
             }
         }
         self.may_advance = true;

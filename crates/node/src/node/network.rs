@@ -2,7 +2,8 @@
 
 use crate::{
     Message, Tap,
-    courier::Courier,
+    courier::{Courier, Sender},
+    leavers::Word,
     reception::{MOST_NOTES, Note},
 };
 use lattice_ledger::Ledger;
@@ -38,6 +39,8 @@ pub struct Network {
     tap: Option<Box<dyn Tap>>,
     /// Emptied after each read of the socket.
     inbox: VecDeque<(ValidatorId, Message)>,
+    /// Likewise, from leavers and those who fetch from one.
+    words: VecDeque<(Sender, Word)>,
     /// From new operators.
     notes: Vec<Note>,
     pub peers_shunned: u64,
@@ -58,6 +61,7 @@ impl Network {
             socket,
             tap,
             inbox: VecDeque::new(),
+            words: VecDeque::new(),
             notes: Vec::new(),
             peers_shunned: 0,
         }
@@ -77,6 +81,14 @@ impl Network {
                 self.inbox.push_back((self.me, message));
             }
         }
+    }
+
+    pub fn tell(&mut self, to: Sender, word: Word) {
+        self.courier.tell(to, word, self.socket.as_mut());
+    }
+
+    pub fn tell_at(&mut self, seat: ValidatorId, address: &str, word: Word) {
+        self.courier.tell_at(seat, address, word, self.socket.as_mut());
     }
 
     pub fn shun(&mut self, peer: ValidatorId, how: &str, now: Instant) {
@@ -160,12 +172,15 @@ impl Network {
 
     fn poll_read_once(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut datagrams = Vec::new();
-        ready!(
-            self.socket.poll_receive(context, &mut |datagram, _| datagrams.push(datagram.to_vec()))
-        )?;
+        let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
+        ready!(self.socket.poll_receive(context, &mut keep))?;
         let now = Instant::now();
-        for datagram in datagrams {
-            if Courier::is_letter(&datagram) {
+        for (datagram, source) in datagrams {
+            if let Some(word) =
+                self.courier.receive_word((&datagram, source), now, self.socket.as_mut())
+            {
+                self.words.push_back(word);
+            } else if Courier::is_letter(&datagram) {
                 self.courier.receive(&datagram, now, self.socket.as_mut());
             } else if let Some(note) = Note::read(&datagram) {
                 self.notes.extend((self.notes.len() < MOST_NOTES).then_some(note));
@@ -179,6 +194,10 @@ impl Network {
             }
         }
         Poll::Ready(Ok(()))
+    }
+
+    pub fn next_word(&mut self) -> Option<(Sender, Word)> {
+        self.words.pop_front()
     }
 
     pub fn next_message(&mut self) -> Option<(ValidatorId, Message)> {

@@ -104,7 +104,7 @@ fn greedy_peers_get_a_bounded_share_and_starve_no_one() {
     let (mut uploads, item) = (Uploads::new(now), Item::Snapshot { digest: Digest::default() });
     let mut ask = |peer, at| {
         let fetch = Fetch { item, transfer: 0, stamp: 0, pieces: vec![0; 1000] };
-        uploads.answer(peer, fetch, |_| Some("snapshot".into()), at).len()
+        uploads.answer(crate::peer::Peer::Seat(peer), fetch, |_| Some("snapshot".into()), at).len()
     };
     let given: Vec<usize> = (0..10).map(|peer| (0..500).map(|_| ask(peer, now)).sum()).collect();
     assert!(given.iter().all(|pieces| (1..3100).contains(pieces)), "{given:?}");

@@ -138,7 +138,7 @@ impl Network {
                         }
                         _ => item.encode(&self.chain, &self.archive),
                     };
-                    for answer in uploads[usize::from(peer)].answer(me, fetch, encode, now) {
+                    for answer in uploads[usize::from(peer)].answer(me.into(), fetch, encode, now) {
                         let is_withheld =
                             kind == Peer::Lying { trickles: true } && rng.random_bool(0.8);
                         if kind == Peer::Dead || is_withheld {
@@ -155,7 +155,7 @@ impl Network {
                     }
                     continue;
                 }
-                Event::Answer(peer, answer) => match laggard.receive(peer, answer, now) {
+                Event::Answer(peer, answer) => match laggard.receive(peer.into(), answer, now) {
                     Some(Arrival::Snapshot(_) | Arrival::Batches(_)) => {
                         assert_eq!(held, 0, "the history held up the state");
                         gap = None;
@@ -177,7 +177,7 @@ impl Network {
             let hole = Lack { sequences: held..tree_size, tree_size, root };
             laggard.plan_history(gap.is_none().then_some(hole), now);
             for (peer, fetch) in laggard.requests(None, now) {
-                send(now, Event::Request(peer, fetch), &mut rng);
+                send(now, Event::Request(peer.seat().unwrap(), fetch), &mut rng);
             }
             if is_tick {
                 events.insert((now + TICK, 0), Event::Tick);

@@ -62,7 +62,7 @@ async fn a_slow_disk_takes_no_rest_between_two_short_holes() {
         upkeep.collect(&archive).unwrap();
         catch_up.plan_history(upkeep.hole(&archive), now);
         for (peer, fetch) in catch_up.requests(None, now) {
-            for answer in uploads.answer(0, fetch, |item| item.encode(&chain, &whole), now) {
+            for answer in uploads.answer(0.into(), fetch, |item| item.encode(&chain, &whole), now) {
                 catch_up.receive(peer, answer, now);
             }
         }

@@ -35,8 +35,7 @@ impl Cluster {
 
     fn key(&self, seat: ValidatorId) -> Secret {
         let committee = self.node(0).succession().current().clone();
-        let mut secrets =
-            [Secret::test_validator(0, seat), newcomer(seat), newcomer(4 + seat)].into_iter();
+        let mut secrets = (0..8).map(newcomer).chain([Secret::test_validator(0, seat)]);
         secrets.find(|secret| committee.validator_of(secret) == Some(seat)).unwrap()
     }
 
@@ -49,7 +48,7 @@ impl Cluster {
         id
     }
 
-    async fn pass_motion(&self, changes: Vec<Change>) {
+    pub async fn pass_motion(&self, changes: Vec<Change>) {
         let motion = self.propose(0, changes).await;
         for validator in 1..3 {
             let approval =
@@ -79,7 +78,7 @@ impl Cluster {
     }
 
     /// With these nodes alone, which must all be ready.
-    async fn assert_grows(&mut self, nodes: &[usize]) {
+    pub async fn assert_grows(&mut self, nodes: &[usize]) {
         let before = self.served(0);
         self.produce(7).await;
         for &node in nodes {
@@ -240,7 +239,7 @@ impl Cluster {
         self.await_changes().await;
     }
 
-    async fn restart_all(&mut self) {
+    pub async fn restart_all(&mut self) {
         (0..4).for_each(|node| self.kill(node));
         (0..4).for_each(|node| self.start(node, None));
         pass(10).await;
@@ -284,7 +283,7 @@ async fn nodes_are_followed_when_they_move_at_last_even_one_that_missed_the_hand
 }
 
 impl Cluster {
-    async fn move_to(&mut self, seats: &[ValidatorId], host: &str) {
+    pub async fn move_to(&mut self, seats: &[ValidatorId], host: &str) {
         self.announce_moves(seats, host).await;
         for &seat in seats {
             self.kill(seat.into());
@@ -635,12 +634,14 @@ async fn stopped_after_two_handovers(first: Change) -> Cluster {
     cluster.produce(6).await;
     cluster.propose(first.validator().unwrap(), vec![first]).await;
     cluster.await_changes().await;
+    // Past the last height from which a rotation makes the next snapshot, so both end one era.
+    pass(10).await;
     for validator in [0, 1] {
         let identity = newcomer(validator).identity();
         cluster.propose(validator, vec![Change::Keys { validator, identity }]).await;
     }
     cluster.await_changes().await;
-    assert!((0..4).all(|node| cluster.era(node) == 2));
+    assert_eq!([0, 1, 2, 3].map(|node| cluster.era(node)), [2; 4]);
     (0..4).for_each(|node| cluster.kill(node));
     for node in 0..3 {
         let disk = &cluster.machines[node].disk;

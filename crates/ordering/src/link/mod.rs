@@ -112,7 +112,7 @@ impl Link {
     pub fn new(committee: Arc<Committee>, secret: Secret, me: ValidatorId, run: u32) -> Self {
         let (validators, now) = (committee.rules().validators, Instant::now());
         Self {
-            origin: Origin::new(committee.id(), me),
+            origin: Origin::new(committee.history(), me),
             whereabouts: Whereabouts::new(&committee),
             committee,
             secret,
@@ -553,7 +553,8 @@ impl Link {
             let shared = self.secret.shared_with(theirs);
             [peer, self.origin.sender].map(|sender| {
                 let era = self.committee.era().to_be_bytes();
-                let material = [&shared[..], &self.committee.id().0, &era, &sender.to_be_bytes()];
+                let material =
+                    [&shared[..], &self.committee.history().0, &era, &sender.to_be_bytes()];
                 blake3::derive_key("lattice link key 2", &material.concat())
             })
         })

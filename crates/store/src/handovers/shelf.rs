@@ -83,31 +83,55 @@ impl Shelf {
         }
     }
 
-    /// The record that begins at `offset`, and where it ends. `None` if it is torn, damaged or of
-    /// another network.
+    /// The record that begins at `offset`, and where it ends. `None` if it is torn, damaged, or of
+    /// another network or history.
     pub fn record_at(&self, offset: u64) -> Option<(Handover, u64)> {
-        let (record, checksum) = unchecked_record(&*self.disk, offset)?;
-        let record = Some(record).filter(|record| self.checksum(record) == checksum)?;
-        Some((postcard::from_bytes(&record).ok()?, offset + HEAD_BYTES + record.len() as u64))
+        let (record, its) = unchecked_record(&*self.disk, offset)?;
+        let handover = postcard::from_bytes(&record).ok()?;
+        let end = offset + HEAD_BYTES + record.len() as u64;
+        (self.checksum(&handover, &record) == its).then_some((handover, end))
     }
 
-    /// Whether anything may lie in the file past `end`.
+    /// Whether the record there is sound, and of a history that the genesis file has given up.
+    pub fn is_given_up(&self, offset: u64) -> bool {
+        let is_of_ours = |(record, its): (Vec<u8>, u32)| {
+            self.genesis.histories().iter().any(|history| checksum(history, &record) == its)
+        };
+        unchecked_record(&*self.disk, offset).is_some_and(is_of_ours)
+            && self.record_at(offset).is_none()
+    }
+
+    /// Whether anything of this history may lie in the file past `end`.
     pub fn goes_on_after(&self, end: u64) -> bool {
-        self.disk.len(FILE).ok().is_none_or(|len| len > end)
+        self.disk.len(FILE).ok().is_none_or(|len| len > end) && !self.is_given_up(end)
     }
 
-    fn checksum(&self, record: &[u8]) -> u32 {
-        checksum(self.genesis.id(), record)
+    fn checksum(&self, handover: &Handover, record: &[u8]) -> u32 {
+        checksum(self.genesis.history_at(handover.view), record)
+    }
+
+    /// An index that lists given-up handovers goes first, since it would seem to fit their successors.
+    fn cut_at(&self, end: u64) -> Result<(), StoreError> {
+        let stale_index = self.index.read().is_none().then_some((INDEX, 0));
+        stale_index.into_iter().chain([(FILE, end)]).try_for_each(|(file, len)| {
+            let cut = self.disk.set_len(file, len);
+            cut.and_then(|()| self.disk.sync(file)).map_err(StoreError::io(file))
+        })
     }
 
     /// Syncs the handovers at `*end`, which it moves on, and returns where each begins.
     pub fn write(&self, handovers: &[Handover], end: &mut u64) -> Result<Vec<u64>, StoreError> {
+        if self.is_given_up(*end) {
+            self.cut_at(*end)?;
+        }
         let (mut bytes, mut places) = (Vec::new(), Vec::new());
         for handover in handovers {
             let record = postcard::to_stdvec(handover).expect("a handover is plain data");
             places.push(*end + bytes.len() as u64);
             bytes.extend(
-                [record.len() as u32, self.checksum(&record)].map(u32::to_be_bytes).concat(),
+                [record.len() as u32, self.checksum(handover, &record)]
+                    .map(u32::to_be_bytes)
+                    .concat(),
             );
             bytes.extend(record);
         }

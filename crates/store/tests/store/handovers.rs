@@ -2,8 +2,8 @@
 
 use crate::repairs::{content, stale_blocks};
 use lattice_protocol::{
-    Certificate, Change, ChangeError, Committee, ERA_VIEWS, Genesis, Handover, Header, Motion,
-    Rules, Secret, Succession, Tenure,
+    Anchor, Certificate, Change, ChangeError, Committee, ERA_VIEWS, Genesis, Handover, Header,
+    Motion, Rules, Secret, Succession, Tenure,
 };
 use lattice_store::{DataFile, Disk, MemoryDisk, StoreError, StoredSuccession};
 use std::sync::{Arc, LazyLock};
@@ -243,4 +243,26 @@ fn sound_handovers_behind_a_damaged_one_count_once_that_is_fetched() {
     stored.push_checked(WHOLE.handovers()[0].clone()).unwrap();
     stored.save().unwrap();
     assert_eq!(stored.current().era(), 2);
+}
+
+#[test]
+fn handovers_past_an_anchor_are_not_followed_and_stay_until_others_take_their_place() {
+    let (disk, kept) = (whole_disk(), 7);
+    let Handover { header, view, parent_view, certificate, .. } =
+        WHOLE.handovers()[kept - 1].clone();
+    let anchors = vec![Anchor { header, view, parent_view, certificate, salt: <_>::default() }];
+    let continued = Genesis { anchors, ..WHOLE.first().genesis().clone() };
+    let continued = Arc::new(Committee::new(continued).unwrap());
+    let reopen = || StoredSuccession::open(continued.clone(), disk.clone()).unwrap();
+    let known = reopen().known();
+    assert_eq!((known.committee.era(), known.is_cut_short), (kept as u64, false));
+    assert_whole(&open(&disk).unwrap());
+
+    let (mut stored, mut rival) = (reopen(), WHOLE.handovers()[kept].clone());
+    *rival.changes.last_mut().unwrap() = Change::Address { validator: 3, address: "d:1".into() };
+    stored.push_checked(rival).unwrap();
+    stored.save().unwrap();
+    let known = reopen().known();
+    assert_eq!((known.committee.era(), known.is_cut_short), (kept as u64 + 1, false));
+    assert_eq!(known.committee.addresses(3).last(), Some("d:1"));
 }
