@@ -1,7 +1,7 @@
 //! What other threads can see of a node, and ask of it.
 
 use crate::{
-    Fork, Outdated, Wait,
+    Departure, Fork, Outdated, Wait,
     chain::Stakes,
     horizon::Horizon,
     petitions,
@@ -121,6 +121,7 @@ pub(crate) struct Published {
     pub stats: Stats,
     pub refusal: Option<String>,
     pub wait: Option<Wait>,
+    pub departure: Option<Departure>,
     pub fork: Option<Fork>,
     pub outdated: Option<Outdated>,
     roll_call_until: Option<Instant>,
@@ -159,6 +160,7 @@ impl Handle {
             stats: <_>::default(),
             refusal: None,
             wait: None,
+            departure: None,
             fork: None,
             outdated: None,
             roll_call_until: None,
@@ -235,6 +237,11 @@ impl Handle {
     /// What keeps the node from voting, if it is more than catching up.
     pub fn wait(&self) -> Option<Wait> {
         self.published().wait
+    }
+
+    /// Set once the seat has gone to another operator.
+    pub fn departure(&self) -> Option<Departure> {
+        self.published().departure
     }
 
     /// The evidence, if this node has ever seen a rival history.

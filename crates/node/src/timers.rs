@@ -75,6 +75,10 @@ pub const CALLS_SPREAD_APART: Duration = secs(1);
 pub const HANDOVERS_AWAITED_FOR: Duration = secs(1);
 /// Each forged handover costs a pairing check.
 pub const FORGER_IGNORED_FOR: Duration = secs(60);
+/// Between a leaver's offers to one validator. In a large network it makes one a tick.
+pub const OFFERS_APART: Duration = secs(2);
+/// Longer than a leaver's round of 2,000 validators.
+pub const OFFER_KEPT_FOR: Duration = secs(300);
 /// While the node lacks its seat's key. Each search reads the key files.
 pub const KEY_SOUGHT_EVERY: Duration = secs(1);
 

@@ -7,6 +7,7 @@ mod forks;
 mod forwarding;
 mod inquiring;
 mod journal;
+mod leaving;
 mod network;
 mod parts;
 mod petitioning;
@@ -22,6 +23,7 @@ use crate::{
     fork::ForkWatch,
     handle::Request,
     horizon::Inquiry,
+    leavers::{Bequest, Leavers},
     log_time::Uptime,
     memory::{Memory, Recovered},
     petitions::Waiting,
@@ -79,6 +81,8 @@ pub struct Node {
     forks: ForkWatch,
     catch_up: CatchUp,
     uploads: Uploads,
+    leavers: Leavers,
+    bequest: Bequest,
 
     // What waits to get into it.
     author: Author,
@@ -156,6 +160,8 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         forks: ForkWatch::new(fork, now),
         catch_up,
         uploads: Uploads::new(now),
+        leavers: Leavers::new(rng.random(), now),
+        bequest: Bequest::new(rng.random(), me, now),
         author,
         petitions: Waiting::default(),
         may_advance: true,
@@ -243,6 +249,8 @@ impl Node {
                 return Ok(());
             } else if let Some((from, message)) = self.network.next_message() {
                 self.on_message(from, message, Instant::now())?;
+            } else if let Some((from, word)) = self.network.next_word() {
+                self.on_word(from, word, Instant::now())?;
             } else if std::mem::take(&mut self.may_advance) {
                 self.advance()?;
             } else {
@@ -308,7 +316,7 @@ impl Node {
             Message::Waiting(blocks) => self.on_waiting(from, blocks),
             Message::Petitions(petitions) => self.on_petitions(from, petitions),
             Message::Fetch(fetch) => self.on_fetch(from, fetch, now),
-            Message::Fetched(fetched) => self.on_fetched(from, fetched, now)?,
+            Message::Fetched(fetched) => self.on_fetched(from.into(), fetched, now)?,
         }
         Ok(())
     }

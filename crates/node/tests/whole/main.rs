@@ -5,6 +5,7 @@ mod damage;
 mod door;
 mod dormant;
 mod eras;
+mod leavers;
 mod left_out;
 mod piles;
 mod restored;

@@ -1,0 +1,259 @@
+//! How the history outlasts those who held the seats (`docs/network.md`, "Leavers").
+//!
+//! A node that can no longer link with the validators, above all one whose seat has gone to another
+//! operator, *offers* them its history. They fetch from it what no validator gives, and answer each
+//! offer with a signed *receipt*, from which the leaver learns when it is no longer needed.
+
+use crate::{
+    Fetch, Fetched,
+    budget::Budget,
+    courier::{Sender, Token},
+    peer::Peer,
+    timers::{OFFER_KEPT_FOR, OFFERS_APART, TICK},
+};
+use lattice_protocol::{
+    Change, Committee, Digest, HexBytes, Secret, Signed, Statement, ValidatorId, is_signed_by,
+    merkle::Frontier,
+};
+use lattice_store::StoredSuccession;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fmt};
+use tokio::time::Instant;
+
+/// Two signatures and a few reads, in pieces of a [`Budget`].
+const OFFER_COST: usize = 20;
+
+/// What a leaver and another node say to each other, through the courier.
+#[derive(Serialize, Deserialize)]
+pub enum Word {
+    /// From a leaver. This and the next only prove each side's address to the other.
+    Greeting,
+    Invitation,
+    Offer(Signed<Offer>),
+    Receipt(Signed<Receipt>),
+    Fetch(Fetch),
+    Fetched(Fetched),
+}
+
+/// How far a leaver's history reaches.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub era: u64,
+    pub verdicts: u64,
+    pub root: Digest,
+    /// New with each run of the leaver, so that no old receipt counts.
+    nonce: Digest,
+}
+
+impl Extent {
+    fn to_bytes(self) -> Vec<u8> {
+        let (era, verdicts) = (self.era.to_be_bytes(), self.verdicts.to_be_bytes());
+        [&era[..], &verdicts, &self.root.0, &self.nonce.0].concat()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Offer {
+    /// One that has had a seat, so that strangers cannot crowd leavers out.
+    key: HexBytes<32>,
+    /// The addressee's, so that the offer counts at no other address.
+    token: Token,
+    pub extent: Extent,
+}
+
+impl Statement for Offer {
+    const NAMESPACE: &'static [u8] = b"lattice-offer";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        [&self.key.0[..], &self.token, &self.extent.to_bytes()].concat()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    pub validator: ValidatorId,
+    pub extent: Extent,
+    /// Whether the validator holds all of that, durably.
+    pub is_held: bool,
+}
+
+impl Statement for Receipt {
+    const NAMESPACE: &'static [u8] = b"lattice-receipt";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        [&self.validator.to_be_bytes()[..], &self.extent.to_bytes(), &[self.is_held.into()]]
+            .concat()
+    }
+}
+
+/// Whether a node whose seat has gone to another operator is still needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Departure {
+    /// The seated validators that have signed that they hold all of this node's history.
+    pub holders: u64,
+    /// A quorum. With that many it is safe to delete the data folder.
+    pub needed: u64,
+}
+
+impl Departure {
+    pub fn is_safe(&self) -> bool {
+        self.holders >= self.needed
+    }
+}
+
+impl fmt::Display for Departure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { holders, needed } = self;
+        write!(f, "this node's seat has gone to another operator, and ")?;
+        if self.is_safe() {
+            return write!(
+                f,
+                "{holders} seated validators hold all of its history: it is safe to stop this node \
+                 and delete its data folder"
+            );
+        }
+        write!(
+            f,
+            "only {holders} of the {needed} seated validators that are needed have confirmed that \
+             they hold all of its history: keep this node running, and keep its data folder"
+        )
+    }
+}
+
+/// The leavers that have made this node an offer.
+pub struct Leavers {
+    by_key: BTreeMap<HexBytes<32>, (Sender, Instant)>,
+    budget: Budget,
+    rng: StdRng,
+}
+
+impl Leavers {
+    pub fn new(seed: [u8; 32], now: Instant) -> Self {
+        Self { by_key: BTreeMap::new(), budget: Budget::new(now), rng: StdRng::from_seed(seed) }
+    }
+
+    /// Returns whether it is a true one. `token` is the one that `from` was given.
+    pub fn admit(
+        &mut self,
+        (from, token): (Sender, Token),
+        offer: &Signed<Offer>,
+        committee: &Committee,
+        now: Instant,
+    ) -> bool {
+        if offer.message.token != token || !self.budget.allows(from.peer, now) {
+            return false;
+        }
+        self.budget.spend(from.peer, OFFER_COST);
+        let key = offer.message.key;
+        let is_true =
+            is_signed_by(&key, committee.id(), offer) && committee.seat_of(&key).is_some();
+        if is_true && from.peer.seat().is_none() {
+            self.by_key.retain(|_, (other, _)| other.peer != from.peer);
+            self.by_key.insert(key, (from, now));
+        }
+        is_true
+    }
+
+    /// Those that may still be running.
+    pub fn present(&mut self, now: Instant) -> impl Iterator<Item = Peer> {
+        self.by_key.retain(|_, (_, heard)| now - *heard < OFFER_KEPT_FOR);
+        self.by_key.values().map(|(sender, _)| sender.peer)
+    }
+
+    pub fn sender(&self, peer: Peer) -> Option<Sender> {
+        self.by_key.values().map(|&(sender, _)| sender).find(|sender| sender.peer == peer)
+    }
+
+    /// Addresses that some seat has had, and has no longer. A leaver that was down while all other
+    /// seats changed hands knows no one, and is found only so.
+    pub fn draw_old_addresses(&mut self, known: &StoredSuccession) -> Vec<(ValidatorId, String)> {
+        let era = self.rng.random_range(0..known.current().era().max(1));
+        let handover = known.handovers(era..era + 1).find_map(Result::ok);
+        let moves = handover.iter().flat_map(|it| &it.changes).filter_map(Change::new_address);
+        let Some((seat, address)) = moves.choose(&mut self.rng) else { return Vec::new() };
+        let is_old = |old: &&str| known.current().addresses(seat).all(|it| it != *old);
+        let addresses = known.first().addresses(seat).chain([address]).filter(is_old);
+        addresses.map(|address| (seat, address.into())).collect()
+    }
+}
+
+/// The leaver's side.
+pub struct Bequest {
+    extent: Extent,
+    has_left: bool,
+    /// By seat, the key that has signed for all of [`Self::extent`]'s verdicts.
+    holders: BTreeMap<ValidatorId, HexBytes<32>>,
+    /// The last seat that it greeted, and when the next one's turn comes.
+    turn: (ValidatorId, Instant),
+}
+
+impl Bequest {
+    pub fn new(nonce: [u8; 32], me: ValidatorId, now: Instant) -> Self {
+        let nonce = HexBytes(nonce);
+        let extent = Extent { era: 0, verdicts: 0, root: Frontier::default().root(), nonce };
+        Self { extent, has_left: false, holders: BTreeMap::new(), turn: (me, now) }
+    }
+
+    /// Call it whenever the node's history may have grown. `key` has had the seat `me`.
+    pub fn review(
+        &mut self,
+        known: &StoredSuccession,
+        verdicts: &Frontier,
+        (me, key): (ValidatorId, HexBytes<32>),
+    ) {
+        let committee = known.current();
+        if self.extent.era != committee.era() {
+            self.has_left = has_left(known, me, key);
+            self.holders.retain(|&seat, key| *key == key_of(committee, seat));
+        }
+        let root = verdicts.root();
+        if self.extent.root != root {
+            self.holders.clear();
+        }
+        self.extent =
+            Extent { era: committee.era(), verdicts: verdicts.size(), root, ..self.extent };
+    }
+
+    /// The seat to greet now, if it is time for that.
+    pub fn next_to_greet(&mut self, validators: u16, now: Instant) -> Option<ValidatorId> {
+        let (last, _) = Some(self.turn).filter(|&(_, due)| now >= due)?;
+        let gap = TICK.max(OFFERS_APART / validators.into()) - TICK / 2;
+        self.turn = ((last + 1) % validators, now + gap);
+        Some(self.turn.0)
+    }
+
+    pub fn offer(&self, token: Token, secret: &Secret, network: &Digest) -> Signed<Offer> {
+        secret.sign(network, Offer { key: secret.signing_key(), token, extent: self.extent })
+    }
+
+    pub fn note(&mut self, receipt: &Signed<Receipt>, committee: &Committee) {
+        let Receipt { validator, extent, is_held } = receipt.message;
+        let is_news = extent == self.extent && is_held != self.holders.contains_key(&validator);
+        if is_news && committee.verify_statement(validator, receipt).is_ok() {
+            match is_held {
+                true => self.holders.insert(validator, key_of(committee, validator)),
+                false => self.holders.remove(&validator),
+            };
+        }
+    }
+
+    /// `None` unless the seat is another operator's. Of a quorum, over a third are honest.
+    pub fn departure(&self, committee: &Committee) -> Option<Departure> {
+        let (holders, needed) = (self.holders.len() as u64, committee.rules().quorum() as u64);
+        self.has_left.then_some(Departure { holders, needed })
+    }
+}
+
+fn key_of(committee: &Committee, seat: ValidatorId) -> HexBytes<32> {
+    committee.genesis().validators[usize::from(seat)].identity.signing_key
+}
+
+/// Whether the seat was given away after `key` had it, and not only rotated.
+fn has_left(known: &StoredSuccession, me: ValidatorId, key: HexBytes<32>) -> bool {
+    let handovers = known.new_keys(me, usize::MAX).unwrap_or_default();
+    let changes = handovers.iter().flat_map(|it| &it.changes).rev();
+    let is_ours = |it: &Change| it.new_identity().is_some_and(|(_, new)| new.signing_key == key);
+    let mut later = changes.filter(|it| it.validator() == Some(me)).take_while(|it| !is_ours(it));
+    later.any(Change::gives_a_seat)
+}

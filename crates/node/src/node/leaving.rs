@@ -1,0 +1,90 @@
+//! Giving the history away as a leaver, and taking it from leavers.
+
+use super::Node;
+use crate::{
+    NodeError,
+    courier::Sender,
+    leavers::{Departure, Extent, Receipt, Word},
+};
+use tokio::time::Instant;
+
+impl Node {
+    pub(super) fn on_word(
+        &mut self,
+        from: Sender,
+        word: Word,
+        now: Instant,
+    ) -> Result<(), NodeError> {
+        let (is_dormant, network) = (self.dormancy().is_some(), self.seat.committee.id());
+        match word {
+            Word::Greeting => self.network.tell(from, Word::Invitation),
+            Word::Invitation | Word::Fetch(_) if !is_dormant => {}
+            Word::Invitation if !from.is_proven => self.network.tell(from, Word::Greeting),
+            _ if !from.is_proven => {}
+            Word::Invitation => {
+                let offer = self.bequest.offer(from.token, &self.seat.secret, network);
+                self.network.tell(from, Word::Offer(offer));
+            }
+            Word::Offer(offer) => {
+                let token = self.network.courier.token_given_to(from.peer);
+                if self.leavers.admit((from, token), &offer, &self.seat.committee, now) {
+                    let (validator, extent) = (self.seat.me, offer.message.extent);
+                    let receipt = Receipt { validator, extent, is_held: self.holds(extent) };
+                    self.network.tell(from, Word::Receipt(self.seat.secret.sign(network, receipt)));
+                }
+            }
+            Word::Receipt(receipt) if is_dormant => {
+                self.bequest.note(&receipt, &self.seat.committee)
+            }
+            Word::Receipt(_) => {}
+            Word::Fetch(fetch) => {
+                for answer in self.answer_fetch(from.peer, fetch, now) {
+                    self.network.tell(from, Word::Fetched(answer));
+                }
+            }
+            Word::Fetched(fetched) if from.peer.seat().is_none() => {
+                self.on_fetched(from.peer, fetched, now)?;
+            }
+            Word::Fetched(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Whether a crash would leave this node every handover and every final verdict. The journal
+    /// has those that the archive has yet to flush.
+    pub(super) fn holds_all_history(&self) -> bool {
+        self.is_ready() && self.archive.missing() == 0 && self.archive.damage().is_none()
+    }
+
+    fn holds(&self, Extent { era, verdicts, root, .. }: Extent) -> bool {
+        self.holds_all_history()
+            && era <= self.seat.committee.era()
+            && verdicts <= self.archive.flushed_len()
+            && self.archive.frontier_at(verdicts).is_ok_and(|tree| tree.root() == root)
+    }
+
+    /// Call it on every tick.
+    pub(super) fn seek_leavers(&mut self, now: Instant) {
+        self.catch_up.set_leavers(self.leavers.present(now));
+        if self.catch_up.is_at_a_loss(now) {
+            for (seat, address) in
+                self.leavers.draw_old_addresses(self.network.courier.succession())
+            {
+                self.network.tell_at(seat, &address, Word::Invitation);
+            }
+        }
+    }
+
+    /// Call it on every tick of a dormant node.
+    pub(super) fn offer_history(&mut self, now: Instant) {
+        let (known, seat) = (self.network.courier.succession(), &self.seat);
+        self.bequest.review(known, &self.archive.frontier(), (seat.me, seat.secret.signing_key()));
+        let departure = self.bequest.departure(known.current());
+        let before = std::mem::replace(&mut self.clients.handle.published().departure, departure);
+        let is_news = |new: &Departure| before.is_none_or(|old| old.is_safe() != new.is_safe());
+        departure.filter(is_news).inspect(|departure| tracing::warn!("{departure}"));
+        if let Some(seat) = self.bequest.next_to_greet(seat.committee.rules().validators, now) {
+            self.network.tell(Sender::unheard(seat), Word::Greeting);
+        }
+    }
+}
