@@ -5,6 +5,7 @@ use crate::{
 };
 use lattice_api::client::ClientError;
 use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
+use lattice_node::Wait;
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{fmt, process::ExitCode, time::Duration};
@@ -102,6 +103,9 @@ impl fmt::Display for Overview {
         let Status { verdict_count, open_blocks, open_disputes, .. } = &self.status;
         let state = match self.status.health() {
             Health::Ready { .. } => "ready",
+            Health::CatchingUp { .. } if matches!(self.status.wait, Some(Wait::Hold { .. })) => {
+                "holding"
+            }
             Health::CatchingUp { .. } => "catching up",
             Health::Frozen { .. } => "frozen",
             Health::Forked { .. } => "forked",

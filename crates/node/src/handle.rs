@@ -24,7 +24,8 @@ use tokio::{
 };
 
 const WAITING_SUBMISSIONS: usize = 512;
-const UNREAD_HEIGHTS: usize = 128;
+/// All those of a hold become final at once, and there can be 200.
+const UNREAD_HEIGHTS: usize = 512;
 
 /// While one exists, the node shows each height as soon as it is final. Otherwise it may take 2 s.
 pub struct Attention {

@@ -5,7 +5,7 @@ use crate::{
     chain::Snapshot,
     released_votes::{EngineWrite, ReleasedQuorum},
 };
-use lattice_ordering::{Batch, Mark, Quorum};
+use lattice_ordering::{Batch, HoldNote, Mark, Quorum};
 use lattice_protocol::{Entry, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub enum Record {
     Signed(Entry),
     /// Peers' notes to themselves, kept for them.
     Marks(Vec<(ValidatorId, Mark)>),
+    /// What this validator did while it held finality back.
+    Hold(HoldNote),
 }
 
 impl Record {

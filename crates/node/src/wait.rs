@@ -1,4 +1,4 @@
-//! Why a node cannot vote yet.
+//! Why a node cannot vote yet, or not for finality.
 
 use crate::timers::LACK_TOLD_AFTER;
 use lattice_ordering::{Answers, Progress};
@@ -25,9 +25,17 @@ pub enum Wait {
     Key { era: u64 },
     /// The validator has been in a later era than the handovers in its folder lead to.
     Handovers { known: u64, reached: u64 },
+    /// Two-thirds have restarted together. The node works, but holds finality back for so long.
+    Hold { seconds_left: u64 },
+    /// In such a hold a peer showed it a vote that its disk had lost.
+    Strayed,
 }
 
 impl Wait {
+    pub(crate) fn hold(left: Duration) -> Self {
+        Self::Hold { seconds_left: left.as_secs_f64().ceil() as u64 }
+    }
+
     pub(crate) fn to_join(Answers { all, intact }: Answers, rules: &Rules) -> Self {
         if all < rules.quorum() {
             return Self::Quorum { answered: all as u64, needed: rules.quorum() as u64 };
@@ -56,6 +64,18 @@ impl fmt::Display for Wait {
                 }?;
                 write!(f, " `lattice trust --help`")
             }
+            Self::Hold { seconds_left } => write!(
+                f,
+                "holding finality back for {seconds_left} s more, since two-thirds of the \
+                 validators have restarted and one that is late may know better. Blocks are being \
+                 checked meanwhile, and there is nothing to do"
+            ),
+            Self::Strayed => write!(
+                f,
+                "this node's disk has gone back in time, and it has voted for batches that may \
+                 replace verdicts. It waits for two-thirds to go on without it. If they cannot, see \
+                 `lattice genesis --help` on --continue"
+            ),
             Self::Key { era } => write!(
                 f,
                 "in era {era} this seat has a key that the node does not hold: it was rotated, or \

@@ -21,7 +21,7 @@ pub mod timers;
 pub use jump::{has_jumped, lead_of, opening_after, views_since};
 pub use link::{Attendance, DATAGRAM_BYTES, Link, MESSAGES_VERSION, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
-pub use overlay::{Action, Answers, Claim, Delays, Mark, Overlay, Standing};
+pub use overlay::{Action, Answers, Claim, Delays, HoldNote, Mark, Overlay, Standing};
 pub use retry::Retry;
 pub use signing_record::SigningRecord;
 pub use term::{TERM_VIEWS, next_term_start, starts_term, term_of};

@@ -76,11 +76,10 @@ pub const ASK_RETRY: Retry = Retry::between(ticks(3), ticks(3).saturating_mul(4)
 /// From the question that a quorum answers, before a node vouches for its record while some peers are
 /// silent. It covers the longest round trip of the envelope.
 pub const LISTENED_FOR: Duration = secs(3);
-/// What that has to spare. A question may be held on its way for so long at no risk.
-pub const HELD_UNNOTICED_FOR: Duration = ms(500);
-/// While signs of such a peer keep coming. It is what a stranger or a liar can add to a restart of
-/// the whole network, and leaves a validator that has moved 15 s to get a handover through.
-pub const LISTENED_AT_MOST: Duration = secs(20);
+/// From joining after a cold start, to the first finalize vote. It is what a witness has to get through
+/// in, and all that the minute can spare: on the envelope's slowest links, verdicts then take 52 s.
+pub const HELD_FOR: Duration = secs(30);
+const _: () = assert!(HELD_FOR.as_millis() <= u16::MAX as u128, "answers say what is left of it");
 /// From giving up on a view, before a node that has joined votes for a jump. With a quorum up the
 /// term has ended by then.
 pub const JUMPS_AFTER: Duration = secs(3);

@@ -57,6 +57,7 @@ impl Node {
             .chain(self.chain.batches_since_snapshot().cloned().map(Record::Batch))
             .chain(quorums.cloned().map(Record::Quorum))
             .chain([Record::Marks(self.overlay.marks())])
+            .chain(self.overlay.hold_notes().map(Record::Hold))
             .chain(self.forks.fork().cloned().map(Box::new).map(Record::Fork))
             .chain(self.author.outbox.own().copied().map(Record::Signed));
         let records: Vec<_> = records.map(|record| record.encode()).collect();

@@ -99,14 +99,15 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (memory, Recovered { quorums, signed, record, claim, marks, fork }) = Memory::recover(
-        (journal, records, note),
-        &archive,
-        signing,
-        (committee.id(), me),
-        &mut chain,
-        now,
-    )?;
+    let (memory, Recovered { quorums, signed, record, claim, marks, holds, fork }) =
+        Memory::recover(
+            (journal, records, note),
+            &archive,
+            signing,
+            (committee.id(), me),
+            &mut chain,
+            now,
+        )?;
     archive.resume(chain.settled().verdicts())?;
     let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
     let upkeep = Upkeep::new(rng.random(), now);
@@ -123,6 +124,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let mut overlay =
         Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
     overlay.recall_marks(marks);
+    overlay.recall_holds(holds);
     let author = Author::new(me, secret.clone(), *committee.id());
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random());
     let ledger = chain.settled().ledger.clone();
@@ -270,8 +272,8 @@ impl Node {
         self.clients.handle.call_roll_if_asked(&mut self.network.link, now);
         let is_stranded = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
         let standing = if is_stranded { Standing::Stranded } else { Standing::Current };
-        let strangers = self.network.tick(standing, now);
-        self.listen_across_eras(strangers, standing, now);
+        self.network.tick(standing, now);
+        self.listen_across_eras(standing, now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });
@@ -291,8 +293,11 @@ impl Node {
         message: Message,
         now: Instant,
     ) -> Result<(), NodeError> {
+        // A node that others have outrun may be the witness that their hold waits for.
+        let is_question =
+            matches!(message, Message::Ordering(lattice_ordering::Message::Ask { .. }));
         match message {
-            _ if self.forks.is_deaf(now) => {}
+            _ if self.forks.is_deaf(now) && !is_question => {}
             Message::Ordering(message) => {
                 self.check_old_finalizations(from, &message, now)?;
                 let claim = self.clients.inquiry.claim_in(&message);
@@ -337,6 +342,7 @@ impl Node {
                     self.memory.prepare_to_vote(view, record.as_ref())?
                 }
                 Action::Keep(peer, mark) => self.memory.append(&Record::Marks(vec![(peer, mark)])),
+                Action::NoteHold(note) => self.memory.append(&Record::Hold(note)),
                 Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
             }
         }

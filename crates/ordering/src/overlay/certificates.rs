@@ -2,9 +2,12 @@
 
 use crate::{Ballot, Progress, Quorum, jump};
 use lattice_protocol::{Digest, VoteKind};
+use std::collections::BTreeMap;
 
 /// A rival history without a quorum has a notarization and a finalization to show.
 const DISOWNED_BATCHES: usize = 8;
+/// As many as a stall can pile up. The oldest are the ones that matter.
+const MOST_EVIDENCE: usize = 512;
 
 #[derive(Default)]
 pub struct Certificates {
@@ -17,6 +20,9 @@ pub struct Certificates {
     /// Of the highest view that has a notarization or a finalization.
     notarization: Option<Quorum>,
     finalization: Option<Quorum>,
+    /// By view, those of batches since the finalization. One that was passed over may be all that is
+    /// left of a final batch (`docs/recovery.md`, rule W2).
+    evidence: BTreeMap<u64, Quorum>,
     disowned: Vec<Digest>,
 }
 
@@ -27,6 +33,7 @@ impl Certificates {
 
     pub fn start_at(&mut self, view: u64) {
         self.start = view;
+        self.evidence = self.evidence.split_off(&view);
         for held in [&mut self.opening, &mut self.notarization, &mut self.finalization] {
             held.take_if(|quorum| quorum.ballot.view < view);
         }
@@ -75,6 +82,20 @@ impl Certificates {
         beyond
     }
 
+    /// The same, and the first that shows a batch beyond `theirs`.
+    pub fn answer_to(&self, theirs: Progress) -> Vec<&Quorum> {
+        let mut answer = self.beyond(theirs);
+        let first = self.evidence.range(theirs.notarized.saturating_add(1)..).next();
+        answer.extend(first.map(|(_, quorum)| quorum).filter(|first| !answer.contains(first)));
+        answer
+    }
+
+    pub fn keep_as_evidence(&mut self, quorum: &Quorum) {
+        if self.evidence.len() < MOST_EVIDENCE {
+            self.evidence.entry(quorum.ballot.view).or_insert_with(|| quorum.clone());
+        }
+    }
+
     pub fn is_news(&self, ballot: &Ballot) -> bool {
         ballot.view >= self.start
             && advances(ballot, self.progress())
@@ -94,9 +115,11 @@ impl Certificates {
         }
         if ballot.kind != VoteKind::Nullify && ballot.view > before.notarized {
             self.notarization = Some(quorum.clone());
+            self.keep_as_evidence(quorum);
         }
         if ballot.kind == VoteKind::Finalize && ballot.view > before.finalized {
             self.finalization = Some(quorum.clone());
+            self.evidence = self.evidence.split_off(&ballot.opens());
         }
     }
 
@@ -104,6 +127,7 @@ impl Certificates {
     pub fn disown(&mut self, header: Digest) {
         self.disowned.insert(0, header);
         self.disowned.truncate(DISOWNED_BATCHES);
+        self.evidence.retain(|_, quorum| quorum.ballot.header != header);
         for held in [&mut self.notarization, &mut self.finalization] {
             held.take_if(|quorum| quorum.ballot.header == header);
         }

@@ -81,7 +81,10 @@ impl Overlay {
         self.collections.remove(&(view, kind));
         self.send(self.others().collect(), Message::Quorum(quorum.clone()));
         if kind == VoteKind::Notarize {
-            self.collect((view, VoteKind::Finalize), now);
+            // Most of the others hold too, and would be prodded in vain.
+            if !self.is_holding() {
+                self.collect((view, VoteKind::Finalize), now);
+            }
             if let Some(held) = self.proposals.get(&view) {
                 self.timeouts.note_led_view(now - held.since);
             }

@@ -1,6 +1,7 @@
 mod deferred;
 mod extremes;
 mod guards;
+mod holds;
 mod listening;
 mod liveness;
 mod network;

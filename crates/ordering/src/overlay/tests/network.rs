@@ -1,8 +1,8 @@
 //! One overlay, and the test in the place of all its peers.
 
 use crate::{
-    Action, Ballot, Batch, Claim, Message, Overlay, Progress, Proposal, Quorum, SigningRecord,
-    Standing, Ticket,
+    Action, Ballot, Batch, Claim, Message, Overlay, Proposal, Quorum, SigningRecord, Standing,
+    Ticket,
     fixtures::{certify, committee, secret},
     term_of,
 };
@@ -42,20 +42,8 @@ impl Network {
 
     pub fn joined_among(validators: u16, saved: SigningRecord) -> Self {
         let mut network = Self::starting_among(validators, saved, Claim::Own);
-        let progress = Progress { view: 1, notarized: 0, finalized: 0 };
-        for peer in 1..validators {
-            let nonce = network.overlay.asking.nonce;
-            network.receive(
-                peer,
-                Message::Answer {
-                    nonce,
-                    progress,
-                    quorums: Vec::new(),
-                    standing: Standing::Sure,
-                    mark: None,
-                },
-            );
-        }
+        join_at_once(&mut network.overlay, network.now);
+        network.overlay.take_actions();
         network
     }
 
@@ -132,6 +120,16 @@ impl Network {
             }
         }
         votes
+    }
+}
+
+/// As if it had run for long: all its peers are sure, and no further on.
+pub fn join_at_once(overlay: &mut Overlay, now: Instant) {
+    for peer in overlay.others() {
+        let (nonce, progress) = (overlay.asking.nonce, overlay.progress());
+        let (quorums, standing) = (Vec::new(), Standing::Sure);
+        let answer = Message::Answer { nonce, progress, quorums, standing, mark: None };
+        overlay.receive(peer, answer, now);
     }
 }
 

@@ -1,10 +1,11 @@
 //! Every way in which a small network can come back after a batch became final, in every order.
 //!
 //! The rule under test: a node ends its asking only once it has heard of that batch, unless the
-//! disks of a whole quorum are those that a power cut before the batch would have left.
+//! disks of a whole quorum are those that a power cut before the batch would have left. Then it
+//! holds finality back, and `holds.rs` takes it from there.
 
 use crate::{
-    Ballot, Claim, Mark, Message, Overlay, Quorum, SigningRecord, Standing,
+    Ballot, Claim, Mark, Message, Overlay, Quorum, SigningRecord,
     fixtures::{certify, committee, secret},
 };
 use lattice_protocol::{Committee, Header, Secret, ValidatorId};
@@ -78,6 +79,17 @@ struct Node {
     has_heard_of_the_batch: bool,
 }
 
+impl Node {
+    /// Whether it has heard of the batch, now that it has ended its first round.
+    fn ending(&self, pasts: &[Past]) -> bool {
+        let (overlay, has_heard) = (&self.overlay, self.has_heard_of_the_batch);
+        let is_free = overlay.joined().is_some() && !overlay.is_holding();
+        let has_started = !pasts[usize::from(overlay.me)].kept_running();
+        assert!(has_heard || !(is_free && has_started), "it may finalize a rival: {pasts:?}");
+        has_heard
+    }
+}
+
 impl Cast {
     fn of(validators: u16) -> Self {
         let committee = committee(validators);
@@ -103,11 +115,8 @@ impl Cast {
             (peer, Mark::new(self.committee.id(), secret, last_vote.min(past.reached())))
         });
         overlay.recall_marks(marks.collect());
-        for peer in overlay.others().filter(|_| past.kept_running()) {
-            let (nonce, progress) = (overlay.asking.nonce, overlay.progress());
-            let (quorums, standing) = (Vec::new(), Standing::Sure);
-            let answer = Message::Answer { nonce, progress, quorums, standing, mark: None };
-            overlay.receive(peer, answer, now);
+        if past.kept_running() {
+            super::network::join_at_once(&mut overlay, now);
         }
         Node { overlay, has_heard_of_the_batch: matches!(past, Intact { .. }) }
     }
@@ -134,12 +143,15 @@ impl Cast {
                 node.has_heard_of_the_batch |= tells;
                 node.overlay.receive(from, message, now);
                 if node.overlay.takes_part() {
-                    ends.entry(to).or_insert(node.has_heard_of_the_batch);
+                    ends.entry(to).or_insert_with(|| node.ending(pasts));
                 }
             }
             for (&id, node) in &mut nodes {
                 if node.overlay.takes_part() {
-                    ends.entry(id).or_insert(node.has_heard_of_the_batch);
+                    ends.entry(id).or_insert_with(|| node.ending(pasts));
+                    if node.overlay.is_holding() {
+                        node.overlay.ask_if_due(now);
+                    }
                 } else {
                     node.overlay.tick(now);
                 }

@@ -92,9 +92,11 @@ fn an_empty_log_begins_once_all_have_answered_or_on_operators_word() {
 
 #[test]
 fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
-    for (claim, after_a_quorum, after_all) in
-        [(Claim::Own, Own, Own), (Claim::Trusted, Sure, Sure), (Claim::Inherited, Doubtful, Own)]
-    {
+    for (claim, after_a_quorum, after_all) in [
+        (Claim::Own, Own, Own),
+        (Claim::Trusted, Intact, Intact),
+        (Claim::Inherited, Doubtful, Own),
+    ] {
         let mut network = started(claim);
         if claim == Claim::Trusted {
             jump(&mut network);
@@ -123,7 +125,7 @@ fn a_trusted_node_counts_only_once_the_log_has_jumped() {
         let vote = Ballot::nullify(view).sign(network.committee.id(), &secret(peer));
         network.receive(peer, Message::Vote(vote));
     }
-    assert_eq!((told(&mut network).0, network.overlay.progress().view), (Sure, view + 1));
+    assert_eq!((told(&mut network).0, network.overlay.progress().view), (Intact, view + 1));
     assert_eq!(network.overlay.certificates.jump(), None, "each further trust would take one");
 }
 
@@ -283,6 +285,48 @@ fn a_restored_node_only_nullifies_until_intact_peers_have_left_the_term() {
     assert_eq!((&network.saved.lock, network.overlay.claim), (&lock, Claim::Lost));
     network.certify(ballot);
     assert_eq!(network.overlay.claim, Claim::Own);
+}
+
+#[test]
+fn no_one_waits_out_the_term_in_which_all_restarted() {
+    let mut network = started(Claim::Own);
+    answer(&mut network, &[(1, Intact), (2, Intact), (3, Intact)]);
+    assert!(network.overlay.has_given_up());
+}
+
+#[test]
+fn only_a_cold_start_of_a_log_that_has_begun_is_held() {
+    let holding = |left_ms| Standing::Holding { left_ms };
+    for (standings, seconds) in [
+        ([Intact, Intact, Intact], Some(30)),
+        ([Sure, Intact, Intact], Some(30)),
+        ([Sure, Sure, Intact], None),
+        ([holding(0), holding(9000), holding(20_000)], Some(9)),
+    ] {
+        let mut network = started(Claim::Own);
+        answer(&mut network, &[(1, standings[0]), (2, standings[1]), (3, standings[2])]);
+        assert!(network.overlay.joined().is_some());
+        assert_eq!(network.overlay.hold_left(network.now), seconds.map(Duration::from_secs));
+    }
+    let mut network = Network::starting_among(4, <_>::default(), Claim::First);
+    answer(&mut network, &[(1, First), (2, First)]);
+    assert!(network.overlay.joined().is_some() && !network.overlay.is_holding());
+}
+
+#[test]
+fn a_holder_notarizes_but_neither_finalizes_nor_leaves_a_mark() {
+    let mut network = started(Claim::Own);
+    let parent = network.overlay.notarization().cloned();
+    answer(&mut network, &[(1, Intact), (2, Intact), (3, Intact)]);
+    network.certify(Ballot::nullify(2));
+    let ballot = network.propose(5, parent.as_ref(), 2);
+    assert_eq!(network.votes(), [ballot]);
+    network.certify(ballot);
+    let is_mark = |(_, message): &(_, Message)| matches!(message, Message::Mark(_));
+    assert!(!pass_seconds(&mut network, 29).iter().any(is_mark));
+    assert_eq!(network.votes(), []);
+    assert!(pass_seconds(&mut network, 2).iter().any(is_mark));
+    assert_eq!(network.votes(), [finalize(ballot)]);
 }
 
 #[test]
