@@ -139,8 +139,6 @@ pub struct Courier {
     pub rival: Option<(ValidatorId, Handover)>,
     /// The node does not vote yet, and one true handover may keep it from replacing verdicts.
     pub is_listening: bool,
-    /// The last seat in whose name a later era was claimed. Anyone can do that.
-    claimant: Option<ValidatorId>,
     unchecked: Option<Unchecked>,
     /// It follows the unchecked ones. While there are none, it is true.
     partial: Option<Partial>,
@@ -172,7 +170,6 @@ impl Courier {
             newest: None,
             rival: None,
             is_listening: false,
-            claimant: None,
             unchecked,
             partial,
             expecting,
@@ -222,15 +219,6 @@ impl Courier {
     /// Whether it has proof of an era that it has yet to reach.
     pub fn knows_of_more(&self, now: Instant) -> bool {
         self.is_expecting(now) || self.proven_view().is_some()
-    }
-
-    /// Then a peer that has lost its handovers may know no address of those that go on.
-    pub fn has_a_quorum_moved(&self) -> bool {
-        self.moves.count() >= self.succession.current().rules().quorum()
-    }
-
-    pub fn take_claimant(&mut self) -> Option<ValidatorId> {
-        self.claimant.take()
     }
 
     pub fn succession(&self) -> &StoredSuccession {
@@ -314,7 +302,6 @@ impl Courier {
         }
         let (to, own_era) = ((&peer, token), self.era());
         if era > own_era && peer.guest.is_none() {
-            self.claimant = Some(peer.seat);
             self.ahead.extend(is_sealed.then_some((peer.seat, token)));
         }
         match content {
@@ -324,7 +311,7 @@ impl Courier {
                     self.pass_on(to, nonce, &call, socket);
                 }
             }
-            Content::Lock(lock) => self.take_lock(peer.seat, lock, now),
+            Content::Lock(lock) => self.take_lock(lock, now),
             _ if era == own_era => {}
             // One answer of the same size, with no limit that a forged call could use up.
             Content::Call { .. } if !is_sealed => self.send_call(to, 0, socket),

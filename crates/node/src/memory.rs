@@ -8,7 +8,7 @@ use crate::{
     Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles,
     slack::expected_sync,
 };
-use lattice_ordering::{Claim, Mark, Quorum, SigningRecord};
+use lattice_ordering::{Claim, HoldNote, Mark, Quorum, SigningRecord};
 use lattice_protocol::{Digest, Entry, ValidatorId};
 use lattice_store::{Archive, Found, Journal, Note, SigningDisk, SigningStore, StoreError};
 use std::{sync::Arc, time::Duration};
@@ -43,6 +43,7 @@ pub struct Recovered {
     pub record: SigningRecord,
     pub claim: Claim,
     pub marks: Vec<(ValidatorId, Mark)>,
+    pub holds: Vec<HoldNote>,
     pub fork: Option<Fork>,
 }
 
@@ -71,6 +72,7 @@ impl Memory {
                     protocol = protocol.max(Some(RECORD_KEPT_SINCE_PROTOCOL));
                     recovered.marks.extend(marks);
                 }
+                Record::Hold(note) => recovered.holds.push(note),
                 Record::ReleasedQuorum(quorum) => recovered.quorums.push(quorum.into()),
                 Record::ReleasedEngine(writes) => {
                     writes.into_iter().for_each(|write| engine_files.apply(write));
@@ -216,7 +218,7 @@ fn log_doubt(found: &Found, claim: Claim, has_history: bool) {
     let doubt = match (claim, found) {
         (Claim::Own | Claim::Trusted | Claim::First, _) => return,
         (Claim::Inherited, _) => "an earlier release's, and may be a copy",
-        (Claim::RolledBack, _) => "older than this validator's last vote",
+        (Claim::RolledBack | Claim::Strayed, _) => "older than this validator's last vote",
         (Claim::Emptied, _) => "empty since a reset",
         (Claim::Lost, Found::Nothing) if has_history => "missing",
         (Claim::Lost, Found::Nothing) => "new",

@@ -36,11 +36,6 @@ impl Moves {
         }
     }
 
-    /// Of the seats that have ever moved.
-    pub fn count(&self) -> usize {
-        self.seats.len()
-    }
-
     /// The era that the seat's last move began, or zero.
     pub fn last_of(&self, seat: ValidatorId) -> u64 {
         self.seats.get(&seat).map_or(0, |&(era, _)| era)

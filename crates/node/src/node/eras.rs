@@ -7,8 +7,8 @@ use crate::{
     timers::{KEY_SOUGHT_EVERY, TICK},
 };
 use lattice_ordering::{Ballot, Message, Quorum, opening_after};
-use lattice_protocol::{Digest, Handover, Header, ValidatorId, VoteKind, era_of};
-use std::{collections::BTreeSet, future::poll_fn};
+use lattice_protocol::{Digest, Handover, Header, VoteKind, era_of};
+use std::future::poll_fn;
 use tokio::time::{Instant, timeout_at};
 
 fn finalization_of(handover: &Handover) -> Quorum {
@@ -80,18 +80,7 @@ impl Node {
     }
 
     /// A node whose disk has gone back must not go on in an era that has ended.
-    pub(super) fn listen_across_eras(
-        &mut self,
-        mut strangers: BTreeSet<ValidatorId>,
-        standing: Standing,
-        now: Instant,
-    ) {
-        // Such a peer can give no sign until a handover has been pushed to it.
-        if self.overlay.is_listening() && self.network.courier.has_a_quorum_moved() {
-            let seats = 0..self.seat.committee.rules().validators;
-            strangers.extend(seats.filter(|&seat| seat != self.seat.me));
-        }
-        strangers.into_iter().for_each(|peer| self.overlay.listen_for(peer, now));
+    pub(super) fn listen_across_eras(&mut self, standing: Standing, now: Instant) {
         if let Some(lock) = self.network.courier.take_news() {
             // No peer is to blame for what came outside the link.
             self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
@@ -103,7 +92,7 @@ impl Node {
             self.overlay.listen_anew();
         }
         self.network.courier.is_listening = self.overlay.is_listening();
-        let is_joining = self.overlay.answers().is_some();
+        let is_joining = self.overlay.answers().is_some() || self.overlay.is_holding();
         self.network.courier.heed_locks(is_joining || standing != Standing::Current);
     }
 

@@ -9,7 +9,7 @@ use lattice_ledger::Ledger;
 use lattice_ordering::{Link, Socket};
 use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::VecDeque,
     future::poll_fn,
     io,
     pin::pin,
@@ -96,21 +96,18 @@ impl Network {
         self.socket.send_errors()
     }
 
-    /// Returns the peers that seem to be in another era.
-    pub fn tick(&mut self, standing: Standing, now: Instant) -> BTreeSet<ValidatorId> {
+    pub fn tick(&mut self, standing: Standing, now: Instant) {
         self.link.tick(now, self.socket.as_mut());
-        let mut strangers = self.call_strangers(standing, now);
-        strangers.extend(self.courier.take_claimant());
+        self.call_strangers(standing, now);
         let (link, is_stranded) = (&self.link, standing != Standing::Current);
         let may_be_behind =
             |peer| (is_stranded || link.is_lost(peer)) && !link.shares_era(peer, now);
         self.courier.push(may_be_behind, is_stranded, now, self.socket.as_mut());
-        strangers
     }
 
-    /// Compares eras with peers whose datagrams do not open, and returns them. Such a peer may also
+    /// Compares eras with peers whose datagrams do not open. Such a peer may also
     /// have moved, so another is called with it.
-    pub fn call_strangers(&mut self, standing: Standing, now: Instant) -> BTreeSet<ValidatorId> {
+    pub fn call_strangers(&mut self, standing: Standing, now: Instant) {
         let strangers = self.link.take_unreadable();
         if standing != Standing::Current {
             self.courier.call_through_others(&strangers, now, self.socket.as_mut());
@@ -120,7 +117,6 @@ impl Network {
             self.courier.call_anyone(now, self.socket.as_mut());
         }
         strangers.iter().for_each(|&peer| self.courier.call(peer, now, self.socket.as_mut()));
-        strangers
     }
 
     /// Answers new operators, and returns their arrivals, unchecked.

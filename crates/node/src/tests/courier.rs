@@ -5,7 +5,7 @@ use crate::{
 };
 use lattice_ordering::{
     Ballot, DATAGRAM_BYTES, Quorum, Socket,
-    timers::{ERA_SHOWN_FOR, LISTENED_AT_MOST},
+    timers::{ERA_SHOWN_FOR, HELD_FOR},
 };
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
@@ -267,7 +267,7 @@ fn forged_pushes_get_few_checks_and_count_against_no_validator() {
 /// Whether a node in `era` learns that it has ended, in the time that a restored one gives a mover
 /// in `movers_era`. Each push comes after `forgeries`.
 fn learns_while_it_listens(era: u64, movers_era: u64, forgeries: u32) -> bool {
-    let (now, ticks) = (Instant::now(), (LISTENED_AT_MOST - ERA_SHOWN_FOR).div_duration_f64(TICK));
+    let (now, ticks) = (Instant::now(), (HELD_FOR - ERA_SHOWN_FOR).div_duration_f64(TICK));
     let forgery = pushes(forged(1, 1, 0), 1, now).remove(0);
     let mut restored = courier(Caller::Seat(1), succession(era, 1), now);
     restored.is_listening = true;
