@@ -7,6 +7,7 @@ mod forks;
 mod forwarding;
 mod inquiring;
 mod journal;
+mod leaving;
 mod network;
 mod parts;
 mod petitioning;
@@ -22,6 +23,7 @@ use crate::{
     fork::ForkWatch,
     handle::Request,
     horizon::Inquiry,
+    leavers::{Bequest, Leavers},
     log_time::Uptime,
     memory::{Memory, Recovered},
     petitions::Waiting,
@@ -79,6 +81,8 @@ pub struct Node {
     forks: ForkWatch,
     catch_up: CatchUp,
     uploads: Uploads,
+    leavers: Leavers,
+    bequest: Bequest,
 
     // What waits to get into it.
     author: Author,
@@ -99,14 +103,15 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (memory, Recovered { quorums, signed, record, claim, marks, fork }) = Memory::recover(
-        (journal, records, note),
-        &archive,
-        signing,
-        (committee.id(), me),
-        &mut chain,
-        now,
-    )?;
+    let (memory, Recovered { quorums, signed, record, claim, marks, holds, fork }) =
+        Memory::recover(
+            (journal, records, note),
+            &archive,
+            signing,
+            (committee.id(), me),
+            &mut chain,
+            now,
+        )?;
     archive.resume(chain.settled().verdicts())?;
     let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
     let upkeep = Upkeep::new(rng.random(), now);
@@ -123,6 +128,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let mut overlay =
         Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
     overlay.recall_marks(marks);
+    overlay.recall_holds(holds);
     let author = Author::new(me, secret.clone(), *committee.id());
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random());
     let ledger = chain.settled().ledger.clone();
@@ -156,6 +162,8 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         forks: ForkWatch::new(fork, now),
         catch_up,
         uploads: Uploads::new(now),
+        leavers: Leavers::new(rng.random(), now),
+        bequest: Bequest::new(rng.random(), me, now),
         author,
         petitions: Waiting::default(),
         may_advance: true,
@@ -243,6 +251,8 @@ impl Node {
                 return Ok(());
             } else if let Some((from, message)) = self.network.next_message() {
                 self.on_message(from, message, Instant::now())?;
+            } else if let Some((from, word)) = self.network.next_word() {
+                self.on_word(from, word, Instant::now())?;
             } else if std::mem::take(&mut self.may_advance) {
                 self.advance()?;
             } else {
@@ -270,8 +280,8 @@ impl Node {
         self.clients.handle.call_roll_if_asked(&mut self.network.link, now);
         let is_stranded = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
         let standing = if is_stranded { Standing::Stranded } else { Standing::Current };
-        let strangers = self.network.tick(standing, now);
-        self.listen_across_eras(strangers, standing, now);
+        self.network.tick(standing, now);
+        self.listen_across_eras(standing, now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });
@@ -291,8 +301,11 @@ impl Node {
         message: Message,
         now: Instant,
     ) -> Result<(), NodeError> {
+        // A node that others have outrun may be the witness that their hold waits for.
+        let is_question =
+            matches!(message, Message::Ordering(lattice_ordering::Message::Ask { .. }));
         match message {
-            _ if self.forks.is_deaf(now) => {}
+            _ if self.forks.is_deaf(now) && !is_question => {}
             Message::Ordering(message) => {
                 self.check_old_finalizations(from, &message, now)?;
                 let claim = self.clients.inquiry.claim_in(&message);
@@ -308,7 +321,7 @@ impl Node {
             Message::Waiting(blocks) => self.on_waiting(from, blocks),
             Message::Petitions(petitions) => self.on_petitions(from, petitions),
             Message::Fetch(fetch) => self.on_fetch(from, fetch, now),
-            Message::Fetched(fetched) => self.on_fetched(from, fetched, now)?,
+            Message::Fetched(fetched) => self.on_fetched(from.into(), fetched, now)?,
         }
         Ok(())
     }
@@ -337,6 +350,7 @@ impl Node {
                     self.memory.prepare_to_vote(view, record.as_ref())?
                 }
                 Action::Keep(peer, mark) => self.memory.append(&Record::Marks(vec![(peer, mark)])),
+                Action::NoteHold(note) => self.memory.append(&Record::Hold(note)),
                 Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
             }
         }

@@ -2,14 +2,15 @@
 
 use crate::{
     Message, Tap,
-    courier::Courier,
+    courier::{Courier, Sender},
+    leavers::Word,
     reception::{MOST_NOTES, Note},
 };
 use lattice_ledger::Ledger;
 use lattice_ordering::{Link, Socket};
 use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::VecDeque,
     future::poll_fn,
     io,
     pin::pin,
@@ -38,6 +39,8 @@ pub struct Network {
     tap: Option<Box<dyn Tap>>,
     /// Emptied after each read of the socket.
     inbox: VecDeque<(ValidatorId, Message)>,
+    /// Likewise, from leavers and those who fetch from one.
+    words: VecDeque<(Sender, Word)>,
     /// From new operators.
     notes: Vec<Note>,
     pub peers_shunned: u64,
@@ -58,6 +61,7 @@ impl Network {
             socket,
             tap,
             inbox: VecDeque::new(),
+            words: VecDeque::new(),
             notes: Vec::new(),
             peers_shunned: 0,
         }
@@ -79,6 +83,14 @@ impl Network {
         }
     }
 
+    pub fn tell(&mut self, to: Sender, word: Word) {
+        self.courier.tell(to, word, self.socket.as_mut());
+    }
+
+    pub fn tell_at(&mut self, seat: ValidatorId, address: &str, word: Word) {
+        self.courier.tell_at(seat, address, word, self.socket.as_mut());
+    }
+
     pub fn shun(&mut self, peer: ValidatorId, how: &str, now: Instant) {
         if peer != self.me {
             tracing::warn!(peer, "ignoring a validator that {how}");
@@ -96,21 +108,18 @@ impl Network {
         self.socket.send_errors()
     }
 
-    /// Returns the peers that seem to be in another era.
-    pub fn tick(&mut self, standing: Standing, now: Instant) -> BTreeSet<ValidatorId> {
+    pub fn tick(&mut self, standing: Standing, now: Instant) {
         self.link.tick(now, self.socket.as_mut());
-        let mut strangers = self.call_strangers(standing, now);
-        strangers.extend(self.courier.take_claimant());
+        self.call_strangers(standing, now);
         let (link, is_stranded) = (&self.link, standing != Standing::Current);
         let may_be_behind =
             |peer| (is_stranded || link.is_lost(peer)) && !link.shares_era(peer, now);
         self.courier.push(may_be_behind, is_stranded, now, self.socket.as_mut());
-        strangers
     }
 
-    /// Compares eras with peers whose datagrams do not open, and returns them. Such a peer may also
+    /// Compares eras with peers whose datagrams do not open. Such a peer may also
     /// have moved, so another is called with it.
-    pub fn call_strangers(&mut self, standing: Standing, now: Instant) -> BTreeSet<ValidatorId> {
+    pub fn call_strangers(&mut self, standing: Standing, now: Instant) {
         let strangers = self.link.take_unreadable();
         if standing != Standing::Current {
             self.courier.call_through_others(&strangers, now, self.socket.as_mut());
@@ -120,7 +129,6 @@ impl Network {
             self.courier.call_anyone(now, self.socket.as_mut());
         }
         strangers.iter().for_each(|&peer| self.courier.call(peer, now, self.socket.as_mut()));
-        strangers
     }
 
     /// Answers new operators, and returns their arrivals, unchecked.
@@ -160,12 +168,15 @@ impl Network {
 
     fn poll_read_once(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut datagrams = Vec::new();
-        ready!(
-            self.socket.poll_receive(context, &mut |datagram, _| datagrams.push(datagram.to_vec()))
-        )?;
+        let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
+        ready!(self.socket.poll_receive(context, &mut keep))?;
         let now = Instant::now();
-        for datagram in datagrams {
-            if Courier::is_letter(&datagram) {
+        for (datagram, source) in datagrams {
+            if let Some(word) =
+                self.courier.receive_word((&datagram, source), now, self.socket.as_mut())
+            {
+                self.words.push_back(word);
+            } else if Courier::is_letter(&datagram) {
                 self.courier.receive(&datagram, now, self.socket.as_mut());
             } else if let Some(note) = Note::read(&datagram) {
                 self.notes.extend((self.notes.len() < MOST_NOTES).then_some(note));
@@ -179,6 +190,10 @@ impl Network {
             }
         }
         Poll::Ready(Ok(()))
+    }
+
+    pub fn next_word(&mut self) -> Option<(Sender, Word)> {
+        self.words.pop_front()
     }
 
     pub fn next_message(&mut self) -> Option<(ValidatorId, Message)> {
