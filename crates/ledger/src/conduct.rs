@@ -36,23 +36,16 @@ pub struct Conduct {
     /// By class, so that true votes on the many short blocks do not hide lies on the few bad ones.
     doubts: [u8; 2],
     refuted_us: u64,
-    /// Votes on blocks logged before this may be those of the seat's last operator.
-    since_us: u64,
 }
 
 impl Conduct {
-    pub(crate) fn since(seated_us: u64) -> Self {
-        Self { since_us: seated_us + 1, ..Self::default() }
-    }
-
     /// Whether it keeps casting votes that are refuted: it lies, or its machine is badly off.
     pub fn is_flagged(&self, now_us: u64) -> bool {
         self.doubts.iter().any(|&doubt| doubt >= FLAGGING_DOUBT)
             && now_us < self.refuted_us + FLAG_US
     }
 
-    pub(crate) fn note(&mut self, mark: Mark, on: &OpenBlock, now_us: u64) {
-        let Some(class) = on.class.filter(|_| on.logged_us >= self.since_us) else { return };
+    pub(crate) fn note(&mut self, class: Class, mark: Mark, now_us: u64) {
         if now_us >= self.refuted_us + FLAG_US {
             self.doubts = [0; 2];
         }
@@ -70,12 +63,11 @@ impl Conduct {
     }
 }
 
-/// One for each vote on a block that has closed with a class.
-pub(crate) fn marks(rules: &Rules, open: &OpenBlock) -> Vec<(ValidatorId, Mark)> {
-    let [wins, loses] = match open.class {
-        None => return Vec::new(),
-        Some(Class::Short) => [Vote::is_for, Vote::is_against],
-        Some(Class::Bad) => [Vote::is_against, Vote::is_for],
+/// One for each vote on a block that has closed with this class.
+pub(crate) fn marks(rules: &Rules, open: &OpenBlock, class: Class) -> Vec<(ValidatorId, Mark)> {
+    let [wins, loses] = match class {
+        Class::Short => [Vote::is_for, Vote::is_against],
+        Class::Bad => [Vote::is_against, Vote::is_for],
     };
     // A split block outvotes no one. Nor does missing data: a producer may have given it to only a few.
     let is_clear =
