@@ -34,8 +34,8 @@ impl Ledger {
         match *change {
             Change::Seat { validator, .. } => {
                 self.legacy.keep_leaver(validator, self.roster.get(validator).stake, &self.blocks);
-                self.roster.reseat(validator, self.now_us);
-                self.drop_early_objections(validator);
+                self.roster.reseat(validator);
+                self.drop_votes(validator);
                 self.ratios.forget(validator);
                 Arc::make_mut(&mut self.offences).forget(validator);
             }

@@ -215,7 +215,7 @@ fn a_quorum_keeps_its_seats_through_every_handover() {
 #[test]
 fn a_new_operator_starts_afresh_and_a_rotation_launders_nothing() {
     let mut net = Net::new(30, 3, 5);
-    let (block, liars, _) = net.disputed();
+    let (block, liars, _) = net.objected();
     net.report_all(&net.unreported(block), block, timeout());
     let before = *net.ledger.validator(liars[1]);
     pass_motion(&mut net, &[seat(liars[0], 0), keys(liars[1], 1)]);
@@ -233,9 +233,8 @@ fn a_new_operator_starts_afresh_and_a_rotation_launders_nothing() {
 #[test]
 fn a_leaver_pays_for_its_reports_and_the_newcomer_only_for_its_own() {
     let mut net = Net::new(30, 3, 5);
-    let (block, liars, _) = net.disputed();
-    let (silent, rest) =
-        net.unreported(block).split_first().map(|(a, b)| (*a, b.to_vec())).unwrap();
+    let (block, liars, _) = net.objected();
+    let (silent, rest) = net.silent(block).split_first().map(|(a, b)| (*a, b.to_vec())).unwrap();
     pass_motion(&mut net, &[seat(liars[0], 0), seat(silent, 1)]);
     net.ledger.govern(64, &[]);
     assert_eq!(net.log_one(report(liars[0], block, timeout())), Standing::Conflicting);
@@ -264,6 +263,18 @@ fn a_newcomer_does_not_answer_for_the_leavers_early_objection() {
 }
 
 #[test]
+fn a_newcomer_votes_for_itself_and_inherits_no_outvoted_vote() {
+    let mut net = Net::new(30, 3, 5);
+    let block = net.submit();
+    net.log(&[read(0, block, timeout()), report(1, block, valid(2500))]);
+    pass_motion(&mut net, &[seat(0, 0), seat(1, 1)]);
+    net.ledger.govern(64, &[]);
+    let effects = net.read_all(&Vec::from_iter(0..30), block, valid(400));
+    assert_eq!(effects.standings[..2], [Standing::Admissible, Standing::Late]);
+    assert_eq!((effects.accepted.len(), effects.outvoted), (1, vec![]));
+}
+
+#[test]
 fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
     let mut net = Net::new(30, 3, 5);
     let new = Rules {
@@ -282,7 +293,7 @@ fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
     assert_eq!([old, young].map(limit_us), [SECOND, 300_000]);
     let backed_by = |block| {
         net.report_all(&net.backers(block), block, valid(400));
-        net.open(block).reports_as(Role::Backer).count()
+        net.open(block).backers.len()
     };
     assert_eq!([old, young].map(backed_by), [3, 0]);
 
