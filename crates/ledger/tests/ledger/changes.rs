@@ -263,6 +263,18 @@ fn a_newcomer_does_not_answer_for_the_leavers_early_objection() {
 }
 
 #[test]
+fn a_newcomer_votes_for_itself_and_inherits_no_outvoted_vote() {
+    let mut net = Net::new(30, 3, 5);
+    let block = net.submit();
+    net.log(&[read(0, block, timeout()), report(1, block, valid(2500))]);
+    pass_motion(&mut net, &[seat(0, 0), seat(1, 1)]);
+    net.ledger.govern(64, &[]);
+    let effects = net.read_all(&Vec::from_iter(0..30), block, valid(400));
+    assert_eq!(effects.standings[..2], [Standing::Admissible, Standing::Late]);
+    assert_eq!((effects.accepted.len(), effects.outvoted), (1, vec![]));
+}
+
+#[test]
 fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
     let mut net = Net::new(30, 3, 5);
     let new = Rules {
