@@ -7,8 +7,8 @@ use crate::{
     timers::{KEY_SOUGHT_EVERY, TICK},
 };
 use lattice_ordering::{Ballot, Message, Quorum, opening_after};
-use lattice_protocol::{Digest, Handover, Header, ValidatorId, VoteKind, era_of};
-use std::{collections::BTreeSet, future::poll_fn};
+use lattice_protocol::{Digest, Handover, Header, VoteKind, era_of};
+use std::future::poll_fn;
 use tokio::time::{Instant, timeout_at};
 
 fn finalization_of(handover: &Handover) -> Quorum {
@@ -80,18 +80,7 @@ impl Node {
     }
 
     /// A node whose disk has gone back must not go on in an era that has ended.
-    pub(super) fn listen_across_eras(
-        &mut self,
-        mut strangers: BTreeSet<ValidatorId>,
-        standing: Standing,
-        now: Instant,
-    ) {
-        // Such a peer can give no sign until a handover has been pushed to it.
-        if self.overlay.is_listening() && self.network.courier.has_a_quorum_moved() {
-            let seats = 0..self.seat.committee.rules().validators;
-            strangers.extend(seats.filter(|&seat| seat != self.seat.me));
-        }
-        strangers.into_iter().for_each(|peer| self.overlay.listen_for(peer, now));
+    pub(super) fn listen_across_eras(&mut self, standing: Standing, now: Instant) {
         if let Some(lock) = self.network.courier.take_news() {
             // No peer is to blame for what came outside the link.
             self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
@@ -103,7 +92,7 @@ impl Node {
             self.overlay.listen_anew();
         }
         self.network.courier.is_listening = self.overlay.is_listening();
-        let is_joining = self.overlay.answers().is_some();
+        let is_joining = self.overlay.answers().is_some() || self.overlay.is_holding();
         self.network.courier.heed_locks(is_joining || standing != Standing::Current);
     }
 
@@ -121,6 +110,7 @@ impl Node {
         else {
             return;
         };
+        self.clients.handle.published().departure = None;
         self.overlay.enter(committee.clone(), secret.clone(), (ending, self.seat.opening), now);
         self.network.enter(committee.clone(), secret.clone());
         self.author.enter(secret.clone(), committee);
@@ -141,7 +131,8 @@ impl Node {
         forgotten.or(self.seat.lacks_key.then_some(Wait::Key { era }))
     }
 
-    /// Signs nothing and answers no peer, but follows and serves handovers, and shows its lock.
+    /// Casts no vote and links with no peer, but follows handovers, serves them and its history, and
+    /// shows its lock.
     pub(super) async fn lie_dormant(&mut self) -> Result<(), NodeError> {
         let (mut next_tick, mut key_sought) = (Instant::now(), Instant::now());
         while let Some(wait) = self.dormancy() {
@@ -155,6 +146,11 @@ impl Node {
                 let keys = || self.seat.keyring.iter().flat_map(|it| it.latest()).collect();
                 self.network.courier.recall(certificates, keys);
                 self.network.call_strangers(standing, now);
+                // It follows no log, but may have skipped verdicts that only it can pass on.
+                self.catch_up.abandon();
+                self.mend_archive(now)?;
+                self.send_fetches(now);
+                self.offer_history(now);
                 self.publish(now);
                 self.clients.handle.note_turn(false, now);
             }
@@ -165,6 +161,9 @@ impl Node {
             let read = poll_fn(|context| self.network.poll_read(context));
             timeout_at(next_tick, read).await.unwrap_or(Ok(()))?;
             self.network.call_senders(Instant::now());
+            while let Some((from, word)) = self.network.next_word() {
+                self.on_word(from, word, Instant::now())?;
+            }
             self.follow_succession(Instant::now())?;
         }
         self.network.courier.stop_recalling();
