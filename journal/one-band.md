@@ -1,0 +1,56 @@
+# One band for each block
+
+## The problem
+
+An honest machine must never be slashed. Up to 0.4.0 that was a matter of odds: a lane decided when to stake by about a hundred
+thresholds, with timers that lowered the evidence it needed. Most of the README's thirteen wrong-answer rows came from there, and each
+patch made lanes wait longer. On 900 processes the disputed p99 had doubled, from 18 to 35 s.
+
+A slash takes `q` reports that refute one. If the ledger admits honest reports only inside one range, no wider than `slash_factor`, none
+of those `q` can be honest. That moves the promise from the lanes' judgement to an admission rule.
+
+## The designs
+
+| Design | Result |
+|---|---|
+| Lanes correct plain reports toward a band that they have seen | Slashes the honest. Lanes act on proposed batches, so a leader shows a low band and replays the report under the true one |
+| A *pledge*: one entry that votes, and becomes a report if it lies in the band | The prototype. No honest slash in 9,513 runs. But a pledge needs its own namespace, which released verifiers cannot check, and an accepted block could hold an unslashed signed objection |
+| Raise `floor` to 0.64 s, so that the short band is a constant | No median and almost no corrections. But most blocks' estimates would never be compared. Not built |
+| **Readings, and reports with a mark** | Chosen. A dispute's first 35 or so validators send two entries, and the rest one |
+
+The mark is bit 31 of `probe_ns`. A verdict's `extension` was the other place for it, but 0.4.0's `verify` stops recomputing a verdict that has one.
+So a verdict's layout is exactly 0.4.0's, and an undisputed one still carries no reports. Who backed and checked it is in the block's progress, as before.
+
+## Where the rules left the first design
+
+The design came with a model that checks every schedule for up to ten validators, and plays 104,000 random ones for up to 900. It was changed
+to match the first four rows, apart from skip lists, which it lacks. It still finds no honest slash, no wrong class within `f`, no false objection that wins and no true plain report that is slashed.
+Its slowest split block fell from 66 to 63 s. The rows were run together, so that gain is not attributed.
+
+| First design | Now | Why |
+|---|---|---|
+| *Against* needs margin 33 in the plain walk | B5's margin, in any walk | With a third down and listed, a bad block takes 41 runs in place of about 100. The bound is the one for acceptance, so a good block's chance of refusal also falls, from 10^−4 to 5 × 10^−5 a day |
+| B5's margin, which is 2 of 4 | At least `f + 2`, up to 7 | Otherwise a liar and one quick processor accept an overlong block. 0.4.0's lanes asked for that much company |
+| The band is centred on the median, and ends at `overrun` at the latest | It ends under `overrun` ÷ `slash_factor` whenever it can | A third that reads 1.5 s on a noisy 0.8 s block could lift the band until honest reports no longer refute an objection. The prototype always capped it, which can slash a true plain report of a 2 s block. So the cap holds only with a margin inside, or if the median stays inside |
+| Over `f` votes against discredit a dispute | A bad class does, or over `f` who do not approve | A third votes against for free. One honest reading of 1.41 s would then cost a good block its renewed window, and under load reject it |
+| E3's range of ratios applies to every report | Not to guarded ones | The band bounds the estimate already. A processor that is 20 times off could not correct, and a bare quorum lost its good block |
+| Without `q` votes a block waits five minutes | It is bad once over `f` are against and the rest are unheard for 28 s | Of ten, with four mute and two lying backers, there was no class, so no dispute and no `no-quorum` |
+| `unavailable` benches no one | It benches backers if over `f` ran the block and are against | An old test caught this: 297 liars and four starved machines passed late, and freed backers whom 596 had refuted |
+
+A lane that restarts restates its logged reading. A newcomer would so have signed its leaver's reading as its own, so a change of seat now drops the leaver's votes.
+
+## The property test
+
+`guard.rs` grows a tree of logs from one pool of entries: 1,500 seeds of 60 heights, 4 to 16 validators, and up to `q − 1` liars. It takes a second.
+About 5,400 disputes are judged in a short band, 140 in a bad one, and 2,100 under rules that have since changed. Liars are slashed in 3,600.
+
+| The ledger, changed by hand | Verdicts that slash the honest |
+|---|---|
+| Unchanged | 0 |
+| Guarded reports count outside the band | 638 |
+| They count before there is a band | 230 |
+| A dispute is judged under the present rules | 46 |
+| The band is 2% too wide | 34 |
+| The band may move | 4 |
+
+A second test plays a fifth of the seeds with the mark left off, and demands honest slashes. It gets 128.
