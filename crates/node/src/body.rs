@@ -123,3 +123,31 @@ impl Body {
         self.beacon.seed()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::Finding;
+
+    #[test]
+    fn readings_take_the_room_of_reports_and_come_back_as_readings() {
+        let (block, signature) =
+            (BlockRef { shard: 1, slot: 2, digest: Digest::default() }, Signature::default());
+        let reading = Reading { finding: Finding::Valid, time_us: 3, ratio_ppm: 4, probe_ns: 5 };
+        let reports = Vec::from_iter((0..35).map(|validator| {
+            Entry::Report(Signed { message: Report { validator, block, reading }, signature })
+        }));
+        let readings = Vec::from_iter((0..35).map(|validator| {
+            Entry::Reading(Signed {
+                message: BlockReading { validator, block, reading },
+                signature,
+            })
+        }));
+        let leader = Secret::test_newcomer(0, 0);
+        let encode =
+            |entries| Body::encode(&Digest::default(), 1, &leader, entries, &[], &[], false);
+        assert_eq!(encode(&readings).len(), encode(&reports).len());
+        let both = [&reports[..], &readings].concat();
+        assert_eq!(Body::decode(&encode(&both)).unwrap().entries, both);
+    }
+}
