@@ -8,7 +8,7 @@ use lattice_execution::{
     CpuShare, Executor, Lane, LaneFigures, Maze, Output, Place, Runner, Stopwatch, Workload,
     probe_ns, thread_cpu_time,
 };
-use lattice_planner::{Agenda, Duty, DutyKind, Peers, Priority};
+use lattice_planner::{Agenda, Duty, DutyKind, Priority};
 use lattice_protocol::{Block, HexBytes, LaneCount, Reading, Rules};
 use lattice_rules::{Calibration, Log2, calibration::Profile};
 use std::{
@@ -46,8 +46,10 @@ fn agenda(block: Block, probe: Log2) -> Agenda {
         rank: 0,
         calibration: Calibration { reference: probe, profile: Profile::new(probe) },
         logged_us: 0,
-        position: 0,
-        peers: Peers::default(),
+        class: None,
+        band: None,
+        has_voted: true,
+        logged: None,
     };
     Agenda { duties: vec![duty], ..Agenda::default() }
 }
@@ -62,7 +64,7 @@ fn work(
         thread::sleep(Duration::from_millis(rand::random_range(0..LONGEST_REST_MS)));
         lane.observe(agenda());
         while let Some(turn) = lane.turn() {
-            if let Some(Output::Report(_, reading)) = turn.output {
+            if let Some(Output::Reading(_, reading)) = turn.output {
                 readings.push(reading);
             }
         }

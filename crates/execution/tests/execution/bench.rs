@@ -3,19 +3,18 @@
 use lattice_execution::{
     Cause, Fatal, Lane, LocalError, Meter, Output, Place, RunLost, Runner, Slice,
 };
-use lattice_planner::{Agenda, Duty, DutyKind, FRONT, Front, Lengths, Peers, Priority};
-use lattice_protocol::{Block, HexBytes, PassCause, Reading, Rules};
-use lattice_rules::{Calibration, Log2, Span, calibration::Profile};
+use lattice_planner::{Agenda, Duty, DutyKind, Priority};
+use lattice_protocol::{Block, HexBytes, Reading, Rules};
+use lattice_rules::{Calibration, Log2, calibration::Profile};
 use std::{
     cell::{RefCell, RefMut},
     mem::take,
     rc::Rc,
-    sync::Arc,
 };
 
 pub const SECOND: u64 = 1_000_000;
 const PROBE_NS: u32 = 1_000_000;
-pub const TEST_US: u64 = 10_000;
+const TEST_US: u64 = 10_000;
 const TEST_SHARD: u16 = u16::MAX;
 
 /// A time to the nearest tenth of a second, which hides rounding and a run's last short slice.
@@ -23,22 +22,11 @@ pub fn rounded(time_us: u64) -> u64 {
     (time_us + 50_000) / 100_000 * 100_000
 }
 
-/// The first positions have found these times.
-pub fn front(times_us: &[u64]) -> Front {
-    let mut front = Front::default();
-    for (voice, &time_us) in front.0.iter_mut().zip(times_us) {
-        *voice = Span { lower_us: time_us, upper_us: Some(time_us) }.into();
-    }
-    front
-}
-
 /// A duty on a valid block that takes `units` microseconds, run as deep as the rules allow.
-/// Others have found the same.
 pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
     let block = Block { shard: 0, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
     let (rules, probe) = (Rules::default(), Log2::of(PROBE_NS.into()));
     let depth_us = if kind == DutyKind::Back { rules.back_limit_us } else { rules.check_limit_us };
-    let company = Peers { front: front(&[units; 30]), ..Peers::default() };
     Duty {
         block,
         reference: block.reference(),
@@ -49,8 +37,10 @@ pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
         rank: slot.into(),
         calibration: Calibration { reference: probe, profile: Profile::new(probe) },
         logged_us: 0,
-        position: FRONT,
-        peers: company,
+        class: None,
+        band: None,
+        has_voted: kind != DutyKind::Back,
+        logged: None,
     }
 }
 
@@ -71,18 +61,12 @@ pub struct Script {
     pub begun: Vec<u32>,
     /// How many of the next slices fail.
     pub errors: u32,
-    /// How many of the next runs have uneven chunks.
-    pub noisy_runs: u32,
-    /// Probes read this many times too long and too short, in turn.
-    pub probe_swing: Option<f64>,
+    /// For how long each of the next slices sleeps.
+    pub sleeps_us: Vec<u64>,
     /// How many of the next probes read three times too long.
     pub wild_probes: u32,
     /// Added to the next slice, and owned up to by those after it.
     pub burst_us: u64,
-    /// Added to the next slice of a block, as if that were its work.
-    pub spin_us: u64,
-    /// Its executor has no test block.
-    pub is_untestable: bool,
     /// It is another version of the executor, which gets only its own test block right.
     pub is_outdated: bool,
     /// The slots whose blocks crash it.
@@ -108,7 +92,6 @@ pub struct Scripted(Rc<RefCell<Script>>);
 pub struct Run {
     block: Block,
     units_done: u64,
-    noisy: bool,
     noise_us: u64,
     factor: f64,
     result: HexBytes<32>,
@@ -126,13 +109,11 @@ impl Meter for Scripted {
         let mut script = self.0.borrow_mut();
         script.probes += 1;
         let noise = if take_one(&mut script.wild_probes) { 3.0 } else { 1.0 };
-        script.probe_swing = script.probe_swing.map(f64::recip);
-        (f64::from(PROBE_NS) * script.slowness * noise * script.probe_swing.unwrap_or(1.0)) as u32
+        (f64::from(PROBE_NS) * script.slowness * noise) as u32
     }
 
     fn test_block(&mut self) -> Option<Block> {
-        let block = Block { shard: TEST_SHARD, ..duty(DutyKind::Check, 0, TEST_US).block };
-        (!self.0.borrow().is_untestable).then_some(block)
+        Some(Block { shard: TEST_SHARD, ..duty(DutyKind::Check, 0, TEST_US).block })
     }
 
     fn holds_memory(&mut self) -> bool {
@@ -156,7 +137,6 @@ impl Meter for Scripted {
             return Ok(Run {
                 block: *block,
                 units_done: 0,
-                noisy: false,
                 noise_us: 0,
                 factor: 1.0,
                 result,
@@ -170,11 +150,10 @@ impl Meter for Scripted {
         if script.missing.contains(&block.slot) {
             return Err("its data has not come".into());
         }
-        let noisy = take_one(&mut script.noisy_runs);
         let factor = if script.run_factors.is_empty() { 1.0 } else { script.run_factors.remove(0) };
         let flip = if take_one(&mut script.flips) { 100 + script.begun.len() as u8 } else { 0 };
         let result = HexBytes([if script.is_wrong || script.is_outdated { 99 } else { flip }; 32]);
-        Ok(Run { block: *block, units_done: 0, noisy, noise_us: 0, factor, result, _memory })
+        Ok(Run { block: *block, units_done: 0, noise_us: 0, factor, result, _memory })
     }
 
     fn run(&mut self, run: &mut Run, budget_us: u64) -> Result<Slice, LocalError> {
@@ -194,12 +173,12 @@ impl Meter for Scripted {
         run.units_done += units;
         let (noise_us, burst_us) = (run.noise_us, take(&mut script.burst_us));
         run.noise_us += burst_us;
-        let time_us = (units as f64 * slowness) as u64 + burst_us + take(&mut script.spin_us);
+        let time_us = (units as f64 * slowness) as u64 + burst_us;
         script.ran_us += if run.block.shard == TEST_SHARD { 0 } else { time_us };
         let ended = run.units_done == run.block.units;
         Ok(Slice {
             time_us,
-            doubt_us: if run.noisy { time_us } else { 0 },
+            asleep_us: script.sleeps_us.pop().unwrap_or(0),
             noise_us,
             units_done: run.units_done,
             result: ended.then_some(run.result),
@@ -212,14 +191,10 @@ pub struct Bench {
     /// The time that blocks have taken, without probes and self-tests.
     pub ran_us: u64,
     pub now_us: u64,
-    pub lengths: Lengths,
-    /// The estimates that it has hinted at. They are left out of its outputs.
-    pub hints: Vec<u64>,
     script: Rc<RefCell<Script>>,
 }
 
 impl Bench {
-    /// A new machine in a network that has agreed on no length.
     pub fn with(duties: &[Duty]) -> Self {
         Self::at(Place::alone(), duties)
     }
@@ -227,28 +202,18 @@ impl Bench {
     pub fn at(place: Place, duties: &[Duty]) -> Self {
         let script = Rc::new(RefCell::new(Script { slowness: 1.0, hidden: 1.0, ..<_>::default() }));
         let lane = Lane::at(place, Scripted(script.clone()), Rules::default());
-        let lengths = Lengths::default();
-        let mut bench =
-            Self { lane, ran_us: 0, now_us: 60 * SECOND, lengths, hints: Vec::new(), script };
+        let mut bench = Self { lane, ran_us: 0, now_us: 60 * SECOND, script };
         bench.assign(duties);
         bench
     }
 
-    /// A machine that has checked many blocks, which then were accepted.
-    pub fn seasoned() -> Self {
-        let mut bench = Self::with(&[]);
-        bench.learn(1000..1040);
-        bench
-    }
-
-    /// Checks blocks that truly take 0.3 s, sees each accepted, and clears the script's counts.
+    /// Checks blocks that truly take 0.3 s, and clears the script's counts.
     pub fn learn(&mut self, slots: std::ops::Range<u32>) {
         for slot in slots {
             let duty = duty(DutyKind::Check, slot, 300_000);
             self.assign(&[duty]);
             self.drain();
             self.assign(&[]);
-            self.lengths.add(duty.reference, Some(Log2::of(300_000) - Log2::of(PROBE_NS.into())));
         }
         let mut script = self.script.borrow_mut();
         (script.begun, script.probes, script.tests, script.ran_us, self.ran_us) = <_>::default();
@@ -273,14 +238,8 @@ impl Bench {
     }
 
     pub fn assign(&mut self, duties: &[Duty]) {
-        let (duties, lengths) = (duties.to_vec(), Some(Arc::new(self.lengths.clone())));
-        self.lane.observe(Agenda {
-            duties,
-            hello_due: false,
-            now_us: self.now_us,
-            lengths,
-            rules: None,
-        });
+        let (duties, now_us) = (duties.to_vec(), self.now_us);
+        self.lane.observe(Agenda { duties, now_us, ..Agenda::default() });
     }
 
     pub fn run_for(&mut self, time_us: u64) -> Vec<Output> {
@@ -289,12 +248,7 @@ impl Bench {
             && let Some(turn) = self.lane.turn()
         {
             self.ran_us = self.script.borrow().ran_us;
-            match turn.output {
-                Some(Output::Pass(_, PassCause::Unsure { estimate_us })) => {
-                    self.hints.push(estimate_us.into());
-                }
-                output => outputs.extend(output),
-            }
+            outputs.extend(turn.output);
         }
         outputs
     }
@@ -319,10 +273,11 @@ impl Bench {
         (self.now_us - start_us, outputs[0])
     }
 
+    /// Alone, or in a report.
     pub fn only_reading(&mut self) -> Reading {
         match self.drain()[..] {
-            [Output::Report(_, reading)] => reading,
-            ref outputs => panic!("expected one report, got {outputs:?}"),
+            [Output::Reading(_, reading) | Output::Report(_, reading)] => reading,
+            ref outputs => panic!("expected one reading, got {outputs:?}"),
         }
     }
 }

@@ -2,11 +2,11 @@
 
 use crate::{
     bench::{Bench, SECOND, duty, rounded},
-    harness::{Net, pass, report, signed},
+    network::{Network, Part},
 };
 use lattice_execution::{Fault, Output, Runner};
 use lattice_planner::{Duty, DutyKind::*, Priority};
-use lattice_protocol::{Block, Decision, Entry, Pass, PassCause, PassCause::Unavailable};
+use lattice_protocol::{Block, Decision, PassCause::Unavailable};
 
 #[test]
 fn a_block_whose_data_comes_late_is_answered_in_every_role() {
@@ -17,38 +17,19 @@ fn a_block_whose_data_comes_late_is_answered_in_every_role() {
         assert_eq!(bench.wait(8 * SECOND, &duties), []);
         assert_eq!(bench.script().begun.len(), 8);
         bench.script().missing.clear();
-        assert!(matches!(bench.wait(2 * SECOND, &duties)[..], [Output::Report(..)]));
+        assert!(matches!(bench.wait(2 * SECOND, &duties)[..], [Output::Reading(..)]));
         assert_eq!(bench.lane.figures().withheld, 0);
     }
 }
 
 #[test]
 fn a_network_accepts_a_block_whose_data_comes_late_to_everyone() {
-    for (validators, backers, checkers, late_s) in [(4, 1, 1, 8), (30, 3, 10, 20), (120, 3, 30, 8)]
-    {
-        let mut net = Net::new(validators, backers, checkers);
-        let mut benches: Vec<Bench> = (0..validators).map(|_| Bench::with(&[])).collect();
-        let (block, mut planner) = (net.submit(), lattice_planner::Planner::default());
-        let verdict = std::iter::repeat(()).find_map(|()| {
-            let mut entries = Vec::new();
-            planner.follow(&net.ledger, &<_>::default());
-            for (me, bench) in (0..).zip(&mut benches) {
-                let is_late = net.ledger.now_us() < late_s * SECOND;
-                bench.script().missing = if is_late { vec![block.slot] } else { vec![] };
-                bench.lane.observe(planner.agenda(&net.ledger, me));
-                entries.extend(bench.drain().into_iter().filter_map(|output| match output {
-                    Output::Report(block, reading) => Some(report(me, block, reading)),
-                    Output::Pass(block, _) => Some(pass(me, block)),
-                    Output::Hello { .. } | Output::Lanes(_) => None,
-                }));
-                entries.extend(bench.hints.drain(..).map(|estimate_us| {
-                    let cause = PassCause::Unsure { estimate_us: estimate_us as u32 };
-                    Entry::Pass(signed(Pass { validator: me, block, cause }))
-                }));
-            }
-            net.after(SECOND / 2, &entries).verdicts.pop()
-        });
-        let verdict = verdict.expect("the loop ends only with a verdict");
+    for (validators, late_s) in [(4, 8), (30, 20), (120, 8)] {
+        let mut network = Network::of(&vec![Part::Takes(300); validators]);
+        network.lanes.iter().for_each(|bench| bench.script().missing = vec![0]);
+        assert!((0..2 * late_s).all(|_| network.height().is_none()));
+        network.lanes.iter().for_each(|bench| bench.script().missing.clear());
+        let verdict = network.verdict();
         assert_eq!((verdict.decision, verdict.disputed), (Decision::Accept, false));
         assert!(verdict.closed_us < (late_s + 4) * SECOND, "{verdict:?}");
     }
@@ -59,7 +40,7 @@ fn other_blocks_run_while_one_waits() {
     let duties = [duty(Check, 0, 300_000), duty(Check, 1, 300_000)];
     let mut bench = Bench::with(&duties);
     bench.script().missing = vec![0];
-    assert!(matches!(bench.drain()[..], [Output::Report(block, _)] if block.slot == 1));
+    assert!(matches!(bench.drain()[..], [Output::Reading(block, _)] if block.slot == 1));
 }
 
 #[test]
@@ -117,11 +98,11 @@ fn a_run_that_the_lane_holds_gives_way_once_to_a_block_that_lacks_memory() {
     bench.run_for(1);
     bench.assign(&[duty(Check, 1, 300_000), held]);
     let first = (0..10).find_map(|_| bench.run_for(1).pop());
-    assert!(matches!(first, Some(Output::Report(block, _)) if block.slot == 1), "{first:?}");
+    assert!(matches!(first, Some(Output::Reading(block, _)) if block.slot == 1), "{first:?}");
     bench.run_for(1);
     // Blocks that fail for other reasons must not keep it from ever ending.
     bench.assign(&[duty(Check, 2, 300_000), held]);
-    assert!(matches!(bench.drain()[..], [Output::Report(block, _)] if block.slot == 0));
+    assert!(matches!(bench.drain()[..], [Output::Reading(block, _)] if block.slot == 0));
     assert_eq!(bench.script().begun, [0, 1, 0]);
 }
 
@@ -140,8 +121,7 @@ fn crowded_by(held: Duty) -> Bench {
 
 #[test]
 fn a_run_that_has_stopped_at_its_depth_always_gives_way() {
-    let mut bench =
-        crowded_by(Duty { rank: 9, peers: <_>::default(), ..duty(Back, 0, 6 * SECOND) });
+    let mut bench = crowded_by(Duty { rank: 9, ..duty(Back, 0, 6 * SECOND) });
     bench.drain();
     assert!(!bench.holds_memory() && bench.script().tests > 0, "its self-test had no room");
     assert_eq!(bench.lane.figures().repeated, 0);
@@ -158,7 +138,7 @@ fn an_overdue_block_has_its_last_try_once_the_runs_in_its_way_have_ended() {
             bench.now_us += SECOND / 4;
             bench.assign(&[overdue, held]);
             bench.run_for(1).into_iter().find(|output| match output {
-                Output::Report(block, _) | Output::Pass(block, _) => block.slot == 2,
+                Output::Reading(block, _) | Output::Pass(block, _) => block.slot == 2,
                 _ => false,
             })
         });
@@ -280,7 +260,7 @@ fn missing_data_does_not_set_a_shard_back() {
 
 #[test]
 fn a_run_that_has_its_result_holds_no_memory() {
-    let alone = Duty { peers: <_>::default(), logged_us: 60 * SECOND, ..duty(Back, 0, 300_000) };
+    let alone = Duty { logged_us: 60 * SECOND, ..duty(Back, 0, 300_000) };
     let mut bench = Bench::with(&[alone]);
     bench.script().room = Some(1);
     bench.drain();
@@ -290,7 +270,7 @@ fn a_run_that_has_its_result_holds_no_memory() {
 
 #[test]
 fn a_test_block_that_ends_every_worker_is_tried_with_back_off() {
-    let duty = Duty { peers: <_>::default(), logged_us: 60 * SECOND, ..duty(Check, 0, 300_000) };
+    let duty = Duty { logged_us: 60 * SECOND, ..duty(Check, 0, 300_000) };
     let mut bench = Bench::with(&[]);
     bench.script().is_outdated = true;
     bench.script().dies_in_tests = true;
@@ -318,7 +298,7 @@ fn a_block_that_fails_late_in_its_run_is_retried_in_spare_time_and_once_when_ove
     let mut bench = Bench::with(&[cut, other]);
     bench.script().cut_short = vec![0];
     let first = (0..20).find_map(|_| bench.run_for(1).pop());
-    assert!(matches!(first, Some(Output::Report(block, _)) if block.slot == 1), "{first:?}");
+    assert!(matches!(first, Some(Output::Reading(block, _)) if block.slot == 1), "{first:?}");
     assert_eq!(bench.script().begun, [0, 1]);
 
     bench.now_us += 30 * SECOND;

@@ -2,11 +2,14 @@
 
 use crate::bench::{Bench, SECOND, duty, rounded};
 use lattice_execution::{Output, Runner};
+use lattice_ledger::{Band, Class};
 use lattice_planner::{Agenda, Duty, DutyKind::*, Priority};
 use lattice_protocol::{Finding, HexBytes, PassCause::*, Rules};
 
+/// A bad block's dispute.
 fn shallow(units: u64) -> Duty {
-    Duty { depth_us: 2_500_000, reach_us: 3_750_000, ..duty(Dispute, 0, units) }
+    let (class, band) = (Some(Class::Bad), Some(Band::Bad));
+    Duty { depth_us: 2_500_000, reach_us: 3_750_000, class, band, ..duty(Dispute, 0, units) }
 }
 
 #[test]
@@ -16,7 +19,7 @@ fn a_backer_vouches_only_for_a_quick_valid_block() {
     let duties = [duty(Back, 0, 300_000), duty(Back, 1, u64::MAX), invalid];
     let outputs = Bench::with(&duties).drain();
     assert!(
-        matches!(outputs[0], Output::Report(_, reading) if rounded(reading.estimate_us()) == 300_000)
+        matches!(outputs[0], Output::Reading(_, reading) if rounded(reading.estimate_us()) == 300_000)
     );
     assert!(outputs.contains(&Output::Pass(duties[1].reference, Refused)));
     assert!(outputs.contains(&Output::Pass(duties[2].reference, Refused)));
@@ -48,18 +51,8 @@ fn a_routine_check_interrupts_a_dispute_and_a_runaway_check() {
         bench.run_for(4 * SECOND);
         bench.assign(&[long, short]);
         let outputs = bench.run_for(300_000);
-        assert!(matches!(outputs[..], [Output::Report(block, _)] if block == short.reference));
+        assert!(matches!(outputs[..], [Output::Reading(block, _)] if block == short.reference));
     }
-}
-
-#[test]
-fn a_duty_that_comes_back_gets_the_same_reading_for_free() {
-    let mut bench = Bench::with(&[duty(Check, 0, 300_000)]);
-    let first = bench.only_reading();
-    bench.assign(&[]);
-    bench.script().slowness = 1.1;
-    bench.assign(&[duty(Dispute, 0, 300_000)]);
-    assert_eq!((bench.only_reading(), rounded(bench.ran_us)), (first, 300_000));
 }
 
 #[test]
@@ -82,9 +75,10 @@ fn each_request_for_a_hello_gets_one() {
 
 #[test]
 fn only_a_block_that_will_end_within_reach_runs_past_the_depth() {
-    for (units, expected) in
-        [(3_700_000, (Finding::Valid, 3_700_000)), (3_800_000, (Finding::Unfinished, 2_500_000))]
-    {
+    for (units, expected) in [
+        (3_700_000, (Finding::Unfinished, 3_700_000)),
+        (3_800_000, (Finding::Unfinished, 2_500_000)),
+    ] {
         let reading = Bench::with(&[shallow(units)]).only_reading();
         assert_eq!((reading.finding, rounded(reading.estimate_us())), expected);
     }
@@ -110,7 +104,7 @@ fn calls_are_served_in_order_whatever_their_rank() {
     let (spare, urgent) = (on_call(Priority::Spare, 0), on_call(Priority::Urgent, 4));
     bench.assign(&[spare, runaway, booked, duty(Check, 3, 500_000), urgent]);
     let slot = |output| match output {
-        Output::Report(block, _) => block.slot,
+        Output::Reading(block, _) => block.slot,
         other => panic!("{other:?}"),
     };
     assert_eq!(bench.drain().into_iter().map(slot).collect::<Vec<_>>(), [4, 3, 1, 2, 0]);
@@ -126,7 +120,7 @@ fn hardware_that_changes_in_mid_execution_leaves_the_estimate_near_the_truth() {
         bench.run_for(change_at_us);
         bench.script().slowness = slowness;
         let answer = bench.answer(duty(kind, 0, 800_000));
-        let (waited_us, Output::Report(_, reading)) = answer else { panic!("no report") };
+        let (waited_us, Output::Reading(_, reading)) = answer else { panic!("no reading") };
         assert!(reading.estimate_us().abs_diff(800_000) <= 100_000, "{reading:?}");
         assert!(waited_us <= 2 * SECOND, "{waited_us}");
     }
@@ -139,8 +133,8 @@ fn a_passing_throttle_is_no_timeout() {
     bench.script().slowness = 8.0;
     bench.run_for(10 * SECOND);
     bench.script().slowness = 1.0;
-    let (_, Output::Report(_, reading)) = bench.answer(duty(Check, 0, 5 * SECOND)) else {
-        panic!("no report")
+    let (_, Output::Reading(_, reading)) = bench.answer(duty(Check, 0, 5 * SECOND)) else {
+        panic!("no reading")
     };
     assert_eq!(reading.finding, Finding::Valid);
     assert!(reading.estimate_us().abs_diff(5 * SECOND) < SECOND, "{reading:?}");
@@ -168,7 +162,7 @@ fn early(units: u64) -> Duty {
 
 #[test]
 fn a_head_start_is_reported_only_in_the_dispute_and_then_before_any_other_work() {
-    for (units, finding) in [(u64::MAX, Finding::Unfinished), (2_500_000, Finding::Valid)] {
+    for units in [u64::MAX, 2_500_000] {
         let mut bench = Bench::with(&[early(units)]);
         assert_eq!(bench.drain(), []);
         bench.assign(&[
@@ -177,7 +171,10 @@ fn a_head_start_is_reported_only_in_the_dispute_and_then_before_any_other_work()
         ]);
         let turn = bench.lane.turn().unwrap();
         let Some(Output::Report(_, reading)) = turn.output else { panic!("{turn:?}") };
-        assert_eq!((reading.finding, rounded(reading.estimate_us())), (finding, 2_500_000));
+        assert_eq!(
+            (reading.finding, rounded(reading.estimate_us())),
+            (Finding::Unfinished, 2_500_000)
+        );
         assert_eq!(turn.hold_us, 0);
     }
 }
@@ -261,12 +258,15 @@ fn a_failed_head_start_says_nothing_and_does_not_cost_the_report() {
     assert_eq!(bench.drain(), []);
     bench.script().fatal.clear();
     bench.assign(&[shallow(300_000)]);
-    assert_eq!((bench.only_reading().finding, bench.lane.figures().withheld), (Finding::Valid, 0));
+    assert_eq!(
+        (rounded(bench.only_reading().time_us), bench.lane.figures().withheld),
+        (300_000, 0)
+    );
 }
 
 #[test]
 fn a_long_run_takes_few_probes() {
-    let mut bench = Bench::seasoned();
+    let mut bench = Bench::with(&[]);
     bench.answer(duty(Dispute, 0, 10 * SECOND));
     assert!(bench.script().probes <= 15, "{}", bench.script().probes);
 }

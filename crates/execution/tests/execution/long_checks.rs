@@ -13,7 +13,7 @@ fn a_busy_lane_puts_it_off_but_objects_in_time_for_a_dispute() {
         bench
             .assign(&[endless, Duty { logged_us: bench.now_us, ..duty(Check, second, 1_400_000) }]);
         let outputs = bench.run_for(SECOND);
-        outputs.iter().any(|output| matches!(output, Output::Report(block, _) if block.slot == 0))
+        outputs.iter().any(|output| matches!(output, Output::Reading(block, _) if block.slot == 0))
     });
     assert!(objected_s.is_some_and(|second| (15..25).contains(&second)), "{objected_s:?}");
 }

@@ -1,12 +1,13 @@
+mod answers;
 mod bench;
-mod camps;
-mod checking;
+mod disagreements;
 mod errors;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
 #[path = "../../../ledger/tests/ledger/harness.rs"]
 mod harness;
 mod lane;
 mod long_checks;
+mod network;
 mod stopwatch;
 mod team;
 mod thread;

@@ -2,6 +2,7 @@
 
 use crate::bench::*;
 use lattice_execution::{Fault, LaneFigures, Output, Place, Runner};
+use lattice_ledger::Band;
 use lattice_planner::{Duty, DutyKind};
 use lattice_protocol::Reading;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -42,15 +43,13 @@ fn a_seat_goes_to_an_idle_lane_or_else_interrupts_the_least_urgent_work() {
 }
 
 #[test]
-fn a_duty_that_comes_back_gets_the_same_reading_from_another_lane() {
-    let check = [duty(DutyKind::Check, 0, 300_000)];
-    let mut lanes = lanes(2, &check);
-    let first = lanes[0].only_reading();
-    lanes.iter_mut().for_each(|bench| bench.assign(&[]));
-    lanes[1].script().slowness = 1.1;
-    lanes[1].assign(&[duty(DutyKind::Dispute, 0, 300_000)]);
-    assert_eq!(lanes[1].only_reading(), first);
-    assert_eq!(lanes[1].script().begun, [0; 0]);
+fn a_report_that_takes_no_run_comes_from_one_lane() {
+    let logged = Some(Bench::with(&[duty(DutyKind::Check, 0, 300_000)]).only_reading());
+    let dispute = Duty { logged, band: Some(Band::Bad), ..duty(DutyKind::Dispute, 0, 300_000) };
+    let mut lanes = lanes(3, &[dispute]);
+    let outputs = Vec::from_iter(lanes.iter_mut().flat_map(Bench::drain));
+    assert!(matches!(outputs[..], [Output::Report(..)]), "{outputs:?}");
+    assert_eq!(begun(&lanes), [[0; 0]; 3]);
 }
 
 #[test]
@@ -77,7 +76,7 @@ fn however_late_lanes_see_the_agenda_each_block_is_run_and_answered_once() {
                 1 => agenda.retain(|duty: &Duty| !answered.contains(&duty.block.slot)),
                 2 => lanes[lane].assign(&agenda),
                 _ => match lanes[lane].lane.turn().and_then(|turn| turn.output) {
-                    Some(Output::Report(block, _) | Output::Pass(block, _)) => {
+                    Some(Output::Reading(block, _) | Output::Pass(block, _)) => {
                         answered.push(block.slot)
                     }
                     other => assert_eq!(other, None),
@@ -103,11 +102,11 @@ fn crowded_reading(slowdown: f64, is_crowded: impl Fn(u32) -> bool) -> (Reading,
         lanes[1].assign(&Vec::from_iter(is_crowded(turn).then_some(other)));
         lanes[1].lane.turn();
         lanes[0].script().slowness = if is_crowded(turn) { slowdown } else { 1.0 };
-        if let Some(Output::Report(_, reading)) = lanes[0].lane.turn().unwrap().output {
+        if let Some(Output::Reading(_, reading)) = lanes[0].lane.turn().unwrap().output {
             return (reading, lanes[0].lane.figures());
         }
     }
-    panic!("no report");
+    panic!("no reading");
 }
 
 #[test]
