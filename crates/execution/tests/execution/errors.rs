@@ -121,9 +121,11 @@ fn crowded_by(held: Duty) -> Bench {
 
 #[test]
 fn a_run_that_has_stopped_at_its_depth_always_gives_way() {
-    let mut bench = crowded_by(Duty { rank: 9, ..duty(Back, 0, 6 * SECOND) });
+    let held = Duty { rank: 9, ..duty(Back, 0, 6 * SECOND) };
+    let mut bench = crowded_by(held);
     bench.drain();
-    assert!(!bench.holds_memory() && bench.script().tests > 0, "its self-test had no room");
+    bench.assign(&[duty(Check, 2, 300_000), held]);
+    assert!(matches!(bench.drain()[..], [Output::Reading(block, _)] if block.slot == 2));
     assert_eq!(bench.lane.figures().repeated, 0);
 }
 

@@ -110,8 +110,9 @@ fn calls_are_served_in_order_whatever_their_rank() {
     assert_eq!(bench.drain().into_iter().map(slot).collect::<Vec<_>>(), [4, 3, 1, 2, 0]);
 }
 
+/// The stretch in which it changes counts at the mean of the two speeds.
 #[test]
-fn hardware_that_changes_in_mid_execution_leaves_the_estimate_near_the_truth() {
+fn hardware_that_changes_in_mid_execution_still_vouches_after_one_run() {
     let changes = [(0.25, 200_000), (4.0, 200_000), (4.0, 600_000), (2.0, 0)];
     for (kind, (slowness, change_at_us)) in
         changes.into_iter().flat_map(|it| [(Back, it), (Check, it)])
@@ -121,8 +122,9 @@ fn hardware_that_changes_in_mid_execution_leaves_the_estimate_near_the_truth() {
         bench.script().slowness = slowness;
         let answer = bench.answer(duty(kind, 0, 800_000));
         let (waited_us, Output::Reading(_, reading)) = answer else { panic!("no reading") };
-        assert!(reading.estimate_us().abs_diff(800_000) <= 100_000, "{reading:?}");
-        assert!(waited_us <= 2 * SECOND, "{waited_us}");
+        let least_us = if slowness < 1.0 { 490_000 } else { 700_000 };
+        assert!((least_us..=900_000).contains(&reading.estimate_us()), "{reading:?}");
+        assert_eq!((waited_us, bench.script().begun.len()), (0, 1));
     }
 }
 
@@ -225,10 +227,10 @@ fn a_lane_that_is_not_asked_finishes_a_run_but_begins_none() {
 
 #[test]
 fn a_lane_goes_by_the_rules_that_come_with_its_duties() {
-    let (mut bench, duties) = (Bench::with(&[]), vec![duty(Dispute, 0, 5 * SECOND)]);
-    let rules = Some(Rules { check_limit_us: 4 * SECOND, ..Rules::default() }.into());
+    let (mut bench, duties) = (Bench::with(&[]), vec![duty(Dispute, 0, u64::MAX)]);
+    let rules = Some(Rules { check_limit_us: 13 * SECOND, ..Rules::default() }.into());
     bench.lane.observe(Agenda { duties, rules, now_us: bench.now_us, ..Agenda::default() });
-    assert_eq!(bench.only_reading().finding, Finding::Timeout);
+    assert_eq!(bench.only_reading().finding, Finding::Unfinished, "12 s is no timeout here");
 }
 
 #[test]

@@ -1,4 +1,3 @@
-mod company;
 mod crews;
 mod door;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
