@@ -1,4 +1,5 @@
 use crate::{harness::*, planned::Planned};
+use lattice_ledger::Class;
 use lattice_planner::{Duty, DutyKind, Priority::*};
 use lattice_protocol::*;
 
@@ -13,13 +14,11 @@ fn unfinished() -> Reading {
 }
 
 fn disputed(net: &mut Planned) -> BlockRef {
-    net.act(Net::disputed).0
+    net.act(|net| net.disputed(Class::Bad)).0
 }
 
 fn quick(net: &mut Net) -> BlockRef {
-    let (block, _) = net.backed();
-    net.log_one(report(net.checkers(block)[0], block, reading(Finding::Invalid, 300)));
-    block
+    net.disputed(Class::Short).0
 }
 
 fn booked_duty(net: &Planned, block: BlockRef) -> Duty {
@@ -84,7 +83,7 @@ fn the_sample_goes_first_until_most_of_it_is_against_the_block() {
 #[test]
 fn the_lanes_that_one_dispute_leaves_free_go_first_on_the_next() {
     let mut net = net();
-    let [first, second] = net.act(|net| [(); 2].map(|()| net.disputed().0));
+    let [first, second] = net.act(|net| [(); 2].map(|()| net.disputed(Class::Bad).0));
     let free = net.called(first, IfBegun);
     let is_asked = |id| net.duty(id, second).is_none_or(|duty| duty.priority <= Booked);
     assert!((25..30).contains(&free.len()) && free.into_iter().all(is_asked));
@@ -129,7 +128,7 @@ fn crews(rules: Rules, lanes: u64, disputes: usize) -> Vec<bool> {
     let claims: Vec<_> = (0..VALIDATORS).map(|id| net.net.lanes(id, lanes)).collect();
     let blocks: Vec<_> = net.act(|net| {
         net.log(&claims);
-        (0..disputes).map(|_| net.disputed().0).collect()
+        (0..disputes).map(|_| net.disputed(Class::Bad).0).collect()
     });
     blocks.into_iter().map(|block| net.called(block, Booked).len() > 50).collect()
 }

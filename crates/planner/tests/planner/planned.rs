@@ -30,8 +30,15 @@ impl Planned {
 
     /// One height of half a second, in which these report.
     pub fn report(&mut self, by: &[ValidatorId], block: BlockRef, reading: Reading) {
-        let entries: Vec<_> = by.iter().map(|&by| report(by, block, reading)).collect();
-        let effects = self.net.after(SECOND / 2, &entries);
+        self.log(by.iter().map(|&by| report(by, block, reading)));
+    }
+
+    pub fn read(&mut self, by: &[ValidatorId], block: BlockRef, reading: Reading) {
+        self.log(by.iter().map(|&by| read(by, block, reading)));
+    }
+
+    pub fn log(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        let effects = self.net.after(SECOND / 2, &Vec::from_iter(entries));
         self.planner.follow(&self.net.ledger, &effects);
     }
 

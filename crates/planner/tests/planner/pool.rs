@@ -1,5 +1,5 @@
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::OWN_PLACES;
+use lattice_ledger::{Class, OWN_PLACES};
 use lattice_planner::{Pool, Selection};
 use lattice_protocol::*;
 use std::time::Duration;
@@ -104,7 +104,7 @@ fn a_peers_queue_is_bounded() {
 fn copies_and_versions_of_one_report_push_no_honest_one_out() {
     for versions in [1, 700] {
         let (mut pool, mut net) = (Pool::default(), Planned::new(900, 3, 30));
-        let (block, ..) = net.act(Net::disputed);
+        let (block, ..) = net.act(|net| net.disputed(Class::Short));
         let rest = net.net.unreported(block);
         let (liar, honest) = (rest[0], &rest[1..]);
         pool.add(liar, (0..versions).map(|ms| report(liar, block, valid(400 + ms))).collect());
@@ -151,15 +151,13 @@ fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
 }
 
 #[test]
-fn liars_hints_take_no_place_from_the_reports_that_a_dispute_needs() {
+fn liars_readings_take_no_place_from_the_reports_that_a_dispute_needs() {
     let (mut pool, mut net) = (Pool::default(), Planned::new(900, 3, 30));
-    let (block, ..) = net.act(Net::disputed);
-    let (unreported, cause) = (net.net.unreported(block), PassCause::Unsure { estimate_us: 1 });
-    let (liars, honest) = unreported.split_at(296);
-    for &validator in liars {
-        pool.add(validator, vec![Entry::Pass(signed(Pass { validator, block, cause }))]);
-    }
-    honest.iter().for_each(|&by| pool.add(by, vec![report(by, block, valid(400))]));
+    let (block, ..) = net.act(|net| net.disputed(Class::Short));
+    let silent = net.net.silent(block);
+    let (liars, honest) = silent.split_at(silent.len() - 600);
+    liars.iter().for_each(|&by| pool.add(by, vec![read(by, block, valid(1))]));
+    honest.iter().for_each(|&by| pool.add(by, vec![guarded(by, block, valid(400))]));
     let entries = select(&mut pool, &net, honest.len()).entries;
     assert_eq!(entries.iter().filter(|it| matches!(it, Entry::Report(_))).count(), honest.len());
 }

@@ -24,12 +24,12 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
     let block = net.act(Net::submit);
     let mut seated = net.called(block, Seated);
     let silent = seated.remove(5);
-    net.report(&seated, block, valid(400));
+    net.read(&seated, block, valid(400));
     net.wait(1);
     assert_eq!(net.called(block, Spare), net.net.order(block)[15..17]);
     net.wait(1);
     assert_eq!(net.called(block, Seated).len(), 3);
-    net.report(&net.net.order(block)[15..17], block, valid(400));
+    net.read(&net.net.order(block)[15..17], block, valid(400));
     net.wait(3);
     assert_eq!((net.net.ledger.verdict_count(), net.planner.skipped()), (1, &[silent][..]));
 
@@ -40,7 +40,7 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
         let mut seated = net.called(block, Seated);
         assert_eq!(seated.len(), if holds_a_seat { 17 } else { 15 });
         seated.retain(|&validator| validator != silent);
-        net.report(&seated, block, valid(400));
+        net.read(&seated, block, valid(400));
     }
 
     // No one answers these, and their queues would bring stand-ins too.
@@ -56,7 +56,7 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
 fn no_one_is_blamed_for_a_block_that_most_do_not_answer() {
     let mut net = net();
     let block = net.act(Net::submit);
-    net.report(&net.called(block, Seated)[..5], block, valid(400));
+    net.read(&net.called(block, Seated)[..5], block, valid(400));
     net.wait(7);
     assert_eq!((net.called(block, Seated).len(), net.planner.skipped()), (10, &[][..]));
 }
@@ -67,7 +67,7 @@ fn no_more_than_a_third_are_named_however_many_are_late() {
     // Each block's last five seats are silent, and in the end nearly everyone has held one.
     let most = (0..80).map(|_| {
         let block = net.act(Net::submit);
-        net.report(&net.net.order(block)[..10], block, valid(100));
+        net.read(&net.net.order(block)[..10], block, valid(100));
         net.planner.skipped().len()
     });
     assert_eq!(most.max(), Some(30));
@@ -114,19 +114,42 @@ fn two_stand_in_for_a_seat_whose_queue_is_longer_than_both_of_theirs() {
 }
 
 #[test]
-fn the_checkers_of_an_opposed_block_that_stalls_are_asked_to_back_it_so_that_they_can_pass() {
-    for (passes, kind) in [(0, DutyKind::Check), (1, DutyKind::Back)] {
-        let mut net = net();
+fn a_validator_whose_votes_keep_being_outvoted_is_skipped_and_told() {
+    let (mut net, liar) = (net(), 7);
+    for nth in 1..=5 {
         let block = net.act(Net::submit);
-        let order = net.net.order(block);
-        net.report(&order[..2], block, valid(400));
-        net.report(&order[2..2 + passes], block, timeout());
-        let kind_of_last = |net: &Planned| net.duty(order[14], block).unwrap().kind;
-        net.wait(9);
-        assert_eq!(kind_of_last(&net), DutyKind::Check);
-        net.wait(1);
-        assert_eq!(kind_of_last(&net), kind);
+        net.read(&[liar], block, valid(2900));
+        assert!(!net.planner.agenda(&net.net.ledger, liar).is_outvoted);
+        while net.net.ledger.verdict_count() < nth {
+            let mut seated = net.called(block, Seated);
+            seated.retain(|&validator| validator != liar);
+            net.read(&seated, block, valid(400));
+        }
+        assert!(net.planner.is_written_off(liar));
+        assert_eq!(net.planner.skipped() == [liar], nth >= 2);
     }
+    assert!(net.planner.agenda(&net.net.ledger, liar).is_outvoted);
+}
+
+#[test]
+fn a_seat_stops_at_the_near_limit_and_runs_on_only_if_the_block_is_backed() {
+    let mut net = net();
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    let task = |net: &Planned| net.duty(order[9], block).map(|it| (it.priority, it.depth_us));
+    assert_eq!(task(&net), Some((Seated, 1_400_000)));
+    net.log([pass(order[9], block)]);
+    assert_eq!(task(&net), Some((IfBegun, 3 * SECOND)));
+    net.read(&order[..3], block, valid(400));
+    assert_eq!(task(&net), Some((Deferred, 3 * SECOND)));
+}
+
+#[test]
+fn a_block_that_many_support_and_too_few_vouch_for_is_asked_of_a_sample_at_a_time() {
+    let mut net = Planned::new(60, 3, 12);
+    let block = net.act(Net::submit);
+    net.read(&net.called(block, Seated), block, valid(1200));
+    assert_eq!(net.called(block, Seated), net.net.order(block)[15..30]);
 }
 
 #[test]
@@ -150,7 +173,7 @@ fn a_list_of_the_living_leaves_no_block_short_of_seats() {
     net.act(|net| net.skip(0..10));
     for _ in 0..10 {
         let block = net.act(Net::submit);
-        net.report(&net.called(block, Seated), block, valid(400));
+        net.read(&net.called(block, Seated), block, valid(400));
         assert!(net.net.ledger.open_block(block.shard, block.slot).is_none());
     }
 }
