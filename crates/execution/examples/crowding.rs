@@ -48,7 +48,7 @@ fn agenda(block: Block, probe: Log2) -> Agenda {
         logged_us: 0,
         class: None,
         band: None,
-        has_voted: true,
+        may_pass: false,
         logged: None,
     };
     Agenda { duties: vec![duty], ..Agenda::default() }

@@ -17,7 +17,7 @@ fn within(band: Band, units: u64) -> Duty {
 
 /// A seat on a block that has yet to get its vote.
 fn unvoted(units: u64) -> Duty {
-    Duty { has_voted: false, depth_us: 1_400_000, reach_us: 1_400_000, ..duty(Check, 0, units) }
+    Duty { may_pass: true, depth_us: 1_400_000, reach_us: 1_400_000, ..duty(Check, 0, units) }
 }
 
 fn invalid(duty: Duty) -> Duty {
@@ -141,7 +141,7 @@ fn it_passes_at_the_near_limit_and_runs_on_once_the_log_has_that() {
         let (mut bench, seat) = (Bench::with(&[]), unvoted(units));
         assert_eq!(bench.wait(5 * SECOND, &[seat]), [Output::Pass(seat.reference, Refused)]);
         assert_eq!(rounded(bench.ran_us), 1_400_000);
-        bench.assign(&[Duty { has_voted: true, depth_us: 3 * SECOND, ..seat }]);
+        bench.assign(&[Duty { may_pass: false, depth_us: 3 * SECOND, ..seat }]);
         let reading = bench.only_reading();
         assert_eq!((reading.finding, rounded(bench.ran_us)), (finding, time_us));
     }
@@ -156,7 +156,7 @@ fn one_wrong_result_is_a_pass_and_only_a_second_like_it_a_reading() {
         bench.script().flips = flips;
         assert_eq!(bench.wait(5 * SECOND, &[seat]), [Output::Pass(seat.reference, Refused)]);
         assert_eq!(bench.script().begun, [0]);
-        bench.assign(&[Duty { has_voted: true, ..seat }]);
+        bench.assign(&[Duty { may_pass: false, ..seat }]);
         assert_eq!(bench.only_reading().finding, finding);
         let figures = bench.lane.figures();
         assert_eq!((figures.checked, figures.misexecuted, figures.fault), (1, flips.into(), None));

@@ -39,7 +39,7 @@ pub fn duty(kind: DutyKind, slot: u32, units: u64) -> Duty {
         logged_us: 0,
         class: None,
         band: None,
-        has_voted: kind != DutyKind::Back,
+        may_pass: kind == DutyKind::Back,
         logged: None,
     }
 }

@@ -145,6 +145,17 @@ fn a_seat_stops_at_the_near_limit_and_runs_on_only_if_the_block_is_backed() {
 }
 
 #[test]
+fn no_seat_stops_early_beside_backers_who_have_staked_nothing() {
+    for (vouch, depth_us) in [(read as fn(_, _, _) -> _, 3 * SECOND), (report, 1_400_000)] {
+        let mut net = net();
+        let block = net.act(Net::submit);
+        let order = net.net.order(block);
+        net.log(order[..3].iter().map(|&by| vouch(by, block, valid(400))));
+        assert_eq!(net.duty(order[9], block).unwrap().depth_us, depth_us);
+    }
+}
+
+#[test]
 fn a_block_that_many_support_and_too_few_vouch_for_is_asked_of_a_sample_at_a_time() {
     let mut net = Planned::new(60, 3, 12);
     let block = net.act(Net::submit);
