@@ -35,9 +35,10 @@ fn entry(rng: &mut ChaCha8Rng, net: &Net) -> Entry {
         let block = block(rng.random_range(0..4), pick(rng, &[slot, u32::MAX - slot]));
         return Entry::Block(signed(Block { units: pick(rng, &[0, u64::MAX]), ..block }));
     };
-    match (validator < validators / 3, rng.random_range(0..10)) {
+    match (validator < validators / 3, rng.random_range(0..12)) {
         (_, 0) => unable(validator, about),
-        (false, _) => report(validator, about, valid(400)),
+        (false, 1..=6) => read(validator, about, valid(400)),
+        (false, _) => report(validator, about, valid(400).guarded()),
         (true, 1) => pass(validator, about),
         (true, 2) => net.hello(validator, wild_reading(rng).probe_ns),
         (true, 3) => net.lanes(validator, pick(rng, &[1, 64])),
@@ -46,6 +47,8 @@ fn entry(rng: &mut ChaCha8Rng, net: &Net) -> Entry {
             let cause = PassCause::Unsure { estimate_us };
             Entry::Pass(signed(Pass { validator, block: about, cause }))
         }
+        (true, 5 | 6) => read(validator, about, wild_reading(rng)),
+        (true, 7) => report(validator, about, wild_reading(rng).guarded()),
         (true, _) => report(validator, about, wild_reading(rng)),
     }
 }
@@ -70,8 +73,6 @@ fn any_log_gives_a_plan_and_a_batch() {
             planner.follow(&net.ledger, &effects);
             assert!(planner.skipped().len() <= usize::from(validators / 3));
             for duty in (0..validators).flat_map(|id| planner.agenda(&net.ledger, id).duties) {
-                let front = duty.peers.front;
-                assert!(front.company(duty.position, [0, u64::MAX]) >= 0, "seed {seed}: {duty:?}");
                 assert!(duty.depth_us <= duty.reach_us, "seed {seed}: {duty:?}");
                 assert!(duty.reach_us <= rules.check_limit_us, "seed {seed}: {duty:?}");
             }

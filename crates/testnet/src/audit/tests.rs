@@ -275,6 +275,7 @@ fn p3_and_p4_cover_the_reports_on_an_undisputed_block() {
                 finding,
                 estimate_us: 1,
                 ratio_ppm: 1,
+                guarded: false,
             };
             served.sightings[0].seen = seen(report);
         })
@@ -438,6 +439,36 @@ fn p6_excuses_a_false_invalidity_report_only_at_the_planned_time() {
         })
     };
     assert_eq!([2 * work_us, 2 * work_us + 1].map(blamed_at), [false, true]);
+}
+
+#[test]
+fn p6_never_excuses_a_guarded_report_or_one_of_an_event_that_lies_in_readings() {
+    assert!(is_blamed(Truth::Slow, |report, plan| {
+        report.probe_ns = report.reading().guarded().probe_ns;
+        everyone_does(plan, Kind::Misreport { factor: 3.0 });
+    }));
+    for truth in [Truth::Good, Truth::Slow] {
+        assert!(is_blamed(truth, |_, plan| {
+            plan.scenario.events.iter_mut().for_each(|event| event.unstaked = true);
+        }));
+    }
+}
+
+#[test]
+fn p6_guarded_reports_lie_in_one_band_even_if_none_is_slashed() {
+    let strays = |first: (Finding, u64), others_us| {
+        let mut records = SMALL.clone();
+        let reports = dispute(&mut records, Truth::Good).reports.iter_mut();
+        let says = std::iter::once(first).chain(std::iter::repeat((Finding::Valid, others_us)));
+        for (report, said) in reports.filter(|it| it.reading().is_guarded()).zip(says) {
+            (report.finding, report.estimate_us) = said;
+        }
+        Audit::of(&records).breach_count(P6)
+    };
+    assert_eq!([660_000, 660_001].map(|us| strays((Finding::Valid, us), 300_000)), [0, 1]);
+    assert_eq!([220_000, 220_001].map(|us| strays((Finding::Valid, 1), us)), [0, 1]);
+    assert_eq!([3_000_000, 3_000_001].map(|us| strays((Finding::Valid, us), 2_000_000)), [0, 1]);
+    assert_eq!(strays((Finding::Unfinished, 300_000), 300_000), 1);
 }
 
 #[test]

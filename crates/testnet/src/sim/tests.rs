@@ -1,10 +1,11 @@
 use super::*;
 use crate::{
+    audit::is_lie,
     plan::Truth,
     scenario::{BuiltIn, Scenario},
     summary::Summary,
 };
-use lattice_protocol::{Decision, Finding, Role};
+use lattice_protocol::{BlockReading, Decision, Finding, Role};
 
 const NETWORK: &str = "
     duration = '90s'
@@ -66,6 +67,66 @@ fn a_sixth_that_fails_or_lies_changes_no_outcome() {
                 assert!(stopped == 4 && whole.bad_punished >= 3, "{case}");
             }
         }
+    }
+}
+
+#[test]
+fn honest_validators_stake_only_guarded_reports_and_liars_only_plain_ones() {
+    let records = records_of(BuiltIn::find("small").unwrap().scenario());
+    for (block, verdict) in records.planned_verdicts() {
+        for report in &verdict.reports {
+            assert_ne!(report.reading().is_guarded(), is_lie(&records.plan, block, report));
+        }
+    }
+}
+
+#[test]
+fn an_unstaked_lie_is_told_in_readings_and_costs_no_stake() {
+    for keys in [
+        "kind = 'slow-blocks'\nper_minute = 9\nwork = '9s'",
+        "kind = 'invalid-blocks'\nper_minute = 9",
+        "kind = 'false-timeouts'\ngroup = 'few'\nper_minute = 3",
+        "kind = 'false-invalid'\ngroup = 'few'\nper_minute = 3",
+        "kind = 'rubber-stamp'\ngroup = 'few'",
+        "kind = 'misreport'\ngroup = 'few'\nfactor = 5",
+        "kind = 'equivocate'\ngroup = 'few'",
+    ] {
+        let calm = NETWORK.split("[[event]]").next().unwrap();
+        let [staked, unstaked] = [false, true].map(|unstaked| {
+            let text = format!("{calm}[[event]]\nat = '10s'\nunstaked = {unstaked}\n{keys}");
+            let (plan, mut lies, mut reports) = (Plan::new(Scenario::parse(&text).unwrap()), 0, 0);
+            let watch = |_: &Ledger, effects: &Effects| {
+                let is_false = |read: &&BlockReading| {
+                    let block = plan.block(read.block.shard, read.block.slot).unwrap();
+                    let off = read.reading.estimate_us() as f64 / block.work.as_micros() as f64;
+                    match (block.truth, read.reading.finding) {
+                        (Truth::Good, Finding::Valid) => !(0.4..2.5).contains(&off),
+                        (Truth::Good, _) | (_, Finding::Valid) => true,
+                        _ => false,
+                    }
+                };
+                lies += effects.read.iter().filter(is_false).count();
+                reports += effects.counted.len();
+            };
+            let records = simulate_with(plan.clone(), Timing::default(), |_, _| {}, watch);
+            let summary = Summary::of(&records);
+            assert!(summary.promises_held && lies >= 4, "{text}\n{lies} lies\n{summary}");
+            (reports, summary.slashes)
+        });
+        assert!(staked.0 > 0 && unstaked == (0, 0), "{keys}: {staked:?} {unstaked:?}");
+    }
+}
+
+#[test]
+fn misfits_are_honest_and_a_routine_block_costs_about_its_margin() {
+    let text = format!("hardware.misfits = 0.1\n{NETWORK}");
+    let records = records_of(Scenario::parse(&text).unwrap());
+    let times_off = records.plan.machines.iter().map(|it| it.misfit.max(1.0 / it.misfit));
+    assert_eq!(times_off.filter(|times| (3.0..=10.0).contains(times)).count(), 6);
+    let summary = Summary::of(&records);
+    assert!(summary.promises_held && summary.whole.bad_punished > 0, "{summary}");
+    for cost in [summary.entries_per_block, summary.executions_per_block] {
+        assert!((13.0..26.0).contains(&cost.unwrap()), "{summary}");
     }
 }
 
