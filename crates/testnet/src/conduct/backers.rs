@@ -2,6 +2,7 @@
 //!
 //! Honest readings refuse a bad block within a height or two, so its backers cannot wait until the
 //! planner asks for more of them. They are seated together, from the order, when it is logged.
+//! The planner may go on to ask everyone. If all then lied, they would accept it alone.
 
 use crate::{
     plan::{Plan, PlannedBlock, Truth},
@@ -16,7 +17,14 @@ use std::{
 
 /// At most one list for each of the plan's blocks. Clones share them.
 #[derive(Clone, Default)]
-pub struct Backers(Arc<Mutex<BTreeMap<BlockRef, Vec<ValidatorId>>>>);
+pub struct Backers(Arc<Mutex<BTreeMap<BlockRef, Gang>>>);
+
+/// The liars for one block, along its order.
+struct Gang {
+    willing: Vec<ValidatorId>,
+    /// So many vouch whatever their duty. The rest stand in for them if they are asked to back it.
+    seated: usize,
+}
 
 impl Backers {
     /// For a block that has no gang of its own: no more than may be faulty, and too few for the margin.
@@ -30,34 +38,36 @@ impl Backers {
         for open in ledger.open_blocks() {
             let planned = plan.block(open.block.shard, open.block.slot);
             if let Some(block) = planned.filter(|block| block.truth != Truth::Good) {
-                let seat = || seated(plan, block, ledger, open);
+                let seat = || gang(plan, block, ledger, open);
                 self.lock().entry(open.reference).or_insert_with(seat);
             }
         }
     }
 
-    pub(super) fn has_seated(&self, validator: ValidatorId, block: &BlockRef) -> bool {
-        self.lock().get(block).is_some_and(|seated| seated.contains(&validator))
+    pub(super) fn vouches(&self, validator: ValidatorId, block: &BlockRef, is_asked: bool) -> bool {
+        self.lock().get(block).is_some_and(|Gang { willing, seated }| {
+            willing[..if is_asked { willing.len() } else { *seated }].contains(&validator)
+        })
     }
 
     /// Such a liar may be benched at any moment, and its objection would then never count.
     pub(super) fn has_lie_open(&self, validator: ValidatorId, ledger: &Ledger) -> bool {
-        ledger.open_blocks().any(|open| self.has_seated(validator, &open.reference))
+        ledger.open_blocks().any(|open| self.vouches(validator, &open.reference, false))
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<BlockRef, Vec<ValidatorId>>> {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<BlockRef, Gang>> {
         self.0.lock().expect("nothing panics under this lock")
     }
 }
 
-/// The liars in the shortest front in which they meet B2, or else those in the backers' own seats.
-fn seated(
+/// Those in the shortest front in which they meet B2 are seated.
+fn gang(
     plan: &Plan,
     block: &PlannedBlock,
     ledger: &Ledger,
     open: &OpenBlock,
-) -> Vec<ValidatorId> {
-    let (rules, order) = (ledger.rules_of(open), &open.order);
+) -> Gang {
+    let order = &open.order;
     let silences = |event: &Event| {
         event.kind.stops_process() || event.kind.only_objects() || event.kind == Kind::Withhold
     };
@@ -68,8 +78,9 @@ fn seated(
             && !order.walks.iter().any(|walk| walk.skips(id))
             && !plan.events_on(id, block).any(silences)
     };
-    let front = order.with_margin(open.backing_margin, will_vouch);
-    let front = front.unwrap_or(order.first(rules.backers.into())).iter().copied();
+    let is_willing = |&id: &ValidatorId| will_vouch(id) && plan.backs_falsely(block, id);
     let most = if plan.finds_backers(block) { Backers::most(plan.rules()) } else { usize::MAX };
-    front.filter(|&id| will_vouch(id) && plan.backs_falsely(block, id)).take(most).collect()
+    let willing = Vec::from_iter(order.validators.iter().copied().filter(is_willing).take(most));
+    let front = order.with_margin(open.backing_margin, will_vouch).unwrap_or_default();
+    Gang { seated: front.iter().copied().filter(is_willing).take(most).count(), willing }
 }

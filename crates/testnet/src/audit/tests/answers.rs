@@ -235,11 +235,14 @@ fn waits_count_from_the_submission_and_from_the_heal() {
 }
 
 #[test]
-fn a_backer_may_be_over_the_limit_only_to_make_up_the_number() {
-    let breaks_p3 = |estimate_us, extra_backers| {
+fn a_backer_may_be_over_the_limit_only_to_make_up_the_number_in_an_earlier_protocol() {
+    let breaks_p3 = |estimate_us, extra_backers, is_guarded: bool| {
         let mut records = SMALL.clone();
         let backers = records.plan.rules().backers.into();
         let reports = &mut dispute(&mut records, Truth::Good).reports;
+        for report in reports.iter_mut().filter(|_| !is_guarded) {
+            report.probe_ns = report.reading().unmarked().probe_ns;
+        }
         let surplus = reports.iter_mut().filter(|it| it.role == Role::Backer).skip(backers);
         surplus.for_each(|it| it.role = Role::Checker);
         let others = reports.iter_mut().filter(|it| it.role == Role::Escalation);
@@ -248,7 +251,8 @@ fn a_backer_may_be_over_the_limit_only_to_make_up_the_number() {
         Audit::of(&records).broken().contains(&P3)
     };
     let cases = [(1_400_000, 0), (1_400_001, 0), (1_000_000, 1), (1_000_001, 1)];
-    assert_eq!(cases.map(|(us, extra)| breaks_p3(us, extra)), [false, true, false, true]);
+    assert_eq!(cases.map(|(us, extra)| breaks_p3(us, extra, false)), [false, true, false, true]);
+    assert_eq!(cases.map(|(us, extra)| breaks_p3(us, extra, true)), [true, true, false, true]);
 }
 
 #[test]
