@@ -31,7 +31,8 @@ fn summary(seed: u64, percent: u64) -> Summary {
             let work = plan.block(open.block.shard, open.block.slot).unwrap().work;
             let time_us = work.as_micros() as u64 * percent / 100;
             let probe_ns = MEDIAN_PROBE_NS as u32;
-            let reading = Reading { finding: Finding::Valid, time_us, ratio_ppm: 1_000_000, probe_ns };
+            let reading =
+                Reading { finding: Finding::Valid, time_us, ratio_ppm: 1_000_000, probe_ns };
             entries.extend(plan.groups["liars"].iter().map(|&validator| {
                 let message = BlockReading { validator, block: open.reference, reading };
                 Entry::Reading(Signed { message, signature: HexBytes([0; 64]) })

@@ -40,9 +40,10 @@ fn noise_slashes_no_one() {
 }
 
 #[test]
-fn noise_beyond_all_checks_costs_reports_and_no_stake() {
+fn any_noise_costs_no_stake_and_no_block() {
     let summary = run("memory-upgrade", |scenario| scenario.hardware.jitter = 0.5);
-    assert!(summary.honest_slashed == 0 && summary.executions_withheld > 0, "{summary}");
+    assert!(summary.promises_held && summary.false_objections > 0, "{summary}");
+    assert_eq!((summary.honest_benched, summary.whole.good_rejected), (Some(0), 0), "{summary}");
 }
 
 #[test]
@@ -72,6 +73,8 @@ fn it_moves_a_free_reference_and_only_blocks_that_are_too_long_by_that_are_rejec
     }
 }
 
+/// No rule can close this. A third that claims to be slow writes the same log as one that is slow, and
+/// there the median machine really is a slower one. Only a pinned reference tells them apart.
 #[test]
 #[should_panic(expected = "a third moved the reference")]
 fn known_issue_a_third_cannot_move_a_free_reference() {
@@ -87,7 +90,7 @@ fn noise_makes_no_honest_validator_a_suspect() {
 }
 
 #[test]
-fn nor_does_noise_that_has_lanes_correct_their_ratios() {
+fn nor_does_more_noise_for_longer() {
     assert_no_suspects("duration = '900s'\nhardware.jitter = 0.5");
 }
 

@@ -30,6 +30,9 @@ fn known_issue_a_flood_keeps_the_minute_on_its_own_shards() {
 }
 
 /// The simulator's lanes never lack CPU. Answers that take longer than a window stand in for that.
+///
+/// No rule with a finite window can close this. Until it ends, the starved write the same log as
+/// validators who will never report, and for that log P3 demands the rejection.
 #[test]
 #[should_panic(expected = "a good block ran out of its window")]
 fn known_issue_starved_lanes_lose_no_good_block_to_a_false_objection() {

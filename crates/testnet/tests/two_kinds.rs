@@ -47,6 +47,28 @@ fn they_cost_no_stake_no_good_block_and_no_minute() {
     }
 }
 
+/// Three kinds of processor take 0.15, 0.6 and 2.2 s.
+#[test]
+fn camps_that_lie_far_apart_cost_no_good_block() {
+    for (validators, seed) in
+        [4, 6, 7, 10].into_iter().flat_map(|it| (1..=12).map(move |seed| (it, seed)))
+    {
+        let text = format!(
+            "seed = {seed}
+            duration = '2m'
+            network = {{ validators = {validators}, shards = 1, slot = '7s', backers = 1, checkers = 2 }}"
+        );
+        let mut plan = Plan::new(Scenario::parse(&text).unwrap());
+        plan.blocks.iter_mut().for_each(|block| block.work = Duration::from_millis(600));
+        for (machine, misfit) in plan.machines.iter_mut().zip([0.25, 1.0, 3.7].into_iter().cycle())
+        {
+            (machine.misfit, machine.slowness) = (misfit, 1.0);
+        }
+        let summary = Summary::of(&simulate(plan, Timing::default()));
+        assert!(summary.promises_held && summary.whole.good_rejected == 0, "{summary}");
+    }
+}
+
 /// Three would vouch and three refuse, and two liars could fill either camp.
 #[test]
 fn nor_does_an_even_split_of_six_cost_a_good_block() {
@@ -94,13 +116,12 @@ fn a_false_objector_costs_no_stake_to_a_processor_that_finds_the_blocks_tiny() {
     }
 }
 
-/// To be spared it would have to correct its ratio to under 0.1, which the ledger refuses (C1).
 #[test]
-#[should_panic(expected = "blocks missed their minute")]
-fn known_issue_a_bare_quorum_keeps_its_minute_with_a_far_quicker_processor() {
-    let summary = summary(1, [4, 1, 1], 0.02);
-    assert_eq!(summary.honest_slashed, 0, "{summary}");
-    assert!(summary.promises_held, "blocks missed their minute\n{summary}");
+fn a_bare_quorum_keeps_its_minute_with_a_far_quicker_processor() {
+    for seed in 1..=12 {
+        let summary = summary(seed, [4, 1, 1], 0.02);
+        assert!(summary.promises_held, "{summary}");
+    }
 }
 
 /// Of four, one covers for blocks of 5 s, and so many run them in this part of that.
@@ -133,7 +154,16 @@ fn one_quicker_processor_and_a_liar_get_no_overlong_block_accepted() {
     }
 }
 
-/// The third honest lane sees just what a slower processor sees on a good block.
+/// They take 2.8 s, which approves the block but is no vote for it.
+#[test]
+fn nor_do_two_that_take_over_twice_the_limit() {
+    for seed in 1..=40 {
+        assert!(!accepts_an_overlong_block(seed, 2, 0.56), "seed {seed}");
+    }
+}
+
+/// No rule can close this. Three read the block as short and one as overlong, and that is also the log
+/// of a good block with one liar, which P7 says must be accepted.
 #[test]
 #[should_panic(expected = "an overlong block was accepted")]
 fn known_issue_nor_do_two_quicker_processors_and_a_liar() {

@@ -61,21 +61,15 @@ impl Backers {
 }
 
 /// Those in the shortest front in which they meet B2 are seated.
-fn gang(
-    plan: &Plan,
-    block: &PlannedBlock,
-    ledger: &Ledger,
-    open: &OpenBlock,
-) -> Gang {
+fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) -> Gang {
     let order = &open.order;
     let silences = |event: &Event| {
         event.kind.stops_process() || event.kind.only_objects() || event.kind == Kind::Withhold
     };
-    // Those whom a walk skips are likely down.
     let will_vouch = |id: ValidatorId| {
         (plan.backs_falsely(block, id) || plan.covers_up(block, id))
             && ledger.validator(id).may_vouch()
-            && !order.walks.iter().any(|walk| walk.skips(id))
+            && !ledger.is_absent(id)
             && !plan.events_on(id, block).any(silences)
     };
     let is_willing = |&id: &ValidatorId| will_vouch(id) && plan.backs_falsely(block, id);
