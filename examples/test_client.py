@@ -44,6 +44,18 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify(old["genesis"], old["verdict"] | {"reason": false_reason})
 
+    def test_a_continued_file_proves_what_it_keeps_and_nothing_that_was_given_up(self) -> None:
+        continued = VECTORS["continued"]
+        old, new = VECTORS["genesis"], VECTORS["genesis"] | {"anchors": continued["anchors"]}
+        self.assertEqual(client.history_id(new).hex(), continued["history"])
+        self.assertNotEqual(client.first_era(new), client.first_era(old))
+        client.verify(new, VECTORS["verdict"])
+        client.verify(new, continued["verdict"])
+        client.verify(old, continued["given_up"])
+        for genesis, foreign in ((new, continued["given_up"]), (old, continued["verdict"])):
+            with self.assertRaises(client.ProofError):
+                client.verify(genesis, foreign)
+
     def test_a_later_protocol_needs_no_new_verifier(self) -> None:
         verdict = VECTORS["verdict_of_a_later_protocol"]
         client.verify(VECTORS["genesis"], verdict)

@@ -1,3 +1,5 @@
+mod continuing;
+
 use crate::{files, key_files::PublicFile, output::Output, probe};
 use anyhow::{Context, anyhow, bail};
 use lattice_execution::Executor;
@@ -24,16 +26,36 @@ Examples:
 
 The time limits mean time on this machine, which it measures, unless --reference-probe-ns names
 another. With that flag the same arguments give the same network id on any machine, so every
-operator can check it.")]
+operator can check it.
+
+With --continue it makes the file with which a network goes on after it has lost its newest verdicts, or
+too many signing records. That is the last resort: first start every node that you can, and read
+docs/recovery.md. Old verdicts still check under the new file, and those that were given up do not.
+
+  lattice genesis --continue genesis.json --data lattice-data --ask node1:7700 node2:7700 --out next.json")]
 pub struct Args {
+    #[command(flatten)]
+    founding: Option<Founding>,
+    /// The file to create
+    #[arg(long, value_name = "FILE", default_value = DEFAULT_FILE)]
+    out: PathBuf,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    continuing: continuing::Args,
+}
+
+#[derive(clap::Args)]
+#[group(id = "founding")]
+struct Founding {
     /// The network's name, which is part of its id
-    #[arg(long)]
+    #[arg(long, required = false, required_unless_present = "old")]
     name: String,
     /// Public key files, in the order of the validators' numbers
-    #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+    #[arg(long, value_name = "FILE", required_unless_present = "old", num_args = 1..)]
     validators: Vec<PathBuf>,
     /// Public key files, in the order of the shards' numbers
-    #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+    #[arg(long, value_name = "FILE", required_unless_present = "old", num_args = 1..)]
     producers: Vec<PathBuf>,
     /// Vouchers that make a block backed [default: a quarter of the validators, at most 3]
     #[arg(long, value_name = "N")]
@@ -52,11 +74,6 @@ pub struct Args {
     /// Only for a test network whose machines are not known yet
     #[arg(long, conflicts_with = "reference_probe_ns")]
     unpinned: bool,
-    /// The file to create
-    #[arg(long, value_name = "FILE", default_value = DEFAULT_FILE)]
-    out: PathBuf,
-    #[command(flatten)]
-    output: Output,
 }
 
 #[derive(Serialize)]
@@ -95,6 +112,8 @@ pub fn check_apart(one: &str, other: &str) -> Result<(), String> {
 }
 
 pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
+    let Args { founding, out, output, continuing } = args;
+    let Some(args) = founding else { return continuing::run(&continuing, &out, output) };
     let producer = |path: &PathBuf| Ok(PublicFile::read(path)?.identity.signing_key);
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
@@ -115,15 +134,15 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         let reference_probe_ns = Some(measured.probe_ns);
         committee = Committee::new(Genesis { reference_probe_ns, ..committee.genesis().clone() })?;
     }
-    files::create_json(&args.out, 0o644, committee.genesis())?;
+    files::create_json(&out, 0o644, committee.genesis())?;
     let (network, rules) = (*committee.id(), committee.rules());
-    let (file, quorum) = (&args.out, rules.quorum());
+    let (file, quorum) = (&out, rules.quorum());
     let reference_probe_ns = committee.genesis().reference_probe_ns;
-    args.output.print(&Written { file, network, quorum, rules, reference_probe_ns })?;
+    output.print(&Written { file, network, quorum, rules, reference_probe_ns })?;
     Ok(ExitCode::SUCCESS)
 }
 
-impl Args {
+impl Founding {
     fn rules(&self) -> anyhow::Result<Rules> {
         let count = |files: &[PathBuf]| files.len().try_into().unwrap_or(u16::MAX);
         let (validators, usual) = (count(&self.validators), Rules::default());

@@ -4,7 +4,7 @@ use crate::exit::Unavailable;
 use anyhow::ensure;
 pub use lattice_api::client::once_sure;
 use lattice_api::client::{Client, ClientError, RETRY_GAP};
-use lattice_protocol::{Digest, Succession};
+use lattice_protocol::{Committee, Succession};
 use std::{
     cell::Cell,
     time::{Duration, Instant},
@@ -25,7 +25,7 @@ pub struct Remote {
     node: Url,
 }
 
-fn parse_url(text: &str) -> anyhow::Result<Url> {
+pub fn parse_url(text: &str) -> anyhow::Result<Url> {
     let scheme = if text.contains("://") { "" } else { "http://" };
     let url = Url::parse(&format!("{scheme}{text}"))?;
     ensure!(url.scheme() == "http", "a node speaks plain http");
@@ -91,9 +91,16 @@ pub async fn by_deadline<T>(
     Err(Unavailable(format!("{late}{cause}")).into())
 }
 
-pub async fn check_network(client: &Client, ours: &Digest) -> anyhow::Result<()> {
-    let theirs = persist(async || client.status().await).await?.network;
-    ensure!(*ours == theirs, "the node is in network {theirs}, and the genesis file is of {ours}");
+pub async fn check_network(client: &Client, genesis: &Committee) -> anyhow::Result<()> {
+    let status = persist(async || client.status().await).await?;
+    let (ours, theirs) = (*genesis.id(), status.network);
+    ensure!(ours == theirs, "the node is in network {theirs}, and the genesis file is of {ours}");
+    let (ours, theirs) = (*genesis.history(), status.history.unwrap_or(theirs));
+    ensure!(
+        ours == theirs,
+        "the node follows history {theirs}, and the genesis file is of {ours}. The network has \
+         given up history, and one of the two has an old file: ask the operators for theirs"
+    );
     Ok(())
 }
 

@@ -220,6 +220,7 @@ impl Shared {
             validator: self.node.validator(),
             name: committee.genesis().name.clone(),
             network: *committee.id(),
+            history: Some(*committee.history()).filter(|history| history != committee.id()),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             rules: history.ledger().rules().clone(),
             era: history.succession().current().era(),

@@ -12,6 +12,12 @@ pub enum NodeError {
     Record(#[from] postcard::Error),
     #[error("the journal's snapshot is not the one that its header names")]
     Snapshot,
+    #[error(
+        "the data folder has final heights, up to view {view}, that are no part of this genesis \
+         file's history. Check that the file is the one that the other operators use. If it is, \
+         they have given those heights up: keep a copy of the folder, and run `lattice reset`"
+    )]
+    BeyondAnchor { view: u64 },
     #[error("the validator socket failed: {0}")]
     Socket(#[from] io::Error),
     #[error("the {0} stopped")]

@@ -39,6 +39,12 @@ pub struct Fork {
     pub is_outrun: bool,
 }
 
+impl Fork {
+    pub(crate) fn our_view(&self) -> u64 {
+        self.ours.as_ref().map_or(0, |ours| ours.header.view)
+    }
+}
+
 impl Rival {
     pub(crate) fn new(Quorum { ballot, certificate }: Quorum, headers: Vec<Header>) -> Self {
         let (is_final, view) = (ballot.kind == VoteKind::Finalize, ballot.view);

@@ -6,7 +6,7 @@ use crate::{
     released_votes::{EngineWrite, ReleasedQuorum},
 };
 use lattice_ordering::{Batch, HoldNote, Mark, Quorum};
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{Committee, Digest, Entry, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub enum Record {
     ReleasedEngine(Vec<EngineWrite>),
     /// As `Signed`, but written by release 0.1.0 or 0.2.0.
     ReleasedSigned(lattice_frozen::StoredEntry),
+    /// Signed under the network's id.
     Quorum(Quorum),
     /// Evidence of a rival history.
     Fork(Box<Fork>),
@@ -28,9 +29,18 @@ pub enum Record {
     Marks(Vec<(ValidatorId, Mark)>),
     /// What this validator did while it held finality back.
     Hold(HoldNote),
+    /// As `Quorum`, but signed under this id, after history was given up.
+    Continued(Digest, Quorum),
 }
 
 impl Record {
+    pub fn certificate(quorum: Quorum, committee: &Committee) -> Self {
+        match committee.history_at(quorum.ballot.view) {
+            history if history == committee.id() => Self::Quorum(quorum),
+            history => Self::Continued(*history, quorum),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("records are plain data")
     }

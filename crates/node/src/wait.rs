@@ -97,7 +97,7 @@ impl fmt::Display for Wait {
                     f,
                     "the network waits for a node that holds the history up to view {view}, unless \
                      this node's link is down. Start one whose data folder is intact. If there is \
-                     none, see `lattice trust --help`"
+                     none, see `lattice genesis --help` on --continue"
                 )
             }
         }

@@ -8,9 +8,9 @@
 
 #[cfg(test)]
 mod fixtures;
-mod jump;
 mod link;
 mod message;
+mod opening;
 mod overlay;
 mod retry;
 mod signing_record;
@@ -18,9 +18,9 @@ mod term;
 mod ticket;
 pub mod timers;
 
-pub use jump::{has_jumped, lead_of, opening_after, views_since};
 pub use link::{Attendance, DATAGRAM_BYTES, Link, MESSAGES_VERSION, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
+pub use opening::{lead_of, opening_after};
 pub use overlay::{Action, Answers, Claim, Delays, HoldNote, Mark, Overlay, Standing};
 pub use retry::Retry;
 pub use signing_record::SigningRecord;

@@ -136,7 +136,7 @@ impl Proposal {
             && self.ticket.term == term_of(ballot.view)
             && self.parent.as_ref().map_or(begins_era, is_parent)
             && self.batch.is(&ballot.header)
-            && committee.verify_statement(self.leader(), &self.ballot).is_ok()
+            && committee.is_signed_in_history(self.leader(), &self.ballot)
     }
 }
 

@@ -19,8 +19,10 @@ pub struct Ticket {
 }
 
 /// Tickets are shown a term ahead, so they must not give away the beacons that seed draws.
-fn domain(seed: &Digest) -> Digest {
-    Digest::of(&[b"lattice-leader", &seed.0])
+/// Nor may those of a history that was given up foretell the next one's.
+fn domain(committee: &Committee, seed: &Digest) -> Digest {
+    let continued = Some(committee.history()).filter(|&history| history != committee.id());
+    Digest::of(&[b"lattice-leader", &seed.0, continued.map_or(&[], |history| &history.0)])
 }
 
 impl Ticket {
@@ -32,7 +34,7 @@ impl Ticket {
         secret: &Secret,
         term: u64,
     ) -> Option<Self> {
-        let ticket = Self { term, holder, beacon: secret.beacon(&domain(seed), term) };
+        let ticket = Self { term, holder, beacon: secret.beacon(&domain(committee, seed), term) };
         (ticket.rank(committee) < CANDIDATES).then_some(ticket)
     }
 
@@ -50,7 +52,7 @@ impl Ticket {
         let member = committee.genesis().validators.get(usize::from(self.holder));
         self.rank(committee) < CANDIDATES
             && member.is_some_and(|member| {
-                self.beacon.is_of(&member.identity.draw_key, &domain(seed), self.term)
+                self.beacon.is_of(&member.identity.draw_key, &domain(committee, seed), self.term)
             })
     }
 }

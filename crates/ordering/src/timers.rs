@@ -80,9 +80,6 @@ pub const LISTENED_FOR: Duration = secs(3);
 /// in, and all that the minute can spare: on the envelope's slowest links, verdicts then take 52 s.
 pub const HELD_FOR: Duration = secs(30);
 const _: () = assert!(HELD_FOR.as_millis() <= u16::MAX as u128, "answers say what is left of it");
-/// From giving up on a view, before a node that has joined votes for a jump. With a quorum up the
-/// term has ended by then.
-pub const JUMPS_AFTER: Duration = secs(3);
 /// By then it names a later view, too.
 pub const MARK_REPEATED_AFTER: Duration = secs(2);
 /// A finalization's check. Until then the node keeps each height's ledger, and its logs and metrics lag.

@@ -289,6 +289,19 @@ impl Committee {
         self.validator_claim(validator, signed)?.verify()
     }
 
+    /// For a statement that holds only in the history in force.
+    pub fn is_signed_in_history<T: Statement>(
+        &self,
+        validator: ValidatorId,
+        signed: &Signed<T>,
+    ) -> bool {
+        let message = signed_bytes(self.history(), &signed.message);
+        let key = self.signing_keys.get(usize::from(validator));
+        key.is_some_and(|key| {
+            key.verify(T::NAMESPACE, &message, &decode_signature(&signed.signature))
+        })
+    }
+
     pub fn verify_entry(&self, entry: &Entry) -> Result<(), SignatureError> {
         self.entry_claim(entry)?.verify()
     }

@@ -42,6 +42,10 @@ pub struct Status {
     pub name: String,
     #[schema(value_type = String)]
     pub network: Digest,
+    /// The id of the history that it follows. Left out unless the network has given up history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub history: Option<Digest>,
     /// The version of this build.
     pub version: String,
     /// Those in force.

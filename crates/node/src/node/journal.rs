@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::{NodeError, chain::Pile, record::Record, timers::STAGGERED_SYNC};
-use lattice_ordering::{Batch, Progress, views_since};
+use lattice_ordering::{Batch, Progress};
 use tokio::time::Instant;
 
 /// Nodes restart their journals at different heights after a snapshot, so that no height finds
@@ -25,7 +25,7 @@ impl Node {
         let Progress { view, finalized, .. } = self.overlay.progress();
         Pile {
             batches: self.chain.unsettled_batches(),
-            views: views_since(finalized.max(self.seat.opening - 1), view),
+            views: view.saturating_sub(finalized.max(self.seat.opening - 1)),
             has_batch_to_repeat: self.overlay.notarization().is_some(),
         }
     }
@@ -55,7 +55,7 @@ impl Node {
         let quorums = self.clients.finalization.iter().chain(self.overlay.proofs());
         let records = (self.chain.snapshots().take(1).cloned().map(Record::Snapshot))
             .chain(self.chain.batches_since_snapshot().cloned().map(Record::Batch))
-            .chain(quorums.cloned().map(Record::Quorum))
+            .chain(quorums.map(|quorum| Record::certificate(quorum.clone(), &self.seat.committee)))
             .chain([Record::Marks(self.overlay.marks())])
             .chain(self.overlay.hold_notes().map(Record::Hold))
             .chain(self.forks.fork().cloned().map(Box::new).map(Record::Fork))

@@ -22,6 +22,7 @@ use crate::{
     courier::{Caller, Courier},
     fork::ForkWatch,
     handle::Request,
+    histories::{self, anchor_lock, check_history},
     horizon::Inquiry,
     leavers::{Bequest, Leavers},
     log_time::Uptime,
@@ -96,19 +97,24 @@ pub struct Node {
 pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let Setup { committee, secret, keyring, disk, signing, socket, tap, worker, outputs, seed } =
         setup;
+    if committee.anchored_view() > 0 {
+        // Before anything is written: opening the handovers drops those that were given up.
+        check_history(&committee, disk.clone())?;
+    }
     let succession = StoredSuccession::open(committee.clone(), disk.clone())?;
     let me = succession.seat_of(&secret.signing_key()).ok_or(NodeError::NotAValidator)?;
     let Store { journal, records, journal_damage, archive, note } =
         lattice_store::open(disk, committee.id(), me)?;
     let (now, mut rng) = (Instant::now(), StdRng::from_seed(seed));
 
+    let records = histories::kept(&committee, records, &note)?;
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (memory, Recovered { quorums, signed, record, claim, marks, holds, fork }) =
+    let (memory, Recovered { mut quorums, signed, mut record, claim, marks, holds, fork }) =
         Memory::recover(
             (journal, records, note),
             &archive,
             signing,
-            (committee.id(), me),
+            (committee.history(), me),
             &mut chain,
             now,
         )?;
@@ -123,6 +129,10 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         tracing::warn!(view, "the data folder is empty or older than this validator's last vote");
     }
     let standstill = Standstill::new(forgotten, now);
+    if let Some(anchor) = anchor_lock(&committee) {
+        record.raise(anchor.ballot.view, Some(&anchor));
+        quorums.push(anchor);
+    }
     let committee = succession.current().clone();
     let record = (record, claim);
     let mut overlay =
@@ -341,9 +351,7 @@ impl Node {
                     if self.overlay.leader(ballot.view).is_some() {
                         self.uptime.note_quorum(self.overlay.allowance(), now);
                     }
-                    self.memory.append(&Record::Quorum(quorum));
-                    let newest = self.overlay.progress().notarized.max(self.seat.opening);
-                    self.memory.sync_a_jump(newest, ballot.view)?;
+                    self.memory.append(&Record::certificate(quorum, &self.seat.committee));
                     self.may_advance = true;
                 }
                 Action::MakeDurable(view, record) => {

@@ -132,7 +132,7 @@ impl Node {
         let Selection { mut entries, forgers, is_crowded } =
             pool.select(&parent.ledger, &parent.planner, limit, verify);
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
-        let (network, skipped) = (committee.id(), parent.planner.skipped());
+        let (network, skipped) = (committee.history(), parent.planner.skipped());
         let (body, bytes) = loop {
             let bytes = Body::encode(
                 network,

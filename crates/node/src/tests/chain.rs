@@ -5,7 +5,7 @@ use crate::{
     chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, State, UNSETTLED_STATES},
 };
 use lattice_ordering::Batch;
-use lattice_protocol::{Committee, Digest, Genesis, Header};
+use lattice_protocol::{Committee, Digest, Genesis, Header, PROTOCOL_VERSION};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -64,7 +64,10 @@ fn earlier_protocols_are_only_replayed_and_never_follow_later_ones() {
     let old = certify(&mut chain, genesis, 1).unwrap();
 
     let (parent, empty) = (chain.tip(), Body::decode(&body(2, &[])).unwrap());
-    assert_eq!(parent.child(2, 2, Digest::default(), empty, parent.drift).header.version, 4);
+    assert_eq!(
+        parent.child(2, 2, Digest::default(), empty, parent.drift).header.version,
+        PROTOCOL_VERSION
+    );
 
     let second = certify(&mut chain, old, 2).unwrap();
     let third = certify(&mut chain, second, 3).unwrap();

@@ -223,12 +223,6 @@ impl Cluster {
         lattice_node::trust(signing, self.committee.id(), node as ValidatorId).unwrap();
     }
 
-    pub fn reset(&mut self, node: usize) {
-        self.machines[node].disk = <_>::default();
-        let signing = self.machines[node].signing.clone();
-        lattice_node::reset(signing, self.committee.id(), node as ValidatorId).unwrap();
-    }
-
     pub fn kill(&mut self, node: usize) {
         let machine = &mut self.machines[node];
         let (_, task) = machine.process.take().unwrap();

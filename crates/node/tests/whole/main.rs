@@ -3,11 +3,7 @@
 mod cluster;
 mod damage;
 mod door;
-mod dormant;
 mod eras;
 mod leavers;
-mod left_out;
 mod piles;
-mod restored;
-mod rivals;
 mod snapshots;

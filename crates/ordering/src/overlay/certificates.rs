@@ -1,6 +1,6 @@
 //! The three certificates that say where the log stands.
 
-use crate::{Ballot, Progress, Quorum, jump};
+use crate::{Ballot, Progress, Quorum};
 use lattice_protocol::{Digest, VoteKind};
 use std::collections::BTreeMap;
 
@@ -37,12 +37,6 @@ impl Certificates {
         for held in [&mut self.opening, &mut self.notarization, &mut self.finalization] {
             held.take_if(|quorum| quorum.ballot.view < view);
         }
-    }
-
-    /// The view whose nullification would be a jump, unless there has been one since the newest batch.
-    pub fn jump(&self) -> Option<u64> {
-        let Progress { view, notarized, .. } = self.progress();
-        jump::target(notarized.max(self.start - 1), view)
     }
 
     pub fn progress(&self) -> Progress {

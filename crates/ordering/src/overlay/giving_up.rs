@@ -6,7 +6,6 @@ use super::Overlay;
 use crate::{Ballot, Message, term_of, timers::NULLIFY_RETRY};
 use lattice_protocol::{ValidatorId, VoteKind};
 use rand::RngExt;
-use std::time::Duration;
 use tokio::time::Instant;
 
 pub struct GivenUp {
@@ -22,10 +21,6 @@ impl Overlay {
     /// Whether this node wants the term to end at the current view.
     pub fn has_given_up(&self) -> bool {
         self.given_up.as_ref().is_some_and(|given_up| given_up.view == self.progress().view)
-    }
-
-    pub(super) fn has_given_up_for(&self, time: Duration, now: Instant) -> bool {
-        self.has_given_up() && self.given_up.as_ref().is_some_and(|it| now - it.since >= time)
     }
 
     /// The undecided proposal is invalid.

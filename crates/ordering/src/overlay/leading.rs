@@ -115,7 +115,7 @@ impl Overlay {
         let view = self.progress().view;
         let Some((ticket, _)) = self.lottery.won(term_of(view)) else { return };
         let ballot = Ballot { view, ..Ballot::notarize(&batch.header, self.progress().notarized) };
-        let ballot = self.secret.sign(self.committee.id(), ballot);
+        let ballot = self.secret.sign(self.committee.history(), ballot);
         self.hold(Proposal { ticket, ballot, parent: self.notarization().cloned(), batch }, now);
         self.life_shown = now;
         self.collect((view, VoteKind::Notarize), now);

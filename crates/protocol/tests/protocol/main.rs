@@ -1,5 +1,6 @@
 mod forgeries;
 mod genesis;
+mod histories;
 mod proofs;
 mod statements;
 mod succession;

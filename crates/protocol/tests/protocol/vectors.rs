@@ -52,6 +52,7 @@ fn vectors() -> Value {
         "verdict_of_era_2": later,
         "verdict_of_a_later_protocol": newest,
         "stakes_of_era_2": stake_proof(),
+        "continued": crate::histories::vectors(),
         "seed": SEED,
         "validator_0_secret": secret(0).seed(),
         "producer_0_secret": Secret::test_producer(SEED, 0).seed(),

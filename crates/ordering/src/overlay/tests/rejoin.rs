@@ -1,6 +1,6 @@
 //! Whose answers let a node join, when some have lost their signing records.
 
-use super::network::{ME, Network, PEERS, finalize, sent};
+use super::network::{ME, Network, PEERS, finalize};
 use crate::{
     Action, Answers, Ballot, Claim, Mark, Message, Quorum, SigningRecord,
     Standing::{self, Doubtful, First, Intact, Own, Sure},
@@ -48,10 +48,6 @@ fn told(network: &mut Network) -> (Standing, Option<Mark>) {
     }
 }
 
-fn jump(network: &mut Network) {
-    network.certify(Ballot::nullify(network.overlay.certificates.jump().unwrap()));
-}
-
 fn pass_seconds(network: &mut Network, seconds: u32) -> Vec<(ValidatorId, Message)> {
     (0..20 * seconds).flat_map(|_| network.step()).collect()
 }
@@ -83,6 +79,8 @@ fn an_empty_log_begins_once_all_have_answered_or_on_operators_word() {
 
     let mut network = Network::starting_among(4, <_>::default(), Claim::First);
     answer(&mut network, &[(1, Doubtful), (2, First)]);
+    assert_eq!(network.overlay.joined(), None, "it takes a whole quorum");
+    answer(&mut network, &[(3, First)]);
     assert_eq!(network.overlay.joined(), Some(1));
 
     let mut network = started(Claim::First);
@@ -98,9 +96,6 @@ fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
         (Claim::Inherited, Doubtful, Own),
     ] {
         let mut network = started(claim);
-        if claim == Claim::Trusted {
-            jump(&mut network);
-        }
         // It has spent this on its journal, and not on listening.
         network.now += Duration::from_secs(10);
         network.step();
@@ -111,42 +106,6 @@ fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
         answer(&mut network, &[(3, Doubtful)]);
         assert_eq!(told(&mut network).0, after_all);
     }
-}
-
-#[test]
-fn a_trusted_node_counts_only_once_the_log_has_jumped() {
-    let mut network = started(Claim::Trusted);
-    answer(&mut network, &[(1, Doubtful), (2, Doubtful), (3, Doubtful)]);
-    let view = network.overlay.certificates.jump().unwrap();
-    let call = Message::Prod { kind: VoteKind::Nullify, view };
-    assert!(pass_seconds(&mut network, 10).contains(&(1, call)));
-    assert_eq!(told(&mut network).0, Doubtful);
-    for peer in PEERS {
-        let vote = Ballot::nullify(view).sign(network.committee.id(), &secret(peer));
-        network.receive(peer, Message::Vote(vote));
-    }
-    assert_eq!((told(&mut network).0, network.overlay.progress().view), (Intact, view + 1));
-    assert_eq!(network.overlay.certificates.jump(), None, "each further trust would take one");
-}
-
-#[test]
-fn a_liar_gets_no_vote_for_a_jump_while_a_quorum_ends_terms() {
-    let mut network = Network::joined(<_>::default());
-    let view = network.overlay.certificates.jump().unwrap();
-    let votes = |network: &mut Network, view| {
-        let answers = sent(network.receive(1, Message::Prod { kind: VoteKind::Nullify, view }));
-        answers.iter().any(|(_, message)| matches!(message, Message::Vote(_)))
-    };
-    for _ in 0..10 {
-        while !network.overlay.has_given_up() {
-            network.step();
-        }
-        pass_seconds(&mut network, 2);
-        assert!(!votes(&mut network, view));
-        network.certify(Ballot::nullify(network.overlay.progress().view));
-    }
-    pass_seconds(&mut network, 10);
-    assert!(votes(&mut network, view) && !votes(&mut network, 2 * view));
 }
 
 #[test]

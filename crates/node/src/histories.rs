@@ -1,0 +1,166 @@
+//! What a data folder holds of the history in the genesis file (`docs/recovery.md`, rules G1 to G4).
+//!
+//! Each stored certificate names the id that it was signed under. So a folder needs no conversion
+//! when history is given up, and no crash can leave one half converted.
+
+use crate::{NodeError, record::Record};
+use lattice_ordering::{Ballot, Quorum};
+use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, VoteKind};
+use lattice_store::{Disk, Journaled, Note};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The anchor that would go on from a data folder's newest final height, if it has any. It writes
+/// nothing. A batch that is only notarized will not do, since a rival may be final in an earlier view.
+pub fn anchor_in(
+    genesis: &Committee,
+    disk: Arc<dyn Disk>,
+    salt: [u8; 32],
+) -> Result<Option<Anchor>, NodeError> {
+    let records = read(genesis, disk)?;
+    let batches = Batches::of(&records);
+    let mut newest: Option<&Quorum> = None;
+    // In the order in which a node settles them, so that a later rival does not count.
+    for quorum in records.iter().filter_map(finalization_in) {
+        let ballot = quorum.ballot;
+        let descends = |newest: &Quorum| {
+            ballot.view > newest.ballot.view
+                && batches.lineage(ballot.header).any(|(it, _)| it == newest.ballot.header)
+        };
+        if batches.lead_to(&ballot) && newest.is_none_or(descends) {
+            newest = Some(quorum);
+        }
+    }
+    Ok(newest.map(|Quorum { ballot, certificate }| Anchor {
+        header: batches.headers[&ballot.header],
+        view: ballot.view,
+        parent_view: ballot.parent_view,
+        certificate: certificate.clone(),
+        salt: HexBytes(salt),
+    }))
+}
+
+/// Fails if the folder has final heights that the genesis file gives up. It writes nothing.
+pub fn check_history(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<(), NodeError> {
+    read(genesis, disk).map(drop)
+}
+
+/// Whether the folder has a certificate of any batch after the file's last anchor, in the file's history.
+pub fn has_batch_past_anchor(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<bool, NodeError> {
+    let is_past = |Quorum { ballot, .. }: &Quorum| {
+        ballot.kind != VoteKind::Nullify && ballot.view > genesis.anchored_view()
+    };
+    Ok(read(genesis, disk)?.iter().any(|it| matches!(it, Record::Quorum(it) if is_past(it))))
+}
+
+fn read(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<Vec<Record>, NodeError> {
+    let journal = Journaled::read(&*disk, genesis.id())?;
+    kept(genesis, journal.map(|it| it.records).unwrap_or_default(), &Note::last_final(disk))
+}
+
+/// The journal's records without what was given up. Every certificate comes as a [`Record::Quorum`].
+/// That of the note comes first, since nothing that the journal holds may replace what was served.
+pub(crate) fn kept(
+    genesis: &Committee,
+    journal: Vec<Vec<u8>>,
+    note: &Note,
+) -> Result<Vec<Record>, NodeError> {
+    let is_kept = |history: &Digest, it: &Quorum| history == genesis.history_at(it.ballot.view);
+    let (mut records, mut given_up) = (Vec::new(), Vec::new());
+    if let Some((history, shown)) = note.read().and_then(|bytes| read_note(genesis, &bytes)) {
+        if !is_kept(&history, &shown) {
+            return Err(NodeError::BeyondAnchor { view: shown.ballot.view });
+        }
+        records.push(Record::Quorum(shown));
+    }
+    let is_continued = !genesis.genesis().anchors.is_empty();
+    for bytes in journal {
+        let (history, quorum) = match postcard::from_bytes(&bytes)? {
+            Record::Quorum(quorum) => (*genesis.id(), quorum),
+            Record::ReleasedQuorum(quorum) => (*genesis.id(), quorum.into()),
+            Record::Continued(history, quorum) => (history, quorum),
+            // These are votes and a conflict of an earlier history.
+            Record::ReleasedEngine(_) if is_continued => continue,
+            Record::Fork(fork) if is_continued && fork.our_view() <= genesis.anchored_view() => {
+                continue;
+            }
+            other => {
+                records.push(other);
+                continue;
+            }
+        };
+        match is_kept(&history, &quorum) {
+            true => records.push(Record::Quorum(quorum)),
+            false => given_up.push(quorum.ballot),
+        }
+    }
+    if given_up.is_empty() {
+        return Ok(records);
+    }
+    // A finalization that the node had only heard of is no loss to it.
+    let batches = Batches::of(&records);
+    let settled = given_up.iter().filter(|it| it.kind == VoteKind::Finalize && batches.lead_to(it));
+    let snapshot = batches.snapshot.filter(|it| is_continued && it.view > genesis.anchored_view());
+    match settled.map(|ballot| ballot.view).chain(snapshot.map(|header| header.view)).max() {
+        Some(view) => Err(NodeError::BeyondAnchor { view }),
+        None => Ok(records),
+    }
+}
+
+/// What the folder's note holds once clients have been shown `finalization`.
+pub(crate) fn note_of(genesis: &Committee, finalization: &Quorum) -> Vec<u8> {
+    let note = (genesis.id(), finalization, genesis.history_at(finalization.ballot.view));
+    postcard::to_stdvec(&note).expect("a quorum is plain data")
+}
+
+/// Up to release 0.4.0 no history followed.
+fn read_note(genesis: &Committee, bytes: &[u8]) -> Option<(Digest, Quorum)> {
+    let ((network, quorum), rest) = postcard::take_from_bytes::<(Digest, Quorum)>(bytes).ok()?;
+    (network == *genesis.id()).then(|| (postcard::from_bytes(rest).unwrap_or(network), quorum))
+}
+
+/// The certificate on which every validator of a continued history is locked from its start.
+pub(crate) fn anchor_lock(genesis: &Committee) -> Option<Quorum> {
+    let Anchor { header, view, parent_view, certificate, .. } = genesis.genesis().anchors.last()?;
+    let proposed = Ballot::notarize(header, *parent_view);
+    let ballot = Ballot { kind: VoteKind::Finalize, view: *view, ..proposed };
+    Some(Quorum { ballot, certificate: certificate.clone() })
+}
+
+fn finalization_in(record: &Record) -> Option<&Quorum> {
+    let Record::Quorum(quorum) = record else { return None };
+    (quorum.ballot.kind == VoteKind::Finalize).then_some(quorum)
+}
+
+/// The headers of a journal's batches.
+struct Batches {
+    headers: BTreeMap<Digest, Header>,
+    snapshot: Option<Header>,
+}
+
+impl Batches {
+    fn of(records: &[Record]) -> Self {
+        let mut batches = Self { headers: BTreeMap::new(), snapshot: None };
+        for record in records {
+            let header = match record {
+                Record::Snapshot(snapshot) => *batches.snapshot.insert(snapshot.batch.header),
+                Record::Batch(batch) => batch.header,
+                _ => continue,
+            };
+            batches.headers.insert(header.digest(), header);
+        }
+        batches
+    }
+
+    /// Newest first, as far as they are held.
+    fn lineage(&self, digest: Digest) -> impl Iterator<Item = (Digest, &Header)> {
+        let held = |digest: Digest| Some((digest, self.headers.get(&digest)?));
+        std::iter::successors(held(digest), move |(_, header)| held(header.parent))
+    }
+
+    /// Whether the ledger after this ballot's batch can be worked out.
+    fn lead_to(&self, ballot: &Ballot) -> bool {
+        let is_root =
+            |header: &Header| self.snapshot.map_or(header.height == 1, |it| it == *header);
+        self.lineage(ballot.header).any(|(_, header)| is_root(header))
+    }
+}

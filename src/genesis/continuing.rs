@@ -1,0 +1,151 @@
+//! `lattice genesis --continue`: the genesis file with which a network goes on from a data folder.
+
+use super::load;
+use crate::{files, output::Output, remote::parse_url};
+use anyhow::{Context, ensure};
+use lattice_api::{client::Client, wire::Status};
+use lattice_protocol::{Anchor, Committee, Digest, Genesis};
+use lattice_store::FolderView;
+use serde::Serialize;
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
+use url::Url;
+
+const NODE_AWAITED_FOR: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Giving up history")]
+#[group(id = "continuing", multiple = true, requires = "old")]
+#[group(conflicts_with = "founding")]
+pub struct Args {
+    /// Continue the network of this genesis file from the newest final height in --data, and give up
+    /// any later one for good
+    #[arg(long = "continue", value_name = "GENESIS", requires = "data")]
+    pub old: Option<PathBuf>,
+    /// The data folder to go on from. It is only read
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The HTTP addresses of all nodes that are still up, to check that none holds more
+    #[arg(long, value_name = "URL", num_args = 1.., value_parser = parse_url)]
+    ask: Vec<Url>,
+    /// Go on although one of them holds more, or does not answer
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+/// What a node has made final.
+#[derive(Serialize)]
+struct Holding {
+    node: String,
+    /// Left out if it did not answer.
+    #[serde(flatten)]
+    reach: Option<Reach>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Reach {
+    height: u64,
+    verdicts: u64,
+}
+
+#[derive(Serialize)]
+struct Continued<'a> {
+    file: &'a Path,
+    network: Digest,
+    history: Digest,
+    quorum: usize,
+    kept: Reach,
+    nodes: Vec<Holding>,
+}
+
+pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> {
+    let (old, data) = args.old.as_ref().zip(args.data.as_ref()).expect("the parser requires both");
+    let genesis = load(old)?;
+    let anchor = newest_in(data, &genesis)?;
+    let kept = Reach { height: anchor.header.height, verdicts: anchor.header.verdict_count };
+    let nodes = holdings(&args.ask, &genesis)?;
+    let doubts = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > kept.height));
+    let doubts = Vec::from_iter(doubts.map(|holding| format!("\n  {holding}")));
+    ensure!(
+        args.accept_loss || doubts.is_empty(),
+        "{} reaches {kept}, and others may hold more:{}\nNothing was written. Use the folder that \
+         reaches furthest, or confirm with --accept-loss",
+        data.display(),
+        doubts.concat()
+    );
+    let anchors = genesis.genesis().anchors.iter().cloned().chain([anchor]).collect();
+    let continued = Committee::new(Genesis { anchors, ..genesis.genesis().clone() })?;
+    files::create_json(out, 0o644, continued.genesis())?;
+    let (network, history, quorum) =
+        (*continued.id(), *continued.history(), continued.rules().quorum());
+    output.print(&Continued { file: out, network, history, quorum, kept, nodes })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn newest_in(data: &Path, genesis: &Committee) -> anyhow::Result<Anchor> {
+    let (folder, name) = (Arc::new(FolderView::open(data)?), data.display());
+    ensure!(folder.is_a_node_s(), "no node has run in {name}");
+    let anchor = lattice_node::anchor_in(genesis, folder, rand::random());
+    anchor.with_context(|| format!("cannot go on from {name}"))?.with_context(|| {
+        format!(
+            "{name} holds no final height. If no folder does, there is nothing to continue: make a \
+             genesis with another --name"
+        )
+    })
+}
+
+fn holdings(nodes: &[Url], genesis: &Committee) -> anyhow::Result<Vec<Holding>> {
+    let ask = async |node: &Url| {
+        let client = Client::new(node.as_str());
+        let status = tokio::time::timeout(NODE_AWAITED_FOR, client.status()).await;
+        let reach = match status.ok().and_then(Result::ok) {
+            Some(Status { network, height, verdict_count, .. }) => {
+                ensure!(network == *genesis.id(), "{node} is a node of another network, {network}");
+                Some(Reach { height, verdicts: verdict_count })
+            }
+            None => None,
+        };
+        Ok(Holding { node: client.url().to_owned(), reach })
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(futures::future::try_join_all(nodes.iter().map(ask)))
+}
+
+impl fmt::Display for Reach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "height {}, with {} verdicts", self.height, self.verdicts)
+    }
+}
+
+impl fmt::Display for Holding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.reach {
+            Some(reach) => write!(f, "{} has {reach}", self.node),
+            None => write!(f, "{} does not answer", self.node),
+        }
+    }
+}
+
+impl fmt::Display for Continued<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Wrote {}", self.file.display())?;
+        writeln!(f, "network  {}", self.network)?;
+        writeln!(f, "history  {}", self.history)?;
+        writeln!(f, "keeps    {}; any later verdict is given up", self.kept)?;
+        self.nodes.iter().try_for_each(|holding| writeln!(f, "asked    {holding}"))?;
+        if self.nodes.is_empty() {
+            writeln!(f, "asked    no node whether it holds more; --ask does that")?;
+        }
+        write!(
+            f,
+            "Give this very file to every operator and client: each run makes another history. The \
+             log goes on once {} validators have run `lattice init` with it and started.",
+            self.quorum
+        )
+    }
+}
