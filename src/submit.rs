@@ -116,7 +116,7 @@ fn submit(
     let late = format!("nothing was final in {time}; to try again, give --units {units}");
     let answer = args.ask_in_time(&late, async |client| {
         await_node(client).await?;
-        check_network(client, committee.id()).await?;
+        check_network(client, committee).await?;
         Ok(follow(client, block, args.no_wait).await?)
     })?;
     let mut is_rejected = false;
@@ -172,7 +172,7 @@ impl Args {
     ) -> anyhow::Result<()> {
         self.ask_in_time(unsaid, async |client| {
             await_node(client).await.with_context(|| unsaid.to_owned())?;
-            check_network(client, succession.first().id()).await?;
+            check_network(client, succession.first()).await?;
             remote::follow(client, succession).await?;
             if !is_enough(succession) {
                 await_news(client, succession).await?;

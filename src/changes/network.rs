@@ -85,7 +85,7 @@ impl Operator {
 impl Network {
     async fn open(client: &Client, mut succession: Succession) -> anyhow::Result<Self> {
         await_node(client).await?;
-        check_network(client, succession.first().id()).await?;
+        check_network(client, succession.first()).await?;
         let pending = motions_since(client, await_news(client, &mut succession).await?).await?;
         follow(client, &mut succession).await?;
         Ok(Self { client: client.clone(), succession, pending })

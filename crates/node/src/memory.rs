@@ -5,11 +5,11 @@ mod claims;
 pub use claims::{begin_log, begin_record, lock_in, reset, trust};
 
 use crate::{
-    Fork, NodeError, Stats, chain::Chain, record::Record, released_votes::EngineFiles,
-    slack::expected_sync,
+    Fork, NodeError, Stats, chain::Chain, histories::note_of, record::Record,
+    released_votes::EngineFiles, slack::expected_sync,
 };
 use lattice_ordering::{Claim, HoldNote, Mark, Quorum, SigningRecord};
-use lattice_protocol::{Digest, Entry, ValidatorId};
+use lattice_protocol::{Committee, Digest, Entry, ValidatorId};
 use lattice_store::{Archive, Found, Journal, Note, SigningDisk, SigningStore, StoreError};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -27,8 +27,6 @@ pub struct Memory {
     pub journal_height: u64,
     /// The lowest view of a batch that the journal has not synced.
     unsynced_view: Option<u64>,
-    /// The view of the last jump that the journal has synced.
-    synced_jump: u64,
     /// When the last sync ended.
     pub synced_at: Instant,
     syncs: u64,
@@ -50,7 +48,7 @@ pub struct Recovered {
 impl Memory {
     /// Puts the journal's snapshot and batches into `chain`, and returns the rest.
     pub fn recover(
-        (journal, records, note): (Journal, Vec<Vec<u8>>, Note),
+        (journal, records, note): (Journal, Vec<Record>, Note),
         archive: &Archive,
         signing: Arc<dyn SigningDisk>,
         (network, me): (&Digest, ValidatorId),
@@ -61,7 +59,7 @@ impl Memory {
         // The latest protocol and view of which the journal knows.
         let (mut protocol, mut view) = (None, 0);
         for record in records {
-            match postcard::from_bytes(&record)? {
+            match record {
                 Record::Snapshot(snapshot) => chain.install(snapshot, now)?,
                 Record::Batch(batch) => {
                     protocol = protocol.max(Some(batch.header.version));
@@ -82,14 +80,11 @@ impl Memory {
                     recovered.signed.extend(old.report().map(Entry::Report))
                 }
                 Record::Signed(entry) => recovered.signed.push(entry),
-                Record::Quorum(quorum) => recovered.quorums.push(quorum),
+                Record::Quorum(quorum) | Record::Continued(_, quorum) => {
+                    recovered.quorums.push(quorum)
+                }
             }
         }
-        // It comes first, since nothing that the journal holds may replace what was served.
-        let shown =
-            note.read().and_then(|bytes| postcard::from_bytes::<(Digest, Quorum)>(&bytes).ok());
-        let shown = shown.filter(|(of, _)| of == network).map(|(_, quorum)| quorum);
-        recovered.quorums.splice(..0, shown);
         for Quorum { ballot, .. } in &recovered.quorums {
             (protocol, view) = (protocol.max(Some(ballot.protocol)), view.max(ballot.opens()));
         }
@@ -116,7 +111,6 @@ impl Memory {
             note,
             journal_height: chain.snapshot_height(),
             unsynced_view: None,
-            synced_jump: 0,
             synced_at: now,
             syncs: 0,
             time_in_syncs: Duration::ZERO,
@@ -146,16 +140,6 @@ impl Memory {
         self.timed(|memory| memory.journal.sync())
     }
 
-    /// If the certificate of `view` is a jump from the batch in view `newest`, the record will name a
-    /// view that no run of failed terms could reach again. Terms that fail after it need no sync.
-    pub fn sync_a_jump(&mut self, newest: u64, view: u64) -> Result<(), NodeError> {
-        if lattice_ordering::has_jumped(newest.max(self.synced_jump), view) {
-            self.sync()?;
-            self.synced_jump = view;
-        }
-        Ok(())
-    }
-
     /// A batch's verdicts follow from the journal alone: that is what makes them durable (P2).
     pub fn prepare_to_vote(
         &mut self,
@@ -171,12 +155,11 @@ impl Memory {
     /// After this, a restart comes back to the height that `finalization` names, whatever peers say.
     pub fn prepare_to_show(
         &mut self,
-        network: &Digest,
+        committee: &Committee,
         finalization: &Quorum,
     ) -> Result<(), NodeError> {
         self.prepare_to_vote(finalization.ballot.view, None)?;
-        let bytes = postcard::to_stdvec(&(network, finalization)).expect("a quorum is plain data");
-        Ok(self.note.write(&bytes)?)
+        Ok(self.note.write(&note_of(committee, finalization))?)
     }
 
     /// Replaces all that the journal holds.

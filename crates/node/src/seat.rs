@@ -41,7 +41,7 @@ impl Node {
     pub fn era_reached(journal: &Journaled) -> u64 {
         let view = |record: &Vec<u8>| match postcard::from_bytes(record).ok()? {
             Record::Batch(batch) => Some(batch.header.view),
-            Record::Quorum(quorum) => Some(quorum.ballot.view),
+            Record::Quorum(quorum) | Record::Continued(_, quorum) => Some(quorum.ballot.view),
             _ => None,
         };
         journal.records.iter().filter_map(view).max().map_or(0, era_of)

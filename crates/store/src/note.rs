@@ -7,6 +7,11 @@ use std::sync::Arc;
 pub struct Note(pub(crate) Arc<dyn Disk>, pub(crate) DataFile);
 
 impl Note {
+    /// The one that names the last finalization which clients were shown.
+    pub fn last_final(disk: Arc<dyn Disk>) -> Self {
+        Self(disk, DataFile::Note)
+    }
+
     pub fn write(&self, value: &[u8]) -> Result<(), StoreError> {
         let head = [value.len() as u32, crc32fast::hash(value)].map(u32::to_be_bytes);
         self.0
