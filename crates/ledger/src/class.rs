@@ -18,7 +18,7 @@ pub enum Class {
     Bad,
 }
 
-/// N2. `is_contested` if it holds an objection that may open a dispute.
+/// N2. `is_contested` if a short class would leave it disputed.
 pub(crate) fn of(
     rules: &Rules,
     roster: &Roster,
@@ -26,16 +26,15 @@ pub(crate) fn of(
     is_contested: bool,
     now_us: u64,
 ) -> Option<Class> {
-    // P3: an objection must get its dispute even if no margin will come. That accepts nothing yet.
-    let is_short = || {
-        has_margin(rules, open, accepting_margin(rules), Vote::is_for)
-            || (is_contested && open.count_votes(Vote::is_for) > rules.faulty())
-    };
+    let is_backed = open.backed_us.is_some();
     let refuses = |vote| helps_refuse(rules, open, vote);
-    if open.backed_us.is_some() && is_short() {
+    if is_backed && has_margin(rules, open, accepting_margin(rules), Vote::is_for) {
         Some(Class::Short)
     } else if has_margin(rules, open, rejecting_margin(rules), refuses) {
         Some(Class::Bad)
+    } else if is_backed && is_contested && open.count_votes(Vote::is_for) > rules.faulty() {
+        // P3: an objection must get its dispute even if no margin will come. This accepts nothing yet.
+        Some(Class::Short)
     } else {
         let is_deserted = || is_deserted(rules, roster, open, now_us).then_some(Class::Bad);
         tie(rules, open, now_us).or_else(is_deserted)

@@ -32,7 +32,9 @@ impl Ledger {
             self.blocks.get_mut(block).polled_us = Some(self.now_us);
         }
         let open = &self.blocks[block];
-        if open.measured_us.is_none() && open.readings.len() > 2 * rules.faulty() {
+        if open.measured_us.is_none()
+            && open.readings.len() >= rules.quorum().min(2 * rules.faulty() + 1)
+        {
             self.blocks.get_mut(block).measured_us = Some(self.now_us);
         }
     }
@@ -62,7 +64,9 @@ impl Ledger {
     fn classify(&mut self, rules: &Rules, block: &BlockRef, effects: &mut Effects) {
         let (open, now_us) = (&self.blocks[block], self.now_us);
         let contester = open.held.keys().copied().find(|&id| self.may_open(id));
-        let Some(class) = class::of(rules, &self.roster, open, contester.is_some(), now_us) else {
+        // An earlier protocol's dispute is open before its block has a class.
+        let is_contested = contester.is_some() || open.dispute().is_some();
+        let Some(class) = class::of(rules, &self.roster, open, is_contested, now_us) else {
             return;
         };
         let (backers, opener) = match class {
@@ -138,8 +142,9 @@ impl Ledger {
         let (open, now_us) = (&self.blocks[block], self.now_us);
         let Some(mut dispute) = open.dispute().copied() else { return };
         let band = band::place(rules, open, now_us);
-        if open.measured_us.is_some() {
-            dispute.deadline_us = dispute.deadline_us.max(now_us + PATIENCE_US);
+        if let Some(measured_us) = open.measured_us {
+            let from_us = if band.is_some() { now_us } else { measured_us };
+            dispute.deadline_us = dispute.deadline_us.max(from_us + PATIENCE_US);
         }
         if band.is_some() || open.phase != Phase::Disputed(dispute) {
             let open = self.blocks.get_mut(block);

@@ -110,21 +110,43 @@ fn a_third_cannot_drag_a_band_away_from_the_honest_readings() {
 }
 
 #[test]
-fn scattered_readings_get_a_band_12_s_after_they_outnumber_liars_twice_and_12_s_more_to_report() {
+fn scattered_readings_get_a_band_12_s_after_a_quorum_of_them_and_12_s_more_to_report() {
     let mut net = Net::new(30, 3, 5);
     let (block, _, objector) = net.objected();
     let times_ms = [100, 100, 1900, 1900, 400].into_iter().cycle();
     let mut readings = Vec::from_iter(net.silent(block).into_iter().zip(times_ms.map(valid)));
     readings.truncate(17);
-    read_each(&mut net, block, &readings[..16]);
+    read_each(&mut net, block, &readings[..15]);
     assert_eq!(net.wait(34).verdicts, []);
-    read_each(&mut net, block, &readings[16..]);
+    read_each(&mut net, block, &readings[15..]);
     net.wait(11);
     assert_eq!(net.open(block).lack(), Lack::Band);
     net.wait(1);
     assert_eq!((net.wait(11).verdicts, net.open(block).lack()), (vec![], Lack::Reports));
     let verdict = restate(&mut net, block, &readings);
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
+}
+
+/// Of six, two are down. Two liars could be half of the four that are left.
+#[test]
+fn a_bare_quorum_of_twice_the_liars_gets_a_band_only_if_that_holds_more_than_can_lie() {
+    for (times_ms, alarm, closed_s) in
+        [([400, 400], Alarm::Inconclusive, 28), ([400, 1900], Alarm::NoQuorum, 35)]
+    {
+        let mut net = Net::new(6, 1, 2);
+        let (block, ..) = net.objected();
+        let readings = Vec::from_iter(net.silent(block).into_iter().zip(times_ms.map(valid)));
+        read_each(&mut net, block, &readings);
+        net.wait(12);
+        let verdict = match net.open(block).band {
+            Some(_) => restate(&mut net, block, &readings),
+            None => net.verdict_within(23),
+        };
+        assert_eq!(
+            (verdict.alarm, (verdict.closed_us - verdict.logged_us) / SECOND),
+            (Some(alarm), closed_s)
+        );
+    }
 }
 
 /// Of ten, four never answer. No margin and no tie will come.

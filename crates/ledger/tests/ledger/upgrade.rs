@@ -48,16 +48,27 @@ fn inherit(rules: &Rules, age_s: u64, evidence: Vec<Evidence>) -> Bequest {
     Bequest { now_us: UPGRADE_US, beacon: Digest::of(&[&age_s.to_be_bytes()]), ..old }
 }
 
-/// The highest seats, a bare quorum, come back over ten seconds and report the truth.
+/// The highest seats, a bare quorum, come back over ten seconds and do as lanes do.
 fn carry_on(old: Bequest, truth: Reading) -> (Decision, Vec<ValidatorId>) {
+    carry_on_with(old, |_| truth)
+}
+
+fn carry_on_with(
+    old: Bequest,
+    truth: impl Fn(ValidatorId) -> Reading,
+) -> (Decision, Vec<ValidatorId>) {
     let (rules, logged_us) = (old.rules.clone(), old.open_blocks[0].logged_us);
-    let mut net = Net::cold(rules.clone());
+    let (mut net, block) = (Net::cold(rules.clone()), block(0, 0).reference());
     net.ledger = Inheritance::from(old).into();
     let up = (0..rules.validators).rev().take(rules.quorum());
     let verdict = (0..60).find_map(|second| {
+        let answer = |by| match net.open(block).band {
+            Some(band) => Some(report(by, block, band.restate(&rules, truth(by))?)),
+            None => Some(read(by, block, truth(by))),
+        };
         let back = up.clone().filter(|validator| 3 + validator % 10 <= second);
-        let reports = back.map(|validator| report(validator, block(0, 0).reference(), truth));
-        net.after(SECOND, &reports.collect::<Vec<_>>()).verdicts.pop()
+        let answers = Vec::from_iter(back.filter_map(answer));
+        net.after(SECOND, &answers).verdicts.pop()
     });
     let verdict = verdict.expect("a verdict within a minute");
     assert_eq!(verdict.logged_us, logged_us);
@@ -88,6 +99,25 @@ fn a_dispute_finds_its_liars_however_little_of_its_window_was_left() {
             (Accept, vec![rules.backers]),
             "{rules:?} {age_s}"
         );
+    }
+}
+
+/// Lanes of earlier protocols signed plain reports. A third has lied low or high beside those, and
+/// the other honest lanes read from two-thirds to one and a half times the truth.
+#[test]
+fn liars_cannot_have_a_band_slash_the_true_reports_of_an_earlier_protocol() {
+    for (rules, lie_ms) in
+        networks().iter().flat_map(|rules| [100, 1300, 2900].map(|ms| (rules, ms)))
+    {
+        let liars = rules.faulty() as u16;
+        let truth = |by| valid([450, 300, 675][usize::from(by % 3)]);
+        let report =
+            |by, role| evidence(by, role, if by < liars { valid(lie_ms) } else { valid(450) });
+        let backers = (liars..liars + rules.backers).map(|by| report(by, Role::Backer));
+        let lies = (1..liars).map(|by| report(by, Role::Checker));
+        let reports = backers.chain(lies).chain([evidence(0, Role::Checker, timeout())]);
+        let (decision, slashed) = carry_on_with(inherit(rules, 5, reports.collect()), truth);
+        assert!(decision == Accept && slashed.iter().all(|&it| it < liars), "{rules:?} {lie_ms}");
     }
 }
 
