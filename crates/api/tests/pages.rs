@@ -142,10 +142,10 @@ async fn a_block_just_over_the_limit_waits_for_the_tie_and_no_one_is_counted_twi
 #[tokio::test]
 async fn captions_say_what_the_rules_do() {
     let network = Network::ready().await;
-    let (block, [backer, _, third, fourth]) = network.dispute(0, 100).await;
-    for witness in [third, fourth] {
-        network.count(witness, block, reading(Finding::Timeout, 12_000)).await;
-    }
+    let block = network.open(0).await;
+    let [backer, others @ ..] = network.order(block).await;
+    network.count(backer, block, reading(Finding::Valid, 100)).await;
+    join_all(others.map(|id| network.count(id, block, reading(Finding::Timeout, 12_000)))).await;
     assert_eq!(network.verdict(0, block).await.verdict.slashed, [backer]);
     assert_says(&network.page("/").await, &["than the reference machine"], &["median"]);
     for path in ["/validators".into(), format!("/validators/{backer}")] {

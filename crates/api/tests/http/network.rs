@@ -1,4 +1,4 @@
-//! Four real nodes on loopback whose lanes only say hello, so that tests sign every report.
+//! Four real nodes on loopback whose lanes only say hello, so that tests choose every reading and report.
 
 use lattice_api::{
     client::Client,
@@ -136,6 +136,7 @@ pub struct Member {
     pub address: SocketAddr,
     pub handle: Handle,
     pub disk: Arc<MemoryDisk>,
+    lane: mpsc::Sender<Output>,
     is_cut: Arc<AtomicBool>,
     delay_ms: Arc<AtomicU64>,
     node: JoinHandle<lattice_node::NodeError>,
@@ -170,7 +171,7 @@ impl Member {
     ) -> Self {
         let address = committee.genesis().validators[usize::from(me)].address.parse().unwrap();
         let socket = UdpSocket::bind(address, committee.genesis()).unwrap();
-        let (sender, outputs) = mpsc::channel(16);
+        let (lane, outputs) = mpsc::channel(16);
         let (is_cut, delay_ms) = (Arc::<AtomicBool>::default(), Arc::<AtomicU64>::default());
         let cable = Cable {
             socket,
@@ -187,7 +188,7 @@ impl Member {
             signing,
             socket: Box::new(cable),
             tap: None,
-            worker: Box::new(Greeter { me, outputs: sender, was_due: false }),
+            worker: Box::new(Greeter { me, outputs: lane.clone(), was_due: false }),
             outputs,
             seed: [me as u8; 32],
         })
@@ -204,6 +205,7 @@ impl Member {
             address,
             handle,
             disk,
+            lane,
             is_cut,
             delay_ms,
             node: tokio::spawn(node.run()),
@@ -315,15 +317,39 @@ impl Network {
         assert_ne!(status.await, Outcome::Late);
     }
 
-    /// Has the first in the block's order vouch. Returns it and the second.
-    pub async fn back(&self, block: BlockRef, time_ms: u64) -> [ValidatorId; 2] {
-        let first_two: [ValidatorId; 2] = eventually(async || {
+    /// Has a lane give a reading, and waits until node 0 has it in the log.
+    pub async fn read(&self, validator: ValidatorId, block: BlockRef, reading: Reading) {
+        let Member { lane, handle, .. } = &self.members[usize::from(validator)];
+        let is_open = || handle.settled().ledger.open_block(block.shard, block.slot).map(|_| ());
+        eventually(async || is_open()).await;
+        lane.send(Output::Reading(block, reading)).await.unwrap();
+        eventually(async || {
             let settled = self.members[0].handle.settled();
-            settled.ledger.open_block(block.shard, block.slot)?.order.first(2).try_into().ok()
+            let open = settled.ledger.open_block(block.shard, block.slot);
+            open.is_none_or(|open| open.vote(validator).is_reading()).then_some(())
         })
         .await;
-        self.count(first_two[0], block, reading(Finding::Valid, time_ms)).await;
-        first_two
+    }
+
+    pub async fn order(&self, block: BlockRef) -> [ValidatorId; 4] {
+        eventually(async || {
+            let settled = self.members[0].handle.settled();
+            settled.ledger.open_block(block.shard, block.slot)?.order.first(4).try_into().ok()
+        })
+        .await
+    }
+
+    /// Has the first in the block's order vouch, and returns it and the second. One of the others
+    /// reads the same, so the second's report will accept the block or open its dispute.
+    pub async fn back(&self, block: BlockRef, time_ms: u64) -> [ValidatorId; 2] {
+        let ([first, second, third, fourth], reading) =
+            (self.order(block).await, reading(Finding::Valid, time_ms));
+        // Tests cut off the higher seats.
+        tokio::join!(
+            self.count(first, block, reading),
+            self.read(third.min(fourth), block, reading)
+        );
+        [first, second]
     }
 
     /// Backs a new block and has its checker object. Returns the backer, the objector and the rest.
