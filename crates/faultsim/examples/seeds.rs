@@ -52,8 +52,9 @@ fn main() -> ExitCode {
         "{} of {count} seeds passed: {} heights, {} verdicts, {} disputes, {} starts, \
          {} folders lost, {} handovers ({} repeated), \
          {} snapshots installed, {} disks tested, {} liars shunned; \
-         {} waited for a machine that held the history, {} for `trust`, and {} had none; \
-         {} were late outside the envelope; \
+         {} waited for a machine that held the history, {} for `trust`, \
+         {} for `genesis --continue`, and {} had none; \
+         {} histories and {} verdicts were given up; {} were late outside the envelope; \
          slowest recovery {} ms",
         passes.len(),
         sum(|run| run.heights),
@@ -68,7 +69,10 @@ fn main() -> ExitCode {
         sum(|run| run.liars_shunned),
         sum(|run| (run.outcome == Outcome::Waited).into()),
         sum(|run| (run.outcome == Outcome::Trusted).into()),
+        sum(|run| (run.outcome == Outcome::Continued).into()),
         sum(|run| (run.outcome == Outcome::WaitsForEver).into()),
+        sum(|run| run.histories_given_up),
+        sum(|run| run.verdicts_given_up),
         sum(|run| run.was_late.into()),
         passes.iter().map(|run| run.recovery_ms).max().unwrap_or(0),
     );

@@ -69,6 +69,11 @@ impl Drive {
         self.mirrored.lock().expect("no holder panics")
     }
 
+    /// Each history has a signing record of its own.
+    pub fn without_record(&self) -> Self {
+        Self::default().with_folder(self.folder.copy())
+    }
+
     /// That write then fails, and leaves garbage in its whole block.
     pub fn tear_record(&self) {
         self.is_record_doomed.store(true, Relaxed);

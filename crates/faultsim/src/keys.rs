@@ -1,7 +1,9 @@
 //! The committee of a run, with every secret.
 
 use crate::{Millis, address::Site, plan::Reform};
-use lattice_protocol::{Committee, Digest, Entry, Genesis, Rules, Secret, Signed, ValidatorId};
+use lattice_protocol::{
+    Anchor, Committee, Digest, Entry, Genesis, GenesisError, Rules, Secret, Signed, ValidatorId,
+};
 use lattice_testnet::sim::MEDIAN_PROBE_NS;
 use std::sync::Arc;
 
@@ -64,8 +66,11 @@ impl Keys {
         Self { rotations: rotations.collect(), ..self }
     }
 
-    pub fn next_branch(&self) -> Self {
-        Self { branch: self.branch + 1, ..self.clone() }
+    /// With the genesis file that goes on from `anchor`.
+    pub fn continued(&self, anchor: Anchor) -> Result<Self, GenesisError> {
+        let mut genesis = self.committee.genesis().clone();
+        genesis.anchors.push(anchor);
+        Ok(Self { committee: Arc::new(Committee::new(genesis)?), ..self.clone() })
     }
 
     /// Those that the seat's first operator rotates to.
@@ -76,6 +81,11 @@ impl Keys {
 
     pub fn network(&self) -> &Digest {
         self.committee.id()
+    }
+
+    /// The id that votes and signing records are under.
+    pub fn history(&self) -> &Digest {
+        self.committee.history()
     }
 
     pub fn validators(&self) -> u16 {

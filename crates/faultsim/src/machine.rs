@@ -14,7 +14,7 @@ use crate::{
 };
 use anyhow::{Result, bail};
 use lattice_node::{NodeError, Tap};
-use lattice_protocol::{Committee, Header};
+use lattice_protocol::{Anchor, Committee};
 use lattice_store::{DataFile, Disk, MemoryDisk};
 use rand::{RngExt, SeedableRng};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -147,18 +147,18 @@ impl Machine {
     pub fn begin_log(&self) -> Result<(), NodeError> {
         lattice_node::begin_log(
             Arc::new(self.drive.clone()),
-            self.keys.network(),
+            self.keys.history(),
             self.host.validator,
         )
     }
 
     pub fn trust(&self) -> Result<(), NodeError> {
-        lattice_node::trust(Arc::new(self.drive.clone()), self.keys.network(), self.host.validator)
+        lattice_node::trust(Arc::new(self.drive.clone()), self.keys.history(), self.host.validator)
     }
 
     pub fn reset(&mut self) -> Result<(), NodeError> {
         self.drive = self.drive.with_folder(MemoryDisk::new());
-        lattice_node::reset(Arc::new(self.drive.clone()), self.keys.network(), self.host.validator)
+        lattice_node::reset(Arc::new(self.drive.clone()), self.keys.history(), self.host.validator)
     }
 
     /// Puts it in another history, and where that history's committee looks for it.
@@ -172,8 +172,23 @@ impl Machine {
         self.restart_successor();
     }
 
-    /// The last header that its stopped node would show as final.
-    pub fn newest_held(&self) -> Option<Header> {
+    /// It has just got a new genesis file. Returns whether its node refused the data folder, which
+    /// is then emptied.
+    pub fn make_room_for_history(&mut self) -> Result<bool, NodeError> {
+        self.drive = self.drive.without_record();
+        match lattice_node::check_history(&self.keys.committee, Arc::new(self.drive.clone())) {
+            Err(NodeError::BeyondAnchor { .. }) => self.drive = Drive::default(),
+            checked => return checked.map(|()| false),
+        }
+        Ok(true)
+    }
+
+    pub fn anchor(&self, salt: [u8; 32]) -> Result<Option<Anchor>, NodeError> {
+        lattice_node::anchor_in(&self.keys.committee, Arc::new(self.drive.clone()), salt)
+    }
+
+    /// The last height that its stopped node would show as final.
+    pub fn newest_shown(&self) -> Option<u64> {
         let _span = tracing::error_span!("copy").entered();
         let copy = Process::start(
             &self.keys,
@@ -183,7 +198,7 @@ impl Machine {
             None,
             [0; 32],
         );
-        copy.ok()?.handle.settled().finality.as_ref().map(|finality| finality.header)
+        copy.ok()?.handle.settled().finality.as_ref().map(|finality| finality.header.height)
     }
 
     pub fn operator(&self) -> Operator {
@@ -405,7 +420,7 @@ impl Machine {
             Aftermath::RestoredMachine => self.backup.0.copy(),
             Aftermath::CopiedMachine => self.backup.0.restored(),
             Aftermath::MovedMachine => drive.restored(),
-            Aftermath::LostRecord => Drive::default().with_folder(drive.folder.copy()),
+            Aftermath::LostRecord => drive.without_record(),
             Aftermath::EmptyMachine | Aftermath::BegunAgain => Drive::default(),
         };
         self.has_lost_folder |= aftermath.loses_folder();

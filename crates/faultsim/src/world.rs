@@ -39,7 +39,7 @@ pub enum Outcome {
     Recovered,
     /// Too many of them had lost their data. They did so once all honest machines were back.
     Waited,
-    /// Too few were intact even then. They did so once operators had trusted the others.
+    /// Too few were intact even then. They did so once operators had trusted whole records.
     Trusted,
     /// Too few records had all their votes. They did so once operators had continued the history
     /// under a new id.
@@ -167,9 +167,7 @@ impl<'a> World<'a> {
     }
 
     fn play(&mut self) -> Result<Summary> {
-        if !self.plan.do_all_start() {
-            self.machines.iter().try_for_each(Machine::begin_log)?;
-        }
+        self.machines.iter().try_for_each(Machine::begin_log)?;
         while self.now < self.plan.heal_at {
             self.step()?;
         }
@@ -185,12 +183,10 @@ impl<'a> World<'a> {
                     && self.conduct.holds_history(self.plan, machine as ValidatorId)
             };
             let is_held = self.healed.iter().any(holds);
-            let were_trusted = is_held && self.trust_if_too_few_are_intact()?;
-            self.summary.outcome = match self.await_recovery(is_held)? {
-                true if were_trusted => Outcome::Trusted,
-                true => Outcome::Waited,
-                false => Outcome::WaitsForEver,
-            };
+            let outcome =
+                if is_held { self.help_if_too_few_are_intact()? } else { Outcome::Waited };
+            let has_recovered = self.await_recovery(is_held)?;
+            self.summary.outcome = if has_recovered { outcome } else { Outcome::WaitsForEver };
         }
         let (verdicts, handovers) =
             (&self.history.verdicts, self.history.eras.succession.handovers());

@@ -98,6 +98,14 @@ impl History {
         Ok(new)
     }
 
+    /// A client with this history's genesis file must take no proof of what was given up.
+    pub fn check_refuses(&mut self, given_up: &Self) -> Result<()> {
+        let mut lost = given_up.checked.range(self.height() + 1..).map(|(_, it)| it).take(8);
+        let taken = lost.find(|it| self.eras.succession.verify_finality(it).is_ok());
+        ensure!(taken.is_none(), "fork: {taken:?} was given up, and still verifies");
+        Ok(())
+    }
+
     pub fn height(&self) -> u64 {
         self.headers.last_key_value().map_or(0, |(&height, _)| height)
     }

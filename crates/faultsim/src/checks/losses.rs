@@ -16,6 +16,8 @@ struct Account {
     behind: BTreeSet<usize>,
     /// Those of `behind` that lost their signing records too.
     in_doubt: BTreeSet<usize>,
+    /// Those of `in_doubt` whose records lack votes, and were not only moved.
+    lacking: BTreeSet<usize>,
     /// Those that were rolled back unawares. They stay among the faulty.
     forgetful: BTreeSet<usize>,
 }
@@ -24,12 +26,15 @@ impl Account {
     fn crashed(&mut self, machine: usize, aftermath: Aftermath) {
         self.behind.extend(aftermath.loses_folder().then_some(machine));
         self.in_doubt.extend(aftermath.loses_record().then_some(machine));
+        let lacks = aftermath.loses_record() && aftermath != Aftermath::MovedMachine;
+        self.lacking.extend(lacks.then_some(machine));
         self.forgetful.extend((aftermath == Aftermath::RestoredMachine).then_some(machine));
     }
 
     fn caught_up(&mut self, machine: usize) {
         self.behind.remove(&machine);
         self.in_doubt.remove(&machine);
+        self.lacking.remove(&machine);
     }
 
     /// Whether the machines with their own records are no quorum, and those that have `joined` and
@@ -109,9 +114,9 @@ impl Losses {
         self.claimed.caught_up(machine);
     }
 
-    /// As their operators see it.
-    pub fn in_doubt(&self) -> &BTreeSet<usize> {
-        &self.claimed.in_doubt
+    /// Whether its operator can truly say so.
+    pub fn has_all_its_votes(&self, machine: usize) -> bool {
+        !self.claimed.lacking.contains(&machine)
     }
 
     pub fn behind(&self) -> &BTreeSet<usize> {

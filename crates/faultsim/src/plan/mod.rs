@@ -320,7 +320,7 @@ impl Plan {
         self.style
     }
 
-    /// Whether every validator is there for the first start, so that no operator need begin the log.
+    /// Whether every validator is there for the first start, and so has joined once the log has begun.
     pub(crate) fn do_all_start(&self) -> bool {
         let mut early = self.faults.iter().filter(|(at, _)| *at < HISTORY_BY);
         self.liars() == 0

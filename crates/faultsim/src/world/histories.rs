@@ -6,75 +6,95 @@
 use super::World;
 use crate::{
     checks::{History, check_verdicts},
-    plan::Relapse,
+    keys::Keys,
+    plan::{Aftermath, Relapse},
 };
-use anyhow::{Context, Result};
-use lattice_protocol::Header;
+use anyhow::{Result, ensure};
+use lattice_protocol::{Anchor, Header};
+use rand::RngExt;
 use std::sync::Arc;
 
 impl World<'_> {
-    /// The operators of these machines go on from the newest height that any of them holds.
+    /// The operators of these machines go on from the newest final height that any of them holds,
+    /// as `lattice genesis --continue` says. They cannot if none holds any.
     pub(super) fn give_up(&mut self, members: &[usize]) -> Result<()> {
         members.iter().for_each(|&index| self.stop(index));
-        let from = members.iter().map(|&index| self.machines[index].keys.branch).max();
-        let from = from.context("plan: no one gives the history up")?;
-        let anchor = self.newest_held(members, from);
-        self.branch(from, anchor)?;
-        self.history.is_contested = true;
-        self.given_up.iter_mut().for_each(|history| history.is_contested = true);
+        let Some((holder, anchor)) = self.newest_anchor(members)? else { return Ok(()) };
+        let (header, from) = (anchor.header, self.machines[holder].keys.clone());
+        let shown = self.machines[holder].newest_shown();
+        ensure!(
+            shown <= Some(header.height),
+            "disappearance: the anchor is below height {shown:?}"
+        );
+        self.branch(from.continued(anchor)?, Some(header))?;
+        self.history.check_refuses(&self.given_up[from.branch])?;
         self.conduct.forget_votes();
         self.losses = <_>::default();
         for &index in members {
-            if self.machines[index].newest_held() != anchor {
+            if self.machines[index].newest_shown() != Some(header.height) {
                 self.losses.lags(index);
             }
-            self.enter(index);
-            self.machines[index].trust()?;
+            self.take_new_genesis(index)?;
+            self.machines[index].begin_log()?;
         }
         Ok(())
     }
 
-    /// A stray's operator follows the others.
+    /// A stray's operator follows the others. It is too late to be needed for their first start.
     pub(super) fn adopt(&mut self, index: usize) -> Result<()> {
-        self.stop(index);
-        self.enter(index);
-        self.machines[index].reset()?;
-        self.note_crash(index, crate::plan::Aftermath::EmptyMachine);
+        if self.machines[index].keys.branch != self.keys.branch {
+            self.stop(index);
+            self.take_new_genesis(index)?;
+            self.note_crash(index, Aftermath::LostRecord);
+        }
         Ok(())
     }
 
     /// No node can tell that from a power cut, so the quorum must go on.
     pub(super) fn relapse(&mut self, Relapse { gone_back, witnesses, .. }: &Relapse) -> Result<()> {
         let members = Vec::from_iter((0..self.machines.len()).filter(|it| !witnesses.contains(it)));
-        let from = self.keys.branch;
-        self.branch(from, self.newest_held(&members, from))?;
-        (self.history.is_contested, self.given_up[from].is_contested) = (true, true);
+        let anchor = self.newest_anchor(&members)?.map(|(_, anchor)| anchor.header);
+        self.history.is_contested = true;
+        self.branch(Keys::clone(&self.keys), anchor)?;
+        self.history.is_contested = true;
         gone_back.iter().for_each(|&index| self.losses.excuse(index));
         members.into_iter().for_each(|index| self.enter(index));
         Ok(())
     }
 
-    fn newest_held(&self, machines: &[usize], branch: usize) -> Option<Header> {
-        let machines = machines.iter().map(|&index| &self.machines[index]);
-        let held = machines.filter(|it| it.keys.branch == branch).filter_map(|it| it.newest_held());
-        held.max_by_key(|header| header.height)
+    /// With its holder. A later history goes before a longer one.
+    fn newest_anchor(&mut self, machines: &[usize]) -> Result<Option<(usize, Anchor)>> {
+        let (salt, mut anchors) = (self.rng.random(), Vec::new());
+        for &index in machines {
+            anchors.extend(self.machines[index].anchor(salt)?.map(|anchor| (index, anchor)));
+        }
+        let rank =
+            |(it, anchor): &(usize, Anchor)| (self.machines[*it].keys.branch, anchor.header.height);
+        Ok(anchors.into_iter().max_by_key(rank))
     }
 
-    fn branch(&mut self, from: usize, anchor: Option<Header>) -> Result<()> {
+    /// `keys` still name the branch that it comes from.
+    fn branch(&mut self, mut keys: Keys, anchor: Option<Header>) -> Result<()> {
         check_verdicts(self.plan, &self.load.script, &self.clients.made, &self.history)?;
-        self.keys = Arc::new(self.keys.next_branch());
-        let shared = self.given_up.get(from).unwrap_or(&self.history);
-        let next = History::sharing(shared, anchor, &self.keys, self.now)?;
+        let shared = self.given_up.get(keys.branch).unwrap_or(&self.history);
+        let next = History::sharing(shared, anchor, &keys, self.now)?;
+        keys.branch = self.keys.branch + 1;
+        self.keys = Arc::new(keys);
         let lost = self.history.verdicts.iter().filter(|it| !next.verdicts.contains(it)).count();
         tracing::info!(ms = self.now, ?anchor, lost, "another history begins");
         self.summary.verdicts_given_up += lost as u64;
         self.given_up.push(std::mem::replace(&mut self.history, next));
         self.conduct.forget_batches();
-        self.clients.send_again(
-            &self.keys,
-            |block| !self.history.decided.contains_key(block),
-            self.now,
-        );
+        let is_lost = |block: &_| !self.history.decided.contains_key(block);
+        self.clients.send_again(&self.keys, is_lost, self.now);
+        Ok(())
+    }
+
+    fn take_new_genesis(&mut self, index: usize) -> Result<()> {
+        self.enter(index);
+        if self.machines[index].make_room_for_history()? {
+            self.note_crash(index, Aftermath::EmptyFolder);
+        }
         Ok(())
     }
 

@@ -1,11 +1,9 @@
-//! What operators do when a network waits for nodes that are intact, as `lattice trust --help` says.
+//! What operators do when a network waits for nodes that are intact, as `docs/recovery.md` says.
 
-use super::World;
-use crate::{
-    Millis,
-    plan::{Aftermath, Crash, Moment},
-};
-use anyhow::Result;
+use super::{Outcome, World};
+use crate::Millis;
+use anyhow::{Result, ensure};
+use lattice_node::Wait;
 
 /// For nodes that have been started to compare their histories.
 const WATCHED_FOR: Millis = 15_000;
@@ -26,27 +24,44 @@ impl World<'_> {
         }
     }
 
-    /// Does nothing, and returns false, if the network must go on without it.
-    pub(super) fn trust_if_too_few_are_intact(&mut self) -> Result<bool> {
-        let is_ready = |&&index: &&usize| {
-            self.machines[index].serving().is_some_and(|process| process.handle.is_ready())
-        };
-        let serving = self.healed.iter().filter(is_ready).count();
+    /// Some honest machine holds all history. They do nothing if the network must go on without them.
+    pub(super) fn help_if_too_few_are_intact(&mut self) -> Result<Outcome> {
+        let serving = self.healed.iter().filter(|&&index| self.is_ready(index)).count();
         if !self.losses.needs_trust(self.plan, &self.healed, serving) {
-            return Ok(false);
+            return Ok(Outcome::Waited);
         }
         self.pass(WATCHED_FOR)?;
-        for index in self.losses.in_doubt().clone() {
-            if self.losses.in_doubt().contains(&index) && self.machines[index].serving().is_some() {
+        let (healed, quorum) = (self.healed.clone(), self.keys.quorum());
+        let has_strayed = |&&index: &&usize| {
+            let wait = self.machines[index].serving().and_then(|process| process.handle.wait());
+            matches!(wait, Some(Wait::Strayed { .. }))
+        };
+        let able = healed.len() - healed.iter().filter(has_strayed).count();
+        let mut whole = healed.clone();
+        whole.retain(|&index| self.losses.has_all_its_votes(index));
+        if able < quorum || whole.len() <= usize::from(self.plan.validators) - quorum {
+            let given_up = self.summary.verdicts_given_up;
+            self.give_up(&healed)?;
+            let lost = self.summary.verdicts_given_up - given_up;
+            ensure!(
+                lost == 0,
+                "disappearance: continuing cost {lost} verdicts that a machine held"
+            );
+            return Ok(Outcome::Continued);
+        }
+        for index in whole {
+            if !self.is_ready(index) && self.machines[index].serving().is_some() {
                 tracing::info!(ms = self.now, machine = index, "trusted");
-                let stop = Crash { moment: Moment::Now, aftermath: Aftermath::Kill, down_for: 100 };
-                self.machines[index].doom(stop, self.now);
-                self.step()?;
+                self.stop(index);
                 self.machines[index].trust()?;
                 self.pass(TRUSTED_APART)?;
             }
         }
-        Ok(true)
+        Ok(Outcome::Trusted)
+    }
+
+    fn is_ready(&self, index: usize) -> bool {
+        self.machines[index].serving().is_some_and(|process| process.handle.is_ready())
     }
 
     fn pass(&mut self, time: Millis) -> Result<()> {

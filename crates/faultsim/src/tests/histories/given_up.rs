@@ -40,17 +40,23 @@ fn left_out(lost: &[Reform]) -> Story {
     story.pass(100).go_on_from_backups().pass(60)
 }
 
-#[test]
-fn a_handover_from_before_a_reset_halts_nothing() {
-    let story = Story::new().pass(200).change(&[Move(0)]).stop(&[FOURTH]);
-    let story = story.restart(&THREE, Reset, UNTIL_TOLD).pass(1).give_up().pass(60);
-    assert_eq!(story.restart(&[FOURTH], Kill, 0).assert_they_go_on().handovers, 0);
+/// Machine 0 has a backup of the first seconds. The other two have nothing, and the fourth is down.
+fn all_but_reset(story: Story) -> Story {
+    let story = story.stop(&[FOURTH]).restart(&[0], CopiedMachine, UNTIL_TOLD);
+    story.restart(&[1, 2], Reset, UNTIL_TOLD).pass(1).give_up()
 }
 
 #[test]
-fn a_record_that_was_left_out_of_a_reset_halts_no_one() {
-    let story = Story::new().pass(120).restart(&[FOURTH], EmptyFolder, 11);
-    let story = story.restart(&THREE, Reset, UNTIL_TOLD).pass(1).give_up().pass(60);
+fn a_handover_from_before_resets_halts_nothing() {
+    let story = all_but_reset(Story::new().pass(3).back_up(&[0]).pass(200).change(&[Move(0)]));
+    assert_eq!(story.pass(60).restart(&[FOURTH], Kill, 0).assert_they_go_on().handovers, 0);
+}
+
+#[test]
+fn a_record_that_was_left_out_of_resets_halts_no_one() {
+    let story = all_but_reset(Story::new().pass(3).back_up(&[0]).pass(120));
+    let story = story.pass(10).restart(&[FOURTH], EmptyFolder, 0).pass(50);
+    story.clone().assert_they_go_on();
     assert_eq!(story.then(Fault::Adopt(FOURTH)).pass(30).heal(&ALL).outcome, Outcome::Recovered);
 }
 
