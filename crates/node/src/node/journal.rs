@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::{NodeError, chain::Pile, record::Record, timers::STAGGERED_SYNC};
-use lattice_ordering::{Batch, Progress};
+use lattice_ordering::{Batch, HoldNote, Progress};
 use tokio::time::Instant;
 
 /// Nodes restart their journals at different heights after a snapshot, so that no height finds
@@ -19,6 +19,15 @@ impl Node {
             self.memory.append(&Record::Batch(batch));
         }
         self.may_advance = true;
+    }
+
+    /// A repeated batch needs no sync, and a holder saves no lock. After a power cut its record would
+    /// then forbid all views up to its last vote, and no certificate would lead there.
+    pub(super) fn note_hold(&mut self, note: HoldNote) -> Result<(), NodeError> {
+        self.memory.append(&Record::Hold(note));
+        let HoldNote::Voted(vote) = note else { return Ok(()) };
+        let is_repeat = self.chain.batch(&vote.header).is_some_and(|it| it.header.view < vote.view);
+        if is_repeat { self.memory.sync() } else { Ok(()) }
     }
 
     pub(super) fn pile(&self) -> Pile {

@@ -348,7 +348,10 @@ impl Node {
                     let is_abandoned = ballot.kind == VoteKind::Nullify;
                     self.clients.stats.terms_abandoned += u64::from(is_abandoned);
                     // Terms also fail, without a leader, while the network waits for its history.
-                    if self.overlay.leader(ballot.view).is_some() {
+                    // And nothing can be logged while an era's last batch waits, as it may for a hold.
+                    let is_open =
+                        ballot.kind == VoteKind::Finalize || !self.ends_era(self.chain.tip());
+                    if is_open && self.overlay.leader(ballot.view).is_some() {
                         self.uptime.note_quorum(self.overlay.allowance(), now);
                     }
                     self.memory.append(&Record::certificate(quorum, &self.seat.committee));
@@ -358,7 +361,7 @@ impl Node {
                     self.memory.prepare_to_vote(view, record.as_ref())?
                 }
                 Action::Keep(peer, mark) => self.memory.append(&Record::Marks(vec![(peer, mark)])),
-                Action::NoteHold(note) => self.memory.append(&Record::Hold(note)),
+                Action::NoteHold(note) => self.note_hold(note)?,
                 Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
             }
         }

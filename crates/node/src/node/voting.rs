@@ -100,7 +100,9 @@ impl Node {
         let round = self.overlay.view_began().saturating_duration_since(parent.drift.seen);
         let due =
             parent.drift.seen + parent.planner.pace(&self.leading.pool, &parent.ledger, round);
-        let rest = if self.pile().needs_repeat() { REPEATS_APART } else { Duration::ZERO };
+        let is_stalled =
+            self.pile().needs_repeat() || (self.ends_era(parent) && self.overlay.is_holding());
+        let rest = if is_stalled { REPEATS_APART } else { Duration::ZERO };
         let due = due.max(self.overlay.view_began() + self.slack.for_stragglers.max(rest));
         if parent.ends_term_before(view, self.overlay.longest_term()) {
             self.overlay.resign(now);

@@ -3,7 +3,7 @@
 //! `pasts.rs` shows that whoever joins without having heard of a final batch holds. The rule under
 //! test here: no rival of that batch becomes final if a witness is heard before the hold is over.
 
-use super::network::{finalize, sent};
+use super::network::{finalize, join_at_once, sent};
 use crate::{
     Action, Ballot, Batch, Claim, HoldNote, Mark, Message, Overlay, Quorum, SigningRecord,
     fixtures::{certify, committee, secret},
@@ -81,7 +81,8 @@ impl Stage {
         };
         for id in 0..story.validators {
             let kept = stage.is_witness(id).then_some(story.evidence);
-            let lock = if matches!(kept, None | Some(Evidence::Marks)) { base } else { lost };
+            let knows_batch = !matches!(kept, None | Some(Evidence::Marks));
+            let lock = if knows_batch && !story.kept_running { lost } else { base };
             let record = SigningRecord { voted: lock.view + 1, lock: Some(certified(lock)) };
             let shown = if kept == Some(Evidence::Finalization) { lost } else { base };
             let mark = |peer| (peer, Mark::new(committee.id(), &secret(peer), story.lost_view));
@@ -96,7 +97,12 @@ impl Stage {
                 stage.start(id);
             } else if story.kept_running {
                 stage.start(id);
-                super::network::join_at_once(stage.nodes.get_mut(&id).unwrap(), stage.began);
+                let witness = stage.nodes.get_mut(&id).unwrap();
+                join_at_once(witness, stage.began);
+                if knows_batch {
+                    witness.receive(0, Message::Quorum(certified(lost)), stage.began);
+                    witness.finalize();
+                }
             }
         }
         stage
@@ -284,11 +290,19 @@ fn nodes_that_restart_in_turn_do_not_put_off_the_end_of_the_hold() {
     assert!(!stage.nodes.values().any(Overlay::has_strayed));
 }
 
-/// With a multiple of three validators, laggards and witnesses can be a quorum. Those that have only
-/// a lock then see what a leader's hidden notarization leaves after a power cut, and must go on.
+/// With a multiple of three validators, laggards and witnesses can be a quorum by themselves.
+const OF_SIX: Story = Story { validators: 6, laggards: 2, heard_in_second: 15, ..PLAIN };
+
 #[test]
-fn only_a_whole_quorum_that_cannot_tell_replaces_the_batch() {
-    let story = Story { validators: 6, laggards: 2, heard_in_second: 15, ..PLAIN };
-    assert_nothing_is_replaced(story, |_| {});
-    assert_nothing_is_replaced(Story { laggards: 1, evidence: Evidence::Lock, ..story }, |_| {});
+fn a_quorum_of_laggards_and_witnesses_keeps_a_batch_that_it_knows_to_be_final() {
+    assert_nothing_is_replaced(OF_SIX, |_| {});
+    assert_nothing_is_replaced(Story { laggards: 1, evidence: Evidence::Lock, ..OF_SIX }, |_| {});
+}
+
+/// They see the same if the batch was never final, and the other two have since gone down. Then they
+/// must go on.
+#[test]
+#[should_panic(expected = "left: Some")]
+fn known_issue_a_quorum_of_laggards_and_witnesses_that_have_only_locks_keeps_the_batch() {
+    assert_nothing_is_replaced(Story { evidence: Evidence::Lock, ..OF_SIX }, |_| {});
 }
