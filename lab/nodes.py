@@ -53,6 +53,10 @@ class Nodes:
         members = f"--validators {validators} --producers {producers}"
         self.run(f"genesis --name up {self.genesis_options} {members}")
         self.network = formats.network_id(json.loads((folder / "genesis.json").read_text()))
+        # An upgrade begins with a release that needs no `init`, and has none.
+        if "\n  init " in self.run("--help"):
+            for validator in range(count):
+                self.run(f"init {self.flags(validator)}")
 
     def peer_address(self, validator: int) -> str:
         return self.address(validator)

@@ -2,14 +2,17 @@
 
 use crate::config::Config;
 use anyhow::ensure;
-use lattice_protocol::Digest;
+use lattice_protocol::Committee;
 use lattice_store::{FolderView, Ownership};
 use std::sync::Arc;
 
 /// Refuses another network's folder, and history that nothing claims. It changes nothing.
-pub fn inspect(config: &Config, network: &Digest) -> anyhow::Result<(Arc<FolderView>, Ownership)> {
+pub fn inspect(
+    config: &Config,
+    genesis: &Committee,
+) -> anyhow::Result<(Arc<FolderView>, Ownership)> {
     let folder = Arc::new(FolderView::open(&config.data)?);
-    let ownership = folder.ownership(network)?;
+    let ownership = folder.ownership(genesis)?;
     ensure!(
         config.adopt || !ownership.is_unclaimed,
         "{} holds history, but neither a label nor a journal says whose, so nothing was changed. If \

@@ -26,6 +26,8 @@ const LANE_OUTPUTS: usize = 256;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
+Before a new network's first start, run `lattice init` once with the same flags.
+
 Examples:
   lattice node --key alice.key --listen 0.0.0.0:7600
   lattice node --config /etc/lattice/node.toml --lanes 4 --log-format json
@@ -57,13 +59,7 @@ pub fn run<E: Executor>(
     let process =
         process.map_err(|cause| Unavailable(format!("cannot watch for signals: {cause}")))?;
     let config = Config::resolve(args.settings)?;
-    let (key, genesis) = (config.key.display(), config.genesis.display());
-    let keys = KeyFiles::beside(&config.key);
-    let secrets = keys.secrets()?;
-    ensure!(!secrets[0].is_for_tests(), "{key} is a test network's key, which anyone can derive");
-    let committee = Arc::new(genesis::load(&config.genesis)?);
-    let is_testnet = committee.genesis().testnet;
-    ensure!(!is_testnet, "{genesis} is a test network's genesis, whose keys anyone can derive");
+    let (secrets, committee) = load_keys_and_genesis(&config)?;
     lattice_process::init_logs(config.log_format, config.log_level);
     let known = consult_folder(&config, &committee, &secrets, process.is_some());
     let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
@@ -117,7 +113,7 @@ pub fn run<E: Executor>(
             Setup {
                 committee,
                 secret,
-                keyring: Some(Box::new(keys)),
+                keyring: Some(Box::new(KeyFiles::beside(&config.key))),
                 disk,
                 signing,
                 socket,
@@ -136,6 +132,17 @@ pub fn run<E: Executor>(
     Ok(ExitCode::SUCCESS)
 }
 
+/// Refuses those of a test network.
+pub fn load_keys_and_genesis(config: &Config) -> anyhow::Result<(Vec<Secret>, Arc<Committee>)> {
+    let (key, genesis) = (config.key.display(), config.genesis.display());
+    let secrets = KeyFiles::beside(&config.key).secrets()?;
+    ensure!(!secrets[0].is_for_tests(), "{key} is a test network's key, which anyone can derive");
+    let committee = Arc::new(genesis::load(&config.genesis)?);
+    let is_testnet = committee.genesis().testnet;
+    ensure!(!is_testnet, "{genesis} is a test network's genesis, whose keys anyone can derive");
+    Ok((secrets, committee))
+}
+
 /// The latest committee that the data folder knows of, and the folder's seat if it has lost later ones.
 fn consult_folder(
     config: &Config,
@@ -143,7 +150,7 @@ fn consult_folder(
     secrets: &[Secret],
     may_write: bool,
 ) -> anyhow::Result<(Arc<Committee>, Option<ValidatorId>)> {
-    let (folder, ownership) = data_folder::inspect(config, genesis.id())?;
+    let (folder, ownership) = data_folder::inspect(config, genesis)?;
     let check_seat_in = |committee: &Committee| {
         let seat = secrets.iter().find_map(|secret| committee.seat_of(&secret.signing_key()));
         let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });

@@ -81,7 +81,7 @@ pub fn recognise(
     secrets: &[Secret],
     record: &Path,
 ) -> anyhow::Result<(Arc<Committee>, ValidatorId)> {
-    let (folder, ownership) = data_folder::inspect(config, genesis.id())?;
+    let (folder, ownership) = data_folder::inspect(config, genesis)?;
     ensure!(
         folder.is_a_node_s(),
         "no node has run in {}, so nothing was changed. Give the same --data as the node gets, or \

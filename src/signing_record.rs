@@ -51,7 +51,6 @@ fn beside_key_and_link(config: &Config, network: &Digest) -> Option<(PathBuf, Pa
 /// Opens the record for a node, and moves one that lies beside the key's link to where it will last.
 pub fn open(config: &Config, network: &Digest, record: &Path) -> anyhow::Result<SigningFile> {
     let mut file = SigningFile::open(record)?.with_data_folder(&config.data);
-    file.keep_judgement(&config.data)?;
     if let Some((beside_key, beside_link)) = beside_key_and_link(config, network)
         && config.signing_record.is_none()
         && record == beside_link
@@ -98,6 +97,10 @@ fn is_lasting(folder: &Path, data: &Path) -> bool {
     access(folder, Access::WRITE_OK).is_ok() && (!passes || device(folder) == device(data))
 }
 
+pub fn open_for_command(config: &Config, record: &Path) -> anyhow::Result<SigningFile> {
+    Ok(SigningFile::open(record)?.with_data_folder(&config.data).for_command())
+}
+
 /// The record of a stopped node, for a command that must not act on a node that it has only half
 /// found.
 pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathBuf, SigningFile)> {
@@ -111,7 +114,7 @@ pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathB
             path.display()
         );
     }
-    let file = SigningFile::open(&record)?.with_data_folder(&config.data).for_command();
+    let file = open_for_command(config, &record)?;
     let signer = SigningFile::signer(&record).context("cannot read the signing record")?;
     if let Some((other, _)) = signer.filter(|(of, _)| of != network) {
         bail!(

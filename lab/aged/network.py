@@ -27,10 +27,6 @@ class Network:
         self.folder, self.port = folder, random.randrange(10000, 15000)
         self.generate = [str(generator), str(folder), f"--port={self.port}", *arguments.split()]
         subprocess.run(self.generate, check=True)
-        # Journals that were written all at once pass for backups, which wait for all validators.
-        time.sleep(1)
-        for journal in folder.glob("data*/journal-?"):
-            journal.touch()
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def url(self, seat: int) -> str:

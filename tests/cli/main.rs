@@ -6,6 +6,7 @@ mod copied_keys;
 mod evidence;
 mod foreign_files;
 mod help;
+mod init;
 mod judge;
 mod outdated;
 mod rejoining;

@@ -38,7 +38,11 @@ async fn assert_outdated(folder: &Folder, node: &mut Node) {
 #[tokio::test]
 async fn a_quorum_on_a_later_protocol_stops_a_node_for_good_and_fewer_signers_do_not() {
     let folder = unpack("0.1.0.tar.gz");
-    crate::rejoining::as_if_never_copied(&folder);
+    // That release kept no record, and a first start makes one.
+    for seat in 0..3 {
+        drop(crate::reset::start(&folder, &format!("--key v{seat}.key --data data{seat}")));
+    }
+    crate::released::trust_three(&folder);
     let mut nodes = start_nodes::<3>(&folder);
     let mut height = 0;
     for node in &mut nodes {

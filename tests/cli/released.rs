@@ -86,6 +86,13 @@ pub fn unpack(archive: &str) -> Folder {
     folder
 }
 
+/// Unpacking has made copies of the records, which no upgrade does.
+pub fn trust_three(folder: &Folder) {
+    for seat in 0..3 {
+        folder.run(&format!("trust --key v{seat}.key --data data{seat} --accept-loss"), 0);
+    }
+}
+
 pub fn secret(folder: &Folder, validator: u16) -> Secret {
     let mut file: Value = serde_json::from_str(&folder.read(&format!("v{validator}.key"))).unwrap();
     Secret::from_seed(serde_json::from_value(file["secret"].take()).unwrap())
@@ -106,7 +113,7 @@ impl<const UP: usize> Upgraded<UP> {
         let old: Vec<_> = folder.read("verdicts.jsonl").lines().map(parse).collect();
         assert_eq!(folder.run("verify verdicts.jsonl", 0).matches("(final: ").count(), old.len());
         if UP < 4 {
-            crate::rejoining::as_if_never_copied(&folder);
+            trust_three(&folder);
         }
         Self { nodes: start_nodes(&folder), folder, old }
     }
@@ -243,14 +250,7 @@ async fn a_snapshot_and_a_handover_of_the_second_release_carry_on() {
 /// Seat 3 has changed hands, as above. Most old verdicts have been flushed.
 #[tokio::test]
 async fn an_archive_a_dispute_and_a_motion_of_the_third_release_carry_on() {
-    let folder = unpack("0.3.0-killed-in-a-dispute.tar.gz");
-    // Unpacking has made copies of the records, which no upgrade does.
-    for seat in 0..3 {
-        folder.run(&format!("trust --key v{seat}.key --data data{seat} --accept-loss"), 0);
-    }
-    let parse = |line| serde_json::from_str::<ProvedVerdict>(line).unwrap().verdict;
-    let old = folder.read("verdicts.jsonl").lines().map(parse).collect();
-    let mut network = Upgraded::<3> { nodes: start_nodes(&folder), folder, old };
+    let mut network = Upgraded::<3>::start("0.3.0-killed-in-a-dispute.tar.gz");
     let new = network.carry_on().await;
     assert_eq!(network.old.len(), 34);
     assert_eq!(network.outcomes(&new), [(Accept, vec![3]), (Accept, vec![])]);
@@ -267,6 +267,16 @@ async fn an_archive_a_dispute_and_a_motion_of_the_third_release_carry_on() {
     folder.run(&format!("approve {} --key v2.key {node}", left.motions[0].id), 0);
     folder.run(&format!("pending --wait {node}"), 0);
     folder.run(&format!("submit --key successor.key --slot 0 --units 9 {node}"), 0);
+}
+
+#[tokio::test]
+async fn a_dispute_and_motions_of_the_fourth_release_carry_on() {
+    let mut network = Upgraded::<3>::start("0.4.0-killed-in-a-dispute.tar.gz");
+    let new = network.carry_on().await;
+    assert_eq!(network.old.len(), 34);
+    assert_eq!(network.outcomes(&new), [(Reject, vec![3]), (Reject, vec![])]);
+    network.assert_stakes([WHOLE, WHOLE, WHOLE, 0]).await;
+    network.finish_motions().await;
 }
 
 /// Validator 3 has no folder, and must fetch heights of both old protocols or a snapshot.

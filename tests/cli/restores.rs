@@ -20,6 +20,7 @@ pub struct Homes {
 impl Homes {
     pub fn started() -> Self {
         let mut homes = Self::new();
+        (0..4).for_each(|node| homes.init(node));
         (0..4).for_each(|node| homes.start(node));
         homes
     }
@@ -43,6 +44,10 @@ impl Homes {
 
     pub fn flags(&self, node: usize) -> String {
         format!("--key {node}/v.key --data {node}/data --api {}", self.address(node))
+    }
+
+    pub fn init(&self, node: usize) {
+        self.folder.run(&format!("init {}", self.flags(node)), 0);
     }
 
     pub fn start(&mut self, node: usize) {
@@ -183,6 +188,7 @@ async fn a_reset_begins_a_new_history_only_under_a_new_genesis() {
         homes.folder.run(&format!("reset {} --forget-history", homes.flags(node)), 0);
     }
     homes.folder.edit_json("genesis.json", |genesis| genesis["name"] = "afresh".into());
+    (0..4).for_each(|node| homes.init(node));
     (0..4).for_each(|node| homes.start(node));
     homes.decide(1).await;
 }

@@ -1,7 +1,9 @@
 //! What the node must not forget in a crash: its journal and its signing record.
 
+mod beginning;
 mod claims;
 
+pub use beginning::{Begun, has_begun_in, init_record};
 pub use claims::{begin_log, begin_record, lock_in, reset, trust};
 
 use crate::{
@@ -10,13 +12,15 @@ use crate::{
 };
 use lattice_ordering::{Claim, HoldNote, Mark, Quorum, SigningRecord};
 use lattice_protocol::{Committee, Digest, Entry, ValidatorId};
-use lattice_store::{Archive, Found, Journal, Note, SigningDisk, SigningStore, StoreError};
+use lattice_store::{Found, Journal, Note, SigningDisk, SigningStore, StoreError};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// Releases before this protocol could lose their record at every start, or kept none.
 const RECORD_KEPT_SINCE_PROTOCOL: u16 = 3;
 const ASKS_FIRST: &str = "the node votes once its peers have said how far the network is";
+const IF_NEW: &str =
+    "If no validator has ever run under this genesis file, stop the node and run `lattice init`";
 
 pub struct Memory {
     journal: Journal,
@@ -49,7 +53,6 @@ impl Memory {
     /// Puts the journal's snapshot and batches into `chain`, and returns the rest.
     pub fn recover(
         (journal, records, note): (Journal, Vec<Record>, Note),
-        archive: &Archive,
         signing: Arc<dyn SigningDisk>,
         (network, me): (&Digest, ValidatorId),
         chain: &mut Chain,
@@ -88,21 +91,14 @@ impl Memory {
         for Quorum { ballot, .. } in &recovered.quorums {
             (protocol, view) = (protocol.max(Some(ballot.protocol)), view.max(ballot.opens()));
         }
-        let is_original = signing.is_original();
         let (signing, found) = SigningStore::open(signing, network, me)?;
         (recovered.record, recovered.claim) = claims::decode(&found)?;
         let is_released = matches!(protocol, Some(..RECORD_KEPT_SINCE_PROTOCOL));
         if is_released && found == Found::Nothing {
-            recovered.claim = if is_original { Claim::Own } else { Claim::Inherited };
+            recovered.claim = Claim::Inherited;
             recovered.record.raise(view, None);
         }
-        // A journal that was written back by itself has an original's times, but it ends too soon.
-        let batches = chain.batches_since_snapshot().map(|batch| batch.header.verdict_count);
-        let journaled = batches.fold(chain.settled().header.verdict_count, u64::max);
-        if is_released && recovered.claim == Claim::Own && archive.has_flushed(journaled)? {
-            recovered.claim = Claim::Inherited;
-        }
-        log_doubt(&found, recovered.claim, protocol.is_some());
+        log_doubt(&found, &recovered.record, recovered.claim, protocol.is_some());
         let released = engine_files.signing_record();
         recovered.record.raise(released.voted, released.lock.as_ref());
         let mut memory = Self {
@@ -197,20 +193,19 @@ impl Memory {
     }
 }
 
-fn log_doubt(found: &Found, claim: Claim, has_history: bool) {
+fn log_doubt(found: &Found, record: &SigningRecord, claim: Claim, has_history: bool) {
+    let is_blank = *record == SigningRecord::default();
     let doubt = match (claim, found) {
         (Claim::Own | Claim::Trusted | Claim::First, _) => return,
         (Claim::Inherited, _) => "an earlier release's, and may be a copy",
-        (Claim::RolledBack | Claim::Strayed, _) => "older than this validator's last vote",
-        (Claim::Emptied, _) => "empty since a reset",
-        (Claim::Lost, Found::Nothing) if has_history => "missing",
-        (Claim::Lost, Found::Nothing) => "new",
-        (Claim::Lost, Found::Damage) => "damaged",
+        (_, Found::Damage) => "damaged or gone",
+        (Claim::Lost, Found::Nothing | Found::Record(_)) if is_blank && !has_history => {
+            return tracing::warn!("this node has no signing record: {ASKS_FIRST}. {IF_NEW}");
+        }
+        (Claim::Lost, Found::Nothing) => "missing",
         (Claim::Lost, _) => "a copy, or has not been confirmed since it was made",
+        _ if is_blank => "empty since a reset or a loss",
+        _ => "older than this validator's last vote",
     };
-    if has_history {
-        tracing::warn!("the signing record is {doubt}: {ASKS_FIRST}");
-    } else {
-        tracing::info!("the signing record is {doubt}: {ASKS_FIRST}");
-    }
+    tracing::warn!("the signing record is {doubt}: {ASKS_FIRST}");
 }

@@ -146,18 +146,6 @@ impl Archive {
         self.0.tail.read().frontier.size()
     }
 
-    /// Whether this verdict seems to have been flushed. It may be asked before [`Self::resume`], when
-    /// nothing yet lists what release 0.1.0 stored.
-    pub fn has_flushed(&self, sequence: u64) -> Result<bool, StoreError> {
-        if self.flushed_len() > 0 {
-            return Ok(sequence < self.flushed_len());
-        }
-        let verdicts = &self.0.flushed.verdicts;
-        let len = verdicts.len()?;
-        let end_of = |after, sequence| Some(verdicts.search(sequence, after, len)?.1.end);
-        Ok((0..=sequence).try_fold(0, end_of).is_some())
-    }
-
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }

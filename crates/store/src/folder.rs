@@ -15,7 +15,7 @@ use std::{
     path::Path,
 };
 
-pub(crate) const LOCK: &str = "lock";
+const LOCK: &str = "lock";
 
 #[derive(Debug)]
 pub struct FolderDisk {

@@ -9,7 +9,6 @@
 //! for what it is.
 
 mod file;
-mod released;
 mod stamp;
 
 pub use file::SigningFile;
@@ -56,8 +55,8 @@ pub trait SigningDisk: fmt::Debug + Send + Sync {
     fn is_sealed(&self) -> bool {
         true
     }
-    /// Whether anything shows that what an earlier release left, with no seal, is no copy.
-    fn is_original(&self) -> bool {
+    /// Whether a stamp is there, which is all the evidence that release 0.3.0 left.
+    fn is_stamped(&self) -> bool {
         true
     }
 }
@@ -144,9 +143,14 @@ impl Saved {
             Origin::File(id) => id == disk.id() && disk.is_sealed(),
             Origin::Portable(id) => id == disk.portable_id() && disk.is_sealed(),
         };
+        let is_unproven = match self.origin {
+            Origin::Unnamed => true,
+            Origin::Unsealed(_) => !disk.is_stamped(),
+            _ => false,
+        };
         if !is_its_file || disk.was_overwritten(self.saves) {
             Found::Doubtful(self.record)
-        } else if self.is_released() && !disk.is_original() {
+        } else if is_unproven {
             Found::Unproven(self.record)
         } else {
             Found::Record(self.record)
@@ -177,7 +181,7 @@ pub enum Found {
     Unproven(Vec<u8>),
     /// Its votes were cast, and maybe later ones too: it is a copy.
     Doubtful(Vec<u8>),
-    /// Neither copy is whole.
+    /// Neither copy is whole, or only the seal is left to say that there was a record.
     Damage,
 }
 
@@ -208,6 +212,7 @@ impl SigningStore {
                 return Err(StoreError::OtherSigner { network, validator });
             }
             Ok(saved) => (saved.saves, saved.found_in(&*disk)),
+            Err(Found::Nothing) if disk.was_overwritten(0) => (0, Found::Damage),
             Err(found) => (0, found),
         };
         let (record, origin) = (Vec::new(), Origin::Doubtful);
@@ -288,12 +293,12 @@ mod tests {
     }
 
     #[test]
-    fn a_record_that_names_no_file_is_read() {
+    fn a_record_that_names_no_file_is_read_and_may_be_a_copy() {
         let mut sector = [0; SECTOR];
         let released = (7_u64, Digest::default(), 3_u16, vec![1_u8, 2]);
         postcard::to_slice(&released, &mut sector[CHECKSUM..]).unwrap();
         let checksum = crc32fast::hash(&sector[CHECKSUM..]);
         sector[..CHECKSUM].copy_from_slice(&checksum.to_be_bytes());
-        assert_eq!(found(&sector.repeat(2), 3).unwrap(), Found::Record(vec![1, 2]));
+        assert_eq!(found(&sector.repeat(2), 3).unwrap(), Found::Unproven(vec![1, 2]));
     }
 }

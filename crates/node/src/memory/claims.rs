@@ -11,18 +11,22 @@ pub fn encode(record: &SigningRecord, claim: Claim) -> Vec<u8> {
 }
 
 pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
-    let (Found::Record(bytes) | Found::Unproven(bytes) | Found::Doubtful(bytes)) = found else {
-        return Ok(<_>::default());
+    let bytes = match found {
+        Found::Nothing => return Ok(<_>::default()),
+        Found::Record(bytes) | Found::Unproven(bytes) | Found::Doubtful(bytes) => &bytes[..],
+        Found::Damage => &[],
     };
+    // It was reset or lost, and that is remembered, so that no `init` or `trust` can deny it.
     if bytes.is_empty() {
         return Ok((SigningRecord::default(), Claim::Emptied));
     }
     let (record, rest) = postcard::take_from_bytes(bytes)?;
     // Up to release 0.3.0 no claim followed.
     let saved = if rest.is_empty() { Claim::Own } else { postcard::from_bytes(rest)? };
-    let claim = match found {
-        Found::Record(_) => saved,
-        Found::Unproven(_) => Claim::Inherited,
+    let claim = match (saved, found) {
+        (Claim::RolledBack | Claim::Emptied, _) => saved,
+        (_, Found::Record(_)) => saved,
+        (_, Found::Unproven(_)) => Claim::Inherited,
         _ => Claim::Lost,
     };
     Ok((record, claim))

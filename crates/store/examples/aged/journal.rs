@@ -35,6 +35,11 @@ struct Shard {
     gaps: Vec<Range<u32>>,
 }
 
+/// That of the snapshot.
+pub fn view_in(era: u64) -> u64 {
+    era * ERA_VIEWS + 2 * SNAPSHOT_HEIGHTS
+}
+
 pub fn records(
     genesis: &Committee,
     quorum: &FirstQuorum,
@@ -55,7 +60,7 @@ pub fn records(
     let header = Header {
         version: PROTOCOL,
         height,
-        view: era * ERA_VIEWS + 2 * SNAPSHOT_HEIGHTS,
+        view: view_in(era),
         time_us,
         parent: Digest::of(&[b"a batch that is long gone"]),
         body: Digest::of(&[]),

@@ -11,8 +11,11 @@ mod turnover;
 use anyhow::ensure;
 use clap::Parser;
 use common::{SHARDS, VERDICTS_A_DAY, verdict};
+use lattice_ordering::{Claim, SigningRecord};
 use lattice_protocol::{Committee, Genesis, Member, Rules, Secret, Verdict, merkle};
-use lattice_store::{Archive, Disk, FolderDisk, Store, StoredSuccession};
+use lattice_store::{
+    Archive, Disk, FolderDisk, SigningFile, SigningStore, Store, StoredSuccession,
+};
 use rayon::prelude::*;
 use signers::{FirstQuorum, secret};
 use sparse::SparseDisk;
@@ -94,6 +97,14 @@ impl Args {
         Ok((disk.clone(), lattice_store::open(disk, genesis.id(), seat)?))
     }
 
+    /// Without one of today's, the folder would count as a copy and wait for all validators.
+    fn write_record(&self, genesis: &Committee, seat: u16, voted: u64) -> anyhow::Result<()> {
+        let name = format!("v{seat}.key.{}.signed", &genesis.id().to_string()[..8]);
+        let file = Arc::new(SigningFile::open(self.folder.join(name))?);
+        let record = postcard::to_stdvec(&(SigningRecord { voted, lock: None }, Claim::Own))?;
+        Ok(SigningStore::open(file, genesis.id(), seat)?.0.save(record)?)
+    }
+
     fn write_key(&self, name: String, secret: &Secret) -> anyhow::Result<()> {
         let path = self.folder.join(name).with_extension("key");
         fs::write(&path, serde_json::json!({ "version": 1, "secret": secret.seed() }).to_string())?;
@@ -147,6 +158,9 @@ fn make(args: &Args, genesis: &Arc<Committee>) -> anyhow::Result<()> {
         let key = &successions[0].current().genesis().validators[usize::from(seat)].identity;
         let holder = newcomers.into_iter().find(|each| each.signing_key() == key.signing_key);
         args.write_key(format!("v{seat}"), &holder.unwrap_or(secret("v", seat.into())))?;
+    }
+    for seat in 0..args.folders {
+        args.write_record(genesis, seat, journal::view_in(eras))?;
     }
     Ok(())
 }

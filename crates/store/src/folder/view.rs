@@ -7,7 +7,7 @@ use crate::{
     page::{MAGIC, PAGE},
     sealed::begins_sealed,
 };
-use lattice_protocol::{Digest, ValidatorId};
+use lattice_protocol::{Committee, Digest, ValidatorId};
 use std::{
     fs::File,
     io,
@@ -63,12 +63,14 @@ impl FolderView {
     }
 
     /// Refuses a folder that its label, its journal or its last certificate gives to another network.
-    pub fn ownership(self: &Arc<Self>, network: &Digest) -> Result<Ownership, StoreError> {
+    pub fn ownership(self: &Arc<Self>, genesis: &Committee) -> Result<Ownership, StoreError> {
+        let network = genesis.id();
         let journal = Journaled::read(&**self, network)?;
         let validator = journal.as_ref().map(|it| it.validator);
         let validator = validator.or(self.label().map(|label| label.validator));
         let named = self.label().map(|label| label.network);
-        let named = named.or(journal.as_ref().map(|_| *network)).or_else(|| self.noted_network());
+        let noted = || self.noted_history().filter(|id| !genesis.histories().contains(id));
+        let named = named.or(journal.as_ref().map(|_| *network)).or_else(noted);
         if let Some(found) = named.filter(|found| found != network) {
             return Err(StoreError::OtherNetwork { found, expected: *network });
         }
@@ -76,9 +78,9 @@ impl FolderView {
         Ok(Ownership { journal, validator, is_unclaimed })
     }
 
-    fn noted_network(self: &Arc<Self>) -> Option<Digest> {
+    fn noted_history(self: &Arc<Self>) -> Option<Digest> {
         let note = Note(self.clone(), DataFile::Note).read()?;
-        postcard::take_from_bytes(&note).ok().map(|(network, _)| network)
+        postcard::take_from_bytes(&note).ok().map(|(history, _)| history)
     }
 
     /// This network's handovers are the same for all, and a newcomer has them before it has a seat.

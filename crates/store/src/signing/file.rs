@@ -1,7 +1,7 @@
 //! The signing record on a real file system, where no tool can copy a file's number and birth time.
 
 use super::{
-    FileId, Found, SIGNING_BLOCK, Saved, SigningDisk, released,
+    FileId, Found, SIGNING_BLOCK, Saved, SigningDisk,
     stamp::{self, SEAL, STAMP},
 };
 use crate::{StoreError, folder::sync_names};
@@ -37,7 +37,6 @@ pub struct SigningFile {
     data_home: Option<PathBuf>,
     /// The home that this run has sealed.
     home: OnceLock<PathBuf>,
-    is_untouched: bool,
     is_for_command: bool,
 }
 
@@ -105,26 +104,14 @@ impl SigningFile {
             own_home,
             data_home: None,
             home,
-            is_untouched: false,
             is_for_command: false,
         })
     }
 
-    /// Names the node's data folder, before anything is written there. It takes the seal if the
-    /// record's folder cannot, and speaks for a release that named no file.
+    /// Names the node's data folder, which takes the seal if the record's folder cannot.
     pub fn with_data_folder(mut self, data: &Path) -> Self {
         self.data_home = Some(data.join("record"));
-        self.is_untouched = self.file.metadata().is_ok_and(|it| released::is_original(&it, data));
         self
-    }
-
-    /// For a node that has opened its data folder, and is about to write to it.
-    pub fn keep_judgement(&self, data: &Path) -> Result<(), StoreError> {
-        if self.is_of_this_release().map_err(StoreError::Signing)? {
-            return Ok(());
-        }
-        let record = self.file.metadata().map_err(StoreError::Signing)?;
-        released::keep_judgement(self.is_untouched, &record, data)
     }
 
     fn is_of_this_release(&self) -> io::Result<bool> {
@@ -141,13 +128,6 @@ impl SigningFile {
     pub fn move_to(&mut self, path: &Path) -> io::Result<()> {
         if Self::signer(path)?.is_some() {
             return Err(io::ErrorKind::AlreadyExists.into());
-        }
-        // The move is a change, after which its times would no longer speak for it.
-        if let Ok(saved) = Saved::parse(&self.read()?)
-            && self.is_untouched
-            && self.opinions(STAMP, saved.saves).is_empty()
-        {
-            stamp::stamp(&self.path, saved.saves)?.sync_all()?;
         }
         for (old, new) in stamp::paths(&self.path).iter().zip(stamp::paths(path)) {
             _ = fs::remove_file(&new);
@@ -310,8 +290,8 @@ impl SigningDisk for SigningFile {
         self.home.get().is_some() || !self.opinions(SEAL, u64::MAX).is_empty()
     }
 
-    fn is_original(&self) -> bool {
-        self.is_untouched || self.opinions(STAMP, u64::MAX).contains(&true)
+    fn is_stamped(&self) -> bool {
+        self.opinions(STAMP, u64::MAX).contains(&true)
     }
 }
 
@@ -434,18 +414,15 @@ mod tests {
     }
 
     #[test]
-    fn an_earlier_releases_record_stays_the_original_if_its_node_stops_just_after_moving_it() {
+    fn only_a_stamp_speaks_for_a_record_of_the_third_release_and_it_moves_with_it() {
         let folder = tempfile::tempdir().unwrap();
         let [old, new] = ["old", "new"].map(|name| folder.path().join(name));
-        let open = |path: &Path| open_unlocked(path.into(), b"").with_data_folder(folder.path());
-        let (network, origin) = (Digest::default(), super::super::Origin::Unnamed);
+        let open = |path: &Path| open_unlocked(path.into(), b"");
+        let (network, origin) = (Digest::default(), super::super::Origin::Unsealed(open(&old).id));
         let saved = Saved { saves: 9, network, validator: 0, record: vec![1], origin };
-        let journal = folder.path().join("journal-1");
-        [&old, &journal].into_iter().for_each(|path| drop(File::create(path).unwrap()));
-        std::thread::sleep(Duration::from_secs(1));
-        fs::write(&journal, "a batch").unwrap();
         fs::write(&old, saved.to_block()[..512].repeat(2)).unwrap();
-        std::thread::sleep(Duration::from_millis(20));
+        assert_eq!(store_in(open(&old)).1, Found::Unproven(vec![1]));
+        stamp::stamp(&old, 9).unwrap();
         open(&old).move_to(&new).unwrap();
         assert_eq!(store_in(open(&new)).1, Found::Record(vec![1]));
     }

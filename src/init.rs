@@ -1,0 +1,71 @@
+use crate::{
+    config::{Config, Sources},
+    data_folder, node, signing_record,
+};
+use anyhow::{anyhow, ensure};
+use lattice_node::{Begun, has_begun_in, init_record};
+use lattice_store::{FolderDisk, Known, Owner, label_folder};
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+    sync::Arc,
+};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Run this once for each validator before a new network's first start, and once more after each
+`lattice genesis --continue`. Give it the node's own flags or --config, and run it as the node's user. The
+log begins as soon as two-thirds of the validators are up with such records.
+
+It is your word that this validator has never voted under this genesis file. So never run it for a node
+that has lost its files, and never from a script that runs at every start. Such a node, and a new
+operator's, only needs starting: it learns from its peers how far the network is.
+
+Examples:
+  lattice init --key alice.key
+  lattice init --config node.toml")]
+pub struct Args {
+    #[command(flatten)]
+    settings: Sources,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let config = Config::resolve(args.settings)?;
+    let (secrets, genesis) = node::load_keys_and_genesis(&config)?;
+    let (folder, _) = data_folder::inspect(&config, &genesis)?;
+    let known = Known::read(genesis.clone(), folder.clone()).committee;
+    let Some(me) = secrets.iter().find_map(|secret| known.seat_of(&secret.signing_key())) else {
+        writeln!(
+            io::stdout(),
+            "Nothing to do: {} has no seat in {}, so it takes no part in beginning the log. If \
+             validators give it one, start it with `lattice node --join`.",
+            config.key.display(),
+            config.genesis.display()
+        )?;
+        return Ok(ExitCode::SUCCESS);
+    };
+    let owner = Owner { network: *genesis.id(), validator: me };
+    owner.check(&*folder)?;
+    ensure!(!has_begun_in(&*folder, &genesis)?, refusal(me, Begun::Stored));
+
+    let path = signing_record::place(&config, genesis.id())?;
+    let _held = FolderDisk::open(&config.data)?;
+    let record = Arc::new(signing_record::open_for_command(&config, &path)?);
+    init_record(record, &genesis, me)?.map_err(|begun| refusal(me, begun))?;
+    label_folder(&config.data, Some(owner))?;
+    writeln!(
+        io::stdout(),
+        "Validator {me} is ready to begin the log, with the data folder {} and the signing record {}.\n\
+         Start `lattice node` with the same flags. Never run `init` again under this genesis file.",
+        config.data.display(),
+        path.display()
+    )?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn refusal(me: u16, begun: Begun) -> anyhow::Error {
+    anyhow!(
+        "validator {me} cannot begin this history, since {begun}. Its node needs no `init`: just \
+         start it. To begin afresh, make a genesis with another --name"
+    )
+}

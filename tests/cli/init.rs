@@ -1,0 +1,85 @@
+//! A history begins only on its operators' word, and that word is refused where files contradict it.
+
+use crate::{
+    foreign_files::refuses, released::unpack, reset::start, restores::Homes, setup::network,
+};
+
+const INIT: &str = "init --key v0.key";
+
+#[tokio::test]
+async fn a_new_network_begins_once_a_quorum_is_up_and_the_last_needs_no_init() {
+    let mut homes = Homes::new();
+    for node in 0..3 {
+        homes.init(node);
+        homes.start(node);
+    }
+    homes.decide(1).await;
+    homes.start(3);
+    homes.serve(1).await;
+    homes.kill(2);
+    homes.decide(2).await;
+}
+
+#[tokio::test]
+async fn nodes_that_were_started_too_early_wait_and_can_then_be_initialised() {
+    let mut homes = Homes::new();
+    (0..3).for_each(|node| homes.start(node));
+    homes.await_wait(0, 1).await;
+    assert!(homes.folder.read("log0").contains("run `lattice init`"));
+    for node in 0..3 {
+        homes.folder.says(&format!("init {}", homes.flags(node)), 2, "in use by another process");
+        homes.kill(node);
+        homes.init(node);
+        homes.start(node);
+    }
+    homes.decide(1).await;
+}
+
+#[test]
+fn it_is_run_once() {
+    let folder = network();
+    folder.says(INIT, 0, "Validator 0 is ready");
+    refuses(&folder, INIT, 2, "it was initialised before");
+    drop(start(&folder, "--key v0.key"));
+    refuses(&folder, INIT, 2, "it was initialised before");
+    refuses(&folder, "init --key v1.key", 2, "belongs to validator 0");
+}
+
+#[tokio::test]
+async fn it_refuses_whatever_is_left_of_a_validator_that_has_voted() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.folder.run(&format!("reset --forget-history {}", homes.flags(3)), 0);
+    for (node, loss, reason) in [
+        (0, "rm 0/*.signed*", "its data folder holds heights"),
+        (0, "rm 0/data/journal-?", "its data folder holds heights"),
+        (1, "rm -r 1/data", "holds votes"),
+        (1, "rm 1/*.signed", "has since been lost"),
+        (2, "rm -r 2/data; for it in 2/*.signed; do echo > $it; done", "has since been lost"),
+        (3, "true", "has since been lost"),
+    ] {
+        homes.shell(loss);
+        homes.folder.says(&format!("init {}", homes.flags(node)), 2, reason);
+    }
+    // A start does not make it forget that.
+    for node in 1..4 {
+        drop(start(&homes.folder, &format!("--key {node}/v.key --data {node}/data")));
+        homes.folder.says(&format!("init {}", homes.flags(node)), 2, "has since been lost");
+    }
+}
+
+#[test]
+fn it_refuses_the_folders_of_earlier_releases() {
+    for archive in
+        ["0.1.0", "0.2.0-killed-early", "0.3.0-killed-in-a-dispute", "0.4.0-killed-in-a-dispute"]
+    {
+        let folder = unpack(&format!("{archive}.tar.gz"));
+        refuses(&folder, &format!("{INIT} --data data0"), 2, "its data folder holds heights");
+    }
+}
+
+#[test]
+fn a_key_without_a_seat_is_told_how_to_join() {
+    refuses(&network(), "init --key p.key", 0, "lattice node --join");
+}
