@@ -12,7 +12,7 @@ pub fn inspect(
     genesis: &Committee,
 ) -> anyhow::Result<(Arc<FolderView>, Ownership)> {
     let folder = Arc::new(FolderView::open(&config.data)?);
-    let ownership = folder.ownership(genesis)?;
+    let ownership = folder.ownership(genesis.id())?;
     ensure!(
         config.adopt || !ownership.is_unclaimed,
         "{} holds history, but neither a label nor a journal says whose, so nothing was changed. If \

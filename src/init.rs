@@ -4,6 +4,7 @@ use crate::{
 };
 use anyhow::{anyhow, ensure};
 use lattice_node::{Begun, has_begun_in, init_record};
+use lattice_protocol::ValidatorId;
 use lattice_store::{FolderDisk, Known, Owner, label_folder};
 use std::{
     io::{self, Write},
@@ -46,11 +47,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let owner = Owner { network: *genesis.id(), validator: me };
     owner.check(&*folder)?;
-    ensure!(!has_begun_in(&*folder, &genesis)?, refusal(me, Begun::Stored));
+    ensure!(!has_begun_in(folder, &genesis)?, refusal(me, Begun::Stored));
 
     let path = signing_record::place(&config, genesis.id())?;
     let _held = FolderDisk::open(&config.data)?;
     let record = Arc::new(signing_record::open_for_command(&config, &path)?);
+    signing_record::leave_earlier_history(&record, &genesis)?;
     init_record(record, &genesis, me)?.map_err(|begun| refusal(me, begun))?;
     label_folder(&config.data, Some(owner))?;
     writeln!(
@@ -63,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn refusal(me: u16, begun: Begun) -> anyhow::Error {
+fn refusal(me: ValidatorId, begun: Begun) -> anyhow::Error {
     anyhow!(
         "validator {me} cannot begin this history, since {begun}. Its node needs no `init`: just \
          start it. To begin afresh, make a genesis with another --name"

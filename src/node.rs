@@ -9,7 +9,7 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
-use lattice_node::{Node, Setup, find_seat, stored_succession};
+use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
@@ -77,6 +77,7 @@ pub fn run<E: Executor>(
     let build = async || {
         let disk = Arc::new(FolderDisk::open(&config.data)?);
         let signing = Arc::new(signing_record::open(&config, committee.id(), &record)?);
+        signing_record::leave_earlier_history(&signing, &committee)?;
         let (data, record) = (std::path::absolute(&config.data)?, signing.path().display());
         tracing::info!(data = %data.display(), signing_record = %record, "opened");
         let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
@@ -151,6 +152,8 @@ fn consult_folder(
     may_write: bool,
 ) -> anyhow::Result<(Arc<Committee>, Option<ValidatorId>)> {
     let (folder, ownership) = data_folder::inspect(config, genesis)?;
+    // Before anything opens the handovers, which drops those that the genesis file gives up.
+    check_history(genesis, folder.clone())?;
     let check_seat_in = |committee: &Committee| {
         let seat = secrets.iter().find_map(|secret| committee.seat_of(&secret.signing_key()));
         let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });

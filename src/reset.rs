@@ -20,8 +20,8 @@ use std::{
 Deletes the node's verdicts and journal, and empties its signing record. Give it the node's own flags or
 --config. What follows depends on the genesis file with which the node then starts.
 
-With a new one, which has another --name, it is a validator of a new network. That is how to start
-afresh: no proof of the old history passes there, and no validator that was left out can disturb it.
+With a new one, which has another --name, and after `lattice init`, it is a validator of a new network.
+No proof of the old history passes there, and no validator that was left out can disturb it.
 
 With the same one it fetches the history from its peers, which is how a node leaves a fork. If too few
 have kept theirs, the network waits. To mend a node, it is enough to delete its data folder.
@@ -51,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         config.data.display()
     );
     // The record and the folder are held, so that a running node is refused and none can start.
-    let (path, record) = signing_record::open_existing(&config, genesis.id())?;
+    let (path, record) = signing_record::open_existing(&config, &genesis)?;
     let (latest, me) = recognise(&config, &genesis, &secrets, &path)?;
     if !args.undo_changes {
         check_restart(&genesis, &latest, &secrets)?;
@@ -63,12 +63,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     label_folder(&config.data, None)?;
     // The record goes last: without it, an interrupted reset would leave a node that may misvote.
+    // It keeps the history that it names, so that `init` can still begin a later one.
+    let history = SigningFile::signer(&path)?.map_or(*genesis.history(), |(history, _)| history);
+    lattice_node::reset(Arc::new(record), &history, me)?;
     let (data, path, network) = (config.data.display(), path.display(), genesis.id());
-    lattice_node::reset(Arc::new(record), network, me)?;
     writeln!(
         io::stdout(),
         "This validator has forgotten the history of network {network}: {data} is empty, and {path} holds no vote.\n\
-         To start afresh, start it with a new genesis that has another --name. With this one it waits for its peers' history."
+         To start afresh, run `lattice init` with a new genesis that has another --name. With this one it waits for its peers' history."
     )?;
     Ok(ExitCode::SUCCESS)
 }

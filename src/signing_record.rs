@@ -2,13 +2,14 @@
 
 use crate::{config::Config, files};
 use anyhow::{Context, bail, ensure};
-use lattice_protocol::Digest;
+use lattice_protocol::{Committee, Digest};
 use lattice_store::{DataFile, SigningFile};
 use rustix::fs::{Access, access};
 use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
+    sync::Arc,
 };
 
 /// Where the record is, or else where a new one goes. It creates nothing.
@@ -97,13 +98,28 @@ fn is_lasting(folder: &Path, data: &Path) -> bool {
     access(folder, Access::WRITE_OK).is_ok() && (!passes || device(folder) == device(data))
 }
 
+/// Votes of a history that the genesis file gives up bind no one, so their record counts as missing.
+pub fn leave_earlier_history(record: &Arc<SigningFile>, genesis: &Committee) -> anyhow::Result<()> {
+    if let Some((history, validator)) = SigningFile::signer(record.path())?
+        && history != *genesis.history()
+        && genesis.histories().contains(&history)
+    {
+        lattice_node::reset(record.clone(), &history, validator)?;
+    }
+    Ok(())
+}
+
 pub fn open_for_command(config: &Config, record: &Path) -> anyhow::Result<SigningFile> {
     Ok(SigningFile::open(record)?.with_data_folder(&config.data).for_command())
 }
 
 /// The record of a stopped node, for a command that must not act on a node that it has only half
 /// found.
-pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathBuf, SigningFile)> {
+pub fn open_existing(
+    config: &Config,
+    genesis: &Committee,
+) -> anyhow::Result<(PathBuf, SigningFile)> {
+    let network = genesis.id();
     let record = place(config, network)?;
     for (what, path) in [("data folder", &config.data), ("signing record", &record)] {
         ensure!(
@@ -116,7 +132,7 @@ pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathB
     }
     let file = open_for_command(config, &record)?;
     let signer = SigningFile::signer(&record).context("cannot read the signing record")?;
-    if let Some((other, _)) = signer.filter(|(of, _)| of != network) {
+    if let Some((other, _)) = signer.filter(|(of, _)| !genesis.histories().contains(of)) {
         bail!(
             "{} belongs to network {other}, but the genesis file is for {network}, so nothing was \
              changed",

@@ -5,7 +5,8 @@ use crate::{
     reset::recognise,
     signing_record,
 };
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
+use lattice_node::{Incomplete, trust_record};
 use lattice_store::{Owner, SigningFile, label_folder};
 use std::{
     io::{self, Write},
@@ -13,52 +14,59 @@ use std::{
     sync::Arc,
 };
 
+const GIVE_UP: &str = "To go on without votes or verdicts that are lost, see `lattice genesis \
+                       --help` on --continue";
+
 #[derive(clap::Args)]
 #[command(after_help = "\
-A node that is new, or was restored, moved or wiped, may have forgotten verdicts. So it waits until over
-a third of all validators answer that are intact: they have kept running, or are among two-thirds that
-have their own signing records. Start those if you can: then this command is not needed. Use it if too
-few are left, or to begin a new network's log while some validators stay down.
+A node cannot tell whether a copy of its signing record is the latest, so it waits until over a third of
+all validators answer that are intact. Start those if you can: then this command is not needed.
 
-It makes a stopped node count as intact. First start every node that you can, so that they compare
-their histories. Then take one at a time, those with the newest data first: stop it, run this with its
-own flags or --config, and start it, until `lattice status` no longer waits.
+It is your word that a stopped node's record has every vote that this validator has cast. That is so if
+its files were copied after the node had stopped for the last time, as in a move, or are the very files
+that release 0.1.0 or 0.2.0 left. Give it the node's own flags or --config, and start the node. Repeat
+on others until `lattice status` no longer waits.
 
-Any verdict that all the running nodes lack may then be replaced by another, and both proofs will pass
-`lattice verify`. Nothing is lost if there has been no verdict yet, or if each copy was made after its
-node had stopped for the last time. A validator that comes back later with what was lost has forked,
-and must be reset. If no node has any history left, start afresh with a new genesis instead.
-
-It does not end a wait for history that no node holds. Some node's signing record proves that there was
-more, and the others have learnt that. Stop all nodes, reset each one whose data folder is lost or older
-than its record, and restore the others from their backups again, unless they have made verdicts since.
-Then start all, and use this command.
+It is not so of a backup after which the node has run. A false word counts as a lying validator, and can
+replace a verdict. To go on from backups, use `lattice genesis --continue` (docs/recovery.md).
 
 Examples:
-  lattice trust --key alice.key --accept-loss
-  lattice trust --config node.toml --accept-loss")]
+  lattice trust --key alice.key
+  lattice trust --config node.toml")]
 pub struct Args {
     #[command(flatten)]
     settings: Sources,
-    /// Confirm that verdicts which this node has forgotten may be replaced
-    #[arg(long)]
+    /// Refused with advice, since runbooks of release 0.4.0 give it to go on from backups.
+    #[arg(long, hide = true)]
     accept_loss: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    ensure!(
+        !args.accept_loss,
+        "`trust` no longer accepts a loss. If this record has all the validator's votes, leave out \
+         --accept-loss. A new network needs `lattice init`. {GIVE_UP}"
+    );
     let config = Config::resolve(args.settings)?;
     let genesis = Arc::new(genesis::load(&config.genesis)?);
-    ensure!(
-        args.accept_loss,
-        "this could let a final verdict be replaced; read `lattice trust --help`, and confirm with \
-         --accept-loss"
-    );
-    let (path, record) = signing_record::open_existing(&config, genesis.id())?;
+    let (path, record) = signing_record::open_existing(&config, &genesis)?;
     let secrets = KeyFiles::beside(&config.key).secrets()?;
     let (_, me) = recognise(&config, &genesis, &secrets, &path)?;
-    let (has_record, path) = (SigningFile::signer(&path)?.is_some(), path.display());
-    ensure!(has_record, "{path} holds no record; start the node once, so that it makes one");
-    lattice_node::trust(Arc::new(record), genesis.id(), me)?;
+    let outcome = match SigningFile::signer(&path)? {
+        Some((history, _)) if history != *genesis.history() => Err(Incomplete::Blank),
+        _ => trust_record(Arc::new(record), &genesis, me)?,
+    };
+    let path = path.display();
+    outcome.map_err(|why| {
+        let if_new = match why {
+            Incomplete::Blank => "If this history has yet to begin, run `lattice init`. ",
+            Incomplete::RolledBack => "",
+        };
+        anyhow!(
+            "the signing record {path} cannot be trusted, since {why}. Its node joins as soon as \
+             enough others are intact. {if_new}{GIVE_UP}"
+        )
+    })?;
     label_folder(&config.data, Some(Owner { network: *genesis.id(), validator: me }))?;
     writeln!(io::stdout(), "The signing record {path} now counts as intact.")?;
     Ok(ExitCode::SUCCESS)

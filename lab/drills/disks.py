@@ -87,14 +87,16 @@ def rot(network: Network) -> None:
 
 
 def one_left_out_of_a_reset(network: Network) -> None:
-    """Three of four start afresh on one genesis. The fourth must say so, and lose nothing."""
+    """Three of four are wiped and begin again. The fourth must say so, and lose nothing."""
     network.bring_up()
     old = network.verdict(via=3)
     network.await_height(30)
     network.kill_all(range(4))
     for node in range(3):
-        network.run(f"reset --forget-history {network.flags(node)}")
-        network.run(f"trust --accept-loss {network.flags(node)}")
+        shutil.rmtree(network.data(node))
+        for file in network.folder.glob(f"v{node}.key.*"):
+            file.unlink()
+        network.run(f"init {network.flags(node)}")
     network.start_all(range(3))
     new = network.verdict()
     network.start(3)

@@ -9,7 +9,7 @@ use crate::{
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
 const RESET: &str = "reset --forget-history";
-const TRUST: &str = "trust --accept-loss";
+const TRUST: &str = "trust";
 const UNCLAIMED: &str = "confirm that once with --adopt";
 
 /// Every file in the folder, and below it.

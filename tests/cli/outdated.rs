@@ -9,11 +9,13 @@ use lattice_ordering::{Ballot, Link, Message, Quorum, Socket, UdpSocket};
 use lattice_protocol::{Certificate, Committee, Header, PROTOCOL_VERSION, VoteKind};
 use std::{future::poll_fn, sync::Arc};
 
+const NEXT_PROTOCOL: u16 = PROTOCOL_VERSION + 1;
+
 /// As validator 3, shows validator `to` a finalization of the next protocol by `signers`.
 async fn announce(folder: &Folder, to: u16, signers: &[u16]) {
     let genesis = serde_json::from_str(&folder.read("genesis.json")).unwrap();
     let committee = Arc::new(Committee::new(genesis).unwrap());
-    let header = Header { version: PROTOCOL_VERSION + 1, view: 9000, ..Header::default() };
+    let header = Header { version: NEXT_PROTOCOL, view: 9000, ..Header::default() };
     let ballot = Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, 8999) };
     let vote = |&by: &u16| (by, ballot.sign(committee.id(), &secret(folder, by)).signature);
     let certificate = Certificate::aggregate(&Vec::from_iter(signers.iter().map(vote))).unwrap();
@@ -26,9 +28,10 @@ async fn announce(folder: &Folder, to: u16, signers: &[u16]) {
 }
 
 async fn assert_outdated(folder: &Folder, node: &mut Node) {
-    let is_outdated = |health: &Health| matches!(health, Health::Outdated { protocol: 5, .. });
+    let is_outdated =
+        |health: &Health| matches!(health, Health::Outdated { protocol: NEXT_PROTOCOL, .. });
     node.eventually(folder, async |api| api.health().await.ok().filter(is_outdated)).await;
-    let said = "the network runs protocol 5 in view 9000";
+    let said = &format!("the network runs protocol {NEXT_PROTOCOL} in view 9000");
     folder.says(&format!("status --node {}", node.client.url()), 1, said);
     node.eventually(folder, async |_| folder.read("log0").contains(said).then_some(())).await;
     let status = node.client.status().await.unwrap();

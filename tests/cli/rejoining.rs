@@ -77,7 +77,7 @@ fn a_file_that_is_no_signing_record_is_left_as_it_is() {
     let contents = || ["v0.key", "notes", "plan.stamp"].map(|name| folder.read(name));
     let before = contents();
     for record in ["v0.key", "genesis.json", "notes", "plan", "data/handovers", "/dev/null"] {
-        for command in ["trust --accept-loss", "node --print-config"] {
+        for command in ["trust", "node --print-config"] {
             let arguments = format!("{command} --key v0.key --signing-record {record}");
             folder.says(&arguments, 2, "takes the record's own name");
         }
@@ -92,7 +92,7 @@ async fn trust_takes_no_other_validators_record() {
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("cp 1/*.signed copy");
     let before = fs::read(homes.folder.path("copy")).unwrap();
-    let trust = format!("trust {} --signing-record copy --accept-loss", homes.flags(0));
+    let trust = format!("trust {} --signing-record copy", homes.flags(0));
     homes.folder.says(&trust, 2, "copy is validator 1's");
     assert_eq!(fs::read(homes.folder.path("copy")).unwrap(), before);
 }

@@ -89,7 +89,7 @@ pub fn unpack(archive: &str) -> Folder {
 /// Unpacking has made copies of the records, which no upgrade does.
 pub fn trust_three(folder: &Folder) {
     for seat in 0..3 {
-        folder.run(&format!("trust --key v{seat}.key --data data{seat} --accept-loss"), 0);
+        folder.run(&format!("trust --key v{seat}.key --data data{seat}"), 0);
     }
 }
 

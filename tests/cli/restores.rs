@@ -100,11 +100,7 @@ impl Homes {
 
     pub fn trust(&mut self, node: usize) {
         self.kill(node);
-        self.folder.says(
-            &format!("trust {} --accept-loss", self.flags(node)),
-            0,
-            "counts as intact",
-        );
+        self.folder.says(&format!("trust {}", self.flags(node)), 0, "counts as intact");
         self.start(node);
     }
 
@@ -121,7 +117,7 @@ impl Drop for Homes {
 }
 
 #[tokio::test]
-async fn a_restored_quorum_waits_for_the_node_that_remembers_and_its_operators_word() {
+async fn a_restored_quorum_waits_for_the_node_that_remembers_and_goes_on_from_its_folder() {
     let mut homes = Homes::started();
     homes.decide(1).await;
     (0..3).for_each(|node| homes.kill(node));
@@ -138,11 +134,51 @@ async fn a_restored_quorum_waits_for_the_node_that_remembers_and_its_operators_w
 
     homes.start(3);
     homes.await_wait(0, 0).await;
-    homes.trust(1);
-    homes.await_wait(1, 0).await;
-    homes.trust(2);
+    (0..4).for_each(|node| homes.kill(node));
+    homes.folder.run("genesis --continue genesis.json --data 3/data --out next.json", 0);
+    homes.shell("mv genesis.json first.json; mv next.json genesis.json");
+    homes.folder.says(&format!("trust {}", homes.flags(0)), 2, "run `lattice init`");
+    // One is started too early, and one never runs `init`.
+    homes.start(0);
+    homes.until(0, async |api| Some(api.status().await.is_ok())).await;
+    homes.kill(0);
+    [0, 1, 3].into_iter().for_each(|node| homes.init(node));
+    (0..4).for_each(|node| homes.start(node));
     homes.serve(2).await;
     homes.decide(3).await;
+
+    homes.kill(1);
+    let (init, node) = (format!("init {}", homes.flags(1)), format!("node {}", homes.flags(1)));
+    homes.folder.says(&init, 2, "its data folder holds heights");
+    for (command, code) in [(init, 2), (node, 3)] {
+        let command = format!("{command} --genesis first.json");
+        homes.folder.says(&command, code, "no part of this genesis file's history");
+    }
+}
+
+#[tokio::test]
+async fn trust_refuses_a_record_that_is_known_to_lack_votes() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.kill(0);
+    // The very same files come back, as with a disk's snapshot.
+    homes.shell("mkdir old; cp -a 0/*.signed old; ln 0/*.signed.* old");
+    homes.start(0);
+    homes.kill(3);
+    homes.decide(2).await;
+    (0..3).for_each(|node| homes.kill(node));
+    homes.shell("cp old/*.signed 0; ln -f old/*.signed.* 0; rm 1/*.signed*");
+    homes.folder.run(&format!("reset --forget-history {}", homes.flags(2)), 0);
+    for node in 0..3 {
+        homes.start(node);
+        homes.until(node, async |api| Some(api.status().await.is_ok())).await;
+        homes.kill(node);
+    }
+    // A copy of such a record is no better.
+    homes.shell("mv 0 moved; cp -a moved 0");
+    for (node, reason) in [(0, "a later vote"), (1, "holds no vote"), (2, "or reset")] {
+        homes.folder.says(&format!("trust {}", homes.flags(node)), 2, reason);
+    }
 }
 
 #[tokio::test]
@@ -160,10 +196,10 @@ async fn one_node_moves_by_itself_and_all_at_once_on_their_operators_word() {
     (0..4).for_each(|node| homes.start(node));
     homes.await_wait(0, 0).await;
     let trust = format!("trust {}", homes.flags(1));
-    homes.folder.says(&format!("{trust} --accept-loss"), 2, "signing with this key");
+    homes.folder.says(&trust, 2, "signing with this key");
     homes.kill(1);
-    homes.folder.says(&trust, 2, "confirm with --accept-loss");
-    homes.folder.says(&format!("{trust} --accept-loss"), 0, "now counts as intact");
+    homes.folder.says(&format!("{trust} --accept-loss"), 2, "no longer accepts a loss");
+    homes.folder.says(&trust, 0, "now counts as intact");
     homes.start(1);
     homes.await_wait(1, 0).await;
     homes.trust(2);

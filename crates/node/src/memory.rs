@@ -1,10 +1,10 @@
 //! What the node must not forget in a crash: its journal and its signing record.
 
-mod beginning;
 mod claims;
+mod statements;
 
-pub use beginning::{Begun, has_begun_in, init_record};
 pub use claims::{begin_log, begin_record, lock_in, reset, trust};
+pub use statements::{Begun, Incomplete, has_begun_in, init_record, trust_record};
 
 use crate::{
     Fork, NodeError, Stats, chain::Chain, histories::note_of, record::Record,

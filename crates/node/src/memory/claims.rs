@@ -24,7 +24,7 @@ pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
     // Up to release 0.3.0 no claim followed.
     let saved = if rest.is_empty() { Claim::Own } else { postcard::from_bytes(rest)? };
     let claim = match (saved, found) {
-        (Claim::RolledBack | Claim::Emptied, _) => saved,
+        (Claim::RolledBack | Claim::Emptied | Claim::Strayed, _) => saved,
         (_, Found::Record(_)) => saved,
         (_, Found::Unproven(_)) => Claim::Inherited,
         _ => Claim::Lost,

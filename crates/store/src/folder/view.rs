@@ -7,7 +7,7 @@ use crate::{
     page::{MAGIC, PAGE},
     sealed::begins_sealed,
 };
-use lattice_protocol::{Committee, Digest, ValidatorId};
+use lattice_protocol::{Digest, ValidatorId};
 use std::{
     fs::File,
     io,
@@ -63,14 +63,12 @@ impl FolderView {
     }
 
     /// Refuses a folder that its label, its journal or its last certificate gives to another network.
-    pub fn ownership(self: &Arc<Self>, genesis: &Committee) -> Result<Ownership, StoreError> {
-        let network = genesis.id();
+    pub fn ownership(self: &Arc<Self>, network: &Digest) -> Result<Ownership, StoreError> {
         let journal = Journaled::read(&**self, network)?;
         let validator = journal.as_ref().map(|it| it.validator);
         let validator = validator.or(self.label().map(|label| label.validator));
         let named = self.label().map(|label| label.network);
-        let noted = || self.noted_history().filter(|id| !genesis.histories().contains(id));
-        let named = named.or(journal.as_ref().map(|_| *network)).or_else(noted);
+        let named = named.or(journal.as_ref().map(|_| *network)).or_else(|| self.noted_network());
         if let Some(found) = named.filter(|found| found != network) {
             return Err(StoreError::OtherNetwork { found, expected: *network });
         }
@@ -78,9 +76,9 @@ impl FolderView {
         Ok(Ownership { journal, validator, is_unclaimed })
     }
 
-    fn noted_history(self: &Arc<Self>) -> Option<Digest> {
-        let note = Note(self.clone(), DataFile::Note).read()?;
-        postcard::take_from_bytes(&note).ok().map(|(history, _)| history)
+    fn noted_network(self: &Arc<Self>) -> Option<Digest> {
+        let note = Note::last_final(self.clone()).read()?;
+        postcard::take_from_bytes(&note).ok().map(|(network, _)| network)
     }
 
     /// This network's handovers are the same for all, and a newcomer has them before it has a seat.
