@@ -173,6 +173,9 @@ def serve(args: argparse.Namespace) -> None:
     for block in blocks.values():
         if CASES[block["case"]].data == "early":
             module(block).write_bytes(bytes.fromhex(block["module"]))
+    # Here, since a signing record that is copied to another machine counts for nothing.
+    if not (home / "log").exists():
+        run(args.bin / "wasm-chain", "init", "--key", "validator.key", *genesis, cwd=home)
     follow = [args.bin / "wasm-follow", f"http://{api}", *genesis]
     with (
         running(

@@ -23,6 +23,7 @@ test("an event stream resumes by itself after its node restarts", async (t) => {
   for (const v of VALIDATORS) run(`keygen v${v} --address ${host}:760${v}`);
   run("keygen p");
   run("genesis --name t --producers p.pub --validators v0.pub v1.pub v2.pub v3.pub");
+  for (const v of VALIDATORS) run(`init --key v${v}.key --data d${v}`);
   /** @param {number} v */
   const start = (v) => {
     const line = `node --key v${v}.key --data d${v} --api ${host}:770${v}`;

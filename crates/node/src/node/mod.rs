@@ -112,7 +112,6 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let (memory, Recovered { mut quorums, signed, mut record, claim, marks, holds, fork }) =
         Memory::recover(
             (journal, records, note),
-            &archive,
             signing,
             (committee.history(), me),
             &mut chain,
