@@ -77,7 +77,7 @@ impl FolderView {
     }
 
     fn noted_network(self: &Arc<Self>) -> Option<Digest> {
-        let note = Note(self.clone(), DataFile::Note).read()?;
+        let note = Note::last_final(self.clone()).read()?;
         postcard::take_from_bytes(&note).ok().map(|(network, _)| network)
     }
 
