@@ -1,4 +1,4 @@
-//! What a data folder holds of the history in the genesis file (`docs/recovery.md`, rules G1 to G4).
+//! What a data folder holds of the history in the genesis file (`docs/recovery.md`, rules A1, A3 and A4).
 //!
 //! Each stored certificate names the id that it was signed under. So a folder needs no conversion
 //! when history is given up, and no crash can leave one half converted.

@@ -1,5 +1,5 @@
 //! Where a network has given up the rest of its history, and gone on under a new id
-//! (`docs/recovery.md`, rules G1 and G2).
+//! (`docs/recovery.md`, rules A1 and A2).
 //!
 //! Histories are named, not numbered. Two restores of one backup would pick the same number, and if
 //! higher numbers won, a quorum of retired keys could overrule a running network.

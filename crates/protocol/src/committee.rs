@@ -223,7 +223,7 @@ impl Committee {
         &self.histories
     }
 
-    /// The id under which votes in `view` are signed (`docs/recovery.md`, rule G2).
+    /// The id under which votes in `view` are signed (`docs/recovery.md`, rule A2).
     pub fn history_at(&self, view: u64) -> &Digest {
         let passed = self.genesis.anchors.iter().rposition(|anchor| anchor.view < view);
         &self.histories[passed.map_or(0, |index| index + 1)]

@@ -21,7 +21,7 @@ pub struct Certificates {
     notarization: Option<Quorum>,
     finalization: Option<Quorum>,
     /// By view, those of batches since the finalization. One that was passed over may be all that is
-    /// left of a final batch (`docs/recovery.md`, rule W2).
+    /// left of a final batch (`docs/recovery.md`, rule T2).
     evidence: BTreeMap<u64, Quorum>,
     disowned: Vec<Digest>,
 }
