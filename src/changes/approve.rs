@@ -20,7 +20,8 @@ Examples:
   lattice approve motion.json                                      Only read it, offline
   lattice approve motion.json --key bob.key --out approval.json    Sign offline, for `lattice send`
 
-An approval cannot be taken back. It lapses if its validator's keys change before the motion passes.")]
+An approval cannot be taken back. It lapses if its validator's keys change before the motion has
+its quorum.")]
 pub struct Args {
     /// The motion's whole id, or a file from `lattice pending --out`
     #[arg(value_name = "ID|FILE")]
@@ -49,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         (_, Some(out)) => tell!("Wrote {}: anyone can send it with `lattice send`.", out.display()),
         _ => {}
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(Shown::exit_code(&[shown]))
 }
 
 impl Args {

@@ -1,6 +1,6 @@
 //! A network as these commands know it: a genesis file, and a node whose handovers follow from it.
 
-use super::shown::Shown;
+use super::shown::{Fate, Shown};
 use crate::{
     genesis,
     keyring::KeyFiles,
@@ -9,10 +9,10 @@ use crate::{
 use anyhow::{Context, bail};
 use lattice_api::{
     client::{Client, ClientError},
-    wire::{MotionEntry, MotionPage, Outcome, Stage},
+    wire::{ErrorCode, MotionEntry, MotionPage, Outcome, Stage},
 };
 use lattice_protocol::{
-    Change, Committee, Digest, Motion, Petition, Secret, Signed, Succession, ValidatorId,
+    Change, Committee, Digest, Motion, Petition, Proposal, Secret, Signed, Succession, ValidatorId,
 };
 use lattice_testnet::scenario::parse_period;
 use std::{
@@ -37,6 +37,8 @@ pub struct Network {
     pub client: Client,
     pub succession: Succession,
     pub pending: MotionPage,
+    /// Earlier handovers hold no motion that this command has seen or made.
+    first_era: usize,
 }
 
 /// A seat, and the key that holds it.
@@ -88,7 +90,7 @@ impl Network {
         check_network(client, succession.first()).await?;
         let pending = motions_since(client, await_news(client, &mut succession).await?).await?;
         follow(client, &mut succession).await?;
-        Ok(Self { client: client.clone(), succession, pending })
+        Ok(Self { client: client.clone(), succession, first_era: pending.era as usize, pending })
     }
 
     /// Motions are read first, so one that has left the list for a handover is not missed.
@@ -101,24 +103,28 @@ impl Network {
     pub async fn refresh_after(&mut self, confirmed: &[Petition]) -> anyhow::Result<()> {
         self.refresh().await?;
         if confirmed.iter().any(|petition| self.may_lack(petition)) {
-            let height = await_news(&self.client, &mut self.succession).await?;
-            self.pending.height = self.pending.height.max(height);
-            self.refresh().await?;
+            self.catch_up().await?;
         }
         Ok(())
     }
 
+    /// Reads all that was final anywhere when this began.
+    pub async fn catch_up(&mut self) -> anyhow::Result<()> {
+        let height = await_news(&self.client, &mut self.succession).await?;
+        self.pending.height = self.pending.height.max(height);
+        self.refresh().await
+    }
+
     fn may_lack(&self, petition: &Petition) -> bool {
         match petition {
-            // A withdrawal is never listed.
-            Petition::Motion(Signed { message, .. }) => {
-                !message.changes.is_empty() && self.motion(&message.id()).is_err()
-            }
             Petition::Approval(Signed { message, .. }) => matches!(
                 self.motion(&message.motion).map(|entry| &entry.stage),
                 Ok(Stage::Open { approvals, .. }) if !approvals.contains(&message.validator)
             ),
-            Petition::Arrival(_) => false,
+            // A withdrawal is never listed.
+            _ => petition.motion().is_some_and(|motion| {
+                !motion.changes.is_empty() && self.motion(&motion.id()).is_err()
+            }),
         }
     }
 
@@ -156,22 +162,80 @@ impl Network {
         repeat(ClientError::is_transient, send).await
     }
 
-    /// Logs a motion, unless the operator has one pending that will have the same effect.
-    pub async fn propose(&mut self, by: &Operator, changes: Vec<Change>) -> anyhow::Result<Motion> {
-        if let Some(same) = standing_motion(&self.pending.motions, by.validator, &changes) {
-            return Ok(same.clone());
+    pub fn open_motion_of(&self, validator: ValidatorId) -> Option<&MotionEntry> {
+        let mut open = self.pending.motions.iter().filter(|entry| !entry.has_passed());
+        open.find(|entry| entry.motion.validator == validator)
+    }
+
+    /// Whether a motion that has passed gives the seat new keys.
+    pub fn is_rekeying(&self, validator: ValidatorId) -> bool {
+        self.coming_changes().filter_map(Change::new_identity).any(|(seat, _)| seat == validator)
+    }
+
+    /// Logs a motion, unless the operator has one pending that will have the same effect. Its
+    /// premises are the motions as they were last read. `new` are the keys that it rotates to.
+    pub async fn propose(
+        &mut self,
+        by: &Operator,
+        changes: Vec<Change>,
+        new: Option<&Secret>,
+    ) -> anyhow::Result<Motion> {
+        let (validator, network) = (by.validator, *self.committee().id());
+        let motion = Motion { validator, serial: self.next_serial(validator).await?, changes };
+        let open = self.open_motion_of(validator).map(|entry| entry.id);
+        let mut proposal = Proposal::new(motion, open, &self.pending.coming_rules)
+            .with_key_proof(&network, |_| new.cloned());
+        loop {
+            let Proposal { motion, .. } = &proposal;
+            if let Some(same) = standing_motion(&self.pending.motions, validator, &motion.changes) {
+                return Ok(same.clone());
+            }
+            self.committee().check_motion(motion)?;
+            let petition = by.secret.sign(&network, proposal.clone()).into();
+            let refusal = match self.send(&petition).await {
+                Ok(_) => return self.refresh_after(&[petition]).await.map(|()| proposal.motion),
+                Err(refusal) if refusal.code() == Some(ErrorCode::Refused) => refusal,
+                Err(failure) => return Err(failure.into()),
+            };
+            // Another of the operator's commands may have taken the serial.
+            self.catch_up().await?;
+            let serial = self.next_serial(validator).await?;
+            if serial == motion.serial {
+                return Err(refusal.into());
+            }
+            proposal.motion.serial = serial;
         }
-        let serial = persist(async || self.client.validator(by.validator).await).await?.next_serial;
-        let motion = Motion { validator: by.validator, serial, changes };
-        self.committee().check_motion(&motion)?;
-        let petition = Petition::Motion(by.secret.sign(self.committee().id(), motion.clone()));
-        self.send(&petition).await?;
-        self.refresh_after(&[petition]).await.map(|()| motion)
+    }
+
+    async fn next_serial(&self, validator: ValidatorId) -> Result<u32, ClientError> {
+        Ok(persist(async || self.client.validator(validator).await).await?.next_serial)
+    }
+
+    /// Of a motion that was logged. It goes by the changes, since handovers name no motions, and
+    /// since another's motion that makes the same changes drops this one.
+    pub fn fate(&self, motion: &Motion) -> Fate {
+        let makes_them = |made: &[Change]| {
+            made.windows(motion.changes.len().max(1)).any(|run| run == motion.changes)
+        };
+        let mut passed = self.pending.motions.iter().filter(|entry| entry.has_passed());
+        let listed = self.motion(&motion.id()).ok();
+        if let Some(entry) = listed.or_else(|| passed.find(|it| makes_them(&it.motion.changes))) {
+            return Fate::Pending(entry.stage.clone());
+        }
+        let mut handovers = self.succession.handovers().iter().skip(self.first_era);
+        let made = handovers.rfind(|handover| makes_them(&handover.changes));
+        made.map_or(Fate::Dropped, |handover| Fate::InForce { height: handover.header.height })
     }
 
     pub fn show(&self, motion: &Motion) -> Shown {
-        let stage = self.motion(&motion.id()).ok().map(|entry| entry.stage.clone());
-        Shown::new(motion, self.committee().rules()).at(stage, self.pending.time_us)
+        // Those of the first list, since later handovers may have the motion's own.
+        let earlier = self.succession.handovers().iter().take(self.first_era);
+        let changed = earlier.flat_map(|it| &it.changes).filter_map(Change::new_rules).next_back();
+        let rules = match self.motion(&motion.id()) {
+            Ok(entry) => entry.rules_before(&self.pending.motions, self.committee().rules()),
+            Err(_) => changed.unwrap_or(self.succession.first().rules()),
+        };
+        Shown::new(motion, rules).at(self.fate(motion), self.pending.time_us)
     }
 
     /// Refuses an address at which the others could not reach the seat.

@@ -1,9 +1,10 @@
 use super::{
     motion_file,
     network::{Access, Network},
+    shown::{Fate, Shown},
 };
 use crate::output::Output;
-use lattice_protocol::Digest;
+use lattice_protocol::{Digest, Motion};
 use lattice_testnet::tell;
 use std::{path::PathBuf, process::ExitCode};
 
@@ -12,7 +13,9 @@ use std::{path::PathBuf, process::ExitCode};
 Examples:
   lattice pending                         List the motions that are not in force yet
   lattice pending ID --out motion.json    Save one for operators who approve offline
-  lattice pending --wait                  Return once all that has passed is in force")]
+  lattice pending --wait                  Return once all that is approved is in force
+
+With --wait it exits 1 if such a motion is dropped, and 3 on a timeout.")]
 pub struct Args {
     /// Only the motion with this id
     #[arg(value_name = "ID")]
@@ -31,27 +34,33 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let shown: Vec<_> = args.access.run(async |network| {
-        if args.wait {
-            let passed = network.pending.motions.iter().filter(|entry| entry.is_approved());
-            let awaited: Vec<_> = passed.map(|entry| entry.id).collect();
-            let is_done = |network: &Network| awaited.iter().all(|id| network.motion(id).is_err());
-            network.refresh_until(is_done).await?;
-        }
-        let Some(id) = &args.motion else {
-            return Ok(network
-                .pending
-                .motions
-                .iter()
-                .map(|entry| network.show(&entry.motion))
-                .collect());
+        let dropped = if args.wait { await_approved(network).await? } else { Vec::new() };
+        let listed = match &args.motion {
+            Some(id) => std::slice::from_ref(network.motion(id)?),
+            None => &network.pending.motions,
         };
-        let motion = &network.motion(id)?.motion;
-        args.out.iter().try_for_each(|out| motion_file::write(out, motion, &network.succession))?;
-        Ok(vec![network.show(motion)])
+        if let Some(out) = &args.out {
+            motion_file::write(out, &listed[0].motion, &network.succession)?;
+        }
+        for seat in &network.pending.novices {
+            tell!("Validator {seat} is new, and has yet to say that it holds the whole history.");
+        }
+        let all = dropped.iter().chain(listed.iter().map(|entry| &entry.motion));
+        Ok(all.map(|motion| network.show(motion)).collect())
     })?;
     if shown.is_empty() {
         tell!("Nothing is pending.");
     }
     shown.iter().try_for_each(|motion| args.output.print(motion))?;
-    Ok(ExitCode::SUCCESS)
+    Ok(Shown::exit_code(&shown))
+}
+
+/// Returns those that have been dropped.
+async fn await_approved(network: &mut Network) -> anyhow::Result<Vec<Motion>> {
+    let approved = network.pending.motions.iter().filter(|entry| entry.is_approved());
+    let mut awaited: Vec<_> = approved.map(|entry| entry.motion.clone()).collect();
+    let is_pending = |network: &Network, motion| matches!(network.fate(motion), Fate::Pending(_));
+    network.refresh_until(|network| !awaited.iter().any(|it| is_pending(network, it))).await?;
+    awaited.retain(|motion| network.fate(motion) == Fate::Dropped);
+    Ok(awaited)
 }

@@ -1,6 +1,7 @@
 use super::{
     network::{Access, Network, Operator, subjects_of},
     public_file,
+    shown::{Fate, Shown},
 };
 use crate::{
     key_files::{PublicFile, parse_reachable},
@@ -8,9 +9,12 @@ use crate::{
     output::Output,
 };
 use anyhow::{Context, anyhow, bail, ensure};
-use lattice_api::wire::rule_values;
-use lattice_protocol::{Change, Rules};
-use lattice_testnet::scenario::{RulesTable, check_rules};
+use lattice_api::wire::{Stage, rule_values};
+use lattice_protocol::{Change, Motion, Rules};
+use lattice_testnet::{
+    scenario::{RulesTable, check_rules},
+    tell,
+};
 use std::{collections::BTreeSet, path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]
@@ -159,21 +163,42 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     keys.secrets()?;
     let shown = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
-        let changes = args.wishes.changes(&network.pending.coming_rules)?;
-        args.check(network, &operator, &changes)?;
-        let motion = network.propose(&operator, changes).await?;
-        // One that only moves its author passes at once, and may be in force and off the list already.
-        let is_open = network.motion(&motion.id()).is_ok_and(|entry| !entry.has_passed());
-        if !is_open && !args.wishes.withdraw {
+        let motion = args.log(network, &operator).await?;
+        if motion.is_own() {
             public_file::renew(&keys, &operator, network, &[]);
         }
         Ok(network.show(&motion))
     })?;
     args.output.print(&shown)?;
-    Ok(ExitCode::SUCCESS)
+    Ok(Shown::exit_code(&[shown]))
+}
+
+fn has_passed(network: &Network, motion: &Motion) -> bool {
+    matches!(network.fate(motion), Fate::InForce { .. } | Fate::Pending(Stage::Passed { .. }))
 }
 
 impl Args {
+    /// New rules are made again for as long as others pass before they are safely in the log.
+    async fn log(&self, network: &mut Network, by: &Operator) -> anyhow::Result<Motion> {
+        loop {
+            let coming = network.pending.coming_rules.clone();
+            let changes = self.wishes.changes(&coming)?;
+            self.check(network, by, &changes)?;
+            let open = network.open_motion_of(by.validator).map(|entry| entry.motion.clone());
+            let replaced = open.filter(|_| self.replace || self.wishes.withdraw);
+            let outcome = network.propose(by, changes, None).await;
+            if let Some(old) = replaced.filter(|old| outcome.is_err() && has_passed(network, old)) {
+                bail!("it is too late, since the motion has passed:\n{}", network.show(&old));
+            }
+            let is_outdated =
+                !self.wishes.rule.is_empty() && network.pending.coming_rules != coming;
+            if !is_outdated || outcome.as_ref().is_ok_and(|it| network.fate(it) != Fate::Dropped) {
+                return outcome;
+            }
+            tell!("Other rules have passed meanwhile, so the motion is made again from those.");
+        }
+    }
+
     fn check(&self, network: &Network, by: &Operator, changes: &[Change]) -> anyhow::Result<()> {
         let validator = by.validator;
         let is_own_key = |change: &Change| {
@@ -185,9 +210,15 @@ impl Args {
             "to change validator {validator}'s own keys, use `lattice rotate`"
         );
         network.check_addresses(changes)?;
-        let mut open = network.pending.motions.iter().filter(|entry| !entry.has_passed());
-        match open.find(|entry| entry.motion.validator == validator) {
-            None if self.wishes.withdraw => bail!("validator {validator} has no open motion"),
+        let is_own = Motion { validator, serial: 0, changes: changes.to_vec() }.is_own();
+        match network.open_motion_of(validator) {
+            None if self.wishes.withdraw => bail!(
+                "validator {validator} has no open motion, and one that has passed cannot be withdrawn"
+            ),
+            Some(_) if is_own && self.replace => {
+                bail!("a validator's own move replaces no motion: use --withdraw for that")
+            }
+            _ if is_own => Ok(()),
             Some(open)
                 if open.motion.changes != changes && !self.replace && !self.wishes.withdraw =>
             {

@@ -65,44 +65,30 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// A leader that is offered the motion can log a copy of its keys first. That gains it no more than
-/// dropping the motion would, since fresh keys then go to the next.
 async fn log_new_key(
     network: &mut Network,
     by: &Operator,
     keys: &KeyFiles,
 ) -> anyhow::Result<Secret> {
     let mut new = keys.stage()?;
-    loop {
-        if is_taken(network, by.validator, &new.identity()) {
-            tell!("Another motion has taken the new key, so a fresh one is made.");
-            new = keys.stage_another()?;
-        }
-        if network.committee().validator_of(&new).is_some() {
-            return Ok(new);
-        }
-        let change = Change::Keys { validator: by.validator, identity: new.identity() };
-        let refusal = match network.propose(by, vec![change]).await {
-            Ok(motion) => {
-                tell!("{}", network.show(&motion));
-                return Ok(new);
-            }
-            Err(refusal) => refusal,
-        };
-        network.refresh().await?;
-        if !is_taken(network, by.validator, &new.identity()) {
-            return Err(refusal);
-        }
+    if network.committee().validator_of(&new) == Some(by.validator) {
+        return Ok(new);
     }
+    if is_spent(network, by.validator, &new.identity()) {
+        tell!("An earlier rotation's new key can serve no more, so a fresh one is made.");
+        new = keys.stage_another()?;
+    }
+    let change = Change::Keys { validator: by.validator, identity: new.identity() };
+    let motion = network.propose(by, vec![change], Some(&new)).await?;
+    tell!("{}", network.show(&motion));
+    Ok(new)
 }
 
-fn is_taken(network: &Network, validator: ValidatorId, new: &Identity) -> bool {
-    let made = || network.succession.handovers().iter().flat_map(|handover| &handover.changes);
-    let is_ours = |change: &Change| change.new_identity() == Some((validator, new));
-    let pending = network.pending.motions.iter().flat_map(|entry| &entry.motion.changes);
-    let mut others = made().chain(pending).filter_map(Change::new_identity);
-    !made().chain(network.coming_changes()).any(is_ours)
-        && others.any(|(_, other)| other.shares_a_key_with(new))
+/// Whether a part of it has been a validator's key, or is to be one in some other way than this.
+fn is_spent(network: &Network, validator: ValidatorId, new: &Identity) -> bool {
+    let made = network.succession.handovers().iter().flat_map(|handover| &handover.changes);
+    let coming = network.coming_changes().filter(|it| it.new_identity() != Some((validator, new)));
+    made.chain(coming).filter_map(Change::new_identity).any(|(_, it)| it.shares_a_key_with(new))
 }
 
 async fn await_key(network: &mut Network, by: &Operator, new: &Secret) -> anyhow::Result<Holder> {

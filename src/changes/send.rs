@@ -1,4 +1,4 @@
-use super::network::Access;
+use super::{network::Access, shown::Shown};
 use crate::{exit::Unavailable, files, output::Output};
 use anyhow::ensure;
 use futures::{StreamExt, stream};
@@ -16,7 +16,7 @@ Examples:
   lattice send approvals/*.json
 
 It needs no key, and sending one again is safe. It sends all that it can, and exits 2 if the node
-refuses any.")]
+refuses any, and 1 if a motion is dropped meanwhile.")]
 pub struct Args {
     /// Files from `lattice approve --out`
     #[arg(value_name = "FILE", required = true)]
@@ -31,15 +31,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let read = |path: &PathBuf| files::read_json::<Signed<Approval>>(path, "an approval");
     let approvals = args.approvals.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
     let (outcomes, shown) = args.access.run(async |network| {
+        let ids: BTreeSet<_> = approvals.iter().map(|signed| signed.message.motion).collect();
+        let pending = ids.iter().flat_map(|id| network.motion(id));
+        let motions: Vec<_> = pending.map(|entry| entry.motion.clone()).collect();
         let send = async |signed| network.send(&Petition::Approval(signed)).await;
         let outcomes: Vec<_> =
             stream::iter(approvals.clone()).map(send).buffered(AT_ONCE).collect().await;
         let confirmed = approvals.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
         let confirmed = confirmed.map(|(signed, _)| Petition::Approval(*signed));
         network.refresh_after(&Vec::from_iter(confirmed)).await?;
-        let ids: BTreeSet<_> = approvals.iter().map(|signed| signed.message.motion).collect();
-        let pending = ids.iter().flat_map(|id| network.motion(id));
-        Ok((outcomes, pending.map(|entry| network.show(&entry.motion)).collect::<Vec<_>>()))
+        Ok((outcomes, Vec::from_iter(motions.iter().map(|motion| network.show(motion)))))
     })?;
     shown.iter().try_for_each(|motion| args.output.print(motion))?;
     let (mut refused, mut has_node_failed) = (0, false);
@@ -52,5 +53,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     ensure!(!has_node_failed, Unavailable("the node has failed; ask another".into()));
     ensure!(refused == 0, "{refused} of {} approvals did not count", approvals.len());
-    Ok(ExitCode::SUCCESS)
+    Ok(Shown::exit_code(&shown))
 }

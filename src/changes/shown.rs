@@ -1,17 +1,31 @@
 //! A motion as the commands print it.
 
+use crate::exit;
 use lattice_api::wire::{Stage, describe_change, rule_values};
 use lattice_protocol::{Change, Digest, Motion, Rules};
 use serde::Serialize;
-use std::fmt;
+use std::{fmt, process::ExitCode};
+
+/// What has become of a motion that was logged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "stage", rename_all = "kebab-case")]
+pub enum Fate {
+    InForce {
+        /// The last height before that.
+        height: u64,
+    },
+    Dropped,
+    #[serde(untagged)]
+    Pending(Stage),
+}
 
 #[derive(Serialize)]
 pub struct Shown {
     id: Digest,
     motion: Motion,
-    /// Unknown offline, and once it is no longer pending.
+    /// Unknown offline. A withdrawal has none.
     #[serde(flatten)]
-    stage: Option<Stage>,
+    fate: Option<Fate>,
     #[serde(skip)]
     rules: Rules,
     #[serde(skip)]
@@ -19,19 +33,24 @@ pub struct Shown {
 }
 
 impl Shown {
-    /// `rules` are those in force.
+    /// `rules` are those that it would change.
     pub fn new(motion: &Motion, rules: &Rules) -> Self {
         Self {
             id: motion.id(),
             motion: motion.clone(),
-            stage: None,
+            fate: None,
             rules: rules.clone(),
             now_us: 0,
         }
     }
 
-    pub fn at(self, stage: Option<Stage>, now_us: u64) -> Self {
-        Self { stage, now_us, ..self }
+    pub fn at(self, fate: Fate, now_us: u64) -> Self {
+        Self { fate: Some(fate).filter(|_| !self.motion.changes.is_empty()), now_us, ..self }
+    }
+
+    /// No command succeeds by a motion that has been dropped.
+    pub fn exit_code(all: &[Self]) -> ExitCode {
+        exit::answer(all.iter().all(|shown| shown.fate != Some(Fate::Dropped)))
     }
 }
 
@@ -50,8 +69,13 @@ impl fmt::Display for Shown {
             let all = rule_values(rules).map(|(name, value)| format!("{name}={value}"));
             write!(f, "\n  rules    {}", all.join(" "))?;
         }
-        let stage =
-            self.stage.as_ref().map(|stage| stage.describe(self.rules.quorum(), self.now_us));
-        stage.map_or(Ok(()), |stage| write!(f, "\n  state    {stage}"))
+        let state = self.fate.as_ref().map(|fate| match fate {
+            Fate::Pending(stage) => stage.describe(self.rules.quorum(), self.now_us),
+            Fate::InForce { height } => format!("in force after height {height}"),
+            Fate::Dropped => "DROPPED, so it will not take effect: it was withdrawn or has \
+                expired, its author's keys have changed, or a rival motion has passed"
+                .into(),
+        });
+        state.map_or(Ok(()), |state| write!(f, "\n  state    {state}"))
     }
 }

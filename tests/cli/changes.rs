@@ -176,13 +176,15 @@ fn an_interrupted_rotation_a_move_and_a_lost_disk_end_as_the_manual_says() {
 }
 
 #[test]
-fn a_rotation_whose_key_another_motion_has_copied_goes_on_with_a_fresh_one() {
+fn a_rotation_whose_staged_key_a_quorum_has_given_away_goes_on_with_a_fresh_one() {
     let folder = Folder::new();
-    let steps = "
+    let steps = r#"
         lattice keygen seen
         cp seen.key alice/alice.key.next
-        lattice propose --key bob/bob.key --keys 3=seen.pub
-        lattice rotate --key alice/alice.key";
+        id=$(lattice propose --key bob/bob.key --keys 3=seen.pub --json | cut -d '"' -f 4)
+        lattice approve $id --key alice/alice.key
+        lattice approve $id --key carol/carol.key
+        lattice rotate --key alice/alice.key"#;
     let printed = follow_the_manual(&folder, steps);
     let key = |name| secret(&folder, name).signing_key();
     assert_ne!(key("alice/alice.key"), key("seen.key"));
@@ -285,6 +287,7 @@ fn mistaken_motions_are_refused_with_their_cause() {
         ("approve $(printf %064d 0) $a", "is not pending"),
         ("send genesis.json", "is not an approval"),
         ("propose --key bob/bob.key --rule checkers=3", "give --replace"),
+        ("propose --key bob/bob.key --address 1=127.0.0.1:7611 --replace", "replaces no motion"),
         ("approve motion.json --genesis other.json", "is for network"),
         ("send late.approval", "no such open motion"),
     ];

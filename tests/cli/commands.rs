@@ -42,7 +42,9 @@ fn usual(path: &str) -> Answer {
         "/v1/handovers" => json!({"handovers": [], "next": 0, "total": 0}),
         "/v1/motions" => motions(json!([])),
         "/v1/blocks" => json!({"status": "counted", "block": block, "conflicting": false}),
-        "/v1/approvals" => json!({"status": "counted", "motion": Digest::default()}),
+        "/v1/approvals" | "/v1/proposals" => {
+            json!({"status": "counted", "motion": Digest::default()})
+        }
         "/v1/blocks/0/1?current=true" | "/v1/blocks/1/1?current=true" => account("backing"),
         _ => return refusal(404, "not-found"),
     };
@@ -398,15 +400,8 @@ fn proxy_behind_its_receipt(before: Value, after: Value) -> String {
     node(move |path, times| {
         let mut answer = match path {
             CURRENT if times > 0 => usual(CURRENT).1,
-            // A petition is posted to the same path, and reads only `status` and `motion`.
-            "/v1/motions" => {
-                let mut page = motions(if times < 3 { before.clone() } else { after.clone() });
-                (page["status"], page["motion"]) = ("counted".into(), json!(Digest::default()));
-                if times < 3 {
-                    return Some((200, page));
-                }
-                page
-            }
+            "/v1/motions" if times < 2 => return Some((200, motions(before.clone()))),
+            "/v1/motions" => motions(after.clone()),
             "/v1/validators/3" => seat_3(),
             _ => return None,
         };
@@ -449,11 +444,11 @@ fn propose_renews_the_public_file_after_a_move_that_is_no_longer_listed() {
     folder.write("v3.pub", public.to_string());
     let moved = [first_handover(vec![Change::Address { validator: 3, address: to.into() }])];
     let is_sent = Cell::new(false);
-    let node = node(move |path, times| match path {
+    let node = node(move |path, _| match path {
         "/v1/handovers" if is_sent.take() => page_of(&moved),
-        "/v1/motions" if times == 1 => {
+        "/v1/proposals" => {
             is_sent.set(true);
-            Some((200, json!({"status": "counted", "motion": Digest::default()})))
+            None
         }
         "/v1/validators/3" => Some((200, seat_3())),
         _ => None,

@@ -2,12 +2,12 @@
 
 mod changes;
 mod commands;
-mod copied_keys;
 mod evidence;
 mod foreign_files;
 mod help;
 mod judge;
 mod outdated;
+mod races;
 mod rejoining;
 mod released;
 mod repairs;

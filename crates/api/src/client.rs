@@ -173,6 +173,10 @@ impl Client {
             Petition::Motion(signed) => json(self.post("/v1/motions").json(signed)).await,
             Petition::Approval(signed) => json(self.post("/v1/approvals").json(signed)).await,
             Petition::Arrival(signed) => json(self.post("/v1/arrivals").json(signed)).await,
+            Petition::Proposal(signed) => json(self.post("/v1/proposals").json(signed)).await,
+            Petition::Custody(_) => {
+                Err(ErrorCode::BadRequest.because("only a node says what it holds").into())
+            }
         }
     }
 

@@ -1,7 +1,9 @@
 //! The part of a height that follows [`Ledger::apply`]: petitions, and the changes that are due.
 
 use crate::{Denial, Ledger, OpenBlock, OpenMotion, Rulebook, Scheduled, rulebook::former_at};
-use lattice_protocol::{Arrival, BlockRef, Change, Digest, Petition, Rules, ValidatorId};
+use lattice_protocol::{
+    Arrival, BlockRef, Change, Digest, Motion, Petition, Proposal, Rules, ValidatorId,
+};
 use std::sync::Arc;
 
 impl Ledger {
@@ -22,7 +24,11 @@ impl Ledger {
         }
         if self.governance.is_due(height, self.now_us) {
             let beacon = self.orders.beacon;
-            Arc::make_mut(&mut self.governance).end_height(height, self.now_us, beacon);
+            Arc::make_mut(&mut self.governance).end_height(
+                &self.rules,
+                (height, self.now_us),
+                beacon,
+            );
             self.governance.clone().enacted.iter().for_each(|change| self.enact(change));
         }
         self.legacy.prune(&self.blocks);
@@ -66,9 +72,27 @@ impl Ledger {
         self.governance.open.values()
     }
 
-    /// The new operators for whom approved motions wait, with their addresses.
+    /// The new operators for whom alone motions wait, with their addresses.
     pub fn awaited_operators(&self) -> impl Iterator<Item = (Arrival, &str)> {
-        self.open_motions().flat_map(|open| open.awaited(&self.rules))
+        let is_free = |open: &&OpenMotion| self.novices_awaited_by(open).is_empty();
+        self.open_motions().filter(is_free).flat_map(|open| open.awaited(&self.rules))
+    }
+
+    /// The seats that a quorum has given to new keys, which have yet to say that they hold the history.
+    pub fn novices(&self) -> impl Iterator<Item = ValidatorId> {
+        self.governance.novices.iter()
+    }
+
+    pub fn is_novice(&self, validator: ValidatorId) -> bool {
+        self.governance.novices.contains(validator)
+    }
+
+    /// The present and coming novices that leave no room for an approved motion's new operators.
+    pub fn novices_awaited_by(&self, open: &OpenMotion) -> Vec<ValidatorId> {
+        match open.awaited(&self.rules).next() {
+            Some(_) => self.governance.novices_in_the_way(&open.motion, &self.rules),
+            None => Vec::new(),
+        }
     }
 
     /// What leaders' tickets depend on in the next height, if an era has ended. No key was chosen
@@ -89,8 +113,14 @@ impl Ledger {
 
     /// As they will be once all that has passed is in force.
     pub fn coming_rules(&self) -> &Rules {
-        let changes = self.scheduled().iter().flat_map(|passed| &passed.motion.changes);
-        changes.filter_map(Change::new_rules).next_back().unwrap_or(&self.rules)
+        self.governance.coming_rules(&self.rules)
+    }
+
+    /// The seat's next motion, with premises that hold now.
+    pub fn proposal(&self, validator: ValidatorId, changes: Vec<Change>) -> Proposal {
+        let motion = Motion { validator, serial: self.next_serial(validator), changes };
+        let open = self.governance.open.get(&validator).map(|open| open.id);
+        Proposal::new(motion, open, self.coming_rules())
     }
 
     /// Those that were in force when it was logged.

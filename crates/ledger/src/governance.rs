@@ -1,12 +1,15 @@
-//! Motions, their approvals, and the heights at which they take effect (G1 to G5).
+//! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8).
 
 use crate::SECOND_US;
 use lattice_protocol::{
-    Approval, Arrival, Change, ChangeError, Digest, Identity, Motion, Petition, Rules,
+    Approval, Arrival, Change, ChangeError, Digest, Motion, Petition, Proposal, Rules,
     SNAPSHOT_HEIGHTS, Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 const DAY_US: u64 = 24 * 3600 * SECOND_US;
 /// Long enough to gather approvals by hand.
@@ -33,8 +36,22 @@ pub enum Denial {
     UnknownMotion,
     #[error("the motion lacks approvals, or does not give seat {0} to this key")]
     Unexpected(ValidatorId),
-    #[error("a new key of validator {0} is in another motion already; make new keys")]
+    #[error("a new key of validator {0} is in a motion that has passed; make new keys")]
     KeyInMotion(ValidatorId),
+    #[error(
+        "a seat must prove that it holds its new keys: use `lattice rotate` of release 0.5.0 or later, or /v1/proposals"
+    )]
+    UnprovedKeys,
+    #[error(
+        "the motion that it would withdraw or replace is not open: it has passed or is dropped"
+    )]
+    NothingToReplace,
+    #[error("this seat has motion {0} open, which this one does not name as replaced")]
+    OtherMotion(Digest),
+    #[error("other rules have passed since it was made, and it would undo them; make it again")]
+    OtherRules,
+    #[error("the motion waits until the newcomers of other seats hold the whole history")]
+    TooManyNovices,
     #[error("this seat's keys change after height {0}; until then it cannot change itself")]
     KeysAreChanging(u64),
     #[error(
@@ -55,10 +72,14 @@ pub struct OpenMotion {
 }
 
 impl OpenMotion {
-    /// The new operators for whom alone it waits, with their addresses. They are asked only now,
-    /// since one that answered weeks ago may be gone.
+    fn is_approved(&self, rules: &Rules) -> bool {
+        self.approvals.count() >= rules.quorum()
+    }
+
+    /// The new operators who have yet to answer, with their addresses. None until it has its
+    /// approvals, since one that answered weeks ago may be gone.
     pub fn awaited(&self, rules: &Rules) -> impl Iterator<Item = (Arrival, &str)> {
-        let approved = (self.approvals.count() >= rules.quorum()).then(|| self.motion.arrivals());
+        let approved = self.is_approved(rules).then(|| self.motion.arrivals());
         approved.into_iter().flatten().filter(|(it, _)| !self.arrived.contains(it.validator))
     }
 }
@@ -94,18 +115,37 @@ pub(crate) struct Governance {
     pub ticket_seed: Option<Digest>,
     /// What ends this era at the next snapshot height, unless a motion does.
     owed_change: Option<Change>,
+    /// The seats that a quorum has given to new keys, which have yet to say that they hold the history.
+    pub novices: Signers,
 }
 
-fn identities(motion: &Motion) -> impl Iterator<Item = (ValidatorId, &Identity)> {
-    motion.changes.iter().filter_map(Change::new_identity)
+fn seats_given(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
+    motion.changes.iter().filter(|change| change.gives_a_seat()).filter_map(Change::validator)
 }
 
-fn changes_rules(motion: &Motion) -> bool {
-    motion.changes.iter().any(|change| change.new_rules().is_some())
+/// Those whose next holders may come with an empty disk. An operator who has lost its keys may
+/// have lost that too.
+fn seats_emptied(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
+    motion.new_identities().filter(|_| !motion.is_own()).map(|(seat, _)| seat)
 }
 
-fn seats_given(motion: &Motion) -> usize {
-    motion.changes.iter().filter(|change| change.gives_a_seat()).count()
+/// The first seat to which `motion` gives a key that `other` gives too.
+fn shared_key(motion: &Motion, other: &Motion) -> Option<ValidatorId> {
+    let is_shared = |new| other.new_identities().any(|(_, theirs)| theirs.shares_a_key_with(new));
+    motion.new_identities().find(|(_, new)| is_shared(new)).map(|(seat, _)| seat)
+}
+
+/// Whether `open` was made for a state that `passed` ends, and could silently undo it. A change of
+/// rules names all the rules, and a change to a seat was meant for the operator who had it.
+fn is_overtaken(open: &Motion, passed: &Motion) -> bool {
+    let is_given = |seat| seats_given(passed).any(|given| given == seat);
+    open.new_rules().and(passed.new_rules()).is_some()
+        || open.changes.iter().filter_map(Change::validator).any(is_given)
+        || shared_key(open, passed).is_some()
+}
+
+fn without(seats: &Signers, validator: ValidatorId) -> Signers {
+    seats.iter().filter(|&seat| seat != validator).collect()
 }
 
 impl Governance {
@@ -123,14 +163,24 @@ impl Governance {
             return Err(ChangeError::UnknownValidator(petition.validator()).into());
         }
         match petition {
-            Petition::Motion(signed) => self.wants_motion(&signed.message, rules, now_us),
+            Petition::Motion(signed) => self.wants_motion(&signed.message, None, rules, now_us),
+            Petition::Proposal(signed) => {
+                self.wants_motion(&signed.message.motion, Some(&signed.message), rules, now_us)
+            }
+            Petition::Custody(signed) => Ok(self.novices.contains(signed.message.validator)),
             Petition::Approval(signed) => self.wants_approval(&signed.message),
             Petition::Arrival(signed) => self.wants_arrival(&signed.message, rules),
         }
     }
 
     /// G1
-    fn wants_motion(&self, motion: &Motion, rules: &Rules, now_us: u64) -> Result<bool, Denial> {
+    fn wants_motion(
+        &self,
+        motion: &Motion,
+        proposal: Option<&Proposal>,
+        rules: &Rules,
+        now_us: u64,
+    ) -> Result<bool, Denial> {
         motion.fits(rules)?;
         let author = self.authorship(motion.validator);
         if motion.serial != author.next_serial {
@@ -140,24 +190,34 @@ impl Governance {
         if motion.is_own() {
             self.check_own(motion.validator, now_us)?;
         }
-        let is_replaced =
-            |open: &OpenMotion| open.motion.validator == motion.validator && !motion.is_own();
-        let open = self.open.values().filter(|open| !is_replaced(open)).map(|open| &open.motion);
-        let others = open.chain(self.scheduled.iter().map(|passed| &passed.motion));
-        for (_, other) in others.flat_map(|other| identities(other)) {
-            if let Some((id, _)) = identities(motion).find(|(_, new)| new.shares_a_key_with(other))
-            {
-                return Err(Denial::KeyInMotion(id));
-            }
+        match proposal {
+            Some(proposal) => self.check_premises(proposal, rules)?,
+            None if motion.own_keys().is_some() => return Err(Denial::UnprovedKeys),
+            None => {}
         }
-        Ok(true)
+        if motion.changes.is_empty() && !self.open.contains_key(&motion.validator) {
+            return Err(Denial::NothingToReplace);
+        }
+        // An open motion reserves no key, since anyone can copy a public key into one.
+        let taken = self.scheduled.iter().find_map(|passed| shared_key(motion, &passed.motion));
+        taken.map_or(Ok(true), |seat| Err(Denial::KeyInMotion(seat)))
+    }
+
+    fn check_premises(&self, proposal: &Proposal, rules: &Rules) -> Result<(), Denial> {
+        let Proposal { motion, replaces, amends, .. } = proposal;
+        let open = self.open.get(&motion.validator).filter(|_| !motion.is_own()).map(|it| it.id);
+        if *replaces != open {
+            return Err(open.map_or(Denial::NothingToReplace, Denial::OtherMotion));
+        }
+        let is_current = amends.as_ref() == motion.new_rules().map(|_| self.coming_rules(rules));
+        is_current.then_some(()).ok_or(Denial::OtherRules)
     }
 
     /// G2. The first rotation to be logged wins, and a seat that a quorum has taken away cannot be
     /// rotated out of its reach.
     fn check_own(&self, validator: ValidatorId, now_us: u64) -> Result<(), Denial> {
         let rekeys =
-            |passed: &&Scheduled| identities(&passed.motion).any(|(id, _)| id == validator);
+            |passed: &&Scheduled| passed.motion.new_identities().any(|(id, _)| id == validator);
         if let Some(passed) = self.scheduled.iter().find(rekeys) {
             return Err(Denial::KeysAreChanging(passed.height));
         }
@@ -187,16 +247,41 @@ impl Governance {
     fn wants_arrival(&self, arrival: &Arrival, rules: &Rules) -> Result<bool, Denial> {
         let open = self.find_open(&arrival.motion)?;
         match open.filter(|open| !open.arrived.contains(arrival.validator)) {
-            Some(open) if open.awaited(rules).any(|(awaited, _)| awaited == *arrival) => Ok(true),
-            Some(_) => Err(Denial::Unexpected(arrival.validator)),
-            None => Ok(false),
+            Some(open) if open.awaited(rules).all(|(awaited, _)| awaited != *arrival) => {
+                Err(Denial::Unexpected(arrival.validator))
+            }
+            Some(open) if !self.novices_in_the_way(&open.motion, rules).is_empty() => {
+                Err(Denial::TooManyNovices)
+            }
+            open => Ok(open.is_some()),
         }
+    }
+
+    /// G8. The seats that lack the history, or soon will, if the motion's would make them too many.
+    /// One that only replaces such a seat never waits.
+    pub fn novices_in_the_way(&self, motion: &Motion, rules: &Rules) -> Vec<ValidatorId> {
+        let coming = self.scheduled.iter().flat_map(|passed| seats_emptied(&passed.motion));
+        let novices: BTreeSet<_> = self.novices.iter().chain(coming).collect();
+        let given: BTreeSet<_> = seats_given(motion).collect();
+        let fits = given.is_subset(&novices)
+            || given.union(&novices).count() <= rules.seats_given_at_once();
+        if fits { Vec::new() } else { novices.difference(&given).copied().collect() }
+    }
+
+    /// As they will be once all that has passed is in force.
+    pub fn coming_rules<'a>(&'a self, present: &'a Rules) -> &'a Rules {
+        self.scheduled.iter().rev().find_map(|passed| passed.motion.new_rules()).unwrap_or(present)
     }
 
     /// Takes one that is wanted.
     pub fn take(&mut self, petition: &Petition, rules: &Rules, (height, now_us): (u64, u64)) {
         let passed = match petition {
             Petition::Motion(signed) => self.take_motion(&signed.message, now_us),
+            Petition::Proposal(signed) => self.take_motion(&signed.message.motion, now_us),
+            Petition::Custody(signed) => {
+                self.novices = without(&self.novices, signed.message.validator);
+                None
+            }
             Petition::Approval(signed) => {
                 let Approval { validator, motion } = signed.message;
                 self.advance(&motion, rules, |open| open.approvals.insert(validator))
@@ -206,7 +291,7 @@ impl Governance {
                 self.advance(&motion, rules, |open| open.arrived.insert(validator))
             }
         };
-        passed.into_iter().for_each(|motion| self.schedule(motion, rules, height));
+        passed.into_iter().for_each(|motion| self.schedule(motion, height));
     }
 
     /// Returns it if it needs no approval.
@@ -237,26 +322,17 @@ impl Governance {
     ) -> Option<Arc<Motion>> {
         let (&author, open) = self.open.iter_mut().find(|(_, open)| open.id == *id)?;
         step(open);
-        let has_passed =
-            open.approvals.count() >= rules.quorum() && open.awaited(rules).next().is_none();
+        let has_passed = open.is_approved(rules) && open.awaited(rules).next().is_none();
         has_passed.then(|| self.open.remove(&author))?.map(|open| open.motion)
     }
 
     /// G4
-    fn schedule(&mut self, motion: Arc<Motion>, rules: &Rules, now: u64) {
-        let has_keys = identities(&motion).next().is_some();
+    fn schedule(&mut self, motion: Arc<Motion>, now: u64) {
+        let has_keys = motion.new_identities().next().is_some();
         let notice = if has_keys { KEY_NOTICE_HEIGHTS } else { NOTICE_HEIGHTS };
         let soonest = (now + notice).next_multiple_of(SNAPSHOT_HEIGHTS);
-        let mut height = soonest.max(self.scheduled.last().map_or(0, |last| last.height));
-        let together = self.scheduled.iter().filter(|passed| passed.height == height);
-        let given: usize = together.map(|passed| seats_given(&passed.motion)).sum();
-        if given + seats_given(&motion) > rules.seats_given_at_once() {
-            height += SNAPSHOT_HEIGHTS;
-        }
-        // Each names all the rules, so it would silently undo this one.
-        if changes_rules(&motion) {
-            self.open.retain(|_, open| !changes_rules(&open.motion));
-        }
+        let height = soonest.max(self.scheduled.last().map_or(0, |last| last.height));
+        self.open.retain(|_, open| !is_overtaken(&open.motion, &motion));
         self.scheduled.push(Scheduled { height, id: motion.id(), motion });
     }
 
@@ -269,10 +345,12 @@ impl Governance {
     }
 
     /// G5
-    pub fn end_height(&mut self, height: u64, now_us: u64, beacon: Digest) {
+    pub fn end_height(&mut self, rules: &Rules, (height, now_us): (u64, u64), beacon: Digest) {
         self.open.retain(|_, open| now_us < open.expires_us);
-        let due = self.scheduled.extract_if(.., |passed| passed.height <= height);
-        self.enacted = due.flat_map(|passed| passed.motion.changes.clone()).collect();
+        let due: Vec<_> = self.scheduled.extract_if(.., |passed| passed.height <= height).collect();
+        let emptied = due.iter().flat_map(|passed| seats_emptied(&passed.motion));
+        self.novices = self.novices.iter().chain(emptied).collect();
+        self.enacted = due.iter().flat_map(|passed| passed.motion.changes.clone()).collect();
         let owed = self.owed_change.take_if(|_| height.is_multiple_of(SNAPSHOT_HEIGHTS));
         self.enacted.extend(owed.filter(|_| self.enacted.is_empty()));
         if !self.enacted.is_empty() {
@@ -280,9 +358,10 @@ impl Governance {
         }
         for change in &self.enacted {
             let Some((validator, _)) = change.new_identity() else { continue };
-            self.open.remove(&validator);
-            for open in self.open.values_mut() {
-                open.approvals = open.approvals.iter().filter(|&id| id != validator).collect();
+            // One that has had its quorum may wait through several handovers for its turn.
+            self.open.retain(|&author, open| author != validator || open.is_approved(rules));
+            for open in self.open.values_mut().filter(|open| !open.is_approved(rules)) {
+                open.approvals = without(&open.approvals, validator);
             }
             if change.gives_a_seat() {
                 self.authors.entry(validator).or_default().rested_us = 0;

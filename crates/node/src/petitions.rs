@@ -143,9 +143,9 @@ impl Offers {
             let lot = Digest::of(&[&view.to_be_bytes(), &peer.to_be_bytes()]);
             for (turn, petition) in offered.iter().enumerate() {
                 let offer = Offer { peer, petition, place: (turn, lot) };
-                match petition {
-                    Petition::Motion(motion) => motions.push((motion.message.serial, offer)),
-                    Petition::Approval(_) | Petition::Arrival(_) => approvals.push(offer),
+                match petition.motion() {
+                    Some(motion) => motions.push((motion.serial, offer)),
+                    None => approvals.push(offer),
                 }
             }
         }

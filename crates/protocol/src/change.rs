@@ -1,7 +1,7 @@
-//! Changes to a network's keys, addresses and rules, and the signed statements that ask for them.
+//! Changes to a network's keys, addresses and rules, and the motions that ask for them.
 
 use crate::{
-    Digest, Extension, HexBytes, Identity, IdentityError, Rules, RulesError, Signed, Statement,
+    Arrival, Digest, Extension, HexBytes, Identity, IdentityError, Rules, RulesError, Statement,
     ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,8 @@ pub enum ChangeError {
     Identity(ValidatorId, IdentityError),
     #[error("a new key of validator {0} is, or once was, a validator's key in this network")]
     UsedKey(ValidatorId),
+    #[error("the proof that validator {0} holds its new keys is wrong, missing or not called for")]
+    KeyProof(ValidatorId),
     #[error("the new key of shard {0} is not a valid public key")]
     ProducerKey(u16),
     #[error("the new address of validator {0} is not HOST:PORT in at most 255 ASCII characters")]
@@ -193,6 +195,20 @@ impl Motion {
         !self.changes.is_empty() && self.changes.iter().all(is_own)
     }
 
+    /// The keys that its author gives itself, with no one's approval.
+    pub fn own_keys(&self) -> Option<&Identity> {
+        self.new_identities().next().filter(|_| self.is_own()).map(|(_, identity)| identity)
+    }
+
+    /// Each with its seat.
+    pub fn new_identities(&self) -> impl Iterator<Item = (ValidatorId, &Identity)> {
+        self.changes.iter().filter_map(Change::new_identity)
+    }
+
+    pub fn new_rules(&self) -> Option<&Rules> {
+        self.changes.iter().filter_map(Change::new_rules).next_back()
+    }
+
     /// What each of its new operators must sign, with the address at which it is expected.
     pub fn arrivals(&self) -> impl Iterator<Item = (Arrival, &str)> {
         self.changes.iter().filter_map(|change| {
@@ -205,7 +221,7 @@ impl Motion {
     /// As [`Change::fits`], and whether it is small enough.
     pub fn fits(&self, rules: &Rules) -> Result<(), ChangeError> {
         let most_seats = rules.seats_given_at_once();
-        let rotations = self.changes.iter().filter_map(Change::new_identity).count();
+        let rotations = self.new_identities().count();
         if self.changes.len() > MAX_MOTION_CHANGES {
             Err(ChangeError::TooMany)
         } else if self.is_own() && rotations.max(self.changes.len() - rotations) > 1 {
@@ -225,71 +241,5 @@ impl Statement for Motion {
     fn to_bytes(&self) -> Vec<u8> {
         let (validator, serial) = (self.validator.to_be_bytes(), self.serial.to_be_bytes());
         [&validator[..], &serial, &Change::digest_of(&self.changes).0].concat()
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Approval {
-    pub validator: ValidatorId,
-    /// The motion's id.
-    #[schema(value_type = String)]
-    pub motion: Digest,
-}
-
-impl Statement for Approval {
-    const NAMESPACE: &'static [u8] = b"lattice-approval";
-
-    fn to_bytes(&self) -> Vec<u8> {
-        [&self.validator.to_be_bytes()[..], &self.motion.0].concat()
-    }
-}
-
-/// A new operator's word that the validators reach it at the address that a motion gives it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Arrival {
-    /// The seat that is to be its own.
-    pub validator: ValidatorId,
-    /// The motion's id.
-    #[schema(value_type = String)]
-    pub motion: Digest,
-    /// Its signer, whom no committee knows yet.
-    #[schema(value_type = String)]
-    pub signing_key: HexBytes<32>,
-}
-
-impl Statement for Arrival {
-    const NAMESPACE: &'static [u8] = b"lattice-arrival";
-
-    fn to_bytes(&self) -> Vec<u8> {
-        [&self.validator.to_be_bytes()[..], &self.motion.0, &self.signing_key.0].concat()
-    }
-}
-
-/// What a height logs about changes. These are rare and large, so they travel apart from entries.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum Petition {
-    Motion(Signed<Motion>),
-    Approval(Signed<Approval>),
-    Arrival(Signed<Arrival>),
-}
-
-impl Petition {
-    /// Its signer.
-    pub fn validator(&self) -> ValidatorId {
-        match self {
-            Self::Motion(signed) => signed.message.validator,
-            Self::Approval(signed) => signed.message.validator,
-            Self::Arrival(signed) => signed.message.validator,
-        }
-    }
-
-    pub fn changes(&self) -> &[Change] {
-        match self {
-            Self::Motion(signed) => &signed.message.changes,
-            Self::Approval(_) | Self::Arrival(_) => &[],
-        }
     }
 }

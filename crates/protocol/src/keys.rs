@@ -1,5 +1,9 @@
 //! One 32-byte secret gives a validator its four keys; a shard's producer uses only the first.
 
+mod proof;
+
+pub use proof::KeyProof;
+
 use crate::{
     Beacon, BlsSignature, Digest, HexBytes, Signed, Statement, VoteSignature, bls, points,
 };
@@ -62,7 +66,7 @@ impl Identity {
     /// Checks the proof of possession, and that each key is one that a secret gives.
     pub fn check(&self) -> Result<(), IdentityError> {
         let checks = [
-            (self.proves_possession(), IdentityError::Possession),
+            (self.has_voting_key_signed(&self.possession, &self.keys()), IdentityError::Possession),
             (points::is_signing_key(&self.signing_key), IdentityError::Key("signing_key")),
             (points::is_link_key(&self.link_key), IdentityError::Key("link_key")),
             (points::is_draw_key(&self.draw_key), IdentityError::Key("draw_key")),
@@ -70,10 +74,9 @@ impl Identity {
         checks.into_iter().try_for_each(|(holds, error)| holds.then_some(()).ok_or(error))
     }
 
-    fn proves_possession(&self) -> bool {
-        blst::min_sig::PublicKey::key_validate(&self.voting_key.0).is_ok_and(|key| {
-            bls::verify(&self.possession.0, bls::POSSESSION_DOMAIN, &self.keys(), &key)
-        })
+    fn has_voting_key_signed(&self, signature: &BlsSignature, message: &[u8]) -> bool {
+        blst::min_sig::PublicKey::key_validate(&self.voting_key.0)
+            .is_ok_and(|key| bls::verify(&signature.0, bls::POSSESSION_DOMAIN, message, &key))
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
 };
 use axum::{Json, extract::State, http::StatusCode};
 use lattice_ledger::Denial;
-use lattice_protocol::{Approval, Arrival, Digest, Motion, Petition, Signed, StakeProof};
+use lattice_protocol::{Approval, Arrival, Digest, Motion, Petition, Proposal, Signed, StakeProof};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -23,7 +23,24 @@ const ENVELOPE_BYTES: usize = 1024;
 
 type Answer = Result<(StatusCode, Json<PetitionReceipt>), ErrorBody>;
 
-/// Submit a motion, signed by its validator
+/// Submit a motion with its premises, signed by its validator
+#[utoipa::path(post, path = "/v1/proposals", tag = "changes", request_body = Signed<Proposal>,
+    responses(
+        (status = 200, description = "`counted` or `repeat`", body = PetitionReceipt),
+        (status = 202, description = "`pending`: send it again", body = PetitionReceipt),
+        (status = 403, description = "`bad-signature`", body = ErrorBody),
+        (status = 422, description = "`refused` by the ledger", body = ErrorBody),
+    ),
+)]
+pub async fn submit_proposal(
+    State(api): State<Api>,
+    _: Query<NoKeys>,
+    Submission(signed): Submission<Signed<Proposal>, MOTION_BYTES>,
+) -> Answer {
+    settle(&api, signed.message.motion.id(), signed.into()).await
+}
+
+/// Submit a motion without premises, which cannot rotate its own validator's keys
 #[utoipa::path(post, path = "/v1/motions", tag = "changes", request_body = Signed<Motion>,
     responses(
         (status = 200, description = "`counted` or `repeat`", body = PetitionReceipt),
@@ -97,7 +114,7 @@ async fn take(api: &Api, petition: &Petition, deadline: Instant) -> Result<Outco
             // Its motion may be in a height that is not final here yet.
             Ok(true) | Err(Denial::UnknownMotion) => {}
             Err(Denial::Serial(next))
-                if serial_of(petition).is_some_and(|serial| serial < next) =>
+                if petition.motion().is_some_and(|motion| motion.serial < next) =>
             {
                 return Err(ErrorCode::Refused.because(format!(
                     "this serial is used, by this motion or another; the seat's next is serial {next}"
@@ -122,14 +139,10 @@ fn is_wanted(history: &History, petition: &Petition) -> Result<bool, Denial> {
     let ledger = history.ledger();
     let passed = ledger.scheduled().iter().map(|passed| passed.id);
     let pending: Vec<_> = passed.chain(ledger.open_motions().map(|open| open.id)).collect();
-    match petition {
-        Petition::Motion(signed) if pending.contains(&signed.message.id()) => Ok(false),
+    match petition.motion() {
+        Some(motion) if pending.contains(&motion.id()) => Ok(false),
         _ => ledger.wants_petition(petition),
     }
-}
-
-fn serial_of(petition: &Petition) -> Option<u32> {
-    if let Petition::Motion(signed) = petition { Some(signed.message.serial) } else { None }
 }
 
 fn is_by_a_former_key(history: &History, petition: &Petition) -> Result<bool, ErrorBody> {
@@ -137,7 +150,8 @@ fn is_by_a_former_key(history: &History, petition: &Petition) -> Result<bool, Er
     match petition {
         Petition::Motion(signed) => history.is_by_a_holder(validator, signed, ever),
         Petition::Approval(signed) => history.is_by_a_holder(validator, signed, ever),
-        Petition::Arrival(_) => Ok(false),
+        Petition::Proposal(signed) => history.is_by_a_holder(validator, signed, ever),
+        Petition::Arrival(_) | Petition::Custody(_) => Ok(false),
     }
 }
 
@@ -182,6 +196,7 @@ pub async fn list_motions(
         time_us: ledger.now_us(),
         era: history.succession().current().era(),
         coming_rules: ledger.coming_rules().clone(),
+        novices: ledger.novices().collect(),
         next: from + motions.len(),
         total: MotionEntry::count(ledger),
         motions,

@@ -57,6 +57,7 @@ fn documented() -> OpenApiRouter<Api> {
         .routes(routes!(state::get_validator))
         .routes(routes!(state::list_alarms))
         .routes(routes!(changes::submit_motion, changes::list_motions))
+        .routes(routes!(changes::submit_proposal))
         .routes(routes!(changes::submit_approval))
         .routes(routes!(changes::submit_arrival))
         .routes(routes!(changes::list_handovers))

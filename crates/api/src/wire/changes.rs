@@ -27,6 +27,9 @@ pub enum Stage {
         /// Once it has its approvals, the seats whose new operators have yet to answer.
         #[serde(default)]
         awaited: Vec<ValidatorId>,
+        /// They are not asked until enough of these other seats hold the whole history.
+        #[serde(default)]
+        novices: Vec<ValidatorId>,
     },
     Passed {
         /// The last height before it is in force.
@@ -46,6 +49,9 @@ pub struct MotionPage {
     pub motions: Vec<MotionEntry>,
     /// The rules once all that has passed is in force. A new set of rules starts from these.
     pub coming_rules: Rules,
+    /// The seats whose new holders have yet to say that they hold the whole history.
+    #[serde(default)]
+    pub novices: Vec<ValidatorId>,
     /// The `from` of the next page.
     pub next: usize,
     pub total: usize,
@@ -121,12 +127,20 @@ impl MotionEntry {
                 approvals: open.approvals.iter().collect(),
                 expires_us: open.expires_us,
                 awaited: open.awaited(ledger.rules()).map(|(it, _)| it.validator).collect(),
+                novices: ledger.novices_awaited_by(open),
             },
         }))
     }
 
     pub fn count(ledger: &Ledger) -> usize {
         ledger.scheduled().len() + ledger.open_motions().count()
+    }
+
+    /// The rules that its own would replace: the latest that have passed before it, or else the
+    /// `present` ones. `all` is in the order of [`MotionPage::motions`].
+    pub fn rules_before<'a>(&self, all: &'a [Self], present: &'a Rules) -> &'a Rules {
+        let earlier = all.iter().take_while(|it| it.has_passed() && it.id != self.id);
+        earlier.filter_map(|it| it.motion.new_rules()).last().unwrap_or(present)
     }
 
     /// Whether it needs no more approvals.
@@ -144,6 +158,9 @@ impl Stage {
     pub fn describe(&self, quorum: usize, now_us: u64) -> String {
         match self {
             Self::Passed { height } => format!("passed, and in force after height {height}"),
+            Self::Open { novices, .. } if !novices.is_empty() => format!(
+                "approved; it waits until the new holders of seats {novices:?} have fetched the whole history, or are replaced"
+            ),
             Self::Open { awaited, .. } if !awaited.is_empty() => format!(
                 "approved; it waits until `lattice node --join` answers at the new address of seats {awaited:?}"
             ),

@@ -50,6 +50,13 @@ fn motion(network: &Network, validator: u16, serial: u32, change: Change) -> (Mo
     (motion, Petition::Motion(signed))
 }
 
+fn rotation_of_3(network: &Network, nth: u16) -> Petition {
+    let (id, new) = (network.committee.id(), Secret::test_newcomer(SEED, nth));
+    let changes = vec![Change::Keys { validator: 3, identity: new.identity() }];
+    let proposal = network.members[0].handle.settled().ledger.proposal(3, changes);
+    Secret::test_validator(SEED, 3).sign(id, proposal.with_key_proof(id, |_| Some(new))).into()
+}
+
 fn approval(network: &Network, validator: u16, of: &Motion) -> Petition {
     let approval = Approval { validator, motion: of.id() };
     Petition::Approval(
@@ -138,8 +145,7 @@ async fn nor_does_one_whose_heights_keep_arriving_late() {
 #[tokio::test]
 async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
     let network = Network::ready().await;
-    let identity = Secret::test_newcomer(SEED, 3).identity();
-    let (_, rotation) = motion(&network, 3, 0, Change::Keys { validator: 3, identity });
+    let rotation = rotation_of_3(&network, 3);
     let (closed, open) = (network.open(1).await, network.open(5).await);
     let [_, checker] = network.back(closed, 300).await;
     network.count(checker, closed, reading(Finding::Valid, 300)).await;
@@ -191,8 +197,7 @@ async fn an_objection_that_is_kept_for_the_backing_is_pending_after_its_key_has_
     while !is_held() {
         assert_eq!(send(&objection).await, Ok(Outcome::Pending));
     }
-    let identity = Secret::test_newcomer(SEED, 3).identity();
-    let (_, rotation) = motion(&network, 3, 0, Change::Keys { validator: 3, identity });
+    let rotation = rotation_of_3(&network, 3);
     petition(&network, &rotation).await.unwrap();
     await_all_in_force(&network).await;
     assert_eq!(send(&objection).await, Ok(Outcome::Pending));
@@ -209,8 +214,7 @@ async fn a_stream_ends_when_its_node_loses_its_seat() {
     network.count(checker, block, reading(Finding::Valid, 300)).await;
     let served = network.verdict(3, block).await.verdict;
     let mut stream = network.client(3).events(None).await.unwrap();
-    let identity = Secret::test_newcomer(SEED, 3).identity();
-    let (_, rotation) = motion(&network, 3, 0, Change::Keys { validator: 3, identity });
+    let rotation = rotation_of_3(&network, 3);
     petition(&network, &rotation).await.unwrap();
     await_all_in_force(&network).await;
     let ended = async { while stream.next().await.is_some() {} };

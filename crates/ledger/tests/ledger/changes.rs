@@ -21,19 +21,36 @@ pub fn seat(validator: ValidatorId, nth: u16) -> Change {
 }
 
 pub fn approvals(motion: &Petition, by: impl Iterator<Item = ValidatorId>) -> Vec<Petition> {
-    let Petition::Motion(Signed { message, .. }) = motion else { panic!("not a motion") };
-    let motion = message.id();
+    let motion = motion.motion().unwrap().id();
     by.map(|validator| Petition::Approval(signed(Approval { validator, motion }))).collect()
 }
 
 pub fn arrivals(motion: &Petition) -> Vec<Petition> {
-    let Petition::Motion(Signed { message, .. }) = motion else { panic!("not a motion") };
-    message.arrivals().map(|(arrival, _)| Petition::Arrival(signed(arrival))).collect()
+    motion
+        .motion()
+        .unwrap()
+        .arrivals()
+        .map(|(arrival, _)| Petition::Arrival(signed(arrival)))
+        .collect()
 }
 
 fn motion(net: &Net, validator: ValidatorId, changes: &[Change]) -> Petition {
-    let (serial, changes) = (net.ledger.next_serial(validator), changes.to_vec());
-    Petition::Motion(signed(Motion { validator, serial, changes }))
+    signed(net.ledger.proposal(validator, changes.to_vec())).into()
+}
+
+fn custody(validator: ValidatorId) -> Petition {
+    Petition::Custody(signed(Custody { validator }))
+}
+
+fn awaited_seats(net: &Net) -> Vec<ValidatorId> {
+    net.ledger.awaited_operators().map(|(arrival, _)| arrival.validator).collect()
+}
+
+/// It then waits only for its newcomers.
+fn approved(net: &mut Net, by: ValidatorId, changes: &[Change]) -> Petition {
+    let motion = propose(net, by, changes).unwrap();
+    net.ledger.govern(1, &approvals(&motion, 0..net.ledger.rules().validators));
+    motion
 }
 
 /// Logs it, and says what it was worth.
@@ -163,16 +180,57 @@ fn a_rotation_does_not_shake_off_a_motion_to_replace_the_seat_but_ends_its_own_s
 
 #[test]
 fn no_key_is_promised_to_two_seats() {
-    let mut net = Net::new(4, 1, 1);
-    propose(&mut net, 0, &[seat(3, 0)]).unwrap();
+    let mut net = Net::new(7, 1, 1);
+    let copy = |validator, taken| {
+        let identity = Identity { link_key: identity(taken).link_key, ..identity(9) };
+        [Change::Keys { validator, identity }]
+    };
+    propose(&mut net, 5, &copy(6, 0)).unwrap();
+    propose(&mut net, 6, &copy(5, 1)).unwrap();
+    pass_motion(&mut net, &[seat(3, 0)]);
     propose(&mut net, 1, &[keys(1, 1)]).unwrap();
-    for taken in [0, 1] {
-        let identity = Identity { link_key: identity(taken).link_key, ..identity(2) };
-        let copy = Change::Keys { validator: 2, identity };
-        assert_eq!(propose(&mut net, 2, &[copy]), Err(Denial::KeyInMotion(2)));
+    assert_eq!((heights(&net), net.ledger.open_motions().count()), (vec![64, 64], 0));
+    for (taken, by) in [(0, 2), (0, 4), (1, 2), (1, 4)] {
+        assert_eq!(propose(&mut net, by, &copy(2, taken)), Err(Denial::KeyInMotion(2)));
     }
-    assert_eq!(propose(&mut net, 0, &[keys(0, 0)]), Err(Denial::KeyInMotion(0)));
-    propose(&mut net, 0, &[seat(2, 0)]).expect("it replaces the motion that had this key");
+}
+
+#[test]
+fn a_motion_that_has_passed_is_neither_withdrawn_nor_replaced() {
+    let mut net = Net::new(4, 1, 1);
+    let first = propose(&mut net, 0, &[moved(1)]).unwrap();
+    let bare = Petition::Motion(signed(Motion { validator: 0, serial: 1, changes: Vec::new() }));
+    for late in [motion(&net, 0, &[]), motion(&net, 0, &[moved(2)]), bare] {
+        let (mut ledger, consent) = (net.ledger.clone(), approvals(&first, 1..3));
+        assert_eq!(ledger.wants_petition(&late), Ok(true));
+        let counted = ledger.govern(2, &[&consent[..], std::slice::from_ref(&late)].concat());
+        assert_eq!(
+            (counted, ledger.wants_petition(&late)),
+            (consent, Err(Denial::NothingToReplace))
+        );
+    }
+}
+
+#[test]
+fn a_proposal_drops_no_motion_that_it_does_not_name() {
+    let mut net = Net::new(4, 1, 1);
+    let mut unaware = net.ledger.proposal(0, vec![moved(2)]);
+    let open = propose(&mut net, 0, &[moved(1)]).unwrap().motion().unwrap().id();
+    unaware.motion.serial += 1;
+    assert_eq!(net.ledger.wants_petition(&signed(unaware).into()), Err(Denial::OtherMotion(open)));
+}
+
+#[test]
+fn rules_that_were_made_before_others_passed_do_not_count() {
+    let mut net = Net::new(4, 1, 1);
+    let old = net.ledger.rules().clone();
+    let stale = motion(&net, 3, &[Change::Rules(Rules { checkers: 2, ..old.clone() })]);
+    pass_motion(&mut net, &[Change::Rules(Rules { high_penalty_percent: 50, ..old.clone() })]);
+    for height in [2, 64] {
+        net.ledger.govern(height, &[]);
+        assert_eq!(net.ledger.wants_petition(&stale), Err(Denial::OtherRules));
+    }
+    propose(&mut net, 3, &[Change::Rules(old)]).expect("they can be undone on purpose");
 }
 
 #[test]
@@ -204,12 +262,81 @@ fn a_motion_ends_when_it_is_withdrawn_or_old_or_other_rules_pass() {
 }
 
 #[test]
-fn a_quorum_keeps_its_seats_through_every_handover() {
+fn a_quorum_of_those_seated_holds_the_history_through_every_handover() {
     let mut net = Net::new(7, 1, 1);
-    (0..5).for_each(|nth| pass_motion(&mut net, &[seat(nth + 2, nth)]));
-    assert_eq!(heights(&net), [64, 64, 128, 128, 192]);
-    let three = [seat(1, 5), seat(2, 6), seat(3, 7)];
+    let motions = [2, 3, 4, 5, 6].map(|nth| approved(&mut net, nth, &[seat(nth, nth)]));
+    let arrive = |net: &mut Net, height| {
+        net.ledger.govern(height, &motions.each_ref().map(arrivals).concat())
+    };
+    arrive(&mut net, 1);
+    assert_eq!((heights(&net), awaited_seats(&net)), (vec![64, 64], vec![]));
+    // The word of those who are leaving counts for nothing.
+    net.ledger.govern(64, &[custody(2), custody(3)]);
+    assert_eq!(arrive(&mut net, 1000), []);
+    assert_eq!(net.ledger.wants_petition(&arrivals(&motions[2])[0]), Err(Denial::TooManyNovices));
+    let waiting = net.ledger.open_motions().next().unwrap();
+    assert_eq!(net.ledger.novices_awaited_by(waiting), [2, 3]);
+
+    net.ledger.govern(1001, &[custody(3)]);
+    assert_eq!(
+        (Vec::from_iter(net.ledger.novices()), awaited_seats(&net)),
+        (vec![2], vec![4, 5, 6])
+    );
+    assert_eq!(arrive(&mut net, 1002), arrivals(&motions[2]));
+    assert_eq!(net.ledger.wants_petition(&custody(3)), Ok(false));
+    let three = [seat(1, 7), seat(2, 8), seat(3, 9)];
     assert_eq!(propose(&mut net, 0, &three), Err(ChangeError::TooManySeats(2).into()));
+}
+
+#[test]
+fn a_silent_newcomer_holds_up_only_other_seats_and_can_be_replaced() {
+    let mut net = Net::new(4, 1, 1);
+    pass_motion(&mut net, &[seat(3, 0)]);
+    net.ledger.govern(64, &[]);
+    approved(&mut net, 1, &[seat(2, 1)]);
+    propose(&mut net, 2, &[keys(2, 2)]).unwrap();
+    pass_motion(&mut net, &[Change::Rules(Rules { checkers: 2, ..rules(4, 1, 1) })]);
+    pass_motion(&mut net, &[seat(3, 3)]);
+    // It is too late for this to vouch for the next holder.
+    net.ledger.govern(2, &[custody(3)]);
+    assert_eq!((heights(&net), awaited_seats(&net)), (vec![64; 3], vec![]));
+    net.ledger.govern(64, &[]);
+    assert_eq!((Vec::from_iter(net.ledger.novices()), awaited_seats(&net)), (vec![3], vec![]));
+    net.ledger.govern(65, &[custody(3)]);
+    assert_eq!(awaited_seats(&net), [2]);
+}
+
+#[test]
+fn motions_that_were_approved_together_outlast_their_authors_and_approvers() {
+    let mut net = Net::new(4, 1, 1);
+    let motions = [0, 1, 2, 3].map(|nth| approved(&mut net, nth, &[seat((nth + 1) % 4, nth)]));
+    for (era, motion) in (0..).zip(&motions) {
+        net.ledger.govern(era * 64 + 2, &motions.each_ref().map(arrivals).concat());
+        net.ledger.govern(era * 64 + 64, &[]);
+        assert_eq!(net.ledger.handover(), Some(motion.changes()));
+        net.ledger.govern(era * 64 + 65, &Vec::from_iter(net.ledger.novices().map(custody)));
+    }
+}
+
+#[test]
+fn a_seat_that_is_given_away_ends_the_motions_about_its_last_operator() {
+    let mut net = Net::new(7, 1, 1);
+    approved(&mut net, 1, &[seat(6, 0)]);
+    propose(&mut net, 2, &[keys(6, 1)]).unwrap();
+    propose(&mut net, 3, &[moved(6)]).unwrap();
+    propose(&mut net, 4, &[moved(5)]).unwrap();
+    pass_motion(&mut net, &[seat(6, 2)]);
+    assert_eq!(Vec::from_iter(net.ledger.open_motions().map(|open| open.motion.validator)), [4]);
+}
+
+#[test]
+fn an_operator_who_was_given_keys_may_have_lost_its_disk_too() {
+    let mut net = Net::new(4, 1, 1);
+    pass_motion(&mut net, &[keys(2, 0), keys(3, 1)]);
+    net.ledger.govern(64, &[]);
+    approved(&mut net, 0, &[seat(1, 2)]);
+    approved(&mut net, 1, &[seat(3, 3)]);
+    assert_eq!((Vec::from_iter(net.ledger.novices()), awaited_seats(&net)), (vec![2, 3], vec![3]));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::{Node, entries::ledgers};
 use crate::{Message, chain::State, handle::Plea, petitions};
-use lattice_protocol::{Petition, ValidatorId};
+use lattice_protocol::{Custody, Petition, ValidatorId};
 use tokio::time::Instant;
 
 impl Node {
@@ -30,6 +30,11 @@ impl Node {
             for arrival in self.network.welcome(ledgers.tip) {
                 self.petitions.add_unasked(arrival, &self.seat.committee);
             }
+        }
+        let validator = self.seat.me;
+        if self.chain.settled().ledger.is_novice(validator) && self.holds_all_history() {
+            let custody = self.seat.secret.sign(self.seat.committee.id(), Custody { validator });
+            self.petitions.add_unasked(Petition::Custody(custody), &self.seat.committee);
         }
         // A client who is told that its petition counts must find it in its next read.
         self.petitions.review(&self.clients.handle.settled().ledger, ledgers.tip);

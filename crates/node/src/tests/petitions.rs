@@ -129,7 +129,7 @@ fn false_signatures_keep_no_motion_out() {
 fn false_changes_leave_a_true_motion_its_turn_by_lot() {
     let waited = batches_waited(|committee, _, validator| {
         let identity = Secret::test_validator(0, 0).identity();
-        let changes = vec![Change::Keys { validator, identity }];
+        let changes = vec![Change::Keys { validator: 0, identity }];
         vec![signed(committee, Motion { validator, serial: 0, changes })]
     });
     assert!(waited.is_some());
