@@ -2,7 +2,7 @@
 
 use crate::{Millis, address::Site, keys::Keys, plan::Reform};
 use lattice_node::Handle;
-use lattice_protocol::{Approval, Change, Motion, Petition, Rules, ValidatorId};
+use lattice_protocol::{Approval, Change, Petition, Rules, ValidatorId};
 
 const RETRY_AFTER: Millis = 1500;
 
@@ -79,8 +79,11 @@ impl Operators {
             let (validator, changes) = (*author, vec![change.clone()]);
             let Some(open) = ledger.open_motions().find(|open| open.motion.changes == changes)
             else {
-                let motion = Motion { validator, serial: ledger.next_serial(validator), changes };
-                petitions.push(Petition::Motion(key(validator).sign(keys.network(), motion)));
+                let spares = keys.keyring(validator);
+                let find = |new: &_| spares.into_iter().find(|it| it.signing_key() == *new);
+                let proposal =
+                    ledger.proposal(validator, changes).with_key_proof(keys.network(), find);
+                petitions.push(key(validator).sign(keys.network(), proposal).into());
                 continue;
             };
             let silent = (0..keys.validators()).filter(|&seat| !open.approvals.contains(seat));

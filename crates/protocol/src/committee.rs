@@ -311,6 +311,8 @@ impl Committee {
         match petition {
             Petition::Motion(signed) => self.verify_statement(validator, signed),
             Petition::Approval(signed) => self.verify_statement(validator, signed),
+            Petition::Custody(signed) => self.verify_statement(validator, signed),
+            Petition::Proposal(signed) => self.verify_statement(validator, signed),
             Petition::Arrival(signed) => {
                 let is_signed = is_signed_by(&signed.message.signing_key, self.id(), signed);
                 is_signed.then_some(()).ok_or(SignatureError::NotValidator(validator))
@@ -321,8 +323,9 @@ impl Committee {
     /// Checks the signature, and of a motion all that does not depend on the ledger.
     pub fn verify_petition(&self, petition: &Petition) -> Result<(), PetitionError> {
         self.verify_petitioner(petition)?;
-        let Petition::Motion(signed) = petition else { return Ok(()) };
-        Ok(self.check_motion(&signed.message)?)
+        petition.motion().map_or(Ok(()), |motion| self.check_motion(motion))?;
+        let Petition::Proposal(signed) = petition else { return Ok(()) };
+        Ok(signed.message.check_key_proof(self.id())?)
     }
 
     pub fn check_motion(&self, motion: &Motion) -> Result<(), ChangeError> {

@@ -14,6 +14,7 @@ mod hex_bytes;
 mod keys;
 mod lanes;
 pub mod merkle;
+mod petition;
 mod points;
 mod proof;
 mod rules;
@@ -25,7 +26,7 @@ mod versioned;
 pub use anchor::Anchor;
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
-pub use change::{Approval, Arrival, Change, ChangeError, MAX_MOTION_CHANGES, Motion, Petition};
+pub use change::{Change, ChangeError, MAX_MOTION_CHANGES, Motion};
 pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
 pub use committee::{
     Committee, KeyRegister, KeyUse, PetitionError, Seating, SignatureError, is_signed_by,
@@ -36,8 +37,9 @@ pub use entry::{
 pub use genesis::{Genesis, GenesisError, Member};
 pub use header::Header;
 pub use hex_bytes::{Digest, HexBytes, Signature};
-pub use keys::{Identity, IdentityError, Secret};
+pub use keys::{Identity, IdentityError, KeyProof, Secret};
 pub use lanes::{LaneCount, LaneCountError, Lanes};
+pub use petition::{Approval, Arrival, Custody, Petition, Proposal};
 pub use proof::{Finality, Proof, ProofError, VoteKind};
 pub use rules::{BLOCK_LIFE_US, Factor, Rules, RulesError};
 pub use succession::{ERA_VIEWS, Handover, Succession, Tenure, era_of};

@@ -3,7 +3,9 @@
 
 use crate::{plan::Plan, scenario::Kind};
 use lattice_api::wire::{MotionEntry, Stage};
-use lattice_protocol::{Approval, Arrival, Change, MAX_MOTION_CHANGES, Rules, Secret, ValidatorId};
+use lattice_protocol::{
+    Approval, Arrival, Change, Digest, MAX_MOTION_CHANGES, Proposal, Rules, Secret, ValidatorId,
+};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// A seat's keys after this many changes of them.
@@ -64,6 +66,12 @@ impl Steward {
         self.key(validator, 0)
     }
 
+    /// Adds the proof that a rotation needs, which only a node checks.
+    pub fn prove(&self, network: &Digest, proposal: Proposal) -> Proposal {
+        let author = proposal.motion.validator;
+        proposal.with_key_proof(network, |_| Some(self.key(author, 1)))
+    }
+
     /// Just enough for every open motion to pass.
     pub fn approvals(&self, motions: &[MotionEntry]) -> Vec<Approval> {
         let (rules, mut wanted) = (self.plan.rules(), Vec::new());
@@ -81,8 +89,9 @@ impl Steward {
     pub fn arrivals(&self, motions: &[MotionEntry]) -> Vec<(Arrival, Secret)> {
         let mut wanted = Vec::new();
         for MotionEntry { motion, stage, .. } in motions {
-            let Stage::Open { awaited, .. } = stage else { continue };
-            let due = motion.arrivals().filter(|(it, _)| awaited.contains(&it.validator));
+            let Stage::Open { awaited, novices, .. } = stage else { continue };
+            let is_due = |it: &Arrival| novices.is_empty() && awaited.contains(&it.validator);
+            let due = motion.arrivals().filter(|(it, _)| is_due(it));
             wanted.extend(due.map(|(arrival, _)| (arrival, self.key(arrival.validator, 1))));
         }
         wanted

@@ -40,11 +40,12 @@ impl Cluster {
     }
 
     pub async fn propose(&self, validator: ValidatorId, changes: Vec<Change>) -> Digest {
-        let serial = self.node(0).settled().ledger.next_serial(validator);
-        let motion =
-            self.key(validator).sign(self.committee.id(), Motion { validator, serial, changes });
-        let id = motion.message.id();
-        assert_eq!(soon(self.node(0).petition(Petition::Motion(motion))).await, Ok(Ok(())));
+        let network = self.committee.id();
+        let find = |key: &_| (0..16).map(newcomer).find(|new| new.signing_key() == *key);
+        let proposal = self.node(0).settled().ledger.proposal(validator, changes);
+        let signed = self.key(validator).sign(network, proposal.with_key_proof(network, find));
+        let id = signed.message.motion.id();
+        assert_eq!(soon(self.node(0).petition(signed.into())).await, Ok(Ok(())));
         id
     }
 

@@ -48,20 +48,21 @@ fn list(changes: &[Change], before: &Rules) -> Markup {
 
 fn pending(ledger: &Ledger) -> Markup {
     let mut motions: Vec<_> = MotionEntry::all(ledger).collect();
+    // The passed ones keep their order.
     motions.sort_by_key(|entry| match &entry.stage {
         Stage::Passed { .. } => Reverse(usize::MAX),
         Stage::Open { approvals, .. } => Reverse(approvals.len()),
     });
     html! {
         @if motions.is_empty() { p.muted { "None." } }
-        @for MotionEntry { id, motion, stage } in motions.iter().take(ROWS) {
+        @for entry @ MotionEntry { id, motion, stage } in motions.iter().take(ROWS) {
             div data-key=(id) {
                 p {
                     "By validator " (validator_link(motion.validator)) ": "
                     strong { (stage.describe(ledger.rules().quorum(), ledger.now_us())) }
                     br; code.muted { (id) }
                 }
-                (list(&motion.changes, ledger.rules()))
+                (list(&motion.changes, entry.rules_before(&motions, ledger.rules())))
             }
         }
         @if motions.len() > ROWS {

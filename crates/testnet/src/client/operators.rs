@@ -5,7 +5,7 @@ use crate::steward::{Outlook, Steward};
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream};
 use lattice_api::client::{Client, ClientError};
-use lattice_protocol::{Committee, Motion, Petition, Secret, Succession};
+use lattice_protocol::{Committee, Motion, Petition, Proposal, Secret, Succession};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -50,13 +50,13 @@ impl Operators {
         let (steward, network) = (&self.steward, self.succession.first().id());
         let slashed = roster.validators.iter().filter(|entry| entry.slashes > 0);
         let slashed = slashed.map(|entry| entry.validator).collect();
-        let outlook =
-            Outlook { motions: &pending.motions, coming_rules: &pending.coming_rules, slashed };
+        let coming_rules = &pending.coming_rules;
+        let outlook = Outlook { motions: &pending.motions, coming_rules, slashed };
         let propose = |(validator, changes)| async move {
             let serial = node.validator(validator).await?.next_serial;
-            let signed =
-                steward.secret(validator).sign(network, Motion { validator, serial, changes });
-            node.petition(&Petition::Motion(signed)).await
+            let proposal = Proposal::new(Motion { validator, serial, changes }, None, coming_rules);
+            let signed = steward.secret(validator).sign(network, steward.prove(network, proposal));
+            node.petition(&signed.into()).await
         };
         join_all(steward.motions(now, &outlook).into_iter().map(propose)).await;
         let arrive = async |(arrival, secret): (_, Secret)| {

@@ -7,7 +7,7 @@ use crate::{
 };
 use lattice_api::wire::MotionEntry;
 use lattice_ledger::Ledger;
-use lattice_protocol::{Motion, Petition};
+use lattice_protocol::{Custody, Petition};
 use std::time::Duration;
 
 /// As many as a node's batch holds.
@@ -31,16 +31,18 @@ impl Council {
         let slashed = (0..).zip(ledger.validators()).filter(|(_, each)| each.slashes > 0);
         let slashed = slashed.map(|(validator, _)| validator).collect();
         let outlook = Outlook { motions: &motions, coming_rules: ledger.coming_rules(), slashed };
-        let propose = |(validator, changes)| {
-            let serial = ledger.next_serial(validator);
-            Petition::Motion(unsigned(Motion { validator, serial, changes }))
-        };
+        let propose =
+            |(validator, changes)| Petition::from(unsigned(ledger.proposal(validator, changes)));
         let approvals = self.steward.approvals(&motions).into_iter().take(APPROVALS_PER_HEIGHT);
         let approvals = approvals.map(|approval| Petition::Approval(unsigned(approval)));
         let proposals = self.steward.motions(now, &outlook).into_iter().map(propose);
         let arrivals = self.steward.arrivals(&motions).into_iter();
         let arrivals = arrivals.map(|(arrival, _)| Petition::Arrival(unsigned(arrival)));
-        let petitions: Vec<_> = approvals.chain(arrivals).chain(proposals).collect();
+        // A simulated newcomer has no history to fetch.
+        let custodies =
+            ledger.novices().map(|it| Petition::Custody(unsigned(Custody { validator: it })));
+        let petitions: Vec<_> =
+            approvals.chain(arrivals).chain(custodies).chain(proposals).collect();
         ledger.govern(self.height, &petitions);
         if let Some(changes) = ledger.handover() {
             self.steward.note(changes);
