@@ -33,8 +33,10 @@ pub struct Machine {
     pub site: Site,
     pub drive: Drive,
     backup: (Drive, Arc<Keys>),
-    /// A leaver's, before it has left or after it has gone.
+    /// A leaver's, before it has lost its seat.
     is_vacant: bool,
+    /// A leaver's, once it has deleted its folder. Only a fault brings it back.
+    has_departed: bool,
     pub process: Option<Process>,
     /// Whether a new operator has taken the seat over.
     pub is_newcomer: bool,
@@ -85,6 +87,7 @@ impl Machine {
         let (drive, slow_syncs, missed) = <_>::default();
         Self {
             is_vacant: host.is_leaver,
+            has_departed: false,
             host,
             load,
             backup: (Drive::default(), keys.clone()),
@@ -236,6 +239,10 @@ impl Machine {
         (self.site, self.has_skipped, self.is_vacant) = (old.site, old.has_skipped, false);
     }
 
+    pub fn depart(&mut self) {
+        (self.process, self.drive, self.has_departed) = (None, Drive::default(), true);
+    }
+
     pub fn swap(&mut self, now: Millis) {
         (self.is_newcomer, self.process, self.start_at) = (true, None, now);
         (self.drive, self.seeker) = self.successor.take().expect("it has arrived");
@@ -263,7 +270,7 @@ impl Machine {
         match (crash.moment, &self.process) {
             _ if self.doom.is_some() || self.is_vacant => return,
             (Moment::EvenIfDown, _) => {
-                self.doom = Some((now, crash));
+                (self.doom, self.has_departed) = (Some((now, crash)), false);
                 return;
             }
             (Moment::RecordWrite, _) => self.drive.tear_record(),
@@ -301,7 +308,7 @@ impl Machine {
     }
 
     pub fn step(&mut self, now: Millis, length: Millis) -> Result<Step> {
-        if self.is_vacant {
+        if self.is_vacant || self.has_departed {
             return Ok(Step::default());
         }
         let mut step = self.step_own(now, length)?;

@@ -60,6 +60,8 @@ pub struct Summary {
     pub starts: u64,
     pub folders_lost: u64,
     pub handovers: u64,
+    /// Leavers that were told that they might delete their folders.
+    pub departures: u64,
     /// Histories that operators gave up, or that were lost in a way that no node can see.
     pub histories_given_up: u64,
     pub verdicts_given_up: u64,
@@ -418,6 +420,9 @@ impl<'a> World<'a> {
         reader.excuses_holes = machine.has_skipped;
         let era = self.history.eras.succession.current().era();
         let finality = self.history.read(&self.keys, process, reader, self.now)?;
+        if !machine.host.is_leaver {
+            self.reach.has_served(machine.host.validator, reader.verdicts);
+        }
         if machine.is_newcomer && reader.has_all() {
             self.reach.has_fetched(machine.host.validator);
         }

@@ -46,6 +46,9 @@ impl World<'_> {
             self.machines.iter_mut().filter(is_ending).for_each(Machine::back_up);
             self.backs_up_era_end = self.history.eras.succession.handovers().is_empty();
         }
+        for index in 0..self.machines.len() {
+            self.depart_if_told(index)?;
+        }
         let is_time = self.now.is_multiple_of(LOOKED_AT_EVERY) && self.now < self.plan.heal_at;
         if self.plan.has_sites && is_time {
             (0..self.machines.len()).for_each(|index| self.move_if_due(index));
@@ -78,8 +81,22 @@ impl World<'_> {
             self.readers.swap(index, room);
         }
         self.machines[index].swap(self.now);
+        self.reach.changes_hands(seat);
         self.swapped_at = self.now;
         self.note_crash(index, Aftermath::EmptyFolder);
+    }
+
+    /// A leaver deletes its folder as soon as its node says that this is safe.
+    fn depart_if_told(&mut self, index: usize) -> Result<()> {
+        let machine = &mut self.machines[index];
+        let leaver = machine.serving().filter(|_| machine.host.is_leaver && machine.is_steady());
+        if leaver.and_then(|it| it.handle.departure()).is_some_and(|it| it.is_safe()) {
+            tracing::info!(ms = self.now, machine = index, "a leaver deletes its folder");
+            machine.depart();
+            self.summary.departures += 1;
+            self.reach.check_departure(&self.keys, self.readers[index].verdicts)?;
+        }
+        Ok(())
     }
 
     /// Once its own node shows that its new address is in force.
