@@ -33,9 +33,9 @@ fn restore(validators: u16, restored: usize) -> Plan {
 }
 
 #[test]
-fn a_restored_quorum_waits_for_the_rest_and_its_operators_word() {
+fn a_restored_quorum_waits_for_the_rest_and_goes_on_under_a_new_id() {
     for (validators, restored) in [(4, 3), (7, 5), (7, 6)] {
-        assert_eq!(run(&restore(validators, restored)).unwrap().outcome, Outcome::Trusted);
+        assert_eq!(run(&restore(validators, restored)).unwrap().outcome, Outcome::Continued);
     }
 }
 
@@ -55,7 +55,7 @@ fn a_wiped_quorum_does_not_begin_the_log_again() {
     };
     assert_eq!(
         run(&plan(4, 40_000, (0..4).map(fate).collect())).unwrap().outcome,
-        Outcome::Trusted
+        Outcome::Continued
     );
 }
 
