@@ -38,6 +38,8 @@ struct Books {
     first_news: u64,
     /// Books of 0.3.0 lack it.
     network: Option<Digest>,
+    /// The id of the history that `next` counts in. Books of 0.4.0 lack it, and are of the first.
+    history: Option<Digest>,
     /// The leaf of the verdict before `next`. A network that is reset keeps its id.
     last: Option<Digest>,
     /// The highest accepted slot of each shard.
@@ -63,6 +65,22 @@ pub enum Fault {
 }
 
 impl Books {
+    /// A network that gives up history keeps only the verdicts before its anchor.
+    fn carry_into(&mut self, first: &Committee) -> anyhow::Result<()> {
+        let own = self.history.replace(*first.history()).unwrap_or(*first.id());
+        let passed = first.histories().iter().position(|&history| history == own);
+        let passed = passed.context("it is of a history that the genesis file does not name")?;
+        let (anchors, booked) =
+            (&first.genesis().anchors[passed..], self.next.max(self.first_news));
+        let kept = anchors.iter().map(|anchor| anchor.header.verdict_count).min().unwrap_or(booked);
+        anyhow::ensure!(
+            booked <= kept,
+            "it has passed on {booked} verdicts, and the network has given up all but {kept}; \
+             undo the rest on the chain, and begin new books"
+        );
+        Ok(())
+    }
+
     /// A new operator starts with a whole stake.
     fn follow(&mut self, handovers: &[Handover]) {
         let known = std::mem::replace(&mut self.era, handovers.len());
@@ -132,7 +150,6 @@ impl Follower {
     pub fn open(genesis: Genesis, books_path: PathBuf, adopts: bool) -> anyhow::Result<Self> {
         let mut succession = Succession::new(Committee::new(genesis)?.into());
         let handovers: Vec<Handover> = load(&handovers_path(&books_path))?;
-        succession.extend(&handovers).context("the books are not of this genesis file")?;
         let mut books: Books = load(&books_path)?;
         // 0.3.0 booked slashes by seat, whoever held it, so only the verdicts can say who owes what.
         if books.network.is_none() {
@@ -152,6 +169,8 @@ impl Follower {
             "{} is of network {network}, and the genesis file is not",
             books_path.display()
         );
+        books.carry_into(succession.first()).with_context(|| books_path.display().to_string())?;
+        succession.extend(&handovers).context("the books are not of this genesis file")?;
         Ok(Self { succession, books, books_path, stored_handovers: handovers.len() })
     }
 
@@ -261,6 +280,7 @@ fn store(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use lattice_protocol::Anchor;
     use serde_json::{Value, json};
     use std::{
         io::{BufRead, BufReader, Write},
@@ -334,6 +354,29 @@ mod tests {
         fs::remove_file(handovers_path(&follower.books_path)).unwrap();
         let renamed = Genesis { name: "other".into(), ..read(&vectors["genesis"]) };
         assert!(Follower::open(renamed, follower.books_path, true).is_err());
+    }
+
+    #[test]
+    fn books_go_on_in_a_continued_history_only_if_it_keeps_all_their_verdicts() {
+        let vectors = vectors();
+        let finality = read::<ProvedVerdict>(&vectors["verdict"]).proof.finality;
+        let (header, salt) = (finality.header, HexBytes([1; 32]));
+        let (view, parent_view) = (header.view, finality.parent_view);
+        let anchor = Anchor { header, view, parent_view, certificate: finality.certificate, salt };
+        let first: Genesis = read(&vectors["genesis"]);
+        let continued = Genesis { anchors: vec![anchor], ..first.clone() };
+        let reopened = |next, genesis: &Genesis| {
+            let folder = TempDir::new().unwrap();
+            let mut follower = follower(&folder);
+            follower.books.next = next;
+            follower.store().unwrap();
+            Follower::open(genesis.clone(), follower.books_path, false).map(|it| (it, folder))
+        };
+        let refusal = reopened(header.verdict_count + 1, &continued).err().unwrap();
+        assert!(format!("{refusal:#}").contains("has given up"), "{refusal:#}");
+        let (mut follower, _folder) = reopened(header.verdict_count, &continued).unwrap();
+        follower.store().unwrap();
+        assert!(Follower::open(first, follower.books_path, false).is_err());
     }
 
     #[test]

@@ -1,5 +1,5 @@
 //! For tests: signs a vouch for a block without running it, and sends it until the log has an
-//! answer. A node cannot be made to do that, since its lane signs only what other voices bear out.
+//! answer. A node cannot be made to do that, since its lane signs no plain report.
 
 use anyhow::Context;
 use clap::Parser;
