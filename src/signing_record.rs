@@ -2,13 +2,14 @@
 
 use crate::{config::Config, files};
 use anyhow::{Context, bail, ensure};
-use lattice_protocol::Digest;
+use lattice_protocol::{Committee, Digest};
 use lattice_store::{DataFile, SigningFile};
 use rustix::fs::{Access, access};
 use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
+    sync::Arc,
 };
 
 /// Where the record is, or else where a new one goes. It creates nothing.
@@ -51,7 +52,6 @@ fn beside_key_and_link(config: &Config, network: &Digest) -> Option<(PathBuf, Pa
 /// Opens the record for a node, and moves one that lies beside the key's link to where it will last.
 pub fn open(config: &Config, network: &Digest, record: &Path) -> anyhow::Result<SigningFile> {
     let mut file = SigningFile::open(record)?.with_data_folder(&config.data);
-    file.keep_judgement(&config.data)?;
     if let Some((beside_key, beside_link)) = beside_key_and_link(config, network)
         && config.signing_record.is_none()
         && record == beside_link
@@ -98,9 +98,28 @@ fn is_lasting(folder: &Path, data: &Path) -> bool {
     access(folder, Access::WRITE_OK).is_ok() && (!passes || device(folder) == device(data))
 }
 
+/// Votes of a history that the genesis file gives up bind no one, so their record counts as missing.
+pub fn leave_earlier_history(record: &Arc<SigningFile>, genesis: &Committee) -> anyhow::Result<()> {
+    if let Some((history, validator)) = SigningFile::signer(record.path())?
+        && history != *genesis.history()
+        && genesis.histories().contains(&history)
+    {
+        lattice_node::reset(record.clone(), &history, validator)?;
+    }
+    Ok(())
+}
+
+pub fn open_for_command(config: &Config, record: &Path) -> anyhow::Result<SigningFile> {
+    Ok(SigningFile::open(record)?.with_data_folder(&config.data).for_command())
+}
+
 /// The record of a stopped node, for a command that must not act on a node that it has only half
 /// found.
-pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathBuf, SigningFile)> {
+pub fn open_existing(
+    config: &Config,
+    genesis: &Committee,
+) -> anyhow::Result<(PathBuf, SigningFile)> {
+    let network = genesis.id();
     let record = place(config, network)?;
     for (what, path) in [("data folder", &config.data), ("signing record", &record)] {
         ensure!(
@@ -111,9 +130,9 @@ pub fn open_existing(config: &Config, network: &Digest) -> anyhow::Result<(PathB
             path.display()
         );
     }
-    let file = SigningFile::open(&record)?.with_data_folder(&config.data).for_command();
+    let file = open_for_command(config, &record)?;
     let signer = SigningFile::signer(&record).context("cannot read the signing record")?;
-    if let Some((other, _)) = signer.filter(|(of, _)| of != network) {
+    if let Some((other, _)) = signer.filter(|(of, _)| !genesis.histories().contains(of)) {
         bail!(
             "{} belongs to network {other}, but the genesis file is for {network}, so nothing was \
              changed",
