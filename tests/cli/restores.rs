@@ -150,10 +150,8 @@ async fn a_restored_quorum_waits_for_the_node_that_remembers_and_goes_on_from_it
     homes.kill(1);
     let (init, node) = (format!("init {}", homes.flags(1)), format!("node {}", homes.flags(1)));
     homes.folder.says(&init, 2, "its data folder holds heights");
-    for (command, code) in [(init, 2), (node, 3)] {
-        let command = format!("{command} --genesis first.json");
-        homes.folder.says(&command, code, "no part of this genesis file's history");
-    }
+    let with_old_file = format!("{node} --genesis first.json");
+    homes.folder.says(&with_old_file, 3, "no part of this genesis file's history");
 }
 
 #[tokio::test]

@@ -1,0 +1,35 @@
+# A history begins with `lattice init`
+
+**Problem.** A node with no signing record is either new or wiped, and the files are the same. The rule was that a log begins when all validators answer and none knows
+a height. That had two costs. A network that was wiped whole began again under its old id. And a new network waited for its last operator, so that launch day
+needed `trust --accept-loss`, the disaster command. `reset` needed a state of its own, `Emptied`, on disk and on the wire, to opt out of the rule.
+
+**Choice.** The operator says which it is. `init` writes the claim that test networks already used, and a quorum of such records begins the log. A missing record is always in doubt.
+
+The command is then the one place where a slip forgets votes, so it refuses whatever files can contradict.
+
+| What is left of a validator that has voted | How `init` knows |
+|---|---|
+| The record | It holds votes |
+| The data folder | It holds a batch of this history |
+| A damaged or reset record, or only its seal | The record counts as rolled back |
+| Nothing | It cannot. That is a false statement, and counts as a fault |
+
+**A hole in the first draft.** A node that is started before `init` makes a blank record, and `init` must accept that, since every reader of the old manual will do it. But a start also saved
+a damaged, reset or deleted record as that same blank one. So one start made `init` forget what it had refused. Those are now saved as rolled back, which lasts through starts and copies
+until the node has rejoined. `trust` refuses the same state, so one rule serves both commands.
+
+| Option that lost | Why |
+|---|---|
+| A second `init` succeeds if nothing has happened since | It invites a line in a start script, which then runs on the wiped machine too |
+| A flag of `node`, such as `--first-start` | It stays in the unit file |
+| `keygen` or `genesis` writes the record | The first knows no network. The second runs on another machine, and a record that is copied counts for nothing |
+| `init` asks the peers first | It would need the node's sockets, and silence proves nothing. A node whose peers know a height is in doubt anyway |
+| An error for a key that has no seat | A newcomer needs no `init`, and setup scripts treat all operators alike. It says that there is nothing to do |
+| One record file for each history | The old one would stay intact beside the new, and only for operators who do not name the file. With one file, both setups behave alike |
+
+**`trust`** kept only its honest meaning, that a record has all its votes. `--accept-loss` is refused, not ignored: an old runbook gives it exactly where that statement is false.
+
+**Cost.** One more command for each operator of a new network.
+
+**Tests.** `tests/cli/init.rs`, on real processes, and `trust_refuses_a_record_that_is_known_to_lack_votes`.
