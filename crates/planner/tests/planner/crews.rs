@@ -63,21 +63,37 @@ fn a_depth_of_check_limit_is_the_plain_rule() {
 fn an_old_dispute_goes_before_the_seats_of_younger_blocks() {
     let mut net = net();
     let block = net.act(quick);
-    assert_eq!(net.called(block, Seated).len(), 1);
+    assert_eq!(net.called(block, Seated), [0; 0]);
     net.wait(20);
     let first = net.called(block, Urgent).len() + net.called(block, Seated).len();
     assert!(first >= net.net.ledger.rules().quorum());
 }
 
 #[test]
-fn the_sample_goes_first_until_most_of_it_is_against_the_block() {
-    let mut net = Planned::new(VALIDATORS, 1, 12);
-    let block = disputed(&mut net);
-    assert_eq!(net.called(block, Seated).len(), 6);
-    net.report(&net.net.checkers(block)[..5], block, timeout());
-    assert_eq!(net.called(block, Seated).len(), 1);
-    net.report(&net.net.checkers(block)[..1], block, timeout());
-    assert_eq!(net.called(block, Seated), [0; 0]);
+fn a_short_blocks_dispute_seats_the_margin_that_fixes_its_band() {
+    let mut net = net();
+    let (block, ..) = net.act(Net::objected);
+    while net.net.open(block).dispute().is_none() {
+        net.read(&net.called(block, Seated), block, valid(400));
+    }
+    let seated = net.called(block, Seated);
+    assert!(net.net.open(block).band.is_none() && (20..35).contains(&seated.len()), "{seated:?}");
+    net.read(&seated, block, valid(400));
+    assert!(net.net.open(block).band.is_some());
+    assert_eq!(net.duty(seated[0], block).unwrap().logged, Some(valid(400)));
+}
+
+#[test]
+fn a_block_with_staked_backers_and_votes_against_it_gets_its_class_first_but_not_in_a_storm() {
+    for (disputes, is_urgent) in [(0, true), (8, false)] {
+        let mut net = net();
+        (0..disputes).for_each(|_| _ = disputed(&mut net));
+        let (block, _) = net.act(Net::backed);
+        net.log(net.net.silent(block)[..2].iter().map(|&by| pass(by, block)));
+        net.log(net.called(block, Seated)[..4].iter().map(|&by| pass(by, block)));
+        let urgent = net.called(block, Urgent).len();
+        assert_eq!(urgent > 50, is_urgent, "{urgent}");
+    }
 }
 
 #[test]
@@ -116,10 +132,24 @@ fn with_no_lanes_to_spare_the_slowest_put_a_dispute_before_their_seats() {
         let hellos: Vec<_> = (0..VALIDATORS).map(|id| net.net.hello(id, probe_ns(id))).collect();
         net.act(|net| net.log(&hellos));
         let block = disputed(&mut net);
-        net.act(|net| net.log(&(0..absent).map(|id| unable(id, block)).collect::<Vec<_>>()));
+        let silent = net.net.silent(block).into_iter().filter(|&id| id != 89).take(absent);
+        net.log(silent.map(|id| unable(id, block)));
         net.wait(1);
         assert_eq!(net.called(block, Urgent), urgent);
     }
+}
+
+#[test]
+fn so_do_the_last_few_that_it_waits_for() {
+    let mut net = net();
+    let block = net.act(quick);
+    net.log(net.net.silent(block)[..29].iter().map(|&id| unable(id, block)));
+    let mut missing = net.net.order(block);
+    missing.retain(|&id| net.duty(id, block).is_some());
+    let (rest, last) = missing.split_at(missing.len() - 6);
+    net.log(rest.iter().map(|&id| guarded(id, block, valid(400))));
+    net.wait(1);
+    assert_eq!(net.called(block, Urgent), last);
 }
 
 /// Which of so many disputes, all opened at once, have a crew.
@@ -164,6 +194,7 @@ fn lanes_without_a_seat_start_early_once_the_checkers_are_overdue_and_stay_for_t
     assert_eq!((early.len() + 12, duty.kind, duty.depth_us), (60, DutyKind::HeadStart, 1_600_000));
     net.wait(1);
     net.report(&net.net.checkers(block)[..1], block, overrun());
+    net.act(|net| net.read_until_band(block, overrun()));
     assert!(early.iter().all(|&id| net.duty(id, block).unwrap().priority <= Booked));
 }
 

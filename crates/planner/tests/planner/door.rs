@@ -252,18 +252,3 @@ fn full_lanes_hold_back_no_old_backlog_that_they_can_soon_finish() {
     };
     assert_eq!([logged(20, 5), logged(20, 15), logged(100, 15)], [0, 20, 0]);
 }
-
-#[test]
-fn a_contested_block_has_its_turn_before_older_ones() {
-    let mut net = Planned::new(4, 1, 2);
-    net.wait(30);
-    let blocks = [0, 1, 2, 3].map(|slot| block(0, slot));
-    net.act(|net| net.log(&blocks.map(|it| Entry::Block(signed(it)))));
-    let last = blocks[3].reference();
-    let [refuser, voucher, next, _] = net.net.order(last)[..] else { unreachable!() };
-    let first_duty = |net: &Planned| net.planner.agenda(&net.net.ledger, next).duties[0].reference;
-    net.act(|net| net.log_one(pass(refuser, last)));
-    assert_ne!(first_duty(&net), last);
-    net.report(&[voucher], last, valid(400));
-    assert_eq!(first_duty(&net), last);
-}

@@ -144,8 +144,9 @@ fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
     assert!(is_hastened(&net, &[report(checker, block, timeout())]));
 
     net.report(&[checker], block, timeout());
+    net.act(|net| net.read_until_band(block, overrun()));
     let reports: Vec<_> =
-        net.net.unreported(block).into_iter().map(|by| report(by, block, timeout())).collect();
+        net.net.unreported(block).into_iter().map(|by| guarded(by, block, timeout())).collect();
     // With the opener's, a quorum of 30.
     assert!(!is_hastened(&net, &reports[..28]) && is_hastened(&net, &reports[..29]));
 }
