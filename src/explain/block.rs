@@ -48,7 +48,7 @@ impl fmt::Display for Account {
         }
         let missing = if *step == Step::Final { "silent" } else { "awaits" };
         let lists =
-            [("backers", &self.0.backers), ("checkers", &self.0.checkers), (missing, awaits)];
+            [(missing, awaits), ("backers", &self.0.backers), ("checkers", &self.0.checkers)];
         for (label, validators) in lists.into_iter().filter(|(_, list)| !list.is_empty()) {
             write!(f, "\n  {label:<12} validators {validators:?}")?;
         }

@@ -79,9 +79,9 @@ fn undisputed(ledger: &Ledger, open: &OpenBlock) -> Need {
              against them, and without one it is refused in {} s.",
             seconds_left(ledger, open.classed_us.unwrap_or_default() + PATIENCE_US)
         ),
-        (Some(tie_s @ 1..), _) => format!(
+        (Some(tie_s @ 1..), Step::Backing) => format!(
             "It waits for its tie to be broken: a quorum has voted without deciding. That is in \
-             {tie_s} s, not counting outages, unless further votes decide it first."
+             {tie_s} s at the latest, not counting outages."
         ),
         (_, Step::Backing) => format!(
             "It waits for backers: {needs} more at the front of its order must find it valid and quick."

@@ -33,7 +33,7 @@ pub fn verdict_cause(verdict: &Verdict) -> &'static str {
             "It was accepted, since its checkers voted for it and no one staked an objection."
         }
         (_, Some(Reason::Refused), _) => {
-            "It was rejected, since the validators who ran it voted against it."
+            "It was rejected, since the validators who ran it would not vouch for it."
         }
         (_, Some(Reason::Unavailable), _) => {
             "It was rejected, since too many validators could not run it."

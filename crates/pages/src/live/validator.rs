@@ -61,9 +61,9 @@ fn standing(
             ("Stake left", stake(entry.stake)),
             ("Ratio", entry.ratio_ppm.map_or("–".into(), ratio)),
             ("Slashes", entry.slashes.to_string()),
+            ("Bench", bench.unwrap_or("not on it".into())),
             ("Votes", thousands(entry.votes)),
             ("Outvoted", thousands(entry.outvoted_votes)),
-            ("Bench", bench.unwrap_or("not on it".into())),
         ]))
         @if let Some(bench) = ledger.validator(validator).benched {
             p #bench {
