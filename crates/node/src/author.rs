@@ -6,8 +6,8 @@ use lattice_execution::Output;
 use lattice_ledger::{Ledger, OpenBlock};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    BlockReading, BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, Pass, PassCause,
-    Reading, Report, Secret, ValidatorId,
+    BlockReading, BlockRef, Committee, Digest, Entry, Hello, LaneCount, Lanes, PROTOCOL_VERSION,
+    Pass, PassCause, Reading, Report, Secret, ValidatorId,
 };
 use tokio::time::Instant;
 
@@ -29,6 +29,8 @@ pub struct Author {
     network: Digest,
     pub outbox: Outbox,
     pub line: Line,
+    /// Guarded reports that wait for the first final height of this protocol.
+    put_off: Vec<Output>,
     /// What the outbox was last tended for, and when.
     tended: Option<(Situation, Instant)>,
 }
@@ -48,7 +50,8 @@ fn open_block(ledger: &Ledger, block: BlockRef) -> Option<&OpenBlock> {
 
 impl Author {
     pub fn new(me: ValidatorId, secret: Secret, network: Digest) -> Self {
-        Self { me, secret, network, outbox: Outbox::default(), line: Line::default(), tended: None }
+        let (outbox, line, put_off) = <_>::default();
+        Self { me, secret, network, outbox, line, put_off, tended: None }
     }
 
     /// What it has said and not seen logged, it says again in the same words under the era's key.
@@ -68,9 +71,28 @@ impl Author {
         self.secret = secret;
     }
 
-    /// The entry must be on disk before the next [`Self::tend`]. `None` for a block that this
-    /// validator has already answered in that way.
-    pub fn sign(&mut self, output: Output, ledgers: Ledgers) -> Option<Entry> {
+    /// The entries must be on disk before the next [`Self::tend`]. `protocol` is that of the last final
+    /// height. An earlier one may yet go on, and would count a guarded report as a plain one.
+    pub fn sign_all(
+        &mut self,
+        outputs: impl IntoIterator<Item = Output>,
+        ledgers: Ledgers,
+        protocol: u16,
+    ) -> Vec<Entry> {
+        let is_safe =
+            |output: &Output| protocol == PROTOCOL_VERSION || !matches!(output, Output::Report(..));
+        let all = std::mem::take(&mut self.put_off).into_iter().chain(outputs);
+        let (safe, put_off): (Vec<_>, _) = all.partition(is_safe);
+        self.put_off = put_off;
+        safe.into_iter().filter_map(|output| self.sign(output, ledgers)).collect()
+    }
+
+    pub fn awaits_upgrade(&self) -> bool {
+        !self.put_off.is_empty()
+    }
+
+    /// `None` for a block that this validator has already answered in that way.
+    fn sign(&mut self, output: Output, ledgers: Ledgers) -> Option<Entry> {
         let (network, secret, validator) = (&self.network, &self.secret, self.me);
         let seen_us = ledgers.tip.now_us();
         let entry = match output {

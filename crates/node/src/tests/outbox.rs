@@ -1,8 +1,14 @@
-use super::{SECOND, block, ledger};
-use crate::{author::Ledgers, outbox::Outbox};
+use super::{COMMITTEE, SECOND, block, ledger};
+use crate::{
+    author::{Author, Ledgers},
+    outbox::Outbox,
+};
+use lattice_execution::Output;
 use lattice_ledger::{Effects, Ledger, Refusal, Standing};
 use lattice_planner::Planner;
-use lattice_protocol::{Entry, Evidence, Finding, Reading, Report, Role, Signed};
+use lattice_protocol::{
+    Entry, Evidence, Finding, PROTOCOL_VERSION, Reading, Report, Role, Secret, Signed,
+};
 use tokio::{
     sync::oneshot::{self, Receiver, error::TryRecvError},
     time::Instant,
@@ -161,4 +167,38 @@ fn an_objection_that_counts_at_the_backing_is_no_repeat() {
     let counted = vec![(block, Evidence::new(&objection, Role::Checker))];
     outbox.note_final(&[], &Effects { counted, ..Effects::default() });
     assert_eq!(client.try_recv(), Ok(Standing::Admissible));
+}
+
+/// How many entries one author signs at each of these steps: an output, and the last final protocol.
+fn signed(steps: &[(Option<Output>, u16)]) -> Vec<usize> {
+    let mut author = Author::new(0, Secret::test_validator(0, 0), *COMMITTEE.id());
+    let (tip, planner) = (&ledger(1, &[block(0, 1, 1)]), &Planner::default());
+    let ledgers = Ledgers { settled: tip, tip, parent: tip, planner };
+    steps.iter().map(|&(output, under)| author.sign_all(output, ledgers, under).len()).collect()
+}
+
+/// A reading, a guarded report and a plain one, all with this time.
+fn outputs(time_us: u64) -> [Option<Output>; 3] {
+    let Entry::Report(Signed { message, .. }) = report(1, Finding::Valid, time_us) else {
+        unreachable!()
+    };
+    let Report { block, reading, .. } = message;
+    let reports = [reading.guarded(), reading].map(|reading| Output::Report(block, reading));
+    [Output::Reading(block, reading), reports[0], reports[1]].map(Some)
+}
+
+#[test]
+fn an_author_signs_one_reading_and_one_plain_report_but_a_guarded_one_for_each_band() {
+    let (first, second) = (outputs(100_000), outputs(900_000));
+    let counts = [0, 1, 2].map(|kind| {
+        signed(&[first[kind], first[kind], second[kind]].map(|it| (it, PROTOCOL_VERSION)))
+    });
+    assert_eq!(counts, [[1, 0, 0], [1, 0, 1], [1, 0, 0]]);
+}
+
+#[test]
+fn a_guarded_report_is_signed_only_once_a_height_of_this_protocol_is_final() {
+    let [reading, guarded, _] = outputs(100_000);
+    let steps = [(reading, 4), (guarded, 4), (None, 4), (None, PROTOCOL_VERSION)];
+    assert_eq!(signed(&steps), [1, 0, 0, 1]);
 }
