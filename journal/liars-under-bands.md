@@ -1,0 +1,58 @@
+# Simulated liars and audits under protocol 5
+
+## The problem
+
+Protocol 5 moved the attack surface. A lie can now be a reading, which stakes nothing, and an honest report is guarded by a band. The simulated liars
+knew only plain reports and hints, and both audits knew only reports. The prototype had shown a second problem: its scenarios no longer caused
+the disputes that they asked for. In `peak-failure`, 39 of 395 bad blocks were refused before their lying backers had vouched, against 1 in 0.4.0.
+
+## Seating a bad block's backers
+
+In 0.4.0 a liar vouched when the planner gave it a backing duty. Those next in the order had a checking duty, ran the block honestly, and only
+passed, so they could still lie when they were asked later. Now their first reading is their vote, and a margin of such votes ends the block.
+
+The measure was `peak-failure`, and the test `a_third_that_lies_about_its_lanes_lets_no_backer_escape`. That has 105 bad blocks among 90 validators, and allows 3 to go unbacked.
+
+| Who lies | `peak-failure`, unbacked | The test, unbacked |
+|---|---|---|
+| Whoever is asked to back (the prototype) | 39 of 395 | Not run |
+| Seated at the logging: the shortest front that meets B2, less those on a skip list | 2 of 237 | 15 |
+| The same, and further ones if they are asked to back | Not run | 13 |
+| The same, less only those who are absent | 0 of 79 | At most 3 |
+
+My wrong guess was that the seated liars were sometimes not asked, so I added stand-ins, which gained two blocks. The cause was the skip lists. They used to name
+the dead, and now also name the outvoted, who in a storm are the earlier liars. Leaving those out put honest votes at the front. The stand-ins stay, since a seated liar can be cut off.
+
+Another option was to send the vouches without any duty, past the lanes. It needs a second path in the simulator, the test validator and the fault simulation, and proved unnecessary.
+
+On one new seed of each built-in scenario, the disputes are now about those of 0.4.0: 94 and 94 in `peak-failure`, 320 and 332 in `cheap-storm`, 400 and 400 in `runaway-flood`.
+Where only a group lies there are fewer (`cartel-flood` 19 and 10), since honest votes against a block now count at once.
+
+## Which lies are staked
+
+The prototype chose with an environment variable. Now each event has `unstaked`. Three kinds needed a decision.
+
+- **A co-scaler** always lies in readings. Its estimate is true, so the audit calls it no liar, and a plain report of it could be slashed for mere noise. Calibration learns only from readings anyway.
+- **A misreporter** stakes a reading only if it approves. A plain `unfinished` does not count outside a dispute, so its author would merely be silent.
+- **An equivocator** stakes its measured approval too, or there would be no two versions to race. That one has no guard, so noise can get it slashed. Excusing all of an equivocator's
+  reports would have weakened the audit. Its time is marked with 777, as a made-up vouch's is, and only that is excused.
+
+## The audits
+
+Waiting for an honest slash is a weak check, since it takes noise, a broken guard and an attack at once. So both audits also check the invariant: the guarded reports of a verdict
+lie in one band. With the band's check removed from the ledger, 100 drawn attacks slashed an honest validator in 25 runs, and broke P6 in 44.
+
+The Python recorder's rival reports used to copy an honest finding into a plain report. They now keep the guard, so the recorder cannot cost an honest validator its stake.
+
+## Replays in a log that never forks
+
+The simulator has no losing branches. `cartel --replay` instead computes, for each honest reading, the guarded report that the lane would sign under every band, and sends those first.
+That is more than a real leader could collect.
+
+## What a block costs
+
+`executions_per_block` cannot come from a node's status, which does not say which blocks were run. Each test validator appends them to `executions.jsonl`. A run's `entries_per_block` counts
+the listed readings and so misses passes. On one scenario of 19 noisy validators the simulator gave 10.0 entries and 11.5 executions, and real processes 10.1 and 12.9.
+
+## Sweeps
+
