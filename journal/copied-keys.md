@@ -1,24 +1,22 @@
-# A leader could spoil a rotation by copying its keys
+# No one spoils a key by copying it
 
-**Found by** a reviewer (a model), by argument. It shows on real nodes: `rotate` exits with 2, and says that the key is in another motion.
+**The problem.** No key may serve twice, and a leader sees a motion before it is logged. It could log the same keys in a motion of its own, and the true one was refused.
+`rotate` made fresh keys and tried again, but `propose --keys` and `--seat` needed a new key file from someone else. A test among the known issues showed it.
 
-**Cause.** A key may serve one seat, and belongs to the first motion that names it. A leader sees a motion before it is logged, and nothing in an identity names its seat.
+There are two ways to take a key. An open motion reserved its keys at no cost. And a seat's own rotation passes at once, with any public keys at all.
 
-**Fix.** `rotate` makes fresh keys when that happens, and goes on. A refused motion costs the seat nothing, and each try goes to the next leader, so a copy gains no more than dropping the motion would.
-
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Let open motions reserve no keys | A liar's rotation of its own seat passes at once. It could then take a newcomer's keys at any time while consents are gathered |
-| Make `possession` cover the seat | That stops a copy of the whole identity, and not of one key. Nodes find their seat by the signing key |
-| A proof by each of the four keys | X25519 cannot sign, and `.pub` files know no seat. It helps only if motions without proofs are refused, which breaks 0.3.0's `rotate` and every program that follows its formats |
-| Commit to the keys first, then reveal them | It would work, but needs a new petition, route and step for operators |
+| Only let open motions reserve nothing | Worse than before: any validator could then end an open motion by rotating to one of its keys |
+| Also bind `possession` to the network and the seat | The plan that I began with. It fails: only the voting key signs `possession`, so a liar makes its own voting key and borrows the link or draw key. Every `.pub` file would also have to be made anew for its seat |
+| Keep only signing and voting keys unique | Nodes hold a register of all four kinds on disk, and old and new registers would disagree about a batch. Two seats with one link key would need a new argument too |
+| Log a hash of the keys first | Two heights for each motion, and a leader can still put off the second |
+| A rotation is signed by all four new keys, for this network and seat | Chosen |
 
-**Not closed.** The ledger's rule is as it was, and `known_issue_a_leader_spoils_a_rotation_by_copying_its_keys` still shows it. `propose --keys` and `--seat` do not hold the secret, so their operator must make new keys and propose again.
+Only a seat's own rotation needs the proof, since any other motion reserves nothing until a quorum has approved it. `rotate` holds the new secret anyway, so key files and `.pub` files stay as they are.
+The proof travels in the proposal and not in the change, so handovers are no longer and released verifiers follow them. Release 0.4.0's `verify` and `client.py` did so on real nodes, across a rotation and a new operator.
 
-**No fix is left outside the ledger.** Protocol 4 gives the keys to the first motion that is logged, and a motion must show them to its leader. So only voters could stop a copy, by refusing its batch.
-A copy and its original are equally valid, and a voter could only prefer the one that it heard first. A liar would then show its copy first to a third of the voters, and every honest leader that logged the original would lose its term. That trades a refused motion for a halt.
-Nor can a command choose an honest leader, though only a lying one sees the motion early: with a third lying, about two tries in three get through.
+X25519 keys do not sign. The link key signs as the Ed25519 key that it stands for, with the sign bit clear. That is eight lines of signing here, and the ordinary library verifies it.
 
-**Test.** `a_rotation_outlasts_a_liar_that_logs_its_keys_first`, on real nodes, where a relay logs two copies.
-
-**Cost.** None.
+**The cost.** Release 0.4.0's `rotate` is refused by new nodes, with a message that says to use the new one. Letting its rotations count would have left the hole open.
+`rotate` lost its loop of fresh keys.

@@ -51,6 +51,7 @@ fn proofs_are_fetched_whatever_is_wrong_with_every_other_node() {
         for command in [&verify, "verify --stakes"] {
             folder().says(&format!("{command} {}", in_turn(phase, laggard)), 0, "(final: ");
         }
+        folder().says(&format!("explain 0/1 {}", in_turn(phase, laggard)), 0, "final");
     }
 }
 
