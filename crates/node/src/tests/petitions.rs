@@ -48,8 +48,13 @@ fn the_most_petitions_fit_beside_the_most_entries() {
         address: "a".repeat(255),
     };
     let longest = |changes| {
-        let message = Motion { validator: u16::MAX, serial: u32::MAX, changes };
-        Petition::Motion(Signed { message, signature: <_>::default() })
+        let message = Proposal {
+            motion: Motion { validator: u16::MAX, serial: u32::MAX, changes },
+            replaces: Some(Digest::default()),
+            amends: Some(Rules::default()),
+            key_proof: Some(Secret::test_validator(0, 0).prove_keys(COMMITTEE.id(), 0)),
+        };
+        Petition::from(Signed { message, signature: <_>::default() })
     };
     let message = Approval { validator: u16::MAX, motion: <_>::default() };
     let mut petitions =
