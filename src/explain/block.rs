@@ -14,7 +14,7 @@ struct Account(Progress);
 
 /// Only a verdict is true on any node. One that lags may miss the block, or take it for open.
 pub async fn tell(client: &Client, shard: u16, slot: u32, output: Output) -> anyhow::Result<()> {
-    let first = match client.progress(shard, slot).await {
+    let first = match once_sure(|| client.progress(shard, slot)).await {
         Ok(progress) if progress.step == Step::Final => {
             return Ok(output.print(&Account(progress))?);
         }

@@ -5,8 +5,8 @@ use crate::{
     succession::{of_a_later_protocol, proof_in, stake_proof},
 };
 use lattice_protocol::{
-    Approval, Change, Digest, Finding, Hello, Motion, Pass, PassCause, Secret, Signed, Statement,
-    VoteKind,
+    Approval, Change, Custody, Digest, Finding, Hello, Motion, Pass, PassCause, Proposal, Secret,
+    Signed, Statement, VoteKind,
 };
 use serde_json::{Value, json};
 use std::{fs, path::Path};
@@ -43,7 +43,15 @@ fn vectors() -> Value {
     let motion =
         Motion { validator: 2, serial: 1, changes: later_proof.handovers[1].changes.clone() };
     let approval = Approval { validator: 3, motion: motion.id() };
+    let proposal = Proposal::new(motion.clone(), Some(verdict.digest), committee.rules());
+    let new = Secret::test_newcomer(SEED, 0);
+    let changes = vec![Change::Keys { validator: 2, identity: new.identity() }];
+    let rotation = Proposal::new(Motion { changes, ..motion }, None, committee.rules());
+    let rotation = rotation.with_key_proof(network, |_| Some(new));
     json!({
+        "proposal": statement(network, secret(2).sign(network, proposal)),
+        "rotation": statement(network, secret(2).sign(network, rotation)),
+        "custody": statement(network, secret(2).sign(network, Custody { validator: 2 })),
         "forgeries": forgeries::without_keys(&served, &later),
         "forgeries_with_retired_keys": forgeries::with_retired_keys(),
         "changes_digest": Change::digest_of(&motion.changes),
