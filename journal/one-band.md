@@ -24,8 +24,8 @@ So a verdict's layout is exactly 0.4.0's, and an undisputed one still carries no
 ## Where the rules left the first design
 
 The design came with a model that checks every schedule for up to ten validators, and plays 104,000 random ones for up to 900. It was changed
-to match the first four rows, apart from skip lists, which it lacks. It still finds no honest slash, no wrong class within `f`, no false objection that wins and no true plain report that is slashed.
-Its slowest split block fell from 66 to 63 s. The rows were run together, so that gain is not attributed.
+to match the first five rows, apart from skip lists, which it lacks. It still finds no honest slash, no wrong class within `f`, no false objection that wins and no true plain report that is slashed.
+Its slowest split blocks still take up to 66 s: a tie, and then a whole window.
 
 | First design | Now | Why |
 |---|---|---|
@@ -33,11 +33,18 @@ Its slowest split block fell from 66 to 63 s. The rows were run together, so tha
 | B5's margin, which is 2 of 4 | At least `f + 2`, up to 7 | Otherwise a liar and one quick processor accept an overlong block. 0.4.0's lanes asked for that much company |
 | The band is centred on the median, and ends at `overrun` at the latest | It ends under `overrun` ÷ `slash_factor` whenever it can | A third that reads 1.5 s on a noisy 0.8 s block could lift the band until honest reports no longer refute an objection. The prototype always capped it, which can slash a true plain report of a 2 s block. So the cap holds only with a margin inside, or if the median stays inside |
 | Over `f` votes against discredit a dispute | A bad class does, or over `f` who do not approve | A third votes against for free. One honest reading of 1.41 s would then cost a good block its renewed window, and under load reject it |
+| A band without a margin waits for `2f + 1` readings | Or for `q`, if over `f` of them lie inside it | The fault simulation found this. Of six with two down, only four readings exist, so no band came, and `no-quorum` took 68 to 72 s. Plain `q` would not do: two liars could be the median |
 | E3's range of ratios applies to every report | Not to guarded ones | The band bounds the estimate already. A processor that is 20 times off could not correct, and a bare quorum lost its good block |
 | Without `q` votes a block waits five minutes | It is bad once over `f` are against and the rest are unheard for 28 s | Of ten, with four mute and two lying backers, there was no class, so no dispute and no `no-quorum` |
 | `unavailable` benches no one | It benches backers if over `f` ran the block and are against | An old test caught this: 297 liars and four starved machines passed late, and freed backers whom 596 had refuted |
 
 A lane that restarts restates its logged reading. A newcomer would so have signed its leaver's reading as its own, so a change of seat now drops the leaver's votes.
+
+## Open blocks at the upgrade
+
+Protocol 4's reports are plain, and its honest lanes signed them. Turning them into readings would protect those, but would also free that protocol's liars, and anyone
+could log the signed reports again. So they stay reports, and are the block's first votes. They have the protection of any true plain report: the band reaches the honest readings, so no correction leaves their range.
+An inherited dispute has no class yet. It counts as contested, so over `f` votes make it short, and no 12 s tie has to fit into its window.
 
 ## The property test
 

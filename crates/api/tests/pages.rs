@@ -132,10 +132,10 @@ async fn a_block_just_over_the_limit_waits_for_the_tie_and_no_one_is_counted_twi
     let block = network.open(0).await;
     let near = |id| network.count(id, block, reading(Finding::Valid, 1100));
     near(0).await;
-    let said = ["It waits for backers", "0 found it quick, 1 just over the limit", "It awaits"];
+    let said = ["It waits for backers", "0 found it quick, 1 somewhat over the limit", "It awaits"];
     assert_says(&network.page("/blocks/0/0").await, &said, &["oppose"]);
     join_all([1, 2].map(near)).await;
-    let said = ["It waits for its tie to be broken", "3 just over the limit"];
+    let said = ["It waits for its tie to be broken", "3 somewhat over the limit"];
     assert_says(&network.page("/blocks/0/0").await, &said, &["It awaits", "oppose"]);
 }
 

@@ -37,16 +37,29 @@ pub(crate) fn of(
         Some(Class::Short)
     } else {
         let is_deserted = || is_deserted(rules, roster, open, now_us).then_some(Class::Bad);
-        tie(rules, open, now_us).or_else(is_deserted)
+        tie(rules, roster, open, now_us).or_else(is_deserted)
     }
 }
 
+/// Whether those who had given no reading at `since_us` have had their time. On slow heights a wait
+/// for the dead would cost the block its minute.
+pub(crate) fn has_waited(roster: &Roster, open: &OpenBlock, since_us: u64, now_us: u64) -> bool {
+    open.readings.len() == open.votes.len()
+        || now_us >= since_us + PATIENCE_US
+        || (now_us >= open.logged_us + PATIENCE_US
+            // One that has only refused may still be running the block.
+            && !open.votes.contains(&Vote::Refuses)
+            && are_the_silent_gone(roster, open, now_us))
+}
+
+fn are_the_silent_gone(roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+    let mut voters = roster.validators().iter().zip(&open.votes);
+    voters.all(|(it, vote)| vote.is_cast() || !it.is_heard_within(LONG_SILENCE_US, now_us))
+}
+
 /// Liars vote first, so a quorum's votes alone are not enough. Either class takes an honest vote.
-fn tie(rules: &Rules, open: &OpenBlock, now_us: u64) -> Option<Class> {
-    let is_complete = open.readings.len() == usize::from(rules.validators);
-    if !is_complete && now_us < open.polled_us? + PATIENCE_US {
-        return None;
-    }
+fn tie(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> Option<Class> {
+    has_waited(roster, open, open.polled_us?, now_us).then_some(())?;
     let [cast, ayes, approvals] =
         [Vote::is_cast, Vote::is_for, Vote::approves].map(|it| open.count_votes(it));
     if ayes > rules.faulty().max(cast - approvals) {
@@ -58,10 +71,9 @@ fn tie(rules: &Rules, open: &OpenBlock, now_us: u64) -> Option<Class> {
 
 /// All who could still vote are long gone, and it is `f` against `f`, or more than can lie are against.
 fn is_deserted(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
-    let mut voters = roster.validators().iter().zip(&open.votes);
     now_us >= (open.logged_us + LONG_SILENCE_US).max(open.answered_us + PATIENCE_US)
         && (open.polled_us.is_some() || open.count_votes(Vote::is_against) > rules.faulty())
-        && voters.all(|(it, vote)| vote.is_cast() || !it.is_heard_within(LONG_SILENCE_US, now_us))
+        && are_the_silent_gone(roster, open, now_us)
 }
 
 /// B6: more than can be faulty are unable to run it, for certain or by the margin.

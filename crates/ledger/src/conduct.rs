@@ -2,10 +2,9 @@
 //! since an honest machine can be wrong in any way. So a lie told in one must at least show.
 
 use crate::{Class, OpenBlock, SECOND_US, Vote, margins::is_borne_out, near_limit_us};
-use lattice_protocol::{Rules, ValidatorId};
+use lattice_protocol::{Factor, Rules, ValidatorId};
 use lattice_rules::{Bounds, Span};
 use serde::{Deserialize, Serialize};
-use std::cell::LazyCell;
 
 /// A refuted vote adds this much doubt, and one that agrees takes off 1. So doubt grows only while
 /// over a fifth of the votes are refuted.
@@ -15,23 +14,20 @@ const MOST_DOUBT: u8 = 2 * FLAGGING_DOUBT;
 /// Bad blocks may be too rare for a mended machine to clear its name by voting on them.
 const FLAG_US: u64 = 3600 * SECOND_US;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Mark {
-    Agreed,
-    /// It did not help the class that won.
-    Outvoted,
-    /// It helped the class that lost, and was further from the others than the slashing factor.
-    Refuted,
+/// What became of one vote.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Mark {
+    pub is_outvoted: bool,
+    is_refuted: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conduct {
     /// Its votes on blocks that got a class.
     pub votes: u64,
-    /// Those that did not help the class that won, or were refuted.
+    /// Those that did not help the class that won, or helped the other one and were refuted.
     pub outvoted: u64,
-    /// Those that helped the class that lost, and were further from the others than the slashing
-    /// factor. A block that is merely near a limit causes none.
+    /// Those that were far from the others. A block that is merely near a limit causes none.
     pub refuted: u64,
     /// By class, so that true votes on the many short blocks do not hide lies on the few bad ones.
     doubts: [u8; 2],
@@ -51,14 +47,12 @@ impl Conduct {
         }
         let doubt = &mut self.doubts[class as usize];
         self.votes += 1;
-        self.outvoted += u64::from(mark != Mark::Agreed);
-        match mark {
-            Mark::Agreed => *doubt = doubt.saturating_sub(1),
-            Mark::Outvoted => {}
-            Mark::Refuted => {
-                *doubt = (*doubt + REFUTED_DOUBT).min(MOST_DOUBT);
-                (self.refuted, self.refuted_us) = (self.refuted + 1, now_us);
-            }
+        self.outvoted += u64::from(mark.is_outvoted);
+        if mark.is_refuted {
+            *doubt = (*doubt + REFUTED_DOUBT).min(MOST_DOUBT);
+            (self.refuted, self.refuted_us) = (self.refuted + 1, now_us);
+        } else if !mark.is_outvoted {
+            *doubt = doubt.saturating_sub(1);
         }
     }
 }
@@ -72,13 +66,16 @@ pub(crate) fn marks(rules: &Rules, open: &OpenBlock, class: Class) -> Vec<(Valid
     // A split block outvotes no one. Nor does missing data: a producer may have given it to only a few.
     let is_clear =
         is_borne_out(rules, open, |id| wins(open.vote(id)) && open.vote(id) != Vote::Unable);
-    let bounds = LazyCell::new(|| agreed_bounds(rules, open));
-    let is_refuted = |id| span(rules, open, id).is_some_and(|it| bounds.excludes(it).is_some());
-    let mark = |id| match open.vote(id) {
-        _ if !is_clear => Mark::Agreed,
-        vote if loses(vote) && is_refuted(id) => Mark::Refuted,
-        vote if wins(vote) => Mark::Agreed,
-        _ => Mark::Outvoted,
+    let bounds = agreed_bounds(rules, open);
+    // Every honest vote is held to this, so it must clear the noisiest machines' tails.
+    let wider =
+        Bounds { factor: Factor::from_thousandths(bounds.factor.thousandths() * 3 / 2), ..bounds };
+    let mark = |id| {
+        let vote = open.vote(id);
+        let bounds = if loses(vote) { bounds } else { wider };
+        let is_refuted =
+            is_clear && span(rules, open, id).is_some_and(|it| bounds.excludes(it).is_some());
+        Mark { is_outvoted: is_clear && (!wins(vote) || (loses(vote) && is_refuted)), is_refuted }
     };
     (0..rules.validators).filter(|&id| open.vote(id).is_cast()).map(|id| (id, mark(id))).collect()
 }

@@ -76,9 +76,9 @@ impl Ledger {
                 (vouchers.take(rules.backers.into()).collect(), contester)
             }
             Class::Short => (open.backers.clone(), contester),
-            Class::Bad => match open.staked_backers(rules) {
-                staked if staked.len() < rules.backers.into() => (Vec::new(), None),
-                staked => (staked, open.held.keys().copied().next()),
+            Class::Bad => match self.bad_backers(rules, open) {
+                Some(backers) => (backers, open.held.keys().copied().next()),
+                None => (Vec::new(), None),
             },
         };
         let open = self.blocks.get_mut(block);
@@ -87,12 +87,26 @@ impl Ledger {
             Class::Short => open.backers = backers,
             Class::Bad => {
                 open.band = Some(Band::Bad);
+                open.backed_us = open.backed_us.or((!backers.is_empty()).then_some(now_us));
                 open.name_backers(backers);
             }
         }
         if let Some(opener) = opener {
             self.take_up_objections(rules, block, opener, effects);
         }
+    }
+
+    /// N3. A few liars anywhere in the order must not make everyone run a bad block. But once a quorum
+    /// has voted on it, as in any small network, their dispute costs little more.
+    fn bad_backers(&self, rules: &Rules, open: &OpenBlock) -> Option<Vec<ValidatorId>> {
+        let needed = rules.backers.into();
+        let anywhere = || {
+            let vouchers = self.vouchers(open, &open.order.validators);
+            Vec::from_iter(vouchers.filter(|&id| open.has_staked_a_vouch(rules, id)).take(needed))
+        };
+        let is_enough = |backers: &Vec<_>| backers.len() >= needed;
+        let drawn = Some(open.staked_backers(rules)).filter(is_enough);
+        drawn.or_else(|| open.polled_us.map(|_| anywhere()).filter(is_enough))
     }
 
     fn take_up_objections(
@@ -122,6 +136,7 @@ impl Ledger {
                 due_us: closing::due_us(rules, open.logged_us, now_us),
                 deadline_us: now_us + rules.window_us,
                 is_discredited: false,
+                is_agreed: false,
                 quorum_us: None,
                 decided_us: None,
             };
@@ -141,7 +156,8 @@ impl Ledger {
     fn place_band(&mut self, rules: &Rules, block: &BlockRef) {
         let (open, now_us) = (&self.blocks[block], self.now_us);
         let Some(mut dispute) = open.dispute().copied() else { return };
-        let band = band::place(rules, open, now_us);
+        let (band, has_margin) = band::place(rules, &self.roster, open, now_us).unzip();
+        dispute.is_agreed = has_margin == Some(true);
         if let Some(measured_us) = open.measured_us {
             let from_us = if band.is_some() { now_us } else { measured_us };
             dispute.deadline_us = dispute.deadline_us.max(from_us + PATIENCE_US);

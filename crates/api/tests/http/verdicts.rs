@@ -30,6 +30,9 @@ async fn a_block_is_logged_once_and_its_verdict_is_served_with_a_proof_everywher
     }
 
     let client = network.client(0);
+    let progress = client.progress(0, 1).await.unwrap();
+    assert_eq!((progress.backers, progress.checkers.len()), (vec![backer], 2));
+    assert!(progress.checkers.contains(&checker));
     let late = network.report(backer, block, reading(Finding::Valid, 301));
     assert_eq!(client.submit_report(&late).await.unwrap().status, Outcome::Late);
     let recent = client.reports(0).await.unwrap().reports;

@@ -118,6 +118,7 @@ fn scattered_readings_get_a_band_12_s_after_a_quorum_of_them_and_12_s_more_to_re
     readings.truncate(17);
     read_each(&mut net, block, &readings[..15]);
     assert_eq!(net.wait(34).verdicts, []);
+    net.greet(0..30);
     read_each(&mut net, block, &readings[15..]);
     net.wait(11);
     assert_eq!(net.open(block).lack(), Lack::Band);
@@ -131,10 +132,12 @@ fn scattered_readings_get_a_band_12_s_after_a_quorum_of_them_and_12_s_more_to_re
 #[test]
 fn a_bare_quorum_of_twice_the_liars_gets_a_band_only_if_that_holds_more_than_can_lie() {
     for (times_ms, alarm, closed_s) in
-        [([400, 400], Alarm::Inconclusive, 28), ([400, 1900], Alarm::NoQuorum, 35)]
+        [([1400, 1400], Alarm::Inconclusive, 28), ([300, 1900], Alarm::NoQuorum, 35)]
     {
         let mut net = Net::new(6, 1, 2);
-        let (block, ..) = net.objected();
+        let block = net.submit();
+        let order = net.order(block);
+        net.log(&[report(order[0], block, valid(1000)), report(order[1], block, timeout())]);
         let readings = Vec::from_iter(net.silent(block).into_iter().zip(times_ms.map(valid)));
         read_each(&mut net, block, &readings);
         net.wait(12);
@@ -146,6 +149,17 @@ fn a_bare_quorum_of_twice_the_liars_gets_a_band_only_if_that_holds_more_than_can
             (verdict.alarm, (verdict.closed_us - verdict.logged_us) / SECOND),
             (Some(alarm), closed_s)
         );
+    }
+}
+
+#[test]
+fn half_of_all_fix_a_band_at_once_and_only_a_margin_lets_the_slowest_correct() {
+    for (readers, is_agreed) in [(2, false), (3, true)] {
+        let mut net = Net::new(6, 1, 2);
+        let (block, ..) = net.objected();
+        net.read_all(&net.silent(block)[..readers], block, valid(400));
+        let open = net.open(block);
+        assert_eq!((open.band.is_some(), open.dispute().unwrap().is_agreed), (true, is_agreed));
     }
 }
 

@@ -55,6 +55,15 @@ fn so_is_one_that_calls_them_just_short_enough() {
 }
 
 #[test]
+fn so_is_one_that_calls_every_block_quick_without_running_it_though_it_is_not_outvoted() {
+    let mut net = Net::new(VALIDATORS, 3, 30);
+    for _ in 0..8 {
+        assert_eq!(run(&mut net, |by| if is_liar(by) { 80 } else { 550 }), [0; 0]);
+    }
+    assert_eq!(flagged(&net), liars());
+}
+
+#[test]
 fn true_votes_on_good_blocks_do_not_hide_lies_on_the_few_bad_ones() {
     let mut net = Net::new(VALIDATORS, 3, 30);
     for _ in 0..8 {

@@ -202,19 +202,33 @@ fn neither_fewer_than_a_quorum_nor_younger_disputes_prolong_a_window() {
     }
 }
 
-/// A third can vote against a good block for free, and one honest reading can be high.
+/// A third can vote against a good block for free, and an honest processor can be far off.
 #[test]
-fn a_short_block_loses_the_time_that_the_queue_gave_it_only_once_no_quorum_can_approve() {
+fn a_short_block_keeps_the_time_that_the_queue_gave_it_while_a_quorum_may_report() {
     let mut net = Net::new(900, 3, 30);
     let [(older, ..), (block, ..)] = [Class::Short; 2].map(|class| net.disputed(class));
     net.wait(30);
     net.report_all(&net.unreported(older), older, valid(400));
     assert_eq!(net.wait(10).verdicts, []);
-    let silent = net.silent(block);
-    assert_eq!(net.read_all(&silent[..300], block, timeout()).verdicts, []);
-    assert_eq!(net.read_all(&silent[301..400], block, valid(2900)).verdicts, []);
-    let verdicts = net.read_all(&silent[300..301], block, timeout()).verdicts;
-    assert_eq!(verdicts[0].alarm, Some(Alarm::NoQuorum));
+    assert_eq!(net.read_all(&net.silent(block)[..400], block, overrun()).verdicts, []);
+    assert_eq!(net.wait(24).verdicts, []);
+}
+
+/// No margin lies inside its band, so those who overran must abstain.
+#[test]
+fn a_split_block_that_can_get_no_quorum_ends_by_an_age_of_55_s() {
+    for (overrunning, closed_s) in [(10, 75), (11, 55)] {
+        let mut net = Net::new(30, 3, 5);
+        let (block, ..) = net.objected();
+        net.wait(40);
+        let silent = net.silent(block);
+        let reading = |(place, &by)| {
+            read(by, block, if place < overrunning { overrun() } else { valid(1900) })
+        };
+        net.log(&Vec::from_iter(silent.iter().enumerate().map(reading)));
+        let verdict = net.verdict_within(36);
+        assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
+    }
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl Play {
             // The guard must not rest on lanes correcting rightly either.
             let is_sound = self.rng.random_bool(0.9);
             let claim = if is_sound {
-                band.restate(ledger.rules_of(open), *reading)
+                band.restate_up_to(ledger.rules_of(open), *reading, u64::MAX)
             } else {
                 Some(*reading)
             };

@@ -91,6 +91,11 @@ proptest! {
             let reporters: BTreeSet<_> = reports.iter().map(|report| report.validator).collect();
             prop_assert_eq!(reporters.len(), reports.len());
             prop_assert_eq!(verdict.reason.is_some(), verdict.decision == Decision::Reject);
+            // Released verifiers recompute only such a verdict, and check each report as one.
+            prop_assert!(verdict.extension.is_empty());
+            let is_derived = |it: &Evidence| it.estimate_us == it.reading().estimate_us();
+            prop_assert!(verdict.reports.iter().all(is_derived));
+            prop_assert!(verdict.disputed || verdict.reports.is_empty());
             if verdict.disputed {
                 let judgement = judge(&rules, &verdict.reports);
                 let signed = |report: &Evidence| report.report(verdict.block());

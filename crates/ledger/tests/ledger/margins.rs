@@ -221,9 +221,34 @@ fn a_block_whose_data_came_too_late_for_some_has_its_verdict_within_the_minute()
     let mut net = Net::new(4, 1, 2);
     let (block, _) = net.backed();
     let order = net.order(block);
-    net.after(34 * SECOND, &[unable(order[1], block), report(order[3], block, valid(1200))]);
-    assert_eq!(net.wait(11).verdicts, []);
-    assert_eq!(net.verdict_within(1).reason, None);
+    let answers = [unable(order[1], block), report(order[3], block, valid(1200))];
+    assert_eq!(net.after(34 * SECOND, &answers).accepted.len(), 1);
+}
+
+#[test]
+fn a_tie_on_an_old_block_waits_for_the_living_and_for_runs_that_go_on_but_not_for_the_dead() {
+    for (is_one_heard, has_one_refused, waits) in
+        [(false, false, false), (true, false, true), (false, true, true)]
+    {
+        let mut net = Net::new(9, 2, 3);
+        net.wait(16);
+        let block = net.submit();
+        let order = net.order(block);
+        net.greet(is_one_heard.then_some(order[8]));
+        net.wait(12);
+        let mut votes = Vec::from_iter(
+            order[..5]
+                .iter()
+                .zip([400, 400, 3100, 3100, 3100])
+                .map(|(&by, ms)| read(by, block, valid(ms))),
+        );
+        votes.push(if has_one_refused {
+            pass(order[5], block)
+        } else {
+            read(order[5], block, overrun())
+        });
+        assert_eq!(net.log(&votes).verdicts.is_empty(), waits);
+    }
 }
 
 #[test]
@@ -268,6 +293,19 @@ fn a_list_of_the_dead_spares_the_living_on_a_bad_block_too() {
     let block = net.submit();
     let alive = Vec::from_iter(net.order(block).into_iter().filter(|&validator| validator >= 300));
     assert_eq!(net.log(&passes(&alive[..41], block, pass)).verdicts.len(), 1);
+}
+
+#[test]
+fn a_plain_vouch_anywhere_backs_a_bad_block_on_which_a_quorum_has_voted() {
+    for (is_plain, slashed) in [(true, 1), (false, 0)] {
+        let mut net = Net::new(4, 1, 1);
+        let block = net.submit();
+        let [honest @ .., liar] = <[_; 4]>::try_from(net.order(block)).unwrap();
+        net.log(&[if is_plain { report } else { read }(liar, block, valid(100))]);
+        net.read_all(&honest, block, overrun());
+        net.report_all(&honest, block, overrun().guarded());
+        assert_eq!((net.ledger.verdict_count(), net.ledger.validator(liar).slashes), (1, slashed));
+    }
 }
 
 #[test]
