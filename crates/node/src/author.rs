@@ -71,8 +71,8 @@ impl Author {
         self.secret = secret;
     }
 
-    /// The entries must be on disk before the next [`Self::tend`]. `protocol` is that of the last final
-    /// height. An earlier one may yet go on, and would count a guarded report as a plain one.
+    /// The entries must be on disk before the next [`Self::tend`]. `protocol` is the newest that a quorum
+    /// has voted for. An earlier one may yet go on, and would count a guarded report as a plain one.
     pub fn sign_all(
         &mut self,
         outputs: impl IntoIterator<Item = Output>,

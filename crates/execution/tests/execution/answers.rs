@@ -68,6 +68,12 @@ fn one_that_does_not_approve_gives_its_reading_and_abstains() {
 }
 
 #[test]
+fn unless_the_band_is_agreed_and_so_it_is_asked_to_run_on() {
+    let duty = Duty { depth_us: 12 * SECOND, reach_us: 12 * SECOND, ..within(HIGH, 3_500_000) };
+    assert_eq!(rounded(only_report(&mut Bench::with(&[]), duty).time_us), 3_500_000);
+}
+
+#[test]
 fn unless_a_second_run_shows_the_first_to_be_a_fluke() {
     let mut bench = Bench::with(&[]);
     bench.script().run_factors = vec![6.0];
