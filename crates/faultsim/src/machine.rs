@@ -232,9 +232,14 @@ impl Machine {
         self.successor.is_some()
     }
 
-    /// This becomes the machine of `old`'s operator, whose node runs on.
+    pub fn is_successor_seated(&self) -> bool {
+        matches!(self.successor, Some((_, None)))
+    }
+
+    /// This becomes the machine of `old`'s operator, with all that ails it.
     pub fn take_over_from(&mut self, old: &mut Self) {
         (self.process, self.drive) = (old.process.take(), old.drive.clone());
+        (self.start_at, self.pause, self.doom) = (old.start_at, old.pause.take(), old.doom.take());
         (self.keys, self.backup) = (old.keys.clone(), old.backup.clone());
         (self.site, self.has_skipped, self.is_vacant) = (old.site, old.has_skipped, false);
     }

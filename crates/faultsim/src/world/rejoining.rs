@@ -27,19 +27,17 @@ impl World<'_> {
     /// Some honest machine holds all history. They do nothing if the network must go on without them.
     pub(super) fn help_if_too_few_are_intact(&mut self) -> Result<Outcome> {
         let serving = self.healed.iter().filter(|&&index| self.is_ready(index)).count();
-        if !self.losses.needs_trust(self.plan, &self.healed, serving) {
+        if !self.losses.needs_trust(self.plan, &self.healed, serving)
+            && !self.have_too_many_strayed()
+        {
             return Ok(Outcome::Waited);
         }
         self.pass(WATCHED_FOR)?;
         let (healed, quorum) = (self.healed.clone(), self.keys.quorum());
-        let has_strayed = |&&index: &&usize| {
-            let wait = self.machines[index].serving().and_then(|process| process.handle.wait());
-            matches!(wait, Some(Wait::Strayed { .. }))
-        };
-        let able = healed.len() - healed.iter().filter(has_strayed).count();
         let mut whole = healed.clone();
         whole.retain(|&index| self.losses.has_all_its_votes(index));
-        if able < quorum || whole.len() <= usize::from(self.plan.validators) - quorum {
+        if self.have_too_many_strayed() || whole.len() <= usize::from(self.plan.validators) - quorum
+        {
             let given_up = self.summary.verdicts_given_up;
             self.give_up(&healed)?;
             let lost = self.summary.verdicts_given_up - given_up;
@@ -58,6 +56,15 @@ impl World<'_> {
             }
         }
         Ok(Outcome::Trusted)
+    }
+
+    /// Such a node waits for a quorum of the others. Only a disk that the plan put back may say so.
+    fn have_too_many_strayed(&self) -> bool {
+        let has_strayed = |&&index: &&usize| {
+            let wait = self.machines[index].serving().and_then(|process| process.handle.wait());
+            matches!(wait, Some(Wait::Strayed)) && self.losses.has_gone_back(index)
+        };
+        self.healed.len() - self.healed.iter().filter(has_strayed).count() < self.keys.quorum()
     }
 
     fn is_ready(&self, index: usize) -> bool {

@@ -56,8 +56,11 @@ impl World<'_> {
         Ok(())
     }
 
-    /// An operator that has lost its seat stays until the news is sure to outlast it.
+    /// Where two operators share a machine, the old one stays until the news is sure to outlast it.
     fn is_relieved(&self, machine: &Machine) -> bool {
+        if self.plan.has_sites {
+            return machine.is_successor_seated();
+        }
         let old = machine.serving().filter(|_| machine.has_successor());
         let Some(Wait::Key { era }) = old.and_then(|old| old.handle.wait()) else { return false };
         let knows = |process: &&Process| process.handle.succession().current().era() >= era;
@@ -81,6 +84,9 @@ impl World<'_> {
             self.readers.swap(index, room);
         }
         self.machines[index].swap(self.now);
+        if self.plan.has_sites && self.now >= self.plan.heal_at && !self.healed.contains(&index) {
+            self.machines[index].settle(false, self.now);
+        }
         self.reach.changes_hands(seat);
         self.swapped_at = self.now;
         self.note_crash(index, Aftermath::EmptyFolder);
