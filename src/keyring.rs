@@ -150,11 +150,6 @@ impl KeyFiles {
 }
 
 impl lattice_node::Keyring for KeyFiles {
-    /// The named key, and the staged one if there is any.
-    fn latest(&self) -> Vec<Secret> {
-        self.secrets().into_iter().flatten().take(2).collect()
-    }
-
     fn find(&mut self, identity: &Identity) -> Option<Secret> {
         self.secrets().ok()?.find(identity)
     }

@@ -65,7 +65,7 @@ impl Note {
         self,
         me: ValidatorId,
         ledger: &Ledger,
-        courier: &mut Courier,
+        courier: &Courier,
         socket: &mut dyn Socket,
     ) -> Option<Petition> {
         match self {
@@ -75,7 +75,6 @@ impl Note {
             Self::Call { key, nonce, .. } => {
                 let (arrival, address) =
                     ledger.awaited_operators().find(|(awaited, _)| awaited.signing_key == key)?;
-                courier.welcome(arrival.validator, key, address);
                 let welcome = Self::Welcome { from: me, era: courier.era(), nonce, arrival };
                 socket.send_to(arrival.validator, address, &welcome.datagram());
                 None

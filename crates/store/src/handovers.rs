@@ -1,11 +1,14 @@
 //! A node's succession of committees. Only the latest are in memory, so that neither the start
 //! nor the memory grows with the number of handovers.
+//!
+//! Each is also synced beside the signing record before the node acts on it. So a record never names
+//! an era that the node cannot prove, even once the data folder is lost.
 
 mod shelf;
 
 pub(crate) use shelf::{begins_with_handover, begins_with_handover_of};
 
-use crate::{Disk, StoreError};
+use crate::{Disk, SigningDisk, StoreError};
 use lattice_protocol::{
     Change, Committee, Handover, HexBytes, ProofError, Rules, Seating, ValidatorId,
 };
@@ -46,13 +49,14 @@ pub struct Known {
 impl Known {
     /// Writes nothing, and so uses no index: it reads every handover.
     pub fn read(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Self {
-        let (shelf, mut committee, mut end) = (Shelf::new(genesis.clone(), disk), genesis, 0);
-        while let Some((handover, next)) = shelf.record_at(end)
+        let (shelf, mut committee) = (Shelf::new(genesis.clone(), disk, None), genesis);
+        let mut cursor = <_>::default();
+        while let Some((handover, next)) = shelf.next(committee.era(), cursor)
             && Committee::follow(&mut committee, &handover).is_ok()
         {
-            end = next;
+            cursor = next;
         }
-        Self { committee, is_cut_short: shelf.goes_on_after(end) }
+        Self { committee, is_cut_short: shelf.goes_on_after(cursor[0]) }
     }
 }
 
@@ -72,9 +76,24 @@ pub struct StoredSuccession {
 }
 
 impl StoredSuccession {
-    /// If it finds damage, it keeps the handovers before that. Any peer has the rest.
+    /// Of the data folder alone. If it finds damage, it keeps the handovers before that. Any peer
+    /// has the rest.
     pub fn open(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
-        let mut succession = Self::empty(Arc::new(Shelf::new(genesis, disk)));
+        Self::open_on(Shelf::new(genesis, disk, None))
+    }
+
+    /// As a node needs it. The data folder and the copy beside the record each get what they lack
+    /// from the other.
+    pub fn open_with_copy(
+        genesis: Arc<Committee>,
+        disk: Arc<dyn Disk>,
+        signing: &dyn SigningDisk,
+    ) -> Result<Self, StoreError> {
+        Self::open_on(Shelf::new(genesis, disk, signing.handovers().map_err(StoreError::Signing)?))
+    }
+
+    fn open_on(shelf: Shelf) -> Result<Self, StoreError> {
+        let mut succession = Self::empty(Arc::new(shelf));
         let opened = succession.resume().and_then(|()| succession.read_on());
         let damage = opened.as_ref().err().map(StoreError::to_string);
         let has_index = succession.shelf.has_index_file();
@@ -96,6 +115,9 @@ impl StoredSuccession {
             self.shelf.open_index(|checkpoint: &Checkpoint| checkpoint.seating.era)?;
         // This also shows that the index is of this file, and of this network.
         self.last = Some(Arc::new(self.shelf.handover(seating.era - 1)?));
+        if !self.shelf.copy_up_to(seating.era - 1, end)? {
+            return self.rebuild();
+        }
         let current = self.first().resume(seating, self.shelf.clone());
         let unusable = || StoreError::corrupt(crate::DataFile::HandoverIndex, "a key is no key");
         (self.current, self.milestones, self.end) =
@@ -118,17 +140,21 @@ impl StoredSuccession {
     /// Takes the records that the index lacks. They are written again, since after a failed sync
     /// they may be only in the page cache, which then counts them as written.
     fn read_on(&mut self) -> Result<(), StoreError> {
-        let mut next = self.end;
-        while let Some((handover, end)) = self.shelf.record_at(next)
+        let mut cursor = [self.end; 2];
+        while let Some((handover, next)) = self.shelf.next(self.current.era(), cursor)
             && self.push_checked(handover).is_ok()
         {
-            next = end;
+            cursor = next;
             if self.should_save() {
                 tracing::info!(era = self.current.era(), "indexing the handovers");
                 self.write()?;
             }
         }
         self.write()
+    }
+
+    pub fn has_copy(&self) -> bool {
+        self.shelf.copy.is_some()
     }
 
     pub fn known(&self) -> Known {
@@ -262,7 +288,7 @@ impl StoredSuccession {
         for era in from..end {
             match era.checked_sub(self.listed()) {
                 Some(index) => self.shelf.check_unlisted(era, self.places[index as usize]),
-                None => _ = self.shelf.handover(era),
+                None => self.shelf.check_listed(era),
             }
         }
         end

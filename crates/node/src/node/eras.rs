@@ -58,9 +58,9 @@ impl Node {
 
     /// Moves to the latest era that is known, if the node is not in it.
     pub(super) fn follow_succession(&mut self, now: Instant) -> Result<(), NodeError> {
-        self.network.courier.newest = self.overlay.newest_ballot();
-        if let Some((peer, rival)) = self.network.courier.rival.take() {
-            tracing::warn!(peer, "ignoring a validator's handover, whose history was given up");
+        self.network.courier.judge_by(self.overlay.newest_ballot());
+        if let Some((peer, rival)) = self.network.courier.take_rival() {
+            tracing::warn!(?peer, "ignoring a handover of a rival history");
             self.on_conflict(finalization_of(&rival), Some(rival.header))?;
         }
         let entered = self.seat.era_entered();
@@ -85,13 +85,9 @@ impl Node {
             // No peer is to blame for what came outside the link.
             self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
         }
-        if let Some(proof) = self.network.courier.proof() {
-            self.overlay.check_own_vote(proof);
-        }
         if self.network.courier.knows_of_more(now) {
             self.overlay.listen_anew();
         }
-        self.network.courier.is_listening = self.overlay.is_listening();
         let is_joining = self.overlay.answers().is_some() || self.overlay.is_holding();
         self.network.courier.heed_locks(is_joining || standing != Standing::Current);
     }
@@ -140,12 +136,11 @@ impl Node {
             if now >= next_tick {
                 next_tick = now + TICK;
                 let is_behind = matches!(wait, Wait::Handovers { .. });
-                let standing = if is_behind { Standing::Behind } else { Standing::Current };
+                let standing = if is_behind { Standing::Stranded } else { Standing::Keyless };
                 let certificates =
                     self.overlay.lock().into_iter().chain(&self.clients.finalization);
-                let keys = || self.seat.keyring.iter().flat_map(|it| it.latest()).collect();
-                self.network.courier.recall(certificates, keys);
-                self.network.call_strangers(standing, now);
+                self.network.courier.show_lock(certificates);
+                self.network.compare_eras(standing, now);
                 // It follows no log, but may have skipped verdicts that only it can pass on.
                 self.catch_up.abandon();
                 self.mend_archive(now)?;
@@ -166,7 +161,7 @@ impl Node {
             }
             self.follow_succession(Instant::now())?;
         }
-        self.network.courier.stop_recalling();
+        self.network.courier.show_lock(None);
         Ok(())
     }
 }

@@ -28,7 +28,8 @@ pub enum Standing {
     Current,
     /// Its log stands still, which may be because its era has ended.
     Stranded,
-    Behind,
+    /// It follows no log, so it cannot tell.
+    Keyless,
 }
 
 pub struct Network {
@@ -110,25 +111,21 @@ impl Network {
 
     pub fn tick(&mut self, standing: Standing, now: Instant) {
         self.link.tick(now, self.socket.as_mut());
-        self.call_strangers(standing, now);
-        let (link, is_stranded) = (&self.link, standing != Standing::Current);
-        let may_be_behind =
-            |peer| (is_stranded || link.is_lost(peer)) && !link.shares_era(peer, now);
-        self.courier.push(may_be_behind, is_stranded, now, self.socket.as_mut());
+        self.compare_eras(standing, now);
     }
 
-    /// Compares eras with peers whose datagrams do not open. Such a peer may also
-    /// have moved, so another is called with it.
-    pub fn call_strangers(&mut self, standing: Standing, now: Instant) {
-        let strangers = self.link.take_unreadable();
-        if standing != Standing::Current {
-            self.courier.call_through_others(&strangers, now, self.socket.as_mut());
+    /// Calls the peers that may be in another era: those whose datagrams do not open, and those that
+    /// are silent.
+    pub fn compare_eras(&mut self, standing: Standing, now: Instant) {
+        let Self { link, courier, socket, .. } = self;
+        let strangers = link.take_unreadable();
+        if standing == Standing::Stranded {
+            courier.call_through_others(&strangers, now, socket.as_mut());
         }
-        let is_behind = standing == Standing::Behind || self.courier.knows_of_more(now);
-        if is_behind || !strangers.is_empty() {
-            self.courier.call_anyone(now, self.socket.as_mut());
-        }
-        strangers.iter().for_each(|&peer| self.courier.call(peer, now, self.socket.as_mut()));
+        strangers.iter().for_each(|&peer| courier.call(peer, now, socket.as_mut()));
+        let is_urgent = standing != Standing::Current || !strangers.is_empty();
+        let is_silent = |peer| (is_urgent || link.is_lost(peer)) && !link.shares_era(peer, now);
+        courier.call_the_silent(is_silent, is_urgent, now, socket.as_mut());
     }
 
     /// Answers new operators, and returns their arrivals, unchecked.
@@ -149,7 +146,6 @@ impl Network {
         for (sender, _) in self.inbox.drain(..) {
             self.courier.call(sender, now, self.socket.as_mut());
         }
-        self.courier.push(|_| true, false, now, self.socket.as_mut());
     }
 
     /// Reads all that has come, which [`Self::next_message`] then gives. A node that took one
@@ -172,12 +168,9 @@ impl Network {
         ready!(self.socket.poll_receive(context, &mut keep))?;
         let now = Instant::now();
         for (datagram, source) in datagrams {
-            if let Some(word) =
-                self.courier.receive_word((&datagram, source), now, self.socket.as_mut())
-            {
-                self.words.push_back(word);
-            } else if Courier::is_letter(&datagram) {
-                self.courier.receive(&datagram, now, self.socket.as_mut());
+            if Courier::is_letter(&datagram) {
+                let word = self.courier.receive((&datagram, source), now, self.socket.as_mut());
+                self.words.extend(word);
             } else if let Some(note) = Note::read(&datagram) {
                 self.notes.extend((self.notes.len() < MOST_NOTES).then_some(note));
             } else if let Some((from, bytes)) =

@@ -1,39 +1,52 @@
 use super::{COMMITTEE, decoding::mutants};
 use crate::{
-    courier::{Caller, Courier},
+    courier::Courier,
     timers::{SECOND, TICK},
 };
-use lattice_ordering::{
-    Ballot, DATAGRAM_BYTES, Quorum, Socket,
-    timers::{ERA_SHOWN_FOR, HELD_FOR},
-};
+use lattice_ordering::{Ballot, DATAGRAM_BYTES, Quorum, Socket};
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
 use std::{
+    collections::BTreeSet,
     io,
+    net::SocketAddr,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
 use tokio::time::Instant;
 
+/// All of a seat's addresses lead here.
+fn home(seat: ValidatorId) -> SocketAddr {
+    ([10, 0, 0, seat as u8], 1).into()
+}
+
+/// No log names it.
+fn abroad(nth: u16) -> SocketAddr {
+    let [high, low] = nth.to_be_bytes();
+    ([10, 1, high, low], 1).into()
+}
+
+type Datagram = (SocketAddr, Vec<u8>);
+
+/// Each with its destination.
 #[derive(Default)]
-struct Sent(Vec<(ValidatorId, Vec<u8>)>);
+struct Sent(Vec<Datagram>);
 
 impl Socket for Sent {
     fn send(&mut self, to: ValidatorId, datagram: &[u8]) {
-        assert!(datagram.len() <= DATAGRAM_BYTES);
-        self.0.push((to, datagram.to_vec()));
+        self.reply(home(to), datagram);
     }
 
-    fn reply(&mut self, _: std::net::SocketAddr, _: &[u8]) {
-        unreachable!("no test has a leaver");
+    fn reply(&mut self, to: SocketAddr, datagram: &[u8]) {
+        assert!(datagram.len() <= DATAGRAM_BYTES);
+        self.0.push((to, datagram.to_vec()));
     }
 
     fn poll_receive(
         &mut self,
         _: &mut Context<'_>,
-        _: &mut dyn FnMut(&[u8], std::net::SocketAddr),
+        _: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
         Poll::Pending
     }
@@ -85,289 +98,302 @@ fn all(succession: &StoredSuccession) -> Vec<Handover> {
     succession.handovers(0..u64::MAX).map(Result::unwrap).collect()
 }
 
-fn courier(me: Caller, succession: StoredSuccession, now: Instant) -> Courier {
-    let seed = Digest::of(&[format!("{me:?}").as_bytes()]).0;
-    Courier::new(me, succession, seed, now)
+struct Machine {
+    courier: Courier,
+    at: SocketAddr,
 }
 
-fn answers(courier: &mut Courier, datagram: &[u8], now: Instant) -> Vec<(ValidatorId, Vec<u8>)> {
-    let mut sent = Sent::default();
-    courier.receive(datagram, now, &mut sent);
-    sent.0
+impl Machine {
+    fn new(me: Option<ValidatorId>, at: SocketAddr, known: StoredSuccession) -> Self {
+        let seed = Digest::of(&[format!("{me:?} {at}").as_bytes()]).0;
+        Self { courier: Courier::new(me, known, seed, Instant::now()), at }
+    }
+
+    fn seated(seat: ValidatorId, known: StoredSuccession) -> Self {
+        Self::new(Some(seat), home(seat), known)
+    }
+
+    fn answers(&mut self, datagram: &[u8], source: SocketAddr, now: Instant) -> Vec<Datagram> {
+        let mut sent = Sent::default();
+        self.courier.receive((datagram, source), now, &mut sent);
+        sent.0
+    }
+
+    /// Its first call to `seat`, which its lock may follow.
+    fn call(&mut self, seat: ValidatorId, now: Instant) -> Vec<Datagram> {
+        let mut sent = Sent::default();
+        self.courier.call(seat, now, &mut sent);
+        sent.0
+    }
+
+    fn knows(&mut self, now: Instant) -> Option<Vec<Handover>> {
+        self.courier.settled(now).unwrap().map(all)
+    }
 }
 
-/// `behind` calls seat 0, and they talk until they fall silent. Every `lost_every`th datagram is
+/// `caller` calls `seat`, and the two talk until they fall silent. Every `lost_every`th datagram is
 /// lost. Returns all that were sent.
 fn talk(
-    behind: &mut Courier,
-    ahead: &mut Courier,
+    (caller, seat, called): (&mut Machine, ValidatorId, &mut Machine),
     lost_every: usize,
     now: Instant,
-) -> Vec<Vec<u8>> {
-    let (mut sent, mut next) = (Sent::default(), 0);
-    behind.call(0, now, &mut sent);
-    while let Some((to, datagram)) = sent.0.get(next).cloned() {
+) -> Vec<Datagram> {
+    let (mut sent, mut next) = (caller.call(seat, now), 0);
+    while let Some((to, datagram)) = sent.get(next).cloned() {
         next += 1;
-        if next % lost_every != 0 {
-            sent.0.extend(answers(if to == 0 { ahead } else { behind }, &datagram, now));
+        if next % lost_every != 0 && to == called.at {
+            sent.extend(called.answers(&datagram, caller.at, now));
+        } else if next % lost_every != 0 && to == caller.at {
+            sent.extend(caller.answers(&datagram, called.at, now));
         }
     }
-    sent.0.into_iter().map(|(_, datagram)| datagram).collect()
+    sent
+}
+
+const NONE_LOST: usize = usize::MAX;
+
+fn behind() -> Machine {
+    Machine::seated(1, succession(0, 0))
 }
 
 #[test]
 fn one_call_brings_a_long_line_of_handovers_and_loss_only_delays_them() {
     let (whole, now) = (succession(40, 5), Instant::now());
-    for lost_every in [usize::MAX, 7] {
-        let mut ahead = courier(Caller::Seat(0), whole.clone(), now);
-        let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
+    for lost_every in [NONE_LOST, 7] {
+        let (mut ahead, mut behind) = (Machine::seated(0, whole.clone()), behind());
         let calls = (0..100).position(|call| {
             let now = now + Duration::from_millis(300) * call;
-            talk(&mut behind, &mut ahead, lost_every, now);
-            behind.settled(now).unwrap().is_some_and(|known| all(known) == all(&whole))
+            talk((&mut behind, 0, &mut ahead), lost_every, now);
+            behind.knows(now) == Some(all(&whole))
         });
-        assert!(calls.is_some_and(|calls| (calls == 0) == (lost_every == usize::MAX)), "{calls:?}");
+        assert!(calls.is_some_and(|calls| (calls == 0) == (lost_every == NONE_LOST)), "{calls:?}");
     }
 }
 
 #[test]
-fn a_handover_larger_than_a_burst_arrives_and_only_the_holder_of_a_seat_is_answered() {
+fn a_handover_larger_than_a_burst_reaches_one_that_has_no_seat() {
     let (whole, now) = (succession(1, 200), Instant::now());
-    let mut ahead = courier(Caller::Seat(0), whole.clone(), now);
-    for (key, handovers) in [(1, 0), (0, 1)] {
-        let key = Caller::Key(Secret::test_newcomer(0, key).signing_key());
-        let mut seeker = courier(key, succession(0, 0), now);
-        talk(&mut seeker, &mut ahead, usize::MAX, now);
-        assert_eq!(all(seeker.settled(now).unwrap().unwrap()), all(&whole)[..handovers]);
-    }
+    let mut observer = Machine::new(None, abroad(0), succession(0, 0));
+    talk((&mut observer, 0, &mut Machine::seated(0, whole.clone())), NONE_LOST, now);
+    assert_eq!(observer.knows(now), Some(all(&whole)));
 }
 
 #[test]
 fn a_forged_handover_is_not_taken_and_does_not_keep_the_true_one_out() {
-    let now = Instant::now();
-    let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
-    talk(&mut behind, &mut courier(Caller::Seat(0), forged(2, 1, 0), now), usize::MAX, now);
-    assert_eq!(behind.settled(now).unwrap().unwrap().current().era(), 0);
-    let later = now + Duration::from_secs(60);
-    talk(&mut behind, &mut courier(Caller::Seat(0), succession(2, 1), now), usize::MAX, later);
-    assert_eq!(behind.settled(later).unwrap().unwrap().current().era(), 2);
+    let (mut behind, now) = (behind(), Instant::now());
+    talk((&mut behind, 0, &mut Machine::seated(0, forged(2, 1, 0))), NONE_LOST, now);
+    assert_eq!(behind.knows(now), Some(Vec::new()));
+    talk((&mut behind, 2, &mut Machine::seated(2, succession(2, 1))), NONE_LOST, now);
+    assert_eq!(behind.knows(now).unwrap().len(), 2);
 }
 
 #[test]
 fn a_forgery_behind_true_handovers_is_not_taken_wherever_a_burst_ends() {
     let (whole, now) = (succession(16, 7), Instant::now());
-    for (forged_from, lost_every) in (1..16).flat_map(|era| [(era, usize::MAX), (era, 36)]) {
-        let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
-        let mut liar = courier(Caller::Seat(0), forged(16, 7, forged_from), now);
+    for (forged_from, lost_every) in (1..16).flat_map(|era| [(era, NONE_LOST), (era, 36)]) {
+        let (mut behind, mut liar) = (behind(), Machine::seated(0, forged(16, 7, forged_from)));
         for second in [0, 2, 4] {
-            talk(&mut behind, &mut liar, lost_every, now + Duration::from_secs(second));
+            talk((&mut behind, 0, &mut liar), lost_every, now + SECOND * second);
         }
-        let later = now + Duration::from_secs(70);
-        behind.settled(later).unwrap();
-        assert_eq!(all(behind.succession()), all(&whole)[..forged_from as usize]);
-        let later = later + Duration::from_secs(60);
-        talk(&mut behind, &mut courier(Caller::Seat(0), whole.clone(), now), usize::MAX, later);
-        assert_eq!(all(behind.settled(later).unwrap().unwrap()), all(&whole));
+        let later = now + SECOND * 70;
+        behind.knows(later);
+        assert_eq!(all(behind.courier.succession()), all(&whole)[..forged_from as usize]);
+        let later = later + SECOND * 60;
+        talk((&mut behind, 0, &mut Machine::seated(0, whole.clone())), NONE_LOST, later);
+        assert_eq!(behind.knows(later), Some(all(&whole)));
     }
 }
 
 #[test]
 fn bursts_grow_so_that_a_long_line_takes_few_round_trips() {
-    let (whole, now) = (succession(12, 150), Instant::now());
-    let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
-    let sent = talk(&mut behind, &mut courier(Caller::Seat(0), whole, now), usize::MAX, now);
-    let calls = sent.iter().filter(|datagram| datagram.len() < 40).count();
+    let (mut ahead, mut behind) = (Machine::seated(0, succession(12, 150)), behind());
+    let sent = talk((&mut behind, 0, &mut ahead), NONE_LOST, Instant::now());
+    let calls = sent.iter().filter(|(_, datagram)| datagram.len() < 40).count();
     // Two calls exchange tokens. Bursts of one size would take 29 more.
-    assert_eq!((behind.era(), calls), (12, 2 + 5));
+    assert_eq!((behind.courier.era(), calls), (12, 2 + 5));
 }
 
 #[test]
 fn a_peer_that_has_spent_its_budget_is_called_again() {
-    let (whole, now) = (succession(24, 300), Instant::now());
-    let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
-    talk(&mut behind, &mut courier(Caller::Seat(0), whole, now), usize::MAX, now);
-    assert!((1..24).contains(&behind.era()));
+    let mut ahead = Machine::seated(0, succession(24, 300));
+    let (mut behind, now) = (Machine::new(None, abroad(0), succession(0, 0)), Instant::now());
+    talk((&mut behind, 0, &mut ahead), NONE_LOST, now);
+    assert!((1..24).contains(&behind.courier.era()));
     for tenths in [3, 6, 9] {
         let mut sent = Sent::default();
-        behind.call_anyone(now + Duration::from_millis(100) * tenths, &mut sent);
-        assert!(sent.0.iter().any(|(to, _)| *to == 0));
+        behind.courier.call_the_silent(|_| false, false, now + TICK * tenths, &mut sent);
+        assert!(sent.0.iter().any(|(to, _)| *to == home(0)));
     }
 }
 
-/// What seat 3, which has moved, sends to seat 1 in so many ticks of a log that stands still.
-fn pushes(known: StoredSuccession, ticks: u32, now: Instant) -> Vec<Vec<u8>> {
-    let (mut mover, mut sent) = (courier(Caller::Seat(3), known, now), Sent::default());
-    (0..ticks).for_each(|tick| mover.push(|peer| peer == 1, true, now + TICK * tick, &mut sent));
-    assert!(sent.0.len() <= ticks as usize && sent.0.iter().all(|(to, _)| *to == 1));
-    sent.0.into_iter().map(|(_, datagram)| datagram).collect()
+#[test]
+fn a_validator_is_served_at_its_own_address_while_strangers_use_up_their_budget() {
+    let (whole, now) = (succession(24, 300), Instant::now());
+    let mut ahead = Machine::seated(0, whole);
+    let is_served = |&nth: &u16| {
+        let mut greedy = Machine::new(None, abroad(nth), succession(0, 0));
+        let (_, call) = greedy.call(0, now).remove(0);
+        let (_, token) = ahead.answers(&call, greedy.at, now).remove(0);
+        let (_, call) = greedy.answers(&token, ahead.at, now).remove(0);
+        !ahead.answers(&call, greedy.at, now).is_empty()
+    };
+    assert!((1..300).contains(&(0..300).filter(is_served).count()));
+    let mut behind = behind();
+    talk((&mut behind, 0, &mut ahead), NONE_LOST, now);
+    assert!(behind.courier.era() > 0);
+}
+
+/// Seat 3, at an address of which seat 1 knows nothing.
+fn mover(known: StoredSuccession) -> Machine {
+    Machine::new(Some(3), abroad(0), known)
 }
 
 #[test]
-fn pushes_reach_a_node_in_any_era_through_loss_and_draw_no_answer() {
-    let (whole, now) = (succession(40, 3), Instant::now());
-    let pushed = pushes(whole.clone(), 4000, now);
-    for (era, lost_every, ticks) in [(39, 4000, 20), (30, 4000, 120), (0, 4000, 300), (0, 7, 4000)]
-    {
-        let mut behind = courier(Caller::Seat(1), succession(era, 3), now);
-        for (_, datagram) in (1..).zip(&pushed[..ticks]).filter(|(nth, _)| nth % lost_every != 0) {
-            assert_eq!(answers(&mut behind, datagram, now), []);
+fn a_mover_reaches_a_listening_node_from_any_era() {
+    let (whole, now) = (succession(400, 1), Instant::now());
+    for era in [0, 200, 399] {
+        let mut restored = Machine::seated(1, succession(era, 1));
+        talk((&mut mover(whole.clone()), 1, &mut restored), NONE_LOST, now);
+        assert_eq!(restored.knows(now), Some(all(&whole)), "from era {era}");
+    }
+}
+
+#[test]
+fn a_mover_reaches_a_listening_node_through_any_flood() {
+    let (mut restored, now) = (behind(), Instant::now());
+    let mut forger = Machine::new(Some(3), abroad(1), forged(1, 1, 0));
+    let flood = talk((&mut forger, 1, &mut restored), NONE_LOST, now);
+    // From sources that are forged, the mover's among them, and from the ports of a few real hosts.
+    for source in (0..5000).map(abroad) {
+        flood.iter().for_each(|(_, datagram)| _ = restored.answers(datagram, source, now));
+    }
+    for (host, port) in (1..=20).flat_map(|host| (2..20).map(move |port| (host, port))) {
+        let at = (abroad(host).ip(), port).into();
+        let mut forger = Machine::new(Some(3), at, forger.courier.succession().clone());
+        talk((&mut forger, 1, &mut restored), NONE_LOST, now);
+    }
+    talk((&mut mover(succession(1, 1)), 1, &mut restored), NONE_LOST, now);
+    assert_eq!(restored.courier.era(), 1);
+}
+
+#[test]
+fn every_silent_seat_gets_its_turn_quickly_in_a_standstill_and_slowly_otherwise() {
+    let now = Instant::now();
+    let called = |is_urgent, ticks| {
+        let (mut mover, mut sent) = (mover(succession(0, 0)), Sent::default());
+        for now in (0..ticks).map(|tick| now + TICK * tick) {
+            mover.courier.call_the_silent(|seat| seat != 1, is_urgent, now, &mut sent);
         }
-        assert_eq!(behind.era(), 40, "from era {era}");
-        assert_eq!(all(behind.succession()), all(&whole));
-    }
+        (sent.0.len(), BTreeSet::from_iter(sent.0.into_iter().map(|(to, _)| to)))
+    };
+    assert_eq!(called(true, 2), (2, [home(0), home(2)].into()));
+    assert_eq!(called(false, 40), (4, [home(0), home(2)].into()));
 }
 
 #[test]
-fn a_pushed_handover_of_a_lost_history_is_reported_once_a_minute() {
-    let (lost, now) = (succession(1, 1), Instant::now());
-    let (view, header) = (lost.last().unwrap().view + 1, Digest::default());
-    let (pushed, kind) = (pushes(lost, 1, now).remove(0), VoteKind::Notarize);
-    let mut trusted = courier(Caller::Seat(1), succession(0, 0), now);
-    trusted.newest =
-        Some(lattice_ordering::Ballot { protocol: 4, kind, view, parent_view: 0, header });
+fn a_handover_of_a_rival_history_is_reported_once_a_minute() {
+    let (mut mover, mut ours, now) = (mover(succession(1, 1)), behind(), Instant::now());
+    let view = mover.courier.succession().last().unwrap().view + 1;
+    ours.courier.judge_by(Some(Ballot { view, ..Ballot::notarize(&Header::default(), 0) }));
     let is_reported = |second: &u32| {
-        answers(&mut trusted, &pushed, now + SECOND * *second);
-        trusted.rival.take().is_some()
+        talk((&mut mover, 1, &mut ours), NONE_LOST, now + SECOND * *second);
+        ours.courier.take_rival().is_some()
     };
     assert_eq!(Vec::from_iter((0..100).filter(is_reported)), [0, 60]);
 }
 
 #[test]
-fn a_node_that_has_never_moved_pushes_nothing() {
-    let (mut sent, now) = (Sent::default(), Instant::now());
-    courier(Caller::Seat(0), succession(3, 1), now).push(|_| true, true, now, &mut sent);
-    assert_eq!(sent.0, []);
+fn a_leavers_token_does_not_speak_for_its_seats_new_operator() {
+    let (mut node, now) = (behind(), Instant::now());
+    let leavers = node.courier.token_given_to(3.into());
+    talk((&mut node, 0, &mut Machine::seated(0, succession(1, 1))), NONE_LOST, now);
+    assert_ne!(node.courier.token_given_to(3.into()), leavers);
 }
 
 #[test]
-fn forged_pushes_get_few_checks_and_count_against_no_validator() {
-    let now = Instant::now();
-    let [forgery, truth] =
-        [0, 1].map(|true_eras| pushes(forged(1, 1, true_eras), 1, now).remove(0));
-    let flooded = || {
-        let mut behind = courier(Caller::Seat(1), succession(0, 0), now);
-        (0..8).for_each(|_| assert_eq!(answers(&mut behind, &forgery, now), []));
-        behind
-    };
-    let mut behind = flooded();
-    answers(&mut behind, &truth, now);
-    assert_eq!(behind.era(), 0, "a ninth head was checked in one second");
-    answers(&mut behind, &truth, now + SECOND);
-    assert_eq!(behind.era(), 1);
-
-    let (mut behind, mut mover) = (flooded(), courier(Caller::Seat(3), succession(1, 1), now));
-    let mut sent = Sent::default();
-    behind.call(3, now, &mut sent);
-    while let Some((to, datagram)) = sent.0.pop() {
-        sent.0.extend(answers(if to == 3 { &mut mover } else { &mut behind }, &datagram, now));
-    }
-    assert_eq!(behind.era(), 1, "the peer that the forgeries named is still heard");
-}
-
-/// Whether a node in `era` learns that it has ended, in the time that a restored one gives a mover
-/// in `movers_era`. Each push comes after `forgeries`.
-fn learns_while_it_listens(era: u64, movers_era: u64, forgeries: u32) -> bool {
-    let (now, ticks) = (Instant::now(), (HELD_FOR - ERA_SHOWN_FOR).div_duration_f64(TICK));
-    let forgery = pushes(forged(1, 1, 0), 1, now).remove(0);
-    let mut restored = courier(Caller::Seat(1), succession(era, 1), now);
-    restored.is_listening = true;
-    (0..).zip(pushes(succession(movers_era, 1), ticks as u32, now)).any(|(tick, push)| {
-        (0..forgeries).for_each(|_| _ = answers(&mut restored, &forgery, now + TICK * tick));
-        answers(&mut restored, &push, now + TICK * tick);
-        restored.era() > era
-    })
-}
-
-#[test]
-fn a_mover_reaches_a_listening_node_from_sixty_eras_ahead_or_through_some_forgeries() {
-    assert!([0, 30, 43, 59].into_iter().all(|era| learns_while_it_listens(era, 60, 0)));
-    assert!(learns_while_it_listens(0, 1, 20));
-}
-
-#[test]
-#[should_panic(expected = "it stopped listening first")]
-fn known_issue_a_mover_reaches_a_listening_node_from_any_era() {
-    assert!(learns_while_it_listens(200, 400, 0), "it stopped listening first");
-}
-
-#[test]
-#[should_panic(expected = "it stopped listening first")]
-fn known_issue_a_mover_reaches_a_listening_node_through_any_flood() {
-    assert!(learns_while_it_listens(0, 1, 300), "it stopped listening first");
-}
-
-#[test]
-fn a_seats_holder_is_not_taken_for_its_leaver_whose_address_was_empty() {
-    assert!(COMMITTEE.addresses(3).eq([""]));
-    let (mut sent, now) = (Sent::default(), Instant::now());
-    let mut behind = courier(Caller::Seat(1), succession(1, 1), now);
-    let mut holder = courier(Caller::Seat(3), succession(2, 1), now);
-    behind.push(|_| true, true, now, &mut sent);
-    behind.call(3, now, &mut sent);
-    while let Some((to, datagram)) = sent.0.pop() {
-        sent.0.extend(answers(if to == 3 { &mut holder } else { &mut behind }, &datagram, now));
-    }
-    assert_eq!(behind.era(), 2);
-}
-
-#[test]
-fn without_the_token_no_datagram_gets_more_than_a_call_back() {
+fn without_the_token_of_its_source_no_datagram_gets_more_bytes_than_it_has() {
     let (whole, now) = (succession(3, 2), Instant::now());
-    let fresh = || courier(Caller::Seat(1), succession(0, 0), now);
-    let heard =
-        talk(&mut fresh(), &mut courier(Caller::Seat(0), whole.clone(), now), usize::MAX, now);
-    let mut restarted = Courier::new(Caller::Seat(0), whole, [9; 32], now);
-    let mut behind = fresh();
-    for valid in &heard {
+    let mut ahead = Machine::seated(0, whole.clone());
+    let mut heard = talk((&mut behind(), 0, &mut ahead), NONE_LOST, now);
+    heard.extend(talk((&mut witness(lock(5, &VOTES)), 1, &mut heeding()), NONE_LOST, now));
+    let (mut restarted, mut fresh) = (Machine::new(Some(0), abroad(9), whole), behind());
+    let mut targets = [&mut ahead, &mut restarted, &mut heeding(), &mut witness(lock(5, &VOTES))];
+    let victim = abroad(1);
+    for (_, valid) in &heard {
         for bytes in mutants(valid, 500).filter(|bytes| bytes != valid) {
-            assert_eq!(answers(&mut behind, &bytes, now), []);
+            assert_eq!(fresh.answers(&bytes, home(0), now), []);
         }
-        let answers = answers(&mut restarted, valid, now);
-        assert!(answers.iter().map(|(_, answer)| answer.len()).sum::<usize>() <= valid.len());
+        for target in &mut targets {
+            let answers = target.answers(valid, victim, now);
+            let aimed = answers.iter().filter(|(to, _)| *to == victim).map(|(_, it)| it.len());
+            assert!(aimed.sum::<usize>() <= valid.len());
+        }
     }
-    assert_eq!(behind.settled(now).unwrap().unwrap().current().era(), 0);
+    assert_eq!(fresh.knows(now), Some(Vec::new()));
 }
 
-/// What seat 1 takes as proved once seat 3 has shown it these votes, by seat and key.
-fn proven_by(view: u64, votes: &[(ValidatorId, ValidatorId)]) -> Option<u64> {
-    proven_after(None, Ballot { view, ..Ballot::notarize(&Header::default(), 0) }, votes)
+#[test]
+fn a_call_that_was_passed_on_is_answered_once_at_its_seat() {
+    let (mut sent, now) = (Sent::default(), Instant::now());
+    behind().courier.call_through_others(&[0].into(), now, &mut sent);
+    let (_, call) = sent.0.iter().find(|(to, _)| *to == home(0)).unwrap();
+    let answers = Machine::seated(0, succession(1, 1)).answers(call, home(2), now);
+    assert!(matches!(&answers[..], [(to, answer)] if *to == home(1) && answer.len() <= call.len()));
 }
 
-fn proven_after(
-    newest: Option<Ballot>,
-    ballot: Ballot,
-    votes: &[(ValidatorId, ValidatorId)],
-) -> Option<u64> {
-    let now = Instant::now();
-    let [mut joining, mut liar] = [1, 3].map(|it| courier(Caller::Seat(it), succession(0, 0), now));
-    joining.newest = newest;
+/// By seat and key.
+const VOTES: [(ValidatorId, ValidatorId); 3] = [(0, 0), (2, 2), (3, 3)];
+
+fn lock(view: u64, votes: &[(ValidatorId, ValidatorId)]) -> Quorum {
+    let ballot = Ballot { protocol: 4, view, ..Ballot::notarize(&Header::default(), 0) };
     let vote = |key| ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, key)).signature;
     let votes = Vec::from_iter(votes.iter().map(|&(seat, key)| (seat, vote(key))));
-    let lock = Quorum { ballot, certificate: Certificate::aggregate(&votes).unwrap() };
-    liar.recall([lock].iter(), || vec![Secret::test_validator(0, 3)]);
-    let mut sent = Sent::default();
-    liar.call(1, now, &mut sent);
-    joining.heed_locks(true);
-    sent.0.iter().for_each(|(_, datagram)| _ = answers(&mut joining, datagram, now));
-    joining.proven_view()
+    Quorum { ballot, certificate: Certificate::aggregate(&votes).unwrap() }
+}
+
+fn witness(lock: Quorum) -> Machine {
+    let mut witness = mover(succession(0, 0));
+    witness.courier.show_lock([&lock]);
+    witness
+}
+
+fn heeding() -> Machine {
+    let mut joining = behind();
+    joining.courier.heed_locks(true);
+    joining
+}
+
+fn is_taken(mut joining: Machine, lock: Quorum) -> bool {
+    talk((&mut witness(lock.clone()), 1, &mut joining), NONE_LOST, Instant::now());
+    joining.courier.take_news() == Some(lock)
 }
 
 #[test]
-fn no_lock_proves_a_later_era_without_an_honest_vote_in_it() {
-    let later = ERA_VIEWS + 5;
-    assert_eq!(proven_by(later, &[(0, 0), (3, 3)]), Some(later));
-    assert_eq!(proven_by(later, &[(3, 3)]), None);
-    assert_eq!(proven_by(later, &[(0, 3), (2, 3), (3, 3)]), None);
-    assert_eq!(proven_by(5, &[(0, 0), (2, 2), (3, 3)]), None);
+fn a_lock_counts_only_with_a_quorums_true_votes_in_this_era() {
+    assert!(is_taken(heeding(), lock(5, &VOTES)));
+    assert!(!is_taken(heeding(), lock(5, &VOTES[1..])));
+    assert!(!is_taken(heeding(), lock(5, &[(0, 3), (2, 3), (3, 3)])));
+    assert!(!is_taken(heeding(), lock(ERA_VIEWS + 5, &VOTES)));
 }
 
-/// Its release's `trust` made no jump.
 #[test]
-fn a_lock_of_an_earlier_protocol_than_the_newest_batch_proves_nothing() {
-    let of = |protocol, view| Ballot { protocol, view, ..Ballot::notarize(&Header::default(), 0) };
-    let proves = |ours, theirs| {
-        proven_after(Some(of(ours, 9)), of(theirs, ERA_VIEWS + 5), &[(0, 0), (3, 3)]).is_some()
+fn a_lock_that_is_older_than_the_newest_batch_or_of_an_earlier_protocol_proves_nothing() {
+    let is_taken_after = |protocol, view| {
+        let mut joining = heeding();
+        joining.courier.judge_by(Some(Ballot { protocol, ..lock(view, &VOTES).ballot }));
+        is_taken(joining, lock(5, &VOTES))
     };
-    assert!(proves(3, 3) && proves(3, 4) && proves(4, 4));
-    assert!(!proves(4, 3));
+    assert!(is_taken_after(3, 4) && is_taken_after(4, 4));
+    assert!(!is_taken_after(4, 5) && !is_taken_after(5, 4));
+}
+
+#[test]
+fn forged_locks_keep_no_true_one_out() {
+    let (mut joining, now) = (heeding(), Instant::now());
+    for nth in 1..100 {
+        let mut forger = witness(lock(9, &[(0, 3), (2, 3), (3, 3)]));
+        forger.at = abroad(nth);
+        talk((&mut forger, 1, &mut joining), NONE_LOST, now);
+    }
+    assert!(is_taken(joining, lock(5, &VOTES)));
 }

@@ -22,8 +22,7 @@ use std::{
 use tokio::{sync::mpsc, task::JoinHandle};
 
 type Packet = (Vec<u8>, SocketAddr);
-/// By address, the seat of the machine that is there, and the way to it.
-type Wires = Arc<Mutex<HashMap<SocketAddr, (ValidatorId, mpsc::UnboundedSender<Packet>)>>>;
+type Wires = Arc<Mutex<HashMap<SocketAddr, mpsc::UnboundedSender<Packet>>>>;
 
 /// Stands in for a look-up of the name.
 fn resolved(address: &str) -> SocketAddr {
@@ -31,9 +30,7 @@ fn resolved(address: &str) -> SocketAddr {
 }
 
 struct Wired {
-    seat: ValidatorId,
     own: SocketAddr,
-    cuts: Arc<Mutex<Vec<[ValidatorId; 2]>>>,
     wires: Wires,
     letters_to: Arc<Mutex<[usize; 4]>>,
     incoming: mpsc::UnboundedReceiver<Packet>,
@@ -60,9 +57,7 @@ impl Socket for Wired {
     }
 
     fn reply(&mut self, to: SocketAddr, datagrams: &[u8]) {
-        let Some((seat, wire)) = self.wires.lock().unwrap().get(&to).cloned() else { return };
-        let is_cut = |cut: &[ValidatorId; 2]| [[self.seat, seat], [seat, self.seat]].contains(cut);
-        if !self.cuts.lock().unwrap().iter().any(is_cut) {
+        if let Some(wire) = self.wires.lock().unwrap().get(&to) {
             datagrams.chunks(DATAGRAM_BYTES).for_each(|one| _ = wire.send((one.into(), self.own)));
         }
     }
@@ -106,7 +101,6 @@ pub struct Cluster {
     pub machines: [Machine; 4],
     /// The courier's datagrams, by the seat that they were for.
     pub letters_to: Arc<Mutex<[usize; 4]>>,
-    cuts: Arc<Mutex<Vec<[ValidatorId; 2]>>>,
     wires: Wires,
     starts: u8,
     slot: u32,
@@ -124,16 +118,9 @@ impl Cluster {
     pub fn started(shards: u16) -> Self {
         let rules = Rules { validators: 4, shards, backers: 1, checkers: 1, ..Rules::default() };
         let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
-        let (machines, wires, letters_to, cuts) = <_>::default();
-        let mut cluster = Self {
-            committee: committee.into(),
-            machines,
-            letters_to,
-            cuts,
-            wires,
-            starts: 0,
-            slot: 0,
-        };
+        let (machines, wires, letters_to) = <_>::default();
+        let mut cluster =
+            Self { committee: committee.into(), machines, letters_to, wires, starts: 0, slot: 0 };
         (0..4).for_each(|node| cluster.start(node, None));
         cluster
     }
@@ -142,11 +129,9 @@ impl Cluster {
         let (wire, incoming) = mpsc::unbounded_channel();
         let addresses = [0, 1, 2, 3].map(first_address);
         let own = resolved(self.machines[node].address.as_ref().unwrap_or(&addresses[node]));
-        self.wires.lock().unwrap().insert(own, (node as ValidatorId, wire));
+        self.wires.lock().unwrap().insert(own, wire);
         Wired {
-            seat: node as ValidatorId,
             own,
-            cuts: self.cuts.clone(),
             wires: self.wires.clone(),
             letters_to: self.letters_to.clone(),
             incoming,
@@ -211,11 +196,6 @@ impl Cluster {
         })
         .unwrap();
         machine.process = Some((handle, tokio::spawn(running.run())));
-    }
-
-    /// From now on these pairs of seats, and no others, cannot reach each other directly.
-    pub fn cut(&self, pairs: &[[ValidatorId; 2]]) {
-        *self.cuts.lock().unwrap() = pairs.into();
     }
 
     pub fn trust(&self, node: usize) {

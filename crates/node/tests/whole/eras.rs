@@ -3,7 +3,7 @@ use lattice_ledger::{Denial, INITIAL_STAKE};
 use lattice_node::{Busy, Message, Tap, Wait};
 use lattice_ordering as ordering;
 use lattice_protocol::*;
-use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk};
+use lattice_store::{DataFile, Disk, Known, MemoryDisk, MemorySigningDisk};
 use std::{
     sync::{Arc, Mutex},
     time::Duration,
@@ -15,6 +15,14 @@ fn newcomer(nth: u16) -> Secret {
 
 async fn soon<T>(work: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(60), work).await.expect("no answer in a minute")
+}
+
+impl Machine {
+    fn damage_both_copies_of_the_handovers(&self, offset: u64) {
+        for disk in [&self.disk, &self.signing.handovers] {
+            disk.write_at(DataFile::Handovers, offset, b"rot").unwrap();
+        }
+    }
 }
 
 impl Cluster {
@@ -315,9 +323,9 @@ async fn a_node_that_missed_moves_and_rotations_learns_them_from_those_that_move
     cluster.assert_grows(&[0, 1, 3]).await;
 }
 
-/// On a thin line such pushes would crowd out the votes that end the standstill.
+/// On a thin line such calls would crowd out the votes that end the standstill.
 #[tokio::test(start_paused = true)]
-async fn a_move_is_not_pushed_to_a_node_that_is_heard_in_the_same_era() {
+async fn a_node_that_is_heard_in_the_same_era_is_not_called() {
     let mut cluster = Cluster::started(2);
     cluster.produce(6).await;
     cluster.move_to(&[0], "new").await;
@@ -420,14 +428,20 @@ async fn a_last_batch_that_misses_its_finalization_is_proposed_again_and_nothing
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_has_lost_only_its_handovers_waits_for_them() {
+async fn a_node_waits_for_its_handovers_only_if_it_has_lost_both_copies() {
     let mut cluster = Cluster::with_spare_keys(|| None);
     cluster.produce(6).await;
     cluster.rotate_all(0).await;
     // Until its journal starts anew, a node makes the handover again from that.
     cluster.produce(6).await;
     (0..4).for_each(|node| cluster.kill(node));
+    let era =
+        Known::read(cluster.committee.clone(), cluster.machines[0].disk.clone()).committee.era();
     cluster.machines[0].disk.write_at(DataFile::Handovers, 40, b"rot").unwrap();
+    cluster.start(0, None);
+    assert_eq!(cluster.era(0), era);
+    cluster.kill(0);
+    cluster.machines[0].damage_both_copies_of_the_handovers(40);
     cluster.start(0, None);
     pass(5).await;
     let waits = cluster.node(0).wait();
@@ -472,7 +486,7 @@ impl Usurper {
         let parent = self.batches.iter().find(|batch| batch.is(&certified.header))?;
         (proposal.leader() == self.me && parent.header.height == self.above).then_some(())?;
         let view = proposal.ballot().view;
-        let no_entries = (secret.beacon(&self.network, view), [0u8; 5]);
+        let no_entries = (secret.beacon(&self.network, view), [0u8; 6]);
         let body: bytes::Bytes = postcard::to_stdvec(&no_entries).unwrap().into();
         let header = Header {
             height: self.above + 1,
@@ -647,7 +661,7 @@ async fn stopped_after_two_handovers(first: Change) -> Cluster {
     for node in 0..3 {
         let disk = &cluster.machines[node].disk;
         let offset = if node == 1 { disk.len(DataFile::Handovers).unwrap() - 40 } else { 40 };
-        disk.write_at(DataFile::Handovers, offset, b"rot").unwrap();
+        cluster.machines[node].damage_both_copies_of_the_handovers(offset);
     }
     cluster
 }

@@ -69,6 +69,7 @@ impl Cluster {
         assert!((0..4).all(|node| self.node(node).archive().missing() == 0), "it is stranded");
         let history = self.as_seat_three(leaver, |it| it.served(3));
         assert!(history.len() == 12 && (0..4).all(|node| self.served(node) == history));
+        assert_eq!(self.departure(leaver), Departure { holders: 4, needed: 3 });
     }
 }
 
@@ -79,7 +80,6 @@ async fn verdicts_that_only_a_leaver_holds_are_fetched_after_restarts_and_later_
     cluster.move_to(&[1], "moved").await;
     leaver.address = Some("an-address-that-no-log-names:1".into());
     cluster.assert_all_get_the_history_of(&mut leaver).await;
-    assert!(cluster.departure(&mut leaver).is_safe());
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,12 @@
-//! The file of handovers, and an index of it by era, by seat and by key.
+//! The file of handovers, its copy beside the signing record, and an index by era, by seat and by key.
+//! Each handover is written to the same place in both files.
 
 use crate::{DataFile, Disk, StoreError, database::Database};
 use lattice_protocol::{Change, Committee, Digest, Handover, KeyRegister, KeyUse, ValidatorId};
 use parking_lot::{Mutex, RwLock};
 use redb::{ReadTransaction, ReadableTable, TableDefinition};
 use serde::{Serialize, de::DeserializeOwned};
-use std::sync::Arc;
+use std::{io, ops::Range, sync::Arc};
 
 const FILE: DataFile = DataFile::Handovers;
 const INDEX: DataFile = DataFile::HandoverIndex;
@@ -13,6 +14,7 @@ const INDEX: DataFile = DataFile::HandoverIndex;
 const HEAD_BYTES: u64 = 8;
 /// No handover is longer, so a damaged length cannot fill the memory.
 const MAX_RECORD_BYTES: u64 = 16 << 20;
+const COPIED_AT_ONCE: usize = 1 << 20;
 
 /// By era, where its handover begins.
 const PLACES: TableDefinition<u64, u64> = TableDefinition::new("places");
@@ -49,9 +51,14 @@ fn checksum(network: &Digest, record: &[u8]) -> u32 {
     crc32fast::hash(&[&network.0, record].concat())
 }
 
+/// Where the next record begins in the data folder's file and in the copy. They differ only if one
+/// of them came from another node, whose certificates can have other lengths.
+pub type Cursor = [u64; 2];
+
 #[derive(Debug)]
 pub struct Shelf {
     disk: Arc<dyn Disk>,
+    pub copy: Option<Arc<dyn Disk>>,
     pub genesis: Arc<Committee>,
     /// With how many handovers it lists. A network that has had few needs none.
     index: RwLock<Option<(Database, u64)>>,
@@ -63,9 +70,9 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(genesis: Arc<Committee>, disk: Arc<dyn Disk>, copy: Option<Arc<dyn Disk>>) -> Self {
         let (index, most_listed, damage, unlisted_damage) = <_>::default();
-        Self { disk, genesis, index, most_listed, damage, unlisted_damage }
+        Self { disk, copy, genesis, index, most_listed, damage, unlisted_damage }
     }
 
     /// Returns the index's checkpoint, of which `count` says how many handovers it covers.
@@ -85,20 +92,37 @@ impl Shelf {
 
     /// The record that begins at `offset`, and where it ends. `None` if it is torn, damaged, or of
     /// another network or history.
-    pub fn record_at(&self, offset: u64) -> Option<(Handover, u64)> {
-        let (record, its) = unchecked_record(&*self.disk, offset)?;
+    fn record_in(&self, disk: &dyn Disk, offset: u64) -> Option<(Handover, u64)> {
+        let (record, its) = unchecked_record(disk, offset)?;
         let handover = postcard::from_bytes(&record).ok()?;
         let end = offset + HEAD_BYTES + record.len() as u64;
         (self.checksum(&handover, &record) == its).then_some((handover, end))
     }
 
+    /// The handover that ends `era`, from whichever file has it at `cursor`, and the cursor after it.
+    pub fn next(&self, era: u64, cursor: Cursor) -> Option<(Handover, Cursor)> {
+        let read = |disk: &dyn Disk, offset| {
+            let (found, end) = self.record_in(disk, offset)?;
+            (found.era() == era).then_some((found, end - offset))
+        };
+        let own = read(&*self.disk, cursor[0]);
+        let copied = self.copy.as_deref().and_then(|copy| read(copy, cursor[1]));
+        let copied_len = copied.as_ref().map(|&(_, len)| len);
+        let (handover, len) = own.or(copied)?;
+        Some((handover, [cursor[0] + len, cursor[1] + copied_len.unwrap_or(len)]))
+    }
+
     /// Whether the record there is sound, and of a history that the genesis file has given up.
-    pub fn is_given_up(&self, offset: u64) -> bool {
+    fn is_given_up_in(&self, disk: &dyn Disk, offset: u64) -> bool {
         let is_of_ours = |(record, its): (Vec<u8>, u32)| {
             self.genesis.histories().iter().any(|history| checksum(history, &record) == its)
         };
-        unchecked_record(&*self.disk, offset).is_some_and(is_of_ours)
-            && self.record_at(offset).is_none()
+        unchecked_record(disk, offset).is_some_and(is_of_ours)
+            && self.record_in(disk, offset).is_none()
+    }
+
+    pub fn is_given_up(&self, offset: u64) -> bool {
+        self.is_given_up_in(&*self.disk, offset)
     }
 
     /// Whether anything of this history may lie in the file past `end`.
@@ -110,19 +134,19 @@ impl Shelf {
         checksum(self.genesis.history_at(handover.view), record)
     }
 
-    /// An index that lists given-up handovers goes first, since it would seem to fit their successors.
-    fn cut_at(&self, end: u64) -> Result<(), StoreError> {
-        let stale_index = self.index.read().is_none().then_some((INDEX, 0));
-        stale_index.into_iter().chain([(FILE, end)]).try_for_each(|(file, len)| {
-            let cut = self.disk.set_len(file, len);
-            cut.and_then(|()| self.disk.sync(file)).map_err(StoreError::io(file))
-        })
+    fn put(&self, disk: &dyn Disk, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.is_given_up_in(disk, offset) {
+            disk.set_len(FILE, offset)?;
+        }
+        disk.write_at(FILE, offset, bytes).and_then(|()| disk.sync(FILE))
     }
 
     /// Syncs the handovers at `*end`, which it moves on, and returns where each begins.
     pub fn write(&self, handovers: &[Handover], end: &mut u64) -> Result<Vec<u64>, StoreError> {
-        if self.is_given_up(*end) {
-            self.cut_at(*end)?;
+        // An index that lists given-up handovers would seem to fit those that take their place.
+        if self.is_given_up(*end) && self.index.read().is_none() {
+            let emptied = self.disk.set_len(INDEX, 0);
+            emptied.and_then(|()| self.disk.sync(INDEX)).map_err(StoreError::io(INDEX))?;
         }
         let (mut bytes, mut places) = (Vec::new(), Vec::new());
         for handover in handovers {
@@ -135,8 +159,10 @@ impl Shelf {
             );
             bytes.extend(record);
         }
-        let written = self.disk.write_at(FILE, *end, &bytes);
-        written.and_then(|()| self.disk.sync(FILE)).map_err(StoreError::io(FILE))?;
+        self.put(&*self.disk, *end, &bytes).map_err(StoreError::io(FILE))?;
+        if let Some(copy) = &self.copy {
+            self.put(&**copy, *end, &bytes).map_err(StoreError::Signing)?;
+        }
         *end += bytes.len() as u64;
         Ok(places)
     }
@@ -193,35 +219,81 @@ impl Shelf {
         }
     }
 
-    pub fn handover(&self, era: u64) -> Result<Handover, StoreError> {
-        let place = self.look_up(era + 1, |tables| {
+    fn place_of(&self, era: u64) -> Result<Option<u64>, StoreError> {
+        self.look_up(era + 1, |tables| {
             Ok(tables.open_table(PLACES)?.get(era)?.map(|place| place.value()))
-        })?;
-        self.handover_at(era, place).map_err(|error| self.note(error))
+        })
+    }
+
+    pub fn handover(&self, era: u64) -> Result<Handover, StoreError> {
+        self.handover_at(era, self.place_of(era)?).map_err(|error| self.note(error))
+    }
+
+    /// Returns whether the copy, if there is one, has the last listed handover in its place. An empty
+    /// copy is filled first, which is far quicker than following every handover again.
+    pub fn copy_up_to(&self, era: u64, end: u64) -> Result<bool, StoreError> {
+        let place = self.place_of(era)?;
+        if let Some((copy, last)) = self.copy.as_deref().zip(place)
+            && copy.len(FILE).map_err(StoreError::Signing)? == 0
+        {
+            // The last one vouches for the rest, so it is written only once they are durable.
+            [0..last, last..end].into_iter().try_for_each(|bytes| self.copy_bytes(copy, bytes))?;
+        }
+        Ok(self.check_copy(era, place).is_ok())
+    }
+
+    fn copy_bytes(&self, copy: &dyn Disk, bytes: Range<u64>) -> Result<(), StoreError> {
+        for start in bytes.clone().step_by(COPIED_AT_ONCE) {
+            let mut chunk = vec![0; COPIED_AT_ONCE.min((bytes.end - start) as usize)];
+            let unreadable =
+                |cause| StoreError::corrupt(FILE, format!("it cannot be read: {cause}"));
+            self.disk.read_at(FILE, start, &mut chunk).map_err(unreadable)?;
+            copy.write_at(FILE, start, &chunk).map_err(StoreError::Signing)?;
+        }
+        copy.sync(FILE).map_err(StoreError::Signing)
+    }
+
+    /// Notes damage to either file.
+    pub fn check_listed(&self, era: u64) {
+        if let Ok(place) = self.place_of(era) {
+            _ = self.check_both(era, place).map_err(|error| self.note(error));
+        }
     }
 
     pub fn check_unlisted(&self, era: u64, place: u64) {
-        if let Err(damage) = self.handover_at(era, Some(place)) {
+        if let Err(damage) = self.check_both(era, Some(place)) {
             *self.unlisted_damage.lock() = Some(damage);
         }
     }
 
+    fn check_both(&self, era: u64, place: Option<u64>) -> Result<(), StoreError> {
+        self.handover_at(era, place).and_then(|_| self.check_copy(era, place))
+    }
+
+    fn check_copy(&self, era: u64, place: Option<u64>) -> Result<(), StoreError> {
+        let Some(copy) = self.copy.as_deref() else { return Ok(()) };
+        let found = place.and_then(|place| self.record_in(copy, place));
+        let damage = format!("the copy of handover {era} beside the signing record is damaged");
+        let is_sound = found.is_some_and(|(found, _)| found.era() == era);
+        is_sound.then_some(()).ok_or_else(|| StoreError::corrupt(FILE, damage))
+    }
+
     fn handover_at(&self, era: u64, place: Option<u64>) -> Result<Handover, StoreError> {
-        let found = place.and_then(|place| self.record_at(place)).map(|(handover, _)| handover);
+        let found = place.and_then(|place| self.record_in(&*self.disk, place));
         let damaged = || StoreError::corrupt(FILE, format!("handover {era} fails its checksum"));
-        found.filter(|found| found.era() == era).ok_or_else(damaged)
+        found.map(|(found, _)| found).filter(|found| found.era() == era).ok_or_else(damaged)
     }
 
     /// Without the index, and so slowly. An honest peer must not be blamed for a key meanwhile.
     fn search_for(&self, key: &Digest, era: u64) -> KeyUse {
-        let mut offset = 0;
-        for _ in 0..era {
-            let Some((handover, end)) = self.record_at(offset) else { return KeyUse::Unknown };
+        let mut cursor = Cursor::default();
+        for ended in 0..era {
+            let Some((handover, next)) = self.next(ended, cursor) else { return KeyUse::Unknown };
             let mut new = handover.changes.iter().filter_map(Change::new_identity);
             if let Some((seat, _)) = new.find(|(_, it)| it.key_digests().contains(key)) {
                 return KeyUse::Seat(seat);
             }
-            offset = end;
+            cursor = next;
         }
         KeyUse::Never
     }

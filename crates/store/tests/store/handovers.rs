@@ -5,7 +5,7 @@ use lattice_protocol::{
     Anchor, Certificate, Change, ChangeError, Committee, ERA_VIEWS, Genesis, Handover, Header,
     Motion, Rules, Secret, Succession, Tenure,
 };
-use lattice_store::{DataFile, Disk, MemoryDisk, StoreError, StoredSuccession};
+use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk, StoreError, StoredSuccession};
 use std::sync::{Arc, LazyLock};
 
 const ERAS: u16 = 12;
@@ -265,4 +265,63 @@ fn handovers_past_an_anchor_are_not_followed_and_stay_until_others_take_their_pl
     let known = reopen().known();
     assert_eq!((known.committee.era(), known.is_cut_short), (kept as u64 + 1, false));
     assert_eq!(known.committee.addresses(3).last(), Some("d:1"));
+}
+
+fn open_both(disk: &Arc<MemoryDisk>, record: &MemorySigningDisk) -> StoredSuccession {
+    StoredSuccession::open_with_copy(WHOLE.first().clone(), disk.clone(), record).unwrap()
+}
+
+/// With what a power cut leaves of the copy.
+fn assert_the_copy_is_whole(record: &MemorySigningDisk) {
+    let mut survivor = MemorySigningDisk::default();
+    survivor.handovers = record.handovers.crash(0).into();
+    let new_folder = Arc::default();
+    assert_whole(&open_both(&new_folder, &survivor));
+    assert_whole(&open(&new_folder).unwrap());
+}
+
+#[test]
+fn the_record_keeps_every_handover_that_is_saved_or_that_an_earlier_release_left() {
+    let record = MemorySigningDisk::default();
+    complete(&mut open_both(&Arc::default(), &record), drop).unwrap();
+    assert_the_copy_is_whole(&record);
+
+    let upgraded = MemorySigningDisk::default();
+    assert_whole(&open_both(&whole_disk(), &upgraded));
+    assert_the_copy_is_whole(&upgraded);
+}
+
+#[test]
+fn the_two_files_mend_each_other_wherever_each_is_damaged() {
+    let len = whole_disk().len(DataFile::Handovers).unwrap();
+    let places = [40, len / 2 + 40, len - 40];
+    for (own, copied) in places.into_iter().flat_map(|own| places.map(|copied| (own, copied))) {
+        let (disk, record) = (whole_disk(), MemorySigningDisk::default());
+        drop(open_both(&disk, &record));
+        disk.write_at(DataFile::Handovers, own, b"rot").unwrap();
+        if own != copied {
+            record.handovers.write_at(DataFile::Handovers, copied, b"rot").unwrap();
+        }
+        let mut stored = open_both(&disk, &record);
+        (0..2).fold(0, |from, _| stored.scrub(from));
+        stored.repair().unwrap();
+        assert_whole(&stored);
+        assert_the_copy_is_whole(&record);
+    }
+}
+
+#[test]
+fn a_copy_is_read_on_past_a_folder_whose_certificates_have_other_lengths() {
+    let record = MemorySigningDisk::default();
+    drop(open_both(&whole_disk(), &record));
+    let disk = Arc::default();
+    let mut other = open(&disk).unwrap();
+    for mut handover in WHOLE.handovers()[..6].iter().cloned() {
+        handover.certificate.signers = [3].into_iter().collect();
+        other.push_checked(handover).unwrap();
+    }
+    other.save().unwrap();
+    drop(other);
+    assert_eq!(open_both(&disk, &record).current().era(), u64::from(ERAS));
+    assert_eq!(open_both(&Arc::default(), &record).current().era(), u64::from(ERAS));
 }

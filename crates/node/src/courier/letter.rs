@@ -1,0 +1,165 @@
+//! The courier's datagrams, and the tokens that prove where their senders are.
+//!
+//! A letter's source and the seat that it names can be forged. So each side gives the other a
+//! *token*, which it sends to one place only, and which seals the other's next letter. Until a sender
+//! has shown one, it gets no work done, and one answer of no more bytes than it sent.
+
+use super::parts::Part;
+use crate::{leavers::Word, peer::Peer};
+use lattice_ordering::{MESSAGES_VERSION, Quorum, Socket};
+use lattice_protocol::{Digest, ValidatorId};
+use lattice_store::{NO_SEAT, StoredSuccession};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+/// Where a link's datagram has its version.
+pub const MARK: [u8; 2] = [0xff; 2];
+/// Room for the mark, the seal and a letter without its parts.
+pub const ENVELOPE_BYTES: usize = 48;
+
+/// It begins with the seat to whose addresses it is sent, or [`NO_SEAT`]. Whoever is there may not
+/// know that seat for its own.
+pub type Token = [u8; 10];
+type Seal = [u8; 8];
+
+/// Its head has one length, so that an answer of the same kind is no longer.
+#[derive(Serialize, Deserialize)]
+pub struct Letter {
+    /// [`NO_SEAT`] from one that has yet to learn its own.
+    #[serde(with = "postcard::fixint::le")]
+    pub from: ValidatorId,
+    /// The latest that the sender knows.
+    #[serde(with = "postcard::fixint::le")]
+    pub era: u64,
+    token: Token,
+    /// The start of the token with which it is sealed.
+    addressed_as: [u8; 2],
+    pub content: Content,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Content {
+    Call(Call),
+    /// The last of a burst gives its `doublings`.
+    Parts {
+        parts: Vec<Part>,
+        ends_burst: Option<u8>,
+    },
+    /// A whole datagram with another's call, to be passed on.
+    Onward {
+        to: ValidatorId,
+        nonce: u64,
+        call: Vec<u8>,
+    },
+    /// From a node that lacks its key, and so can give no answers on the link.
+    Lock(Quorum),
+    /// "Send it again, with this token."
+    LockWanted,
+    Word(Word),
+}
+
+/// If the recipient knows a later era, it asks for the next handover from this part on.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Call {
+    #[serde(with = "postcard::fixint::le")]
+    pub next_part: u32,
+    pub doublings: u8,
+    /// It comes through others, so its source is not its sender.
+    pub is_passed_on: bool,
+}
+
+/// Where an answer goes.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub peer: Peer,
+    /// Its own, which seals the answer.
+    pub token: Token,
+    /// It has shown a token that was sent only to `peer`. Otherwise anyone may have named that.
+    pub is_proven: bool,
+}
+
+impl Sender {
+    /// A first letter is sealed with zeros, which shows only that it is whole and of this history.
+    pub fn unheard(seat: ValidatorId) -> Self {
+        Self { peer: seat.into(), token: Token::default(), is_proven: false }
+    }
+}
+
+pub fn encoded(content: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(content).expect("letters are plain data")
+}
+
+fn short_hash(parts: &[&[u8]]) -> Seal {
+    *Digest::of(parts).0.first_chunk().expect("32 bytes")
+}
+
+/// Writes and opens one node's letters.
+pub struct Post<'a> {
+    pub me: Option<ValidatorId>,
+    /// Secret, and new with each run.
+    pub salt: &'a [u8; 32],
+    pub known: &'a StoredSuccession,
+}
+
+impl Post<'_> {
+    /// A seat's changes with its operator, or a leaver could speak in the newcomer's name.
+    pub fn token_for(&self, peer: Peer) -> Token {
+        let seated_us = peer.seat().and_then(|seat| self.known.seated_us(seat));
+        let secret = short_hash(&[self.salt, &encoded(&(peer, seated_us))]);
+        let token = [&peer.seat().unwrap_or(NO_SEAT).to_be_bytes()[..], &secret].concat();
+        token.try_into().expect("ten bytes")
+    }
+
+    fn seal(&self, token: &Token, letter: &[u8]) -> Seal {
+        let history = self.known.first().history();
+        short_hash(&[&MESSAGES_VERSION.to_be_bytes(), &history.0, token, letter])
+    }
+
+    /// Takes any bytes.
+    pub fn open(&self, datagram: &[u8], source: SocketAddr) -> Option<(Sender, Letter)> {
+        let (seal, bytes) = datagram.strip_prefix(&MARK)?.split_first_chunk()?;
+        let letter: Letter = postcard::from_bytes(bytes).ok()?;
+        let is_sealed_with = |token| *seal == self.seal(&token, bytes);
+        let validators = self.known.current().rules().validators;
+        let seat = |seat: ValidatorId| (seat < validators).then_some(Peer::Seat(seat));
+        let addressee = seat(u16::from_be_bytes(letter.addressed_as)).unwrap_or(Peer::At(source));
+        let proven = is_sealed_with(self.token_for(addressee)).then_some(addressee);
+        let named = match letter.content {
+            Content::Call(Call { is_passed_on: true, .. }) => seat(letter.from),
+            _ => Some(Peer::At(source)),
+        };
+        let peer = proven.or_else(|| named.filter(|_| is_sealed_with(Token::default())))?;
+        Some((Sender { peer, token: letter.token, is_proven: proven.is_some() }, letter))
+    }
+
+    pub fn write(&self, to: Sender, era: u64, content: Content) -> Vec<u8> {
+        self.write_with([self.token_for(to.peer), to.token], era, content)
+    }
+
+    /// It gives no token, so it may go anywhere.
+    pub fn write_to_anyone(&self, content: Content) -> Vec<u8> {
+        self.write_with(<_>::default(), self.known.current().era(), content)
+    }
+
+    fn write_with(&self, [token, theirs]: [Token; 2], era: u64, content: Content) -> Vec<u8> {
+        let (from, addressed_as) = (self.me.unwrap_or(NO_SEAT), [theirs[0], theirs[1]]);
+        let letter = encoded(&Letter { from, era, token, addressed_as, content });
+        [&MARK[..], &self.seal(&theirs, &letter), &letter].concat()
+    }
+
+    pub fn send(&self, to: Sender, content: Content, socket: &mut dyn Socket) {
+        self.deliver(to.peer, &self.write(to, self.known.current().era(), content), socket);
+    }
+
+    pub fn deliver(&self, to: Peer, datagram: &[u8], socket: &mut dyn Socket) {
+        match to {
+            Peer::At(source) => socket.reply(source, datagram),
+            // Only the link can tell which of them is true, and it needs both sides in one era.
+            Peer::Seat(seat) => {
+                for address in self.known.current().addresses(seat) {
+                    socket.send_to(seat, address, datagram);
+                }
+            }
+        }
+    }
+}
