@@ -13,10 +13,13 @@ use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
 use lattice_ordering::UdpSocket;
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
-use lattice_store::{DataFile, Disk, FolderDisk, Known, Owner, label_folder};
+use lattice_store::{
+    DataFile, Disk, FolderDisk, KeptHandovers, Known, Owner, StoredSuccession, label_folder,
+};
 use std::{
     io::{self, Write},
     net::{SocketAddr, TcpListener, ToSocketAddrs},
+    path::Path,
     process::ExitCode,
     sync::Arc,
 };
@@ -61,10 +64,10 @@ pub fn run<E: Executor>(
     let config = Config::resolve(args.settings)?;
     let (secrets, committee) = load_keys_and_genesis(&config)?;
     lattice_process::init_logs(config.log_format, config.log_level);
-    let known = consult_folder(&config, &committee, &secrets, process.is_some());
+    let record = signing_record::place(&config, committee.id())?;
+    let known = consult_folder((&config, &record), &committee, &secrets, process.is_some());
     let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
     let (secret, listen) = place(&config, known, &secrets)?;
-    let record = signing_record::place(&config, committee.id())?;
     let Some(process) = process else {
         write!(io::stdout(), "{}", config.to_toml(listen, &record)?)?;
         return Ok(ExitCode::SUCCESS);
@@ -82,7 +85,10 @@ pub fn run<E: Executor>(
         tracing::info!(data = %data.display(), signing_record = %record, "opened");
         let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
         let key = secret.signing_key();
-        if stored_succession(&committee, disk.clone())?.seat_of(&key).is_none() {
+        if StoredSuccession::open_with_copy(committee.clone(), disk.clone(), &*signing)?
+            .seat_of(&key)
+            .is_none()
+        {
             // These are needed only with the seat, and by then the seat's last holder is out.
             if let Placement::Worker = placement {
                 let logs = (config.log_format, config.log_level);
@@ -144,15 +150,15 @@ pub fn load_keys_and_genesis(config: &Config) -> anyhow::Result<(Vec<Secret>, Ar
     Ok((secrets, committee))
 }
 
-/// The latest committee that the data folder knows of, and the folder's seat if it has lost later ones.
+/// The latest committee that the data folder or the signing record knows of, and the folder's seat
+/// if both have lost later ones.
 fn consult_folder(
-    config: &Config,
+    (config, record): (&Config, &Path),
     genesis: &Arc<Committee>,
     secrets: &[Secret],
     may_write: bool,
 ) -> anyhow::Result<(Arc<Committee>, Option<ValidatorId>)> {
     let (folder, ownership) = data_folder::inspect(config, genesis)?;
-    // Before anything opens the handovers, which drops those that the genesis file gives up.
     check_history(genesis, folder.clone())?;
     let check_seat_in = |committee: &Committee| {
         let seat = secrets.iter().find_map(|secret| committee.seat_of(&secret.signing_key()));
@@ -170,6 +176,13 @@ fn consult_folder(
         let (file, era) = (DataFile::Handovers, committee.era());
         tracing::error!("the data folder's file `{file}` is damaged or torn after {era} handovers");
     }
+    let held = folder.len(DataFile::Handovers)?;
+    let may_know_more = |kept: &KeptHandovers| {
+        is_cut_short || kept.len(DataFile::Handovers).is_ok_and(|len| len > held)
+    };
+    let kept = KeptHandovers::view(record).filter(may_know_more);
+    let kept = kept.map(|kept| Known::read(genesis.clone(), Arc::new(kept)).committee);
+    let committee = kept.filter(|kept| kept.era() > committee.era()).unwrap_or(committee);
     check_seat_in(&committee)?;
     let is_ahead = |journal: &_| is_cut_short || Node::era_reached(journal) > committee.era();
     let seat = ownership.journal.filter(is_ahead).map(|journal| journal.validator);

@@ -136,6 +136,10 @@ impl SigningDisk for Drive {
         self.record.mirror(at, block)
     }
 
+    fn handovers(&self) -> io::Result<Option<Arc<dyn Disk>>> {
+        Ok(Some(Arc::new(Self { folder: self.record.handovers.clone(), ..self.clone() })))
+    }
+
     fn id(&self) -> FileId {
         self.record.id()
     }

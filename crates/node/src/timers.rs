@@ -64,6 +64,9 @@ pub const QUESTIONS_APART_EACH: Duration = ms(2);
 
 /// Between comparisons of eras with one peer.
 pub const CALLS_APART: Duration = ticks(3);
+/// While the log moves, between a node's calls to seats that are out of reach, for each validator. So
+/// the whole network makes ten such calls a second at most.
+pub const IDLE_CALLS_APART_EACH: Duration = ms(100);
 /// A log that has stood still for this long may have gone on in an era that this node cannot ask about.
 pub const STRANDED_AFTER: Duration = secs(3);
 /// Between calls that such a node then has others pass on.

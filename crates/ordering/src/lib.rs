@@ -20,7 +20,7 @@ pub mod timers;
 
 pub use link::{Attendance, DATAGRAM_BYTES, Link, MESSAGES_VERSION, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
-pub use opening::{lead_of, opening_after};
+pub use opening::opening_after;
 pub use overlay::{Action, Answers, Claim, Delays, HoldNote, Mark, Overlay, Standing};
 pub use retry::Retry;
 pub use signing_record::SigningRecord;

@@ -11,7 +11,7 @@ const FURTHEST: u64 = ERA_VIEWS / 2;
 const KEPT_SINCE_PROTOCOL: u16 = 4;
 
 /// How far into its era `view` is, in whole strides. No later era of its history has less.
-pub fn lead_of(view: u64) -> u64 {
+fn lead_of(view: u64) -> u64 {
     (view % ERA_VIEWS / STRIDE * STRIDE).min(FURTHEST)
 }
 

@@ -25,8 +25,8 @@ pub use memory::MemoryDisk;
 pub use note::Note;
 pub use owner::Owner;
 pub use signing::{
-    FileId, Found, MemorySigningDisk, NO_SEAT, SIGNING_BLOCK, SigningDisk, SigningFile,
-    SigningStore,
+    FileId, Found, KeptHandovers, MemorySigningDisk, NO_SEAT, SIGNING_BLOCK, SigningDisk,
+    SigningFile, SigningStore, forget_kept_handovers,
 };
 
 use lattice_protocol::{Digest, ValidatorId};

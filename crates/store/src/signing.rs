@@ -9,11 +9,13 @@
 //! for what it is.
 
 mod file;
+mod handovers;
 mod stamp;
 
 pub use file::SigningFile;
+pub use handovers::{KeptHandovers, forget_kept_handovers};
 
-use crate::StoreError;
+use crate::{Disk, MemoryDisk, StoreError};
 use lattice_protocol::{Digest, ValidatorId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -38,6 +40,9 @@ pub trait SigningDisk: fmt::Debug + Send + Sync {
     fn write(&self, at: usize, block: &[u8], saves: u64) -> io::Result<()>;
     /// Overwrites the other block, and does not wait for the disk.
     fn mirror(&self, at: usize, block: &[u8]) -> io::Result<()>;
+    /// Where the handovers are kept beside the record, as [`crate::DataFile::Handovers`]. `None` if
+    /// it has no folder of its own.
+    fn handovers(&self) -> io::Result<Option<Arc<dyn Disk>>>;
     fn id(&self) -> FileId;
     /// The same from inside a container and from its host.
     fn portable_id(&self) -> FileId {
@@ -65,12 +70,14 @@ pub trait SigningDisk: fmt::Debug + Send + Sync {
 pub struct MemorySigningDisk {
     bytes: Mutex<Vec<u8>>,
     generation: u64,
+    pub handovers: Arc<MemoryDisk>,
 }
 
 impl MemorySigningDisk {
     /// The same file, as a killed process leaves it.
     pub fn copy(&self) -> Self {
-        Self { bytes: Mutex::new(self.bytes.lock().clone()), generation: self.generation }
+        let (bytes, handovers) = (self.bytes.lock().clone(), self.handovers.copy());
+        Self { bytes: bytes.into(), generation: self.generation, handovers: handovers.into() }
     }
 
     /// Another file with the same contents.
@@ -94,6 +101,10 @@ impl SigningDisk for MemorySigningDisk {
         bytes.resize(len, 0);
         bytes[at..][..block.len()].copy_from_slice(block);
         Ok(())
+    }
+
+    fn handovers(&self) -> io::Result<Option<Arc<dyn Disk>>> {
+        Ok(Some(self.handovers.clone()))
     }
 
     fn id(&self) -> FileId {
@@ -250,7 +261,8 @@ mod tests {
     use super::*;
 
     fn found(bytes: &[u8], validator: ValidatorId) -> Result<Found, StoreError> {
-        let disk = Arc::new(MemorySigningDisk { bytes: Mutex::new(bytes.to_vec()), generation: 0 });
+        let disk =
+            Arc::new(MemorySigningDisk { bytes: Mutex::new(bytes.to_vec()), ..<_>::default() });
         SigningStore::open(disk, &Digest::default(), validator).map(|(_, found)| found)
     }
 

@@ -1,7 +1,7 @@
 //! What a node may claim of the signing record that it finds, and what its operator may.
 
 use crate::NodeError;
-use lattice_ordering::{Claim, Quorum, SigningRecord};
+use lattice_ordering::{Claim, SigningRecord};
 use lattice_protocol::{Digest, ValidatorId};
 use lattice_store::{Found, SigningDisk, SigningStore};
 use std::sync::Arc;
@@ -32,11 +32,6 @@ pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
     Ok((record, claim))
 }
 
-/// `None` too if the record cannot be read.
-pub fn lock_in(signing: Arc<dyn SigningDisk>, network: &Digest, me: ValidatorId) -> Option<Quorum> {
-    decode(&SigningStore::open(signing, network, me).ok()?.1).ok()?.0.lock
-}
-
 /// Makes a stopped node's record count as intact, on its operator's word.
 pub fn trust(
     signing: Arc<dyn SigningDisk>,
@@ -47,13 +42,15 @@ pub fn trust(
     Ok(store.save_for_node(encode(&decode(&found)?.0, Claim::Trusted))?)
 }
 
-/// Empties a stopped node's record. It is then in doubt in its network, and free for any other.
+/// Empties a stopped node's record, and the handovers beside it. It is then in doubt in its network,
+/// and free for any other.
 pub fn reset(
     signing: Arc<dyn SigningDisk>,
     network: &Digest,
     me: ValidatorId,
 ) -> Result<(), NodeError> {
-    Ok(SigningStore::open(signing, network, me)?.0.save_for_node(Vec::new())?)
+    SigningStore::open(signing.clone(), network, me)?.0.save_for_node(Vec::new())?;
+    Ok(lattice_store::forget_kept_handovers(&*signing)?)
 }
 
 /// Lets a node begin the log without hearing from all, in a network that is known never to have had

@@ -19,7 +19,7 @@ use crate::{
     author::Author,
     catch_up::{CatchUp, Uploads},
     chain::{Chain, State},
-    courier::{Caller, Courier},
+    courier::Courier,
     fork::ForkWatch,
     handle::Request,
     histories::{self, anchor_lock, check_history},
@@ -98,10 +98,10 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let Setup { committee, secret, keyring, disk, signing, socket, tap, worker, outputs, seed } =
         setup;
     if committee.anchored_view() > 0 {
-        // Before anything is written: opening the handovers drops those that were given up.
+        // Before anything is written.
         check_history(&committee, disk.clone())?;
     }
-    let succession = StoredSuccession::open(committee.clone(), disk.clone())?;
+    let succession = StoredSuccession::open_with_copy(committee.clone(), disk.clone(), &*signing)?;
     let me = succession.seat_of(&secret.signing_key()).ok_or(NodeError::NotAValidator)?;
     let Store { journal, records, journal_damage, archive, note } =
         lattice_store::open(disk, committee.id(), me)?;
@@ -143,7 +143,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let ledger = chain.settled().ledger.clone();
     let (handle, requests) = Handle::new(succession.clone(), me, archive.clone(), ledger);
 
-    let courier = Courier::new(Caller::Seat(me), succession, rng.random(), now);
+    let courier = Courier::new(Some(me), succession, rng.random(), now);
     let inquiry = Inquiry::new(me, rng.random(), now);
 
     let mut node = Node {

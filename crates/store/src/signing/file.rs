@@ -1,10 +1,10 @@
 //! The signing record on a real file system, where no tool can copy a file's number and birth time.
 
 use super::{
-    FileId, Found, SIGNING_BLOCK, Saved, SigningDisk,
+    FileId, Found, KeptHandovers, SIGNING_BLOCK, Saved, SigningDisk,
     stamp::{self, SEAL, STAMP},
 };
-use crate::{StoreError, folder::sync_names};
+use crate::{Disk, StoreError, folder::sync_names};
 use lattice_protocol::{Digest, ValidatorId};
 use rustix::{
     fs::{AtFlags, StatxAttributes, StatxFlags, statfs, statx},
@@ -15,7 +15,7 @@ use std::{
     io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
     time::UNIX_EPOCH,
 };
 
@@ -270,6 +270,11 @@ impl SigningDisk for SigningFile {
         self.file.write_all_at(block, at as u64)
     }
 
+    fn handovers(&self) -> io::Result<Option<Arc<dyn Disk>>> {
+        let kept = self.own_home.as_deref().map(KeptHandovers::open).transpose()?.flatten();
+        Ok(kept.map(|kept| Arc::new(kept) as _))
+    }
+
     fn id(&self) -> FileId {
         self.id
     }
@@ -299,7 +304,7 @@ impl SigningDisk for SigningFile {
 mod tests {
     use super::*;
     use crate::{Found, SigningStore};
-    use std::{process::Command, sync::Arc, time::Duration};
+    use std::{process::Command, time::Duration};
 
     /// Whether the record counts as intact after a backup, one more save, and `script`.
     fn is_intact_after(script: &str) -> bool {

@@ -46,6 +46,10 @@ impl SigningDisk for TearingDisk {
         Ok(())
     }
 
+    fn handovers(&self) -> io::Result<Option<Arc<dyn lattice_store::Disk>>> {
+        Ok(None)
+    }
+
     fn id(&self) -> FileId {
         self.file.id()
     }

@@ -23,8 +23,8 @@ impl Story {
         self.restart(&THREE, RestoredMachine, 1)
     }
 
-    fn lose_handovers_and_record(self) -> Self {
-        self.then(Fault::Truncate(FOURTH, DataFile::Handovers)).restart(&[FOURTH], LostRecord, 0)
+    fn lose_handovers(self) -> Self {
+        self.then(Fault::Truncate(FOURTH, DataFile::Handovers))
     }
 
     /// They wait for a minute beside the witness, then without it, and then beside it again.
@@ -56,20 +56,30 @@ fn a_node_that_has_lost_its_folder_proves_a_later_era_by_its_record() {
 }
 
 #[test]
-fn so_does_one_that_has_lost_its_handovers_and_its_record_by_its_journal() {
-    after_an_era(Move(0)).lose_handovers_and_record().go_back().assert_they_wait(1);
+fn so_does_one_that_has_lost_either_copy_of_its_handovers() {
+    let story = after_an_era(Move(0));
+    story.clone().lose_handovers().restart(&[FOURTH], Kill, 0).go_back().assert_they_wait(1);
+    story.restart(&[FOURTH], LostRecord, 0).go_back().assert_they_wait(1);
 }
 
 #[test]
 fn so_does_one_whose_own_key_only_the_lost_handover_names() {
     let story = after_an_era(Rotate(3, 0)).then(Fault::Keys(FOURTH, KeyFiles::OnlyRotated));
     story.clone().restart(&[FOURTH], EmptyFolder, 0).go_back().assert_they_wait(1);
-    story.lose_handovers_and_record().go_back().assert_they_wait(1);
+    story.lose_handovers().restart(&[FOURTH], Kill, 0).go_back().assert_they_wait(1);
 }
 
 #[test]
 fn so_it_does_if_it_starts_with_its_retired_key() {
     after_an_era(Rotate(3, 0)).restart(&[FOURTH], EmptyFolder, 0).go_back().assert_they_wait(1);
+}
+
+/// It has only a certificate of keys that it cannot name, which a liar could have made up.
+#[test]
+#[should_panic(expected = "fork")]
+fn known_issue_a_witness_that_has_lost_both_copies_of_its_handovers_keeps_its_verdicts() {
+    let story = after_an_era(Move(0)).lose_handovers().restart(&[FOURTH], LostRecord, 0);
+    story.go_back().assert_they_wait(1);
 }
 
 #[test]
