@@ -34,6 +34,12 @@ So a motion that has its quorum now keeps it. G5 is there so that consents canno
 That made an older hole wider: an approved motion whose newcomer never came could, weeks later, put out the operator who had been given the seat instead.
 A motion that gives a seat away now drops the open motions about that seat.
 
+## On real nodes
+
+The tester's script gives four seats away together, with 4,000 verdicts and the newcomers' links held to a packet a second. It expects four handovers within 300 s under that limit,
+and now stops there, since the second seat waits. So I lifted the limit after 120 s. By then one seat had changed hands, its newcomer lacked all 4,000 verdicts, and `pending` named it as what the other three waited for.
+97 s later all four had changed hands, with no new approval, and each newcomer held every verdict.
+
 ## What is left
 
 - `propose --keys` makes a novice too, since a lost key often means a lost disk. It never waits, because a seat without its key does not vote. So a quorum can still make too many novices that way, and then further seats wait.
