@@ -106,14 +106,13 @@ fn with_hot_shards_on_slow_disks_then_long_delays_then_thin_lines() {
 }
 
 #[test]
-#[should_panic(expected = "lines of 500 kbit/s made verdicts late")]
-fn known_issue_with_lines_of_half_that_rate() {
+fn with_lines_of_half_that_rate() {
     assert_not_late(&disks_and_links(0, 500), "lines of 500 kbit/s");
 }
 
 /// Names the `cause` only for a late verdict, so that no other failure passes for a known issue.
 fn assert_not_late(plan: &Plan, cause: &str) {
-    let failure = run(plan).err().map(|error| format!("{error:#}"));
+    let failure = run(plan).err().map(|error| error.root_cause().to_string());
     let is_late = |it: &String| it.starts_with("late:") || it.starts_with("no progress:");
     assert!(!failure.as_ref().is_some_and(is_late), "{cause} made verdicts late");
     assert_eq!(failure, None);

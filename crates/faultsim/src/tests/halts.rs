@@ -64,10 +64,9 @@ fn forty_validators_on_thin_lines_with_short_queues_carry_a_steady_load() {
     assert!(summary.longest_standstill_ms < 10_000, "{summary:?}");
 }
 
-/// The blocks nearly fill the log, and each also takes seven hints. Seeds 1 and 4 wait 61 and 62 s.
+/// The blocks nearly fill the log.
 #[test]
-#[should_panic(expected = "late: a wait of")]
-fn known_issue_tiny_blocks_on_thin_lines_keep_their_minute_on_any_seed() {
+fn tiny_blocks_on_thin_lines_keep_their_minute_on_any_seed() {
     for seed in 1..=4 {
         run(&Plan { seed, ..forty_on_thin_lines() }).unwrap();
     }
