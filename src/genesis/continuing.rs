@@ -23,7 +23,7 @@ const NODE_AWAITED_FOR: Duration = Duration::from_secs(5);
 #[group(id = "continuing", multiple = true, requires = "old")]
 #[group(conflicts_with = "founding")]
 pub struct Args {
-    /// Continue the network of this genesis file from the newest final height in --data, and give up
+    /// Continue the network of this genesis file from the newest height in --data, and give up
     /// any later one for good
     #[arg(long = "continue", value_name = "GENESIS", requires = "data")]
     pub old: Option<PathBuf>,
@@ -67,13 +67,14 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     let (old, data) = args.old.as_ref().zip(args.data.as_ref()).expect("the parser requires both");
     let genesis = load(old)?;
     let anchor = newest_in(data, &genesis)?;
-    let kept = Reach { height: anchor.header.height, verdicts: anchor.header.verdict_count };
+    let (final_height, last) = (anchor.header.height, anchor.last_header());
+    let kept = Reach { height: last.height, verdicts: last.verdict_count };
     let nodes = holdings(&args.ask, &genesis)?;
-    let doubts = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > kept.height));
+    let doubts = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > final_height));
     let doubts = Vec::from_iter(doubts.map(|holding| format!("\n  {holding}")));
     ensure!(
         args.accept_loss || doubts.is_empty(),
-        "{} reaches {kept}, and others may hold more:{}\nNothing was written. Use the folder that \
+        "{} is final up to height {final_height}, and others may hold more:{}\nNothing was written. Use the folder that \
          reaches furthest, or confirm with --accept-loss",
         data.display(),
         doubts.concat()

@@ -5,6 +5,7 @@ mod commands;
 mod evidence;
 mod foreign_files;
 mod help;
+mod holds;
 mod init;
 mod judge;
 mod outdated;

@@ -11,14 +11,14 @@ use std::fmt;
 use tokio::time::Instant;
 use utoipa::ToSchema;
 
-/// A history that has stopped can still show a finalization and a later notarization.
+/// A history that has stopped can still show its last few finalizations.
 const OUTRUN_BY_VIEWS: u32 = 3;
 const REMEMBERED_RIVALS: usize = 16;
 
 /// A quorum's certificate on a batch that does not fit this node's history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rival {
-    /// Whether the votes are finalize votes, and not notarize votes.
+    /// Whether the votes are finalize votes. Only releases up to 0.4.0 kept notarize votes.
     pub is_final: bool,
     pub view: u64,
     pub parent_view: u64,
@@ -132,6 +132,11 @@ impl ForkWatch {
         let (before, mut is_outrun) = (self.fork.clone(), self.is_outrun());
         self.rivals.insert(0, rival.header);
         self.rivals.truncate(REMEMBERED_RIVALS);
+        // A quorum whose disks have gone back notarizes rivals in its hold, and this node is then
+        // the witness that stops it. Its operator must not be told to reset it.
+        if !rival.is_final {
+            return false;
+        }
         let challenge = self.challenge.get_or_insert(Challenge { since: now, view: 0, views: 0 });
         if rival.view > challenge.view {
             (challenge.view, challenge.views) = (rival.view, challenge.views + 1);
@@ -139,8 +144,7 @@ impl ForkWatch {
                 challenge.views >= OUTRUN_BY_VIEWS && now - challenge.since >= OUTRUN_AFTER;
         }
         self.deaf_until = is_outrun.then_some(now + DEAF_FOR);
-        // A finalization is the stronger evidence.
-        self.fork.take_if(|fork| rival.is_final && !fork.rival.is_final);
+        self.fork.take_if(|fork| !fork.rival.is_final);
         self.fork.get_or_insert(Fork { ours, rival, is_outrun }).is_outrun = is_outrun;
         self.fork != before
     }

@@ -5,12 +5,11 @@
 
 use crate::{NodeError, record::Record};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, VoteKind};
+use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, Notarized, VoteKind, era_of};
 use lattice_store::{Disk, Journaled, Note};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// The anchor that would go on from a data folder's newest final height, if it has any. It writes
-/// nothing. A batch that is only notarized will not do, since a rival may be final in an earlier view.
+/// The anchor that would go on from a data folder, if it has any final height. It writes nothing.
 pub fn anchor_in(
     genesis: &Committee,
     disk: Arc<dyn Disk>,
@@ -18,25 +17,34 @@ pub fn anchor_in(
 ) -> Result<Option<Anchor>, NodeError> {
     let records = read(genesis, disk)?;
     let batches = Batches::of(&records);
-    let mut newest: Option<&Quorum> = None;
+    let follows = |later: &Quorum, earlier: &Quorum| {
+        later.ballot.view > earlier.ballot.view
+            && batches.lineage(later.ballot.header).any(|(it, _)| it == earlier.ballot.header)
+    };
     // In the order in which a node settles them, so that a later rival does not count.
-    for quorum in records.iter().filter_map(finalization_in) {
-        let ballot = quorum.ballot;
-        let descends = |newest: &Quorum| {
-            ballot.view > newest.ballot.view
-                && batches.lineage(ballot.header).any(|(it, _)| it == newest.ballot.header)
-        };
-        if batches.lead_to(&ballot) && newest.is_none_or(descends) {
-            newest = Some(quorum);
-        }
-    }
-    Ok(newest.map(|Quorum { ballot, certificate }| Anchor {
-        header: batches.headers[&ballot.header],
-        view: ballot.view,
-        parent_view: ballot.parent_view,
-        certificate: certificate.clone(),
-        salt: HexBytes(salt),
-    }))
+    let held = certificates(&records, VoteKind::Finalize).filter(|it| batches.lead_to(&it.ballot));
+    let Some(last) = held.reduce(|last, next| if follows(next, last) { next } else { last }) else {
+        return Ok(None);
+    };
+    let header = batches.headers[&last.ballot.header];
+    // A handover after the final height is given up, and its era with it.
+    let is_of_kept_era = |it: &&Quorum| {
+        let mut since = batches.lineage(it.ballot.header).take_while(|(_, it)| **it != header);
+        since.all(|(_, earlier)| era_of(earlier.view) == era_of(it.ballot.view))
+    };
+    let notarized = certificates(&records, VoteKind::Notarize)
+        .filter(|it| follows(it, last) && it.ballot.header != last.ballot.header)
+        .filter(is_of_kept_era)
+        .max_by_key(|it| it.ballot.view)
+        .map(|Quorum { ballot, certificate }| Notarized {
+            header: batches.headers[&ballot.header],
+            view: ballot.view,
+            parent_view: ballot.parent_view,
+            certificate: certificate.clone(),
+        });
+    let (Quorum { ballot: Ballot { view, parent_view, .. }, certificate }, salt) =
+        (last.clone(), HexBytes(salt));
+    Ok(Some(Anchor { header, view, parent_view, certificate, notarized, salt }))
 }
 
 /// Fails if the folder has final heights that the genesis file gives up. It writes nothing.
@@ -118,17 +126,11 @@ fn read_note(genesis: &Committee, bytes: &[u8]) -> Option<(Digest, Quorum)> {
     (network == *genesis.id()).then(|| (postcard::from_bytes(rest).unwrap_or(network), quorum))
 }
 
-/// The certificate on which every validator of a continued history is locked from its start.
-pub(crate) fn anchor_lock(genesis: &Committee) -> Option<Quorum> {
-    let Anchor { header, view, parent_view, certificate, .. } = genesis.genesis().anchors.last()?;
-    let proposed = Ballot::notarize(header, *parent_view);
-    let ballot = Ballot { kind: VoteKind::Finalize, view: *view, ..proposed };
-    Some(Quorum { ballot, certificate: certificate.clone() })
-}
-
-fn finalization_in(record: &Record) -> Option<&Quorum> {
-    let Record::Quorum(quorum) = record else { return None };
-    (quorum.ballot.kind == VoteKind::Finalize).then_some(quorum)
+fn certificates(records: &[Record], kind: VoteKind) -> impl Iterator<Item = &Quorum> {
+    records.iter().filter_map(move |record| match record {
+        Record::Quorum(quorum) if quorum.ballot.kind == kind => Some(quorum),
+        _ => None,
+    })
 }
 
 /// The headers of a journal's batches.

@@ -62,7 +62,12 @@ impl fmt::Display for Wait {
                     0 => write!(f, "All have answered, so if this lasts, see"),
                     _ => write!(f, "Start the {silent} that did not answer, or see"),
                 }?;
-                write!(f, " `lattice trust --help`")
+                write!(
+                    f,
+                    " the help of `lattice init` if no node has run under this genesis file, of \
+                     `lattice trust` if records were only moved, or of `lattice genesis` on \
+                     --continue if they are from backups"
+                )
             }
             Self::Hold { seconds_left } => write!(
                 f,

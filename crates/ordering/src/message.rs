@@ -81,8 +81,25 @@ pub struct Quorum {
 
 impl Quorum {
     pub fn is_valid(&self, committee: &Committee) -> bool {
+        // An anchor's notarization is under the id that was given up, and the genesis file vouches for it.
         era_of(self.ballot.view) == committee.era()
-            && committee.verify_certificate(&self.ballot.message_in(committee), &self.certificate)
+            && (committee.verify_certificate(&self.ballot.message_in(committee), &self.certificate)
+                || Self::of_anchor(committee).contains(self))
+    }
+
+    /// Those from which a continued history begins, oldest first (`docs/recovery.md`, rule A3).
+    pub fn of_anchor(committee: &Committee) -> Vec<Self> {
+        let Some(anchor) = committee.genesis().anchors.last() else { return Vec::new() };
+        let quorum = |kind, header, (view, parent_view), certificate: &Certificate| Self {
+            ballot: Ballot { kind, view, ..Ballot::notarize(header, parent_view) },
+            certificate: certificate.clone(),
+        };
+        let views = (anchor.view, anchor.parent_view);
+        let finalization = quorum(VoteKind::Finalize, &anchor.header, views, &anchor.certificate);
+        let notarization = anchor.notarized.as_ref().map(|it| {
+            quorum(VoteKind::Notarize, &it.header, (it.view, it.parent_view), &it.certificate)
+        });
+        [finalization].into_iter().chain(notarization).collect()
     }
 }
 

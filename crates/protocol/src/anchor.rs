@@ -8,7 +8,7 @@ use crate::{Certificate, Digest, Header, HexBytes};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The last height that a history keeps of the one before.
+/// The last final height that a history keeps of the one before. No later certificate of that counts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Anchor {
@@ -17,23 +17,46 @@ pub struct Anchor {
     pub view: u64,
     pub parent_view: u64,
     pub certificate: Certificate,
+    /// The newest batch after it that a quorum had notarized, on which the new history builds. Its
+    /// verdicts may have been served: a power cut can take a finalization, but not the votes for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notarized: Option<Notarized>,
     /// Random, so that two histories from one height have different ids.
     #[schema(value_type = String)]
     pub salt: HexBytes<32>,
 }
 
+/// A header and a quorum's notarize votes on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Notarized {
+    pub header: Header,
+    pub view: u64,
+    pub parent_view: u64,
+    pub certificate: Certificate,
+}
+
 impl Anchor {
     /// The id of the history that goes on from here.
     pub fn id_after(&self, previous: &Digest) -> Digest {
-        Digest::of(&[
-            b"lattice-history",
-            &previous.0,
-            &self.header.digest().0,
-            &self.view.to_be_bytes(),
-            &self.parent_view.to_be_bytes(),
-            &self.salt.0,
-            &self.certificate.signature.0,
-            self.certificate.signers.as_bytes(),
-        ])
+        let finalized = digest(&self.header, [self.view, self.parent_view], &self.certificate);
+        let notarized = self.notarized.as_ref().map_or_else(Digest::default, |it| {
+            digest(&it.header, [it.view, it.parent_view], &it.certificate)
+        });
+        Digest::of(&[b"lattice-history", &previous.0, &finalized.0, &notarized.0, &self.salt.0])
     }
+
+    /// The last that the new history keeps.
+    pub fn last_header(&self) -> &Header {
+        self.notarized.as_ref().map_or(&self.header, |it| &it.header)
+    }
+
+    pub(crate) fn last_view(&self) -> u64 {
+        self.notarized.as_ref().map_or(self.view, |it| it.view)
+    }
+}
+
+fn digest(header: &Header, views: [u64; 2], certificate: &Certificate) -> Digest {
+    let (views, Certificate { signers, signature }) = (views.map(u64::to_be_bytes), certificate);
+    Digest::of(&[&header.digest().0, views.as_flattened(), &signature.0, signers.as_bytes()])
 }

@@ -6,9 +6,9 @@ mod resuming;
 pub use resuming::{KeyRegister, KeyUse, Seating};
 
 use crate::{
-    Certificate, Change, ChangeError, Digest, ERA_VIEWS, Entry, Genesis, GenesisError, HexBytes,
-    Identity, Motion, Petition, Rules, Secret, Signature, Signed, Signers, Statement, ValidatorId,
-    bls, keys::signed_bytes,
+    Anchor, Certificate, Change, ChangeError, Digest, ERA_VIEWS, Entry, Genesis, GenesisError,
+    HexBytes, Identity, Motion, Petition, Rules, Secret, Signature, Signed, Signers, Statement,
+    ValidatorId, bls, keys::signed_bytes,
 };
 use blst::{MultiPoint, blst_p2_affine, min_sig};
 use commonware_codec::DecodeExt;
@@ -231,7 +231,7 @@ impl Committee {
 
     /// The view after which the history in force has its own batches.
     pub fn anchored_view(&self) -> u64 {
-        self.genesis.anchors.last().map_or(0, |anchor| anchor.view)
+        self.genesis.anchors.last().map_or(0, Anchor::last_view)
     }
 
     pub fn signing_keys(&self) -> &[VerifyingKey] {

@@ -23,7 +23,7 @@ pub mod text;
 mod verdict;
 mod versioned;
 
-pub use anchor::Anchor;
+pub use anchor::{Anchor, Notarized};
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use change::{Change, ChangeError, MAX_MOTION_CHANGES, Motion};

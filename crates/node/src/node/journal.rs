@@ -1,7 +1,12 @@
 //! What goes to the journal.
 
 use super::Node;
-use crate::{NodeError, chain::Pile, record::Record, timers::STAGGERED_SYNC};
+use crate::{
+    NodeError,
+    chain::Pile,
+    record::Record,
+    timers::{DOUBT_TOLD_AFTER, STAGGERED_SYNC},
+};
 use lattice_ordering::{Batch, HoldNote, Progress};
 use tokio::time::Instant;
 
@@ -28,6 +33,13 @@ impl Node {
         let HoldNote::Voted(vote) = note else { return Ok(()) };
         let is_repeat = self.chain.batch(&vote.header).is_some_and(|it| it.header.view < vote.view);
         if is_repeat { self.memory.sync() } else { Ok(()) }
+    }
+
+    /// No vote syncs the journal of such a node, and its operator may continue the network from it.
+    pub(super) fn sync_if_stuck(&mut self) -> Result<(), NodeError> {
+        let is_stuck = self.clients.standstill.final_age(Instant::now()) >= DOUBT_TOLD_AFTER
+            && self.overlay.joined().is_none();
+        if is_stuck && self.memory.has_unsynced() { self.memory.sync() } else { Ok(()) }
     }
 
     pub(super) fn pile(&self) -> Pile {

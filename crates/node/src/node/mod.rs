@@ -22,7 +22,7 @@ use crate::{
     courier::Courier,
     fork::ForkWatch,
     handle::Request,
-    histories::{self, anchor_lock, check_history},
+    histories::{self, check_history},
     horizon::Inquiry,
     leavers::{Bequest, Leavers},
     log_time::Uptime,
@@ -109,7 +109,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
 
     let records = histories::kept(&committee, records, &note)?;
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (memory, Recovered { mut quorums, signed, mut record, claim, marks, holds, fork }) =
+    let (mut memory, Recovered { mut quorums, signed, mut record, claim, marks, holds, fork }) =
         Memory::recover(
             (journal, records, note),
             signing,
@@ -128,9 +128,14 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         tracing::warn!(view, "the data folder is empty or older than this validator's last vote");
     }
     let standstill = Standstill::new(forgotten, now);
-    if let Some(anchor) = anchor_lock(&committee) {
-        record.raise(anchor.ballot.view, Some(&anchor));
-        quorums.push(anchor);
+    // Whoever continues the network from this folder reads only the journal.
+    let unjournaled = record.lock.clone().into_iter().chain(Quorum::of_anchor(&committee));
+    for quorum in unjournaled.filter(|quorum| !quorums.contains(quorum)).collect::<Vec<_>>() {
+        memory.append(&Record::certificate(quorum.clone(), &committee));
+        quorums.push(quorum);
+    }
+    if let Some(anchor) = Quorum::of_anchor(&committee).last() {
+        record.raise(anchor.ballot.view, Some(anchor));
     }
     let committee = succession.current().clone();
     let record = (record, claim);
@@ -222,6 +227,7 @@ impl Node {
                 next_tick = now + TICK;
                 self.tick(now);
                 self.tend_archive(now)?;
+                self.sync_if_stuck()?;
                 self.may_advance = true;
             }
             self.follow_through()?;
@@ -310,11 +316,8 @@ impl Node {
         message: Message,
         now: Instant,
     ) -> Result<(), NodeError> {
-        // A node that others have outrun may be the witness that their hold waits for.
-        let is_question =
-            matches!(message, Message::Ordering(lattice_ordering::Message::Ask { .. }));
         match message {
-            _ if self.forks.is_deaf(now) && !is_question => {}
+            _ if self.forks.is_deaf(now) => {}
             Message::Ordering(message) => {
                 self.check_old_finalizations(from, &message, now)?;
                 let claim = self.clients.inquiry.claim_in(&message);

@@ -8,7 +8,7 @@ use crate::{
     chain::{Lineage, State},
     log_time::{Drift, Step},
     slack::Slack,
-    timers::{POOL_WATCHED_EVERY, REPEATS_APART},
+    timers::{LONGEST_HELD_REST, POOL_WATCHED_EVERY, REPEATS_APART},
 };
 use lattice_ordering::Batch;
 use lattice_planner::Selection;
@@ -100,9 +100,7 @@ impl Node {
         let round = self.overlay.view_began().saturating_duration_since(parent.drift.seen);
         let due =
             parent.drift.seen + parent.planner.pace(&self.leading.pool, &parent.ledger, round);
-        let is_stalled =
-            self.pile().needs_repeat() || (self.ends_era(parent) && self.overlay.is_holding());
-        let rest = if is_stalled { REPEATS_APART } else { Duration::ZERO };
+        let rest = self.rest_before_child(parent, now);
         let due = due.max(self.overlay.view_began() + self.slack.for_stragglers.max(rest));
         if parent.ends_term_before(view, self.overlay.longest_term()) {
             self.overlay.resign(now);
@@ -115,6 +113,19 @@ impl Node {
                 None => self.overlay.propose(batch, now),
             }
         }
+    }
+
+    /// The least time that a view is to take. An era cannot end in a hold, so the heights that are
+    /// left of it are spread over the hold, or no more work could be logged.
+    fn rest_before_child(&self, parent: &State, now: Instant) -> Duration {
+        let hold_left = self.overlay.hold_left(now);
+        if self.pile().needs_repeat() || (self.ends_era(parent) && hold_left.is_some()) {
+            return REPEATS_APART;
+        }
+        let end = parent.ledger.scheduled().iter().map(|change| change.height).min();
+        let heights_left = end.map(|end| end.saturating_sub(parent.header.height).max(1) as u32);
+        let spread = hold_left.zip(heights_left).map(|(time, heights)| time / heights);
+        spread.unwrap_or_default().min(LONGEST_HELD_REST)
     }
 
     fn build(&mut self, view: u64, parent: &State, now: Instant) -> Batch {

@@ -51,6 +51,11 @@ impl HeldVotes {
         }
     }
 
+    /// Whether the latest hold has this vote.
+    pub fn has(&self, ballot: &Ballot) -> bool {
+        self.0.last().is_some_and(|last| last.votes.contains(ballot))
+    }
+
     /// As far as the log was before any held vote that is not final.
     pub fn progress_before(&self) -> Option<Progress> {
         self.0.first().map(|first| first.start.progress)

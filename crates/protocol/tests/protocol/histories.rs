@@ -2,8 +2,8 @@
 
 use crate::{committee, dispute, genesis, prove, secret, single_changes};
 use lattice_protocol::{
-    Anchor, Certificate, Committee, Digest, Finality, Genesis, Header, HexBytes, Proof, ProofError,
-    Verdict, VoteKind,
+    Anchor, Certificate, Committee, Digest, Finality, Genesis, Header, HexBytes, Notarized, Proof,
+    ProofError, Verdict, VoteKind,
 };
 use serde_json::{Value, json};
 
@@ -17,8 +17,13 @@ fn kept() -> (Verdict, Proof) {
 
 fn continued(from: &Genesis, finality: Finality, salt: u8) -> Committee {
     let Finality { header, parent_view, certificate } = finality;
-    let anchor =
-        Anchor { header, view: header.view, parent_view, certificate, salt: HexBytes([salt; 32]) };
+    // A verifier only hashes it.
+    let notarized = (salt == 7).then(|| {
+        let header = Header { height: header.height + 1, view: header.view + 1, ..header };
+        Notarized { header, view: header.view, parent_view, certificate: certificate.clone() }
+    });
+    let (view, salt) = (header.view, HexBytes([salt; 32]));
+    let anchor = Anchor { header, view, parent_view, certificate, notarized, salt };
     let anchors = [&from.anchors[..], &[anchor]].concat();
     Committee::new(Genesis { anchors, ..from.clone() }).unwrap()
 }
@@ -82,7 +87,7 @@ fn a_second_anchor_keeps_as_much_of_the_first_continuation_as_it_names() {
 
 #[test]
 fn the_id_covers_all_of_an_anchor() {
-    let file = continued(&genesis(4), kept().1.finality, 1);
+    let file = continued(&genesis(4), kept().1.finality, 7);
     for (what, changed) in single_changes(&file.genesis().anchors[0]) {
         assert_ne!(changed.id_after(file.id()), *file.history(), "{what}");
     }

@@ -5,10 +5,10 @@ use crate::{
     Action, Answers, Ballot, Claim, Mark, Message, Quorum, SigningRecord,
     Standing::{self, Doubtful, First, Intact, Own, Sure},
     TERM_VIEWS, Ticket,
-    fixtures::{certify, secret},
+    fixtures::{certify, secret, vote},
     term_of,
 };
-use lattice_protocol::{Header, ValidatorId, VoteKind};
+use lattice_protocol::{Certificate, Header, ValidatorId, VoteKind};
 use std::time::Duration;
 
 const VOTED: u64 = 1;
@@ -69,13 +69,11 @@ fn one_intact_node_will_not_do_though_all_have_answered() {
 }
 
 #[test]
-fn an_empty_log_begins_once_all_have_answered_or_on_operators_word() {
+fn an_empty_log_begins_only_on_the_word_of_a_quorum_s_operators() {
     let mut network = Network::starting_among(4, <_>::default(), Claim::Lost);
-    answer(&mut network, &[(1, Doubtful), (2, Doubtful)]);
+    answer(&mut network, &[(1, Doubtful), (2, Doubtful), (3, Doubtful)]);
     pass_seconds(&mut network, 60);
-    assert_eq!(network.overlay.joined(), None);
-    answer(&mut network, &[(3, Doubtful)]);
-    assert_eq!(network.overlay.joined(), Some(1));
+    assert_eq!(network.overlay.answers(), Some(Answers { all: 4, intact: 0 }));
 
     let mut network = Network::starting_among(4, <_>::default(), Claim::First);
     answer(&mut network, &[(1, Doubtful), (2, First)]);
@@ -86,6 +84,27 @@ fn an_empty_log_begins_once_all_have_answered_or_on_operators_word() {
     let mut network = started(Claim::First);
     answer(&mut network, &[(1, First), (2, First)]);
     assert_eq!(network.overlay.answers(), Some(Answers { all: 3, intact: 0 }), "it knows a height");
+}
+
+/// The others began the log without it, and have had a power cut since.
+#[test]
+fn a_first_record_makes_up_a_quorum_of_own_ones_but_its_node_joins_from_doubt() {
+    let mut network = started(Claim::First);
+    answer(&mut network, &[(1, Own), (2, Own)]);
+    pass_seconds(&mut network, 4);
+    assert_eq!(told(&mut network).0, Intact);
+    answer(&mut network, &[(1, Intact)]);
+    assert_eq!((network.overlay.answers(), network.overlay.joined()), (None, None));
+}
+
+#[test]
+fn a_later_signature_counts_against_any_record() {
+    for claim in [Claim::Lost, Claim::Inherited, Claim::First, Claim::Trusted] {
+        let mut network = started(claim);
+        let mark = Mark::new(network.committee.id(), &secret(ME), VOTED + 1);
+        answer_with(&mut network, 1, Doubtful, Some(mark));
+        assert_eq!(network.overlay.claim, Claim::RolledBack);
+    }
 }
 
 #[test]
@@ -286,6 +305,20 @@ fn a_holder_notarizes_but_neither_finalizes_nor_leaves_a_mark() {
     assert_eq!(network.votes(), []);
     assert!(pass_seconds(&mut network, 2).iter().any(is_mark));
     assert_eq!(network.votes(), [finalize(ballot)]);
+}
+
+/// A witness's finalization may not be the last that a client was shown.
+#[test]
+fn no_finalization_from_before_the_end_of_a_hold_makes_a_node_ready() {
+    let mut network = started(Claim::Own);
+    answer(&mut network, &[(1, Intact), (2, Intact), (3, Intact)]);
+    let ballot = finalize(*network.proposal(network.tickets(9)[0], 9, None, 1).ballot());
+    let votes = PEERS.map(|peer| (peer, vote(&network.committee, peer, ballot).signature));
+    let certificate = Certificate::aggregate(&votes).unwrap();
+    network.receive(1, Message::Quorum(Quorum { ballot, certificate }));
+    assert_eq!((network.overlay.progress().finalized, network.overlay.covering_view()), (9, None));
+    pass_seconds(&mut network, 31);
+    assert_eq!(network.overlay.covering_view(), Some(10));
 }
 
 #[test]

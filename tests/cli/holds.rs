@@ -1,0 +1,80 @@
+//! Real nodes that all restart together, from their own disks or from snapshots.
+
+use crate::restores::Homes;
+use lattice_node::Wait;
+use std::{
+    io::{self, Write},
+    net::TcpStream,
+    time::{Duration, Instant},
+};
+
+async fn await_hold(homes: &Homes, seconds: u64) {
+    let is_due = |wait| matches!(wait, Wait::Hold { seconds_left } if seconds_left <= seconds);
+    homes.until(0, async |api| Some(is_due(api.status().await.ok()?.wait?))).await;
+}
+
+#[tokio::test]
+async fn after_a_kill_of_all_they_say_that_they_hold_and_then_go_on_by_themselves() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    let restarted = Instant::now();
+    (0..3).for_each(|node| homes.start(node));
+    await_hold(&homes, 30).await;
+    let status = homes.folder.run(&format!("status --node {}", homes.address(0)), 1);
+    assert!(status.contains("0 of 4, holding") && status.contains(" s more"), "{status}");
+    let mut health = TcpStream::connect(homes.address(0)).unwrap();
+    health.write_all(b"GET /health HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n").unwrap();
+    let health = io::read_to_string(health).unwrap();
+    assert!(health.contains(" 503 ") && health.contains("holding finality back for"), "{health}");
+    homes.decide(2).await;
+    let waited = restarted.elapsed();
+    assert!((Duration::from_secs(30)..Duration::from_secs(60)).contains(&waited), "{waited:?}");
+}
+
+#[tokio::test]
+async fn a_witness_that_starts_late_stops_a_restored_quorum_and_its_folder_continues_the_network() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    // The originals are put aside while copies go on. They come back unchanged, as snapshots do.
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2; do mv $n old$n; cp -a old$n $n; done");
+    (0..3).for_each(|node| homes.trust(node));
+    homes.start(3);
+    homes.decide(2).await;
+    let submit = format!("submit --key p.key --slot 3 --units 9 --node {}", homes.address(0));
+    let proof = async |homes: &Homes| {
+        serde_json::to_string(&homes.client(3).verdict(0, 2).await.unwrap().unwrap()).unwrap()
+    };
+    homes.folder.write("served.json", proof(&homes).await);
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2; do rm -r $n; mv old$n $n; done");
+
+    (0..3).for_each(|node| homes.start(node));
+    await_hold(&homes, 15).await;
+    let continued = "genesis --continue genesis.json --out next.json";
+    homes.folder.run("genesis --continue genesis.json --data 0/data --out lossy.json", 0);
+    homes.start(3);
+    homes.until(0, async |api| Some(api.status().await.ok()?.wait == Some(Wait::Strayed))).await;
+    assert!(homes.client(0).verdict(0, 2).await.is_err(), "neither found nor denied");
+
+    let asking = format!("--ask {} {}", homes.address(0), homes.address(3));
+    homes.kill(2);
+    let silent = format!("{continued} --data 3/data --ask {}", homes.address(2));
+    homes.folder.says(&silent, 2, "does not answer");
+    homes.folder.says(&format!("{continued} --data 3/data {asking}"), 0, "with 2 verdicts");
+    (0..4).for_each(|node| homes.kill(node));
+    homes.folder.says(&format!("node {} --genesis lossy.json", homes.flags(3)), 3, "no part of");
+    homes.folder.says("verify served.json --genesis lossy.json", 1, "NOT PROVED");
+
+    homes.shell("mv genesis.json first.json; mv next.json genesis.json");
+    (0..3).for_each(|node| homes.init(node));
+    (0..4).for_each(|node| homes.start(node));
+    homes.serve(2).await;
+    homes.folder.says(&format!("{submit} --genesis first.json"), 2, "has an old file");
+    homes.folder.run(&submit, 0);
+    homes.folder.write("again.json", proof(&homes).await);
+    for file in ["served.json", "again.json"] {
+        homes.folder.says(&format!("verify {file}"), 0, "shard 0, slot 2");
+    }
+}
