@@ -174,7 +174,7 @@ async fn trust_refuses_a_record_that_is_known_to_lack_votes() {
     }
     // A copy of such a record is no better.
     homes.shell("mv 0 moved; cp -a moved 0");
-    for (node, reason) in [(0, "a later vote"), (1, "holds no vote"), (2, "or reset")] {
+    for (node, reason) in [(0, "a later vote"), (1, "was lost"), (2, "or reset")] {
         homes.folder.says(&format!("trust {}", homes.flags(node)), 2, reason);
     }
 }

@@ -164,6 +164,10 @@ impl Memory {
         Ok(self.journal.restart(records)?)
     }
 
+    pub fn has_unsynced(&self) -> bool {
+        self.journal.has_unsynced()
+    }
+
     pub fn recent_sync(&self) -> Duration {
         self.recent_sync
     }

@@ -63,6 +63,10 @@ impl Journal {
         self.unsynced.extend(record);
     }
 
+    pub fn has_unsynced(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
     /// Makes all buffered records durable; a crash meanwhile keeps all of them or none.
     pub fn sync(&mut self) -> Result<(), StoreError> {
         if self.is_poisoned {

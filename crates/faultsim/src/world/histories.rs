@@ -20,7 +20,7 @@ impl World<'_> {
     pub(super) fn give_up(&mut self, members: &[usize]) -> Result<()> {
         members.iter().for_each(|&index| self.stop(index));
         let Some((holder, anchor)) = self.newest_anchor(members)? else { return Ok(()) };
-        let (header, from) = (anchor.header, self.machines[holder].keys.clone());
+        let (header, from) = (*anchor.last_header(), self.machines[holder].keys.clone());
         let shown = self.machines[holder].newest_shown();
         ensure!(
             shown <= Some(header.height),
@@ -68,8 +68,9 @@ impl World<'_> {
         for &index in machines {
             anchors.extend(self.machines[index].anchor(salt)?.map(|anchor| (index, anchor)));
         }
-        let rank =
-            |(it, anchor): &(usize, Anchor)| (self.machines[*it].keys.branch, anchor.header.height);
+        let rank = |(it, anchor): &(usize, Anchor)| {
+            (self.machines[*it].keys.branch, anchor.header.height, anchor.last_header().height)
+        };
         Ok(anchors.into_iter().max_by_key(rank))
     }
 

@@ -18,13 +18,14 @@ pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
     };
     // It was reset or lost, and that is remembered, so that no `init` or `trust` can deny it.
     if bytes.is_empty() {
-        return Ok((SigningRecord::default(), Claim::Emptied));
+        return Ok((SigningRecord::default(), Claim::RolledBack));
     }
     let (record, rest) = postcard::take_from_bytes(bytes)?;
     // Up to release 0.3.0 no claim followed.
     let saved = if rest.is_empty() { Claim::Own } else { postcard::from_bytes(rest)? };
     let claim = match (saved, found) {
-        (Claim::RolledBack | Claim::Emptied | Claim::Strayed, _) => saved,
+        (Claim::Released, _) => Claim::RolledBack,
+        (Claim::RolledBack | Claim::Strayed, _) => saved,
         (_, Found::Record(_)) => saved,
         (_, Found::Unproven(_)) => Claim::Inherited,
         _ => Claim::Lost,

@@ -78,7 +78,7 @@ pub fn trust_record(
     let (_, found) = SigningStore::open(signing.clone(), genesis.history(), me)?;
     let (record, claim) = claims::decode(&found)?;
     match claim {
-        Claim::RolledBack | Claim::Emptied | Claim::Strayed => Ok(Err(Incomplete::RolledBack)),
+        Claim::RolledBack | Claim::Released | Claim::Strayed => Ok(Err(Incomplete::RolledBack)),
         Claim::Lost | Claim::First if !holds_votes(&record, genesis) => Ok(Err(Incomplete::Blank)),
         _ => trust(signing, genesis.history(), me).map(Ok),
     }

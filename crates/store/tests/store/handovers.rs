@@ -250,7 +250,14 @@ fn handovers_past_an_anchor_are_not_followed_and_stay_until_others_take_their_pl
     let (disk, kept) = (whole_disk(), 7);
     let Handover { header, view, parent_view, certificate, .. } =
         WHOLE.handovers()[kept - 1].clone();
-    let anchors = vec![Anchor { header, view, parent_view, certificate, salt: <_>::default() }];
+    let anchors = vec![Anchor {
+        header,
+        view,
+        parent_view,
+        certificate,
+        notarized: None,
+        salt: <_>::default(),
+    }];
     let continued = Genesis { anchors, ..WHOLE.first().genesis().clone() };
     let continued = Arc::new(Committee::new(continued).unwrap());
     let reopen = || StoredSuccession::open(continued.clone(), disk.clone()).unwrap();
