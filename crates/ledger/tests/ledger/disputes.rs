@@ -146,10 +146,40 @@ fn a_window_ends_by_an_age_of_55_s_unless_the_block_is_older_or_may_be_good() {
         let (block, ..) = net.objected();
         net.wait(opened_s);
         net.read_until_band(block, reading);
+        net.wait(14);
+        net.greet(0..30);
         let verdict = net.verdict_within(36);
         assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
         assert_eq!(verdict.reason, Some(Reason::Disputed));
     }
+}
+
+/// Of 30, ten are down and one objects, so no quorum can approve.
+#[test]
+fn so_does_that_of_a_short_block_which_the_living_cannot_accept() {
+    for (living, closed_s) in [(20, 55), (21, 75)] {
+        let mut net = Net::new(30, 3, 5);
+        let (block, ..) = net.objected();
+        net.wait(40);
+        let silent = net.silent(block);
+        net.read_all(&silent[..living - 4], block, valid(400));
+        net.wait(14);
+        net.greet(silent[..living - 4].to_vec());
+        let verdict = net.verdict_within(22);
+        assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
+    }
+}
+
+#[test]
+fn an_older_disputes_quorum_does_not_prolong_one_that_has_its_own() {
+    let mut net = Net::new(30, 3, 5);
+    let blocks = queue(&mut net, 2);
+    net.wait(20);
+    for block in blocks.iter().rev().copied() {
+        net.report_all(&net.unreported(block)[..16], block, valid(400));
+    }
+    let dispute = net.open(blocks[1]).dispute().unwrap();
+    assert_eq!(dispute.deadline_us, dispute.opened_us + 35 * SECOND);
 }
 
 /// Disputes about good blocks, each with an opener from among the first ten of 30 validators.
@@ -226,6 +256,8 @@ fn a_split_block_that_can_get_no_quorum_ends_by_an_age_of_55_s() {
             read(by, block, if place < overrunning { overrun() } else { valid(1900) })
         };
         net.log(&Vec::from_iter(silent.iter().enumerate().map(reading)));
+        net.wait(14);
+        net.greet(0..30);
         let verdict = net.verdict_within(36);
         assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, closed_s);
     }
