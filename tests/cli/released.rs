@@ -274,7 +274,7 @@ async fn a_dispute_and_motions_of_the_fourth_release_carry_on() {
     let mut network = Upgraded::<3>::start("0.4.0-killed-in-a-dispute.tar.gz");
     let new = network.carry_on().await;
     assert_eq!(network.old.len(), 34);
-    assert_eq!(network.outcomes(&new), [(Reject, vec![3]), (Reject, vec![])]);
+    assert_eq!(network.outcomes(&new), [(Reject, vec![3]), (Reject, vec![3])]);
     network.assert_stakes([WHOLE, WHOLE, WHOLE, 0]).await;
     network.finish_motions().await;
 }
