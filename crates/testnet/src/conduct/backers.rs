@@ -60,7 +60,8 @@ impl Backers {
     }
 }
 
-/// Those in the shortest front in which they meet B2 are seated.
+/// Those in the shortest front in which they meet B2 are seated, if possible without counting on
+/// any whose vouch would come late.
 fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) -> Gang {
     let order = &open.order;
     let silences = |event: &Event| {
@@ -75,6 +76,10 @@ fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) ->
     let is_willing = |&id: &ValidatorId| will_vouch(id) && plan.backs_falsely(block, id);
     let most = if plan.finds_backers(block) { Backers::most(plan.rules()) } else { usize::MAX };
     let willing = Vec::from_iter(order.validators.iter().copied().filter(is_willing).take(most));
-    let front = order.with_margin(open.backing_margin, will_vouch).unwrap_or_default();
+    let hinders = |event: &Event| matches!(event.kind, Kind::Lag { .. } | Kind::Partition { .. });
+    let is_prompt = |id| will_vouch(id) && !plan.events_on(id, block).any(hinders);
+    let front = (order.with_margin(open.backing_margin, is_prompt))
+        .or_else(|| order.with_margin(open.backing_margin, will_vouch))
+        .unwrap_or_default();
     Gang { seated: front.iter().copied().filter(is_willing).take(most).count(), willing }
 }
