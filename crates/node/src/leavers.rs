@@ -2,7 +2,7 @@
 //!
 //! A node that can no longer link with the validators, above all one whose seat has gone to another
 //! operator, *offers* them its history. They fetch from it what no validator gives, and answer each
-//! offer with a signed *receipt*, from which the leaver learns when it is no longer needed.
+//! offer with a signed *confirmation*, from which a leaver learns when it is no longer needed.
 
 use crate::{
     Fetch, Fetched,
@@ -28,10 +28,10 @@ const OFFER_COST: usize = 20;
 #[derive(Serialize, Deserialize)]
 pub enum Word {
     /// From a leaver. This and the next only prove each side's address to the other.
-    Greeting,
+    Notice,
     Invitation,
     Offer(Signed<Offer>),
-    Receipt(Signed<Receipt>),
+    Confirmation(Signed<Confirmation>),
     Fetch(Fetch),
     Fetched(Fetched),
 }
@@ -42,7 +42,7 @@ pub struct Extent {
     pub era: u64,
     pub verdicts: u64,
     pub root: Digest,
-    /// New with each run of the leaver, so that no old receipt counts.
+    /// New with each run of the leaver, so that no old confirmation counts.
     nonce: Digest,
 }
 
@@ -71,15 +71,15 @@ impl Statement for Offer {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Receipt {
+pub struct Confirmation {
     pub validator: ValidatorId,
     pub extent: Extent,
     /// Whether the validator holds all of that, durably.
     pub is_held: bool,
 }
 
-impl Statement for Receipt {
-    const NAMESPACE: &'static [u8] = b"lattice-receipt";
+impl Statement for Confirmation {
+    const NAMESPACE: &'static [u8] = b"lattice-confirmation";
 
     fn to_bytes(&self) -> Vec<u8> {
         [&self.validator.to_be_bytes()[..], &self.extent.to_bytes(), &[self.is_held.into()]]
@@ -184,7 +184,7 @@ pub struct Bequest {
     has_left: bool,
     /// By seat, the key that has signed for all of [`Self::extent`]'s verdicts.
     holders: BTreeMap<ValidatorId, HexBytes<32>>,
-    /// The last seat that it greeted, and when the next one's turn comes.
+    /// The last seat that it notified, and when the next one's turn comes.
     turn: (ValidatorId, Instant),
 }
 
@@ -215,8 +215,8 @@ impl Bequest {
             Extent { era: committee.era(), verdicts: verdicts.size(), root, ..self.extent };
     }
 
-    /// The seat to greet now, if it is time for that.
-    pub fn next_to_greet(&mut self, validators: u16, now: Instant) -> Option<ValidatorId> {
+    /// The seat to notify now, if it is time for that.
+    pub fn next_to_notify(&mut self, validators: u16, now: Instant) -> Option<ValidatorId> {
         let (last, _) = Some(self.turn).filter(|&(_, due)| now >= due)?;
         let gap = TICK.max(OFFERS_APART / validators.into()) - TICK / 2;
         self.turn = ((last + 1) % validators, now + gap);
@@ -227,10 +227,10 @@ impl Bequest {
         secret.sign(network, Offer { key: secret.signing_key(), token, extent: self.extent })
     }
 
-    pub fn note(&mut self, receipt: &Signed<Receipt>, committee: &Committee) {
-        let Receipt { validator, extent, is_held } = receipt.message;
+    pub fn note(&mut self, confirmation: &Signed<Confirmation>, committee: &Committee) {
+        let Confirmation { validator, extent, is_held } = confirmation.message;
         let is_news = extent == self.extent && is_held != self.holders.contains_key(&validator);
-        if is_news && committee.verify_statement(validator, receipt).is_ok() {
+        if is_news && committee.verify_statement(validator, confirmation).is_ok() {
             match is_held {
                 true => self.holders.insert(validator, key_of(committee, validator)),
                 false => self.holders.remove(&validator),
@@ -256,4 +256,51 @@ fn has_left(known: &StoredSuccession, me: ValidatorId, key: HexBytes<32>) -> boo
     let is_ours = |it: &Change| it.new_identity().is_some_and(|(_, new)| new.signing_key == key);
     let mut later = changes.filter(|it| it.validator() == Some(me)).take_while(|it| !is_ours(it));
     later.any(Change::gives_a_seat)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::{Genesis, Rules};
+
+    fn committee() -> Committee {
+        let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
+        Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap()
+    }
+
+    #[test]
+    fn a_confirmation_counts_only_from_the_seats_key_and_for_this_runs_history() {
+        let (committee, mut bequest) = (committee(), Bequest::new([1; 32], 3, Instant::now()));
+        let ours = bequest.extent;
+        let mut holders_after = |validator, key, extent, is_held| {
+            let confirmation = Confirmation { validator, extent, is_held };
+            let signed = Secret::test_validator(0, key).sign(committee.id(), confirmation);
+            bequest.note(&signed, &committee);
+            bequest.holders.len()
+        };
+        assert_eq!(holders_after(0, 1, ours, true), 0);
+        assert_eq!(holders_after(9, 1, ours, true), 0);
+        assert_eq!(holders_after(0, 0, Extent { nonce: Digest::default(), ..ours }, true), 0);
+        assert_eq!(holders_after(0, 0, Extent { root: HexBytes([2; 32]), ..ours }, true), 0);
+        assert_eq!([(); 2].map(|()| holders_after(0, 0, ours, true)), [1, 1]);
+        assert_eq!(holders_after(0, 1, ours, false), 1);
+        assert_eq!(holders_after(0, 0, ours, false), 0);
+    }
+
+    #[test]
+    fn an_offer_counts_only_from_a_key_that_has_had_a_seat_and_at_the_address_of_its_token() {
+        let (committee, now) = (committee(), Instant::now());
+        let (bequest, mut leavers) = (Bequest::new([1; 32], 3, now), Leavers::new([0; 32], now));
+        let (peer, token) = (Peer::At(([10, 0, 0, 1], 1).into()), [1; _]);
+        let mut is_admitted = |secret: Secret, signed_token| {
+            let offer = bequest.offer(signed_token, &secret, committee.id());
+            let from = Sender { peer, token: Token::default(), is_proven: true };
+            leavers.admit((from, token), &offer, &committee, now)
+        };
+        assert!(!is_admitted(Secret::test_newcomer(0, 0), token));
+        assert!(!is_admitted(Secret::test_validator(0, 3), [2; _]));
+        assert!(is_admitted(Secret::test_validator(0, 3), token));
+        assert!(leavers.present(now).eq([peer]));
+        assert_eq!(leavers.present(now + OFFER_KEPT_FOR).count(), 0);
+    }
 }

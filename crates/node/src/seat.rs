@@ -1,8 +1,12 @@
 //! Which seat a node holds, and with which keys, when the genesis file no longer says.
 
 use crate::{
-    Node, NodeError, courier::Courier, memory::begin_record, reception::Newcomer, record::Record,
-    timers::TICK,
+    Node, NodeError,
+    courier::Courier,
+    memory::begin_record,
+    reception::Newcomer,
+    record::Record,
+    timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
 use lattice_ordering::Socket;
 use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId, era_of};
@@ -66,6 +70,7 @@ pub async fn find_seat(
     let record_seed = Digest::of(&[&seed, &signing.id()]);
     let mut newcomer = Newcomer::new(secret, *genesis.id(), genesis.rules(), record_seed);
     let mut next_call = Instant::now();
+    let mut hint_due = Some(next_call + WAIT_FOR_A_SEAT_TOLD_AFTER);
     loop {
         let now = Instant::now();
         if let Some(known) = courier.settled(now)?
@@ -79,6 +84,13 @@ pub async fn find_seat(
         if let Some(seat) = newcomer.awaited_in().filter(|&seat| newcomer.ready_for != Some(seat)) {
             prepare_for(seat, genesis, &*disk, &signing)?;
             newcomer.ready_for = Some(seat);
+        }
+        if hint_due.take_if(|due| now >= *due).is_some() && newcomer.awaited_in().is_none() {
+            tracing::warn!(
+                "too few validators have greeted this key. `lattice pending` says whether its \
+                 motion still needs approvals, or waits for earlier newcomers to fetch the history. \
+                 If neither, check that they can reach this node at the motion's address"
+            );
         }
         if now >= next_call {
             next_call = now + TICK;

@@ -4,7 +4,7 @@ use super::Node;
 use crate::{
     NodeError,
     courier::Sender,
-    leavers::{Departure, Extent, Receipt, Word},
+    leavers::{Confirmation, Departure, Extent, Word},
 };
 use tokio::time::Instant;
 
@@ -17,9 +17,9 @@ impl Node {
     ) -> Result<(), NodeError> {
         let (is_dormant, network) = (self.dormancy().is_some(), self.seat.committee.id());
         match word {
-            Word::Greeting => self.network.tell(from, Word::Invitation),
+            Word::Notice => self.network.tell(from, Word::Invitation),
             Word::Invitation | Word::Fetch(_) if !is_dormant => {}
-            Word::Invitation if !from.is_proven => self.network.tell(from, Word::Greeting),
+            Word::Invitation if !from.is_proven => self.network.tell(from, Word::Notice),
             _ if !from.is_proven => {}
             Word::Invitation => {
                 let offer = self.bequest.offer(from.token, &self.seat.secret, network);
@@ -29,14 +29,18 @@ impl Node {
                 let token = self.network.courier.token_given_to(from.peer);
                 if self.leavers.admit((from, token), &offer, &self.seat.committee, now) {
                     let (validator, extent) = (self.seat.me, offer.message.extent);
-                    let receipt = Receipt { validator, extent, is_held: self.holds(extent) };
-                    self.network.tell(from, Word::Receipt(self.seat.secret.sign(network, receipt)));
+                    let confirmation =
+                        Confirmation { validator, extent, is_held: self.holds(extent) };
+                    self.network.tell(
+                        from,
+                        Word::Confirmation(self.seat.secret.sign(network, confirmation)),
+                    );
                 }
             }
-            Word::Receipt(receipt) if is_dormant => {
-                self.bequest.note(&receipt, &self.seat.committee)
+            Word::Confirmation(confirmation) if is_dormant => {
+                self.bequest.note(&confirmation, &self.seat.committee)
             }
-            Word::Receipt(_) => {}
+            Word::Confirmation(_) => {}
             Word::Fetch(fetch) => {
                 for answer in self.answer_fetch(from.peer, fetch, now) {
                     self.network.tell(from, Word::Fetched(answer));
@@ -83,8 +87,8 @@ impl Node {
         let before = std::mem::replace(&mut self.clients.handle.published().departure, departure);
         let is_news = |new: &Departure| before.is_none_or(|old| old.is_safe() != new.is_safe());
         departure.filter(is_news).inspect(|departure| tracing::warn!("{departure}"));
-        if let Some(seat) = self.bequest.next_to_greet(seat.committee.rules().validators, now) {
-            self.network.tell(Sender::unheard(seat), Word::Greeting);
+        if let Some(seat) = self.bequest.next_to_notify(seat.committee.rules().validators, now) {
+            self.network.tell(Sender::unheard(seat), Word::Notice);
         }
     }
 }

@@ -3,6 +3,7 @@
 use crate::cluster::{Cluster, Machine, pass};
 use lattice_node::{Departure, Item, Message, Tap};
 use lattice_protocol::{Change, Secret, ValidatorId};
+use std::time::Duration;
 
 /// Stands in for a history that takes long to fetch.
 struct FetchesNoVerdicts;
@@ -147,4 +148,33 @@ async fn a_node_that_has_only_lost_its_key_is_not_told_to_delete_anything() {
     cluster.await_changes().await;
     pass(30).await;
     assert!(cluster.node(3).wait().is_some() && cluster.node(3).departure().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_claims_custody_only_once_it_holds_the_old_verdicts() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    let mut leaver = cluster.give_seat_three_away().await;
+    cluster.as_seat_three(&mut leaver, |it| it.kill(3));
+    cluster.start(3, Some(Box::new(FetchesNoVerdicts)));
+    pass(60).await;
+    let is_novice = |cluster: &Cluster| cluster.node(0).settled().ledger.is_novice(3);
+    assert!(cluster.node(3).is_ready() && is_novice(&cluster));
+    cluster.kill(3);
+    cluster.start(3, None);
+    pass(20).await;
+    assert!(cluster.node(3).archive().missing() == 0 && !is_novice(&cluster));
+}
+
+#[tokio::test(start_paused = true)]
+async fn validators_that_vote_and_lack_its_verdicts_do_not_release_a_leaver() {
+    let mut cluster = Cluster::started(2);
+    let mut leaver = cluster.strand_the_history().await;
+    cluster.as_seat_three(&mut leaver, |it| it.start(3, None));
+    for _ in 0..6000 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let whole = (0..4).filter(|&node| cluster.node(node).archive().missing() == 0).count();
+        assert!(cluster.departure(&mut leaver).holders <= whole as u64);
+    }
+    assert!(cluster.departure(&mut leaver).is_safe());
 }
