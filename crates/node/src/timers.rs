@@ -81,6 +81,8 @@ pub const FORGER_IGNORED_FOR: Duration = secs(60);
 pub const OFFERS_APART: Duration = secs(2);
 /// Longer than a leaver's round of 2,000 validators.
 pub const OFFER_KEPT_FOR: Duration = secs(300);
+/// A newcomer whose motion awaits only its arrival is greeted within a few seconds.
+pub const WAIT_FOR_A_SEAT_TOLD_AFTER: Duration = secs(30);
 /// While the node lacks its seat's key. Each search reads the key files.
 pub const KEY_SOUGHT_EVERY: Duration = secs(1);
 
