@@ -51,7 +51,9 @@ impl Drive {
     }
 
     pub fn after_power_cut(&self, seed: u64) -> Self {
-        let drive = self.with_folder(self.folder.crash(seed));
+        let mut record = self.record.copy();
+        record.handovers = Arc::new(record.handovers.crash(seed));
+        let drive = Self { record: Arc::new(record), ..self.with_folder(self.folder.crash(seed)) };
         if let Some(at) = drive.mirrored().take().filter(|_| seed.is_multiple_of(2)) {
             drive.record.mirror(at, &[GARBAGE; SIGNING_BLOCK]).expect("memory does not fail");
         }
@@ -63,6 +65,11 @@ impl Drive {
         let (record, mirrored) =
             (Arc::new(self.record.copy()), Arc::new(Mutex::new(*self.mirrored())));
         Self { folder: Arc::new(folder), record, mirrored, ..Self::default() }
+    }
+
+    /// The same drive, with the signing record's copy of the handovers as its folder.
+    pub fn beside_record(&self) -> Self {
+        Self { folder: self.record.handovers.clone(), ..self.clone() }
     }
 
     fn mirrored(&self) -> MutexGuard<'_, Option<usize>> {
@@ -137,7 +144,7 @@ impl SigningDisk for Drive {
     }
 
     fn handovers(&self) -> io::Result<Option<Arc<dyn Disk>>> {
-        Ok(Some(Arc::new(Self { folder: self.record.handovers.clone(), ..self.clone() })))
+        Ok(Some(Arc::new(self.beside_record())))
     }
 
     fn id(&self) -> FileId {

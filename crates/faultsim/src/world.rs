@@ -23,6 +23,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{Finality, ValidatorId, VoteKind, era_of};
+use lattice_store::DataFile;
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
 
@@ -230,6 +231,12 @@ impl<'a> World<'a> {
             Fault::Rot(machine, file) => {
                 self.machines[machine].rot(file);
                 self.readers[machine].verdicts = 0;
+            }
+            Fault::RotBesideRecord(machine) => {
+                self.machines[machine]
+                    .drive
+                    .beside_record()
+                    .rot(DataFile::Handovers, &mut self.rng);
             }
             Fault::SlowFetching { machine, lasts } => {
                 self.machines[machine].slow_fetching_until = now + lasts

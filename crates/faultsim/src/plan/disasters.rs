@@ -249,10 +249,12 @@ impl Draw<'_> {
         members
     }
 
-    /// The power goes as one of a bare quorum, or each, saves its signing record.
+    /// The power goes as one of a bare quorum, or each, saves its signing record. The first has
+    /// a flipped bit beside it too.
     fn torn_records(&mut self, healed: &[usize]) {
         let (count, moment) = (self.pick(&[0, 0, 1, healed.len()]), Moment::RecordWrite);
         self.at += 1000;
+        self.add(Fault::RotBesideRecord(healed[0]));
         for &machine in &healed[..count] {
             let crash = Crash { moment, aftermath: Aftermath::PowerCut, down_for: 1000 };
             self.add(Fault::Crash(machine, crash));

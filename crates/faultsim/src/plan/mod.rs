@@ -153,6 +153,8 @@ pub enum Fault {
     /// The machine of the operator who waits for this one's seat.
     RestartSuccessor(usize),
     Rot(usize, DataFile),
+    /// In the copy of the handovers that lies beside the signing record.
+    RotBesideRecord(usize),
     /// The next honest leaders are killed or frozen, each as soon as any node names it.
     Hunt {
         leaders: usize,
