@@ -172,13 +172,16 @@ impl Machine {
             self.site = Site::First;
         }
         self.keys = keys;
-        self.restart_successor();
     }
 
     /// It has just got a new genesis file. Returns whether its node refused the data folder, which
     /// is then emptied.
     pub fn make_room_for_history(&mut self) -> Result<bool, NodeError> {
         self.drive = self.drive.without_record();
+        if let Some((drive, _)) = &mut self.successor {
+            *drive = drive.without_record().restored();
+            self.restart_successor();
+        }
         match lattice_node::check_history(&self.keys.committee, Arc::new(self.drive.clone())) {
             Err(NodeError::BeyondAnchor { .. }) => self.drive = Drive::default(),
             checked => return checked.map(|()| false),
