@@ -65,6 +65,7 @@ pub struct Summary {
     pub departures: u64,
     /// Histories that operators gave up, or that were lost in a way that no node can see.
     pub histories_given_up: u64,
+    /// The most that any one of them had, and the last history lacks.
     pub verdicts_given_up: u64,
     /// Starts in which a stray said that a rival history had left it behind.
     pub strays_outrun: u64,
@@ -191,6 +192,7 @@ impl<'a> World<'a> {
             let has_recovered = self.await_recovery(is_held)?;
             self.summary.outcome = if has_recovered { outcome } else { Outcome::WaitsForEver };
         }
+        self.count_losses()?;
         let (verdicts, handovers) =
             (&self.history.verdicts, self.history.eras.succession.handovers());
         Ok(Summary {

@@ -100,7 +100,10 @@ impl History {
 
     /// A client with this history's genesis file must take no proof of what was given up.
     pub fn check_refuses(&mut self, given_up: &Self) -> Result<()> {
-        let mut lost = given_up.checked.range(self.height() + 1..).map(|(_, it)| it).take(8);
+        let is_lost = |Finality { header, .. }: &&Finality| {
+            self.headers.get(&header.height).is_some_and(|kept| kept != header)
+        };
+        let mut lost = given_up.checked.values().filter(is_lost).take(8);
         let taken = lost.find(|it| self.eras.succession.verify_finality(it).is_ok());
         ensure!(taken.is_none(), "fork: {taken:?} was given up, and still verifies");
         Ok(())

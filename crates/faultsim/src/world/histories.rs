@@ -3,7 +3,7 @@
 //! The checks then follow a new history, which begins where its machines stand. Those that are left
 //! out are *strays*, and are still held to the old one.
 
-use super::World;
+use super::{Outcome, World};
 use crate::{
     checks::{History, check_verdicts},
     keys::Keys,
@@ -20,18 +20,16 @@ impl World<'_> {
     pub(super) fn give_up(&mut self, members: &[usize]) -> Result<()> {
         members.iter().for_each(|&index| self.stop(index));
         let Some((holder, anchor)) = self.newest_anchor(members)? else { return Ok(()) };
-        let (header, from) = (*anchor.last_header(), self.machines[holder].keys.clone());
+        let (header, last) = (anchor.header, *anchor.last_header());
+        let from = self.machines[holder].keys.clone();
         let shown = self.machines[holder].newest_shown();
-        ensure!(
-            shown <= Some(header.height),
-            "disappearance: the anchor is below height {shown:?}"
-        );
+        ensure!(shown <= Some(last.height), "disappearance: the anchor is below height {shown:?}");
+        // The notarized batches beyond it may be the old line's or a holder's, so they are read anew.
         self.branch(from.continued(anchor)?, Some(header))?;
-        self.history.check_refuses(&self.given_up[from.branch])?;
         self.conduct.forget_votes();
         self.losses = <_>::default();
         for &index in members {
-            if self.machines[index].newest_shown() != Some(header.height) {
+            if self.machines[index].anchor([0; 32])?.is_none_or(|own| *own.last_header() != last) {
                 self.losses.lags(index);
             }
             self.take_new_genesis(index)?;
@@ -62,6 +60,22 @@ impl World<'_> {
         Ok(())
     }
 
+    /// At the run's end, when all that was kept has been read again.
+    pub(super) fn count_losses(&mut self) -> Result<()> {
+        let lost = |old: &History| {
+            old.verdicts.iter().filter(|it| !self.history.verdicts.contains(it)).count() as u64
+        };
+        let last = self.given_up.last().map_or(0, lost);
+        let was_held = self.summary.outcome == Outcome::Continued;
+        ensure!(
+            !was_held || last == 0,
+            "disappearance: continuing cost {last} verdicts that a machine held"
+        );
+        self.summary.verdicts_given_up = self.given_up.iter().map(lost).max().unwrap_or(0);
+        let mut under_other_ids = self.given_up.iter().filter(|_| self.relapse.is_none());
+        under_other_ids.try_for_each(|old| self.history.check_refuses(old))
+    }
+
     /// With its holder. A later history goes before a longer one.
     fn newest_anchor(&mut self, machines: &[usize]) -> Result<Option<(usize, Anchor)>> {
         let (salt, mut anchors) = (self.rng.random(), Vec::new());
@@ -81,9 +95,7 @@ impl World<'_> {
         let next = History::sharing(shared, anchor, &keys, self.now)?;
         keys.branch = self.keys.branch + 1;
         self.keys = Arc::new(keys);
-        let lost = self.history.verdicts.iter().filter(|it| !next.verdicts.contains(it)).count();
-        tracing::info!(ms = self.now, ?anchor, lost, "another history begins");
-        self.summary.verdicts_given_up += lost as u64;
+        tracing::info!(ms = self.now, ?anchor, "another history begins");
         self.given_up.push(std::mem::replace(&mut self.history, next));
         self.conduct.forget_batches();
         let is_lost = |block: &_| !self.history.decided.contains_key(block);

@@ -2,7 +2,7 @@
 
 use super::{Outcome, World};
 use crate::Millis;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use lattice_node::Wait;
 
 /// For nodes that have been started to compare their histories.
@@ -38,13 +38,7 @@ impl World<'_> {
         whole.retain(|&index| self.losses.has_all_its_votes(index));
         if self.have_too_many_strayed() || whole.len() <= usize::from(self.plan.validators) - quorum
         {
-            let given_up = self.summary.verdicts_given_up;
             self.give_up(&healed)?;
-            let lost = self.summary.verdicts_given_up - given_up;
-            ensure!(
-                lost == 0,
-                "disappearance: continuing cost {lost} verdicts that a machine held"
-            );
             return Ok(Outcome::Continued);
         }
         for index in whole {
