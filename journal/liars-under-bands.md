@@ -22,6 +22,7 @@ The measure was `peak-failure`, and the test `a_third_that_lies_about_its_lanes_
 
 My wrong guess was that the seated liars were sometimes not asked, so I added stand-ins, which gained two blocks. The cause was the skip lists. They used to name
 the dead, and now also name the outvoted, who in a storm are the earlier liars. Leaving those out put honest votes at the front. The stand-ins stay, since a seated liar can be cut off.
+A later change to the lanes showed that seated liars who lag by 2 s lose the race too, so the front is now drawn past those.
 
 Another option was to send the vouches without any duty, past the lanes. It needs a second path in the simulator, the test validator and the fault simulation, and proved unnecessary.
 
@@ -56,3 +57,29 @@ the listed readings and so misses passes. On one scenario of 19 noisy validators
 
 ## Sweeps
 
+Each ran on seeds that nothing was tuned on. A drawn attack has 4 to 100 validators, a whole lying third, and a jitter of 0.04 to 0.4. A quarter have misfits too.
+
+| Commit | Sweep | Result |
+|---|---|---|
+| 4a23d1d9 | `search.py --first 720000 --count 400` | All hold |
+| 4a23d1d9 | `calibration --first-seed 730000 --minutes 3`, 47 attacks | All hold. The worst disputed p99 is 11.7 s |
+| 4a23d1d9 | Every built-in scenario on seed 710000 | Only `long-outage` and `silent-objectors` break a promise, P5, as their known issues say |
+| 9d2a36da | `cartel --draw --seed 100000 --seeds 4000`, 16,889 disputes | No honest validator slashed or benched |
+| ae17013b | `cartel --draw --seed 200000 --seeds 2000`, 8,813 disputes | The same |
+| ae17013b | `search.py --first 750000 --count 1000` | All hold |
+
+P7 does depend on noise, as the design says: a wrong machine beside a whole third is one fault too many. Of those 6,000 attacks it broke in:
+
+| Machines | Runs | P7 broken |
+|---|---|---|
+| Jitter of up to 0.25 | 2,693 | 0 |
+| Jitter of 0.4 | 1,833 | 75 |
+| With misfits, a tenth or at least one | 1,474 | 208 |
+
+The attacks also found these, on 9d2a36da:
+
+- Three runs were late, all among six validators, on a block near twice the limit that split `f` against `f`.
+- A third that answers every good block, and is silent only on bad ones, kept those without a class for 77 s among 900 (`cartel --escape silence --producers 4 --duration 150s --seed 740000`).
+  The planner asked only for as many more votes as would just reach the margin, and a third of those were silent again.
+- A third that read every block at 15% of its time was never flagged.
+- `depth` shows disputes that slash no one on blocks of 1.8 to 2.2 s, with no colluders. In 0.4.0 that took a block of 2.8 s and 290 of them. The backers are still benched.
