@@ -11,7 +11,7 @@ That failed once another signer had changed keys, and such a node knew only the 
 
 Each handover goes to the same offset in both files. A read takes whichever is sound and writes both again, so the upgrade, a lost folder and damage to either are one case. A start checks only the last indexed handover, so it does not grow with the network's age.
 
-## Wrong guesses
+## Plans that did not hold
 
 - "The two files are always equal." Nodes may hold different certificates of one handover, and a folder can come from another node. So each file has its own cursor while they are read. `a_copy_is_read_on_past_a_folder_whose_certificates_have_other_lengths` covers it.
 - "An upgrade can simply rebuild." That follows every handover again, which is measured at 33 s for ten days of heavy turnover and 380 s for a hundred. An empty copy is now filled byte for byte, and its last record is written after the rest are synced.

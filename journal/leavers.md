@@ -40,13 +40,16 @@ An offer is signed with a key that has had a seat. Otherwise strangers could fil
 | | |
 |---|---|
 | The tester's script on real nodes, with this change alone and no pacing | Right: all four newcomers served all 4,000 verdicts |
+| The same script run on 0.4.0 until all four newcomers lacked all 4,000 verdicts, and then all eight nodes upgraded | All four were whole after 30 s, which is the hold, and each leaver had four confirmations |
+| The script with the ledger's pacing too | It cannot reach its state. The first newcomer was still behind the script's limit of one datagram a second after 300 s, so the other three seats stayed with their holders |
+| 48 fault seeds from 20000000, 8 apart, which give most seats away beside slow fetching | All passed, and 200 leavers deleted their folders when told |
 | Seven whole-node tests, with the leaver's answer to a fetch taken out | Five fail, among them the one in which only the leaver holds an era's last batches. So the tester's untried lead was a true halt |
 | The same, with a hole not counted against custody and no search of old addresses | The three tests of those fail |
 | Real nodes: a leaver beside two stopped seats | It said "keep this node running". It said "safe" 3 s after they were started |
 
 ## Wrong guesses
 
-- I first let a leaver only serve. But a page of verdicts is proved in the tree that ends the asker's hole, and a leaver cannot prove anything in a larger tree than its own. After two generations, the first holds the verdicts and the second the hashes.
+- My first plan let a leaver only serve. But a page of verdicts is proved in the tree that ends the asker's hole, and a leaver cannot prove anything in a larger tree than its own. After two generations, the first holds the verdicts and the second the hashes.
   So a dormant node goes on filling its own holes from other leavers. That case was argued, and has no test.
 - The first version still compared eras only at logged addresses. A leaver elsewhere then served its verdicts but never learnt the later handovers, and so could not check the confirmations: 3 of 4 in one test, and 0 of 4 in another. [Answers at the source](calls-at-the-source.md) mended both.
 
