@@ -17,6 +17,8 @@ In the `cartel` example (900 validators, `jitter` 0.12, censors, four seeds each
 ## Wrong guesses
 
 - **Only outvoted votes need refuting.** A vote of 2 s is both for and against, so it is never outvoted, and still helps to refuse a block. It is now refuted like any other.
+- **A vote that helps the right class does no harm.** A third that reads 15% of the truth, or never runs the block, was never flagged, and left only 24% of blocks with an agreed length.
+  Such votes are now refuted too, at one and a half times the factor, since every honest vote is held to that. In 300 drawn attacks the honest were flagged only where some machines were 3 to 10 times off.
 - **Honest votes show how long a bad block is.** Lanes pass at 1.4 s, so an 8 s block looks like one of 1.5 s, and a false 0.9 s was never refuted.
   Running every bad block to `overrun` would double a flood's cost. Lanes now run on only if readings have backed the block, which a lie must do to matter.
 

@@ -43,13 +43,14 @@ fn a_producer_that_starves_an_openers_fellows_costs_it_nothing() {
         net.log(&[report(honest[0], block, overrun())]);
         let (sample, rest) = honest.split_at(22);
         net.log(&all_unable(&sample[1..], block));
+        // Neither the fed nor the starved are more than a third.
+        let (fed, starved) = rest.split_at(299);
+        assert_eq!(net.read_all(&fed[..40], block, overrun()).opened, [block]);
         if !is_shed {
-            // Neither the fed nor the starved are more than a third.
-            let (fed, starved) = rest.split_at(299);
             net.log(&all_unable(starved, block));
             net.report_all(fed, block, overrun());
         }
-        assert_eq!(net.verdict_within(300).decision, Decision::Reject);
+        assert_eq!(net.verdict_within(35).decision, Decision::Reject);
         assert_eq!(benched(&net, &honest), 0, "shed: {is_shed}");
     }
 }

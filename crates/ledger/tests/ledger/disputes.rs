@@ -367,6 +367,19 @@ fn on_slow_heights_a_wait_for_a_slash_leaves_the_block_six_of_them() {
 }
 
 #[test]
+fn and_a_wait_for_a_rescue_ends_two_of_them_before_its_window() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, ..) = net.objected();
+    (0..4).for_each(|_| _ = net.wait(4));
+    net.report_all(&net.unreported(block)[..16], block, valid(400));
+    let verdict = (0..).find_map(|_| {
+        let hellos = Vec::from_iter((0..30).map(|by| net.hello(by, PROBE_NS)));
+        net.after(4 * SECOND, &hellos).verdicts.pop()
+    });
+    assert_eq!(verdict.map(|it| (it.closed_us - it.disputed_us.unwrap()) / SECOND), Some(28));
+}
+
+#[test]
 fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
     for (reading, others, waits) in
         [(valid(400), 0, true), (valid(400), 1, false), (timeout(), 0, false)]

@@ -94,6 +94,7 @@ fn liars_whom_the_bench_must_let_vouch_open_no_more_disputes() {
     (0..4).for_each(|liar| object_falsely(&mut net, liar));
     let states = || (0..4).map(|liar| net.ledger.validator(liar));
     assert_eq!(states().filter(|liar| liar.may_vouch()).count(), 2);
+    assert_eq!((0..4).filter(|&it| net.benched(it) == Some(BenchCause::Unconfirmed)).count(), 2);
     assert!(!(0..4).any(|liar| net.ledger.may_open(liar)));
 }
 

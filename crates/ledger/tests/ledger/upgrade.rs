@@ -5,7 +5,7 @@ use lattice_frozen::{
     FrozenLedger, Inheritance,
     protocol_2::{self as old, Bequest},
 };
-use lattice_ledger::{Ledger, Phase, Refusal, Standing};
+use lattice_ledger::{Ledger, Phase, Refusal, Standing, Vote};
 use lattice_protocol::{Decision::*, *};
 use lattice_rules::Log2;
 
@@ -119,6 +119,19 @@ fn liars_cannot_have_a_band_slash_the_true_reports_of_an_earlier_protocol() {
         let (decision, slashed) = carry_on_with(inherit(rules, 5, reports.collect()), truth);
         assert!(decision == Accept && slashed.iter().all(|&it| it < liars), "{rules:?} {lie_ms}");
     }
+}
+
+/// A third is against the good block, and one witness had stopped once it was past the low backer.
+#[test]
+fn an_old_witness_that_stopped_early_is_no_vote_against_its_block() {
+    let reports = [
+        evidence(0, Role::Backer, valid(300)),
+        evidence(1, Role::Escalation, reading(Finding::Unfinished, 700)),
+        evidence(2, Role::Checker, timeout()),
+    ];
+    let ledger: Ledger = Inheritance::from(inherit(&rules(4, 1, 1), 5, reports.into())).into();
+    let open = ledger.open_block(0, 0).unwrap();
+    assert_eq!((open.has_reported(1), open.count_votes(Vote::is_against)), (true, 1));
 }
 
 /// Protocol 1 counted them toward its margin.
