@@ -419,6 +419,7 @@ impl<'a> World<'a> {
         reader.has_holes = process.handle.archive().missing() > 0;
         if process.handle.is_ready() && !reader.has_holes {
             self.losses.caught_up(index);
+            self.conduct.caught_up(index);
         }
         for (entry, standing) in process.receipts.try_iter() {
             self.clients.hear(entry, standing)?;

@@ -21,6 +21,8 @@ struct Memory {
     /// Since it last lost its data folder, as are the readings and reports.
     stored: BTreeSet<Ballot>,
     signed: Signed,
+    /// Its disk has gone back, and it has not caught up. What it notarizes may be a rival.
+    may_stray: bool,
     /// Copies of proposals by view, since it last started.
     relayed: BTreeMap<u64, usize>,
 }
@@ -53,12 +55,18 @@ impl Conduct {
         }
         if aftermath.loses_record() {
             memory.votes.clear();
+            memory.may_stray = aftermath == Aftermath::RestoredMachine;
         }
+    }
+
+    pub fn caught_up(&mut self, machine: usize) {
+        self.memories.entry(machine).or_default().may_stray = false;
     }
 
     /// Another history begins, in which no one owes the batches of the last.
     pub fn forget_batches(&mut self) {
         self.notarizing.clear();
+        self.memories.values_mut().for_each(|memory| memory.may_stray = false);
     }
 
     /// It has an id of its own, so no vote in it clashes with an earlier one.
@@ -110,7 +118,8 @@ impl Conduct {
                     bail!("conflicting votes: {other:?}, then {ballot:?}");
                 }
                 memory.stored.insert(ballot);
-                self.notarizing.extend((ballot.kind == VoteKind::Notarize).then_some((by, ballot)));
+                let counts = ballot.kind == VoteKind::Notarize && !memory.may_stray;
+                self.notarizing.extend(counts.then_some((by, ballot)));
                 self.first_votes.entry(ballot.view).or_insert(now);
             }
             Deed::Signed(entry) => memory.signed.note(entry, load)?,
