@@ -203,3 +203,27 @@ fn a_rescue_puts_no_block_before_the_older_ones_of_a_lane_that_has_a_seat() {
         assert_eq!(duties[0].block, blocks[0], "at {} us", net.net.ledger.now_us());
     }
 }
+
+#[test]
+fn a_shard_gets_its_turn_back_once_those_who_were_against_its_block_are_written_off() {
+    let mut net = Planned::new(300, 3, 12);
+    let [opposed, other] = [block(0, 1), block(1, 1)];
+    net.log([Entry::Block(signed(opposed))]);
+    let (opposed, mut liars) = (opposed.reference(), Vec::new());
+    // Each second seat lies, so neither margin comes nearer.
+    for pair in net.net.order(opposed)[..160].chunks(2) {
+        net.read(&pair[..1], opposed, valid(900));
+        net.read(&pair[1..], opposed, valid(2900));
+        liars.push(pair[1]);
+    }
+    net.log([Entry::Block(signed(other))]);
+    let goes_first = |net: &Planned| {
+        let rank = |block| (0..300).filter_map(|id| Some(net.duty(id, block)?.rank)).min();
+        rank(opposed) < rank(other.reference())
+    };
+    assert!(!goes_first(&net));
+    let outvoted = liars.iter().map(|&liar| (opposed, liar)).collect();
+    let effects = lattice_ledger::Effects { outvoted, ..net.net.log(&[]) };
+    net.planner.follow(&net.net.ledger, &effects);
+    assert!(goes_first(&net));
+}
