@@ -96,6 +96,11 @@ class History:
             known.setdefault(formats.place(post.body["message"]), own)
         return known
 
+    def voter(self, reading: Json) -> Operator:
+        """A seat that changes hands loses its votes, and its newcomer casts its own."""
+        seat = reading["validator"]
+        return seat, self.eras.operator_after(reading["height"] - 1, seat)
+
     def disputes(self) -> list[Json]:
         return [verdict for verdict in self.verdicts.values() if verdict["disputed"]]
 

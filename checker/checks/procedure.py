@@ -8,6 +8,7 @@ from checker import formats
 from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.rule import first_reports, is_objection
+from checker.eras import Operator
 from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
@@ -23,7 +24,7 @@ def check(history: History, findings: Findings) -> None:
         reports = verdict["reports"] if verdict["disputed"] else counted[block]
         rules = history.eras.rules_of(verdict)
         # A block that was open at an upgrade has reports from before it, and readings from after.
-        votes = first_reports(readings[block] + reports)
+        votes = first_reports(_standing(history, verdict, readings[block]) + reports)
         is_born_in_5 = history.genesis["version"] >= 5
         _check_admission(rules, is_born_in_5, verdict, reports, findings)
         is_read = all(
@@ -37,6 +38,16 @@ def check(history: History, findings: Findings) -> None:
             _check_votes(rules, verdict, votes, findings)
         else:
             _check_sample(rules, protocol, verdict, reports, findings)
+
+
+def _standing(history: History, verdict: Json, readings: list[Json]) -> list[Json]:
+    """Those whose authors still held their seats at the verdict."""
+
+    def holder(seat: int) -> Operator:
+        tenures = history.eras.tenures_during(verdict, seat)
+        return seat, max((tenure.operator for tenure in tenures), default=0)
+
+    return [each for each in readings if history.voter(each) == holder(each["validator"])]
 
 
 def _by_block(answers: list[Json]) -> defaultdict[Place, list[Json]]:

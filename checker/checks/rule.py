@@ -198,7 +198,7 @@ def _check_counted_once(history: History, findings: Findings) -> None:
     }
     votes: dict[object, Json] = {}
     for reading in history.readings:
-        first = votes.setdefault((formats.place(reading), reading["validator"]), reading)
+        first = votes.setdefault((formats.place(reading), history.voter(reading)), reading)
         findings.expect("counted-once", first == reading, f"{reading} is a vote, after {first}")
     disputed = {formats.place(verdict) for verdict in history.disputes()}
     firsts: dict[object, Json] = {}

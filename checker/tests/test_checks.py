@@ -9,7 +9,7 @@ from checker.checks.timing import outages
 from checker.formats import Json
 from checker.record import BadInput
 from checker.scenario import Fault
-from checker.tests.doctors import DOCTORS, guarded_times, quorum_signs, votes
+from checker.tests.doctors import DOCTORS, guarded_times, quorum_signs, vote, votes
 from checker.tests.sample import (
     VOUCH_US,
     Sample,
@@ -60,6 +60,16 @@ class Checks(unittest.TestCase):
             sample = Sample()
             votes(*estimates_us)(sample)
             self.assertEqual(check_record(sample.record(), []).broken(), [])
+
+    def test_only_a_newcomer_may_vote_again_for_a_seat(self) -> None:
+        for seat, height, broken in (
+            (0, 65, []),
+            (0, 64, ["counted-once"]),
+            (1, 65, ["counted-once"]),
+        ):
+            sample, first = Sample(), vote(seat, 300_000) | {"slot": 3}
+            sample.exchanges["feed"].answer["readings"] = [first, first | {"height": height}]
+            self.assertEqual(check_record(sample.record(), []).broken(), broken)
 
     def test_a_band_is_as_wide_as_the_factor_and_begins_no_lower_than_the_floor(self) -> None:
         for times_us in ((300_000, 600_000), (1, 200_000), (1_500_000, 3_000_000)):
