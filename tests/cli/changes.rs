@@ -101,7 +101,7 @@ fn a_key_a_slashed_validator_and_a_rule_change_and_the_first_genesis_proves_all(
         "shard 0, slot 100: accept (final: ",
         &format!("  key          {erin}, from height"),
         "validator 3: 1000000000",
-        "this seat has a key that the node does not hold",
+        "it is safe to stop this node and delete its data folder",
         "dave/dave.key once held seat 3, and has been replaced",
         "producer/shard0.key has been replaced",
         "shard 0, slot 102: accept",
@@ -156,6 +156,13 @@ fn an_interrupted_rotation_a_move_and_a_lost_disk_end_as_the_manual_says() {
         kill $dave
         wait $dave
         rm -r dave/data dave/dave.key.retired-*
+        lattice node --config dave/node.toml 2> dave/log &
+        dave=$!
+        lattice status --node 127.0.0.1:7703 --wait 1m || true
+
+        kill $dave
+        wait $dave
+        rm -r dave/data dave/dave.key.*.handovers
         code lattice node --config dave/node.toml
         lattice node --config dave/node.toml --join --listen 127.0.0.1:7603 2> dave/log &
         lattice status --node 127.0.0.1:7703 --wait 1m || true
@@ -172,7 +179,7 @@ fn an_interrupted_rotation_a_move_and_a_lost_disk_end_as_the_manual_says() {
     ] {
         assert!(printed.contains(expected), "no {expected:?} in: {printed}");
     }
-    assert_eq!(printed.matches("validator  3 of 4, ready").count(), 2, "{printed}");
+    assert_eq!(printed.matches("validator  3 of 4, ready").count(), 3, "{printed}");
 }
 
 #[test]
