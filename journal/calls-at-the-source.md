@@ -16,6 +16,7 @@ Two known issues showed the limits: a mover 200 eras ahead, or 300 forgeries bes
 - **A passed-on call is answered at one of its seat's addresses, drawn at random.** All six would amplify it. Padding the call instead was worked out and dropped: each node passes on up to eight calls a second to 33 peers, which at 250 bytes is 0.6 Mbit/s.
 - **Strangers share one validator's budget.** With the old budget for each source, four hosts could have made a node send 115 Mbit/s. A validator that finds the strangers' share used up is called at its logged address, where it has its own.
 - **Forgeries are charged to proven addresses:** one for each address and four for each host in a minute, and 128 a second in all. One for each host would let a liar silence an honest node on the same machine.
+  A host was first an IPv6 /64. A review pointed out that one machine may own a /48, and with it 65,536 of those.
 - **Replies bypass `quinn-udp`.** It ends segmentation offload for all peers after one `EINVAL`, and a forged source with port 0 would cause one.
 - **A seat's token changes with its operator.** That replaces guests: a leaver cannot get its successor ignored for a forgery.
 
@@ -29,7 +30,7 @@ I first took the seat of a token from the sender that the letter names. Two node
 | | Pushes | Calls |
 |---|---|---|
 | A mover 200 or 400 eras ahead | Not within the wait | One exchange |
-| Beside a flood | Lost with 300 forgeries for each push | Heard after letters replayed from 5,000 sources, and 360 forgers on 20 real hosts |
+| Beside a flood | Lost with 300 forgeries for each push | Heard after letters replayed from 5,000 sources, and in the second second of 300 forgers on 50 real hosts |
 | A mover's traffic in a standstill | Up to 12 kB/s for each address | Under 400 bytes/s for each address. Nodes that have not moved now send that too |
 | The courier's code | 963 lines in five files, one of 556 | 937 in eight, the longest 214, with the leavers' letters |
 

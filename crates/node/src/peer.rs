@@ -22,12 +22,12 @@ impl Peer {
         if let Self::Seat(seat) = self { Some(seat) } else { None }
     }
 
-    /// The same for all addresses that cost a stranger nothing more: a host's ports, and an IPv6
-    /// subnet's hosts. Limits go by this.
+    /// The same for all addresses that cost a stranger nothing more: a host's ports, and the IPv6
+    /// addresses of one /48, which a single site may own. Limits go by this.
     pub fn party(self) -> Self {
         let Self::At(address) = self else { return self };
         let host = match address.ip().to_canonical() {
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 80 << 80).into(),
             ip => ip,
         };
         Self::At((host, 0).into())

@@ -46,7 +46,7 @@ fn a_host_gets_a_few_checks_and_all_strangers_a_bounded_number_and_a_seat_keeps_
         };
         peers.filter(forge).count()
     };
-    let at = |host: u16, port| Peer::At(([0x2001, 0xdb8, 0, host, 0, 0, 0, port], port).into());
+    let at = |host: u16, port| Peer::At(([0x2001, 0xdb8, host, port, 0, 0, 0, port], port).into());
     assert_eq!(checked(&mut (1..1000).map(|port| at(0, port)), now), MOST_OF_ONE_PARTY);
     let later = now + SECOND;
     assert_eq!(checked(&mut (0..1000).map(|host| at(host, 1)), later), MOST_STRANGERS_A_SECOND);

@@ -1,6 +1,7 @@
 use super::{COMMITTEE, decoding::mutants};
 use crate::{
-    courier::Courier,
+    courier::{Courier, Sender},
+    leavers::Word,
     timers::{SECOND, TICK},
 };
 use lattice_ordering::{Ballot, DATAGRAM_BYTES, Quorum, Socket};
@@ -259,21 +260,26 @@ fn a_mover_reaches_a_listening_node_from_any_era() {
 }
 
 #[test]
-fn a_mover_reaches_a_listening_node_through_any_flood() {
+fn a_mover_reaches_a_listening_node_through_a_flood() {
     let (mut restored, now) = (behind(), Instant::now());
     let mut forger = Machine::new(Some(3), abroad(1), forged(1, 1, 0));
     let flood = talk((&mut forger, 1, &mut restored), NONE_LOST, now);
-    // From sources that are forged, the mover's among them, and from the ports of a few real hosts.
+    // From sources that are forged, the mover's among them, and then from more real hosts than
+    // get a check in one second. Those use up their checks for the minute.
     for source in (0..5000).map(abroad) {
         flood.iter().for_each(|(_, datagram)| _ = restored.answers(datagram, source, now));
     }
-    for (host, port) in (1..=20).flat_map(|host| (2..20).map(move |port| (host, port))) {
-        let at = (abroad(host).ip(), port).into();
-        let mut forger = Machine::new(Some(3), at, forger.courier.succession().clone());
-        talk((&mut forger, 1, &mut restored), NONE_LOST, now);
-    }
-    talk((&mut mover(succession(1, 1)), 1, &mut restored), NONE_LOST, now);
-    assert_eq!(restored.courier.era(), 1);
+    let is_heard = |second| {
+        let now = now + SECOND * second;
+        for (host, port) in (1..=50).flat_map(|host| (2..8).map(move |port| (host, port))) {
+            let at = (abroad(host).ip(), port).into();
+            let mut forger = Machine::new(Some(3), at, forger.courier.succession().clone());
+            talk((&mut forger, 1, &mut restored), NONE_LOST, now);
+        }
+        talk((&mut mover(succession(1, 1)), 1, &mut restored), NONE_LOST, now);
+        restored.courier.era() == 1
+    };
+    assert_eq!((0..3).position(is_heard), Some(1));
 }
 
 #[test]
@@ -330,6 +336,18 @@ fn without_the_token_of_its_source_no_datagram_gets_more_bytes_than_it_has() {
         }
     }
     assert_eq!(fresh.knows(now), Some(Vec::new()));
+}
+
+/// These two are all that a node says to a leaver, or a leaver to anyone, before a token has come back.
+#[test]
+fn a_notice_and_an_invitation_have_one_length_in_every_era() {
+    let mut sent = Sent::default();
+    for machine in [behind(), mover(succession(200, 1))] {
+        machine.courier.tell(Sender::unheard(0), Word::Notice, &mut sent);
+        machine.courier.tell(Sender::unheard(0), Word::Invitation, &mut sent);
+    }
+    let lengths = Vec::from_iter(sent.0.iter().map(|(_, datagram)| datagram.len()));
+    assert_eq!(lengths, [lengths[0]; 4]);
 }
 
 #[test]
