@@ -90,7 +90,10 @@ impl Network {
         check_network(client, succession.first()).await?;
         let pending = motions_since(client, await_news(client, &mut succession).await?).await?;
         follow(client, &mut succession).await?;
-        Ok(Self { client: client.clone(), succession, first_era: pending.era as usize, pending })
+        // The list's own era may be ahead of its height.
+        let first_era =
+            succession.handovers().partition_point(|it| it.header.height <= pending.height);
+        Ok(Self { client: client.clone(), succession, first_era, pending })
     }
 
     /// Motions are read first, so one that has left the list for a handover is not missed.
@@ -186,8 +189,10 @@ impl Network {
         let mut proposal = Proposal::new(motion, open, &self.pending.coming_rules)
             .with_key_proof(&network, |_| new.cloned());
         loop {
-            let Proposal { motion, .. } = &proposal;
-            if let Some(same) = standing_motion(&self.pending.motions, validator, &motion.changes) {
+            let Proposal { motion, replaces, .. } = &proposal;
+            let to_drop = replaces.filter(|id| self.motion(id).is_ok());
+            let same = standing_motion(&self.pending.motions, validator, &motion.changes);
+            if let Some(same) = same.filter(|same| to_drop.is_none_or(|id| id == same.id())) {
                 return Ok(same.clone());
             }
             self.committee().check_motion(motion)?;

@@ -1,5 +1,6 @@
 //! The commands that ask a node, against one that lags, fails or lies as a script says.
 
+mod motions;
 mod proxies;
 
 use crate::{Folder, vectors};
@@ -67,6 +68,16 @@ fn motions(all: Value) -> Value {
 
 /// `script` gets a path and how often that was asked before. Returns the option that names the node.
 fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String {
+    node_by_target(move |target, times| script(path_of(target), times))
+}
+
+/// Without its query, unless that asks for the current state.
+fn path_of(target: &str) -> &str {
+    target.split_once('?').filter(|_| !is_current(target)).map_or(target, |it| it.0)
+}
+
+/// Its `script` gets the whole query too.
+fn node_by_target(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let option = format!("--node {}", listener.local_addr().unwrap());
     thread::spawn(move || {
@@ -76,13 +87,12 @@ fn node(script: impl Fn(&str, u64) -> Option<Answer> + Send + 'static) -> String
             let lines = stream.by_ref().lines().map_while(Result::ok);
             let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
             let Some(target) = head.first().and_then(|it| it.split(' ').nth(1)) else { continue };
-            let path =
-                target.split_once('?').filter(|_| !is_current(target)).map_or(target, |it| it.0);
+            let path = path_of(target);
             let length =
                 head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
             _ = stream.read_exact(&mut vec![0; length.unwrap_or(0)]);
             let times = asked.entry(path.into()).or_default();
-            let (status, body) = script(path, *times).unwrap_or_else(|| usual(path));
+            let (status, body) = script(target, *times).unwrap_or_else(|| usual(path));
             *times += 1;
             if status == LOST {
                 unanswered.push(stream);

@@ -188,16 +188,20 @@ impl Client {
         let mut all = fetch(0).await?;
         self.height.raise(all.height);
         self.era.raise(all.era);
-        while all.motions.len() < all.total {
+        while let Some(last) = all.motions.last().filter(|_| all.motions.len() < all.total) {
+            // Pages overlap by one, or a motion that leaves the list meanwhile would hide another.
             let page = once_sure(|| async {
-                let page = fetch(all.motions.len()).await?;
+                let page = fetch(all.motions.len() - 1).await?;
                 self.height.check("height", page.height).map(|()| page)
             });
             let page = page.await?;
-            if page.motions.is_empty() {
-                break;
+            match page.motions.split_first() {
+                Some((first, rest)) if first.id == last.id && !rest.is_empty() => {
+                    all.motions.extend_from_slice(rest);
+                    all.total = page.total;
+                }
+                _ => return Err(lagging("the motions have changed between two pages")),
             }
-            all.motions.extend(page.motions);
         }
         Ok(MotionPage { next: all.motions.len(), ..all })
     }
