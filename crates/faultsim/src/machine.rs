@@ -193,8 +193,15 @@ impl Machine {
         lattice_node::anchor_in(&self.keys.committee, Arc::new(self.drive.clone()), salt)
     }
 
+    /// Not while its folder names no seat for its key.
+    pub fn can_start(&self) -> bool {
+        let known =
+            lattice_node::stored_succession(&self.keys.committee, Arc::new(self.drive.copy()));
+        known.is_ok_and(|known| known.seat_of(&self.operator().secret.signing_key()).is_some())
+    }
+
     /// The last height that its stopped node would show as final.
-    pub fn newest_shown(&self) -> Option<u64> {
+    pub fn newest_shown(&self) -> Result<Option<u64>, NodeError> {
         let _span = tracing::error_span!("copy").entered();
         let copy = Process::start(
             &self.keys,
@@ -204,7 +211,7 @@ impl Machine {
             None,
             [0; 32],
         );
-        copy.ok()?.handle.settled().finality.as_ref().map(|finality| finality.header.height)
+        Ok(copy?.handle.settled().finality.as_ref().map(|finality| finality.header.height))
     }
 
     pub fn operator(&self) -> Operator {

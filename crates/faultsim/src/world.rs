@@ -394,9 +394,9 @@ impl<'a> World<'a> {
         for deed in step.deeds {
             tracing::debug!(?deed);
             // Past the limit, a rival's certificates unlock a stray, and its tickets look forged.
-            let is_excused = self.history.is_contested
-                && (matches!(deed, Deed::Shunned(..))
-                    || self.machines[index].keys.branch != self.keys.branch);
+            let is_stray = |it: usize| self.machines[it].keys.branch != self.keys.branch;
+            let shuns_stray = matches!(deed, Deed::Shunned(peer, _) if is_stray(peer.into()));
+            let is_excused = self.history.is_contested && (is_stray(index) || shuns_stray);
             self.conduct
                 .note((plan, &self.load), index, deed, now)
                 .or_else(|breach| if is_excused { Ok(()) } else { Err(breach) })?;
@@ -430,8 +430,8 @@ impl<'a> World<'a> {
         reader.excuses_holes = machine.has_skipped;
         let era = self.history.eras.succession.current().era();
         let finality = self.history.read(&self.keys, process, reader, self.now)?;
-        if !machine.host.is_leaver {
-            self.reach.has_served(machine.host.validator, reader.verdicts);
+        if !machine.host.is_leaver && !reader.has_holes {
+            self.reach.has_held(machine.host.validator, reader.verdict_count);
         }
         if machine.is_newcomer && reader.has_all() {
             self.reach.has_fetched(machine.host.validator);

@@ -52,7 +52,7 @@ pub struct Reader {
     owed: u64,
     height: u64,
     /// Of that height.
-    verdict_count: u64,
+    pub verdict_count: u64,
     /// How many verdicts it has served, from the first on.
     pub verdicts: u64,
     /// Its drive has rotted, so it may say that it cannot read a verdict, until it is repaired.

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Reach {
     /// The seats whose new operators have held every verdict. What faults take later does not count.
     fetched: BTreeSet<ValidatorId>,
-    /// The most verdicts that each seat's present operator has served.
-    served: BTreeMap<ValidatorId, u64>,
+    /// The most verdicts that each seat's present operator has held.
+    held: BTreeMap<ValidatorId, u64>,
 }
 
 impl Reach {
@@ -18,34 +18,33 @@ impl Reach {
         self.fetched.insert(seat);
     }
 
-    pub fn has_served(&mut self, seat: ValidatorId, verdicts: u64) {
-        let most = self.served.entry(seat).or_default();
+    pub fn has_held(&mut self, seat: ValidatorId, verdicts: u64) {
+        let most = self.held.entry(seat).or_default();
         *most = verdicts.max(*most);
     }
 
     pub fn changes_hands(&mut self, seat: ValidatorId) {
-        self.served.remove(&seat);
+        self.held.remove(&seat);
     }
 
     /// A leaver with so many verdicts has been told that it may delete them.
     pub fn check_departure(&self, keys: &Keys, verdicts: u64) -> Result<()> {
-        let holders = self.served.values().filter(|&&served| served >= verdicts).count();
-        let spare = usize::from(keys.validators()) - keys.quorum();
+        let holders = self.held.values().filter(|&&held| held >= verdicts).count();
         ensure!(
-            holders > spare,
+            holders >= keys.quorum(),
             "reach: a leaver may go, and {holders} hold its {verdicts} verdicts"
         );
         Ok(())
     }
 
-    /// More than `f` of those seated must have it all, so that an honest one that is up does.
+    /// A quorum of those seated must have it all, so that honest ones that are up do.
     pub fn check(&self, keys: &Keys, seated: &Committee) -> Result<()> {
         let lacks =
             |&seat: &ValidatorId| keys.is_newcomers(seated, seat) && !self.fetched.contains(&seat);
         let lacking: Vec<_> = (0..keys.validators()).filter(lacks).collect();
         let era = seated.era();
         ensure!(
-            lacking.len() < keys.quorum(),
+            lacking.len() + keys.quorum() <= keys.validators().into(),
             "reach: seats {lacking:?} lack history in era {era}"
         );
         Ok(())

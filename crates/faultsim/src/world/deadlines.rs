@@ -13,8 +13,8 @@ use lattice_ledger::OpenBlock;
 use lattice_node::Handle;
 use lattice_protocol::{Alarm, BlockRef, Reason, Role, Verdict};
 
-/// How long a network that owes no verdicts is watched.
-const WATCHED_FOR: Millis = 30_000;
+/// How long a network that owes no verdicts is watched. One that wrongly goes on must outlast its hold.
+const WATCHED_FOR: Millis = 60_000;
 
 impl World<'_> {
     /// Returns false if the network owes no verdicts, and has given none for a while. It owes them

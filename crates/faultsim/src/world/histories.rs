@@ -22,7 +22,12 @@ impl World<'_> {
         let Some((holder, anchor)) = self.newest_anchor(members)? else { return Ok(()) };
         let (header, last) = (anchor.header, *anchor.last_header());
         let from = self.machines[holder].keys.clone();
-        let shown = self.machines[holder].newest_shown();
+        let mut shown = None;
+        for machine in members.iter().map(|&index| &self.machines[index]) {
+            if machine.keys.branch == from.branch && machine.can_start() {
+                shown = shown.max(machine.newest_shown()?);
+            }
+        }
         ensure!(shown <= Some(last.height), "disappearance: the anchor is below height {shown:?}");
         // The notarized batches beyond it may be the old line's or a holder's, so they are read anew.
         self.branch(from.continued(anchor)?, Some(header))?;
@@ -76,15 +81,14 @@ impl World<'_> {
         under_other_ids.try_for_each(|old| self.history.check_refuses(old))
     }
 
-    /// With its holder. A later history goes before a longer one.
+    /// With its holder. A later history goes before a longer one. Operators see only final heights.
     fn newest_anchor(&mut self, machines: &[usize]) -> Result<Option<(usize, Anchor)>> {
         let (salt, mut anchors) = (self.rng.random(), Vec::new());
         for &index in machines {
             anchors.extend(self.machines[index].anchor(salt)?.map(|anchor| (index, anchor)));
         }
-        let rank = |(it, anchor): &(usize, Anchor)| {
-            (self.machines[*it].keys.branch, anchor.header.height, anchor.last_header().height)
-        };
+        let rank =
+            |(it, anchor): &(usize, Anchor)| (self.machines[*it].keys.branch, anchor.header.height);
         Ok(anchors.into_iter().max_by_key(rank))
     }
 
