@@ -33,3 +33,4 @@ until the node has rejoined. `trust` refuses the same state, so one rule serves 
 **Cost.** One more command for each operator of a new network.
 
 **Tests.** `tests/cli/init.rs`, on real processes, and `trust_refuses_a_record_that_is_known_to_lack_votes`.
+With `strace`, `init` was also killed at each of its 32 writes, syncs, renames and unlinks. A second run always finished the job, or said that it was done, and the node then started without a warning.

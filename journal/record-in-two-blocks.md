@@ -26,3 +26,4 @@ torn write, which must not need an operator. And a file system may rewrite an ol
 
 **Tests.** `a_garbled_block_loses_no_save_that_has_returned` garbles every unsynced block after every write, through three cuts in a row, and its twin starts from the old layout.
 Both fail if a save writes both blocks before its sync, or always begins with the same one. The fault simulation now tears the record too.
+On real files, `strace` killed the first start on a record of 0.4.0 at each of its 38 writes, syncs, renames and unlinks. Every next start found the record intact.

@@ -3,6 +3,7 @@
 use crate::{
     foreign_files::refuses, released::unpack, reset::start, restores::Homes, setup::network,
 };
+use std::time::Duration;
 
 const INIT: &str = "init --key v0.key";
 
@@ -33,6 +34,19 @@ async fn nodes_that_were_started_too_early_wait_and_can_then_be_initialised() {
         homes.start(node);
     }
     homes.decide(1).await;
+}
+
+#[tokio::test]
+async fn a_network_that_is_wiped_whole_does_not_begin_again() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("rm -r ?/data ?/*.signed*");
+    (0..4).for_each(|node| homes.start(node));
+    homes.await_wait(0, 0).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    homes.await_wait(0, 0).await;
+    assert!(homes.client(0).verdict(0, 1).await.is_err(), "neither found nor denied");
 }
 
 #[test]
