@@ -28,6 +28,9 @@ until the node has rejoined. `trust` refuses the same state, so one rule serves 
 | An error for a key that has no seat | A newcomer needs no `init`, and setup scripts treat all operators alike. It says that there is nothing to do |
 | One record file for each history | The old one would stay intact beside the new, and only for operators who do not name the file. With one file, both setups behave alike |
 
+**A second hole.** `init` found a key's seat in the genesis file or the folder's handovers. But a history is continued just when folders are lost, and a key that had been rotated was then told that it had nothing to do,
+although the quorum needed it. Under a continued genesis such a key now gets a record that names no seat yet, as a newcomer's does.
+
 **`trust`** kept only its honest meaning, that a record has all its votes. `--accept-loss` is refused, not ignored: an old runbook gives it exactly where that statement is false.
 
 **Cost.** One more command for each operator of a new network.

@@ -4,8 +4,7 @@ use crate::{
 };
 use anyhow::{anyhow, ensure};
 use lattice_node::{Begun, has_begun_in, init_record};
-use lattice_protocol::ValidatorId;
-use lattice_store::{FolderDisk, Known, Owner, label_folder};
+use lattice_store::{FolderDisk, Known, NO_SEAT, Owner, label_folder};
 use std::{
     io::{self, Write},
     process::ExitCode,
@@ -35,7 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (secrets, genesis) = node::load_keys_and_genesis(&config)?;
     let (folder, _) = data_folder::inspect(&config, &genesis)?;
     let known = Known::read(genesis.clone(), folder.clone()).committee;
-    let Some(me) = secrets.iter().find_map(|secret| known.seat_of(&secret.signing_key())) else {
+    let seat = secrets.iter().find_map(|secret| known.seat_of(&secret.signing_key()));
+    // A continued history may need a validator that has lost the handovers which give it its seat.
+    if seat.is_none() && genesis.anchored_view() == 0 {
         writeln!(
             io::stdout(),
             "Nothing to do: {} has no seat in {}, so it takes no part in beginning the log. If \
@@ -44,30 +45,36 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             config.genesis.display()
         )?;
         return Ok(ExitCode::SUCCESS);
-    };
-    let owner = Owner { network: *genesis.id(), validator: me };
-    owner.check(&*folder)?;
-    ensure!(!has_begun_in(folder, &genesis)?, refusal(me, Begun::Stored));
+    }
+    let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });
+    owner.map_or(Ok(()), |owner| owner.check(&*folder))?;
+    ensure!(!has_begun_in(folder, &genesis)?, refusal(Begun::Stored));
 
     let path = signing_record::place(&config, genesis.id())?;
     let _held = FolderDisk::open(&config.data)?;
     let record = Arc::new(signing_record::open_for_command(&config, &path)?);
     signing_record::leave_earlier_history(&record, &genesis)?;
-    init_record(record, &genesis, me)?.map_err(|begun| refusal(me, begun))?;
-    label_folder(&config.data, Some(owner))?;
+    init_record(record, &genesis, seat.unwrap_or(NO_SEAT))?.map_err(refusal)?;
+    let (who, flags) = match owner {
+        Some(Owner { validator, .. }) => {
+            label_folder(&config.data, owner)?;
+            (format!("Validator {validator}"), "the same flags")
+        }
+        None => ("This key, if peers know it to have a seat,".into(), "the same flags and --join"),
+    };
     writeln!(
         io::stdout(),
-        "Validator {me} is ready to begin the log, with the data folder {} and the signing record {}.\n\
-         Start `lattice node` with the same flags. Never run `init` again under this genesis file.",
+        "{who} is ready to begin the log, with the data folder {} and the signing record {}.\n\
+         Start `lattice node` with {flags}. Never run `init` again under this genesis file.",
         config.data.display(),
         path.display()
     )?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn refusal(me: ValidatorId, begun: Begun) -> anyhow::Error {
+fn refusal(begun: Begun) -> anyhow::Error {
     anyhow!(
-        "validator {me} cannot begin this history, since {begun}. Its node needs no `init`: just \
+        "this validator cannot begin this history, since {begun}. Its node needs no `init`: just \
          start it. To begin afresh, make a genesis with another --name"
     )
 }

@@ -49,6 +49,22 @@ async fn a_network_that_is_wiped_whole_does_not_begin_again() {
     assert!(homes.client(0).verdict(0, 1).await.is_err(), "neither found nor denied");
 }
 
+#[tokio::test]
+async fn a_continued_history_can_count_on_a_rotated_key_that_has_lost_all_its_files() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.folder.run(&format!("rotate --key 1/v.key --node {}", homes.address(0)), 0);
+    homes.decide(2).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.folder.run("genesis --continue genesis.json --data 0/data --out next.json", 0);
+    homes.shell("mv next.json genesis.json; rm -r 1/data 1/v.key.*");
+    (0..3).for_each(|node| homes.init(node));
+    [0, 2].into_iter().for_each(|node| homes.start(node));
+    homes.start_with(1, &["--join", "--listen", &homes.address(1).to_string()]);
+    homes.serve(2).await;
+    homes.decide(3).await;
+}
+
 #[test]
 fn it_is_run_once() {
     let folder = network();

@@ -269,6 +269,7 @@ async fn an_archive_a_dispute_and_a_motion_of_the_third_release_carry_on() {
     folder.run(&format!("submit --key successor.key --slot 0 --units 9 {node}"), 0);
 }
 
+/// Validator 3 has vouched for both invalid blocks, and stays down.
 #[tokio::test]
 async fn a_dispute_and_motions_of_the_fourth_release_carry_on() {
     let mut network = Upgraded::<3>::start("0.4.0-killed-in-a-dispute.tar.gz");

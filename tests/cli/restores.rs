@@ -51,9 +51,17 @@ impl Homes {
     }
 
     pub fn start(&mut self, node: usize) {
+        self.start_with(node, &[]);
+    }
+
+    pub fn start_with(&mut self, node: usize, more: &[&str]) {
         let log = File::create(self.folder.path(&format!("log{node}"))).unwrap();
         let mut command = Command::new(LATTICE);
-        command.arg("node").args(self.flags(node).split(' ')).current_dir(&self.folder.0);
+        command
+            .arg("node")
+            .args(self.flags(node).split(' '))
+            .args(more)
+            .current_dir(&self.folder.0);
         self.nodes[node] = Some(command.stderr(log).spawn().unwrap());
     }
 
