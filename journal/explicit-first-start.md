@@ -31,6 +31,9 @@ until the node has rejoined. `trust` refuses the same state, so one rule serves 
 **A second hole.** `init` found a key's seat in the genesis file or the folder's handovers. But a history is continued just when folders are lost, and a key that had been rotated was then told that it had nothing to do,
 although the quorum needed it. Under a continued genesis such a key now gets a record that names no seat yet, as a newcomer's does.
 
+A reviewer (a model that wrote none of the change) found that one too, and two more. An operator who had run `init` with the wrong one of two continued files could go on only by a reset, so `init` now takes a record that was never used.
+And a record that was written back beside a later stamp only counted as a copy, which `trust` accepts. It now counts as rolled back.
+
 **`trust`** kept only its honest meaning, that a record has all its votes. `--accept-loss` is refused, not ignored: an old runbook gives it exactly where that statement is false.
 
 **Cost.** One more command for each operator of a new network.

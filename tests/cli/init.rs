@@ -56,7 +56,13 @@ async fn a_continued_history_can_count_on_a_rotated_key_that_has_lost_all_its_fi
     homes.folder.run(&format!("rotate --key 1/v.key --node {}", homes.address(0)), 0);
     homes.decide(2).await;
     (0..4).for_each(|node| homes.kill(node));
-    homes.folder.run("genesis --continue genesis.json --data 0/data --out next.json", 0);
+    for file in ["unused.json", "next.json"] {
+        homes.folder.run(
+            &format!("genesis --continue genesis.json --data 0/data --accept-loss --out {file}"),
+            0,
+        );
+    }
+    homes.folder.run(&format!("init {} --genesis unused.json", homes.flags(0)), 0);
     homes.shell("mv next.json genesis.json; rm -r 1/data 1/v.key.*");
     (0..3).for_each(|node| homes.init(node));
     [0, 2].into_iter().for_each(|node| homes.start(node));

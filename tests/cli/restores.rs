@@ -143,7 +143,9 @@ async fn a_restored_quorum_waits_for_the_node_that_remembers_and_goes_on_from_it
     homes.start(3);
     homes.await_wait(0, 0).await;
     (0..4).for_each(|node| homes.kill(node));
-    homes.folder.run("genesis --continue genesis.json --data 3/data --out next.json", 0);
+    homes
+        .folder
+        .run("genesis --continue genesis.json --data 3/data --accept-loss --out next.json", 0);
     homes.shell("mv genesis.json first.json; mv next.json genesis.json");
     homes.folder.says(&format!("trust {}", homes.flags(0)), 2, "run `lattice init`");
     // One is started too early, and one never runs `init`.

@@ -52,11 +52,15 @@ pub trait SigningDisk: fmt::Debug + Send + Sync {
     fn does_id_last(&self) -> bool {
         true
     }
-    /// Whether contents of so many saves were put back over later ones.
-    fn was_overwritten(&self, _saves: u64) -> bool {
+    /// Whether a seal or a stamp has been copied to where it lies.
+    fn has_copied_evidence(&self) -> bool {
         false
     }
-    /// Whether the evidence by which [`Self::was_overwritten`] goes is there.
+    /// The most saves that a seal or a stamp has counted.
+    fn known_saves(&self) -> u64 {
+        0
+    }
+    /// Whether a seal is there, without which neither of those shows a restore.
     fn is_sealed(&self) -> bool {
         true
     }
@@ -159,7 +163,9 @@ impl Saved {
             Origin::Unsealed(_) => !disk.is_stamped(),
             _ => false,
         };
-        if !is_its_file || disk.was_overwritten(self.saves) {
+        if disk.known_saves() > self.saves {
+            Found::Behind(self.record)
+        } else if !is_its_file || disk.has_copied_evidence() {
             Found::Doubtful(self.record)
         } else if is_unproven {
             Found::Unproven(self.record)
@@ -192,6 +198,8 @@ pub enum Found {
     Unproven(Vec<u8>),
     /// Its votes were cast, and maybe later ones too: it is a copy.
     Doubtful(Vec<u8>),
+    /// Later saves are known to have followed it.
+    Behind(Vec<u8>),
     /// Neither copy is whole, or only the seal is left to say that there was a record.
     Damage,
 }
@@ -223,7 +231,7 @@ impl SigningStore {
                 return Err(StoreError::OtherSigner { network, validator });
             }
             Ok(saved) => (saved.saves, saved.found_in(&*disk)),
-            Err(Found::Nothing) if disk.was_overwritten(0) => (0, Found::Damage),
+            Err(Found::Nothing) if disk.known_saves() > 0 => (0, Found::Damage),
             Err(found) => (0, found),
         };
         let (record, origin) = (Vec::new(), Origin::Doubtful);

@@ -13,7 +13,10 @@ pub fn encode(record: &SigningRecord, claim: Claim) -> Vec<u8> {
 pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
     let bytes = match found {
         Found::Nothing => return Ok(<_>::default()),
-        Found::Record(bytes) | Found::Unproven(bytes) | Found::Doubtful(bytes) => &bytes[..],
+        Found::Record(bytes)
+        | Found::Unproven(bytes)
+        | Found::Doubtful(bytes)
+        | Found::Behind(bytes) => &bytes[..],
         Found::Damage => &[],
     };
     // It was reset or lost, and that is remembered, so that no `init` or `trust` can deny it.
@@ -26,6 +29,7 @@ pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
     let claim = match (saved, found) {
         (Claim::Released, _) => Claim::RolledBack,
         (Claim::RolledBack | Claim::Strayed, _) => saved,
+        (_, Found::Behind(_)) => Claim::RolledBack,
         (_, Found::Record(_)) => saved,
         (_, Found::Unproven(_)) => Claim::Inherited,
         _ => Claim::Lost,

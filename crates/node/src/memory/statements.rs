@@ -1,11 +1,11 @@
 //! What operators state because no file can: that a history has yet to begin, and that a copied
 //! signing record has all its votes. Files can only show such a statement to be false.
 
-use super::claims::{self, begin_log, trust};
+use super::claims::{self, begin_log, reset, trust};
 use crate::{NodeError, has_batch_past_anchor, record::Record};
 use lattice_ordering::{Claim, SigningRecord};
 use lattice_protocol::{Committee, ValidatorId, VoteKind};
-use lattice_store::{DataFile, Disk, Found, Journaled, SigningDisk, SigningStore};
+use lattice_store::{DataFile, Disk, Found, Journaled, SigningDisk, SigningStore, StoreError};
 use std::sync::Arc;
 
 /// Why this validator's part in the history has begun already.
@@ -26,7 +26,7 @@ pub enum Begun {
 pub enum Incomplete {
     #[error("it holds no vote")]
     Blank,
-    #[error("it was lost, damaged or reset, or a peer has shown a later vote")]
+    #[error("it was lost, damaged or reset, or a later vote is known")]
     RolledBack,
 }
 
@@ -57,6 +57,9 @@ pub fn init_record(
     genesis: &Committee,
     me: ValidatorId,
 ) -> Result<Result<(), Begun>, NodeError> {
+    if genesis.anchored_view() > 0 {
+        free_if_unused(&signing, genesis, me)?;
+    }
     let (_, found) = SigningStore::open(signing.clone(), genesis.history(), me)?;
     let (record, claim) = claims::decode(&found)?;
     match (claim, found) {
@@ -67,6 +70,21 @@ pub fn init_record(
         (Claim::First | Claim::Own | Claim::Trusted, _) => Ok(Err(Begun::Initialised)),
         _ => Ok(Err(Begun::Forgotten)),
     }
+}
+
+/// Each run of `genesis --continue` makes another history, and operators may first prepare for the wrong one.
+fn free_if_unused(
+    signing: &Arc<dyn SigningDisk>,
+    genesis: &Committee,
+    me: ValidatorId,
+) -> Result<(), NodeError> {
+    let opened = SigningStore::open(signing.clone(), genesis.history(), me);
+    let Err(StoreError::OtherSigner { network: other, .. }) = opened else { return Ok(()) };
+    let (_, found) = SigningStore::open(signing.clone(), &other, me)?;
+    let (record, claim) = claims::decode(&found)?;
+    let is_unused =
+        record == SigningRecord::default() && matches!(claim, Claim::First | Claim::Lost);
+    if is_unused { reset(signing.clone(), &other, me) } else { Ok(()) }
 }
 
 /// [`trust`], unless the record is known to lack votes.

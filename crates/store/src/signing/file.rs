@@ -2,7 +2,7 @@
 
 use super::{
     FileId, Found, KeptHandovers, SIGNING_BLOCK, Saved, SigningDisk,
-    stamp::{self, SEAL, STAMP},
+    stamp::{self, Count, SEAL, STAMP},
 };
 use crate::{Disk, StoreError, folder::sync_names};
 use lattice_protocol::{Digest, ValidatorId};
@@ -149,9 +149,9 @@ impl SigningFile {
         self.own_home.iter().chain(&self.data_home).chain(as_named)
     }
 
-    /// What each file of this kind says of a record of so many saves.
-    fn opinions(&self, kind: &str, saves: u64) -> Vec<bool> {
-        self.homes().filter_map(|home| stamp::agrees(home, kind, saves)).collect()
+    fn counts(&self, kinds: &[&str]) -> Vec<Count> {
+        let in_home = |home| kinds.iter().filter_map(move |kind| stamp::read(home, kind));
+        self.homes().map(PathBuf::as_path).flat_map(in_home).collect()
     }
 
     /// What stays there is never made anew, and once it has been copied would accuse the record for ever.
@@ -287,16 +287,20 @@ impl SigningDisk for SigningFile {
         self.does_machine_id_last
     }
 
-    fn was_overwritten(&self, saves: u64) -> bool {
-        [SEAL, STAMP].iter().any(|kind| self.opinions(kind, saves).contains(&false))
+    fn has_copied_evidence(&self) -> bool {
+        self.counts(&[SEAL, STAMP]).iter().any(|count| !count.is_original)
+    }
+
+    fn known_saves(&self) -> u64 {
+        self.counts(&[SEAL, STAMP]).iter().map(|count| count.saves).max().unwrap_or(0)
     }
 
     fn is_sealed(&self) -> bool {
-        self.home.get().is_some() || !self.opinions(SEAL, u64::MAX).is_empty()
+        self.home.get().is_some() || !self.counts(&[SEAL]).is_empty()
     }
 
     fn is_stamped(&self) -> bool {
-        self.opinions(STAMP, u64::MAX).contains(&true)
+        self.counts(&[STAMP]).iter().any(|count| count.is_original)
     }
 }
 
@@ -350,6 +354,19 @@ mod tests {
         };
         deploy().0.0.save(vec![1]).unwrap();
         assert_eq!(deploy().0.1, Found::Record(vec![1]));
+    }
+
+    #[test]
+    fn a_record_that_is_written_back_beside_a_later_stamp_is_known_to_be_behind() {
+        let folder = tempfile::tempdir().unwrap();
+        let record = folder.path().join("v.signed");
+        let open = || store_in(open_unlocked(record.clone(), b""));
+        let (mut store, _) = open();
+        store.save(vec![1]).unwrap();
+        let backup = fs::read(&record).unwrap();
+        store.save(vec![2]).unwrap();
+        fs::write(&record, backup).unwrap();
+        assert_eq!(open().1, Found::Behind(vec![1]));
     }
 
     #[test]

@@ -23,6 +23,12 @@ pub const SEAL: &str = "seal";
 const NEXT_SEAL: &str = "seal.next";
 pub const BYTES: u64 = 16;
 
+pub struct Count {
+    pub saves: u64,
+    /// It is in the file that was made for it, and no copy.
+    pub is_original: bool,
+}
+
 pub fn paths(record: impl AsRef<Path>) -> [PathBuf; 3] {
     [STAMP, SEAL, NEXT_SEAL].map(|kind| record.as_ref().with_added_extension(kind))
 }
@@ -48,10 +54,11 @@ fn make(path: &Path, saves: u64) -> io::Result<File> {
     Ok(file)
 }
 
-/// Whether the file of this kind agrees with a record of so many saves. `None` if it says nothing.
-pub fn agrees(record: &Path, kind: &str, saves: u64) -> Option<bool> {
+/// `None` if the file of this kind says nothing.
+pub fn read(record: &Path, kind: &str) -> Option<Count> {
     let mut file = File::open(record.with_added_extension(kind)).ok()?;
     let mut words = [[0; 8]; 2];
     file.read_exact(words.as_flattened_mut()).ok().filter(|()| words != [[0; 8]; 2])?;
-    Some(u64::from_be_bytes(words[0]) <= saves && words[1] == id_of(&file, &[]).ok()?)
+    let is_original = words[1] == id_of(&file, &[]).ok()?;
+    Some(Count { saves: u64::from_be_bytes(words[0]), is_original })
 }
