@@ -58,7 +58,7 @@ impl Ballot {
 
 /// A leader signs its proposal with Ed25519, which a relay checks forty times as fast as a vote.
 impl Statement for Ballot {
-    const NAMESPACE: &'static [u8] = b"lattice-proposal";
+    const NAMESPACE: &'static [u8] = b"lattice-batch";
 
     fn to_bytes(&self) -> Vec<u8> {
         self.message(&Digest::default())

@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (4, "641375b6ed8ebc4c68140eb47571a47ab8b1b186de67eac4cd6eee1b94cd200e"),
+        (4, "b531ded4e26ed1475d921215714182c294ebb793b517e4ada94e067e870e6ac5"),
         "once a version is released, another digest needs another version"
     );
 }
