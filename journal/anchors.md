@@ -37,4 +37,5 @@ For the third, a node journals its record's lock as it starts, and a node that c
 
 With `lattice init`, the rule that `n` blank nodes begin a log went, and with it the standing of a reset node. A first start now takes a whole quorum of first records, not `f + 1`:
 a third of the machines, put back to just after `init`, would otherwise have begun a rival log beside wiped ones.
+A reviewer (a model that wrote none of the code) pointed out that machine images taken just after `init` would still begin one at once, so a first start listens too.
 A first record also counts toward a backed quorum later on, so a validator that missed the launch can help after a power cut. It still joins from doubt, in case `init` was run on a wiped machine.

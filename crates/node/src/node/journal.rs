@@ -37,9 +37,13 @@ impl Node {
 
     /// No vote syncs the journal of such a node, and its operator may continue the network from it.
     pub(super) fn sync_if_stuck(&mut self) -> Result<(), NodeError> {
-        let is_stuck = self.clients.standstill.final_age(Instant::now()) >= DOUBT_TOLD_AFTER
-            && self.overlay.joined().is_none();
-        if is_stuck && self.memory.has_unsynced() { self.memory.sync() } else { Ok(()) }
+        let now = Instant::now();
+        let still_for = match self.overlay.joined() {
+            Some(_) => now - self.overlay.view_began(),
+            None => self.clients.standstill.final_age(now),
+        };
+        let is_due = still_for >= DOUBT_TOLD_AFTER && self.memory.has_unsynced();
+        if is_due { self.memory.sync() } else { Ok(()) }
     }
 
     pub(super) fn pile(&self) -> Pile {

@@ -288,6 +288,8 @@ fn only_a_cold_start_of_a_log_that_has_begun_is_held() {
     }
     let mut network = Network::starting_among(4, <_>::default(), Claim::First);
     answer(&mut network, &[(1, First), (2, First)]);
+    assert_eq!(network.overlay.joined(), None, "it listens for the fourth");
+    pass_seconds(&mut network, 4);
     assert!(network.overlay.joined().is_some() && !network.overlay.is_holding());
 }
 
@@ -305,6 +307,23 @@ fn a_holder_notarizes_but_neither_finalizes_nor_leaves_a_mark() {
     assert_eq!(network.votes(), []);
     assert!(pass_seconds(&mut network, 2).iter().any(is_mark));
     assert_eq!(network.votes(), [finalize(ballot)]);
+}
+
+#[test]
+fn a_record_that_was_in_doubt_stays_so_until_the_hold_is_over() {
+    let holding = Standing::Holding { left_ms: 9000 };
+    let (mut network, intact) = (started(Claim::Lost), [(1, holding), (2, holding)]);
+    let parent = network.overlay.notarization().cloned();
+    answer(&mut network, &intact);
+    network.certify(Ballot::nullify(2));
+    answer(&mut network, &intact);
+    let ballot = network.propose(5, parent.as_ref(), 2);
+    assert_eq!(network.votes(), [ballot]);
+    network.certify(ballot);
+    assert_eq!(network.overlay.claim, Claim::Lost);
+    pass_seconds(&mut network, 10);
+    network.certify(finalize(ballot));
+    assert_eq!(network.overlay.claim, Claim::Own);
 }
 
 /// A witness's finalization may not be the last that a client was shown.
