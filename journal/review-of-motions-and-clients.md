@@ -27,3 +27,5 @@ Three wrong answers remain possible, all rare.
 | 1 | `Network::open` takes `first_era` from the page's `era` | A node's handovers may run ahead of its ledger. The page then lists a passed motion beside an era that is past it, `fate` skips its handover, and `pending --wait` exits 1 for a motion that took effect. The heights of the handovers would tell |
 | 2 | `Client::motions` joins pages of different heights by offset | Past 1 MiB of motions, one that leaves the list between two pages hides a later one, which is then called dropped |
 | 3 | `propose --replace` returns a standing motion that has the same changes | If that one has passed and the author has another open, the command exits 0 and the open one stays |
+
+**Outcome.** The author mended all three, each with a test in `tests/cli/commands/motions.rs` that failed first.
