@@ -33,7 +33,7 @@ pub struct Args {
     /// The HTTP addresses of all nodes that are still up, to check that none holds more
     #[arg(long, value_name = "URL", num_args = 1.., value_parser = parse_url)]
     ask: Vec<Url>,
-    /// Go on although one of them holds more, or does not answer
+    /// Go on without asking, or although one of them holds more or does not answer
     #[arg(long)]
     accept_loss: bool,
 }
@@ -65,6 +65,12 @@ struct Continued<'a> {
 
 pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> {
     let (old, data) = args.old.as_ref().zip(args.data.as_ref()).expect("the parser requires both");
+    ensure!(
+        args.accept_loss || !args.ask.is_empty(),
+        "this gives up every verdict that {} lacks. Name the nodes that are up with --ask, or \
+         confirm with --accept-loss",
+        data.display()
+    );
     let genesis = load(old)?;
     let anchor = newest_in(data, &genesis)?;
     let (final_height, last) = (anchor.header.height, anchor.last_header());

@@ -53,7 +53,9 @@ async fn a_witness_that_starts_late_stops_a_restored_quorum_and_its_folder_conti
     (0..3).for_each(|node| homes.start(node));
     await_hold(&homes, 15).await;
     let continued = "genesis --continue genesis.json --out next.json";
-    homes.folder.run("genesis --continue genesis.json --data 0/data --out lossy.json", 0);
+    let lossy = "genesis --continue genesis.json --data 0/data --out lossy.json";
+    homes.folder.says(lossy, 2, "--accept-loss");
+    homes.folder.run(&format!("{lossy} --accept-loss"), 0);
     homes.start(3);
     homes.until(0, async |api| Some(api.status().await.ok()?.wait == Some(Wait::Strayed))).await;
     assert!(homes.client(0).verdict(0, 2).await.is_err(), "neither found nor denied");
