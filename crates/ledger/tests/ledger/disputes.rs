@@ -87,7 +87,7 @@ fn validators_that_seem_gone_are_waited_for_while_they_could_save_the_block() {
     let (block, _, objector) = net.disputed(Class::Short);
     let rest = net.unreported(block);
     net.report_all(&rest[..16], block, valid(400));
-    assert!((0..27).all(|_| net.wait(1).verdicts.is_empty()));
+    assert!((0..23).all(|_| net.wait(1).verdicts.is_empty()));
     let verdict = net.report_all(&rest[16..17], block, valid(400)).verdicts.remove(0);
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
 }
@@ -171,15 +171,35 @@ fn so_does_that_of_a_short_block_which_the_living_cannot_accept() {
 }
 
 #[test]
-fn an_older_disputes_quorum_does_not_prolong_one_that_has_its_own() {
-    let mut net = Net::new(30, 3, 5);
-    let blocks = queue(&mut net, 2);
-    net.wait(20);
-    for block in blocks.iter().rev().copied() {
-        net.report_all(&net.unreported(block)[..16], block, valid(400));
+fn a_dispute_with_a_quorum_is_prolonged_only_by_lanes_that_save_an_older_one_and_still_owe_it() {
+    for (savers, is_renewed) in [(21, false), (22, true)] {
+        let mut net = Net::new(30, 3, 5);
+        let [older, younger] = [(); 2].map(|()| net.submit());
+        for (liar, block) in [(0, older), (1, younger)] {
+            net.log(&[report(liar, block, timeout())]);
+            assert_eq!(net.read_until_band(block, valid(400)).opened, [block]);
+        }
+        net.wait(20);
+        // With 0 it makes a quorum, of which too few approve.
+        net.log(&[report(0, younger, timeout())]);
+        net.report_all(&Vec::from_iter(2..21), younger, valid(400).guarded());
+        net.report_all(&Vec::from_iter(1..savers), older, valid(400).guarded());
+        let dispute = net.open(younger).dispute().unwrap();
+        assert_eq!(dispute.deadline_us > dispute.opened_us + 35 * SECOND, is_renewed);
     }
-    let dispute = net.open(blocks[1]).dispute().unwrap();
-    assert_eq!(dispute.deadline_us, dispute.opened_us + 35 * SECOND);
+}
+
+#[test]
+fn a_block_that_was_old_and_had_a_quorums_votes_gives_the_long_unheard_no_time_to_report() {
+    for (opened_s, waits) in [(11, true), (12, false)] {
+        let mut net = Net::new(30, 3, 5);
+        net.wait(60);
+        let (block, ..) = net.objected();
+        net.wait(opened_s);
+        let up = &net.silent(block)[..16];
+        net.read_all(up, block, overrun());
+        assert_eq!(net.report_all(up, block, overrun().guarded()).verdicts.is_empty(), waits);
+    }
 }
 
 /// Disputes about good blocks, each with an opener from among the first ten of 30 validators.
@@ -340,6 +360,7 @@ fn a_first_slash_is_awaited_until_the_missing_are_unheard_for_28_s_or_the_block_
         let (block, _) = net.backed();
         net.wait(opened_s);
         let others = net.unreported(block);
+        net.greet(others.iter().copied().filter(|_| stay_alive));
         net.report_all(&others[..17], block, timeout());
         let verdict = (0..).find_map(|second| {
             if stay_alive && second % 8 == 1 {
@@ -412,14 +433,15 @@ fn known_issue_a_late_witness_that_lies_is_slashed_beside_other_disputes_too() {
 }
 
 #[test]
-fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_28_s_old() {
+fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_24_s_old() {
     let mut net = Net::new(30, 3, 5);
+    net.wait(60);
     let (block, _) = net.backed();
     net.wait(15);
     net.log_one(report(net.checkers(block)[0], block, timeout()));
     net.report_all(&net.unreported(block)[..16], block, valid(400));
     let verdict = net.verdict_within(35);
-    assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, 28);
+    assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, 24);
 }
 
 #[test]
