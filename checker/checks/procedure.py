@@ -5,6 +5,7 @@ from collections import defaultdict
 from math import inf
 
 from checker import formats
+from checker.checks.answers import Truths
 from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.rule import first_reports, is_objection
@@ -109,24 +110,48 @@ def _check_admission(
 
 
 def _may_look_bad(rules: Json, reports: list[Json]) -> bool:
-    """What D2 needs at the least to cut a window short, whatever the block's order."""
+    """What D2 of protocol 4 needs at the least to cut a window short, in any order."""
     near_us = _near_limit_us(rules)
     against = sum(each["finding"] != "valid" or each["estimate_us"] > near_us for each in reports)
     sample = min((rules["backers"] + rules["checkers"]) * 17 // 16, rules["validators"])
     return bool(against >= min(REJECTING_MARGIN, rules["validators"] // 3 + 1, sample // 2 + 1))
 
 
+def _may_be_hopeless(history: History, verdict: Json, votes: list[Json]) -> bool:
+    """The same from protocol 5 on: it is bad, or too many abstain or are gone for a quorum."""
+    rules, place = history.eras.rules_of(verdict), formats.place(verdict)
+    faulty = rules["validators"] - history.quorum
+    guarded = {each["finding"] for each in verdict["reports"] if formats.is_guarded(each)}
+    is_bad = "valid" not in guarded if guarded else _may_look_bad(rules, votes)
+    overrun_us = rules["overrun_us"]
+    abstaining = sum(
+        each["finding"] != "valid" or each["estimate_us"] > overrun_us for each in votes
+    )
+    truths = Truths(history)
+    return (
+        is_bad or abstaining > faulty or (place in truths.blocks and truths.is_past_budget(place))
+    )
+
+
+def _may_be_cut(history: History, verdict: Json, votes: list[Json]) -> bool:
+    """Before protocol 4 every window ended by the due age. Upgrades mix the rules."""
+    first = history.genesis["version"]
+    return bool(
+        first < 4
+        or (first == 4 and _may_look_bad(history.eras.rules_of(verdict), votes))
+        or ((first >= 5 or history.readings) and _may_be_hopeless(history, verdict, votes))
+    )
+
+
 def _check_window(history: History, verdict: Json, votes: list[Json], findings: Findings) -> None:
-    """D2. Before protocol 4 every window ended by the block's due age."""
+    """D2."""
     rules = history.eras.rules_of(verdict)
     deadline_us = verdict["disputed_us"] + rules["window_us"]
-    is_classed_bad = any(
-        formats.is_guarded(r) and r["finding"] != "valid" for r in verdict["reports"]
-    )
-    may_be_cut = history.genesis["version"] < 4 or is_classed_bad or _may_look_bad(rules, votes)
+    count = len(verdict["reports"])
+    may_be_cut = count < history.quorum and _may_be_cut(history, verdict, votes)
     if may_be_cut and verdict["disputed_us"] < verdict["logged_us"] + DUE_AGE_US:
         deadline_us = min(deadline_us, verdict["logged_us"] + DUE_AGE_US)
-    count, early_us = len(verdict["reports"]), deadline_us - verdict["closed_us"]
+    early_us = deadline_us - verdict["closed_us"]
     findings.expect(
         "window",
         count >= history.quorum or early_us <= 0,
@@ -143,7 +168,8 @@ def _check_votes(rules: Json, verdict: Json, votes: list[Json], findings: Findin
     validators, faulty = rules["validators"], rules["validators"] - formats.quorum(rules)
     ayes = within(min(2 * rules["back_limit_us"], rules["overrun_us"]))
     vouches = within(rules["back_limit_us"])
-    margin = min((rules["backers"] + rules["checkers"]) * 17 // 16, validators // 2 + 1)
+    margin = max((rules["backers"] + rules["checkers"]) * 17 // 16, min(faulty + 2, 7))
+    margin = min(margin, validators // 2 + 1)
     is_tied = len(votes) == validators or verdict["closed_us"] >= verdict["logged_us"] + PATIENCE_US
     wins_tie = is_tied and ayes > max(faulty, len(votes) - within(rules["overrun_us"]))
     findings.expect(

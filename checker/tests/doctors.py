@@ -205,9 +205,9 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         ),
     },
     "approvals": {
-        "one vote too few": votes(300_000),
-        "a vote past twice the limit": votes(300_000, 2_000_001),
-        "no vote that vouches": votes(1_000_001, 1_000_001),
+        "one vote too few": votes(300_000, 300_000),
+        "a vote past twice the limit": votes(300_000, 300_000, 2_000_001),
+        "no vote that vouches": votes(1_000_001, 1_000_001, 1_000_001),
         "a tie that is lost": votes(1_500_000, 1_500_000, 3_000_001, 3_000_001),
         "one too few": lambda s: feed(s).pop(1),
         "no vouch": lambda s: [each.update(estimate_us=1_000_001) for each in feed(s)],

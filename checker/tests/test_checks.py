@@ -55,8 +55,26 @@ class Checks(unittest.TestCase):
             procedure.check(history, findings)
             self.assertEqual(findings.broken(), broken)
 
+    def test_from_protocol_5_a_short_block_keeps_its_window_unless_too_many_abstain(self) -> None:
+        cut = {"logged_us": 0, "disputed_us": 30_000_000, "closed_us": 55_000_000}
+        for finding, others_us, broken in (
+            ("valid", 3_000_000, ["window"]),
+            ("valid", 3_000_001, []),
+            ("unfinished", 3_000_000, []),
+        ):
+            history, findings = History(Sample().record(), []), Findings()
+            history.genesis = history.genesis | {"version": 5}
+            history.readings = [vote(by, others_us) | {"slot": 2} for by in (2, 3)]
+            reports = [evidence("checker", report(1, finding, guarded=True))]
+            history.verdicts = {(0, 2): verdicts()[2] | cut | {"reports": reports}}
+            procedure.check(history, findings)
+            self.assertEqual(findings.broken(), broken)
+
     def test_votes_accept_a_block_by_their_margin_or_in_a_tie(self) -> None:
-        for estimates_us in ((10**6, 2 * 10**6), (1_500_000, 1_500_000, 3_000_000, 3_000_001)):
+        for estimates_us in (
+            (10**6, 2 * 10**6, 2 * 10**6),
+            (1_500_000, 1_500_000, 3_000_000, 3_000_001),
+        ):
             sample = Sample()
             votes(*estimates_us)(sample)
             self.assertEqual(check_record(sample.record(), []).broken(), [])
