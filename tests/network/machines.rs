@@ -44,7 +44,7 @@ fn flipped_bits_cost_no_stake() {
 
 #[test]
 fn a_wrong_executor_costs_no_stake_keeps_voting_and_says_why() {
-    const CAUSE: &str = "cannot reproduce blocks that the network has accepted";
+    const CAUSE: &str = "cannot reproduce its test block";
     let folder = tempfile::tempdir().unwrap();
     let mut run = start(folder.path(), "", r#"kind = "wrong-executor""#);
     run.await_file("logs/validator-0.log", |log| log.contains(CAUSE));
