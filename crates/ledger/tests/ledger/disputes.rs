@@ -180,8 +180,7 @@ fn a_dispute_with_a_quorum_is_prolonged_only_by_lanes_that_save_an_older_one_and
             assert_eq!(net.read_until_band(block, valid(400)).opened, [block]);
         }
         net.wait(20);
-        // With 0 it makes a quorum, of which too few approve.
-        net.log(&[report(0, younger, timeout())]);
+        // With its objector these are a quorum, and too few to slash that.
         net.report_all(&Vec::from_iter(2..21), younger, valid(400).guarded());
         net.report_all(&Vec::from_iter(1..savers), older, valid(400).guarded());
         let dispute = net.open(younger).dispute().unwrap();
