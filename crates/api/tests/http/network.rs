@@ -164,11 +164,9 @@ pub fn reading(finding: Finding, time_ms: u64) -> Reading {
 
 impl Member {
     /// With an empty data folder.
-    async fn start(
-        committee: &Arc<Committee>,
-        me: ValidatorId,
-        signing: Arc<MemorySigningDisk>,
-    ) -> Self {
+    async fn start(committee: &Arc<Committee>, me: ValidatorId) -> Self {
+        let signing = Arc::<MemorySigningDisk>::default();
+        lattice_node::begin_log(signing.clone(), committee.history(), me).unwrap();
         let address = committee.genesis().validators[usize::from(me)].address.parse().unwrap();
         let socket = UdpSocket::bind(address, committee.genesis()).unwrap();
         let (lane, outputs) = mpsc::channel(16);
@@ -233,7 +231,7 @@ impl Network {
         let mut members = Vec::new();
         for (me, reservation) in (0..running).zip(reserved) {
             drop(reservation);
-            members.push(Member::start(&committee, me, Arc::default()).await);
+            members.push(Member::start(&committee, me).await);
         }
         Self { committee, members }
     }
@@ -267,14 +265,12 @@ impl Network {
         self.members[usize::from(validator)].delay_ms.store(delay_ms, Ordering::Relaxed);
     }
 
-    /// As after `lattice reset`.
+    /// As after a wipe and a second `lattice init`.
     pub async fn start_afresh(&mut self, validator: ValidatorId) {
         self.stop(validator);
         let member = &mut self.members[usize::from(validator)];
         _ = (&mut member.node).await;
-        let signing = Arc::<MemorySigningDisk>::default();
-        lattice_node::begin_log(signing.clone(), self.committee.id(), validator).unwrap();
-        *member = Member::start(&self.committee, validator, signing).await;
+        *member = Member::start(&self.committee, validator).await;
     }
 
     pub fn stop(&self, validator: ValidatorId) {
