@@ -49,6 +49,8 @@ Trusted nodes now answer `Intact`, not `Sure`. Otherwise two of four would have 
 | 20000050 | The witness took the held notarizations for a fork, and its status told its operator to reset it | Only a finalization makes a fork |
 | 20000038, 51, 52 | A holder was ready on the witness's old finalization, and would have answered 404 for a later verdict | No node is ready before a finalization from the hold's end on |
 
+The fourth fix broke the report of real forks, as a test of the API showed. A node dropped all certificates of a batch once it had disowned its notarization, so the finalization never came.
+
 A wrong guess: we first let an outrun node answer questions while it was deaf, so that it could still be a witness. Once notarizations made no fork, that was needless.
 
 Letting a leader put off a handover would remove the last stall, but it changes when a motion takes effect, which operators are told in advance.

@@ -1,11 +1,11 @@
 //! The three certificates that say where the log stands.
 
 use crate::{Ballot, Progress, Quorum};
-use lattice_protocol::{Digest, VoteKind};
+use lattice_protocol::VoteKind;
 use std::collections::BTreeMap;
 
 /// A rival history without a quorum has a notarization and a finalization to show.
-const DISOWNED_BATCHES: usize = 8;
+const DISOWNED_BALLOTS: usize = 16;
 /// As many as a stall can pile up. The oldest are the ones that matter.
 const MOST_EVIDENCE: usize = 512;
 
@@ -23,7 +23,7 @@ pub struct Certificates {
     /// By view, those of batches since the finalization. One that was passed over may be all that is
     /// left of a final batch (`docs/recovery.md`, rule T2).
     evidence: BTreeMap<u64, Quorum>,
-    disowned: Vec<Digest>,
+    disowned: Vec<Ballot>,
 }
 
 impl Certificates {
@@ -91,9 +91,11 @@ impl Certificates {
     }
 
     pub fn is_news(&self, ballot: &Ballot) -> bool {
+        // A rival that was only notarized is no fork, so its finalization must still get through.
+        let covers = |rival: &Ballot| rival.header == ballot.header && rival.kind >= ballot.kind;
         ballot.view >= self.start
             && advances(ballot, self.progress())
-            && !self.disowned.contains(&ballot.header)
+            && !self.disowned.iter().any(covers)
     }
 
     /// The certificate of this ballot's batch, if one is held.
@@ -118,9 +120,10 @@ impl Certificates {
     }
 
     /// Drops the certificates of a batch. The view stays, since skipping views does no harm.
-    pub fn disown(&mut self, header: Digest) {
-        self.disowned.insert(0, header);
-        self.disowned.truncate(DISOWNED_BATCHES);
+    pub fn disown(&mut self, rival: Ballot) {
+        let header = rival.header;
+        self.disowned.insert(0, rival);
+        self.disowned.truncate(DISOWNED_BALLOTS);
         self.evidence.retain(|_, quorum| quorum.ballot.header != header);
         for held in [&mut self.notarization, &mut self.finalization] {
             held.take_if(|quorum| quorum.ballot.header == header);

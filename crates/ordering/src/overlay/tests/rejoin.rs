@@ -341,6 +341,22 @@ fn no_finalization_from_before_the_end_of_a_hold_makes_a_node_ready() {
 }
 
 #[test]
+fn a_disowned_notarization_lets_its_finalization_through_once() {
+    let mut network = Network::joined(<_>::default());
+    let rival = *network.proposal(network.tickets(1)[0], 1, None, 1).ballot();
+    let mut is_taken = |ballot| {
+        network.certify(ballot);
+        let is_taken = network.overlay.notarization().is_some();
+        if is_taken {
+            network.overlay.disown(&ballot, None);
+        }
+        is_taken
+    };
+    let ballots = [rival, rival, finalize(rival), finalize(rival), rival];
+    assert_eq!(ballots.map(&mut is_taken), [true, false, true, false, false]);
+}
+
+#[test]
 fn a_second_notarized_batch_in_the_view_of_the_lock_is_not_built_on() {
     let mut network = Network::joined(<_>::default());
     let locked = network.propose(1, None, 1);

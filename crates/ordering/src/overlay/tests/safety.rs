@@ -96,7 +96,7 @@ fn a_disowned_batch_is_neither_built_on_nor_taken_again() {
     let (mut network, own) = notarized();
     let rival = *network.proposal(network.tickets(99)[0], 99, None, 2).ballot();
     network.certify(finalize(rival));
-    network.overlay.disown(&rival, Some(&own));
+    network.overlay.disown(&finalize(rival), Some(&own));
     network.certify(finalize(rival));
     assert_eq!(network.overlay.notarization(), Some(&own));
     assert_eq!((network.votes(), network.overlay.finalization()), (vec![], None));
