@@ -67,8 +67,10 @@ Each ran on seeds that nothing was tuned on. A drawn attack has 4 to 100 validat
 | 9d2a36da | `cartel --draw --seed 100000 --seeds 4000`, 16,889 disputes | No honest validator slashed or benched |
 | ae17013b | `cartel --draw --seed 200000 --seeds 2000`, 8,813 disputes | The same |
 | ae17013b | `search.py --first 750000 --count 1000` | All hold |
+| 58a34ff5 | `cartel --draw --seed 300000 --seeds 2000`, 8,404 disputes | No honest validator slashed or benched, and no late verdict |
+| 58a34ff5 | `search.py --first 760000 --count 1000` | All hold |
 
-P7 does depend on noise, as the design says: a wrong machine beside a whole third is one fault too many. Of those 6,000 attacks it broke in:
+P7 does depend on noise, as the design says: a wrong machine beside a whole third is one fault too many. Of the first 6,000 attacks it broke in:
 
 | Machines | Runs | P7 broken |
 |---|---|---|
@@ -83,3 +85,6 @@ The attacks also found these, on 9d2a36da:
   The planner asked only for as many more votes as would just reach the margin, and a third of those were silent again.
 - A third that read every block at 15% of its time was never flagged.
 - `depth` shows disputes that slash no one on blocks of 1.8 to 2.2 s, with no colluders. In 0.4.0 that took a block of 2.8 s and 290 of them. The backers are still benched.
+
+On 58a34ff5, censors on heights of 4 s got good blocks rejected in 4 of 135 runs, and in none of 270 on heights of 2 and 3 s. The dispute stayed one report short of a quorum, and then censors led until its window ended:
+`cartel --validators 40 --height 4s --censor --objectors 2 --escape silence --seats oppose --jitter 0.12 --pick fastest --duration 120s --seed 770006`.

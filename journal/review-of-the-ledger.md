@@ -29,3 +29,9 @@ and the only parties who are benched have signed plain reports. These are the fi
 | `guard.rs` | Sound: it demands that each case occurs 100 times. It draws changes of rules, but none of seats |
 | The API's harness and pages | As strict. `back` adds a reading for the larger margin, and the captions' test builds a bad block in the new way |
 | `wasm_chain`: books of 0.3.0 | Stricter. The default now refuses, and `--adopt` needs an upgrade step in the changelog |
+
+## Later, at 58a34ff5
+
+The first find and both tests are mended, and the docs name the second. The wait for the dead fell from 28 to 24 s, and on slow heights the wait for a rescue ends two heights early.
+The changed tests follow those rules. Both spend some of a good block's chance on its minute, which is against the order in which promises give way. I could measure no loss:
+of 405 attacks with censors on heights of 2 to 4 s, four rejected a good block before the change, and four after.
