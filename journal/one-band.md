@@ -45,7 +45,7 @@ A lane that restarts restates its logged reading. A newcomer would so have signe
 | Found by | Fault | Change, and its gain alone |
 |---|---|---|
 | A command-line test | Of four, a lone liar vouched for ten invalid blocks and was never slashed. It had to be first in the order, and a doubted shard's blocks could not be backed at all | Once `q` have voted, a plain vouch anywhere backs a bad block: most have run it already. `small` on 7 validators has 592 of its 600 disputes, against 526. At 900 no quorum votes, so a flood causes no more storms |
-| `silent-objectors` on 300 validators with `misfits` 0.1 | Processors that take over 3 s on a good block abstained, so a withholding third left no quorum: 34 of 99 disputed good blocks were rejected | Where a margin lies inside the band, they run on and correct: 0 rejected. The first idea was to let them once a majority had approved. That opens a way to accept a 4 s block on very noisy machines, and a margin does not |
+| `silent-objectors` on 300 validators with `misfits` 0.1 | Processors that take over 3 s on a good block abstained, so a withholding third left no quorum: 34 of 99 disputed good blocks were rejected | Where the votes for the block have a margin, they run on and correct: 0 rejected. Asking for that margin inside the band still lost good blocks in three drawn attacks, where half of all had fixed it first. The first idea was to let them once a majority had approved. That opens a way to accept a 4 s block on very noisy machines, and a margin does not |
 | `lab.upgrade --pace` | Lanes signed no guarded report until a new header was final. The hold after a restart delays that by 30 s while log time runs, so open disputes ran out and good blocks were rejected | A notarized header will do |
 | The fault simulation, 13 late seeds | Small networks with a bare quorum paid each 12 s wait in full | Half of all validators fix a band at once, and no wait is for those unheard for 28 s: 8 seeds. A late dispute that the living cannot win ends when due: seed 213. |
 | The fault simulation, 4 late seeds of 800 | In each, all who were up had reported, and the dispute waited for the others | The dead can save a block until it is 24 s old, not 28 s, since the hold after a restart takes 30 s of the minute: seeds 218 and 228, from 61 s. No grace for the long unheard on an old block: seed 614, from 63 s. Seed 295 has 4 s heights and took 69.7 s. Renewing a dispute with a quorum only for lanes that owe it made that 60.7 s, and taking two heights off the wait for a rescue made it pass |

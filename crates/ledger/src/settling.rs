@@ -10,10 +10,14 @@ use lattice_rules::Claim;
 impl Ledger {
     /// Takes every step that the block's votes allow.
     pub(crate) fn settle(&mut self, block: &BlockRef, effects: &mut Effects) {
-        if self.blocks[block].band.is_some() {
-            return;
-        }
         let rules = &self.rules_for(block).clone();
+        if self.blocks[block].band.is_none() {
+            self.approach_band(rules, block, effects);
+        }
+        self.note_agreement(rules, block);
+    }
+
+    fn approach_band(&mut self, rules: &Rules, block: &BlockRef, effects: &mut Effects) {
         self.note_turnout(rules, block);
         if self.blocks[block].phase == Phase::Backing {
             self.back(rules, block);
@@ -156,8 +160,7 @@ impl Ledger {
     fn place_band(&mut self, rules: &Rules, block: &BlockRef) {
         let (open, now_us) = (&self.blocks[block], self.now_us);
         let Some(mut dispute) = open.dispute().copied() else { return };
-        let (band, has_margin) = band::place(rules, &self.roster, open, now_us).unzip();
-        dispute.is_agreed = has_margin == Some(true);
+        let band = band::place(rules, &self.roster, open, now_us);
         if let Some(measured_us) = open.measured_us {
             let from_us = if band.is_some() { now_us } else { measured_us };
             dispute.deadline_us = dispute.deadline_us.max(from_us + PATIENCE_US);
@@ -165,6 +168,18 @@ impl Ledger {
         if band.is_some() || open.phase != Phase::Disputed(dispute) {
             let open = self.blocks.get_mut(block);
             (open.band, open.phase) = (band, Phase::Disputed(dispute));
+        }
+    }
+
+    /// N6
+    fn note_agreement(&mut self, rules: &Rules, block: &BlockRef) {
+        let open = &self.blocks[block];
+        if let (Some(Band::Short { .. }), Some(&dispute)) = (open.band, open.dispute())
+            && !dispute.is_agreed
+            && margins::has_margin(rules, open, margins::rejecting_margin(rules), Vote::is_for)
+        {
+            self.blocks.get_mut(block).phase =
+                Phase::Disputed(Dispute { is_agreed: true, ..dispute });
         }
     }
 

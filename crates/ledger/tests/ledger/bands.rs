@@ -154,10 +154,10 @@ fn a_bare_quorum_of_twice_the_liars_gets_a_band_only_if_that_holds_more_than_can
 
 #[test]
 fn half_of_all_fix_a_band_at_once_and_only_a_margin_lets_the_slowest_correct() {
-    for (readers, is_agreed) in [(2, false), (3, true)] {
-        let mut net = Net::new(6, 1, 2);
-        let (block, ..) = net.objected();
-        net.read_all(&net.silent(block)[..readers], block, valid(400));
+    let mut net = Net::new(6, 1, 2);
+    let (block, ..) = net.objected();
+    for (readers, time_ms, is_agreed) in [(2, 400, false), (1, 2001, false), (1, 2000, true)] {
+        net.read_all(&net.silent(block)[..readers], block, valid(time_ms));
         let open = net.open(block);
         assert_eq!((open.band.is_some(), open.dispute().unwrap().is_agreed), (true, is_agreed));
     }

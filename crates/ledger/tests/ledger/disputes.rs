@@ -263,7 +263,7 @@ fn a_short_block_keeps_the_time_that_the_queue_gave_it_while_a_quorum_may_report
     assert_eq!(net.wait(24).verdicts, []);
 }
 
-/// No margin lies inside its band, so those who overran must abstain.
+/// No margin is for it, so those who overran must abstain.
 #[test]
 fn a_split_block_that_can_get_no_quorum_ends_by_an_age_of_55_s() {
     for (overrunning, closed_s) in [(10, 75), (11, 55)] {
@@ -272,7 +272,15 @@ fn a_split_block_that_can_get_no_quorum_ends_by_an_age_of_55_s() {
         net.wait(40);
         let silent = net.silent(block);
         let reading = |(place, &by)| {
-            read(by, block, if place < overrunning { overrun() } else { valid(1900) })
+            read(
+                by,
+                block,
+                if place < overrunning {
+                    overrun()
+                } else {
+                    valid(if place < 14 { 2500 } else { 1400 })
+                },
+            )
         };
         net.log(&Vec::from_iter(silent.iter().enumerate().map(reading)));
         net.wait(14);
