@@ -167,8 +167,8 @@ impl Explanation {
 
 fn benched_for(cause: BenchCause) -> &'static str {
     match cause {
-        BenchCause::Backer => "it backed a block that was voted bad",
-        BenchCause::Objector => "it objected to a block that was voted short",
+        BenchCause::Backer => "it backed the block, and the other validators contradicted it",
+        BenchCause::Objector => "it objected, and the other validators contradicted it",
         BenchCause::Unconfirmed => "it opened the dispute, and too few others bore it out",
         BenchCause::Witness => "a quorum refuted its report",
     }

@@ -24,6 +24,7 @@ mod wire;
 
 pub use v1::follows_from_reports as follows_protocol_1;
 pub use v2::bequest as protocol_2;
+pub use v3::{roster::BenchCause, sanctions::benchings};
 pub use v4::{Ledger as Inheritance, inheritance};
 pub use wire::StoredEntry;
 

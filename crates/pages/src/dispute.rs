@@ -201,8 +201,8 @@ pub fn opening(rules: &Rules, reports: &[Evidence], name: fn(ValidatorId) -> Mar
 
 pub fn benched_for(cause: BenchCause) -> &'static str {
     match cause {
-        BenchCause::Backer => "backed a block that was voted bad",
-        BenchCause::Objector => "objected to a block that was voted short",
+        BenchCause::Backer => "backed a block, and the other validators contradicted it",
+        BenchCause::Objector => "objected to a block, and the other validators contradicted it",
         BenchCause::Unconfirmed => "opened a dispute that too few others bore out",
         BenchCause::Witness => "gave a report that a quorum refuted",
     }
@@ -213,8 +213,8 @@ mod tests {
     use super::*;
     use lattice_protocol::{Digest, Signature};
 
-    /// The page's HTML for 9 validators, who report in this order.
-    fn told(reports: &[(Role, Finding, u64, u16)]) -> String {
+    /// The page's HTML for 9 validators, who report in this order. Witnesses' reports may be guarded.
+    fn told(reports: &[(Role, Finding, u64, u16)], is_guarded: bool) -> String {
         let rules = Rules { validators: 9, ..Rules::default() };
         let each = reports.iter().flat_map(|&report| vec![report; report.3.into()]);
         let evidence = |(validator, (role, finding, ms, _)): (_, (_, _, u64, _))| Evidence {
@@ -224,8 +224,7 @@ mod tests {
             estimate_us: ms * 1000,
             time_us: ms * 1000,
             ratio_ppm: 1_000_000,
-            // Witnesses are honest here, and so guard their reports.
-            probe_ns: if role == Role::Escalation { 1 << 31 | 1 } else { 1 },
+            probe_ns: if is_guarded && role == Role::Escalation { 1 << 31 | 1 } else { 1 },
             signature: Signature::default(),
         };
         let reports: Vec<_> = (0..).zip(each).map(evidence).collect();
@@ -248,6 +247,21 @@ mod tests {
             reports,
         };
         Dispute::new(&rules, &verdict, |validator| html! { (validator) }).render().into_string()
+    }
+
+    #[test]
+    fn the_class_says_who_is_benched_where_no_one_is_slashed() {
+        use {Finding::*, Role::*};
+        let benched = |finding| {
+            let reports = [
+                (Backer, Valid, 500, 1),
+                (Checker, Invalid, 500, 1),
+                (Escalation, finding, 500, 1),
+            ];
+            let html = told(&reports, true);
+            ["backed a block", "objected to a block"].map(|why| html.contains(why))
+        };
+        assert_eq!([Unfinished, Valid].map(benched), [[true, false], [false, true]]);
     }
 
     #[test]
@@ -287,7 +301,7 @@ mod tests {
             ),
         ];
         for (reports, phrases) in cases {
-            let html = told(reports);
+            let html = told(reports, false);
             phrases.iter().for_each(|phrase| assert!(html.contains(phrase), "{phrase}: {html}"));
         }
     }

@@ -72,7 +72,8 @@ impl Books {
         let passed = passed.context("it is of a history that the genesis file does not name")?;
         let (anchors, booked) =
             (&first.genesis().anchors[passed..], self.next.max(self.first_news));
-        let kept = anchors.iter().map(|anchor| anchor.header.verdict_count).min().unwrap_or(booked);
+        let kept =
+            anchors.iter().map(|anchor| anchor.last_header().verdict_count).min().unwrap_or(booked);
         anyhow::ensure!(
             booked <= kept,
             "it has passed on {booked} verdicts, and the network has given up all but {kept}; \
@@ -362,7 +363,8 @@ mod tests {
         let finality = read::<ProvedVerdict>(&vectors["verdict"]).proof.finality;
         let (header, salt) = (finality.header, HexBytes([1; 32]));
         let (view, parent_view) = (header.view, finality.parent_view);
-        let anchor = Anchor { header, view, parent_view, certificate: finality.certificate, salt };
+        let certificate = finality.certificate;
+        let anchor = Anchor { header, view, parent_view, certificate, notarized: None, salt };
         let first: Genesis = read(&vectors["genesis"]);
         let continued = Genesis { anchors: vec![anchor], ..first.clone() };
         let reopened = |next, genesis: &Genesis| {

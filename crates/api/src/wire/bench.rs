@@ -11,19 +11,42 @@ pub fn opener<'a>(rules: &Rules, reports: &'a [Evidence]) -> Option<&'a Evidence
     first.filter(|report| report.role == Role::Checker)
 }
 
-/// Those whom this verdict benched (V2). Only a guarded report shows the block's class. Without
-/// one, as in the verdicts of earlier protocols, only the slashed are certain.
+/// Those whom this verdict benched (V2). Protocol 1's grounds and a later one's are not retold.
 pub fn benchings(rules: &Rules, verdict: &Verdict) -> Vec<Sanction> {
     if verdict.version() == 1 || !verdict.extension.is_empty() {
         return Vec::new();
     }
-    let guarded = verdict.reports.iter().find(|report| report.reading().is_guarded());
-    let class = guarded
-        .filter(|_| verdict.reason != Some(Reason::Unavailable))
-        .map(|report| if report.finding == Finding::Valid { Class::Short } else { Class::Bad });
-    let claims: Vec<_> = verdict.reports.iter().map(Claim::from).collect();
-    let opener = opener(rules, &verdict.reports).map(|report| report.validator);
-    sanctions(rules, class, &claims, judge(rules, &verdict.reports).bounds, opener)
+    let reports = &verdict.reports;
+    let opener = opener(rules, reports).map(|report| report.validator);
+    let is_spared = verdict.reason == Some(Reason::Unavailable);
+    // A verdict names neither its protocol nor its class, but a guarded report shows both. So does
+    // a lack of backers, whom only a short block's dispute without a band can lack.
+    let class = match reports.iter().find(|report| report.reading().is_guarded()) {
+        Some(report) if report.finding != Finding::Valid => Class::Bad,
+        None if reports.iter().any(|report| report.role == Role::Backer) => {
+            return of_an_earlier_protocol(rules, reports, opener.filter(|_| !is_spared));
+        }
+        _ => Class::Short,
+    };
+    let claims: Vec<_> = reports.iter().map(Claim::from).collect();
+    sanctions(rules, (!is_spared).then_some(class), &claims, judge(rules, reports).bounds, opener)
+}
+
+fn of_an_earlier_protocol(
+    rules: &Rules,
+    reports: &[Evidence],
+    opener: Option<ValidatorId>,
+) -> Vec<Sanction> {
+    let sanction = |(validator, slash, cause)| {
+        let cause = match cause {
+            lattice_frozen::BenchCause::Unconfirmed => BenchCause::Unconfirmed,
+            lattice_frozen::BenchCause::Backer => BenchCause::Backer,
+            lattice_frozen::BenchCause::Witness => BenchCause::Witness,
+            lattice_frozen::BenchCause::Objector => BenchCause::Objector,
+        };
+        Sanction { validator, slash, cause }
+    };
+    lattice_frozen::benchings(rules, reports, opener).map(sanction).collect()
 }
 
 /// Why this verdict benched the validator.

@@ -4,8 +4,8 @@
 //! less, and no dispute ends without a cost to one of its parties.
 
 use super::BenchCause;
-use crate::verdict::{Bounds, Claim, refutes};
-use lattice_protocol::{Factor, Role, Rules, Side, ValidatorId};
+use crate::verdict::{Bounds, Claim, judge, refutes};
+use lattice_protocol::{Evidence, Factor, Role, Rules, Side, ValidatorId};
 
 /// By default a block is under 2 s, and its accuser wrong by this factor, or over 1.5 s, and its
 /// backers are.
@@ -61,4 +61,15 @@ fn is_borne_out(rules: &Rules, claims: &[Claim]) -> bool {
     let is_against =
         |claim: &&Claim| claim.is_objection(rules) || is_too_long(claim.span(rules).lower_us);
     claims.iter().filter(is_against).count() > rules.faulty()
+}
+
+/// Whom a verdict of protocol 3 or 4 with these reports benched, with the side of each slash.
+pub fn benchings(
+    rules: &Rules,
+    reports: &[Evidence],
+    opener: Option<ValidatorId>,
+) -> impl Iterator<Item = (ValidatorId, Option<Side>, BenchCause)> + use<> {
+    let claims: Vec<_> = reports.iter().map(Claim::from).collect();
+    let all = sanctions(rules, &claims, judge(rules, reports).bounds, opener);
+    all.into_iter().map(|it| (it.validator, it.slash, it.cause))
 }
