@@ -57,7 +57,8 @@ Letting a leader put off a handover would remove the last stall, but it changes 
 
 ## Cost
 
-The first verdict after any restart of two-thirds comes after 33 to 38 s. On links of 0.9 s the log stood still for 37.6 s, where it was under 17 s.
+The first verdict after any restart of two-thirds comes after 30 to 38 s. On links of 0.9 s the log stood still for 37.6 s, where it was under 17 s.
+Forty real processes were killed together under load, and started 5 s later. All promises held, and the longest wait from their return was 30.6 s.
 The test of a deaf laggard on slow links, which took 72 s, now keeps the minute.
 
 At 900 validators a holder asks only those that it has not heard, and eight others a round. Asking all every second would have been about 300,000 datagrams a second in all.
