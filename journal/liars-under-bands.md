@@ -88,3 +88,12 @@ The attacks also found these, on 9d2a36da:
 
 On 58a34ff5, censors on heights of 4 s got good blocks rejected in 4 of 135 runs, and in none of 270 on heights of 2 and 3 s. The dispute stayed one report short of a quorum, and then censors led until its window ended:
 `cartel --validators 40 --height 4s --censor --objectors 2 --escape silence --seats oppose --jitter 0.12 --pick fastest --duration 120s --seed 770006`.
+The dispute's crew counted on the liars who had voted against the block. Part of it remains with liars who are merely silent, and is older than protocol 5.
+With the scenario of `known_issue_censors_on_slow_heights…`, on 400 seeds each:
+
+| Seeds with a good block rejected | Heights of 2 s | 3 s | 4 s |
+|---|---|---|---|
+| 0.4.0 | 0 | 2 | 3 |
+| 58a34ff5 | 0 | 3 | 5 |
+
+I did not trace those seeds. A window that counted terms as well as seconds would make a run of censors as rare on slow heights as on quick ones, and was not tried.

@@ -79,3 +79,26 @@ fn known_issue_the_blocks_that_such_a_third_disputes_keep_their_minute() {
     let records = simulate(Plan::new(cut_short("silent-objectors", 30)), Timing::default());
     assert!(Summary::of(&records).promises_held, "disputed blocks missed their minute");
 }
+
+/// A window holds only a dozen such heights, and on about one seed in 100 it ends before the censors have
+/// let a quorum's reports in. P3 then demands the rejection.
+/// Any change to the lanes makes them other seeds, so this tries until one fails.
+#[test]
+#[should_panic(expected = "good blocks were rejected")]
+fn known_issue_censors_on_slow_heights_get_no_good_block_rejected() {
+    let text = "duration = '2m'
+        network = { validators = 40, shards = 3, checkers = 13 }
+        hardware.jitter = 0.12
+        groups.liars = { count = 13, pick = 'fastest' }
+        event = [
+            { at = '20s', kind = 'censor', group = 'liars' },
+            { at = '20s', kind = 'false-timeouts', group = 'liars', per_minute = 10, silent = true },
+        ]";
+    let timing = Timing { height_interval: Some(Duration::from_secs(4)), ..Timing::default() };
+    for seed in 1..=2000 {
+        let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
+        let summary = Summary::of(&simulate(Plan::new(scenario), timing));
+        assert_eq!(summary.honest_slashed, 0, "{summary}");
+        assert_eq!(summary.whole.good_rejected, 0, "good blocks were rejected\n{summary}");
+    }
+}
