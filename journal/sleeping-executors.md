@@ -1,0 +1,46 @@
+# Executors whose work is done in another process
+
+## The problem
+
+A tester (a model that wrote none of the code) made `advance` and `probe` call a virtual machine over a Unix socket. Four nodes accepted blocks of 5 to 8.5 s, signed as 3 to 5 ms, and `status` showed nothing.
+The contract forbids waiting in a call, but nothing checked it. A CPU clock cannot see that work, and the probe went through the same socket, so the ratio looked normal.
+
+The lane must pass and name the fault. It must not do so on a machine that is starved or paused, where elapsed time also runs ahead of CPU time.
+
+## Options
+
+I built only the last. The others fell on paper.
+
+| Option | Why not |
+|---|---|
+| Compare elapsed time with CPU time | Takes every starved or paused machine for a sleeper |
+| Subtract the wait for a core, from `schedstat` | Leaves `SIGSTOP`, the freezer and a paused guest. In a worker, the caller also sleeps while its helper threads wait for a core, and ended threads leave no figures |
+| Count voluntary switches, or calls that slept | A stop is a voluntary switch too. An executor that does all its work in `result` has one such call, like a machine that was paused once |
+| Count `SIGCONT` | A signal handler in a library, and still blind to the freezer |
+| Let the worker's supervisor look more often | Covers no trusted thread. It looks only at slices over 100 ms, which misses an executor that hides four-fifths of its time |
+| **A thread in the same process samples the caller's state** | Chosen |
+
+A sampler needs no list of causes. A caller that waits for a core is in state `R`. Whatever stops the process stops the sampler too, so no sample is taken. Only `S` counts, so a cold disk or swap (`D`) does not.
+In a thread only the caller is looked at, since only its time is counted. In a worker every thread must be asleep.
+
+The stopwatch only reports `asleep_us`. The lane decides, so the rule is tested without a clock.
+
+## The rule
+
+A run is void once it has slept for over 200 ms and for longer than it has computed. The lane tries once more, and then passes with the fault `asleep`.
+
+- Half is the limit that matters: a block of 4 s must not read as 2 s.
+- 200 ms on a machine ten times quicker than the reference is 2 s there. Less hides nothing, and an executor that waits a moment for a local database keeps working.
+- I first meant to keep one tally over all recent runs. That would stop an executor with 2 ms blocks and a 5 ms lookup, which does no harm.
+- A slice ends after 100 ms of sleep. Its budget is CPU time, so a sleeper's slices would otherwise grow until the worker took them for a hang, and named the wrong fault.
+
+## Checks
+
+`crates/execution/tests/isolated/sleeping.rs` runs whole lanes, in a thread and in a worker, against a real second process. With the limit raised out of reach, its first test fails with a `valid` reading of a few milliseconds for a block of 8 s.
+Lanes pinned to one core beside two busy threads, or stopped for four-fifths of the time, still give their reading. A sleeper on that starved core is still found.
+
+## What is left
+
+- One call that sleeps for over 4/3 of `overrun` in a worker still ends as a hang. The lane passes, the log says that the call slept, and the fault is `executor`.
+- An executor that polls another process without sleeping burns CPU, and is timed by that.
+- Test networks' lanes have no sampler, since the built-in workloads never sleep and 900 more threads would cost CPU.
