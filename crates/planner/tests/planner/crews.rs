@@ -224,3 +224,15 @@ fn a_dispute_that_no_one_answers_goes_to_every_idle_lane_however_dear_heights_ar
     });
     assert!(asked[0] < missing.len() / 2 && asked[1] == missing.len(), "{asked:?}");
 }
+
+#[test]
+fn a_short_blocks_crew_does_not_count_on_those_who_voted_against_it() {
+    let mut net = net();
+    let block = net.act(quick);
+    let silent = net.net.silent(block);
+    let (against, rest) = silent.split_at(27);
+    net.read(against, block, valid(2900));
+    let spared = rest.iter().filter(|&&id| net.duty(id, block).unwrap().priority > Booked);
+    // All the others are only two more than a quorum and its spare.
+    assert!(spared.count() <= 2);
+}
