@@ -34,6 +34,10 @@ although the quorum needed it. Under a continued genesis such a key now gets a r
 A reviewer (a model that wrote none of the change) found that one too, and two more. An operator who had run `init` with the wrong one of two continued files could go on only by a reset, so `init` now takes a record that was never used.
 And a record that was written back beside a later stamp only counted as a copy, which `trust` accepts. It now counts as rolled back.
 
+A tester (another such model) then continued a network twice from the same file, and ran the first result. The nodes rightly asked for a reset, which refused their records as another network's:
+a record names only its history, and the second file does not list its sibling. `reset` now also takes a record that has this network's default name, or whose history the folder has followed.
+Taking any record would let a wrong `--signing-record` empty another network's, and the record's sector has no room for a second id. Where neither shows, the error asks for the file that the node last ran with.
+
 **`trust`** kept only its honest meaning, that a record has all its votes. `--accept-loss` is refused, not ignored: an old runbook gives it exactly where that statement is false.
 
 **Cost.** One more command for each operator of a new network.

@@ -2,8 +2,9 @@
 
 use crate::{config::Config, files};
 use anyhow::{Context, bail, ensure};
+use lattice_node::has_followed;
 use lattice_protocol::{Committee, Digest};
-use lattice_store::{DataFile, SigningFile};
+use lattice_store::{DataFile, FolderView, SigningFile};
 use rustix::fs::{Access, access};
 use std::{
     io,
@@ -132,10 +133,16 @@ pub fn open_existing(
     }
     let file = open_for_command(config, &record)?;
     let signer = SigningFile::signer(&record).context("cannot read the signing record")?;
-    if let Some((other, _)) = signer.filter(|(of, _)| !genesis.histories().contains(of)) {
+    // A record names only its history, which may come from another run of `genesis --continue`.
+    // Then its default name, or the folder that went with it, must show the network.
+    if let Some((other, _)) = signer
+        && !genesis.histories().contains(&other)
+        && config.signing_record.is_some()
+        && !has_followed(&FolderView::open(&config.data)?, network, &other)
+    {
         bail!(
-            "{} belongs to network {other}, but the genesis file is for {network}, so nothing was \
-             changed",
+            "{} belongs to network or history {other}, which the genesis file does not name, so \
+             nothing was changed. If it is this node's, give the genesis file that it last ran with",
             record.display()
         );
     }

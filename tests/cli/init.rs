@@ -71,6 +71,40 @@ async fn a_continued_history_can_count_on_a_rotated_key_that_has_lost_all_its_fi
     homes.decide(3).await;
 }
 
+/// A better folder turns up after the network has been continued from a worse one.
+#[tokio::test]
+async fn nodes_that_ran_a_sibling_history_are_reset_with_the_new_file() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    for (node, file) in [(0, "worse.json"), (3, "better.json")] {
+        let from = format!("--data {node}/data --accept-loss --out {file}");
+        homes.folder.run(&format!("genesis --continue genesis.json {from}"), 0);
+    }
+    homes.shell("cp worse.json genesis.json");
+    for node in 0..3 {
+        homes.init(node);
+        homes.start(node);
+    }
+    homes.decide(2).await;
+    (0..3).for_each(|node| homes.kill(node));
+
+    homes.shell("cp better.json genesis.json; for i in 1 2; do ln -s $i/*.signed named$i; done");
+    let reset = |node, more| format!("reset --forget-history {}{more}", homes.flags(node));
+    homes.folder.run(&reset(0, ""), 0);
+    homes.folder.run(&reset(1, " --signing-record named1"), 0);
+    // Without its journals nothing shows that a record of any other name is this network's.
+    homes.shell("rm 2/data/journal-?");
+    homes.folder.says(&reset(2, " --signing-record named2"), 2, "that it last ran with");
+    homes.folder.run(&reset(2, " --signing-record named2 --genesis worse.json"), 0);
+    for node in 0..4 {
+        homes.init(node);
+        homes.start(node);
+    }
+    homes.serve(1).await;
+    homes.decide(2).await;
+}
+
 #[test]
 fn it_is_run_once() {
     let folder = network();

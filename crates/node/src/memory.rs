@@ -4,7 +4,7 @@ mod claims;
 mod statements;
 
 pub use claims::{begin_log, begin_record, reset, trust};
-pub use statements::{Begun, Incomplete, has_begun_in, init_record, trust_record};
+pub use statements::{Begun, Incomplete, has_begun_in, has_followed, init_record, trust_record};
 
 use crate::{
     Fork, NodeError, Stats, chain::Chain, histories::note_of, record::Record,

@@ -31,7 +31,10 @@ pub enum StoreError {
     SigningFile { path: PathBuf, cause: io::Error },
     #[error("another process is signing with this key: it holds {}", .0.display())]
     KeyInUse(PathBuf),
-    #[error("the signing record belongs to validator {validator} of network {network}")]
+    #[error(
+        "the signing record belongs to validator {validator} of network or history {network}. If \
+         that is this node, and it is to forget those votes, see `lattice reset --help`"
+    )]
     OtherSigner { network: Digest, validator: ValidatorId },
     #[error("the disk failed on the signing record: {0}")]
     Signing(io::Error),

@@ -4,7 +4,7 @@
 use super::claims::{self, begin_log, reset, trust};
 use crate::{NodeError, has_batch_past_anchor, record::Record};
 use lattice_ordering::{Claim, SigningRecord};
-use lattice_protocol::{Committee, ValidatorId, VoteKind};
+use lattice_protocol::{Committee, Digest, ValidatorId, VoteKind};
 use lattice_store::{DataFile, Disk, Found, Journaled, SigningDisk, SigningStore, StoreError};
 use std::sync::Arc;
 
@@ -44,6 +44,12 @@ pub fn has_begun_in(disk: Arc<dyn Disk>, genesis: &Committee) -> Result<bool, No
     let files = [DataFile::Verdicts, DataFile::Handovers, DataFile::Note];
     Ok(journal.is_some_and(|journal| journal.records.iter().any(is_height))
         || files.into_iter().any(|file| !disk.len(file).is_ok_and(|len| len == 0)))
+}
+
+/// Whether the folder holds a certificate of this continued history, which is then one of its network's.
+pub fn has_followed(disk: &dyn Disk, network: &Digest, history: &Digest) -> bool {
+    let is_of_it = |record: &Vec<u8>| matches!(postcard::from_bytes(record), Ok(Record::Continued(its, _)) if its == *history);
+    Journaled::read(disk, network).ok().flatten().is_some_and(|it| it.records.iter().any(is_of_it))
 }
 
 /// In a continued history every record is locked on the anchor from its start.
