@@ -43,7 +43,8 @@ pub use histories::{anchor_in, check_history, has_batch_past_anchor};
 pub use lattice_ordering::Attendance;
 pub use leavers::Departure;
 pub use memory::{
-    Begun, Incomplete, begin_log, has_begun_in, init_record, reset, trust, trust_record,
+    Begun, Incomplete, begin_log, has_begun_in, has_followed, init_record, reset, trust,
+    trust_record,
 };
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
