@@ -69,6 +69,8 @@ Each ran on seeds that nothing was tuned on. A drawn attack has 4 to 100 validat
 | ae17013b | `search.py --first 750000 --count 1000` | All hold |
 | 58a34ff5 | `cartel --draw --seed 300000 --seeds 2000`, 8,404 disputes | No honest validator slashed or benched, and no late verdict |
 | 58a34ff5 | `search.py --first 760000 --count 1000` | All hold |
+| 7513de59 | `cartel --draw --seed 400000 --seeds 2000`, 8,957 disputes | No honest validator slashed or benched. One run with misfits was late. P7 broke in 0 of 894 runs up to a jitter of 0.25, 15 of 581 at 0.4, and 27 of 525 with misfits |
+| 7513de59 | `search.py --first 780000 --count 1000` | All hold |
 
 P7 does depend on noise, as the design says: a wrong machine beside a whole third is one fault too many. Of the first 6,000 attacks it broke in:
 
@@ -78,7 +80,7 @@ P7 does depend on noise, as the design says: a wrong machine beside a whole thir
 | Jitter of 0.4 | 1,833 | 75 |
 | With misfits, a tenth or at least one | 1,474 | 208 |
 
-The attacks also found these, on 9d2a36da:
+The attacks also found these, on 9d2a36da. The second and third have since been mended in the planner and the ledger.
 
 - Three runs were late, all among six validators, on a block near twice the limit that split `f` against `f`.
 - A third that answers every good block, and is silent only on bad ones, kept those without a class for 77 s among 900 (`cartel --escape silence --producers 4 --duration 150s --seed 740000`).
