@@ -54,6 +54,18 @@ These were all tuned on the seeds that they mend. Each gives up a little of the 
 Two tries at seed 295 gained nothing, since they guessed at what had renewed its dispute; printing its state showed it at once.
 Ending every such hopeless dispute when it is due was a wrong turn, which an older test caught: in a queue, one lane's long silence would have rejected all waiting blocks at once. Only those that were never renewed end so.
 
+## A window that censors can fill
+
+With 40 validators, heights of 4 s and a third that censors and withholds, a good block was rejected in 6 of 100 runs. The planner counted on liars who had voted against the block; mending that left 2.
+A trace of those showed eleven heights in a row with no honest entry. A term then lasts 6 s of log time, so a window holds six leaders, and all are liars once in 729 times. On brisk heights it holds twelve or more.
+
+| Option | Result |
+|---|---|
+| Every window lasts 12 terms | Closes it against any censor. But a dispute whose missing report is withheld would take 72 s on such heights, where 0.4.0 keeps the minute. Not built |
+| **It lasts 12 terms while at most `f` validators are heard** | Chosen. On 1,200 new seeds, runs that lose a good block fall from 9 to 0, and late runs rise from 5 to 8 |
+
+Censors who log other entries of the honest, and leave out only the reports, still win at those odds. Their log is that of a withholding validator. 0.4.0's window was the same, though that was not run.
+
 ## Open blocks at the upgrade
 
 Protocol 4's reports are plain, and its honest lanes signed them. Turning them into readings would protect those, but would also free that protocol's liars, and anyone

@@ -28,7 +28,7 @@ pub(crate) struct Orders {
     /// in advance, but not this. With all of them in it, a leader could vary it by ending its term
     /// early, and the tries would multiply over a run of lying terms.
     pub beacon: Digest,
-    term: u64,
+    pub term: u64,
     /// This term's, if it had a first view. It stays out of the term's own seeds, which its leader
     /// could otherwise vary by building on an earlier height.
     first_beacon: Option<Digest>,

@@ -137,6 +137,7 @@ impl Ledger {
                 number: self.dispute_count,
                 opener: Some(report.validator),
                 opened_us: now_us,
+                opened_term: self.orders.term,
                 due_us: closing::due_us(rules, open.logged_us, now_us),
                 deadline_us: now_us + rules.window_us,
                 is_discredited: false,
