@@ -33,6 +33,13 @@ A node refuses to start only if a dropped finalization is of batches that it hol
 
 For the third, a node journals its record's lock as it starts, and a node that cannot join syncs its journal. Otherwise the command, which reads only the folder, would not see what peers had given it.
 
+## A fork before the anchor
+
+A tester (a model that wrote none of the code) let three of four fork, and then continued from the fourth's longer history. The three were not refused, since all their views were below the anchor's.
+They met the anchor as a conflict, and did what a node does with any rival: they kept their own history, dropped the lock, and finalized their branch under the new id.
+We had assumed that the watch for forks would cover this. It does the opposite, on purpose. Now a node that has not reached the anchor stops at a conflict with it, or with anything after it.
+It is told to move its folder aside, not to reset: its record has been through `init`, and three resets would leave no quorum.
+
 ## The first start
 
 With `lattice init`, the rule that `n` blank nodes begin a log went, and with it the standing of a reset node. A first start now takes a whole quorum of first records, not `f + 1`:

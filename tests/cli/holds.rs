@@ -1,6 +1,7 @@
-//! Real nodes that all restart together, from their own disks or from snapshots.
+//! Real nodes that all restart together, from their own disks or from snapshots, and go on from an anchor.
 
 use crate::restores::Homes;
+use lattice_api::client::Client;
 use lattice_node::Wait;
 use std::{
     io::{self, Write},
@@ -79,4 +80,37 @@ async fn a_witness_that_starts_late_stops_a_restored_quorum_and_its_folder_conti
     for file in ["served.json", "again.json"] {
         homes.folder.says(&format!("verify {file}"), 0, "shard 0, slot 2");
     }
+}
+
+/// Three begin again and make a rival history, all of whose views are below the anchor's.
+#[tokio::test]
+async fn a_folder_that_forked_before_the_anchor_takes_no_part_in_the_continued_history() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.until(3, async |api| Some(api.status().await.ok()?.height >= 40)).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2; do rm -r $n/data $n/*.signed*; done");
+    (0..3).for_each(|node| homes.init(node));
+    (0..3).for_each(|node| homes.start(node));
+    homes.decide(900).await;
+    (0..3).for_each(|node| homes.kill(node));
+
+    homes.folder.run("genesis --continue genesis.json --data 3/data --accept-loss --out next", 0);
+    homes.shell("mv next genesis.json");
+    (0..4).for_each(|node| homes.init(node));
+    (0..4).for_each(|node| homes.start(node));
+    for node in 0..3 {
+        let log = || homes.folder.read(&format!("log{node}"));
+        let has_ended = async |api: &Client| {
+            assert!(!api.status().await.is_ok_and(|it| it.ready), "it went on with the rival");
+            Some(log().contains("does not lead to the anchor"))
+        };
+        homes.until(node, has_ended).await;
+        homes.kill(node);
+        homes.shell(&format!("mv {node}/data rival{node}"));
+        homes.start(node);
+    }
+    homes.serve(1).await;
+    homes.decide(2).await;
+    assert!(homes.client(0).verdict(0, 900).await.unwrap().is_none());
 }

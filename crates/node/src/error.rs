@@ -18,6 +18,12 @@ pub enum NodeError {
          they have given those heights up: keep a copy of the folder, and run `lattice reset`"
     )]
     BeyondAnchor { view: u64 },
+    #[error(
+        "the data folder holds a history that does not lead to the anchor in the genesis file: it \
+         had forked from the one that the operators have continued. Move the folder aside, keep the \
+         signing record, and start the node again"
+    )]
+    OffAnchor,
     #[error("the validator socket failed: {0}")]
     Socket(#[from] io::Error),
     #[error("the {0} stopped")]

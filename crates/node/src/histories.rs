@@ -6,7 +6,7 @@
 use crate::{NodeError, record::Record};
 use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, Notarized, VoteKind, era_of};
-use lattice_store::{Disk, Journaled, Note};
+use lattice_store::{Disk, Journaled, Note, StoredSuccession};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The anchor that would go on from a data folder, if it has any final height. It writes nothing.
@@ -58,6 +58,27 @@ pub fn has_batch_past_anchor(genesis: &Committee, disk: Arc<dyn Disk>) -> Result
         ballot.kind != VoteKind::Nullify && ballot.view > genesis.anchored_view()
     };
     Ok(read(genesis, disk)?.iter().any(|it| matches!(it, Record::Quorum(it) if is_past(it))))
+}
+
+/// Whether a conflict between `rival` and the node's `settled` header shows that it will never reach
+/// the anchor. Only fetching can tell that, since a rival's views may all be below the anchor's.
+pub(crate) fn is_off_anchor(genesis: &Committee, settled: &Header, rival: &Ballot) -> bool {
+    genesis.genesis().anchors.last().is_some_and(|anchor| {
+        let has_reached = settled.view > anchor.view || *settled == anchor.header;
+        !has_reached && (rival.view > anchor.view || rival.header == anchor.header.digest())
+    })
+}
+
+/// Fails if a rival has ended the anchor's era before the anchor. A node would go on from there.
+pub(crate) fn check_handovers(known: &StoredSuccession) -> Result<(), NodeError> {
+    let Some(anchor) = known.first().genesis().anchors.last() else { return Ok(()) };
+    let era = era_of(anchor.view);
+    match known.handovers(era..era + 1).find_map(Result::ok) {
+        Some(end) if end.view <= anchor.view && end.header != anchor.header => {
+            Err(NodeError::BeyondAnchor { view: end.view })
+        }
+        _ => Ok(()),
+    }
 }
 
 fn read(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<Vec<Record>, NodeError> {

@@ -1,7 +1,7 @@
 //! Finding certificates that contradict this node's history, and keeping them as evidence.
 
 use super::Node;
-use crate::{NodeError, chain::Lineage, fork::Rival};
+use crate::{NodeError, chain::Lineage, fork::Rival, histories::is_off_anchor};
 use lattice_ordering::{Batch, Message, Quorum};
 use lattice_protocol::{Digest, Header, ValidatorId, Verdict, VoteKind};
 use lattice_store::StoreError;
@@ -17,6 +17,9 @@ impl Node {
         rival: Quorum,
         last: Option<Header>,
     ) -> Result<(), NodeError> {
+        if is_off_anchor(&self.seat.committee, &self.chain.settled().header, &rival.ballot) {
+            return Err(NodeError::OffAnchor);
+        }
         let parent = |batch: &&Batch| self.chain.batch(&batch.header.parent);
         let held = std::iter::successors(self.chain.batch(&rival.ballot.header), parent);
         let headers = held.map(|batch| batch.header).take(KEPT_HEADERS).chain(last).collect();

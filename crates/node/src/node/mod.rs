@@ -102,6 +102,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         check_history(&committee, disk.clone())?;
     }
     let succession = StoredSuccession::open_with_copy(committee.clone(), disk.clone(), &*signing)?;
+    histories::check_handovers(&succession)?;
     let me = succession.seat_of(&secret.signing_key()).ok_or(NodeError::NotAValidator)?;
     let Store { journal, records, journal_damage, archive, note } =
         lattice_store::open(disk, committee.id(), me)?;
