@@ -30,3 +30,14 @@ It did not read the examples, the client, the steward or the scenario parser.
 3. Neither audit checks that an honest lane signs no plain report. One simulator test does, on `small`. A lane that lost its guard would show in a real run only once it was slashed.
 
 I found no lost data and no wrong answer in the conduct code. A liar's plain report is always one that the audit can recognise, and no honest path clears the mark.
+
+## A second look, at `42f0054c`
+
+Points 1 and 2 are mended, each with a test at its edge. Point 3 stands. I read the later changes to the same checks:
+
+| Change | Judgement |
+|---|---|
+| A seat's newcomer may cast its own vote, and its predecessor's no longer counts | By design: the ledger drops a leaver's votes. A second vote by one operator still fails |
+| `window` excuses a cut if more are faulty than may be | Looser by design. The ledger cuts a window when too many are gone for a quorum, and P7 is not promised there |
+| `a_wrong_executor…` expects the fault's new text | As strict |
+| `known_issue_censors_on_slow_heights…` is new | It asserts the right outcome, and that no honest validator is slashed on the way |
