@@ -64,7 +64,7 @@ impl Plan {
         let mut members: Vec<usize> = (0..validators.into()).collect();
         let mut draw = Draw::new(&plan.hosts, validators, rng);
         draw.add(Fault::Weather(draw.fair));
-        draw.slow_fetching(&plan.reforms, &cast);
+        draw.slow_fetching(theme, &plan.reforms, &cast);
         draw.disaster(theme, &cast);
         draw.at = cast.strikes_at + draw.rng.random_range(35_000..50_000);
         match theme {
@@ -138,12 +138,19 @@ impl Draw<'_> {
         self.add(Fault::Crash(machine, Crash { moment: Moment::EvenIfDown, aftermath, down_for }));
     }
 
-    fn slow_fetching(&mut self, reforms: &[(Millis, Reform)], cast: &Cast) {
+    /// Leavers serve their history outside the link, so in half of all exoduses they are cut off too.
+    fn slow_fetching(&mut self, theme: Theme, reforms: &[(Millis, Reform)], cast: &Cast) {
         let most = cast.strikes_at + 40_000;
+        let are_leavers_far = theme == Theme::Exodus && self.rng.random();
+        let leavers = usize::from(self.validators)..self.hosts.len();
         for &(_, reform) in reforms {
             let Reform::Reseat(seat) = reform else { continue };
             let lasts = if self.rng.random() { most } else { self.rng.random_range(0..most) };
             self.add(Fault::SlowFetching { machine: seat.into(), lasts });
+            if are_leavers_far {
+                let cut = leavers.clone().map(|leaver| (leaver, seat.into())).collect();
+                self.add(Fault::Partition { cut, lasts });
+            }
         }
     }
 
