@@ -49,6 +49,9 @@ Past the limit, a rival's certificates unlock a stray, and its tickets look forg
 
 - We first slowed a newcomer's fetching only once its archive had holes. It asks for the old verdicts in the very step in which it installs the snapshot, so 0 of 8 seeds found the bug. Dropping every such request found it in 13 of 16.
 - We thought that a killed process leaves both blocks of the record at risk, since its mirror is not synced. The real file is synced as it is opened, so the simulated drive does likewise.
+- Once leavers served their history, newcomers got it from them within 2 s, outside the link that the fault slows. The seeds went on passing, and tested nothing of the pace of seats. Only a planted bug showed that. Half of those plans now cut the leavers off too.
+- A network that owes no verdicts was watched for 30 s, which became exactly the hold. A quorum that wrongly went on would have been rescued before it showed anything. A review found that, and the watch is now 60 s.
+- The checks took the newest notarized batch for the history. After a hold that can be a rival, so a run in which every copy was lost seemed to have one.
 - We took `trust` to be as good as a new id for any node that held the history. It is better in one case, which the next section has.
 
 ## What they found in the new rules
@@ -61,3 +64,9 @@ Past the limit, a rival's certificates unlock a stray, and its tickets look forg
 | The witness that is 25 s late | It took the holders' notarizations for a rival history, and called itself forked |
 | 148, 213, 10,000,053 | With exactly four of six up, a dispute never got its band, which waited for `2f + 1` votes |
 | 218, 234, 295 | Every short dispute in a small network waited 12 s for its band, which broke the minute after a hold or on slow heights |
+| 20,000,051, 20,000,052 | A holder became ready on a late witness's old finalization, one height short of what had been served |
+| 218, 228, 490, 505, 614 | A hold runs through 120 heights, so it nearly always reaches a scheduled change, where the log stands still. The work then came after the hold, and a dispute waited 28 s more for the dead |
+
+All of these were mended in the product. No seed was dropped, and no limit was moved. The slowest of them now wait about 57 s, so the margin is thin.
+
+One planted bug changed its symptom. Nodes that do not read their signing records used to vote twice. Now they meet their own votes in the hold and stop, so that bug is found as `no progress`.
