@@ -51,7 +51,7 @@ pub enum Content {
         nonce: u64,
         call: Vec<u8>,
     },
-    /// From a node that lacks its key, and so can give no answers on the link.
+    /// From a node that can give no answers on the link.
     Lock(Quorum),
     /// "Send it again, with this token."
     LockWanted,

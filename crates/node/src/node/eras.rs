@@ -4,7 +4,7 @@ use super::{Node, network::Standing, parts::Seat};
 use crate::{
     NodeError, Wait,
     chain::State,
-    timers::{KEY_SOUGHT_EVERY, TICK},
+    timers::{KEY_SOUGHT_EVERY, STRANDED_AFTER, TICK},
 };
 use lattice_ordering::{Ballot, Message, Quorum, opening_after};
 use lattice_protocol::{Digest, Handover, Header, VoteKind, era_of};
@@ -92,6 +92,20 @@ impl Node {
         self.network.courier.heed_locks(is_joining || standing != Standing::Current);
     }
 
+    /// A node that hears of no new batch may be at an address that no peer knows, where only answers
+    /// to its calls arrive. One that hears batches is heard on the link, and spares peers the check.
+    pub(super) fn show_lock_if_unheard(&mut self, now: Instant) {
+        match self.clients.standstill.notarized_age(now) >= STRANDED_AFTER {
+            true => self.show_lock(),
+            false => self.network.courier.show_lock(None),
+        }
+    }
+
+    fn show_lock(&mut self) {
+        let certificates = self.overlay.lock().into_iter().chain(&self.clients.finalization);
+        self.network.courier.show_lock(certificates);
+    }
+
     /// Every final state of an era holds its seed, and so does the last of the era before.
     pub(super) fn seed_tickets(&mut self) {
         let settled = self.chain.settled();
@@ -137,9 +151,7 @@ impl Node {
                 next_tick = now + TICK;
                 let is_behind = matches!(wait, Wait::Handovers { .. });
                 let standing = if is_behind { Standing::Stranded } else { Standing::Keyless };
-                let certificates =
-                    self.overlay.lock().into_iter().chain(&self.clients.finalization);
-                self.network.courier.show_lock(certificates);
+                self.show_lock();
                 self.network.compare_eras(standing, now);
                 // It follows no log, but may have skipped verdicts that only it can pass on.
                 self.catch_up.abandon();
@@ -161,7 +173,6 @@ impl Node {
             }
             self.follow_succession(Instant::now())?;
         }
-        self.network.courier.show_lock(None);
         Ok(())
     }
 }
