@@ -7,7 +7,7 @@ mod seats;
 
 use crate::{
     Millis, Rng,
-    address::seat_at,
+    address::{Site, seat_at},
     ambush::Ambush,
     checks::{Conduct, History, Losses, Reach, Reader, check_durable, check_verdicts},
     clients::Clients,
@@ -245,6 +245,7 @@ impl<'a> World<'a> {
             }
             Fault::Keys(machine, files) => self.machines[machine].key_files = files,
             Fault::Truncate(machine, file) => self.machines[machine].truncate(file),
+            Fault::Relocate(machine) => self.machines[machine].site = Site::Moved,
             Fault::Trust(machine) => self.machines[machine].trust()?,
             Fault::BackupsAsEraEnds => self.backs_up_era_end = true,
             Fault::GiveUp(ref members) => return self.give_up(members),

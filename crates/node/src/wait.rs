@@ -113,7 +113,7 @@ impl fmt::Display for Wait {
 pub struct Standstill {
     /// The view of a batch that this validator had voted for, and its folder lacked at the start.
     forgotten: Option<u64>,
-    notarized: u64,
+    notarized: (u64, Instant),
     /// Since when the node has lacked history for that view.
     lacking_since: Option<Instant>,
     finalized: (u64, Instant),
@@ -121,12 +121,12 @@ pub struct Standstill {
 
 impl Standstill {
     pub fn new(forgotten: Option<u64>, now: Instant) -> Self {
-        Self { forgotten, notarized: 0, lacking_since: None, finalized: (0, now) }
+        Self { forgotten, notarized: (0, now), lacking_since: None, finalized: (0, now) }
     }
 
     pub fn note(&mut self, progress: Progress, lacks_history: bool, now: Instant) {
-        if std::mem::replace(&mut self.notarized, progress.notarized) != progress.notarized {
-            self.lacking_since = None;
+        if progress.notarized != self.notarized.0 {
+            (self.notarized, self.lacking_since) = ((progress.notarized, now), None);
         }
         self.lacking_since = lacks_history.then(|| self.lacking_since.unwrap_or(now));
         self.forgotten.take_if(|_| !lacks_history);
@@ -136,9 +136,14 @@ impl Standstill {
     }
 
     pub fn wait(&self, now: Instant) -> Option<Wait> {
-        let (view, is_folder_old) = (self.notarized, self.forgotten.is_some());
+        let (view, is_folder_old) = (self.notarized.0, self.forgotten.is_some());
         let is_stuck = self.lacking_since.is_some_and(|since| now - since >= LACK_TOLD_AFTER);
         is_stuck.then_some(Wait::History { view, is_folder_old })
+    }
+
+    /// Since the last notarization, or the start.
+    pub fn notarized_age(&self, now: Instant) -> Duration {
+        now - self.notarized.1
     }
 
     /// Since the last finalization, or the start.

@@ -149,6 +149,9 @@ pub enum Fault {
     /// While it is down, this file is emptied.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     Truncate(usize, DataFile),
+    /// It goes to another address, with no motion that says so.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    Relocate(usize),
     Backup(usize),
     /// The machine of the operator who waits for this one's seat.
     RestartSuccessor(usize),

@@ -296,6 +296,7 @@ impl Node {
         self.clients.handle.call_roll_if_asked(&mut self.network.link, now);
         let is_stranded = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
         let standing = if is_stranded { Standing::Stranded } else { Standing::Current };
+        self.show_lock_if_unheard(now);
         self.network.tick(standing, now);
         self.listen_across_eras(standing, now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());

@@ -137,6 +137,19 @@ fn nodes_that_go_back_to_before_a_move_hear_the_mover_however_soon_they_start() 
     }
 }
 
+/// As on a spare machine, or after a move that had yet to come into force.
+#[test]
+fn a_witness_of_their_own_era_is_heard_from_an_address_that_no_one_knows() {
+    let story = Story::new().with_sites().pass(30).back_up(&THREE).pass(20);
+    let story = story.then(Fault::Relocate(FOURTH));
+    assert_nothing_is_lost(story.clone().go_back().pass(60).heal(&THREE));
+    for down_for in [0, 14] {
+        let started = |fate| story.clone().restart(&[FOURTH], fate, down_for).go_back();
+        assert_nothing_is_lost(started(Kill).pass(60).heal(&THREE));
+        started(EmptyFolder).assert_they_wait(0);
+    }
+}
+
 #[test]
 fn restored_nodes_wait_for_a_running_witness_that_cannot_hear_them_at_first() {
     let deaf = Fault::Partition { cut: THREE.map(|it| (it, FOURTH)).into(), lasts: 12_000 };
