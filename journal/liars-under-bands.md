@@ -80,22 +80,23 @@ P7 does depend on noise, as the design says: a wrong machine beside a whole thir
 | Jitter of 0.4 | 1,833 | 75 |
 | With misfits, a tenth or at least one | 1,474 | 208 |
 
-The attacks also found these, on 9d2a36da. The second and third have since been mended in the planner and the ledger.
+The attacks also found these, on 9d2a36da. The second has since been mended in the planner.
 
 - Three runs were late, all among six validators, on a block near twice the limit that split `f` against `f`.
 - A third that answers every good block, and is silent only on bad ones, kept those without a class for 77 s among 900 (`cartel --escape silence --producers 4 --duration 150s --seed 740000`).
   The planner asked only for as many more votes as would just reach the margin, and a third of those were silent again.
-- A third that read every block at 15% of its time was never flagged.
+- A third that read every block at 15% of its time was never flagged. On 7513de59 a third of 100 still is not, even on blocks of 600 ms.
+  My guess is that the honest who accept a block beside them are too few for a margin of their own.
 - `depth` shows disputes that slash no one on blocks of 1.8 to 2.2 s, with no colluders. In 0.4.0 that took a block of 2.8 s and 290 of them. The backers are still benched.
 
 On 58a34ff5, censors on heights of 4 s got good blocks rejected in 4 of 135 runs, and in none of 270 on heights of 2 and 3 s. The dispute stayed one report short of a quorum, and then censors led until its window ended:
 `cartel --validators 40 --height 4s --censor --objectors 2 --escape silence --seats oppose --jitter 0.12 --pick fastest --duration 120s --seed 770006`.
 The dispute's crew counted on the liars who had voted against the block. Part of it remains with liars who are merely silent, and is older than protocol 5.
-With the scenario of `known_issue_censors_on_slow_heights…`, on 400 seeds each:
+With the scenario of `censors_on_slow_heights…`, on 400 seeds each:
 
 | Seeds with a good block rejected | Heights of 2 s | 3 s | 4 s |
 |---|---|---|---|
 | 0.4.0 | 0 | 2 | 3 |
 | 58a34ff5 | 0 | 3 | 5 |
 
-I did not trace those seeds. A window that counted terms as well as seconds would make a run of censors as rare on slow heights as on quick ones, and was not tried.
+Censors led every term of those windows. Since 1413d7cc a dispute stays open while the log hears no more than can lie, for up to twelve terms, and none of 2,000 seeds on heights of 4 s has a rejection.

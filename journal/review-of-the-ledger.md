@@ -35,3 +35,10 @@ and the only parties who are benched have signed plain reports. These are the fi
 The first find and both tests are mended, and the docs name the second. The wait for the dead fell from 28 to 24 s, and on slow heights the wait for a rescue ends two heights early.
 The changed tests follow those rules. Both spend some of a good block's chance on its minute, which is against the order in which promises give way. I could measure no loss:
 of 405 attacks with censors on heights of 2 to 4 s, four rejected a good block before the change, and four after.
+
+## At 25f49afd
+
+The wait through censors (1413d7cc) only lengthens disputes that are not discredited, and is bounded by twelve terms. I found no way in which it changes a right verdict.
+
+`planted-bugs` now also takes `no progress` as finding the signing record that is not read (556774c4). That is looser: the check no longer shows that this bug is caught as a breach of safety, only that it is caught.
+I think it is acceptable. The hold stops such nodes before they can vote twice, `fault-seeds` runs the same seeds without the bug, and two other planted bugs must still be found as conflicting votes, a disappearance or a fork.
