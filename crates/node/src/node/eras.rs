@@ -153,6 +153,10 @@ impl Node {
                 let standing = if is_behind { Standing::Stranded } else { Standing::Keyless };
                 self.show_lock();
                 self.network.compare_eras(standing, now);
+                // No vote will sync the era's last finalization, and a network may be continued from here.
+                if self.memory.has_unsynced() {
+                    self.memory.sync()?;
+                }
                 // It follows no log, but may have skipped verdicts that only it can pass on.
                 self.catch_up.abandon();
                 self.mend_archive(now)?;

@@ -154,6 +154,22 @@ async fn a_seat_changes_hands_only_once_the_newcomer_is_reached_and_the_old_one_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leavers_folder_has_the_last_height_that_it_shows() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    let (identity, address) = (newcomer(0).identity(), "new:1".into());
+    cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+    let leaver = cluster.node(3).clone();
+    let old = std::mem::take(&mut cluster.machines[3]);
+    assert_eq!(soon(cluster.seek(3, newcomer(0), "new:1")).await.unwrap(), Some(3));
+    pass(6).await;
+    assert_eq!(leaver.wait(), Some(Wait::Key { era: 1 }));
+    let anchor = lattice_node::anchor_in(&cluster.committee, old.disk.clone(), [0; 32]).unwrap();
+    let shown = leaver.settled().finality.as_ref().unwrap().header;
+    assert_eq!(anchor.unwrap().header.height, shown.height);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leaver_that_missed_its_handover_is_told_when_it_returns() {
     let mut cluster = Cluster::started(2);
     cluster.produce(6).await;
