@@ -27,3 +27,9 @@ None is looser without need.
 
 We looked for, and did not find: a way for a liar to end a hold early, since that takes `f + 1` peers; a finalization of the lost line that verifies between an anchor and its notarized batch;
 and a hold that a restart forgets.
+
+Findings 1, 2 and 4 were then mended, and the runbook answers 3. The simulated operators now choose by final height alone, as real ones must.
+
+## A later change to CI
+
+Builds, lints and simulations now run under `nice -n 19`. That is as strict: they run in virtual time or have no deadline, and no limit, seed or workload changed. It gives the checks on real processes more CPU, so they no longer test starved lanes by accident.
