@@ -6,7 +6,7 @@
 use crate::{NodeError, record::Record};
 use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, Notarized, VoteKind, era_of};
-use lattice_store::{Disk, Journaled, Note, StoredSuccession};
+use lattice_store::{Disk, Journaled, Known, Note, StoredSuccession};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The anchor that would go on from a data folder, if it has any final height. It writes nothing.
@@ -49,7 +49,24 @@ pub fn anchor_in(
 
 /// Fails if the folder has final heights that the genesis file gives up. It writes nothing.
 pub fn check_history(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<(), NodeError> {
-    read(genesis, disk).map(drop)
+    // This reads every handover, so it is done only until the new history has begun.
+    if !has_batch_past_anchor(genesis, disk.clone())? && genesis.anchored_view() > 0 {
+        check_keys(&Known::read(genesis.clone().into(), disk).committee)?;
+    }
+    Ok(())
+}
+
+/// A rival's handovers may have led to other keys than those that signed the anchor. Such a node
+/// links with no one who could show it the conflict.
+fn check_keys(committee: &Committee) -> Result<(), NodeError> {
+    let is_foreign = |Quorum { ballot, certificate }: &Quorum| {
+        era_of(ballot.view) == committee.era()
+            && !committee.verify_certificate(&ballot.message_in(committee), certificate)
+    };
+    match Quorum::of_anchor(committee).first().is_some_and(is_foreign) {
+        true => Err(NodeError::BeyondAnchor { view: committee.first_view() - 1 }),
+        false => Ok(()),
+    }
 }
 
 /// Whether the folder has a certificate of any batch after the file's last anchor, in the file's history.
@@ -69,7 +86,7 @@ pub(crate) fn is_off_anchor(genesis: &Committee, settled: &Header, rival: &Ballo
     })
 }
 
-/// Fails if a rival has ended the anchor's era before the anchor. A node would go on from there.
+/// Fails if they are a rival's: one ends the anchor's era before the anchor, or they give other keys.
 pub(crate) fn check_handovers(known: &StoredSuccession) -> Result<(), NodeError> {
     let Some(anchor) = known.first().genesis().anchors.last() else { return Ok(()) };
     let era = era_of(anchor.view);
@@ -77,7 +94,7 @@ pub(crate) fn check_handovers(known: &StoredSuccession) -> Result<(), NodeError>
         Some(end) if end.view <= anchor.view && end.header != anchor.header => {
             Err(NodeError::BeyondAnchor { view: end.view })
         }
-        _ => Ok(()),
+        _ => check_keys(known.current()),
     }
 }
 

@@ -5,6 +5,7 @@ mod chain;
 mod courier;
 mod decoding;
 mod encodings;
+mod histories;
 mod line;
 mod links;
 mod outbox;

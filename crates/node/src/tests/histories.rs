@@ -1,0 +1,61 @@
+//! Handovers of a history that had forked before the anchor.
+
+use super::COMMITTEE;
+use crate::{NodeError, check_history, histories::check_handovers};
+use lattice_ordering::Ballot;
+use lattice_protocol::*;
+use lattice_store::{MemoryDisk, StoredSuccession};
+use std::sync::Arc;
+
+fn new_key(seat: ValidatorId) -> Secret {
+    Secret::test_newcomer(0, seat)
+}
+
+/// The anchor is in era 1, in which seat 0 has a new key, and seats 0 to 2 have signed it.
+fn continued() -> Arc<Committee> {
+    let header = Header { height: 100, view: ERA_VIEWS + 99, ..Header::default() };
+    let ballot = Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, 0) };
+    let key = |seat| if seat == 0 { new_key(0) } else { Secret::test_validator(0, seat) };
+    let votes = [0, 1, 2].map(|seat| (seat, ballot.sign(COMMITTEE.id(), &key(seat)).signature));
+    let (certificate, salt) = (Certificate::aggregate(&votes).unwrap(), HexBytes([0; 32]));
+    let anchor =
+        Anchor { header, view: header.view, parent_view: 0, certificate, notarized: None, salt };
+    let genesis = Genesis { anchors: vec![anchor], ..COMMITTEE.genesis().clone() };
+    Committee::new(genesis).unwrap().into()
+}
+
+/// Whether `init` and a start take a folder whose handovers each give one seat a new key.
+fn is_taken(rotations: &[ValidatorId]) -> [bool; 2] {
+    let (genesis, disk) = (continued(), Arc::new(MemoryDisk::new()));
+    let mut known = StoredSuccession::open(genesis.clone(), disk.clone()).unwrap();
+    for (era, &validator) in (0..).zip(rotations) {
+        let header = Header { view: era * ERA_VIEWS + 64, ..Header::default() };
+        let handover = Handover {
+            header,
+            view: header.view,
+            parent_view: 0,
+            certificate: genesis.genesis().anchors[0].certificate.clone(),
+            stakes: Digest::default(),
+            state: Digest::default(),
+            changes: vec![Change::Keys { validator, identity: new_key(validator).identity() }],
+        };
+        known.push_checked(handover).unwrap();
+    }
+    known.save().unwrap();
+    [check_history(&genesis, disk), check_handovers(&known)].map(|outcome| match outcome {
+        Err(NodeError::BeyondAnchor { .. }) => false,
+        other => other.map(|()| true).unwrap(),
+    })
+}
+
+#[test]
+fn handovers_that_lead_to_other_keys_than_the_anchors_are_refused() {
+    assert_eq!([is_taken(&[]), is_taken(&[0])], [[true; 2]; 2]);
+    assert_eq!(is_taken(&[3]), [false; 2]);
+}
+
+#[test]
+fn no_node_starts_from_a_rivals_end_of_the_anchors_era() {
+    let [_, starts] = is_taken(&[0, 3]);
+    assert!(!starts);
+}
