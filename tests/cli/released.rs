@@ -275,7 +275,10 @@ async fn a_dispute_and_motions_of_the_fourth_release_carry_on() {
     let mut network = Upgraded::<3>::start("0.4.0-killed-in-a-dispute.tar.gz");
     let new = network.carry_on().await;
     assert_eq!(network.old.len(), 34);
-    assert_eq!(network.outcomes(&new), [(Reject, vec![3]), (Reject, vec![3])]);
+    // The first verdict benches the liar, so its other vouch backs a block only if that comes no later.
+    let was_backed = new.iter().any(|it| (it.shard, it.slot) == (2, 11) && it.disputed);
+    let second = (Reject, Vec::from_iter(was_backed.then_some(3)));
+    assert_eq!(network.outcomes(&new), [(Reject, vec![3]), second]);
     network.assert_stakes([WHOLE, WHOLE, WHOLE, 0]).await;
     network.finish_motions().await;
 }
