@@ -41,7 +41,7 @@ An offer is signed with a key that has had a seat. Otherwise strangers could fil
 |---|---|
 | The tester's script on real nodes, with this change alone and no pacing | Right: all four newcomers served all 4,000 verdicts |
 | The same script run on 0.4.0 until all four newcomers lacked all 4,000 verdicts, and then all eight nodes upgraded | All four were whole after 30 s, which is the hold, and each leaver had four confirmations |
-| The script with the ledger's pacing too | It cannot reach its state. The first newcomer was still behind the script's limit of one datagram a second after 300 s, so the other three seats stayed with their holders |
+| The script with the ledger's pacing too | It cannot reach its state. The first newcomer was still behind the script's limit of one datagram a second after 300 s, so the other three seats stayed with their holders. With the limit lifted after 120 s, they changed hands one by one, each after the last newcomer was whole, and the outcome was right |
 | 48 fault seeds from 20000000, 8 apart, which give most seats away beside slow fetching | All passed, and 200 leavers deleted their folders when told |
 | Seven whole-node tests, with the leaver's answer to a fetch taken out | Five fail, among them the one in which only the leaver holds an era's last batches. So the tester's untried lead was a true halt |
 | The same, with a hole not counted against custody and no search of old addresses | The three tests of those fail |

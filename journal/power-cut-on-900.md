@@ -1,0 +1,30 @@
+# A power cut of 900 real processes
+
+**The question.** After a cold start nodes [hold finality back](../docs/recovery.md#the-hold) for 30 s. That had run only in simulation and on small networks, and verdicts must still come within 60 s of the restart.
+
+**The run.** `scenarios/realistic.toml` with this event added, as `lattice run FILE --duration 110s --cpu-share 0.01 --seed N`. All 900 shared one otherwise idle AMD EPYC of 32 cores. The new commit was `7513de59`.
+
+```toml
+[[event]]
+at = "40s"
+until = "45s"
+kind = "crash"
+group = "all"
+disk = "kept"
+```
+
+Times count from second 45, when the restart is due, so they include starting 900 processes on that machine.
+
+| Release | Seed | First verdict | First of a block that was due after the restart | Longest wait | P5 | Bad blocks punished | `no-quorum` |
+|---|---|---|---|---|---|---|---|
+| 0.5.0 | 9101 | 54.0 s | 54.0 s | **61.2 s** | **Broken** | 8 of 8 | 0 |
+| 0.5.0 | 9102 | 47.8 s | 49.0 s | 55.3 s | Held | 8 of 8 | 0 |
+| 0.5.0 | 9103 | 48.8 s | 48.8 s | 52.8 s | Held | 7 of 8 | 0 |
+| 0.4.0 | 9101 | 21.6 s | 50.7 s | 108.4 s | Broken | 2 of 8 | 4 |
+
+The other promises held in all four, and all 734 blocks of each got verdicts.
+
+**What it shows.** Verdicts came again within 60 s in all three runs, with 6 to 12 s to spare. But a block that was open at the cut also counts the time before it, and in one run at least two missed their minute, by about 1 s. That is a miss.
+Of the 48 to 54 s the hold is 30. Where the rest goes was not measured. With 20 validators the same run took 30.3 s in all, so the likely cause is 900 starts that share 32 cores.
+
+The row of 0.4.0 is one run, and no fair comparison: its virtual CPUs waited 1,270 s for their host, against under 3 s in the others.
