@@ -11,9 +11,9 @@ fn new_key(seat: ValidatorId) -> Secret {
     Secret::test_newcomer(0, seat)
 }
 
-/// The anchor is in era 1, in which seat 0 has a new key, and seats 0 to 2 have signed it.
-fn continued() -> Arc<Committee> {
-    let header = Header { height: 100, view: ERA_VIEWS + 99, ..Header::default() };
+/// Seat 0 has had a new key since era 1, and seats 0 to 2 have signed the anchor.
+fn continued(era: u64) -> Arc<Committee> {
+    let header = Header { height: 100, view: era * ERA_VIEWS + 99, ..Header::default() };
     let ballot = Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, 0) };
     let key = |seat| if seat == 0 { new_key(0) } else { Secret::test_validator(0, seat) };
     let votes = [0, 1, 2].map(|seat| (seat, ballot.sign(COMMITTEE.id(), &key(seat)).signature));
@@ -25,8 +25,8 @@ fn continued() -> Arc<Committee> {
 }
 
 /// Whether `init` and a start take a folder whose handovers each give one seat a new key.
-fn is_taken(rotations: &[ValidatorId]) -> [bool; 2] {
-    let (genesis, disk) = (continued(), Arc::new(MemoryDisk::new()));
+fn is_taken(anchors_era: u64, rotations: &[ValidatorId]) -> [bool; 2] {
+    let (genesis, disk) = (continued(anchors_era), Arc::new(MemoryDisk::new()));
     let mut known = StoredSuccession::open(genesis.clone(), disk.clone()).unwrap();
     for (era, &validator) in (0..).zip(rotations) {
         let header = Header { view: era * ERA_VIEWS + 64, ..Header::default() };
@@ -50,12 +50,19 @@ fn is_taken(rotations: &[ValidatorId]) -> [bool; 2] {
 
 #[test]
 fn handovers_that_lead_to_other_keys_than_the_anchors_are_refused() {
-    assert_eq!([is_taken(&[]), is_taken(&[0])], [[true; 2]; 2]);
-    assert_eq!(is_taken(&[3]), [false; 2]);
+    assert_eq!([is_taken(1, &[]), is_taken(1, &[0])], [[true; 2]; 2]);
+    assert_eq!(is_taken(1, &[3]), [false; 2]);
 }
 
 #[test]
 fn no_node_starts_from_a_rivals_end_of_the_anchors_era() {
-    let [_, starts] = is_taken(&[0, 3]);
+    let [_, starts] = is_taken(1, &[0, 3]);
     assert!(!starts);
+}
+
+/// The anchor names no handover, so the node only waits for the next, which its keys cannot check.
+#[test]
+#[should_panic(expected = "it takes the rival's handover")]
+fn known_issue_a_rivals_handovers_that_stop_short_of_the_anchors_era_are_refused() {
+    assert_eq!(is_taken(2, &[3]), [false; 2], "it takes the rival's handover");
 }
