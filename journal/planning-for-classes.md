@@ -72,3 +72,11 @@ Hedging further down the order as the block ages gave 72 to 108. Hedges left out
 
 A crew counted on liars who had voted against the block, so on heights of 4 s the last honest lanes were asked late. Of 600 runs, 12 rejected a good block; leaving dissenters out made that 3, and plain silence gives 5.
 Asking everyone four heights sooner gave 10 and 5, so I dropped it. In the one remaining run that I traced, everyone was asked in time, and nothing honest was logged for the whole window.
+
+## A quiet log that looked censored
+
+D2 was then changed to keep a dispute open, for up to twelve terms, while the log hears no more validators than can lie. CI's `a_slow_disk_that_was_not_needed_for_a_minute_is_then_needed` failed on that.
+Three of four had reported, the fourth was down, and nothing else was open. So no one had anything to say, and twelve slow terms outlasted the minute.
+
+The ledger cannot tell that log from a censored one. It could wait only for those whom it has heard lately, but an idle honest validator is unheard too, and would lose the protection.
+So the rule stays, and those who have reported now say hello in such a silence. One honest leader logs that, and the dispute ends by its usual rules.
