@@ -32,6 +32,8 @@ A node refuses to start only if a dropped finalization is of batches that it hol
 3. *Both.* Old certificates count up to the final header. The newest notarization after it is in the file, and is valid because the file says so. The new history builds on it.
 
 For the third, a node journals its record's lock as it starts, and a node that cannot join syncs its journal. Otherwise the command, which reads only the folder, would not see what peers had given it.
+Two of about 510 new fault seeds then found folders whose newest final height was an era's last, reached by a handover and a snapshot. No record in the journal said that it was final, so the command
+found an older anchor, or none. A node now journals the handover's finalization too.
 
 ## A fork before the anchor
 
