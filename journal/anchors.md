@@ -42,7 +42,7 @@ They met the anchor as a conflict, and did what a node does with any rival: they
 We had assumed that the watch for forks would cover this. It does the opposite, on purpose. Now a node that has not reached the anchor stops at a conflict with it, or with anything after it.
 It is told to move its folder aside, not to reset: its record has been through `init`, and three resets would leave no quorum.
 
-The tester then let each side end an era with a rotation of its own. The rivals shared no link key with the witness, so they never met the conflict, and waited. Now `init` and a start check the anchor's
+The tester then let each side end an era with a rotation of its own. The rivals shared no link key with the witness, so they never met the conflict, and waited. Now a start checks the anchor's
 certificate under the keys that the node's own handovers give for that era. A node whose rival handovers stop short of the anchor's era still only waits, until it is reset.
 
 ## The first start

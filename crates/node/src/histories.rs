@@ -64,7 +64,7 @@ fn check_keys(committee: &Committee) -> Result<(), NodeError> {
             && !committee.verify_certificate(&ballot.message_in(committee), certificate)
     };
     match Quorum::of_anchor(committee).first().is_some_and(is_foreign) {
-        true => Err(NodeError::BeyondAnchor { view: committee.first_view() - 1 }),
+        true => Err(NodeError::OffAnchor),
         false => Ok(()),
     }
 }
@@ -92,7 +92,7 @@ pub(crate) fn check_handovers(known: &StoredSuccession) -> Result<(), NodeError>
     let era = era_of(anchor.view);
     match known.handovers(era..era + 1).find_map(Result::ok) {
         Some(end) if end.view <= anchor.view && end.header != anchor.header => {
-            Err(NodeError::BeyondAnchor { view: end.view })
+            Err(NodeError::OffAnchor)
         }
         _ => check_keys(known.current()),
     }

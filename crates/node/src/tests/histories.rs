@@ -24,7 +24,7 @@ fn continued(era: u64) -> Arc<Committee> {
     Committee::new(genesis).unwrap().into()
 }
 
-/// Whether `init` and a start take a folder whose handovers each give one seat a new key.
+/// Whether the checks of the folder, and of all stored handovers, take a folder whose handovers each give one seat a new key.
 fn is_taken(anchors_era: u64, rotations: &[ValidatorId]) -> [bool; 2] {
     let (genesis, disk) = (continued(anchors_era), Arc::new(MemoryDisk::new()));
     let mut known = StoredSuccession::open(genesis.clone(), disk.clone()).unwrap();
@@ -43,7 +43,7 @@ fn is_taken(anchors_era: u64, rotations: &[ValidatorId]) -> [bool; 2] {
     }
     known.save().unwrap();
     [check_history(&genesis, disk), check_handovers(&known)].map(|outcome| match outcome {
-        Err(NodeError::BeyondAnchor { .. }) => false,
+        Err(NodeError::OffAnchor) => false,
         other => other.map(|()| true).unwrap(),
     })
 }
