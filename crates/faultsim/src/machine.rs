@@ -183,7 +183,9 @@ impl Machine {
             self.restart_successor();
         }
         match lattice_node::check_history(&self.keys.committee, Arc::new(self.drive.clone())) {
-            Err(NodeError::BeyondAnchor { .. }) => self.drive = Drive::default(),
+            Err(NodeError::BeyondAnchor { .. } | NodeError::OffAnchor) => {
+                self.drive = Drive::default()
+            }
             checked => return checked.map(|()| false),
         }
         Ok(true)
