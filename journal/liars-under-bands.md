@@ -71,6 +71,8 @@ Each ran on seeds that nothing was tuned on. A drawn attack has 4 to 100 validat
 | 58a34ff5 | `search.py --first 760000 --count 1000` | All hold |
 | 7513de59 | `cartel --draw --seed 400000 --seeds 2000`, 8,957 disputes | No honest validator slashed or benched. One run with misfits was late. P7 broke in 0 of 894 runs up to a jitter of 0.25, 15 of 581 at 0.4, and 27 of 525 with misfits |
 | 7513de59 | `search.py --first 780000 --count 1000` | All hold |
+| 1b762bbb | `cartel --draw --seed 500000 --seeds 2000`, 8,409 disputes | No honest validator slashed or benched. One run with misfits was late. P7 broke in 1 of 938 runs up to a jitter of 0.25 (seed 501142, five validators), 17 of 576 at 0.4, and 37 of 486 with misfits |
+| 1b762bbb | `search.py --first 790000 --count 1000` | All hold |
 
 P7 does depend on noise, as the design says: a wrong machine beside a whole third is one fault too many. Of the first 6,000 attacks it broke in:
 

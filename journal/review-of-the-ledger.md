@@ -42,3 +42,6 @@ The wait through censors (1413d7cc) only lengthens disputes that are not discred
 
 `planted-bugs` now also takes `no progress` as finding the signing record that is not read (556774c4). That is looser: the check no longer shows that this bug is caught as a breach of safety, only that it is caught.
 I think it is acceptable. The hold stops such nodes before they can vote twice, `fault-seeds` runs the same seeds without the bug, and two other planted bugs must still be found as conflicting votes, a disappearance or a fork.
+
+At 1b762bbb, `a_dispute_and_motions_of_the_fourth_release_carry_on` no longer demands that the liar's second block is disputed. That is looser by design, since V2 bars a vouch from the height after its author is benched.
+Both blocks must still be rejected, the first must slash the liar, and the stakes are still exact.
