@@ -19,16 +19,18 @@ impl World<'_> {
     /// as `lattice genesis --continue` says. They cannot if none holds any.
     pub(super) fn give_up(&mut self, members: &[usize]) -> Result<()> {
         members.iter().for_each(|&index| self.stop(index));
-        let Some((holder, anchor)) = self.newest_anchor(members)? else { return Ok(()) };
-        let (header, last) = (anchor.header, *anchor.last_header());
-        let from = self.machines[holder].keys.clone();
-        let mut shown = None;
+        let newest = self.newest_anchor(members)?;
+        let branch = newest.as_ref().map(|&(holder, _)| self.machines[holder].keys.branch);
+        let kept = newest.as_ref().map(|(_, anchor)| anchor.last_header().height);
         for machine in members.iter().map(|&index| &self.machines[index]) {
-            if machine.keys.branch == from.branch && machine.can_start() {
-                shown = shown.max(machine.newest_shown()?);
+            if branch.is_none_or(|branch| machine.keys.branch == branch) && machine.can_start() {
+                let shown = machine.newest_shown()?;
+                ensure!(shown <= kept, "disappearance: the anchor is below height {shown:?}");
             }
         }
-        ensure!(shown <= Some(last.height), "disappearance: the anchor is below height {shown:?}");
+        let Some((holder, anchor)) = newest else { return Ok(()) };
+        let (header, last) = (anchor.header, *anchor.last_header());
+        let from = self.machines[holder].keys.clone();
         // The notarized batches beyond it may be the old line's or a holder's, so they are read anew.
         self.branch(from.continued(anchor)?, Some(header))?;
         self.conduct.forget_votes();

@@ -162,3 +162,11 @@ fn a_lock_of_a_history_that_was_given_up_holds_up_no_restart() {
     let story = after_an_era(Move(0)).go_on_from_backups().pass(60);
     story.restart(&[FOURTH], EmptyFolder, 0).restart(&THREE, Kill, 0).assert_they_go_on();
 }
+
+/// Their folders reach an era's last height by a snapshot, which only the handover proves.
+#[test]
+fn seeds_that_continue_from_a_fetched_handover_lose_nothing_of_it() {
+    for seed in [20_001_468, 20_001_500] {
+        crate::run(&crate::Plan::new(seed)).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
+    }
+}
