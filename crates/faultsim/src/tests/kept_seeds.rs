@@ -1,7 +1,7 @@
 //! Seeds that once failed, written out, since a seed's plan changes with the way that plans are drawn.
 //! All are held to the minute, though their heights are slower than the envelope's.
 
-use super::plan;
+use super::{deadlines::assert_not_late, plan};
 use crate::{
     Millis, Plan,
     liar::{Lies, Trick::*},
@@ -114,7 +114,7 @@ fn a_silent_third_and_lying_backers_on_slow_heights() {
 }
 
 #[test]
-#[should_panic(expected = "late: a wait")]
+#[should_panic(expected = "slow disks made verdicts late")]
 fn known_issue_a_silent_third_and_a_newcomer_on_slow_disks() {
     let faults = vec![
         (0, weather(0.0, 2, 10)),
@@ -159,7 +159,7 @@ fn known_issue_a_silent_third_and_a_newcomer_on_slow_disks() {
         ],
         ..plan(6, 35506, faults)
     };
-    assert_in_time(&with_clocks(plan, &[996, 993, 999, 995, 1000, 1002]));
+    assert_not_late(&with_clocks(plan, &[996, 993, 999, 995, 1000, 1002]), "slow disks");
 }
 
 #[test]
