@@ -38,6 +38,8 @@ A tester (another such model) then continued a network twice from the same file,
 a record names only its history, and the second file does not list its sibling. `reset` now also takes a record that has this network's default name, or whose history the folder has followed.
 Taking any record would let a wrong `--signing-record` empty another network's, and the record's sector has no room for a second id. Where neither shows, the error asks for the file that the node last ran with.
 
+That tester also found that `init` never called the check of a folder against the anchor, and so passed a rival's handovers that the start then refused. By then the reset that it advised left a record which `init` refuses. `init` now makes that check first.
+
 **`trust`** kept only its honest meaning, that a record has all its votes. `--accept-loss` is refused, not ignored: an old runbook gives it exactly where that statement is false.
 
 **Cost.** One more command for each operator of a new network.

@@ -105,6 +105,36 @@ async fn nodes_that_ran_a_sibling_history_are_reset_with_the_new_file() {
     homes.decide(2).await;
 }
 
+/// Each side of a fork has ended the first era with a rotation of its own.
+#[tokio::test]
+async fn it_refuses_a_rivals_handovers_while_a_reset_can_still_come_first() {
+    let mut homes = Homes::started();
+    let rotate = |homes: &Homes, node| {
+        homes.folder.run(&format!("rotate --key {node}/v.key --node {}", homes.address(0)), 0);
+    };
+    homes.decide(1).await;
+    rotate(&homes, 3);
+    // So that the rival's last height is not beyond the anchor, which would show by itself.
+    homes.until(3, async |api| Some(api.status().await.ok()?.height >= 90)).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes
+        .folder
+        .run("genesis --continue genesis.json --data 3/data --accept-loss --out next.json", 0);
+
+    homes.shell("rm -r [012]/data [012]/*.signed*");
+    for node in 0..3 {
+        homes.init(node);
+        homes.start(node);
+    }
+    homes.decide(1).await;
+    rotate(&homes, 0);
+    (0..3).for_each(|node| homes.kill(node));
+    homes.shell("mv next.json genesis.json");
+    homes.folder.says(&format!("init {}", homes.flags(1)), 2, "run `lattice reset`");
+    homes.folder.run(&format!("reset --forget-history {}", homes.flags(1)), 0);
+    homes.init(1);
+}
+
 #[test]
 fn it_is_run_once() {
     let folder = network();
