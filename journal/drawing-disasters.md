@@ -70,3 +70,18 @@ Past the limit, a rival's certificates unlock a stray, and its tickets look forg
 All of these were mended in the product. No seed was dropped, and no limit was moved. The slowest of them now wait about 57 s, so the margin is thin.
 
 One planted bug changed its symptom. Nodes that do not read their signing records used to vote twice. Now they meet their own votes in the hold and stop, so that bug is found as `no progress`.
+
+## Seeds that nothing was tuned on
+
+The goal was 3,000. The machine had time for 1,230.
+
+| Commit | Seeds | Finished | Failed |
+|---|---|---|---|
+| `969da5d6` | From 20,001,000 | 770 | 2, of one cause, since mended |
+| `556bd849` | From 20,002,000 | 460 | 1, still open |
+
+**20,001,468 and 20,001,500.** A folder that had reached an era's last height by a snapshot had only the handover to prove it, and its journal had no finalization. So `genesis --continue` found an older anchor or none,
+and a folder beyond the anchor was not refused. The first seed passed its give-up unnoticed, since the check ran only where there was an anchor. Both seeds are now tests.
+
+**20,002,455** is a halt, and loses nothing. A newcomer's first start was a held one, and it then had a plain power cut. As it replayed its own files it called itself strayed, and `trust` did not end that.
+We guess, and have not confirmed, that it takes its predecessor's signature on the handover for its own: its hold began with no vote covered. It has no test of its own yet.
