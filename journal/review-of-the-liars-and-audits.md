@@ -41,3 +41,10 @@ Points 1 and 2 are mended, each with a test at its edge. Point 3 stands. I read 
 | `window` excuses a cut if more are faulty than may be | Looser by design. The ledger cuts a window when too many are gone for a quorum, and P7 is not promised there |
 | `a_wrong_executor…` expects the fault's new text | As strict |
 | `known_issue_censors_on_slow_heights…` is new | It asserts the right outcome, and that no honest validator is slashed on the way |
+
+## Two checks of the fault simulator
+
+| Change | Judgement |
+|---|---|
+| CI expects fault seed 10000119 to be late | **Looser, and not by design:** it is an open regression from 0.4.0, with a row in the README. It covers that seed alone, any other failure of it still counts, and CI fails once it is in time. I traced its waits, but did not check that an era's end is their cause |
+| `known_issue_a_silent_third_and_a_newcomer_on_slow_disks` also takes "no progress" (`556bd849`) | **Looser.** It still asserts the right outcome, but a halt would now pass for the known lateness. "No progress" also ends the run, so the checks that come after it are skipped |
