@@ -67,3 +67,9 @@ At 900 validators a holder asks only those that it has not heard, and eight othe
 
 A witness that is not heard within the hold. And one case that the model confirms: of six nodes, two laggards and two witnesses with only locks are a quorum, and finalize the held batch.
 They would see the same if the locked batch had never been final, and the two others had gone down.
+
+## A newcomer's first start
+
+Disaster seed 20002455 halted. A new operator's first start was held, with an empty record, so its list of held votes claimed to cover every view from 0.
+After a power cut it replayed the handover that had seated it, found its seat among the signers, and did not remember that vote. It was its predecessor's.
+The node called itself strayed, which `trust` does not clear. Such a list now begins with the node's era. The seed fails without that, and is kept as a test.
