@@ -3,7 +3,7 @@ use crate::{
     data_folder, node, signing_record,
 };
 use anyhow::{anyhow, ensure};
-use lattice_node::{Begun, check_history, has_begun_in, init_record};
+use lattice_node::{Begun, NodeError, check_history, has_begun_in, init_record};
 use lattice_store::{FolderDisk, Known, NO_SEAT, Owner, label_folder};
 use std::{
     io::{self, Write},
@@ -48,8 +48,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });
     owner.map_or(Ok(()), |owner| owner.check(&*folder))?;
-    // The node would ask for a reset, after which this command is refused.
-    check_history(&genesis, folder.clone())?;
+    // Only now can a reset still come first: after one, a record that has begun is in doubt.
+    check_history(&genesis, folder.clone()).map_err(|error| match error {
+        NodeError::OffAnchor => anyhow!(
+            "the data folder holds a history that had forked from the one that the genesis file \
+             continues. Copy it as evidence, run `lattice reset` with `--forget-history`, and then \
+             this command again"
+        ),
+        other => other.into(),
+    })?;
     ensure!(!has_begun_in(folder, &genesis)?, refusal(Begun::Stored));
 
     let path = signing_record::place(&config, genesis.id())?;
