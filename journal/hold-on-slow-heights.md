@@ -15,3 +15,16 @@ the last is final, so no work is done during the hold, and the first verdict com
 | Keep the seed, and expect it to be late | Done. It must still pass every other check, and CI fails once it is in time |
 
 This is a cost of the hold, and is open. The second option is the fix.
+
+## Seed 614
+
+This seed passed on 0.4.0, with under 1 s to spare, and on `42f0054c`. It is late on `556bd849`, at 63.4 s. We did not find which change between those moved it.
+
+Three of four validators restart behind 33 s of work. One overlong block in that backlog has a lying backer's vouch, one reading against it and one early pass. That is no majority, so it
+needs a tie. B4 leaves out the tie's 12 s if only the dead are missing, but not while someone has only passed: that run may yet end within 2 s, and make the block short.
+
+| Option | Outcome |
+|---|---|
+| Leave the 12 s out beside a pass too | It would mend this seed, but a slow machine's early pass could then get a good block refused. A right verdict comes before a prompt one. Not done |
+| Have the planner put such a run first | The pass had not become a reading by the time that the block was late. This is probably the fix. Not built |
+| Keep the seed, and expect it to be late | Done, on the same terms as the other |
