@@ -21,11 +21,10 @@ pub struct Margins(VecDeque<Margin>);
 impl Margins {
     pub fn note_closed(&mut self, rules: &Rules, me: ValidatorId, open: &OpenBlock) {
         // A bad block's backers read first and may all be lying, which would make the rest look wrong.
-        let is_telling =
-            |id| id == me || open.class != Some(Class::Bad) || !open.backers.contains(&id);
-        let readings = open.readings.iter().map(|(&id, &reading)| (id, reading));
+        let doubted = if open.class == Some(Class::Bad) { &open.backers[..] } else { &[] };
         if open.readings.contains_key(&me) {
-            self.note(rules, me, open.reference, readings.filter(|&(id, _)| is_telling(id)));
+            let readings = open.readings.iter().map(|(&id, &reading)| (id, reading));
+            self.note(rules, me, open.reference, readings, doubted);
         }
     }
 
@@ -35,6 +34,7 @@ impl Margins {
         me: ValidatorId,
         BlockRef { shard, slot, .. }: BlockRef,
         readings: impl Iterator<Item = (ValidatorId, Reading)>,
+        doubted: &[ValidatorId],
     ) {
         let claim = |(validator, it): (_, Reading)| Claim {
             validator,
@@ -42,7 +42,8 @@ impl Margins {
             finding: it.finding,
             estimate_us: it.estimate_us(),
         };
-        let claims: Vec<_> = readings.map(claim).collect();
+        let telling = readings.filter(|(id, _)| *id == me || !doubted.contains(id));
+        let claims: Vec<_> = telling.map(claim).collect();
         let Some((side, headroom)) = nearest_bound(rules, me, &claims) else { return };
         let warning = headroom < f64::from(rules.slash_factor).sqrt();
         if self.0.len() == SAMPLES {
@@ -72,13 +73,21 @@ mod tests {
     use super::*;
     use crate::fixtures::{block, valid};
 
-    /// Validator 0's margin, given its estimates on blocks that four others put at 400 ms.
+    /// Validator 0's margin, given its estimates on blocks that four others put at 400 ms
+    /// and five doubted backers at 1 ms.
     fn margin_of(estimates_ms: &[u64]) -> Option<Margin> {
         let slash_factor = lattice_protocol::Factor::from_thousandths(2000);
         let (rules, mut margins) = (Rules { slash_factor, ..Rules::default() }, Margins::default());
         for (slot, &mine) in (0..).zip(estimates_ms) {
-            let readings = [mine, 400, 400, 400, 400].map(|ms| valid(0, Role::Checker, ms * 1000));
-            margins.note(&rules, 0, block(0, slot), (0..).zip(readings.map(|it| it.reading())));
+            let readings = [mine, 400, 400, 400, 400, 1, 1, 1, 1, 1]
+                .map(|ms| valid(0, Role::Checker, ms * 1000));
+            margins.note(
+                &rules,
+                0,
+                block(0, slot),
+                (0..).zip(readings.map(|it| it.reading())),
+                &[5, 6, 7, 8, 9],
+            );
         }
         margins.worst()
     }
