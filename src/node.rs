@@ -9,8 +9,8 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
+use lattice_link::UdpSocket;
 use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
-use lattice_ordering::UdpSocket;
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{

@@ -5,7 +5,8 @@ use crate::{
     released::{Node, secret, start_nodes, unpack},
 };
 use lattice_api::{client::Client, wire::Health};
-use lattice_ordering::{Ballot, Link, Message, Quorum, Socket, UdpSocket};
+use lattice_link::{Link, Socket, UdpSocket};
+use lattice_ordering::{Ballot, Message, Quorum};
 use lattice_protocol::{Certificate, Committee, Header, PROTOCOL_VERSION, VoteKind};
 use std::{future::poll_fn, sync::Arc};
 

@@ -9,8 +9,8 @@ use crate::{
     witness::{Notebook, Witness},
 };
 use lattice_ledger::Standing;
+use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_node::{Applied, Attention, Handle, NodeError, Setup, Tap};
-use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Entry, Petition, Secret, ValidatorId};
 use std::{
     collections::BTreeMap,

@@ -8,7 +8,7 @@ use crate::{
     timers::{LONGEST_REFRESH, ROLL_CALL_LASTS},
 };
 use lattice_ledger::{Denial, Effects, Ledger, Standing};
-use lattice_ordering::{Attendance, Link};
+use lattice_link::{Attendance, Link};
 use lattice_protocol::{
     Block, Committee, Entry, Finality, Header, Petition, Signed, StakeProof, ValidatorId,
 };

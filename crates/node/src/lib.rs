@@ -40,7 +40,7 @@ pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Attention, Busy, Handle, Settled, Stats};
 pub use histories::{anchor_in, check_history, has_batch_past_anchor};
-pub use lattice_ordering::Attendance;
+pub use lattice_link::Attendance;
 pub use leavers::Departure;
 pub use memory::{
     Begun, Incomplete, begin_log, has_begun_in, has_followed, init_record, reset, trust,

@@ -10,7 +10,8 @@
 
 use crate::courier::Courier;
 use lattice_ledger::Ledger;
-use lattice_ordering::{Answers, MESSAGES_VERSION, Socket};
+use lattice_link::{MESSAGES_VERSION, Socket};
+use lattice_ordering::Answers;
 use lattice_protocol::{Arrival, Digest, HexBytes, Petition, Rules, Secret, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

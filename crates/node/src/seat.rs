@@ -8,7 +8,7 @@ use crate::{
     record::Record,
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
-use lattice_ordering::Socket;
+use lattice_link::Socket;
 use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId, era_of};
 use lattice_store::{Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoredSuccession};
 use std::{future::poll_fn, sync::Arc};

@@ -1,11 +1,12 @@
 //! Every duration of this crate, with its reason. Those of voting and of the link are in
-//! [`lattice_ordering::timers`].
+//! [`lattice_ordering::timers`] and [`lattice_link::timers`].
 
-pub use lattice_ordering::timers::{SECOND, TICK};
-use lattice_ordering::{
-    Retry, VIEW_TIMEOUT,
+pub use lattice_link::timers::{SECOND, TICK};
+use lattice_link::{
+    Retry,
     timers::{ms, secs, ticks},
 };
+use lattice_ordering::VIEW_TIMEOUT;
 use std::time::Duration;
 
 // Log time.

@@ -2,27 +2,22 @@
 //!
 //! - [`SigningRecord`] holds the two voting rules on which safety rests.
 //! - [`Overlay`] draws leaders, carries votes with linear traffic, and makes certificates of them.
-//! - [`Link`] authenticates datagrams and repairs large messages, over any [`Socket`].
 //!
-//! None of them does IO, and they are told the time. The node connects them.
+//! Neither does IO, and they are told the time. The node connects them to its link and its disk.
 
 #[cfg(test)]
 mod fixtures;
-mod link;
 mod message;
 mod opening;
 mod overlay;
-mod retry;
 mod signing_record;
 mod term;
 mod ticket;
 pub mod timers;
 
-pub use link::{Attendance, DATAGRAM_BYTES, Link, MESSAGES_VERSION, Socket, Traffic, UdpSocket};
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
 pub use opening::opening_after;
 pub use overlay::{Action, Answers, Claim, Delays, HoldNote, Mark, Overlay, Standing};
-pub use retry::Retry;
 pub use signing_record::SigningRecord;
 pub use term::{TERM_VIEWS, next_term_start, starts_term, term_of};
 pub use ticket::Ticket;

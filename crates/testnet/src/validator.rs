@@ -14,8 +14,8 @@ use crate::{clock::ScenarioClock, conduct, machine::ExecutionLog, plan::Plan, re
 use anyhow::{Result, ensure};
 use keys::SeatKeys;
 use lattice_execution::CpuShare;
+use lattice_link::UdpSocket;
 use lattice_node::{Setup, begin_log};
-use lattice_ordering::UdpSocket;
 use lattice_protocol::{Committee, Genesis, ValidatorId};
 use lattice_store::{FolderDisk, SigningDisk, SigningFile};
 use rustix::process::{Signal, set_parent_process_death_signal};

@@ -6,8 +6,8 @@ use lattice_api::{
 };
 use lattice_execution::{Output, Worker};
 use lattice_ledger::Ledger;
+use lattice_link::{Socket, UdpSocket};
 use lattice_node::{Handle, Setup};
-use lattice_ordering::{Socket, UdpSocket};
 use lattice_protocol::{
     Block, BlockRef, Committee, Finding, Genesis, HexBytes, Reading, Report, Rules, Secret, Signed,
     ValidatorId,

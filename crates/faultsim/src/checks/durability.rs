@@ -8,8 +8,9 @@ use crate::{
     process::{MemorySocket, Operator, Process},
 };
 use anyhow::{Context, Result, ensure};
+use lattice_link::Link;
 use lattice_node::Message;
-use lattice_ordering::{self as ordering, Link, Quorum};
+use lattice_ordering::{self as ordering, Quorum};
 use lattice_protocol::{Committee, Verdict};
 use lattice_store::StoreError;
 use std::{sync::Arc, time::Duration};

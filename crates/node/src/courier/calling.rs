@@ -8,7 +8,7 @@ use crate::{
     peer::Peer,
     timers::{CALLS_APART, IDLE_CALLS_APART_EACH, SECOND},
 };
-use lattice_ordering::Socket;
+use lattice_link::Socket;
 use lattice_protocol::ValidatorId;
 use rand::{RngExt, seq::IteratorRandom};
 use std::collections::{BTreeMap, BTreeSet};

@@ -6,7 +6,8 @@
 
 use super::parts::Part;
 use crate::{leavers::Word, peer::Peer};
-use lattice_ordering::{MESSAGES_VERSION, Quorum, Socket};
+use lattice_link::{MESSAGES_VERSION, Socket};
+use lattice_ordering::Quorum;
 use lattice_protocol::{Digest, ValidatorId};
 use lattice_store::{NO_SEAT, StoredSuccession};
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! Handovers cut into parts that each fit a datagram, and each follow from the one before.
 
 use super::letter::{Call, Content, ENVELOPE_BYTES, encoded};
-use lattice_ordering::DATAGRAM_BYTES;
+use lattice_link::DATAGRAM_BYTES;
 use lattice_protocol::{Change, Digest, Handover};
 use lattice_store::StoredSuccession;
 use serde::{Deserialize, Serialize};

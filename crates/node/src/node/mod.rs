@@ -35,7 +35,8 @@ use crate::{
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
-use lattice_ordering::{Action, Delays, Link, Overlay, Progress, Quorum, Socket, TERM_VIEWS};
+use lattice_link::{Link, Socket};
+use lattice_ordering::{Action, Delays, Overlay, Progress, Quorum, TERM_VIEWS};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
 use network::{Network, Standing};

@@ -7,7 +7,7 @@ use crate::{
     reception::{MOST_NOTES, Note},
 };
 use lattice_ledger::Ledger;
-use lattice_ordering::{Link, Socket};
+use lattice_link::{Link, Socket};
 use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
 use std::{
     collections::VecDeque,

@@ -4,7 +4,8 @@ use crate::{
     catch_up::{CatchUp, Gap, PIECE_BYTES, Uploads, check_batches, check_page},
     chain::{Lineage, SNAPSHOT_HEIGHTS, Snapshot},
 };
-use lattice_ordering::{Ballot, DATAGRAM_BYTES, Quorum};
+use lattice_link::DATAGRAM_BYTES;
+use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::{Certificate, Digest, Header, HexBytes, Verdict};
 use lattice_store::{Archive, MemoryDisk};
 use std::sync::Arc;

@@ -4,7 +4,8 @@ use crate::{
     leavers::Word,
     timers::{SECOND, TICK},
 };
-use lattice_ordering::{Ballot, DATAGRAM_BYTES, Quorum, Socket};
+use lattice_link::{DATAGRAM_BYTES, Socket};
+use lattice_ordering::{Ballot, Quorum};
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
 use std::{

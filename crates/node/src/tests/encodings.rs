@@ -2,7 +2,7 @@
 
 use super::decoding::one_of_each_message;
 use crate::Message;
-use lattice_ordering::MESSAGES_VERSION;
+use lattice_link::MESSAGES_VERSION;
 use lattice_protocol::Digest;
 
 /// The bytes of a message, and how a reader takes each small change to them. So it also differs

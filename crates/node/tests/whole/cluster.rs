@@ -3,8 +3,8 @@
 
 use lattice_execution::{Output, Worker};
 use lattice_ledger::Ledger;
+use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_node::{Handle, NodeError, Setup, Tap, begin_log};
-use lattice_ordering::{DATAGRAM_BYTES, Socket};
 use lattice_planner::Planner;
 use lattice_protocol::{
     Block, Committee, Digest, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret,

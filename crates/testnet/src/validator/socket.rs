@@ -1,7 +1,7 @@
 //! `partition` and `lag`, done to what a validator sends.
 
 use crate::{machine::Clock, plan::Plan, scenario::Kind};
-use lattice_ordering::{DATAGRAM_BYTES, Socket};
+use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Member, ValidatorId};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;

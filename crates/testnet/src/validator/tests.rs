@@ -1,7 +1,8 @@
 use super::*;
 use crate::scenario::Scenario;
+use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_node::{Message, Tap};
-use lattice_ordering::{self as ordering, Ballot, Batch, DATAGRAM_BYTES, Proposal, Socket, Ticket};
+use lattice_ordering::{self as ordering, Ballot, Batch, Proposal, Ticket};
 use lattice_protocol::{
     BlockRef, Certificate, Digest, Entry, Finding, Header, Reading, Report, Secret,
 };

@@ -8,7 +8,7 @@
 
 use super::{Errand, Path, Route, Routes, is_within};
 use crate::{
-    link::frame::Control,
+    frame::Control,
     timers::{CHECK_EVERY, FRESH_FOR},
 };
 use lattice_protocol::ValidatorId;

@@ -7,6 +7,8 @@
 mod addresses;
 mod admission;
 mod allowance;
+#[cfg(test)]
+mod fixtures;
 mod frame;
 mod gauge;
 mod kept;
@@ -14,15 +16,18 @@ mod line;
 mod narrow;
 mod pacer;
 mod reassembly;
+mod retry;
 mod routes;
 mod socket;
 mod sounding;
 mod spares;
 #[cfg(test)]
 mod tests;
+pub mod timers;
 mod whereabouts;
 
 pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION};
+pub use retry::Retry;
 pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 

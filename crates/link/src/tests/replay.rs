@@ -1,5 +1,5 @@
 use super::*;
-use crate::link::admission::{TRUST, WINDOW};
+use crate::admission::{TRUST, WINDOW};
 
 /// Many datagrams, each of which asks for an echo.
 fn recording(link: &mut Link, to: ValidatorId, count: u32) -> Datagrams {

@@ -6,7 +6,7 @@ use super::{
     check::{Check, Step, is_within},
 };
 use crate::{
-    link::frame::Control,
+    frame::Control,
     timers::{
         CHECK_EVERY, FRESH_FOR, GREETED_EVERY, LOOK_UP_EVERY, SILENT_PINGED_EVERY, TURNS_APART,
     },

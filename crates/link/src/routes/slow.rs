@@ -9,7 +9,7 @@ use super::{
     is_within,
 };
 use crate::{
-    link::frame::Control,
+    frame::Control,
     timers::{CHECK_EVERY, FRESH_FOR, RACED_EVERY, SLOW_ROUND_TRIP, ms},
 };
 use lattice_protocol::ValidatorId;

@@ -9,7 +9,7 @@
 
 use super::{Errand, Need, Path, Routes, is_within};
 use crate::{
-    link::frame::{Control, MAX_RELAYS, payload_bytes},
+    frame::{Control, MAX_RELAYS, payload_bytes},
     timers::{
         CHECK_EVERY, DETOURS_LOGGED_EVERY, FRESH_FOR, GRACE, OFFER_AWAITED_FOR, SEARCH_RETRY,
         SECOND,

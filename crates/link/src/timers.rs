@@ -1,0 +1,95 @@
+//! Every duration of this crate, with its reason.
+
+use crate::Retry;
+use std::time::Duration;
+
+/// The beat on which the node calls the link and the overlay, and so every retry and repair runs.
+pub const TICK: Duration = ms(100);
+/// Allowances are counted by it.
+pub const SECOND: Duration = secs(1);
+
+pub const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+pub const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// A little short of so many ticks, so that a wait which begins on one does not slip past the last.
+pub const fn ticks(count: u32) -> Duration {
+    TICK.saturating_mul(count).saturating_sub(ms(10))
+}
+
+// Whether a path works.
+
+/// How often a path in use is checked.
+pub const CHECK_EVERY: Duration = secs(2);
+/// For how long an echo says that a path works.
+pub const FRESH_FOR: Duration = secs(10);
+/// For how long a datagram that opens says that its sender is in our era. It may restart from an old disk.
+pub const ERA_SHOWN_FOR: Duration = CHECK_EVERY.saturating_mul(2);
+/// For a busy peer to get round to its echo.
+pub const GRACE: Duration = ms(200);
+/// Between the pings of one check. Echoes that come closer together are one sample.
+pub const LEAST_PING_GAP: Duration = ticks(1);
+/// No estimate is longer, however late a paused peer answers.
+pub const LONGEST_ROUND_TRIP: Duration = secs(10);
+/// The median round trip takes a pass over all peers.
+pub const AVERAGED_EVERY: Duration = secs(1);
+
+// Poor paths.
+
+/// A path that is less than this slower than another is kept, since a busy host delays echoes too.
+pub const SLOW_ROUND_TRIP: Duration = secs(1);
+/// After a peer last seemed to lose full datagrams, or last needed a detour for that.
+pub const CHECKED_IN_FULL_FOR: Duration = secs(60);
+/// Between trials of a detour to one slow peer.
+pub const RACED_EVERY: Duration = secs(1);
+
+// Finding silent peers.
+
+/// Between asks for ways. The dead are never found, so asking slows down until something changes.
+pub const SEARCH_RETRY: Retry = Retry::between(ticks(2), secs(2)).growing(125, 1);
+/// How long after an ask its offer is still taken.
+pub const OFFER_AWAITED_FOR: Duration = FRESH_FOR.saturating_mul(3);
+/// After anyone last spoke of it.
+pub const WAY_KEPT_FOR: Duration = secs(60);
+/// Between direct pings of one silent peer, and of one that has just shown life.
+pub const SILENT_PINGED_EVERY: Duration = secs(1);
+pub const GREETED_EVERY: Duration = ms(250);
+/// Peers that may have moved take turns, so that their number does not matter.
+pub const TURNS_APART: Duration = secs(1);
+
+// Names.
+
+/// How often the name of one silent peer is doubted.
+pub const LOOK_UP_EVERY: Duration = secs(5);
+/// Until a name that nobody doubts is looked up again, after a failure and after a success.
+pub const FAILED_NAME_KEPT_FOR: Duration = secs(10);
+pub const NAME_KEPT_FOR: Duration = secs(300);
+/// A longer look-up gives up its place, or a few hung names would hold up all others.
+pub const SLOW_LOOK_UP: Duration = ms(100);
+
+// Lost fragments.
+
+/// Between requests for one message's fragments that bring nothing.
+pub const REPAIR_RETRY: Retry = Retry::between(ticks(1), secs(2)).growing(200, 3);
+/// After a message was last wanted. Many requests for it can be lost in that time.
+pub const MESSAGE_KEPT_FOR: Duration = secs(30);
+/// After a burst last seemed to be lost. The next unpaced burst can cost a view.
+pub const PACED_FOR: Duration = secs(60);
+/// A paced burst takes a round trip, or this if that is less.
+pub const LONGEST_PACED_BURST: Duration = secs(1);
+
+// Whom it listens to, and what it logs.
+
+/// A peer's run that is silent for this long may have been followed by one that we cannot prove.
+pub const PROVEN_RUN_IS_OVER_AFTER: Duration = secs(5);
+/// For sending what no honest node would.
+pub const SHUNNED_FOR: Duration = secs(600);
+/// Anyone can pose as a stranger, and each refusal is a datagram and a line in the log.
+pub const REFUSALS_APART: Duration = secs(1);
+/// These last, and would otherwise fill the log.
+pub const SEND_ERRORS_LOGGED_EVERY: Duration = secs(10);
+pub const DETOURS_LOGGED_EVERY: Duration = secs(60);
