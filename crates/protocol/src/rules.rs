@@ -218,7 +218,7 @@ impl Rules {
         let seats = u32::from(self.backers) + u32::from(self.checkers);
         first_unmet(&[
             ((4..=2000).contains(&self.validators), "validators must be from 4 to 2000"),
-            ((1..=256).contains(&self.shards), "shards must be from 1 to 256"),
+            ((1..=1024).contains(&self.shards), "shards must be from 1 to 1024"),
             (self.backers >= 1 && self.checkers >= 1, "backers and checkers must be at least 1"),
             (seats <= self.validators.into(), "backers + checkers must not exceed validators"),
             (self.slash_factor.0 > 1000, "slash_factor must be above 1"),

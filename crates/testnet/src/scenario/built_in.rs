@@ -76,6 +76,10 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "spread-250",
     "sites-calm",
     "sites-peak",
+    "large-calm",
+    "large-storm",
+    "large-peak",
+    "large-cartel",
 ];
 
 impl BuiltIn {
