@@ -153,6 +153,10 @@ impl lattice_node::Keyring for KeyFiles {
     fn find(&mut self, identity: &Identity) -> Option<Secret> {
         self.secrets().ok()?.find(identity)
     }
+
+    fn latest(&self) -> Vec<Secret> {
+        self.secrets().unwrap_or_default()
+    }
 }
 
 #[cfg(test)]

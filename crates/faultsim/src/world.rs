@@ -240,6 +240,9 @@ impl<'a> World<'a> {
                     .beside_record()
                     .rot(DataFile::Handovers, &mut self.rng);
             }
+            Fault::EmptyBesideRecord(machine) => {
+                lattice_store::forget_kept_handovers(&self.machines[machine].drive)?;
+            }
             Fault::SlowFetching { machine, lasts } => {
                 self.machines[machine].slow_fetching_until = now + lasts
             }

@@ -76,7 +76,7 @@ impl Courier {
 
     /// Whether it has proof of an era that it has yet to reach.
     pub fn knows_of_more(&self, now: Instant) -> bool {
-        self.intake.expected(now).is_some()
+        self.intake.expected(now).is_some() || self.later_votes().is_some()
     }
 
     /// Takes one that this node has seen become final. Nothing happens if it is not the next.
@@ -138,7 +138,7 @@ impl Courier {
                     self.pass_on(to, nonce, &call, socket);
                 }
             }
-            Content::Lock(lock) => self.take_lock(sender, lock, now, socket),
+            Content::Lock(lock) => self.take_lock((sender, era), *lock, now, socket),
             Content::LockWanted if sender.is_proven => self.send_lock(sender, socket),
             Content::Parts { .. } | Content::LockWanted => {}
             Content::Word(word) => {

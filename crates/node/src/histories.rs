@@ -98,6 +98,16 @@ pub(crate) fn check_handovers(known: &StoredSuccession) -> Result<(), NodeError>
     }
 }
 
+/// Those that the folder holds of batches in the file's history.
+pub(crate) fn certificates_in(
+    genesis: &Committee,
+    disk: Arc<dyn Disk>,
+) -> Result<Vec<Quorum>, NodeError> {
+    let records = read(genesis, disk)?;
+    let kinds = [VoteKind::Notarize, VoteKind::Finalize].into_iter();
+    Ok(kinds.flat_map(|kind| certificates(&records, kind)).cloned().collect())
+}
+
 fn read(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<Vec<Record>, NodeError> {
     let journal = Journaled::read(&*disk, genesis.id())?;
     kept(genesis, journal.map(|it| it.records).unwrap_or_default(), &Note::last_final(disk))

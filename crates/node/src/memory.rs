@@ -3,7 +3,7 @@
 mod claims;
 mod statements;
 
-pub use claims::{begin_log, begin_record, reset, trust};
+pub use claims::{begin_log, begin_record, lock_in, reset, trust};
 pub use statements::{Begun, Incomplete, has_begun_in, has_followed, init_record, trust_record};
 
 use crate::{

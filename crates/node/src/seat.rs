@@ -3,25 +3,37 @@
 use crate::{
     Node, NodeError,
     courier::Courier,
-    memory::begin_record,
+    histories::certificates_in,
+    memory::{begin_record, lock_in},
     reception::Newcomer,
     record::Record,
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
 use lattice_link::Socket;
 use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId, era_of};
-use lattice_store::{Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoredSuccession};
+use lattice_store::{
+    Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError, StoredSuccession,
+};
 use std::{future::poll_fn, sync::Arc};
 use tokio::time::{Instant, timeout_at};
 
 /// Where a node looks for its seat's keys when they have been rotated.
 pub trait Keyring: Send {
     fn find(&mut self, identity: &Identity) -> Option<Secret>;
+
+    /// The present key and the next come first. A node that has lost its handovers cannot name them.
+    fn latest(&self) -> Vec<Secret> {
+        Vec::new()
+    }
 }
 
 impl Keyring for Vec<Secret> {
     fn find(&mut self, identity: &Identity) -> Option<Secret> {
         self.iter().find(|secret| secret.signing_key() == identity.signing_key).cloned()
+    }
+
+    fn latest(&self) -> Vec<Secret> {
+        self.clone()
     }
 }
 
@@ -67,6 +79,14 @@ pub async fn find_seat(
     // No one else can work this out, and a simulation repeats.
     let seed = secret.beacon(genesis.id(), 0).seed().0;
     let mut courier = Courier::new(None, succession, seed, Instant::now());
+    // Its key may be named only by handovers that it has lost, and its peers too.
+    if courier.succession().seat_of(&key).is_none()
+        && let Some(seat) = recalled_seat(genesis, &*disk, &signing)
+    {
+        let mut certificates = certificates_in(genesis, disk.clone()).unwrap_or_default();
+        certificates.extend(lock_in(signing.clone(), genesis.history(), seat));
+        courier.show_lock(&certificates, seat, || vec![secret.clone()]);
+    }
     let record_seed = Digest::of(&[&seed, &signing.id()]);
     let mut newcomer = Newcomer::new(secret, *genesis.id(), genesis.rules(), record_seed);
     let mut next_call = Instant::now();
@@ -105,6 +125,18 @@ pub async fn find_seat(
             courier.receive((datagram, *source), Instant::now(), socket);
             newcomer.receive(datagram, &mut courier, Instant::now(), socket);
         }
+    }
+}
+
+/// Whose these files are, which a newcomer's need not be. Their faults are reported once it has a seat.
+fn recalled_seat(
+    genesis: &Committee,
+    disk: &dyn Disk,
+    signing: &Arc<dyn SigningDisk>,
+) -> Option<ValidatorId> {
+    match SigningStore::open(signing.clone(), genesis.history(), NO_SEAT) {
+        Err(StoreError::OtherSigner { validator, .. }) => Some(validator),
+        _ => Some(Journaled::read(disk, genesis.id()).ok()??.validator),
     }
 }
 

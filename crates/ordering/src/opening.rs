@@ -21,6 +21,16 @@ pub fn opening_after(last: &Header) -> u64 {
     (era_of(last.view) * ERA_VIEWS).saturating_add(ERA_VIEWS + lead + 1)
 }
 
+impl crate::Ballot {
+    /// Whether it may be of a later batch in the history of `known`. Of one that an earlier release's
+    /// `trust` gave up, it would have an earlier protocol, or lack a jump.
+    pub fn may_follow(&self, known: &Self) -> bool {
+        self.view > known.view
+            && self.protocol >= known.protocol
+            && lead_of(self.view) >= lead_of(known.view)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -151,4 +151,17 @@ impl Certificate {
             signature: HexBytes(sum.to_signature().compress()),
         })
     }
+
+    /// Takes one signer's vote out, without checking it. `None` if it is no signer.
+    pub fn without(&self, validator: ValidatorId, vote: &VoteSignature) -> Option<Self> {
+        /// In a compressed point's first byte.
+        const SIGN: u8 = 0x20;
+        let mut negated = Signature::from_bytes(&vote.0).ok()?.compress();
+        negated[0] ^= SIGN;
+        let rest = AggregateSignature::aggregate_serialized(&[&self.signature.0, &negated], false);
+        self.signers.contains(validator).then_some(Self {
+            signers: self.signers.iter().filter(|&signer| signer != validator).collect(),
+            signature: HexBytes(rest.ok()?.to_signature().compress()),
+        })
+    }
 }

@@ -158,6 +158,9 @@ pub enum Fault {
     Rot(usize, DataFile),
     /// In the copy of the handovers that lies beside the signing record.
     RotBesideRecord(usize),
+    /// While it is down, that copy is emptied.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    EmptyBesideRecord(usize),
     /// The next honest leaders are killed or frozen, each as soon as any node names it.
     Hunt {
         leaders: usize,

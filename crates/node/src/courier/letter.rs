@@ -4,10 +4,9 @@
 //! *token*, which it sends to one place only, and which seals the other's next letter. Until a sender
 //! has shown one, it gets no work done, and one answer of no more bytes than it sent.
 
-use super::parts::Part;
+use super::{locks::ShownLock, parts::Part};
 use crate::{leavers::Word, peer::Peer};
 use lattice_link::{MESSAGES_VERSION, Socket};
-use lattice_ordering::Quorum;
 use lattice_protocol::{Digest, ValidatorId};
 use lattice_store::{NO_SEAT, StoredSuccession};
 use serde::{Deserialize, Serialize};
@@ -53,7 +52,7 @@ pub enum Content {
         call: Vec<u8>,
     },
     /// From a node that can give no answers on the link.
-    Lock(Quorum),
+    Lock(Box<ShownLock>),
     /// "Send it again, with this token."
     LockWanted,
     Word(Word),

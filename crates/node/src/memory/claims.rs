@@ -1,7 +1,7 @@
 //! What a node may claim of the signing record that it finds, and what its operator may.
 
 use crate::NodeError;
-use lattice_ordering::{Claim, SigningRecord};
+use lattice_ordering::{Claim, Quorum, SigningRecord};
 use lattice_protocol::{Digest, ValidatorId};
 use lattice_store::{Found, SigningDisk, SigningStore};
 use std::sync::Arc;
@@ -35,6 +35,11 @@ pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
         _ => Claim::Lost,
     };
     Ok((record, claim))
+}
+
+/// `None` too if the record cannot be read.
+pub fn lock_in(signing: Arc<dyn SigningDisk>, network: &Digest, me: ValidatorId) -> Option<Quorum> {
+    decode(&SigningStore::open(signing, network, me).ok()?.1).ok()?.0.lock
 }
 
 /// Makes a stopped node's record count as intact, on its operator's word.

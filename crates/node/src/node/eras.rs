@@ -85,6 +85,9 @@ impl Node {
             // No peer is to blame for what came outside the link.
             self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
         }
+        if let Some(votes) = self.network.courier.later_votes() {
+            self.overlay.check_own_vote(votes);
+        }
         if self.network.courier.knows_of_more(now) {
             self.overlay.listen_anew();
         }
@@ -97,13 +100,15 @@ impl Node {
     pub(super) fn show_lock_if_unheard(&mut self, now: Instant) {
         match self.clients.standstill.notarized_age(now) >= STRANDED_AFTER {
             true => self.show_lock(),
-            false => self.network.courier.show_lock(None),
+            false => self.network.courier.hide_lock(),
         }
     }
 
     fn show_lock(&mut self) {
         let certificates = self.overlay.lock().into_iter().chain(&self.clients.finalization);
-        self.network.courier.show_lock(certificates);
+        let Seat { me, secret, keyring, .. } = &self.seat;
+        let keys = || keyring.iter().flat_map(|it| it.latest()).chain([secret.clone()]).collect();
+        self.network.courier.show_lock(certificates, *me, keys);
     }
 
     /// Every final state of an era holds its seed, and so does the last of the era before.

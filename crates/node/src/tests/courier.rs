@@ -372,7 +372,7 @@ fn lock(view: u64, votes: &[(ValidatorId, ValidatorId)]) -> Quorum {
 
 fn witness(lock: Quorum) -> Machine {
     let mut witness = mover(succession(0, 0));
-    witness.courier.show_lock([&lock]);
+    witness.courier.show_lock([&lock], 3, || vec![Secret::test_validator(0, 3)]);
     witness
 }
 
@@ -415,4 +415,36 @@ fn forged_locks_keep_no_true_one_out() {
         talk((&mut forger, 1, &mut joining), NONE_LOST, now);
     }
     assert!(is_taken(joining, lock(5, &VOTES)));
+}
+
+fn proves_a_later_era(mut joining: Machine, lock: Quorum) -> bool {
+    talk((&mut witness(lock), 1, &mut joining), NONE_LOST, Instant::now());
+    joining.courier.knows_of_more(Instant::now())
+}
+
+#[test]
+fn no_lock_proves_a_later_era_without_an_honest_vote_in_it() {
+    let proves = |votes| proves_a_later_era(heeding(), lock(ERA_VIEWS + 5, votes));
+    assert!(proves(&VOTES) && proves(&VOTES[1..]));
+    assert!(!proves(&[(2, 2)]) && !proves(&[(3, 3)]) && !proves(&[(0, 2), (2, 2), (3, 3)]));
+    assert!(!proves_a_later_era(behind(), lock(ERA_VIEWS + 5, &VOTES)), "its log moves");
+}
+
+#[test]
+fn nor_does_one_of_a_history_that_an_earlier_release_has_jumped_over() {
+    let mut joining = heeding();
+    joining.courier.judge_by(Some(lock(ERA_VIEWS / 50 + 5, &VOTES).ballot));
+    assert!(!proves_a_later_era(joining, lock(ERA_VIEWS + 5, &VOTES)));
+}
+
+#[test]
+fn the_proof_of_a_later_era_is_passed_on_until_its_handover_comes() {
+    let (mut first, mut second) = (heeding(), Machine::seated(2, succession(0, 0)));
+    let now = Instant::now();
+    second.courier.heed_locks(true);
+    talk((&mut witness(lock(ERA_VIEWS + 5, &VOTES)), 1, &mut first), NONE_LOST, now);
+    talk((&mut first, 2, &mut second), NONE_LOST, now);
+    assert!(second.courier.knows_of_more(now));
+    talk((&mut second, 0, &mut Machine::seated(0, succession(1, 1))), NONE_LOST, now);
+    assert!(!second.courier.knows_of_more(now));
 }

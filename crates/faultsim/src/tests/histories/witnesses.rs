@@ -74,11 +74,37 @@ fn so_it_does_if_it_starts_with_its_retired_key() {
     after_an_era(Rotate(3, 0)).restart(&[FOURTH], EmptyFolder, 0).go_back().assert_they_wait(1);
 }
 
-/// It has only a certificate of keys that it cannot name, which a liar could have made up.
+#[test]
+fn a_witness_that_has_lost_both_copies_of_its_handovers_keeps_its_verdicts() {
+    let story = after_an_era(Move(0)).lose_handovers().restart(&[FOURTH], LostRecord, 0);
+    story.go_back().assert_they_wait(1);
+}
+
+#[test]
+fn so_it_does_if_only_those_named_its_own_key() {
+    for files in [KeyFiles::OnlyRotated, KeyFiles::All] {
+        let story = after_an_era(Rotate(3, 0)).then(Fault::Keys(FOURTH, files));
+        story.lose_handovers().restart(&[FOURTH], LostRecord, 0).go_back().assert_they_wait(1);
+    }
+}
+
+/// As when its record is mounted as a lone file, and its folder is lost.
+#[test]
+fn so_it_does_with_nothing_but_its_lock_even_if_it_comes_late_and_goes_again() {
+    let ends = [(Move(0), KeyFiles::All), (Rotate(3, 0), KeyFiles::OnlyRotated)];
+    for (end, files) in ends {
+        let story = after_an_era(end).then(Fault::Keys(FOURTH, files));
+        let story = story.then(Fault::EmptyBesideRecord(FOURTH));
+        let story = story.restart(&[FOURTH], EmptyFolder, 26).go_back().pass(30);
+        story.restart(&[FOURTH], Reset, 0).restart(&THREE, Kill, 0).assert_they_wait(1);
+    }
+}
+
+/// To those who lack one signer's key, its lock is a random point, which anyone could send after a power cut.
 #[test]
 #[should_panic(expected = "fork")]
-fn known_issue_a_witness_that_has_lost_both_copies_of_its_handovers_keeps_its_verdicts() {
-    let story = after_an_era(Move(0)).lose_handovers().restart(&[FOURTH], LostRecord, 0);
+fn known_issue_a_witness_without_handovers_is_heeded_though_no_one_can_check_its_lock() {
+    let story = after_an_era(Rotate(1, 0)).lose_handovers().restart(&[FOURTH], LostRecord, 0);
     story.go_back().assert_they_wait(1);
 }
 
