@@ -62,12 +62,12 @@ impl Args {
             self.motion
         );
         let mut succession = self.access.genesis()?;
-        let motion = motion_file::read(path, &mut succession)?;
+        let (motion, rules) = motion_file::read(path, &mut succession)?;
         if self.key.is_some() && self.out.is_none() {
             return self.online(motion.id());
         }
         self.sign(&motion, &succession)?;
-        Ok(Shown::new(&motion, succession.current().rules()))
+        Ok(Shown::new(&motion, &rules))
     }
 
     fn online(&self, id: Digest) -> anyhow::Result<Shown> {

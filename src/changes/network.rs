@@ -12,7 +12,8 @@ use lattice_api::{
     wire::{ErrorCode, MotionEntry, MotionPage, Outcome, Stage},
 };
 use lattice_protocol::{
-    Change, Committee, Digest, Motion, Petition, Proposal, Secret, Signed, Succession, ValidatorId,
+    Change, Committee, Digest, Motion, Petition, Proposal, Rules, Secret, Signed, Succession,
+    ValidatorId,
 };
 use lattice_testnet::scenario::parse_period;
 use std::{
@@ -233,6 +234,11 @@ impl Network {
     }
 
     pub fn show(&self, motion: &Motion) -> Shown {
+        Shown::new(motion, &self.rules_before(motion)).at(self.fate(motion), self.pending.time_us)
+    }
+
+    /// Those that the motion would change, or has.
+    pub fn rules_before(&self, motion: &Motion) -> Rules {
         // Those of the first list, since later handovers may have the motion's own.
         let earlier = self.succession.handovers().iter().take(self.first_era);
         let changed = earlier.flat_map(|it| &it.changes).filter_map(Change::new_rules).next_back();
@@ -240,7 +246,7 @@ impl Network {
             Ok(entry) => entry.rules_before(&self.pending.motions, self.committee().rules()),
             Err(_) => changed.unwrap_or(self.succession.first().rules()),
         };
-        Shown::new(motion, rules).at(self.fate(motion), self.pending.time_us)
+        rules.clone()
     }
 
     /// Refuses an address at which the others could not reach the seat.

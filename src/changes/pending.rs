@@ -40,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             None => &network.pending.motions,
         };
         if let Some(out) = &args.out {
-            motion_file::write(out, &listed[0].motion, &network.succession)?;
+            motion_file::write(out, &listed[0].motion, network)?;
         }
         for seat in &network.pending.novices {
             tell!("Validator {seat} is new, and has yet to say that it holds the whole history.");

@@ -50,6 +50,10 @@ pub enum Denial {
     OtherMotion(Digest),
     #[error("other rules have passed since it was made, and it would undo them; make it again")]
     OtherRules,
+    #[error(
+        "new rules must name those that they were made from, or they could undo others: use `lattice propose` of release 0.5.0 or later, or /v1/proposals"
+    )]
+    UnfoundedRules,
     #[error("the motion waits until the newcomers of other seats hold the whole history")]
     TooManyNovices,
     #[error("this seat's keys change after height {0}; until then it cannot change itself")]
@@ -193,6 +197,7 @@ impl Governance {
         match proposal {
             Some(proposal) => self.check_premises(proposal, rules)?,
             None if motion.own_keys().is_some() => return Err(Denial::UnprovedKeys),
+            None if motion.new_rules().is_some() => return Err(Denial::UnfoundedRules),
             None => {}
         }
         if motion.changes.is_empty() && !self.open.contains_key(&motion.validator) {

@@ -40,7 +40,7 @@ pub async fn submit_proposal(
     settle(&api, signed.message.motion.id(), signed.into()).await
 }
 
-/// Submit a motion without premises, which cannot rotate its own validator's keys
+/// Submit a motion without premises, which can neither change the rules nor rotate its own validator's keys
 #[utoipa::path(post, path = "/v1/motions", tag = "changes", request_body = Signed<Motion>,
     responses(
         (status = 200, description = "`counted` or `repeat`", body = PetitionReceipt),

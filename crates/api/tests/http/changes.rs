@@ -2,7 +2,9 @@
 
 use crate::network::{Network, SEED, eventually, reading};
 use lattice_api::wire::{Outcome, ProvedVerdict, Stage, VerdictPage};
-use lattice_protocol::{Approval, Change, Finding, Motion, Petition, Rules, Secret, Succession};
+use lattice_protocol::{
+    Approval, Change, Finding, Motion, Petition, Proposal, Rules, Secret, Succession,
+};
 use serde_json::json;
 
 async fn settle(network: &Network, petition: &Petition) -> Outcome {
@@ -29,6 +31,7 @@ async fn a_motion_passes_and_each_proof_leads_from_the_genesis() {
             422,
             "serial 0",
         ),
+        ("motions", json!(key(1).sign(id, motion.clone())).to_string(), 422, "/v1/proposals"),
         ("motions", " ".repeat(40_000), 413, "32768 bytes"),
         ("approvals", json!(approval(2)).to_string(), 422, "no such open motion"),
     ] {
@@ -36,7 +39,8 @@ async fn a_motion_passes_and_each_proof_leads_from_the_genesis() {
         assert!(got == status && answer.contains(cause), "{path}: {got} {answer}");
     }
 
-    let proposal = Petition::Motion(key(1).sign(id, motion.clone()));
+    let proposal = Proposal::new(motion.clone(), None, network.committee.rules());
+    let proposal = key(1).sign(id, proposal).into();
     settle(&network, &proposal).await;
     assert_eq!(settle(&network, &proposal).await, Outcome::Repeat);
     settle(&network, &Petition::Approval(approval(2))).await;

@@ -233,6 +233,20 @@ fn rules_that_were_made_before_others_passed_do_not_count() {
     propose(&mut net, 3, &[Change::Rules(old)]).expect("they can be undone on purpose");
 }
 
+/// Release 0.4.0's `propose` sends these, made from whichever rules it last read.
+#[test]
+fn a_motion_without_premises_undoes_no_rules_that_passed_while_it_was_under_way() {
+    let mut net = Net::new(4, 1, 1);
+    let old = net.ledger.rules().clone();
+    let changes = vec![Change::Rules(Rules { checkers: 2, ..old.clone() })];
+    let stale = Petition::Motion(signed(Motion { validator: 3, serial: 0, changes }));
+    pass_motion(&mut net, &[Change::Rules(Rules { high_penalty_percent: 50, ..old })]);
+    net.ledger.govern(2, &[vec![stale.clone()], approvals(&stale, 0..4)].concat());
+    net.ledger.govern(64, &[]);
+    assert_eq!(net.ledger.rules().high_penalty_percent, 50);
+    assert_eq!(net.ledger.wants_petition(&stale), Err(Denial::UnfoundedRules));
+}
+
 #[test]
 fn a_seat_changes_itself_four_times_and_then_once_a_week() {
     let mut net = Net::new(4, 1, 1);

@@ -148,12 +148,12 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
 }
 
 /// One motion stays open, and the others take effect at the last height.
-fn petitions(height: u32) -> Vec<Petition> {
+fn petitions(ledger: &Ledger, height: u32) -> Vec<Petition> {
     if height != LEAP + 1 {
         return Vec::new();
     }
     let motion =
-        |validator, changes| Petition::Motion(signed(Motion { validator, serial: 0, changes }));
+        |validator, changes| Petition::from(signed(ledger.proposal(validator, changes)));
     let seats = (0..15).map(|nth| seat(nth * 60, nth));
     let passing =
         motion(1, seats.chain([Change::Rules(pinned(rules(VALIDATORS, 4, 20)))]).collect());
@@ -182,7 +182,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
             &entries,
             &skipped,
         );
-        ledger.govern(height.into(), &petitions(height));
+        ledger.govern(height.into(), &petitions(&ledger, height));
         effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
         seen.extend(effects.alarms.iter().map(|alarm| format!("{:?}", alarm.kind)));
         seen.extend(effects.standings.iter().map(|standing| format!("{standing:?}")));

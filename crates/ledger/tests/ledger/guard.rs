@@ -117,8 +117,7 @@ impl Play {
 
     fn change_rules(&mut self, ledger: &mut Ledger) {
         let changes = vec![Change::Rules(any_rules(&mut self.rng, self.validators))];
-        let motion = Motion { validator: 0, serial: ledger.next_serial(0), changes };
-        let motion = Petition::Motion(signed(motion));
+        let motion = Petition::from(signed(ledger.proposal(0, changes)));
         ledger.govern(1, &[vec![motion.clone()], approvals(&motion, 1..self.validators)].concat());
         ledger.govern(ledger.scheduled()[0].height, &[]);
     }
