@@ -2,7 +2,7 @@
 
 use crate::{Denial, Ledger, OpenBlock, OpenMotion, Rulebook, Scheduled, rulebook::former_at};
 use lattice_protocol::{
-    Arrival, BlockRef, Change, Digest, Motion, Petition, Proposal, Rules, ValidatorId,
+    Arrival, BlockRef, Change, Digest, Motion, Petition, Proposal, Rules, Seats, ValidatorId,
 };
 use std::sync::Arc;
 
@@ -126,6 +126,11 @@ impl Ledger {
     /// Those that were in force when it was logged.
     pub fn rules_of(&self, open: &OpenBlock) -> &Rules {
         former_at(&self.legacy.rules, open.logged_us).unwrap_or(&self.rules)
+    }
+
+    /// Those that vote in the next height.
+    pub fn seats(&self) -> &Seats {
+        &self.seats
     }
 
     /// For a lane, which has no ledger to ask.

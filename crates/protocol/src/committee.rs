@@ -7,8 +7,8 @@ pub use resuming::{KeyRegister, KeyUse, Seating};
 
 use crate::{
     Anchor, Certificate, Change, ChangeError, Digest, ERA_VIEWS, Entry, Genesis, GenesisError,
-    HexBytes, Identity, Motion, Petition, Rules, Secret, Signature, Signed, Signers, Statement,
-    ValidatorId, bls, keys::signed_bytes,
+    HexBytes, Identity, Motion, Petition, Rules, Seats, Secret, Signature, Signed, Signers,
+    Statement, ValidatorId, bls, keys::signed_bytes,
 };
 use blst::{MultiPoint, blst_p2_affine, min_sig};
 use commonware_codec::DecodeExt;
@@ -46,6 +46,7 @@ pub struct Committee {
     /// The id of each history, oldest first.
     histories: Vec<Digest>,
     era: u64,
+    seats: Seats,
     /// By seat, oldest first: where its present operator was before its present address.
     former_addresses: Vec<Vec<String>>,
     /// By its digest, the seat of every key that a validator has had. None may serve again.
@@ -164,6 +165,7 @@ impl Committee {
         Ok(Self {
             histories: genesis.histories(),
             era: 0,
+            seats: Seats::full(genesis.rules.validators),
             former_addresses: vec![Vec::new(); genesis.validators.len()],
             used_keys: (0..).zip(identities()).flat_map(used_keys).collect(),
             register: None,
@@ -206,6 +208,11 @@ impl Committee {
 
     pub fn rules(&self) -> &Rules {
         &self.genesis.rules
+    }
+
+    /// Those that vote in this era.
+    pub fn seats(&self) -> &Seats {
+        &self.seats
     }
 
     /// The network's, which blocks, reports and motions are signed under in every history.

@@ -18,6 +18,7 @@ mod petition;
 mod points;
 mod proof;
 mod rules;
+mod seats;
 mod succession;
 pub mod text;
 mod verdict;
@@ -43,6 +44,7 @@ pub use lanes::{LaneCount, LaneCountError, Lanes};
 pub use petition::{Approval, Arrival, Custody, Petition, Proposal};
 pub use proof::{Finality, Proof, ProofError, VoteKind};
 pub use rules::{BLOCK_LIFE_US, Factor, Rules, RulesError};
+pub use seats::Seats;
 pub use succession::{ERA_VIEWS, Handover, Succession, Tenure, era_of};
 pub use verdict::{Alarm, Decision, Evidence, Extension, Penalty, Reason, Role, Side, Verdict};
 

@@ -152,8 +152,7 @@ fn petitions(ledger: &Ledger, height: u32) -> Vec<Petition> {
     if height != LEAP + 1 {
         return Vec::new();
     }
-    let motion =
-        |validator, changes| Petition::from(signed(ledger.proposal(validator, changes)));
+    let motion = |validator, changes| Petition::from(signed(ledger.proposal(validator, changes)));
     let seats = (0..15).map(|nth| seat(nth * 60, nth));
     let passing =
         motion(1, seats.chain([Change::Rules(pinned(rules(VALIDATORS, 4, 20)))]).collect());
