@@ -81,7 +81,7 @@ impl Drive {
         Self::default().with_folder(self.folder.copy())
     }
 
-    /// That write then fails, and leaves garbage in its whole block.
+    /// That write then fails, and leaves garbage in both its blocks.
     pub fn tear_record(&self) {
         self.is_record_doomed.store(true, Relaxed);
     }
@@ -128,7 +128,7 @@ impl SigningDisk for Drive {
         self.record.read()
     }
 
-    fn write(&self, at: usize, block: &[u8], saves: u64) -> io::Result<()> {
+    fn write(&self, at: [usize; 2], block: &[u8], saves: u64) -> io::Result<()> {
         self.block(None);
         *self.mirrored() = None;
         if self.is_record_doomed.load(Relaxed) {

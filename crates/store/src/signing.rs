@@ -1,9 +1,9 @@
 //! The signing record's contents.
 //!
-//! The file holds two copies, each in a block of its own. A save writes one and syncs it, and then
-//! mirrors it in the other, which it does not sync. The next save begins with that other block. So only one
-//! block is ever on its way to the disk, and a power cut that garbles it leaves every save that has
-//! returned. At rest both hold the latest, so damage to one loses nothing either.
+//! The file holds three copies, each in a block of its own. A save writes two with one sync, and then
+//! mirrors them in the third, which it does not sync. The next save leaves one of the first two alone. So
+//! a power cut that garbles all that is on its way to the disk leaves every save that has returned. And
+//! such a save is on the disk twice, since one copy that rots would pass for a torn write of it.
 //!
 //! A record names the file that it was written to, so one that has come back from a backup is known
 //! for what it is.
@@ -23,6 +23,7 @@ use std::{fmt, io, sync::Arc};
 
 /// The most that a drive is taken to tear at once.
 pub const SIGNING_BLOCK: usize = 4096;
+const COPIES: usize = 3;
 /// A copy fills the first sector of its block. Up to release 0.4.0 both lay in the first block.
 const SECTOR: usize = 512;
 const CHECKSUM: usize = 4;
@@ -36,9 +37,9 @@ pub type FileId = [u8; 8];
 /// One small file, which is empty at first.
 pub trait SigningDisk: fmt::Debug + Send + Sync {
     fn read(&self) -> io::Result<Vec<u8>>;
-    /// Overwrites the block at byte `at`, and returns once that is durable. `saves` counts such calls.
-    fn write(&self, at: usize, block: &[u8], saves: u64) -> io::Result<()>;
-    /// Overwrites the other block, and does not wait for the disk.
+    /// Overwrites the blocks at these bytes, and returns once both are durable. `saves` counts such calls.
+    fn write(&self, at: [usize; 2], block: &[u8], saves: u64) -> io::Result<()>;
+    /// Overwrites the third block, and does not wait for the disk.
     fn mirror(&self, at: usize, block: &[u8]) -> io::Result<()>;
     /// Where the handovers are kept beside the record, as [`crate::DataFile::Handovers`]. `None` if
     /// it has no folder of its own.
@@ -95,8 +96,8 @@ impl SigningDisk for MemorySigningDisk {
         Ok(self.bytes.lock().clone())
     }
 
-    fn write(&self, at: usize, block: &[u8], _saves: u64) -> io::Result<()> {
-        self.mirror(at, block)
+    fn write(&self, at: [usize; 2], block: &[u8], _saves: u64) -> io::Result<()> {
+        at.into_iter().try_for_each(|at| self.mirror(at, block))
     }
 
     fn mirror(&self, at: usize, block: &[u8]) -> io::Result<()> {
@@ -200,15 +201,15 @@ pub enum Found {
     Doubtful(Vec<u8>),
     /// Later saves are known to have followed it.
     Behind(Vec<u8>),
-    /// Neither copy is whole, or only the seal is left to say that there was a record.
+    /// No copy is whole, or only the seal is left to say that there was a record.
     Damage,
 }
 
 pub struct SigningStore {
     disk: Arc<dyn SigningDisk>,
     latest: Saved,
-    /// Where the next save begins: the block that the latest does not depend on.
-    spare_at: usize,
+    /// Where the blocks begin. The first has the latest save durably, so the next overwrites it last.
+    places: [usize; COPIES],
 }
 
 impl SigningStore {
@@ -236,9 +237,10 @@ impl SigningStore {
         };
         let (record, origin) = (Vec::new(), Origin::Doubtful);
         let latest = Saved { saves, network: *network, validator, record, origin };
-        let first = Saved::parse(&bytes[..bytes.len().min(SIGNING_BLOCK)]);
-        let spare_at = if first.is_ok_and(|it| it.saves == saves) { SIGNING_BLOCK } else { 0 };
-        Ok((Self { disk, latest, spare_at }, found))
+        let is_latest = |block| Saved::parse(block).is_ok_and(|it| it.saves == saves);
+        let mut places = std::array::from_fn(|nth| nth * SIGNING_BLOCK);
+        places.rotate_left(bytes.chunks(SIGNING_BLOCK).position(is_latest).unwrap_or(0));
+        Ok((Self { disk, latest, places }, found))
     }
 
     /// `record` has at most 450 bytes. It is next found as [`Found::Record`], unless it is copied.
@@ -258,9 +260,10 @@ impl SigningStore {
         let saves = self.latest.saves + 1;
         self.latest = Saved { saves, record, origin, ..self.latest };
         let block = self.latest.to_block();
-        self.disk.write(self.spare_at, &block, saves).map_err(StoreError::Signing)?;
-        self.spare_at = SIGNING_BLOCK - self.spare_at;
-        self.disk.mirror(self.spare_at, &block).map_err(StoreError::Signing)
+        let [kept, spare @ ..] = self.places;
+        self.disk.write(spare, &block, saves).map_err(StoreError::Signing)?;
+        self.places.reverse();
+        self.disk.mirror(kept, &block).map_err(StoreError::Signing)
     }
 }
 
@@ -294,6 +297,8 @@ mod tests {
             damaged[at] ^= 1;
             assert_eq!(found(&damaged, 3).unwrap(), newest);
             damaged[(at + SIGNING_BLOCK) % new.len()] ^= 1;
+            assert_eq!(found(&damaged, 3).unwrap(), newest);
+            damaged[(at + 2 * SIGNING_BLOCK) % new.len()] ^= 1;
             assert_eq!(found(&damaged, 3).unwrap(), Found::Damage);
         }
         assert!(matches!(found(&new, 4), Err(StoreError::OtherSigner { validator: 3, .. })));

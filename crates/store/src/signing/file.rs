@@ -1,7 +1,7 @@
 //! The signing record on a real file system, where no tool can copy a file's number and birth time.
 
 use super::{
-    FileId, Found, KeptHandovers, SIGNING_BLOCK, Saved, SigningDisk,
+    COPIES, FileId, Found, KeptHandovers, SIGNING_BLOCK, Saved, SigningDisk,
     stamp::{self, Count, SEAL, STAMP},
 };
 use crate::{Disk, StoreError, folder::sync_names};
@@ -48,7 +48,7 @@ impl SigningFile {
         for stamp in [path.into()].into_iter().chain(path.canonicalize()).flat_map(stamp::paths) {
             has_stamp |= exists_within(&stamp, stamp::BYTES)?;
         }
-        if !exists_within(path, 2 * SIGNING_BLOCK as u64)? {
+        if !exists_within(path, (COPIES * SIGNING_BLOCK) as u64)? {
             return Ok(None);
         }
         // Nothing in a damaged record says what it is, so its name or its stamp must.
@@ -201,10 +201,10 @@ fn read_blocks(path: &Path) -> io::Result<Vec<u8>> {
     readable_blocks(|block, at| file.read_at(block, at))
 }
 
-/// Either holds the whole record. A drive replaces a bad one when it is next written.
+/// Each holds the whole record. A drive replaces a bad one when it is next written.
 fn readable_blocks(read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    for at in [0, SIGNING_BLOCK as u64] {
+    for at in (0..COPIES).map(|nth| (nth * SIGNING_BLOCK) as u64) {
         let mut block = [0; SIGNING_BLOCK];
         match read_at(&mut block, at) {
             Ok(length) => bytes.extend(&block[..length]),
@@ -245,13 +245,13 @@ impl SigningDisk for SigningFile {
         read_blocks(&self.path)
     }
 
-    fn write(&self, at: usize, block: &[u8], saves: u64) -> io::Result<()> {
+    fn write(&self, at: [usize; 2], block: &[u8], saves: u64) -> io::Result<()> {
         // A crash must not leave a new or upgraded record without a seal. Any other that lacks one is in
         // doubt, and must say so itself before it gets one.
         if !self.is_sealed() && !self.is_of_this_release()? {
             self.seal(saves - 1)?;
         }
-        self.file.write_all_at(block, at as u64)?;
+        at.into_iter().try_for_each(|at| self.mirror(at, block))?;
         self.file.sync_data()?;
         let home = match self.home.get() {
             Some(home) => home,
@@ -397,7 +397,7 @@ mod tests {
     fn one_readable_block_will_do() {
         let (network, origin) = (Digest::default(), super::super::Origin::Unnamed);
         let whole = Saved { saves: 9, network, validator: 0, record: vec![1], origin }.to_block();
-        for good in [0, SIGNING_BLOCK as u64] {
+        for good in [0, 1, 2].map(|nth| nth * SIGNING_BLOCK as u64) {
             let bytes = readable_blocks(|block, at| {
                 block.copy_from_slice(&whole);
                 (at == good).then_some(SIGNING_BLOCK).ok_or(Errno::IO.into())
@@ -456,8 +456,8 @@ mod tests {
             fs::write(folder.path().join(name), vec![7; length]).unwrap();
             SigningFile::open(folder.path().join(name)).is_ok()
         };
-        assert!(!opens("v.key", 80) && !opens("sectors", 1024) && !opens("long.signed", 8193));
-        assert!(opens("empty", 0) && opens("cut.signed", 80) && opens("garbled.signed", 8192));
+        assert!(!opens("v.key", 80) && !opens("sectors", 1024) && !opens("long.signed", 12_289));
+        assert!(opens("empty", 0) && opens("cut.signed", 80) && opens("garbled.signed", 12_288));
     }
 
     #[test]
@@ -480,7 +480,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("record.signed");
         let first = SigningFile::open(&path).unwrap();
-        first.write(0, b"saved", 1).unwrap();
+        first.write([0; 2], b"saved", 1).unwrap();
         assert!(matches!(SigningFile::open(&path), Err(StoreError::KeyInUse(_))));
         assert_eq!(first.read().unwrap(), b"saved");
 

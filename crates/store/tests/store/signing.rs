@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 struct TearingDisk {
     file: MemorySigningDisk,
     unsynced: Mutex<BTreeSet<usize>>,
+    synced: Mutex<Vec<u8>>,
     cuts: Mutex<Vec<Vec<u8>>>,
 }
 
@@ -26,8 +27,9 @@ impl SigningDisk for TearingDisk {
         self.file.read()
     }
 
-    fn write(&self, at: usize, block: &[u8], _saves: u64) -> io::Result<()> {
-        self.mirror(at, block)?;
+    fn write(&self, at: [usize; 2], block: &[u8], _saves: u64) -> io::Result<()> {
+        at.into_iter().try_for_each(|at| self.mirror(at, block))?;
+        *self.synced.lock() = self.read()?;
         self.unsynced.lock().clear();
         Ok(())
     }
@@ -89,6 +91,21 @@ fn a_garbled_block_loses_no_save_that_has_returned() {
 }
 
 #[test]
-fn nor_does_it_while_an_earlier_release_s_two_sectors_become_two_blocks() {
+fn nor_does_it_while_an_earlier_release_s_two_sectors_become_blocks() {
     assert_no_cut_loses_a_save(&one_save()[..512].repeat(2), 3);
+}
+
+#[test]
+fn nor_does_a_block_that_rots_after_a_power_cut_has_lost_all_that_was_not_synced() {
+    let disk = TearingDisk::holding(&one_save());
+    let (mut store, _) = open(&disk);
+    for saved in 2..6 {
+        store.save(vec![saved]).unwrap();
+        let synced = disk.synced.lock().clone();
+        for at in (0..synced.len()).step_by(SIGNING_BLOCK) {
+            let mut rotten = synced.clone();
+            rotten[at..][..SIGNING_BLOCK].fill(0xa5);
+            assert_eq!(open(&TearingDisk::holding(&rotten)).1, saved, "with rot at {at}");
+        }
+    }
 }
