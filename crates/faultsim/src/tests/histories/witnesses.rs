@@ -5,7 +5,9 @@ use super::{ALL, FOURTH, Story, THREE};
 use crate::{
     Outcome, Summary,
     plan::{
-        Aftermath::{EmptyFolder, Kill, LostRecord, Reset, RestoredFolder, RestoredMachine},
+        Aftermath::{
+            BegunAgain, EmptyFolder, Kill, LostRecord, Reset, RestoredFolder, RestoredMachine,
+        },
         Fault, KeyFiles,
         Reform::{self, Move, Reseat, Rotate},
     },
@@ -202,4 +204,22 @@ fn all_that_go_back_to_before_a_handover_hear_its_newcomer() {
     let summary = story.restart(&[LEAVER], RestoredMachine, 1).go_back().pass(40).heal(&ALL);
     assert_eq!(summary.handovers, 1);
     assert_nothing_is_lost(summary);
+}
+
+/// They go back to machine images from between `lattice init` and their first vote.
+fn begin_again_beside_a_witness_after(seconds: u64) -> Summary {
+    let story = Story::new().pass(30).restart(&[FOURTH], Kill, 1 + seconds);
+    story.restart(&THREE, BegunAgain, 1).pass(60).heal(&THREE)
+}
+
+#[test]
+fn a_first_start_listens_for_a_witness() {
+    assert_nothing_is_lost(begin_again_beside_a_witness_after(2));
+}
+
+/// To the three this is a launch with one validator down, which has no hold.
+#[test]
+#[should_panic(expected = "fork")]
+fn known_issue_a_first_start_waits_for_a_witness_that_comes_late() {
+    assert_nothing_is_lost(begin_again_beside_a_witness_after(10));
 }
