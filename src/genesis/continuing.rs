@@ -36,6 +36,10 @@ pub struct Args {
     /// Go on without asking, or although one of them holds more or does not answer
     #[arg(long)]
     accept_loss: bool,
+    /// The log has forked, though neither the folder nor those nodes say so. The new file then
+    /// refuses earlier proofs, of either side
+    #[arg(long)]
+    forked: bool,
 }
 
 /// What a node has made final.
@@ -45,6 +49,8 @@ struct Holding {
     /// Left out if it did not answer.
     #[serde(flatten)]
     reach: Option<Reach>,
+    #[serde(skip)]
+    has_seen_fork: bool,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -60,6 +66,7 @@ struct Continued<'a> {
     history: Digest,
     quorum: usize,
     kept: Reach,
+    forked: bool,
     nodes: Vec<Holding>,
 }
 
@@ -85,12 +92,14 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
         data.display(),
         doubts.concat()
     );
+    let forked = args.forked || anchor.forked || nodes.iter().any(|it| it.has_seen_fork);
+    let anchor = Anchor { forked, ..anchor };
     let anchors = genesis.genesis().anchors.iter().cloned().chain([anchor]).collect();
     let continued = Committee::new(Genesis { anchors, ..genesis.genesis().clone() })?;
     files::create_json(out, 0o644, continued.genesis())?;
     let (network, history, quorum) =
         (*continued.id(), *continued.history(), continued.rules().quorum());
-    output.print(&Continued { file: out, network, history, quorum, kept, nodes })?;
+    output.print(&Continued { file: out, network, history, quorum, kept, forked, nodes })?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -110,14 +119,14 @@ fn holdings(nodes: &[Url], genesis: &Committee) -> anyhow::Result<Vec<Holding>> 
     let ask = async |node: &Url| {
         let client = Client::new(node.as_str());
         let status = tokio::time::timeout(NODE_AWAITED_FOR, client.status()).await;
-        let reach = match status.ok().and_then(Result::ok) {
-            Some(Status { network, height, verdict_count, .. }) => {
+        let (reach, has_seen_fork) = match status.ok().and_then(Result::ok) {
+            Some(Status { network, height, verdict_count, fork, .. }) => {
                 ensure!(network == *genesis.id(), "{node} is a node of another network, {network}");
-                Some(Reach { height, verdicts: verdict_count })
+                (Some(Reach { height, verdicts: verdict_count }), fork.is_some())
             }
-            None => None,
+            None => (None, false),
         };
-        Ok(Holding { node: client.url().to_owned(), reach })
+        Ok(Holding { node: client.url().to_owned(), reach, has_seen_fork })
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(futures::future::try_join_all(nodes.iter().map(ask)))
@@ -144,6 +153,9 @@ impl fmt::Display for Continued<'_> {
         writeln!(f, "network  {}", self.network)?;
         writeln!(f, "history  {}", self.history)?;
         writeln!(f, "keeps    {}; any later verdict is given up", self.kept)?;
+        if self.forked {
+            writeln!(f, "forked   so earlier proofs are refused; clients must fetch theirs again")?;
+        }
         self.nodes.iter().try_for_each(|holding| writeln!(f, "asked    {holding}"))?;
         if self.nodes.is_empty() {
             writeln!(f, "asked    no node whether it holds more; --ask does that")?;

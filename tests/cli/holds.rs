@@ -114,3 +114,26 @@ async fn a_folder_that_forked_before_the_anchor_takes_no_part_in_the_continued_h
     homes.decide(2).await;
     assert!(homes.client(0).verdict(0, 900).await.unwrap().is_none());
 }
+
+#[tokio::test]
+async fn a_file_that_goes_on_from_a_fork_refuses_the_other_sides_proofs() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.until(3, async |api| Some(api.status().await.ok()?.height >= 40)).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("cp -r 3/data unaware; for n in 0 1 2; do rm -r $n/data $n/*.signed*; done");
+    (0..3).for_each(|node| homes.init(node));
+    (0..3).for_each(|node| homes.start(node));
+    homes.decide(900).await;
+    let rival = homes.client(0).verdict(0, 900).await.unwrap().unwrap();
+    homes.folder.write("rival.json", serde_json::to_string(&rival).unwrap());
+    homes.start(3);
+    homes.until(3, async |api| Some(api.status().await.ok()?.fork.is_some())).await;
+
+    let asking = format!("unaware --ask {}", homes.address(3));
+    for (nth, source) in ["3/data", &asking, "unaware --forked"].into_iter().enumerate() {
+        let from = format!("--accept-loss --out next{nth} --data {source}");
+        homes.folder.says(&format!("genesis --continue genesis.json {from}"), 0, "forked");
+        homes.folder.says(&format!("verify rival.json --genesis next{nth}"), 1, "from a fork");
+    }
+}

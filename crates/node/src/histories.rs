@@ -5,7 +5,9 @@
 
 use crate::{NodeError, record::Record};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, Notarized, VoteKind, era_of};
+use lattice_protocol::{
+    Anchor, Committee, Digest, Handover, Header, HexBytes, Notarized, VoteKind, era_of,
+};
 use lattice_store::{Disk, Journaled, Known, Note, StoredSuccession};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,7 +17,7 @@ pub fn anchor_in(
     disk: Arc<dyn Disk>,
     salt: [u8; 32],
 ) -> Result<Option<Anchor>, NodeError> {
-    let records = read(genesis, disk)?;
+    let records = read(genesis, disk.clone())?;
     let batches = Batches::of(&records);
     let follows = |later: &Quorum, earlier: &Quorum| {
         later.ballot.view > earlier.ballot.view
@@ -44,29 +46,34 @@ pub fn anchor_in(
         });
     let (Quorum { ballot: Ballot { view, parent_view, .. }, certificate }, salt) =
         (last.clone(), HexBytes(salt));
-    Ok(Some(Anchor { header, view, parent_view, certificate, notarized, salt }))
+    let mut era_ends = Vec::new();
+    Known::read_each(genesis.clone().into(), disk, |end| era_ends.push(end.header.digest()));
+    era_ends.truncate(era_of(view) as usize);
+    let forked = records.iter().any(|record| matches!(record, Record::Fork(_)));
+    Ok(Some(Anchor { header, view, parent_view, certificate, notarized, salt, era_ends, forked }))
 }
 
 /// Fails if the folder has final heights that the genesis file gives up. It writes nothing.
 pub fn check_history(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<(), NodeError> {
     // This reads every handover, so it is done only until the new history has begun.
     if !has_batch_past_anchor(genesis, disk.clone())? && genesis.anchored_view() > 0 {
-        check_keys(&Known::read(genesis.clone().into(), disk).committee)?;
+        let mut last = None;
+        Known::read_each(genesis.clone().into(), disk, |handover| last = Some(handover));
+        check_last_handover(genesis, last.as_ref())?;
     }
     Ok(())
 }
 
-/// A rival's handovers may have led to other keys than those that signed the anchor. Such a node
-/// links with no one who could show it the conflict.
-fn check_keys(committee: &Committee) -> Result<(), NodeError> {
-    let is_foreign = |Quorum { ballot, certificate }: &Quorum| {
-        era_of(ballot.view) == committee.era()
-            && !committee.verify_certificate(&ballot.message_in(committee), certificate)
-    };
-    match Quorum::of_anchor(committee).first().is_some_and(is_foreign) {
+/// It covers all before it. A node with a rival's keys would link with no one who could show it the conflict.
+fn check_last_handover(genesis: &Committee, last: Option<&Handover>) -> Result<(), NodeError> {
+    match last.is_some_and(|last| is_ruled_out(genesis, last)) {
         true => Err(NodeError::OffAnchor),
         false => Ok(()),
     }
+}
+
+pub(crate) fn is_ruled_out(genesis: &Committee, handover: &Handover) -> bool {
+    genesis.genesis().anchors.last().is_some_and(|anchor| anchor.rules_out(handover))
 }
 
 /// Whether the folder has a certificate of any batch after the file's last anchor, in the file's history.
@@ -86,16 +93,9 @@ pub(crate) fn is_off_anchor(genesis: &Committee, settled: &Header, rival: &Ballo
     })
 }
 
-/// Fails if they are a rival's: one ends the anchor's era before the anchor, or they give other keys.
+/// Fails if they are a rival's.
 pub(crate) fn check_handovers(known: &StoredSuccession) -> Result<(), NodeError> {
-    let Some(anchor) = known.first().genesis().anchors.last() else { return Ok(()) };
-    let era = era_of(anchor.view);
-    match known.handovers(era..era + 1).find_map(Result::ok) {
-        Some(end) if end.view <= anchor.view && end.header != anchor.header => {
-            Err(NodeError::OffAnchor)
-        }
-        _ => check_keys(known.current()),
-    }
+    check_last_handover(known.first(), known.last())
 }
 
 /// Those that the folder holds of batches in the file's history.

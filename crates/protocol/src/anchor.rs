@@ -4,7 +4,7 @@
 //! Histories are named, not numbered. Two restores of one backup would pick the same number, and if
 //! higher numbers won, a quorum of retired keys could overrule a running network.
 
-use crate::{Certificate, Digest, Header, HexBytes};
+use crate::{Certificate, Digest, Finality, Handover, Header, HexBytes, era_of};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,6 +24,14 @@ pub struct Anchor {
     /// Random, so that two histories from one height have different ids.
     #[schema(value_type = String)]
     pub salt: HexBytes<32>,
+    /// The digest of each earlier era's last header, oldest first. Its own keys cannot tell a node
+    /// whether its handovers lead here.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub era_ends: Vec<Digest>,
+    /// The log is known to have forked, so a certificate from before the anchor may be a rival's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub forked: bool,
 }
 
 /// A header and a quorum's notarize votes on it.
@@ -37,13 +45,32 @@ pub struct Notarized {
 }
 
 impl Anchor {
+    /// At the header that `finality` proves, with nothing else to say.
+    pub fn at(Finality { header, parent_view, certificate }: Finality, salt: [u8; 32]) -> Self {
+        let (view, salt, (notarized, era_ends, forked)) =
+            (header.view, HexBytes(salt), <_>::default());
+        Self { header, view, parent_view, certificate, notarized, salt, era_ends, forked }
+    }
+
     /// The id of the history that goes on from here.
     pub fn id_after(&self, previous: &Digest) -> Digest {
         let finalized = digest(&self.header, [self.view, self.parent_view], &self.certificate);
         let notarized = self.notarized.as_ref().map_or_else(Digest::default, |it| {
             digest(&it.header, [it.view, it.parent_view], &it.certificate)
         });
-        Digest::of(&[b"lattice-history", &previous.0, &finalized.0, &notarized.0, &self.salt.0])
+        let parts =
+            [previous, &finalized, &notarized, &self.salt].into_iter().chain(&self.era_ends);
+        let forked: &[u8] = if self.forked { b"forked" } else { b"" };
+        Digest::of(&[b"lattice-history", &Vec::from_iter(parts.flat_map(|it| it.0)), forked])
+    }
+
+    /// Whether the handover is of a history that forked before the anchor.
+    pub fn rules_out(&self, handover: &Handover) -> bool {
+        let ends_its_era_early = handover.era() == era_of(self.view)
+            && handover.view <= self.view
+            && handover.header != self.header;
+        let end = self.era_ends.get(handover.era() as usize);
+        ends_its_era_early || end.is_some_and(|end| *end != handover.header.digest())
     }
 
     /// The last that the new history keeps.

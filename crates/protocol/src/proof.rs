@@ -60,6 +60,11 @@ pub enum ProofError {
     RivalHandover(u64),
     #[error("the stakes are not those that the header commits to")]
     Stakes,
+    #[error(
+        "it dates from before the network went on from a fork, so it may be the other side's: ask \
+         any node for the proof again"
+    )]
+    BeforeFork,
 }
 
 /// What the certificate must have signed, if all else is in order.
@@ -91,7 +96,16 @@ impl Finality {
     pub fn verify(&self, committee: &Committee) -> Result<(), ProofError> {
         let Self { header, parent_view, certificate } = self;
         let vote = finalizing_vote(committee, header, (header.view, *parent_view), certificate)?;
-        committee.verify_aggregate(&vote, certificate).then_some(()).ok_or(ProofError::Signature)
+        if !committee.verify_aggregate(&vote, certificate) {
+            return Err(ProofError::Signature);
+        }
+        // Only the batches between could show which side it is on (`docs/recovery.md`, rule A5).
+        let anchors = committee.genesis().anchors.iter().rev();
+        let mut later = anchors.take_while(|anchor| anchor.view >= header.view);
+        match later.any(|it| it.forked && it.header.verdict_root != header.verdict_root) {
+            true => Err(ProofError::BeforeFork),
+            false => Ok(()),
+        }
     }
 }
 

@@ -49,12 +49,22 @@ pub struct Known {
 impl Known {
     /// Writes nothing, and so uses no index: it reads every handover.
     pub fn read(genesis: Arc<Committee>, disk: Arc<dyn Disk>) -> Self {
+        Self::read_each(genesis, disk, drop)
+    }
+
+    /// The same, and it gives each to `take`, oldest first.
+    pub fn read_each(
+        genesis: Arc<Committee>,
+        disk: Arc<dyn Disk>,
+        mut take: impl FnMut(Handover),
+    ) -> Self {
         let (shelf, mut committee) = (Shelf::new(genesis.clone(), disk, None), genesis);
         let mut cursor = <_>::default();
         while let Some((handover, next)) = shelf.next(committee.era(), cursor)
             && Committee::follow(&mut committee, &handover).is_ok()
         {
             cursor = next;
+            take(handover);
         }
         Self { committee, is_cut_short: shelf.goes_on_after(cursor[0]) }
     }

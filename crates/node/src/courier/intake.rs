@@ -1,7 +1,7 @@
 //! Puts handovers together from their parts, checks them, and adds them to the node's succession.
 
 use super::{forgers::Forgers, letter::Sender, parts::Part};
-use crate::{peer::Peer, timers::HANDOVERS_AWAITED_FOR};
+use crate::{histories::is_ruled_out, peer::Peer, timers::HANDOVERS_AWAITED_FOR};
 use lattice_ordering::{Ballot, opening_after};
 use lattice_protocol::{Digest, Handover, era_of};
 use lattice_store::{StoreError, StoredSuccession};
@@ -136,6 +136,10 @@ impl Intake {
                 if head.era() == next_era && self.forgers.is_worth_a_check(peer, now) =>
             {
                 let handover = Handover { changes: Vec::new(), ..head };
+                // The anchor has settled that conflict, so it is no news of a fork.
+                if is_ruled_out(self.known.first(), &handover) {
+                    return false;
+                }
                 if self.is_passed_by(&handover) {
                     self.forgers.note(peer, now);
                     let is_true = handover.verify_head(self.known.current(), changes).is_ok();

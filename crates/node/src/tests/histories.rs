@@ -2,7 +2,6 @@
 
 use super::COMMITTEE;
 use crate::{NodeError, check_history, histories::check_handovers};
-use lattice_ordering::Ballot;
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
 use std::sync::Arc;
@@ -11,17 +10,20 @@ fn new_key(seat: ValidatorId) -> Secret {
     Secret::test_newcomer(0, seat)
 }
 
-/// Seat 0 has had a new key since era 1, and seats 0 to 2 have signed the anchor.
+/// The last of an era that gives this seat a new key.
+fn end_of(era: u64, seat: ValidatorId) -> Header {
+    let snapshot = Digest::of(&[&seat.to_be_bytes()]);
+    Header { view: era * ERA_VIEWS + 64, snapshot, ..Header::default() }
+}
+
+/// In the anchor's history seats got new keys in their order, one in each era.
 fn continued(era: u64) -> Arc<Committee> {
     let header = Header { height: 100, view: era * ERA_VIEWS + 99, ..Header::default() };
-    let ballot = Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, 0) };
-    let key = |seat| if seat == 0 { new_key(0) } else { Secret::test_validator(0, seat) };
-    let votes = [0, 1, 2].map(|seat| (seat, ballot.sign(COMMITTEE.id(), &key(seat)).signature));
-    let (certificate, salt) = (Certificate::aggregate(&votes).unwrap(), HexBytes([0; 32]));
-    let anchor =
-        Anchor { header, view: header.view, parent_view: 0, certificate, notarized: None, salt };
-    let genesis = Genesis { anchors: vec![anchor], ..COMMITTEE.genesis().clone() };
-    Committee::new(genesis).unwrap().into()
+    let certificate = Certificate::aggregate(&[(0, new_key(0).vote(b""))]).unwrap();
+    let era_ends = (0..era).map(|era| end_of(era, era as ValidatorId).digest()).collect();
+    let finality = Finality { header, parent_view: 0, certificate };
+    let anchors = vec![Anchor { era_ends, ..Anchor::at(finality, [0; 32]) }];
+    Committee::new(Genesis { anchors, ..COMMITTEE.genesis().clone() }).unwrap().into()
 }
 
 /// Whether the checks of the folder, and of all stored handovers, take a folder whose handovers each give one seat a new key.
@@ -29,7 +31,7 @@ fn is_taken(anchors_era: u64, rotations: &[ValidatorId]) -> [bool; 2] {
     let (genesis, disk) = (continued(anchors_era), Arc::new(MemoryDisk::new()));
     let mut known = StoredSuccession::open(genesis.clone(), disk.clone()).unwrap();
     for (era, &validator) in (0..).zip(rotations) {
-        let header = Header { view: era * ERA_VIEWS + 64, ..Header::default() };
+        let header = end_of(era, validator);
         let handover = Handover {
             header,
             view: header.view,
@@ -60,9 +62,8 @@ fn no_node_starts_from_a_rivals_end_of_the_anchors_era() {
     assert!(!starts);
 }
 
-/// The anchor names no handover, so the node only waits for the next, which its keys cannot check.
 #[test]
-#[should_panic(expected = "it takes the rival's handover")]
-fn known_issue_a_rivals_handovers_that_stop_short_of_the_anchors_era_are_refused() {
+fn a_rivals_handovers_that_stop_short_of_the_anchors_era_are_refused() {
+    assert_eq!([is_taken(2, &[0]), is_taken(2, &[0, 1])], [[true; 2]; 2]);
     assert_eq!(is_taken(2, &[3]), [false; 2], "it takes the rival's handover");
 }

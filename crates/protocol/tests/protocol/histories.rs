@@ -16,14 +16,26 @@ fn kept() -> (Verdict, Proof) {
 }
 
 fn continued(from: &Genesis, finality: Finality, salt: u8) -> Committee {
-    let Finality { header, parent_view, certificate } = finality;
+    let Finality { header, parent_view, certificate } = finality.clone();
     // A verifier only hashes it.
     let notarized = (salt == 7).then(|| {
         let header = Header { height: header.height + 1, view: header.view + 1, ..header };
         Notarized { header, view: header.view, parent_view, certificate: certificate.clone() }
     });
-    let (view, salt) = (header.view, HexBytes([salt; 32]));
-    let anchor = Anchor { header, view, parent_view, certificate, notarized, salt };
+    followed_by(from, Anchor { notarized, ..Anchor::at(finality, [salt; 32]) })
+}
+
+/// It goes on from a later height of the other side of a fork, which has other verdicts.
+fn continued_from_rival_of(proof: &Proof, forked: bool) -> Committee {
+    let mut rival = proof.clone();
+    rival.finality.header.verdict_root = Digest::of(&[b"rival"]);
+    let anchor = Anchor::at(later(&rival, committee(4).id()).finality, [1; 32]);
+    // A verifier only hashes these.
+    let era_ends = vec![HexBytes([2; 32]), HexBytes([3; 32])];
+    followed_by(&genesis(4), Anchor { forked, era_ends, ..anchor })
+}
+
+fn followed_by(from: &Genesis, anchor: Anchor) -> Committee {
     let anchors = [&from.anchors[..], &[anchor]].concat();
     Committee::new(Genesis { anchors, ..from.clone() }).unwrap()
 }
@@ -48,7 +60,9 @@ pub fn vectors() -> Value {
         served["proof"] = json!(later(&proof, history));
         served
     };
+    let forked = continued_from_rival_of(&proof, true);
     json!({
+        "after_a_fork": { "anchors": forked.genesis().anchors, "verdict": served(forked.history()) },
         "anchors": file.genesis().anchors,
         "history": file.history(),
         "verdict": served(file.history()),
@@ -86,10 +100,35 @@ fn a_second_anchor_keeps_as_much_of_the_first_continuation_as_it_names() {
 }
 
 #[test]
+fn after_a_fork_only_the_anchors_verdicts_and_later_proofs_count_in_every_later_file() {
+    let (verdict, proof) = kept();
+    let forked = continued_from_rival_of(&proof, true);
+    let anew = later(&later(&proof, forked.id()), forked.history());
+    for file in [continued(forked.genesis(), anew.finality.clone(), 2), forked] {
+        assert_eq!(proof.verify(&file, &verdict), Err(ProofError::BeforeFork));
+        assert_eq!(anew.verify(&file, &verdict), Ok(()));
+    }
+    let anchor = Anchor::at(later(&proof, committee(4).id()).finality, [1; 32]);
+    let its_side = followed_by(&genesis(4), Anchor { forked: true, ..anchor });
+    assert_eq!(proof.verify(&its_side, &verdict), Ok(()));
+}
+
+/// To the verifier it looks like any proof that a client has stored, which must go on counting.
+#[test]
+#[should_panic(expected = "the rival's proof verifies")]
+fn known_issue_an_anchor_ends_a_fork_that_no_one_has_seen() {
+    let (verdict, proof) = kept();
+    let outcome = proof.verify(&continued_from_rival_of(&proof, false), &verdict);
+    assert!(outcome.is_err(), "the rival's proof verifies");
+}
+
+#[test]
 fn the_id_covers_all_of_an_anchor() {
-    let file = continued(&genesis(4), kept().1.finality, 7);
-    for (what, changed) in single_changes(&file.genesis().anchors[0]) {
-        assert_ne!(changed.id_after(file.id()), *file.history(), "{what}");
+    let (_, proof) = kept();
+    for file in [continued_from_rival_of(&proof, true), continued(&genesis(4), proof.finality, 7)] {
+        for (what, changed) in single_changes(&file.genesis().anchors[0]) {
+            assert_ne!(changed.id_after(file.id()), *file.history(), "{what}");
+        }
     }
 }
 

@@ -250,14 +250,8 @@ fn handovers_past_an_anchor_are_not_followed_and_stay_until_others_take_their_pl
     let (disk, kept) = (whole_disk(), 7);
     let Handover { header, view, parent_view, certificate, .. } =
         WHOLE.handovers()[kept - 1].clone();
-    let anchors = vec![Anchor {
-        header,
-        view,
-        parent_view,
-        certificate,
-        notarized: None,
-        salt: <_>::default(),
-    }];
+    let finality = lattice_protocol::Finality { header, parent_view, certificate };
+    let anchors = vec![Anchor { view, ..Anchor::at(finality, [0; 32]) }];
     let continued = Genesis { anchors, ..WHOLE.first().genesis().clone() };
     let continued = Arc::new(Committee::new(continued).unwrap());
     let reopen = || StoredSuccession::open(continued.clone(), disk.clone()).unwrap();
