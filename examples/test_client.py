@@ -56,6 +56,13 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify(genesis, foreign)
 
+    def test_a_file_that_goes_on_from_a_fork_refuses_earlier_proofs(self) -> None:
+        after = VECTORS["continued"]["after_a_fork"]
+        genesis = VECTORS["genesis"] | {"anchors": after["anchors"]}
+        client.verify(genesis, after["verdict"])
+        with self.assertRaisesRegex(client.ProofError, "from a fork"):
+            client.verify(genesis, VECTORS["verdict"])
+
     def test_a_later_protocol_needs_no_new_verifier(self) -> None:
         verdict = VECTORS["verdict_of_a_later_protocol"]
         client.verify(VECTORS["genesis"], verdict)
