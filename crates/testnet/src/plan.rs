@@ -1,12 +1,14 @@
 //! Everything that a scenario's seed decides. Each process of a run works out the same plan.
 
 mod blocks;
+mod lines;
 mod links;
 mod machines;
 #[cfg(test)]
 mod tests;
 
 pub use blocks::{PlannedBlock, Truth};
+pub use lines::{PACKET_HEADER_BYTES, PlannedLines, Uplink};
 pub use machines::{HardwareChange, PlannedMachine};
 
 use crate::scenario::{EVERYONE, Event, Kind, Pick, Scenario};
@@ -19,10 +21,11 @@ use std::{collections::BTreeMap, time::Duration};
 #[derive(Clone, Debug, PartialEq)]
 pub struct Plan {
     pub scenario: Scenario,
-    /// Each group's members, sorted. Includes `all`.
+    /// Each group's members, sorted. Includes `all` and the sites.
     pub groups: BTreeMap<String, Vec<ValidatorId>>,
     /// One for each validator.
     pub machines: Vec<PlannedMachine>,
+    pub lines: PlannedLines,
     /// By slot, then shard.
     pub blocks: Vec<PlannedBlock>,
     /// Whose entries simulated censors log beside their own. No scenario file sets it.
@@ -40,26 +43,37 @@ impl Scenario {
 impl Plan {
     pub fn new(scenario: Scenario) -> Self {
         let slowness = machines::draw_slowness(&scenario);
-        let groups = fill_groups(&scenario, &slowness);
+        let mut groups = fill_groups(&scenario, &slowness);
+        groups.append(&mut lines::fill_sites(&scenario));
+        let lines = PlannedLines::new(&scenario, &groups);
         let machines = machines::plan(&scenario, &slowness, &groups);
         let (blocks, spared_by_censors) = (blocks::plan(&scenario), Vec::new());
-        Self { scenario, groups, machines, blocks, spared_by_censors }
+        Self { scenario, groups, machines, lines, blocks, spared_by_censors }
     }
 
     pub fn rules(&self) -> &Rules {
         &self.scenario.rules
     }
 
-    pub fn lanes(&self, validator: ValidatorId) -> LaneCount {
-        self.machines[usize::from(validator)].lanes
+    pub fn lanes(&self, validator: ValidatorId, now: Duration) -> LaneCount {
+        self.changed_lanes(validator, now).unwrap_or(self.machines[usize::from(validator)].lanes)
     }
 
-    pub fn claimed_lanes(&self, validator: ValidatorId) -> LaneCount {
-        self.machines[usize::from(validator)].claimed_lanes
+    pub fn claimed_lanes(&self, validator: ValidatorId, now: Duration) -> LaneCount {
+        let boast = self.machines[usize::from(validator)].claimed_lanes;
+        boast.unwrap_or_else(|| self.lanes(validator, now))
+    }
+
+    /// They count from the crash on, so that a restart finds them whatever its clock's error.
+    fn changed_lanes(&self, validator: ValidatorId, now: Duration) -> Option<LaneCount> {
+        let changes = self.scenario.events.iter().filter(|it| it.lanes.is_some() && it.at < now);
+        changes.filter(|event| self.is_member(event, validator)).max_by_key(|event| event.at)?.lanes
     }
 
     pub fn most_lanes(&self) -> usize {
-        self.machines.iter().map(|machine| machine.lanes.get()).max().unwrap_or(1)
+        let later = self.scenario.events.iter().filter_map(|event| event.lanes);
+        let all = self.machines.iter().map(|machine| machine.lanes).chain(later);
+        all.map(LaneCount::get).max().unwrap_or(1)
     }
 
     pub fn block(&self, shard: u16, slot: u32) -> Option<&PlannedBlock> {

@@ -6,6 +6,7 @@ mod logs;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod uplink;
 
 pub use liar::ScriptedLiar;
 pub use socket::FaultySocket;

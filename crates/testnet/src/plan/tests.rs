@@ -96,3 +96,34 @@ fn idle_shards_make_no_blocks() {
     assert_eq!(plan.blocks.iter().map(|block| block.shard).max(), Some(37));
     assert_eq!(plan.blocks.len(), 380);
 }
+
+#[test]
+fn sites_share_the_validators_by_weight_and_set_their_delays() {
+    let text = "lines = { uplink_mbit = 8, most_uplink_mbit = 800, round_trip = '4ms' }
+        sites.a = { weight = 2 }
+        sites.b = { round_trips = { a = '90ms' } }
+        groups.thin = { count = 1, pick = 'first', uplink_mbit = 2 }";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    let (a, b) = (&plan.groups["a"], &plan.groups["b"]);
+    assert_eq!((a.len(), b.len()), (600, 300));
+    let pairs = [(a[0], a[1]), (b[0], b[1]), (a[0], b[0]), (b[0], a[0])];
+    assert_eq!(pairs.map(|(from, to)| plan.lines.delay(from, to).as_millis()), [2, 2, 45, 45]);
+    let mut rates = Vec::from_iter((0..900).map(|v| plan.lines.uplink(v).unwrap().bytes_per_s));
+    assert_eq!(rates[0], 250e3);
+    rates.sort_by(f64::total_cmp);
+    assert_eq!([rates[1], rates[450], rates[899]].map(|it| it.log10().round()), [6.0, 7.0, 8.0]);
+}
+
+#[test]
+fn lanes_cover_their_range_and_change_with_a_restart() {
+    let text = "hardware = { lanes = 2, most_lanes = 16 }
+        event = [{ at = '9s', until = '10s', kind = 'crash', group = 'all', lanes = 20 }]";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    let with = |lanes, at_s| {
+        (0..900)
+            .filter(|&v| plan.claimed_lanes(v, Duration::from_secs(at_s)).get() == lanes)
+            .count()
+    };
+    assert!((2..=16).all(|lanes| with(lanes, 0) == 60));
+    assert_eq!((with(20, 10), plan.most_lanes()), (900, 20));
+}

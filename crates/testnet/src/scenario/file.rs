@@ -1,11 +1,12 @@
 //! Reads a scenario's TOML.
 
 use super::{
-    Amendment, Disk, EVERYONE, Event, Group, Hardware, Kind, Scenario, Traffic,
+    Amendment, Disk, EVERYONE, Event, Group, Hardware, Kind, Lines, Scenario, Site, Traffic,
+    lines::check_round_trips,
     rules::check_scenario_rules,
     values::{Fraction, Multiplier, Offset, Period, Rate, Time},
 };
-use lattice_protocol::{Factor, Rules};
+use lattice_protocol::{Factor, LaneCount, Rules};
 use serde::Deserialize;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 use toml::Spanned;
@@ -34,9 +35,11 @@ struct File {
     duration: Option<Spanned<Period>>,
     network: Option<Spanned<NetworkTable>>,
     rules: Option<Spanned<RulesTable>>,
-    #[serde(default)]
-    hardware: Hardware,
+    hardware: Option<Spanned<Hardware>>,
     traffic: Option<Spanned<Traffic>>,
+    lines: Option<Spanned<Lines>>,
+    #[serde(default)]
+    sites: BTreeMap<String, Spanned<Site>>,
     #[serde(default)]
     groups: BTreeMap<String, Spanned<Group>>,
     #[serde(default)]
@@ -85,6 +88,7 @@ struct EventTable {
     unstaked: Option<Spanned<bool>>,
     factor: Option<Spanned<Multiplier>>,
     disk: Option<Spanned<Disk>>,
+    lanes: Option<Spanned<LaneCount>>,
     one_way: Option<Spanned<bool>>,
     delay: Option<Spanned<Time>>,
     loss: Option<Spanned<Fraction>>,
@@ -161,6 +165,16 @@ impl File {
         check_scenario_rules(&rules).map_err(|cause| (rules_span, cause))?;
         let (traffic_span, traffic) = unwrap_table(self.traffic);
         check_traffic(&traffic, rules.shards).map_err(|cause| (traffic_span, cause))?;
+        let (hardware_span, hardware) = unwrap_table(self.hardware);
+        if hardware.most_lanes.is_some_and(|most| most.get() < hardware.lanes.get()) {
+            return Err((hardware_span, "`most_lanes` must be at least `lanes`".into()));
+        }
+        let groups = check_groups(self.groups, rules.validators)?;
+        let has_lines = self.lines.is_some()
+            || !self.sites.is_empty()
+            || groups.values().any(|group| group.uplink_mbit.is_some());
+        let (lines_span, lines) = unwrap_table(self.lines);
+        lines.check().map_err(|cause| (lines_span, cause))?;
 
         let as_written = |name: Spanned<String>| {
             let value = text[name.span()].parse::<toml::Value>().and_then(toml::Value::try_into);
@@ -172,10 +186,12 @@ impl File {
             seed: self.seed.unwrap_or(1),
             duration: self.duration.map_or(Duration::from_secs(60), |time| time.get_ref().0),
             slot: network.slot.map_or(Duration::from_secs(6), |slot| slot.0),
-            groups: check_groups(self.groups, rules.validators)?,
+            lines: has_lines.then_some(lines),
+            sites: check_sites(self.sites, &groups)?,
+            groups,
             rules,
             pin_reference: network.pin_reference.unwrap_or(true),
-            hardware: self.hardware,
+            hardware,
             traffic,
             events: Vec::new(),
         };
@@ -220,6 +236,20 @@ fn check_groups(
         Ok((name, group.into_inner()))
     };
     groups.into_iter().map(check).collect()
+}
+
+fn check_sites(
+    tables: BTreeMap<String, Spanned<Site>>,
+    groups: &BTreeMap<String, Group>,
+) -> Result<BTreeMap<String, Site>, Flaw> {
+    let sites = tables.iter().map(|(name, site)| (name.clone(), site.get_ref().clone())).collect();
+    for (name, table) in &tables {
+        if name == EVERYONE || groups.contains_key(name) {
+            return Err((table.span(), format!("{name:?} is the name of a group")));
+        }
+        check_round_trips(name, &sites).map_err(|cause| (table.span(), cause))?;
+    }
+    Ok(sites)
 }
 
 impl NetworkTable {
@@ -272,7 +302,8 @@ fn optional<T>(key: &mut Option<Spanned<T>>) -> Option<T> {
 }
 
 fn known_group(name: Spanned<String>, scenario: &Scenario) -> Result<String, Flaw> {
-    let known: Vec<_> = scenario.groups.keys().map(String::as_str).chain([EVERYONE]).collect();
+    let named = scenario.groups.keys().chain(scenario.sites.keys());
+    let known: Vec<_> = named.map(String::as_str).chain([EVERYONE]).collect();
     if !known.contains(&name.get_ref().as_str()) {
         return Err((name.span(), format!("no such group; there are: {}", known.join(", "))));
     }
@@ -285,7 +316,10 @@ fn other_side(
     scenario: &Scenario,
 ) -> Result<String, Flaw> {
     let (span, from) = (from.span(), known_group(from, scenario)?);
-    if from == EVERYONE || group == Some(EVERYONE) || group == Some(&from) {
+    // Every site has members of every group.
+    let is_site = |name: &str| scenario.sites.contains_key(name);
+    let is_mixed = group.is_some_and(is_site) != is_site(&from);
+    if from == EVERYONE || group == Some(EVERYONE) || group == Some(&from) || is_mixed {
         return Err((span, "`from` and `group` must have no validator in common".into()));
     }
     Ok(from)
@@ -326,11 +360,16 @@ impl EventTable {
         let data_for = self.data_for.take_if(|_| kind.makes_bad_blocks());
         let data_for = data_for.map(|name| known_group(name, scenario)).transpose()?;
         let unstaked = self.unstaked.take_if(|_| kind.is_lie()).is_some_and(Spanned::into_inner);
+        let lanes = self.lanes.take_if(|_| matches!(kind, Kind::Crash { .. }));
+        if let Some(lanes) = lanes.as_ref().filter(|_| self.until.is_none()) {
+            return Err((lanes.span(), "`lanes` needs `until`, the time of the restart".into()));
+        }
+        let lanes = lanes.map(Spanned::into_inner);
         if let Some(span) = self.unused_key() {
             return Err((span, format!("a {} event does not take this key", kind.name())));
         }
         let until = self.until.map(|until| until.get_ref().0);
-        Ok(Event { at, until, group, from, data_for, unstaked, kind })
+        Ok(Event { at, until, group, from, data_for, unstaked, lanes, kind })
     }
 
     fn take_kind(&mut self, rules: &Rules) -> Result<Kind, Flaw> {
@@ -401,6 +440,7 @@ impl EventTable {
             self.work.as_ref().map(Spanned::span),
             self.factor.as_ref().map(Spanned::span),
             self.disk.as_ref().map(Spanned::span),
+            self.lanes.as_ref().map(Spanned::span),
             self.one_way.as_ref().map(Spanned::span),
             self.delay.as_ref().map(Spanned::span),
             self.loss.as_ref().map(Spanned::span),

@@ -88,6 +88,20 @@ pub fn fraction<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     within(input, 0.0..=1.0)
 }
 
+/// A line that loses more is as good as cut, which the audit learns only from an event.
+pub fn line_loss<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 0.0..=0.9)
+}
+
+fn megabits<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 0.1..=100_000.0)
+}
+
+/// Each second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Mbit(#[serde(deserialize_with = "megabits")] pub f64);
+
 #[derive(Clone, Copy, Deserialize)]
 #[serde(transparent)]
 pub struct Time(#[serde(deserialize_with = "time")] pub Duration);

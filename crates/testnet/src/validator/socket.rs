@@ -1,5 +1,6 @@
-//! `partition` and `lag`, done to what a validator sends.
+//! The scenario's lines, `partition` and `lag`, done to what a validator sends.
 
+use super::uplink::Queue;
 use crate::{machine::Clock, plan::Plan, scenario::Kind};
 use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Member, ValidatorId};
@@ -18,6 +19,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 /// Beyond this, a lagging link loses what it is given, as a router's queue would.
 const MOST_DELAYED_BYTES: usize = 16 << 20;
+/// Datagrams of one burst that are due this close together leave in one system call. Timers are no finer.
+const TIMER_STEP: Duration = Duration::from_millis(1);
 
 pub struct FaultySocket<S, C> {
     inner: S,
@@ -26,6 +29,7 @@ pub struct FaultySocket<S, C> {
     me: ValidatorId,
     clock: C,
     rng: ChaCha8Rng,
+    uplink: Option<Queue>,
     delayed: BTreeMap<Instant, Vec<(ValidatorId, Vec<u8>)>>,
     delayed_bytes: usize,
     timer: Pin<Box<Sleep>>,
@@ -41,6 +45,7 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
         Self {
             inner,
             seats,
+            uplink: plan.lines.uplink(me).map(|uplink| Queue::new(uplink, Instant::now())),
             plan,
             me,
             clock,
@@ -53,7 +58,8 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
 
     /// The delay on the way to a validator, and the share of datagrams that arrive.
     fn path(&self, to: ValidatorId) -> (Duration, f64) {
-        let (now, mut delay, mut arriving) = ((self.clock)(), Duration::ZERO, 1.0);
+        let (now, lines) = ((self.clock)(), &self.plan.lines);
+        let (mut delay, mut arriving) = (lines.delay(self.me, to), 1.0 - lines.loss);
         for event in self.plan.scenario.events.iter().filter(|event| event.covers(now)) {
             match event.kind {
                 _ if self.plan.cuts(event, self.me, to) => arriving = 0.0,
@@ -85,14 +91,24 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
 impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
     fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
         let (delay, arriving) = self.path(to);
-        if delay.is_zero() && arriving == 1.0 {
+        if delay.is_zero() && arriving == 1.0 && self.uplink.is_none() {
             return self.inner.send(to, datagrams);
         }
-        let kept = datagrams.chunks(DATAGRAM_BYTES).filter(|_| self.rng.random_bool(arriving));
-        let kept = kept.collect::<Vec<_>>().concat();
-        if !kept.is_empty() && self.delayed_bytes < MOST_DELAYED_BYTES {
-            self.delayed_bytes += kept.len();
-            self.delayed.entry(Instant::now() + delay).or_default().push((to, kept));
+        let (now, mut bursts) = (Instant::now(), Vec::<(Instant, Vec<u8>)>::new());
+        for datagram in datagrams.chunks(DATAGRAM_BYTES) {
+            // What is lost on the way has used the uplink all the same.
+            let left = self.uplink.as_mut().map_or(Some(now), |it| it.admit(datagram.len(), now));
+            let Some(left) = left.filter(|_| self.rng.random_bool(arriving)) else { continue };
+            match bursts.last_mut() {
+                Some((first, burst)) if left < *first + TIMER_STEP => burst.extend(datagram),
+                _ => bursts.push((left, datagram.to_vec())),
+            }
+        }
+        for (left, burst) in bursts {
+            if self.delayed_bytes < MOST_DELAYED_BYTES {
+                self.delayed_bytes += burst.len();
+                self.delayed.entry(left + delay).or_default().push((to, burst));
+            }
         }
     }
 

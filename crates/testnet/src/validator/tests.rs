@@ -103,6 +103,26 @@ async fn lag_delays_and_loses_what_members_send() {
     assert_eq!(sent(event, 9, 0, DURING).await, Some((1000, 0)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_uplink_passes_what_its_queue_holds_at_its_rate_and_the_distance_adds_its_delay() {
+    // A full packet takes 1 ms on this line.
+    let text = "lines = { uplink_mbit = 10.192, queue = '20500us', round_trip = '100ms' }";
+    let plan = Arc::new(Plan::new(Scenario::parse(text).unwrap()));
+    let (recorder, record) = mpsc::channel();
+    let mut socket = FaultySocket::new(Recorder(recorder), &[], plan, 0, DURING);
+    for _ in 0..2 {
+        let began = Instant::now();
+        (1..=2).for_each(|to| socket.send(to, &vec![0; 15 * DATAGRAM_BYTES]));
+        let receive = poll_fn(|context| socket.poll_receive(context, &mut |_, _| ()));
+        timeout(Duration::from_secs(1), receive).await.unwrap_err();
+        let sent = Vec::from_iter(record.try_iter());
+        let count = |peer| sent.iter().filter(|it| it.0 == peer).map(|it| it.1).sum::<usize>();
+        assert_eq!([count(1), count(2)], [15, 6]);
+        let ms = [sent[0], sent[sent.len() - 1]].map(|(.., at)| (at - began).as_millis());
+        assert_eq!(ms, [51, 71]);
+    }
+}
+
 #[test]
 fn a_censor_drops_only_the_entries_of_outsiders_and_only_while_it_should() {
     let plan = plan(3, "kind = \"censor\"");
