@@ -127,7 +127,7 @@ fn by_key(settings: &[Setting]) -> BTreeMap<&str, &toml::Value> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    sim::note_events_without_effect(&args.scenario.plan()?.scenario);
+    sim::note_what_has_no_effect(&args.scenario.plan()?.scenario, args.timing.timing());
     let points = vary::grid(&args.vary);
     // A slip in the last value should not come to light after hours.
     for point in &points {

@@ -33,7 +33,7 @@ pub struct Args {
 
 #[derive(Debug, clap::Args)]
 pub struct TimingArgs {
-    /// The time between the ideal log's heights, from 10ms to 5s [default: as nodes do]
+    /// The time between heights, from 10ms to 5s. This and the next two set a scenario's lines aside [default: as nodes do]
     #[arg(long, value_name = "TIME", value_parser = parse_step)]
     height_interval: Option<Duration>,
     /// From a proposal until lanes see it, and again until it is final [default: 150ms]
@@ -46,9 +46,8 @@ pub struct TimingArgs {
 
 impl TimingArgs {
     pub fn timing(&self) -> Timing {
-        let vote_round = self.vote_round.unwrap_or(Timing::default().vote_round);
-        let entry_cost = self.entry_cost.unwrap_or(Timing::default().entry_cost);
-        Timing { height_interval: self.height_interval, vote_round, entry_cost }
+        let Self { height_interval, vote_round, entry_cost } = *self;
+        Timing { height_interval, vote_round, entry_cost }
     }
 }
 
@@ -66,7 +65,10 @@ fn parse_within(text: &str, least: Duration, most: Duration) -> Result<Duration,
     is_usable.then_some(time).ok_or_else(|| format!("it must be from {least:?} to {most:?}"))
 }
 
-pub(crate) fn note_events_without_effect(scenario: &Scenario) {
+pub(crate) fn note_what_has_no_effect(scenario: &Scenario, timing: Timing) {
+    if scenario.lines.is_some() && !timing.follows_lines(scenario) {
+        tell!("note: an option fixes the log's times, so the scenario's lines have no effect");
+    }
     let kinds = scenario.events.iter().map(|event| event.kind);
     for name in kinds.filter(has_no_effect).map(|kind| kind.name()).collect::<BTreeSet<_>>() {
         tell!("note: `{name}` has no effect on an ideal log; `lattice run` tests it");
@@ -75,7 +77,7 @@ pub(crate) fn note_events_without_effect(scenario: &Scenario) {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let plan = args.scenario.plan()?;
-    note_events_without_effect(&plan.scenario);
+    note_what_has_no_effect(&plan.scenario, args.timing.timing());
     let _lock = args.out.as_deref().map(files::lock).transpose()?;
     if let Some(folder) = &args.out {
         files::clear(folder)?;

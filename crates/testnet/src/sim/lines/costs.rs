@@ -1,0 +1,42 @@
+//! What messages weigh, and what a node's loop spends on them. The times were measured on one core
+//! of an AMD EPYC with IFMA, and hold for every scenario (`journal/lines-in-the-simulator.md`).
+
+use lattice_protocol::{Entry, Rules};
+
+/// A ballot and its BLS signature.
+pub const VOTE_BYTES: usize = 90;
+/// A prod, or a request for a proposal.
+pub const REQUEST_BYTES: usize = 6;
+
+/// A vote's worth, and a bit for each signer.
+pub fn certificate_bytes(rules: &Rules) -> usize {
+    VOTE_BYTES + usize::from(rules.validators).div_ceil(8)
+}
+
+/// The body, with the header, the ticket, the signed ballot and the parent's certificate.
+pub fn proposal_bytes(rules: &Rules, entries: &[Entry]) -> usize {
+    lattice_node::body_bytes(entries) + 350 + certificate_bytes(rules)
+}
+
+/// Sent by itself, and so with its block's full name.
+pub fn entry_bytes(entry: &Entry) -> usize {
+    postcard::experimental::serialized_size(entry).expect("an entry is plain data")
+}
+
+/// A system call and a tag, at each end.
+pub const MESSAGE_US: u64 = 8;
+/// The tag and the copies of a full datagram, at each end.
+pub const DATAGRAM_US: u64 = 2;
+/// Checking an entry's signature, and applying it to the ledger and the plan.
+pub const ENTRY_US: u64 = 8;
+/// What an empty batch costs besides.
+pub const BATCH_US: u64 = 500;
+pub const SIGN_VOTE_US: u64 = 250;
+/// A pairing check.
+pub const CERTIFICATE_US: u64 = 1300;
+/// This is spent waiting, and takes no CPU.
+pub const SYNC_US: u64 = 1000;
+
+pub fn batch_us(entries: usize) -> u64 {
+    BATCH_US + ENTRY_US * entries as u64
+}

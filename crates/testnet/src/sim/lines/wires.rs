@@ -1,0 +1,134 @@
+//! One message's way: the sender's uplink, the distance, losses, and the link's repairs.
+
+use super::costs::{DATAGRAM_US, MESSAGE_US};
+use crate::{
+    plan::{PACKET_HEADER_BYTES, Plan},
+    sim::{faults::Condition, micros},
+};
+use lattice_ordering::{DATAGRAM_BYTES, timers::TICK};
+use lattice_protocol::ValidatorId;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use std::sync::Arc;
+
+/// What the link adds to each fragment of a message.
+const ENVELOPE_BYTES: usize = 46;
+/// A receiver asks this often for a message's missing fragments.
+const MOST_REPAIRS: usize = 16;
+
+pub(super) struct Wires {
+    pub plan: Arc<Plan>,
+    pub conditions: Vec<Condition>,
+    pub rng: ChaCha8Rng,
+    /// By validator: when its uplink will have carried all that is queued.
+    free_us: Vec<u64>,
+}
+
+fn datagrams(bytes: usize) -> usize {
+    bytes.div_ceil(DATAGRAM_BYTES - ENVELOPE_BYTES)
+}
+
+fn bytes_on_line(bytes: usize) -> usize {
+    bytes + datagrams(bytes) * (ENVELOPE_BYTES + PACKET_HEADER_BYTES)
+}
+
+impl Wires {
+    pub fn new(plan: Arc<Plan>) -> Self {
+        let validators = plan.rules().validators.into();
+        Self {
+            conditions: vec![Condition::default(); validators],
+            rng: plan.scenario.rng("wires", 0),
+            free_us: vec![0; validators],
+            plan,
+        }
+    }
+
+    pub fn is_up(&self, validator: ValidatorId) -> bool {
+        self.conditions[usize::from(validator)].takes_part()
+    }
+
+    pub fn everyone(&self) -> std::ops::Range<ValidatorId> {
+        0..self.plan.rules().validators
+    }
+
+    /// Of a datagram that has left the uplink.
+    pub fn delay_us(&self, from: ValidatorId, to: ValidatorId) -> u64 {
+        micros(self.plan.lines.delay(from, to) + self.conditions[usize::from(from)].delay)
+    }
+
+    pub fn round_trip_us(&self, from: ValidatorId, to: ValidatorId) -> u64 {
+        self.delay_us(from, to) + self.delay_us(to, from)
+    }
+
+    /// The line or the CPU sets it, whichever is slower.
+    pub fn sending_us(&self, from: ValidatorId, bytes: usize) -> u64 {
+        let uplink = self.plan.lines.uplink(from);
+        let line_us = uplink.map_or(0.0, |it| 1e6 * bytes_on_line(bytes) as f64 / it.bytes_per_s);
+        (line_us as u64).max(MESSAGE_US + DATAGRAM_US * datagrams(bytes) as u64)
+    }
+
+    /// Sends a message ahead of what is queued. Returns when it is whole at `to`, if ever.
+    pub fn send(&mut self, from: ValidatorId, to: ValidatorId, bytes: usize, at_us: u64) -> Option<u64> {
+        if from == to {
+            return Some(at_us);
+        }
+        let arrives_us = at_us + self.sending_us(from, bytes) + self.delay_us(from, to);
+        if !self.is_up(from) || !self.is_up(to) {
+            return None;
+        }
+        match self.lost_of(from, datagrams(bytes)) {
+            0 => Some(arrives_us),
+            all if all == datagrams(bytes) => None,
+            some => self.repair(from, to, some, arrives_us),
+        }
+    }
+
+    /// As [`Self::send`], behind what is queued. The link paces it, so the line's own queue drops none.
+    pub fn queue(&mut self, from: ValidatorId, to: ValidatorId, bytes: usize, at_us: u64) -> Option<u64> {
+        let begins_us = at_us.max(self.free_us[usize::from(from)]);
+        self.free_us[usize::from(from)] = begins_us + self.sending_us(from, bytes);
+        self.send(from, to, bytes, begins_us)
+    }
+
+    /// Sends one message to each of `peers` in turn, ahead of what is queued, which waits for it.
+    pub fn broadcast(
+        &mut self,
+        from: ValidatorId,
+        peers: impl IntoIterator<Item = ValidatorId>,
+        bytes: usize,
+        at_us: u64,
+    ) -> Vec<Option<u64>> {
+        let each_us = self.sending_us(from, bytes);
+        let send = |(turn, to)| match to == from {
+            true => Some(at_us),
+            false => self.send(from, to, bytes, at_us + turn * each_us),
+        };
+        let arrivals = Vec::from_iter((0..).zip(peers).map(send));
+        self.free_us[usize::from(from)] += arrivals.len() as u64 * each_us;
+        arrivals
+    }
+
+    fn lost_of(&mut self, from: ValidatorId, datagrams: usize) -> usize {
+        let arriving = (1.0 - self.plan.lines.loss) * (1.0 - self.conditions[usize::from(from)].loss);
+        if arriving == 1.0 {
+            return 0;
+        }
+        (0..datagrams).filter(|_| !self.rng.random_bool(arriving)).count()
+    }
+
+    /// The receiver asks for what it lacks on the first tick after one of quiet.
+    fn repair(&mut self, from: ValidatorId, to: ValidatorId, mut missing: usize, mut now_us: u64) -> Option<u64> {
+        for _ in 0..MOST_REPAIRS {
+            now_us += self.rng.random_range(micros(TICK)..2 * micros(TICK));
+            if self.lost_of(to, 1) == 0 {
+                let bytes = missing * (DATAGRAM_BYTES - ENVELOPE_BYTES);
+                now_us += self.round_trip_us(from, to) + self.sending_us(from, bytes);
+                missing = self.lost_of(from, missing);
+            }
+            if missing == 0 {
+                return Some(now_us);
+            }
+        }
+        None
+    }
+}
