@@ -106,6 +106,7 @@ fn stop_everyone(records: &mut Records, at_s: u64, until_s: u64) {
         from: None,
         data_for: None,
         unstaked: false,
+        lanes: None,
         kind,
     });
 }
@@ -118,6 +119,7 @@ fn everyone_does(plan: &mut Plan, kind: Kind) {
         from: None,
         data_for: None,
         unstaked: false,
+        lanes: None,
         kind,
     };
     plan.scenario.events.push(event);

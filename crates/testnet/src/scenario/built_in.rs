@@ -76,9 +76,11 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "spread-250",
     "sites-calm",
     "sites-peak",
+    "wan-900",
     "large-calm",
     "large-storm",
     "large-peak",
+    "large-site-cut",
     "large-cartel",
 ];
 

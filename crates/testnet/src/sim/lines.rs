@@ -14,9 +14,10 @@ use super::{
 use crate::plan::Plan;
 use collecting::Collection;
 use costs::{REQUEST_BYTES, SYNC_US};
+use lattice_link::timers::TICK;
 use lattice_ordering::timers::{
     BRISK_VIEW, LONGEST_TERM_US, MAX_STRETCH_IF_LATE, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE,
-    STRETCH_IF_LATE, STRETCH_IF_SILENT, TICK, VIEW_TIMEOUT,
+    STRETCH_IF_LATE, STRETCH_IF_SILENT, VIEW_TIMEOUT,
 };
 use lattice_protocol::{Entry, ValidatorId};
 use rand::{RngExt, seq::IndexedRandom};
@@ -152,12 +153,15 @@ impl Lines {
         spread(&mut self.wires, &mut seen_us, (&others, &self.signers), now_us);
         let mut votes = Collection::new(&self.wires, leader);
         votes.vote(&mut self.wires, &seen_us);
-        let resend = |wires: &mut Wires, votes: &mut Collection, unready: Vec<(ValidatorId, u64)>| {
+        let resend = |wires: &mut Wires,
+                      votes: &mut Collection,
+                      unready: Vec<(ValidatorId, u64)>| {
             let lacking = unready.into_iter().filter(|&(it, _)| seen_us[usize::from(it)].is_none());
             let ask = |(peer, at_us)| Some((peer, wires.send(peer, leader, REQUEST_BYTES, at_us)?));
             let asked = std::collections::BTreeMap::from_iter(lacking.filter_map(ask));
             if let Some(&at_us) = asked.values().max() {
-                let (peers, voters) = (Vec::from_iter(asked.into_keys()), votes.voters(wires, at_us));
+                let (peers, voters) =
+                    (Vec::from_iter(asked.into_keys()), votes.voters(wires, at_us));
                 spread(wires, &mut seen_us, (&peers, &voters), at_us);
                 votes.vote(wires, &seen_us);
             }
@@ -247,22 +251,33 @@ impl Network for Lines {
         }
     }
 
-    fn propose(&mut self, now_us: u64, leader: ValidatorId, entries: &[Entry], all: &[Condition]) -> bool {
+    fn propose(
+        &mut self,
+        now_us: u64,
+        leader: ValidatorId,
+        entries: &[Entry],
+        all: &[Condition],
+    ) -> bool {
         self.begin_view(all);
         let bytes = costs::proposal_bytes(self.wires.plan.rules(), entries);
         let (check_us, began_us) = (costs::batch_us(entries.len()), self.view_began_us());
-        let patience_us = micros(VIEW_TIMEOUT) + 3 * self.stretch_us / 2 + 2 * self.measured_view_us();
+        let patience_us =
+            micros(VIEW_TIMEOUT) + 3 * self.stretch_us / 2 + 2 * self.measured_view_us();
         let deadline_us = began_us + patience_us;
-        let Some((notarized, seen_us)) = self.notarize(leader, (bytes, check_us), now_us + check_us, deadline_us)
+        let Some((notarized, seen_us)) =
+            self.notarize(leader, (bytes, check_us), now_us + check_us, deadline_us)
         else {
             self.fail_term(now_us, deadline_us, micros(STRETCH_IF_SILENT + STRETCH_IF_LATE));
             return false;
         };
-        for (validator, (seen_us, known_us)) in (0..).zip(seen_us.into_iter().zip(notarized.known_us)) {
+        for (validator, (seen_us, known_us)) in
+            (0..).zip(seen_us.into_iter().zip(notarized.known_us))
+        {
             // One that the certificate has missed asks for it when it is prodded for its next vote.
             let asked_us = micros(PROD_EVERY) + 3 * self.wires.round_trip_us(leader, validator) / 2;
             let known_us = known_us.unwrap_or(notarized.at_us + asked_us);
-            let seen_us = seen_us.unwrap_or_else(|| self.fetch(validator, bytes, known_us) + check_us);
+            let seen_us =
+                seen_us.unwrap_or_else(|| self.fetch(validator, bytes, known_us) + check_us);
             let index = usize::from(validator);
             self.seen_us[index] = seen_us.max(self.seen_us[index]);
             self.opened_us[index] = known_us.max(self.seen_us[index]);

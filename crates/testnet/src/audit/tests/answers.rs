@@ -43,6 +43,7 @@ fn add_event(
         from: None,
         data_for: None,
         unstaked: false,
+        lanes: None,
         kind,
     });
 }

@@ -47,7 +47,12 @@ impl Collection {
     }
 
     /// Those who have voted send their votes again. Returns the others, and when each is prodded.
-    pub fn prod(&mut self, wires: &mut Wires, copies: usize, now_us: u64) -> Vec<(ValidatorId, u64)> {
+    pub fn prod(
+        &mut self,
+        wires: &mut Wires,
+        copies: usize,
+        now_us: u64,
+    ) -> Vec<(ValidatorId, u64)> {
         let silent = Vec::from_iter(wires.everyone().filter(|&it| !self.has_heard(it, now_us)));
         // While most are silent they are more likely busy, and each gets one prod.
         let is_few = 3 * silent.len() <= 2 * wires.everyone().len();

@@ -2,7 +2,10 @@
 //! of an AMD EPYC with IFMA, and hold for every scenario (`journal/lines-in-the-simulator.md`).
 
 use lattice_protocol::{Entry, Rules};
+use std::collections::BTreeSet;
 
+/// A batch names each block once.
+const BLOCK_NAME_BYTES: usize = 35;
 /// A ballot and its BLS signature.
 pub const VOTE_BYTES: usize = 90;
 /// A prod, or a request for a proposal.
@@ -15,7 +18,12 @@ pub fn certificate_bytes(rules: &Rules) -> usize {
 
 /// The body, with the header, the ticket, the signed ballot and the parent's certificate.
 pub fn proposal_bytes(rules: &Rules, entries: &[Entry]) -> usize {
-    lattice_node::body_bytes(entries) + 350 + certificate_bytes(rules)
+    let blocks = BTreeSet::from_iter(entries.iter().filter_map(Entry::subject));
+    let named = entries.iter().filter(|it| it.validator().and(it.subject()).is_some()).count();
+    let whole: usize = entries.iter().map(entry_bytes).sum();
+    whole + BLOCK_NAME_BYTES * blocks.len() - BLOCK_NAME_BYTES * named
+        + 350
+        + certificate_bytes(rules)
 }
 
 /// Sent by itself, and so with its block's full name.

@@ -18,7 +18,8 @@ pub(super) fn spread(
     now_us: u64,
 ) -> Vec<Option<u64>> {
     let width = wires.everyone().len().isqrt() + 1;
-    let needed = if bytes * width <= 2 * BURST_BYTES { 1 } else { (bytes * width).div_ceil(BURST_BYTES) };
+    let needed =
+        if bytes * width <= 2 * BURST_BYTES { 1 } else { (bytes * width).div_ceil(BURST_BYTES) };
     let (sent, piece_bytes) = match needed {
         1 => (1, bytes),
         _ => ((3 * needed).div_ceil(2), bytes / needed + PIECE_PROOF_BYTES),
@@ -36,7 +37,8 @@ pub(super) fn spread(
             arrives_us
         };
         let carrier = if needed == 1 { leader } else { next_helper() };
-        let carried_us = if carrier == leader { Some(now_us) } else { pass(leader, carrier, now_us) };
+        let carried_us =
+            if carrier == leader { Some(now_us) } else { pass(leader, carrier, now_us) };
         let Some(carried_us) = carried_us else { continue };
         for share in peers.chunks(width) {
             let relay = next_helper();

@@ -5,7 +5,7 @@ use crate::{
     plan::{PACKET_HEADER_BYTES, Plan},
     sim::{faults::Condition, micros},
 };
-use lattice_ordering::{DATAGRAM_BYTES, timers::TICK};
+use lattice_link::{DATAGRAM_BYTES, timers::TICK};
 use lattice_protocol::ValidatorId;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -68,7 +68,13 @@ impl Wires {
     }
 
     /// Sends a message ahead of what is queued. Returns when it is whole at `to`, if ever.
-    pub fn send(&mut self, from: ValidatorId, to: ValidatorId, bytes: usize, at_us: u64) -> Option<u64> {
+    pub fn send(
+        &mut self,
+        from: ValidatorId,
+        to: ValidatorId,
+        bytes: usize,
+        at_us: u64,
+    ) -> Option<u64> {
         if from == to {
             return Some(at_us);
         }
@@ -84,7 +90,13 @@ impl Wires {
     }
 
     /// As [`Self::send`], behind what is queued. The link paces it, so the line's own queue drops none.
-    pub fn queue(&mut self, from: ValidatorId, to: ValidatorId, bytes: usize, at_us: u64) -> Option<u64> {
+    pub fn queue(
+        &mut self,
+        from: ValidatorId,
+        to: ValidatorId,
+        bytes: usize,
+        at_us: u64,
+    ) -> Option<u64> {
         let begins_us = at_us.max(self.free_us[usize::from(from)]);
         self.free_us[usize::from(from)] = begins_us + self.sending_us(from, bytes);
         self.send(from, to, bytes, begins_us)
@@ -109,7 +121,8 @@ impl Wires {
     }
 
     fn lost_of(&mut self, from: ValidatorId, datagrams: usize) -> usize {
-        let arriving = (1.0 - self.plan.lines.loss) * (1.0 - self.conditions[usize::from(from)].loss);
+        let arriving =
+            (1.0 - self.plan.lines.loss) * (1.0 - self.conditions[usize::from(from)].loss);
         if arriving == 1.0 {
             return 0;
         }
@@ -117,7 +130,13 @@ impl Wires {
     }
 
     /// The receiver asks for what it lacks on the first tick after one of quiet.
-    fn repair(&mut self, from: ValidatorId, to: ValidatorId, mut missing: usize, mut now_us: u64) -> Option<u64> {
+    fn repair(
+        &mut self,
+        from: ValidatorId,
+        to: ValidatorId,
+        mut missing: usize,
+        mut now_us: u64,
+    ) -> Option<u64> {
         for _ in 0..MOST_REPAIRS {
             now_us += self.rng.random_range(micros(TICK)..2 * micros(TICK));
             if self.lost_of(to, 1) == 0 {
