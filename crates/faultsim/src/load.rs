@@ -88,6 +88,7 @@ impl Load {
         let (at, group) = (Duration::from_millis(FOR_GOOD), Some("down".into()));
         let (until, from, data_for, kind) = (None, None, None, scenario::Kind::Pause);
         script.scenario.events.push(Event {
+            lanes: None,
             at,
             until,
             group,
@@ -164,7 +165,8 @@ fn add_last(script: &mut Script, slot: u32, kind: Kind) {
     let spoiled_by = (truth == Truth::Invalid).then_some(events.len());
     events.extend(lie.map(|(kind, group)| {
         let (until, group) = (Some(due + Duration::from_millis(1)), group.map(String::from));
-        Event { at: due, until, group, from: None, data_for: None, unstaked: false, kind }
+        let (from, data_for, lanes) = (None, None, None);
+        Event { at: due, until, group, from, data_for, unstaked: false, lanes, kind }
     }));
     let (shard, work) = (LAST_SHARD, LAST_WORK);
     script.blocks.push(PlannedBlock { shard, slot, due, truth, work, spoiled_by });

@@ -56,6 +56,7 @@ fn with_double_reporters(plan: &Plan, mut script: Script) -> Script {
     script.groups.insert(name.clone(), (0..plan.validators).filter(doubles).collect());
     let (at, group) = (Duration::ZERO, Some(name));
     script.scenario.events.push(Event {
+        lanes: None,
         at,
         until: None,
         group,
