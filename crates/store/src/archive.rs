@@ -6,12 +6,14 @@ mod flushed;
 mod holes;
 mod index;
 mod packing;
+mod proved_page;
 mod repair;
 mod scrub;
 mod tree;
 mod verdicts;
 
 pub use holes::Page;
+pub use proved_page::ProvedPage;
 pub use repair::Lack;
 
 use crate::{DataFile, Disk, Note, StoreError};
@@ -22,7 +24,7 @@ use lattice_protocol::{
     merkle::{self, Frontier, Subtree},
 };
 use parking_lot::{Mutex, RwLock};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 use tree::last_leaf;
 
 /// [`Archive::append`] flushes by itself beyond this much, which bounds the memory in use.
@@ -86,7 +88,8 @@ impl Archive {
     /// Whether [`Self::repair`] has anything to do.
     pub fn needs_repair(&self) -> bool {
         let flushed = &self.0.flushed;
-        self.damage().is_some() || !flushed.is_indexed() || flushed.index.read().is_condemned()
+        let is_unindexed = flushed.checkpoint.lock().first_unindexed().is_some();
+        self.damage().is_some() || is_unindexed || flushed.index.read().is_condemned()
     }
 
     /// Does a step of repair from the other files, and says what only a peer can supply.
@@ -220,6 +223,23 @@ impl Archive {
                 found => Ok(found),
             },
         }
+    }
+
+    /// The first of `sequences` whose verdict is on a block of `shard`. It passes over no hole.
+    pub fn next_of_shard(
+        &self,
+        shard: u16,
+        sequences: Range<u64>,
+    ) -> Result<Option<u64>, StoreError> {
+        let (flushed, unflushed) = {
+            let tail = self.0.tail.read();
+            let flushed = tail.frontier.size() - tail.unflushed.len() as u64;
+            let mut rows = tail.unflushed.iter().skip(sequences.start.saturating_sub(flushed) as usize);
+            (flushed, rows.find(|row| row.listing.key.0 == shard).map(|row| row.listing.sequence))
+        };
+        let older = sequences.start..sequences.end.min(flushed);
+        let found = self.0.flushed.next_of_shard(shard, older)?.or(unflushed);
+        Ok(found.filter(|found| sequences.contains(found)))
     }
 
     /// Up to `limit` verdicts from sequence `from`, whose binary encodings together fit in

@@ -1,4 +1,4 @@
-use crate::{DataFile, FORMAT_VERSION};
+use crate::{DataFile, FORMAT_VERSION, NO_SEAT};
 use lattice_protocol::{Digest, ValidatorId};
 use std::{
     io,
@@ -19,7 +19,7 @@ pub enum StoreError {
     Version(u16),
     #[error("the data folder belongs to network {found}, but the genesis file is for {expected}")]
     OtherNetwork { found: Digest, expected: Digest },
-    #[error("the data folder belongs to validator {found}, but the key is validator {expected}'s")]
+    #[error("the data folder belongs to {}", other_owner(*found, *expected))]
     OtherValidator { found: ValidatorId, expected: ValidatorId },
     #[error("the disk failed on the data folder's file `{file}`: {cause}")]
     Io { file: DataFile, cause: io::Error },
@@ -38,12 +38,21 @@ pub enum StoreError {
     OtherSigner { network: Digest, validator: ValidatorId },
     #[error("the disk failed on the signing record: {0}")]
     Signing(io::Error),
-    #[error("the node has yet to fetch old verdicts that this needs")]
+    #[error("the node has yet to fetch or index old verdicts that this needs")]
     Missing,
     #[error("verdict {offered} cannot follow the {held} in the archive")]
     Gap { offered: u64, held: u64 },
     #[error("there is no verdict {sequence} in a tree of {tree_size}; the archive holds {held}")]
     OutOfRange { sequence: u64, tree_size: u64, held: u64 },
+}
+
+/// A follower's folder is that of [`NO_SEAT`].
+fn other_owner(found: ValidatorId, expected: ValidatorId) -> String {
+    match (found, expected) {
+        (NO_SEAT, _) => "a follower, and a validator needs a folder of its own".into(),
+        (_, NO_SEAT) => format!("validator {found}, and a follower needs a folder of its own"),
+        _ => format!("validator {found}, but the key is validator {expected}'s"),
+    }
 }
 
 impl StoreError {

@@ -113,9 +113,7 @@ impl Flushed {
         let before = checkpoint.frontier.size();
         self.tree.cut(before)?;
         let listings = self.write_rows(rows.iter().map(|row| &**row), &mut checkpoint.end)?;
-        if checkpoint.indexed == before {
-            checkpoint.indexed = frontier.size();
-        }
+        checkpoint.note_indexed(before..frontier.size());
         Ok((listings, Checkpoint { frontier, ..checkpoint }))
     }
 
@@ -154,7 +152,7 @@ impl Flushed {
     }
 
     pub(super) fn replace_index(&self, checkpoint: Checkpoint) -> Result<(), StoreError> {
-        let (mut index, checkpoint) = (self.index.write(), Checkpoint { indexed: 0, ..checkpoint });
+        let (mut index, checkpoint) = (self.index.write(), Checkpoint { indexed: 0, sharded: 0, ..checkpoint });
         index.condemn();
         *index = Index::create(self.tree.0.clone(), &checkpoint)?;
         *self.checkpoint.lock() = checkpoint;
@@ -200,6 +198,31 @@ impl Flushed {
             },
             Err(StoreError::Corrupt { .. }) => Err(wrong()),
             Err(error) => Err(error),
+        }
+    }
+
+    /// `None` only if the index covers all of `sequences`.
+    pub fn next_of_shard(
+        &self,
+        shard: u16,
+        Range { start, end }: Range<u64>,
+    ) -> Result<Option<u64>, StoreError> {
+        if start >= end {
+            return Ok(None);
+        }
+        let index = self.index.read();
+        let held = self.held_from(start);
+        let covered = end.min(held.end).min(self.checkpoint.lock().sharded);
+        if held.start > start || covered <= start {
+            return Err(StoreError::Missing);
+        }
+        match index.first_of(shard, start..covered) {
+            Ok(None) if covered < end => Err(StoreError::Missing),
+            Err(StoreError::Corrupt { .. }) => {
+                index.condemn();
+                Err(self.damage.note(Part::Index))
+            }
+            found => found,
         }
     }
 

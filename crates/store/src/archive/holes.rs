@@ -94,9 +94,7 @@ impl Flushed {
         self.tree.cut(start)?;
         checkpoint.holes.push(Hole { start, end: tree.clone(), path: Vec::new() });
         checkpoint.frontier = tree.clone();
-        if checkpoint.indexed == start {
-            checkpoint.indexed = tree.size();
-        }
+        checkpoint.note_indexed(start..tree.size());
         self.commit(&listings, checkpoint)
     }
 

@@ -1,5 +1,5 @@
-//! Verdicts by shard and slot, and how far the archive is flushed: two redb tables. All of it can
-//! be rebuilt, so a damaged index is thrown away.
+//! Verdicts by shard and slot, each shard's verdicts in order, and how far the archive is flushed:
+//! three redb tables. All of it can be rebuilt, so a damaged index is thrown away.
 
 use super::{
     holes::Hole,
@@ -13,6 +13,8 @@ use std::{ops::Range, sync::Arc};
 
 const FILE: DataFile = DataFile::Index;
 const SLOTS: TableDefinition<ShardSlot, u64> = TableDefinition::new("slots");
+/// Its keys are a shard and a sequence.
+const SHARDS: TableDefinition<(u16, u64), ()> = TableDefinition::new("shards");
 
 /// What a flush commits.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -26,12 +28,28 @@ pub struct Checkpoint {
     pub holes: Vec<Hole>,
     /// Verdicts that damage may have reached, and that have not been read since.
     pub unchecked: Range<u64>,
+    /// Like `indexed`, for the lists by shard. Releases up to 0.4.0 kept none, so this can lag.
+    pub sharded: u64,
 }
 
 impl Checkpoint {
     /// Zeros stand in for the fields that earlier releases did not write.
     fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(&[bytes, &[0; 3]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0; 4]].concat()).ok()
+    }
+
+    /// Notes that the held verdicts of `run` go into the index with this checkpoint.
+    pub fn note_indexed(&mut self, run: Range<u64>) {
+        for reach in [&mut self.indexed, &mut self.sharded] {
+            if run.contains(reach) {
+                *reach = run.end;
+            }
+        }
+    }
+
+    /// Where indexing must go on. Slots come first, since every read of one verdict needs them.
+    pub fn first_unindexed(&self) -> Option<u64> {
+        [self.indexed, self.sharded].into_iter().find(|&reach| reach < self.frontier.size())
     }
 }
 
@@ -66,10 +84,20 @@ impl Index {
     /// Durably, and all or none.
     pub fn commit(&self, listings: &[Listing], checkpoint: &Checkpoint) -> Result<(), StoreError> {
         self.0.commit(checkpoint, |tables| {
-            let mut slots = tables.open_table(SLOTS)?;
-            listings
-                .iter()
-                .try_for_each(|each| Ok(slots.insert(each.key, each.sequence).map(drop)?))
+            let (mut slots, mut shards) = (tables.open_table(SLOTS)?, tables.open_table(SHARDS)?);
+            for &Listing { key, sequence, .. } in listings {
+                slots.insert(key, sequence)?;
+                shards.insert((key.0, sequence), ())?;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn first_of(&self, shard: u16, sequences: Range<u64>) -> Result<Option<u64>, StoreError> {
+        self.0.read(|tables| {
+            let shards = tables.open_table(SHARDS)?;
+            let first = shards.range((shard, sequences.start)..(shard, sequences.end))?.next();
+            Ok(first.transpose()?.map(|(key, _)| key.value().1))
         })
     }
 

@@ -82,14 +82,15 @@ impl Flushed {
             let checkpoint = self.checkpoint.lock().clone();
             self.replace_index(checkpoint)?;
         }
-        if !self.is_indexed() {
-            let checkpoint = self.checkpoint.lock().clone();
-            let held = self.held_from(checkpoint.indexed);
+        let mut checkpoint = self.checkpoint.lock().clone();
+        if let Some(first) = checkpoint.first_unindexed() {
+            let held = self.held_from(first);
             let sequences = held.clone().take(LISTINGS_A_STEP as usize);
             let listings: Vec<_> = sequences.map_while(|at| self.listing(at).ok()).collect();
-            let indexed = held.start + listings.len() as u64;
-            if indexed > checkpoint.indexed {
-                self.commit(&listings, Checkpoint { indexed, ..checkpoint })?;
+            let run = first..held.start + listings.len() as u64;
+            if !run.is_empty() {
+                checkpoint.note_indexed(run);
+                self.commit(&listings, checkpoint)?;
             }
         }
         if self.is_indexed() {

@@ -146,3 +146,25 @@ fn a_skip_takes_hardly_more_writes_and_syncs_than_its_flush() {
     let (flush, skip) = (operations(Archive::flush), operations(|it| it.skip_to(&frontier(90))));
     assert!(skip <= flush + 1, "{skip} against {flush}");
 }
+
+#[test]
+fn the_search_for_a_shard_s_next_verdict_passes_over_no_hole() {
+    let (peer, archive) = (whole(), open(&Arc::new(MemoryDisk::new())).unwrap().archive);
+    archive.append(&verdicts(0..10)).unwrap();
+    archive.skip_to(&frontier(50)).unwrap();
+    archive.append(&verdicts(50..80)).unwrap();
+    archive.flush().unwrap();
+    archive.append(&verdicts(80..ALL)).unwrap();
+    assert_eq!(archive.next_of_shard(3, 4..ALL).unwrap(), Some(7));
+    assert_eq!(archive.next_of_shard(3, 50..ALL).unwrap(), Some(51));
+    for from in 8..50 {
+        assert!(matches!(archive.next_of_shard(3, from..ALL), Err(StoreError::Missing)), "{from}");
+    }
+    fill(&archive, &peer, ALL).unwrap();
+    for (shard, from) in (0..5).flat_map(|shard| (0..ALL + 2).map(move |from| (shard, from))) {
+        for end in [from + 2, ALL] {
+            let expected = (from..end.min(ALL)).find(|&at| verdict(at).shard == shard);
+            assert_eq!(archive.next_of_shard(shard, from..end).unwrap(), expected);
+        }
+    }
+}
