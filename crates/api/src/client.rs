@@ -262,6 +262,16 @@ impl Client {
         json(self.page(from, limit).query(&[("proofs", true)])).await
     }
 
+    /// The shard's verdicts from sequence `from` on.
+    pub async fn proved_verdicts_of(
+        &self,
+        shard: u16,
+        from: u64,
+        limit: usize,
+    ) -> Result<VerdictPage<ProvedVerdict>, ClientError> {
+        json(self.page(from, limit).query(&[("proofs", true)]).query(&[("shard", shard)])).await
+    }
+
     /// For a client that has the first `known_handovers`. Only the first proof brings any others.
     pub async fn proved_verdicts_beyond(
         &self,
@@ -338,7 +348,18 @@ impl Client {
     /// The events after `last_id`. Without one, [`Event::Opened`] and then those from now on, so
     /// that a stream which breaks before its first event can be resumed too.
     pub async fn events(&self, last_id: Option<&str>) -> Result<Events, ClientError> {
-        let mut response = send(self.get("/v1/events").query(&[("after", last_id)])).await?;
+        self.events_of(None, last_id).await
+    }
+
+    /// [`Self::events`], of one shard or of all.
+    pub async fn events_of(
+        &self,
+        shard: Option<u16>,
+        last_id: Option<&str>,
+    ) -> Result<Events, ClientError> {
+        let request =
+            self.get("/v1/events").query(&[("after", last_id)]).query(&[("shard", shard)]);
+        let mut response = send(request).await?;
         let mut head = Vec::new();
         let opening = match last_id {
             None => Some(Ok((opening_id(&mut response, &mut head).await?, Event::Opened))),

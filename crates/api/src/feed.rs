@@ -3,12 +3,12 @@
 //! Verdicts are numbered and kept for ever, and each says when its dispute opened and which alarm
 //! it raised. So a cursor needs only its place among the verdicts, and a mark on the ledger's
 //! *notices*: open disputes, and alarms that no verdict raised. A dispute that closed before the
-//! client heard of it is announced just before its verdict.
+//! client heard of it is announced just before its verdict. A follower has no ledger, and so no notices.
 
-use crate::wire::{AlarmRaised, DisputeOpened, Event};
+use crate::wire::{AlarmRaised, DisputeOpened, ErrorBody, Event, VerdictSummary};
 use lattice_ledger::Ledger;
-use lattice_protocol::{BlockRef, Verdict};
-use std::{fmt, str::FromStr};
+use lattice_protocol::{BlockRef, Header};
+use std::{fmt, ops::Range, str::FromStr, sync::Arc};
 
 /// Each verdict has three places: its dispute, itself and its alarm.
 const PLACES: u64 = 3;
@@ -24,6 +24,28 @@ pub struct Cursor {
     place: u64,
     /// The last notice sent.
     mark: Mark,
+}
+
+/// Where the history ends at one height.
+pub struct Tip {
+    pub verdict_count: u64,
+    time_us: u64,
+    /// In order. `None` on a follower.
+    notices: Option<Vec<(Mark, Event)>>,
+}
+
+/// The verdicts before a [`Tip`].
+pub trait Archive {
+    fn summary(&self, sequence: u64) -> Result<Arc<VerdictSummary>, ErrorBody>;
+    fn next_of(&self, shard: u16, among: Range<u64>) -> Result<Option<u64>, ErrorBody>;
+
+    /// The first of `among` that passes the filter.
+    fn next(&self, shard: Option<u16>, mut among: Range<u64>) -> Result<Option<u64>, ErrorBody> {
+        match shard {
+            Some(shard) => self.next_of(shard, among),
+            None => Ok(among.next()),
+        }
+    }
 }
 
 fn dispute_notice(block: BlockRef, disputed_us: u64) -> (Mark, Event) {
@@ -44,15 +66,36 @@ fn notices(ledger: &Ledger) -> impl Iterator<Item = (Mark, Event)> {
     disputes.chain(alarms)
 }
 
+/// An alarm about the whole network concerns every shard.
+fn concerns(notice: &Event, shard: u16) -> bool {
+    match notice {
+        Event::Dispute(dispute) => dispute.shard == shard,
+        Event::Alarm(alarm) => alarm.shard.is_none_or(|its| its == shard),
+        Event::Verdict(_) | Event::Opened => false,
+    }
+}
+
+impl Tip {
+    pub fn new(header: &Header, ledger: Option<&Ledger>) -> Self {
+        let mut notices = ledger.map(|ledger| Vec::from_iter(notices(ledger)));
+        notices.iter_mut().for_each(|notices| notices.sort_by_key(|(mark, _)| *mark));
+        Self { verdict_count: header.verdict_count, time_us: header.time_us, notices }
+    }
+}
+
 impl Cursor {
-    /// Past everything in `ledger`.
-    pub fn at_end_of(ledger: &Ledger) -> Self {
-        let last = notices(ledger).map(|(mark, _)| mark).max().unwrap_or_default();
-        Self { place: ledger.verdict_count() * PLACES, mark: last.max((ledger.now_us(), 0)) }
+    /// Past everything at `tip`.
+    pub fn at_end_of(tip: &Tip) -> Self {
+        let mark = match &tip.notices {
+            Some(notices) => notices.last().map_or((0, 0), |(mark, _)| *mark).max((tip.time_us, 0)),
+            None => (tip.time_us, u64::MAX),
+        };
+        Self { place: tip.verdict_count * PLACES, mark }
     }
 
-    pub fn verdicts_behind(&self, verdict_count: u64) -> u64 {
-        verdict_count.saturating_sub(self.place / PLACES)
+    /// The first verdict of which anything is left to send.
+    pub fn sequence(&self) -> u64 {
+        self.place / PLACES
     }
 
     /// A verdict's own id stands before its alarm's place, so it is still one behind.
@@ -60,36 +103,46 @@ impl Cursor {
         self.place.saturating_add(1) / PLACES >= verdict_count
     }
 
-    /// The next few events, each with the cursor that resumes after it. Empty when the cursor has
-    /// reached `ledger`, or is ahead of it.
-    pub fn advance<E>(
+    /// The next few events of `shard`, or of any, each with the cursor that resumes after it. Empty
+    /// when the cursor has reached `tip`, or is ahead of it.
+    pub fn advance(
         &mut self,
-        ledger: &Ledger,
-        read_verdict: impl Fn(u64) -> Result<Verdict, E>,
-    ) -> Result<Vec<(Self, Event)>, E> {
-        let (end, mut events) = (ledger.verdict_count() * PLACES, Vec::new());
+        (tip, archive): (&Tip, &impl Archive),
+        shard: Option<u16>,
+    ) -> Result<Vec<(Self, Event)>, ErrorBody> {
+        let (end, mut events) = (tip.verdict_count * PLACES, Vec::new());
         while self.place < end && events.is_empty() {
-            events = self.pass_verdict(&read_verdict(self.place / PLACES)?);
+            match archive.next(shard, self.sequence()..tip.verdict_count)? {
+                Some(next) => {
+                    self.place = self.place.max(next * PLACES);
+                    events = self.pass_verdict(&*archive.summary(next)?);
+                }
+                None => self.place = end,
+            }
         }
         if self.place == end && events.is_empty() {
-            let mut fresh: Vec<_> = notices(ledger).filter(|(mark, _)| *mark > self.mark).collect();
-            fresh.sort_by_key(|(mark, _)| *mark);
-            for (mark, event) in fresh {
-                self.mark = mark;
-                events.push((*self, event));
+            let notices = tip.notices.as_deref().unwrap_or_default();
+            for (mark, notice) in
+                &notices[notices.partition_point(|(mark, _)| *mark <= self.mark)..]
+            {
+                self.mark = *mark;
+                if shard.is_none_or(|shard| concerns(notice, shard)) {
+                    events.push((*self, notice.clone()));
+                }
             }
         }
         Ok(events)
     }
 
-    fn pass_verdict(&mut self, verdict: &Verdict) -> Vec<(Self, Event)> {
-        let dispute = verdict.disputed_us.map(|at_us| dispute_notice(verdict.block(), at_us));
+    fn pass_verdict(&mut self, verdict: &VerdictSummary) -> Vec<(Self, Event)> {
+        let block = BlockRef { shard: verdict.shard, slot: verdict.slot, digest: verdict.digest };
+        let dispute = verdict.disputed_us.map(|at_us| dispute_notice(block, at_us));
         let dispute = dispute.filter(|(mark, _)| *mark > self.mark).map(|(_, event)| event);
         let alarm = verdict.alarm.map(|alarm| {
-            let (at_us, block) = (verdict.closed_us, Some(verdict.block()));
+            let (at_us, block) = (verdict.closed_us, Some(block));
             Event::Alarm(AlarmRaised { kind: alarm.into(), at_us, block, shard: None })
         });
-        let places = [dispute, Some(Event::Verdict(verdict.into())), alarm];
+        let places = [dispute, Some(Event::Verdict(verdict.clone())), alarm];
         let remaining = places.into_iter().skip((self.place % PLACES) as usize);
         let send = |event: Option<Event>| {
             self.place += 1;

@@ -2,23 +2,50 @@
 //! beyond the certificate may be served (P2), so all reading of verdicts goes through here.
 
 use crate::{
-    limits::{LATEST_HOLDERS, PROOF_PARTS},
-    wire::{ErrorBody, ErrorCode, Holder},
+    feed::{self, Tip},
+    following::Testimony,
+    limits::{LATEST_HOLDERS, PAGE_BYTES, PROOF_PARTS},
+    wire::{ErrorBody, ErrorCode, Holder, VerdictSummary},
 };
 use lattice_ledger::{Ledger, Refusal, Standing};
-use lattice_node::{Fork, Handle, Settled};
+use lattice_node::Handle;
 use lattice_protocol::{
-    Block, Entry, Evidence, Handover, Header, Proof, Signed, Statement, Tenure, ValidatorId,
-    Verdict, era_of, is_signed_by,
+    Block, Entry, Evidence, Finality, Handover, Header, Proof, Signed, Statement, Tenure,
+    ValidatorId, Verdict, era_of, is_signed_by,
 };
-use lattice_store::{Archive, StoreError, StoredSuccession};
-use std::{ops::RangeInclusive, sync::Arc};
+use lattice_store::{Archive, ProvedPage, StoreError, StoredSuccession};
+use serde::Serialize;
+use std::{
+    ops::{Deref, Range, RangeInclusive},
+    sync::Arc,
+};
 
-pub struct History {
-    settled: Arc<Settled>,
-    succession: StoredSuccession,
+/// An answer's own keys, which may have the rules or a certificate among them.
+const ENVELOPE_BYTES: usize = 2048;
+
+/// What a client can check: the verdicts and handovers under one certificate.
+#[derive(Clone)]
+pub struct Proved {
+    finality: Option<Finality>,
+    succession: Arc<StoredSuccession>,
     archive: Archive,
-    outrun_by: Option<Fork>,
+    /// Why later verdicts may exist that will not be added to it.
+    ending: Option<ErrorBody>,
+    /// A follower has none.
+    ledger: Option<Arc<Ledger>>,
+}
+
+/// A validator's, which has the ledger too.
+pub struct History(Proved);
+
+/// As many as fit an answer of `most_bytes` in JSON, and at least one.
+pub(crate) fn fill_page<T: Serialize>(items: impl Iterator<Item = T>, most_bytes: usize) -> Vec<T> {
+    let mut bytes = ENVELOPE_BYTES;
+    let fitting = items.enumerate().take_while(|(index, item)| {
+        bytes += serde_json::to_vec(item).expect("it is plain data").len() + ",".len();
+        bytes <= most_bytes || *index == 0
+    });
+    fitting.map(|(_, item)| item).collect()
 }
 
 /// All of them, unless they are too many for one answer.
@@ -40,21 +67,102 @@ fn within_limit<E>(
 impl History {
     pub fn of(node: &Handle) -> Self {
         let outrun_by = node.fork().filter(|fork| fork.is_outrun);
-        Self {
-            settled: node.settled(),
-            succession: node.succession(),
+        let settled = node.settled();
+        Self(Proved {
+            finality: settled.finality.clone(),
+            succession: node.succession().into(),
             archive: node.archive().clone(),
-            outrun_by,
-        }
-    }
-
-    /// Fails if a rival history has left this one behind, so that nothing will be added to it.
-    pub fn ensure_growing(&self) -> Result<(), ErrorBody> {
-        self.outrun_by.as_ref().map_or(Ok(()), |fork| Err(ErrorCode::Forked.because(fork)))
+            ending: outrun_by.map(|fork| ErrorCode::Forked.because(fork)),
+            ledger: Some(settled.ledger.clone()),
+        })
     }
 
     pub fn ledger(&self) -> &Ledger {
-        &self.settled.ledger
+        self.0.ledger.as_ref().expect("it was made from a validator")
+    }
+}
+
+impl Deref for History {
+    type Target = Proved;
+
+    fn deref(&self) -> &Proved {
+        &self.0
+    }
+}
+
+impl From<History> for Proved {
+    fn from(history: History) -> Self {
+        history.0
+    }
+}
+
+impl feed::Archive for Proved {
+    fn summary(&self, sequence: u64) -> Result<Arc<VerdictSummary>, ErrorBody> {
+        Ok(Arc::new((&self.verdict(sequence)?).into()))
+    }
+
+    fn next_of(&self, shard: u16, among: Range<u64>) -> Result<Option<u64>, ErrorBody> {
+        Ok(self.archive.next_of_shard(shard, among)?)
+    }
+}
+
+impl Proved {
+    /// `archive` and `succession` reach all that `finality` covers. `ending` is the answer to a
+    /// request for anything later, if that cannot be called absent.
+    pub fn new(
+        finality: Option<Finality>,
+        succession: Arc<StoredSuccession>,
+        archive: Archive,
+        ending: Option<ErrorBody>,
+    ) -> Self {
+        Self { finality, succession, archive, ending, ledger: None }
+    }
+
+    /// Fails if the log may have gone on without this, as when a rival history has left it behind.
+    pub fn ensure_growing(&self) -> Result<(), ErrorBody> {
+        self.ending.clone().map_or(Ok(()), Err)
+    }
+
+    /// A handover may add shards, so only a history that grows can deny one.
+    pub fn ensure_shard(&self, shard: u16) -> Result<(), ErrorBody> {
+        if shard < self.succession.current().rules().shards {
+            return Ok(());
+        }
+        self.ensure_growing()?;
+        Err(ErrorCode::NotFound.because(format!("there is no shard {shard}")))
+    }
+
+    /// `None` until a height is final.
+    pub fn finality(&self) -> Option<&Finality> {
+        self.finality.as_ref()
+    }
+
+    pub(crate) fn tip(&self) -> Tip {
+        Tip::new(&self.header(), self.ledger.as_deref())
+    }
+
+    /// Verdicts from `from`, in the tree of `size`, which is at most [`Self::verdict_count`].
+    pub(crate) fn page(&self, from: u64, size: u64) -> Result<ProvedPage, ErrorBody> {
+        Ok(self.archive.proved_page(from..size, size, PAGE_BYTES)?)
+    }
+
+    /// The handovers after the first `known`, and the certificate too if they all fit `most_bytes`.
+    pub fn testimony(&self, known: u64, most_bytes: usize) -> Result<Testimony, ErrorBody> {
+        let era = era_of(self.header().view);
+        let handovers = self.handover_page(known..era, most_bytes)?;
+        let is_reached = known.saturating_add(handovers.len() as u64) >= era;
+        Ok(Testimony { handovers, finality: self.finality.clone().filter(|_| is_reached) })
+    }
+
+    pub(crate) fn handover_page(
+        &self,
+        eras: Range<u64>,
+        most_bytes: usize,
+    ) -> Result<Vec<Handover>, ErrorBody> {
+        let mut read = self.succession.handovers(eras);
+        // Damage further on only ends the page.
+        let first = read.next().transpose()?;
+        Ok(fill_page(first.into_iter().chain(read.map_while(Result::ok)), most_bytes))
     }
 
     /// It reaches the era of [`Self::header`], and may run ahead of it.
@@ -63,7 +171,7 @@ impl History {
     }
 
     pub fn header(&self) -> Header {
-        self.settled.finality.as_ref().map(|finality| finality.header).unwrap_or_default()
+        self.finality.as_ref().map(|finality| finality.header).unwrap_or_default()
     }
 
     pub fn verdict_count(&self) -> u64 {
@@ -100,7 +208,7 @@ impl History {
     /// `verdict` came from this history, and `handovers` from [`Self::carried`].
     pub fn proof(&self, verdict: &Verdict, handovers: Vec<Handover>) -> Result<Proof, ErrorBody> {
         let path = self.archive.path(verdict.sequence, self.verdict_count())?;
-        let finality = self.settled.finality.clone().expect("a verdict is final, so a height is");
+        let finality = self.finality.clone().expect("a verdict is final, so a height is");
         Ok(Proof { finality, path, handovers })
     }
 
@@ -158,9 +266,10 @@ impl History {
 
     /// Whether the ledger alone shows that the slot has no verdict: it is open, or would take a block.
     fn is_undecided(&self, shard: u16, slot: u32) -> bool {
+        let Some(ledger) = &self.ledger else { return false };
         let (units, salt, result, signature) = <_>::default();
         let message = Block { shard, slot, units, salt, result };
-        let standing = self.ledger().standing(&Entry::Block(Signed { message, signature }));
+        let standing = ledger.standing(&Entry::Block(Signed { message, signature }));
         let is_used = matches!(
             standing,
             Standing::Repeat
@@ -168,7 +277,7 @@ impl History {
                     Refusal::OtherBlock | Refusal::SlotTooOld(_) | Refusal::SlotsUsedUp
                 )
         );
-        !is_used || self.ledger().open_block(shard, slot).is_some()
+        !is_used || ledger.open_block(shard, slot).is_some()
     }
 
     fn covers(&self, verdict: &Verdict) -> bool {
@@ -180,6 +289,13 @@ impl History {
 mod tests {
     use super::*;
     use lattice_protocol::{Certificate, Change, Digest};
+
+    #[test]
+    fn a_page_is_bounded_in_bytes_but_never_empty() {
+        let count =
+            |bytes| fill_page(std::iter::repeat_n("x".repeat(bytes), 100), PAGE_BYTES).len();
+        assert_eq!([count(10), count(PAGE_BYTES / 4), count(2 * PAGE_BYTES)], [100, 3, 1]);
+    }
 
     #[test]
     fn a_long_succession_is_neither_carried_nor_read_to_its_end() {

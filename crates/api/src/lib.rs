@@ -1,5 +1,6 @@
 //! A validator's HTTP API (`docs/api.md`). [`client`] is the Rust client, and [`wire`] holds what
-//! the two exchange. Routes from other crates read the node through [`Api`].
+//! the two exchange. Routes from other crates read the node through [`Api`], and a follower
+//! serves its history as a [`Source`].
 
 pub mod client;
 mod disputes;
@@ -7,6 +8,7 @@ mod error;
 mod feed;
 #[cfg(test)]
 mod fixtures;
+pub mod following;
 mod history;
 pub mod limits;
 mod margin;
@@ -18,16 +20,19 @@ mod progress;
 mod recent;
 mod routes;
 mod server;
+mod source;
 mod state;
+mod ticker;
 pub mod wire;
 
 pub use disputes::{DisputeQuery, Found};
-pub use history::History;
+pub use history::{History, Proved};
 pub use lattice_node::Attendance;
 pub use recent::{Recent, VERDICTS_PER_SHARD};
 pub use routes::{
-    extract::{Path, Query},
-    no_such_path, openapi, router,
+    extract::{NoKeys, Path, Query, Submission},
+    no_such_path, openapi, proved_router, router,
 };
-pub use server::serve;
+pub use server::{Lease, Leases, Peer, serve, serve_within};
+pub use source::Source;
 pub use state::Api;

@@ -6,11 +6,13 @@ pub const HEAD_BYTES: usize = 16 << 10;
 pub const BODY_BYTES: usize = 4 << 10;
 /// Holds the largest motion, however it is laid out.
 pub const MOTION_BYTES: usize = 32 << 10;
+/// Holds a handover that gives a third of the largest network new keys.
+pub const TESTIMONY_BYTES: usize = 256 << 10;
 
 /// For a request's head, counted from the previous answer, so it closes idle connections too.
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-/// For a client that has stopped reading.
+/// For a client that has stopped reading, or whose machine no longer acknowledges what it is sent.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a receipt is held back in the hope of a final answer.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +44,11 @@ pub const PROOF_PARTS: usize = 2048;
 /// A page of reports ends with the height that reaches this many.
 pub const PAGE_REPORTS: usize = 4096;
 
+/// How long a follower's request waits for the next height.
+pub const STRETCH_WAIT: Duration = Duration::from_secs(1);
+/// A follower that is further behind makes bulk reads.
+pub const STRETCH_LOOKUP_VERDICTS: u64 = 256;
+
 /// Something that all clients draw on. The first half goes to whoever asks; the second only to
 /// addresses that stay within `reserved_share`.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +64,24 @@ pub const EVENT_STREAMS: Allowance = Allowance { capacity: 128, reserved_share: 
 pub const UNSENT_BYTES: Allowance = Allowance { capacity: 16 << 20, reserved_share: PAGE_BYTES };
 /// Smaller answers are bounded by the number of connections.
 pub const LARGE_ANSWER_BYTES: usize = 8 << 10;
+
+/// The limits in which a follower differs from a validator.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub points_per_second: u32,
+    pub points_burst: u32,
+    pub connections: Allowance,
+    pub event_streams: Allowance,
+    pub unsent_bytes: Allowance,
+}
+
+pub const VALIDATOR: Capacity = Capacity {
+    points_per_second: POINTS_PER_SECOND,
+    points_burst: POINTS_BURST,
+    connections: CONNECTIONS,
+    event_streams: EVENT_STREAMS,
+    unsent_bytes: UNSENT_BYTES,
+};
 
 /// How long one request may search the archive for disputes.
 pub const SEARCH_TIME: Duration = Duration::from_millis(150);

@@ -2,7 +2,7 @@
 
 use crate::{
     disputes::{DisputeIndex, DisputeQuery, Found},
-    history::History,
+    history::{History, Proved},
     limits,
     metrics::Totals,
     overload,
@@ -10,19 +10,18 @@ use crate::{
     producer_keys::ProducerKeys,
     progress::{self, Trace},
     recent::Recent,
-    server::{Admission, BulkReader, Leases},
+    server::BulkReader,
+    source::{Desk, Shares, Source},
     wire::{
         ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Progress, Status, word,
     },
 };
+use axum::extract::FromRef;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::BoxStream};
 use lattice_execution::LaneStats;
 use lattice_ledger::{Effects, OpenBlock};
 use lattice_node::{Applied, Handle, Wait};
-use lattice_protocol::{Block, Rules, Signed, Verdict, is_signed_by};
-use nix::sys::{
-    resource::{UsageWho, getrusage},
-    time::TimeValLike,
-};
+use lattice_protocol::{Block, Rules, Signed, StakeProof, Verdict, is_signed_by};
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
@@ -39,11 +38,10 @@ pub type Api = Arc<Shared>;
 
 pub struct Shared {
     pub node: Handle,
-    pub(crate) admission: Arc<Admission>,
+    shares: Arc<Shares>,
     /// Measures the data folder, where a hang holds up nothing else.
     pub(crate) measurer: BulkReader,
     pub(crate) totals: Totals,
-    pub(crate) event_streams: Leases,
     lane: Arc<LaneStats>,
     dropped_log_lines: fn() -> u64,
     started: Instant,
@@ -68,10 +66,9 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
     let api = Arc::new(Shared {
         pauses: Mutex::new(pauses),
         node,
-        admission: Arc::new(Admission::new()),
+        shares: Shares::new(limits::VALIDATOR),
         measurer: BulkReader::default(),
         totals: Totals::default(),
-        event_streams: Leases::new(limits::EVENT_STREAMS),
         lane,
         dropped_log_lines,
         started: Instant::now(),
@@ -88,6 +85,57 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
+}
+
+impl FromRef<Api> for Desk {
+    fn from_ref(api: &Api) -> Self {
+        Self { source: api.clone(), shares: api.shares.clone() }
+    }
+}
+
+impl Source for Shared {
+    fn latest(&self) -> Proved {
+        History::of(&self.node).into()
+    }
+
+    fn serving(&self, has: &dyn Fn(&Proved) -> bool) -> Result<Proved, ErrorBody> {
+        self.history_that(|history| has(history)).map(Proved::from)
+    }
+
+    fn confirmation(&self) -> Option<BoxFuture<'_, Result<(), ErrorBody>>> {
+        None
+    }
+
+    fn heights(&self) -> BoxStream<'static, ()> {
+        let (node, mut heights) = (self.node.clone(), self.node.subscribe());
+        let heights = async_stream::stream! {
+            let _attention = node.attend().await;
+            loop {
+                yield;
+                // It fails only for a lag, since the handle keeps the channel open.
+                _ = heights.recv().await;
+            }
+        };
+        heights.boxed()
+    }
+
+    fn stakes(&self) -> BoxFuture<'_, Result<Option<StakeProof>, ErrorBody>> {
+        async { Ok(self.node.stake_proof()) }.boxed()
+    }
+
+    /// Or else since it saw one become final.
+    fn final_age(&self) -> Duration {
+        let shown = lock(&self.last_final).map(|at| at.elapsed());
+        shown.unwrap_or_else(|| Duration::from_micros(self.node.stats().final_age_us))
+    }
+
+    fn since_last_turn(&self) -> Duration {
+        self.node.since_last_turn()
+    }
+
+    fn hops(&self) -> u8 {
+        0
+    }
 }
 
 impl Shared {
@@ -190,12 +238,6 @@ impl Shared {
         progress::of_verdict(verdict, trace, &lock(&self.pauses))
     }
 
-    /// Since the node last showed a height, or else saw one become final.
-    pub(crate) fn final_age(&self) -> Duration {
-        let shown = lock(&self.last_final).map(|at| at.elapsed());
-        shown.unwrap_or_else(|| Duration::from_micros(self.node.stats().final_age_us))
-    }
-
     pub(crate) fn note_turned_away(&self) {
         *lock(&self.turned_away) = Some(Instant::now());
     }
@@ -239,22 +281,15 @@ impl Shared {
             open_disputes: open.filter(|block| block.dispute().is_some()).count(),
             node: self.node.stats(),
             lane: self.lane.snapshot(),
-            process: self.process(),
+            process: ProcessStatus::now(
+                self.started,
+                self.node.since_last_turn(),
+                (self.dropped_log_lines)(),
+            ),
             margin,
+            upstreams: Vec::new(),
         };
         Status { warnings: status.diagnose(), ..status }
-    }
-
-    fn process(&self) -> ProcessStatus {
-        const RSS_UNIT_BYTES: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
-        let usage = getrusage(UsageWho::RUSAGE_SELF).expect("it fails only on bad arguments");
-        ProcessStatus {
-            cpu_us: (usage.user_time() + usage.system_time()).num_microseconds() as u64,
-            peak_rss_bytes: usage.max_rss() as u64 * RSS_UNIT_BYTES,
-            uptime_ms: self.started.elapsed().as_millis() as u64,
-            last_turn_ms: self.node.since_last_turn().as_millis() as u64,
-            log_lines_dropped: (self.dropped_log_lines)(),
-        }
     }
 
     async fn record(self: Arc<Self>, mut heights: Receiver<Arc<Applied>>, mut last_us: u64) {

@@ -234,7 +234,8 @@ impl Archive {
         let (flushed, unflushed) = {
             let tail = self.0.tail.read();
             let flushed = tail.frontier.size() - tail.unflushed.len() as u64;
-            let mut rows = tail.unflushed.iter().skip(sequences.start.saturating_sub(flushed) as usize);
+            let mut rows =
+                tail.unflushed.iter().skip(sequences.start.saturating_sub(flushed) as usize);
             (flushed, rows.find(|row| row.listing.key.0 == shard).map(|row| row.listing.sequence))
         };
         let older = sequences.start..sequences.end.min(flushed);

@@ -2,12 +2,12 @@
 
 use super::extract::Query;
 use crate::{
-    feed::Cursor,
-    history::History,
+    feed::{Archive, Cursor, Tip},
     limits::{EVENT_KEEP_ALIVE, EVENT_STEP_VERDICTS},
     server::{Peer, Weight},
-    state::Api,
-    wire::{ErrorBody, ErrorCode, Event, FROZEN_MS, STALLED_MS},
+    source::{Desk, Source},
+    ticker::time_to_stall,
+    wire::{ErrorBody, ErrorCode, Event, FROZEN_MS},
 };
 use axum::{
     Extension,
@@ -24,8 +24,7 @@ use axum::{
 };
 use futures::StreamExt;
 use serde::Deserialize;
-use std::{convert::Infallible, time::Duration};
-use tokio::{sync::broadcast::error::RecvError, time::timeout};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use utoipa::IntoParams;
 
 const EVENT_STREAM: &str = "text/event-stream";
@@ -38,6 +37,8 @@ const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 pub struct EventQuery {
     /// An event's id, from any node, or `0` for the network's start. By default, now.
     after: Option<String>,
+    /// Only this shard's events, and alarms about the whole network.
+    shard: Option<u16>,
 }
 
 /// Disputes, verdicts and alarms, as server-sent events
@@ -46,7 +47,7 @@ pub struct EventQuery {
     responses((status = 200, description = "Each event's `data`", body = Event, content_type = "text/event-stream")),
 )]
 pub async fn stream_events(
-    State(api): State<Api>,
+    State(desk): State<Desk>,
     Extension(peer): Extension<Peer>,
     Query(query): Query<EventQuery>,
     headers: HeaderMap,
@@ -55,100 +56,95 @@ pub async fn stream_events(
     let after = header.as_deref().filter(|id| !id.is_empty()).or(query.after.as_deref());
     let resumed = after.map(str::parse::<Cursor>).transpose();
     let resumed = resumed.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
-    let history = api.history()?;
+    let (source, shard) = (desk.source.clone(), query.shard);
+    let proved =
+        source.serving(&|it| resumed.is_some_and(|at| !at.has_passed(it.verdict_count())))?;
+    shard.map_or(Ok(()), |shard| proved.ensure_shard(shard))?;
     let is_frozen = || ErrorCode::CatchingUp.because("the node is frozen");
-    time_to_freeze(&api).ok_or_else(is_frozen)?;
-    let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(history.ledger()));
-    if cursor.has_passed(history.verdict_count()) {
-        history.ensure_growing()?;
-        let stalled = || ErrorCode::CatchingUp.because("nothing has become final here lately");
-        time_to_stall(&api).ok_or_else(stalled)?;
-    }
-    let lease = api.event_streams.lease(peer, 1);
+    time_to_freeze(&*source).ok_or_else(is_frozen)?;
+    let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(&proved.tip()));
+    let lease = desk.shares.event_streams.lease(peer, 1);
     let lease = lease.ok_or_else(|| ErrorCode::Busy.because("too many event streams are open"))?;
 
-    // Heights only wake the stream. It reads events from the history, so a lag loses nothing.
-    let mut heights = api.node.subscribe();
-    let attention = api.node.attend().await;
+    let mut ticks = desk.shares.ticker.subscribe(&source);
     // Lets a client that is cut off before its first event resume.
     let opening = sse::Event::default().id(cursor.to_string());
+    let had_passed = cursor.has_passed(proved.verdict_count());
     // Only a status can tell the client that a verdict is not at hand, so the first are read before it.
     let mut events = tokio::select! {
-        first = step_in_turn(&api, peer, &mut cursor) => first?,
-        () = frozen(api.clone()) => return Err(is_frozen()),
+        first = step_in_turn(&desk, peer, &mut cursor, shard) => first?,
+        () = frozen(source.clone()) => return Err(is_frozen()),
     };
-    let frozen = frozen(api.clone());
+    if had_passed || events.is_empty() {
+        proved.ensure_growing()?;
+        let stalled = || ErrorCode::CatchingUp.because("nothing has become final here lately");
+        time_to_stall(&*source).ok_or_else(stalled)?;
+    }
     let events = async_stream::stream! {
-        let _held = (lease, attention);
+        let _held = lease;
         yield opening;
         loop {
-            if events.is_empty() {
-                // No height announces that the node is cut off, has lost its seat, or was left behind by a rival history.
-                let is_over = match timeout(time_to_stall(&api).unwrap_or_default(), heights.recv()).await {
-                    Ok(height) => matches!(height, Err(RecvError::Closed)),
-                    Err(_) => time_to_stall(&api).is_none(),
-                };
-                if is_over || api.growing_history().is_err() {
-                    break;
-                }
+            if events.is_empty() && ticks.changed().await.is_err() {
+                break;
             }
             for event in events {
                 yield event;
             }
+            // A stream that has missed many ticks reads the archive, so a lag loses nothing.
+            let tick = ticks.borrow_and_update().clone();
+            let next = match tick.filter(|tick| tick.first() <= cursor.sequence()) {
+                Some(tick) => step((&tick.tip, &*tick), &mut cursor, shard),
+                None => Box::pin(step_in_turn(&desk, peer, &mut cursor, shard)).await,
+            };
             // The client learns the cause when it resumes.
-            let Ok(next) = step_in_turn(&api, peer, &mut cursor).await else { break };
+            let Ok(next) = next else { break };
             events = next;
         }
     };
-    let events = Sse::new(events.map(Ok::<_, Infallible>).take_until(frozen));
+    let events = Sse::new(events.map(Ok::<_, Infallible>).take_until(frozen(source)));
     Ok((UNBUFFERED, events.keep_alive(KeepAlive::new().interval(EVENT_KEEP_ALIVE))).into_response())
 }
 
-/// How long the node may yet go without a height. It cannot tell a halt from being cut off.
-/// The time since its loop last turned is left to [`frozen`], so that `/health` names that cause.
-fn time_to_stall(api: &Api) -> Option<Duration> {
-    let age = api.final_age().saturating_sub(api.node.since_last_turn());
-    Duration::from_millis(STALLED_MS).checked_sub(age)
-}
-
 /// How long the node's loop may yet stand still before `/health` says `frozen`.
-fn time_to_freeze(api: &Api) -> Option<Duration> {
-    Duration::from_millis(FROZEN_MS + 1).checked_sub(api.node.since_last_turn())
+fn time_to_freeze(source: &dyn Source) -> Option<Duration> {
+    Duration::from_millis(FROZEN_MS + 1).checked_sub(source.since_last_turn())
 }
 
 /// A loop that is stuck cannot announce it, and the stream may itself be waiting for the disk.
-async fn frozen(api: Api) {
-    while let Some(left) = time_to_freeze(&api) {
+async fn frozen(source: Arc<dyn Source>) {
+    while let Some(left) = time_to_freeze(&*source) {
         tokio::time::sleep(left).await;
     }
 }
 
 async fn step_in_turn(
-    api: &Api,
+    desk: &Desk,
     peer: Peer,
     cursor: &mut Cursor,
+    shard: Option<u16>,
 ) -> Result<Vec<sse::Event>, ErrorBody> {
-    let history = History::of(&api.node);
-    let weight = match cursor.verdicts_behind(history.verdict_count()) {
+    let (proved, mut moved) = (desk.source.latest(), *cursor);
+    let weight = match proved.verdict_count().saturating_sub(cursor.sequence()) {
         0 => Weight::Light,
         1..=EVENT_STEP_VERDICTS => Weight::Lookup,
         _ => Weight::Bulk,
     };
-    let turn = api.admission.turn(peer, weight).await;
-    let (next, events) = api.admission.perform(turn, weight, step(history, *cursor)).await?;
-    *cursor = next;
-    Ok(events)
+    let read = move || (step((&proved.tip(), &proved), &mut moved, shard), moved);
+    let (events, moved) = desk.read(peer, weight, read).await;
+    *cursor = moved;
+    events
 }
 
-/// The next events after `cursor`, if there are any, and the cursor after them. A verdict that
-/// cannot be read is an error only if nothing comes before it.
-async fn step(
-    history: History,
-    mut cursor: Cursor,
-) -> Result<(Cursor, Vec<sse::Event>), ErrorBody> {
+/// The next events after `cursor`, if there are any. A verdict that cannot be read is an error only
+/// if nothing comes before it.
+fn step(
+    history: (&Tip, &impl Archive),
+    cursor: &mut Cursor,
+    shard: Option<u16>,
+) -> Result<Vec<sse::Event>, ErrorBody> {
     let mut messages = Vec::new();
     for _ in 0..EVENT_STEP_VERDICTS {
-        let events = match cursor.advance(history.ledger(), |sequence| history.verdict(sequence)) {
+        let events = match cursor.advance(history, shard) {
             Err(cause) if messages.is_empty() => return Err(cause),
             Ok(events) if !events.is_empty() => events,
             _ => break,
@@ -158,7 +154,7 @@ async fn step(
             messages.push(named.json_data(event).map_err(ErrorBody::internal)?);
         }
     }
-    Ok((cursor, messages))
+    Ok(messages)
 }
 
 /// A browser's `EventSource` gives up for good on any status but 200, and comes back when a stream

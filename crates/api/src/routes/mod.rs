@@ -3,20 +3,25 @@
 mod changes;
 mod events;
 pub(crate) mod extract;
+mod following;
 mod node;
+mod origins;
+mod proofs;
 mod receipts;
 mod state;
 mod submit;
 mod verdicts;
 
 use crate::{
+    limits::Capacity,
     server::admit,
+    source::{Desk, Shares, Source},
     state::{Api, follow},
     wire::{ErrorBody, ErrorCode},
 };
 use axum::{
     Router,
-    extract::{Request, State},
+    extract::{FromRef, Request, State},
     http::{Method, Uri, header::CONTENT_TYPE},
     middleware::{Next, from_fn, from_fn_with_state},
     response::{IntoResponse, Response},
@@ -45,14 +50,28 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 )]
 struct Preamble;
 
+/// Those that followers serve too.
+fn proved<S: Clone + Send + Sync + 'static>() -> OpenApiRouter<S>
+where
+    Desk: FromRef<S>,
+{
+    OpenApiRouter::new()
+        .routes(routes!(verdicts::list_verdicts))
+        .routes(routes!(verdicts::get_verdict))
+        .routes(routes!(events::stream_events))
+        .routes(routes!(following::get_stretch))
+        .routes(routes!(proofs::list_handovers))
+        .routes(routes!(proofs::get_stakes))
+        .routes(routes!(node::get_genesis))
+        .routes(routes!(node::get_live))
+        .routes(routes!(get_openapi))
+}
+
 fn documented() -> OpenApiRouter<Api> {
     OpenApiRouter::with_openapi(Preamble::openapi())
         .routes(routes!(submit::submit_block, state::list_open_blocks))
         .routes(routes!(submit::submit_report, state::list_reports))
         .routes(routes!(state::get_progress))
-        .routes(routes!(verdicts::list_verdicts))
-        .routes(routes!(verdicts::get_verdict))
-        .routes(routes!(events::stream_events))
         .routes(routes!(state::list_validators))
         .routes(routes!(state::get_validator))
         .routes(routes!(state::list_alarms))
@@ -60,13 +79,10 @@ fn documented() -> OpenApiRouter<Api> {
         .routes(routes!(changes::submit_proposal))
         .routes(routes!(changes::submit_approval))
         .routes(routes!(changes::submit_arrival))
-        .routes(routes!(changes::list_handovers))
-        .routes(routes!(changes::get_stakes))
         .routes(routes!(node::get_status))
-        .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_health))
         .routes(routes!(node::get_metrics))
-        .routes(routes!(get_openapi))
+        .merge(proved())
 }
 
 /// The API's OpenAPI description, as JSON.
@@ -113,13 +129,22 @@ pub fn router(
     pages: Router<Api>,
 ) -> Router {
     let api = follow(node, lane, dropped_log_lines);
-    Router::from(documented())
-        .merge(pages)
+    let routes = Router::from(documented()).merge(pages).with_state(api.clone());
+    guarded(routes, &Desk::from_ref(&api)).layer(from_fn_with_state(api, attend))
+}
+
+/// What `source` can prove and the `others`, under the same limits, for [`crate::serve_within`].
+pub fn proved_router(source: Arc<dyn Source>, capacity: Capacity, others: Router) -> Router {
+    let desk = Desk { source, shares: Shares::new(capacity) };
+    guarded(Router::from(proved()).with_state(desk.clone()).merge(others), &desk)
+}
+
+fn guarded(routes: Router, desk: &Desk) -> Router {
+    routes
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             ErrorCode::MethodNotAllowed.because(format!("{} does not take {method}", uri.path()))
         })
-        .layer(from_fn_with_state(api.admission.clone(), admit))
-        .layer(from_fn_with_state(api.clone(), attend))
+        .layer(from_fn_with_state(desk.shares.admission.clone(), admit))
         .layer(from_fn(events::keep_browsers_trying))
-        .with_state(api)
+        .layer(from_fn(origins::allow))
 }

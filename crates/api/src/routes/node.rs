@@ -8,8 +8,9 @@ use crate::{
     history::History,
     limits::MEASURE_TIMEOUT,
     metrics,
+    source::Desk,
     state::Api,
-    wire::{ErrorBody, Health, HealthReport, Status, ValidatorEntry},
+    wire::{ErrorBody, FROZEN_MS, Health, HealthReport, Status, ValidatorEntry},
 };
 use axum::{
     Json,
@@ -48,12 +49,28 @@ pub async fn get_health(
     (if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(report))
 }
 
+/// Whether the process works, even if it is not ready. Only a 503 here calls for a restart
+#[utoipa::path(get, path = "/live", tag = "node",
+    responses(
+        (status = 200, description = "Its `status` is `live`", body = Object),
+        (status = 503, description = "`frozen`", body = Health),
+    ),
+)]
+pub async fn get_live(State(desk): State<Desk>, _: Query<NoKeys>) -> Response {
+    match desk.source.since_last_turn().as_millis() as u64 {
+        ..=FROZEN_MS => Json(serde_json::json!({"status": "live"})).into_response(),
+        last_turn_ms => {
+            (StatusCode::SERVICE_UNAVAILABLE, Json(Health::Frozen { last_turn_ms })).into_response()
+        }
+    }
+}
+
 /// The genesis file that this node runs on
 #[utoipa::path(get, path = "/v1/genesis", tag = "node",
     responses((status = 200, description = "Check proofs against a copy that you trust", body = Genesis)),
 )]
-pub async fn get_genesis(State(api): State<Api>, _: Query<NoKeys>) -> Response {
-    Json(api.node.committee().genesis()).into_response()
+pub async fn get_genesis(State(desk): State<Desk>, _: Query<NoKeys>) -> Response {
+    Json(desk.source.latest().succession().first().genesis()).into_response()
 }
 
 /// Metrics for Prometheus

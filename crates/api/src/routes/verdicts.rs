@@ -2,8 +2,10 @@
 
 use super::extract::{Path, Query};
 use crate::{
+    feed::Archive,
+    history::Proved,
     limits::{PAGE_BYTES, PAGE_VERDICTS},
-    state::Api,
+    source::Desk,
     wire::{ErrorBody, ErrorCode, ProvedVerdict, VerdictPage, VerdictSummary},
 };
 use axum::{Json, extract::State};
@@ -33,15 +35,24 @@ pub struct ProofQuery {
     ),
 )]
 pub async fn get_verdict(
-    State(api): State<Api>,
+    State(desk): State<Desk>,
     Path((shard, slot)): Path<(u16, u32)>,
     Query(query): Query<ProofQuery>,
 ) -> Result<Json<ProvedVerdict>, ErrorBody> {
-    let history = api.history_that(|it| matches!(it.find(shard, slot), Ok(Some(_))))?;
-    if shard >= api.rules().shards {
-        return Err(ErrorCode::NotFound.because(format!("there is no shard {shard}")));
+    let look_up = || {
+        let has_it = |it: &Proved| matches!(it.find(shard, slot), Ok(Some(_)));
+        let history = desk.source.serving(&has_it)?;
+        history.find(shard, slot).map(|found| (history, found))
+    };
+    let (mut history, mut found) = look_up()?;
+    if found.is_none()
+        && let Some(confirmation) = desk.source.confirmation()
+    {
+        confirmation.await?;
+        (history, found) = look_up()?;
     }
-    let verdict = history.find(shard, slot)?.ok_or_else(|| {
+    history.ensure_shard(shard)?;
+    let verdict = found.ok_or_else(|| {
         ErrorCode::NotFinal.because(format!("shard {shard}, slot {slot} has no final verdict"))
     })?;
     let handovers = history.carried(&history.header(), query.known_handovers)?;
@@ -52,7 +63,9 @@ pub async fn get_verdict(
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct PageQuery {
-    /// The first verdict's sequence.
+    /// Only this shard's verdicts.
+    shard: Option<u16>,
+    /// The sequence at which to begin.
     #[param(default = 0)]
     from: u64,
     /// At most this many verdicts. More than 1,000 counts as 1,000.
@@ -71,7 +84,14 @@ pub struct PageQuery {
 
 impl Default for PageQuery {
     fn default() -> Self {
-        Self { from: 0, limit: 100, reports: true, proofs: false, known_handovers: None }
+        Self {
+            shard: None,
+            from: 0,
+            limit: 100,
+            reports: true,
+            proofs: false,
+            known_handovers: None,
+        }
     }
 }
 
@@ -93,38 +113,47 @@ enum ListedVerdict {
     responses((status = 200, description = "A page of at most 1 MiB", body = VerdictPage<ListedVerdict>)),
 )]
 pub async fn list_verdicts(
-    State(api): State<Api>,
+    State(desk): State<Desk>,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<VerdictPage<Box<RawValue>>>, ErrorBody> {
     if query.proofs && !query.reports {
         let cause = "a proof covers the reports, so proofs=true needs reports=true";
         return Err(ErrorCode::BadRequest.because(cause));
     }
-    let history = api.history_that(|it| query.from < it.verdict_count())?;
+    let history = desk.source.serving(&|it| query.from < it.verdict_count())?;
+    query.shard.map_or(Ok(()), |shard| history.ensure_shard(shard))?;
+    let total = history.verdict_count();
+    let next = |from| history.next(query.shard, from..total);
+    let first = next(query.from)?;
     // An empty page would say that there is nothing more.
-    if query.from >= history.verdict_count() {
+    if first.is_none() {
         history.ensure_growing()?;
     }
-    let has_proofs = query.proofs && query.from < history.verdict_count() && query.limit > 0;
+    let has_proofs = query.proofs && first.is_some() && query.limit > 0;
     let carried = has_proofs.then(|| history.carried(&history.header(), query.known_handovers));
     let carried = carried.transpose()?;
     let read = |sequence| {
         let verdict = history.verdict(sequence)?;
-        let is_brought = query.known_handovers.is_none() || sequence == query.from;
+        let is_brought = query.known_handovers.is_none() || Some(sequence) == first;
         let handovers =
             carried.as_ref().map(|all| if is_brought { all.clone() } else { Vec::new() });
         Ok((handovers.map(|handovers| history.proof(&verdict, handovers)).transpose()?, verdict))
     };
-    page(&query, history.verdict_count(), read).map(Json)
+    page(&query, total, next, read).map(Json)
 }
 
 fn page(
     query: &PageQuery,
     total: u64,
+    find_next: impl Fn(u64) -> Result<Option<u64>, ErrorBody>,
     read: impl Fn(u64) -> Result<(Option<Proof>, Verdict), ErrorBody>,
 ) -> Result<VerdictPage<Box<RawValue>>, ErrorBody> {
-    let (mut verdicts, mut bytes) = (Vec::new(), ENVELOPE_BYTES);
-    for sequence in (query.from..total).take(PAGE_VERDICTS.min(query.limit as usize)) {
+    let (mut verdicts, mut bytes, mut next) = (Vec::new(), ENVELOPE_BYTES, query.from);
+    while verdicts.len() < PAGE_VERDICTS.min(query.limit as usize) {
+        let Some(sequence) = find_next(next)? else {
+            next = next.max(total);
+            break;
+        };
         let (proof, verdict) = read(sequence)?;
         // Reports that are left out were still read and hashed, so they count.
         let read_bytes = verdict.reports.len() * size_of::<Evidence>();
@@ -139,8 +168,9 @@ fn page(
             break;
         }
         verdicts.push(json);
+        next = sequence + 1;
     }
-    Ok(VerdictPage { next: query.from + verdicts.len() as u64, verdicts, total })
+    Ok(VerdictPage { next, verdicts, total, shard: query.shard })
 }
 
 #[cfg(test)]
@@ -151,7 +181,9 @@ mod tests {
     /// The verdicts and bytes in the first page of 5,000 verdicts with this many reports each.
     fn first_page(report_count: u16, reports: bool) -> (u64, usize) {
         let query = PageQuery { limit: u64::MAX, reports, ..PageQuery::default() };
-        let page = page(&query, 5000, |sequence| Ok((None, verdict(sequence, report_count))));
+        let every = |from| Ok((from < 5000).then_some(from));
+        let page =
+            page(&query, 5000, every, |sequence| Ok((None, verdict(sequence, report_count))));
         let page = page.unwrap();
         (page.next, serde_json::to_vec(&page).unwrap().len())
     }

@@ -6,7 +6,7 @@ use super::{
     turns::{Turn, Turns},
 };
 use crate::{
-    limits,
+    limits::{self, Capacity},
     wire::{ErrorBody, ErrorCode},
 };
 use axum::{
@@ -30,6 +30,7 @@ use std::{
 const REQUESTS_BETWEEN_SWEEPS: u32 = 1024;
 
 pub struct Admission {
+    points_per_second: u32,
     points: DefaultKeyedRateLimiter<Peer>,
     /// Behind a proxy, the health check shares its address with every client.
     health_points: DefaultKeyedRateLimiter<Peer>,
@@ -51,7 +52,7 @@ pub enum Weight {
     Light,
     /// Reads a few verdicts at most, and may wait for a height. It has a [`BulkReader`] of its own.
     Lookup,
-    /// Looks for one validator's penalties. It has a [`BulkReader`] of its own.
+    /// Looks for one validator's penalties, or checks a witness's proof. It has a [`BulkReader`] of its own.
     Search,
     /// Grows with the history or draws a page. It runs on the [`BulkReader`].
     Bulk,
@@ -74,11 +75,12 @@ fn points(count: u32) -> NonZeroU32 {
 
 fn cost(method: &Method, path: &str) -> u32 {
     match path {
+        "/v1/proofs" => 20,
         _ if method == Method::POST => 1,
-        "/health" => 1,
+        "/health" | "/live" => 1,
         _ if path.starts_with("/v1/blocks/") => 1,
         "/v1/verdicts" | "/v1/reports" | "/v1/validators" | "/v1/genesis" | "/v1/events" => 20,
-        "/v1/motions" | "/v1/handovers" | "/v1/stakes" => 20,
+        "/v1/motions" | "/v1/handovers" | "/v1/stakes" | "/v1/history" => 20,
         _ => 4,
     }
 }
@@ -87,8 +89,13 @@ fn cost(method: &Method, path: &str) -> u32 {
 fn weight(method: &Method, path: &str) -> Weight {
     let folders = ["/v1/verdicts/", "/v1/blocks/"];
     match path {
+        "/v1/proofs" => Weight::Search,
         _ if method == Method::POST => Weight::Lookup,
-        "/v1/status" | "/metrics" | "/v1/blocks" | "/v1/alarms" | "/v1/events" => Weight::Light,
+        // A follower waits for its upstream.
+        "/v1/stakes" => Weight::Lookup,
+        // These take their turns once they know how much they have to read.
+        "/v1/events" | "/v1/history" => Weight::Light,
+        "/v1/status" | "/metrics" | "/v1/blocks" | "/v1/alarms" => Weight::Light,
         _ if folders.iter().any(|folder| path.starts_with(folder)) => Weight::Lookup,
         _ if path.starts_with("/assets/") => Weight::Light,
         _ if path.starts_with("/v1/validators/") => Weight::Search,
@@ -97,10 +104,11 @@ fn weight(method: &Method, path: &str) -> Weight {
 }
 
 impl Admission {
-    pub fn new() -> Self {
-        let quota = Quota::per_second(points(limits::POINTS_PER_SECOND))
-            .allow_burst(points(limits::POINTS_BURST));
+    pub fn new(capacity: Capacity) -> Self {
+        let quota = Quota::per_second(points(capacity.points_per_second))
+            .allow_burst(points(capacity.points_burst));
         Self {
+            points_per_second: capacity.points_per_second,
             points: RateLimiter::keyed(quota),
             health_points: RateLimiter::keyed(quota),
             requests: AtomicU32::new(0),
@@ -111,7 +119,7 @@ impl Admission {
             finder: BulkReader::default(),
             bulk: Turns::default(),
             reader: BulkReader::default(),
-            unsent: Leases::new(limits::UNSENT_BYTES),
+            unsent: Leases::new(capacity.unsent_bytes),
         }
     }
 
@@ -127,7 +135,7 @@ impl Admission {
         let account = if is_health { &self.health_points } else { &self.points };
         let Ok(Ok(())) = account.check_key_n(&peer, points(cost)) else {
             tokio::time::sleep(limits::REFUSAL_DELAY).await;
-            let rate = limits::POINTS_PER_SECOND;
+            let rate = self.points_per_second;
             return Err(ErrorCode::RateLimited.because(format!(
                 "this address has used its {rate} points a second, and this request costs {cost}"
             )));
@@ -182,7 +190,7 @@ pub async fn admit(
     next: Next,
 ) -> Result<Response, ErrorBody> {
     let (method, path) = (request.method(), request.uri().path());
-    let is_health = path == "/health";
+    let is_health = matches!(path, "/health" | "/live");
     admission.charge(peer, cost(method, path), is_health).await?;
     if is_health {
         return Ok(next.run(request).await);
@@ -217,7 +225,7 @@ mod tests {
             }
             async {}
         };
-        let admission = from_fn_with_state(Arc::new(Admission::new()), admit);
+        let admission = from_fn_with_state(Arc::new(Admission::new(limits::VALIDATOR)), admit);
         let service = TowerToHyperService::new(Router::new().fallback(answer).layer(admission));
         let ask = |host: u8, path: &str| {
             let peer = Peer::from(IpAddr::from([192, 0, 2, host]));
@@ -265,7 +273,7 @@ mod tests {
                 }
                 async {}
             };
-            let admission = from_fn_with_state(Arc::new(Admission::new()), admit);
+            let admission = from_fn_with_state(Arc::new(Admission::new(limits::VALIDATOR)), admit);
             let service = TowerToHyperService::new(Router::new().fallback(answer).layer(admission));
             let ask = |method: &str, path: &str| {
                 let request = Request::builder().method(method).uri(path);
@@ -290,7 +298,8 @@ mod tests {
         let peer = Peer::from(IpAddr::from([192, 0, 2, 1]));
         // Points that do not come back while the test runs.
         let quota = Quota::per_hour(points(1)).allow_burst(points(4));
-        let admission = Admission { points: RateLimiter::keyed(quota), ..Admission::new() };
+        let admission =
+            Admission { points: RateLimiter::keyed(quota), ..Admission::new(limits::VALIDATOR) };
         let admission = from_fn_with_state(Arc::new(admission), admit);
         let service =
             TowerToHyperService::new(Router::new().fallback(async || ()).layer(admission));
@@ -302,7 +311,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_large_answer_counts_against_its_address_until_its_bytes_are_let_go() {
-        let (admission, peer) = (Admission::new(), IpAddr::from([192, 0, 2, 1]).into());
+        let (admission, peer) =
+            (Admission::new(limits::VALIDATOR), IpAddr::from([192, 0, 2, 1]).into());
         let answer = |bytes| admission.account_for(peer, Response::new(vec![0; bytes].into()));
         let half = limits::UNSENT_BYTES.capacity / 2;
         let queued = to_bytes(answer(half).await.unwrap().into_body(), half).await.unwrap();

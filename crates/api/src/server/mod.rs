@@ -7,9 +7,9 @@ mod turns;
 
 pub(crate) use admission::{Admission, Weight, admit};
 pub(crate) use bulk::BulkReader;
-pub(crate) use leases::{Leases, Peer};
+pub use leases::{Lease, Leases, Peer};
 
-use crate::limits;
+use crate::limits::{self, Allowance};
 use axum::{Extension, Router, serve::Listener};
 use hyper::server::conn::http1;
 use hyper_util::{
@@ -22,8 +22,17 @@ use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
 /// Serves [`crate::router`] until dropped. `axum::serve` has no timeouts or connection limit.
-pub async fn serve(mut listener: TcpListener, router: Router) -> Infallible {
-    let connections = Leases::new(limits::CONNECTIONS);
+pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
+    serve_within(limits::CONNECTIONS, listener, router).await
+}
+
+/// [`serve`], with another limit than a validator's.
+pub async fn serve_within(
+    connections: Allowance,
+    mut listener: TcpListener,
+    router: Router,
+) -> Infallible {
+    let connections = Leases::new(connections);
     loop {
         let (stream, address) = Listener::accept(&mut listener).await;
         let peer = Peer::from(address.ip());
@@ -44,6 +53,9 @@ pub async fn serve(mut listener: TcpListener, router: Router) -> Infallible {
 async fn converse(stream: TcpStream, peer: Peer, router: Router) -> anyhow::Result<()> {
     // Otherwise an event can wait 40 ms for the acknowledgement of the one before.
     stream.set_nodelay(true)?;
+    // Events are small, so no write would block for minutes after their client has vanished.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits::WRITE_TIMEOUT))?;
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(limits::WRITE_TIMEOUT));
     let service = TowerToHyperService::new(Extension(peer).layer(router));

@@ -1,9 +1,15 @@
 //! What a node says about itself.
 
+use crate::following::UpstreamStatus;
 use lattice_execution::LaneFigures;
 use lattice_node::{Departure, Fork, Outdated, Stats, Wait};
 use lattice_protocol::{Digest, Rules, ValidatorId};
+use nix::sys::{
+    resource::{UsageWho, getrusage},
+    time::TimeValLike,
+};
 use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -37,6 +43,7 @@ pub struct HealthReport {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// 65535 on a follower, where all that is about votes, lanes and open blocks is zero.
     pub validator: ValidatorId,
     /// The network's name and id, from the genesis file.
     pub name: String,
@@ -98,6 +105,9 @@ pub struct Status {
     pub process: ProcessStatus,
     /// Null if this validator has no recent estimate to compare with others'.
     pub margin: Option<Margin>,
+    /// Only a follower has this key. They are in the order of its settings.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upstreams: Vec<UpstreamStatus>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -112,6 +122,21 @@ pub struct ProcessStatus {
     /// Lines that standard error did not take.
     #[serde(default)]
     pub log_lines_dropped: u64,
+}
+
+impl ProcessStatus {
+    /// Of this process.
+    pub fn now(started: Instant, since_last_turn: Duration, log_lines_dropped: u64) -> Self {
+        const RSS_UNIT_BYTES: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
+        let usage = getrusage(UsageWho::RUSAGE_SELF).expect("it fails only on bad arguments");
+        Self {
+            cpu_us: (usage.user_time() + usage.system_time()).num_microseconds() as u64,
+            peak_rss_bytes: usage.max_rss() as u64 * RSS_UNIT_BYTES,
+            uptime_ms: started.elapsed().as_millis() as u64,
+            last_turn_ms: since_last_turn.as_millis() as u64,
+            log_lines_dropped,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -59,12 +59,16 @@ impl From<&Verdict> for VerdictSummary {
     }
 }
 
-/// Consecutive final verdicts. A page may hold fewer than were asked for.
+/// Consecutive final verdicts, of all shards or of one. A page may hold fewer than were asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VerdictPage<V = Verdict> {
     pub verdicts: Vec<V>,
     /// The `from` of the next page.
     pub next: u64,
-    /// How many final verdicts this node has.
+    /// How many final verdicts this node has, of all shards.
     pub total: u64,
+    /// Left out unless the page has only this shard's verdicts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub shard: Option<u16>,
 }

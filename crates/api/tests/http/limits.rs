@@ -97,3 +97,22 @@ async fn metrics_do_not_wait_for_a_disk_that_hangs() {
     is_hung.store(false, Ordering::Relaxed);
     eventually(async || (!lacks_size().await).then_some(())).await;
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn event_streams_are_freed_when_their_clients_vanish() {
+    const DROP_EVERY_PACKET: socket2::SockFilter = socket2::SockFilter::new(0x06, 0, 0, 0);
+    let (network, mut vanished) = (Network::ready().await, Vec::new());
+    for _ in 0..limits::EVENT_STREAMS.capacity / 2 {
+        let mut stream = connect(&network, GREEDY).await;
+        stream.write_all(b"GET /v1/events HTTP/1.1\r\n\r\n").await.unwrap();
+        stream.read_u8().await.unwrap();
+        socket2::SockRef::from(&stream).attach_filter(&[DROP_EVERY_PACKET]).unwrap();
+        vanished.push(stream);
+    }
+    let client = network.client(0);
+    assert_eq!(client.events(None).await.err().unwrap().code(), Some(ErrorCode::Busy));
+    network.dispute(1, 300).await;
+    let resumed = eventually(async || client.events(None).await.ok().map(drop));
+    tokio::time::timeout(3 * limits::WRITE_TIMEOUT, resumed).await.expect("they keep their places");
+}

@@ -5,5 +5,6 @@ mod events;
 mod lagging;
 mod limits;
 mod network;
+mod public;
 mod refusals;
 mod verdicts;

@@ -152,7 +152,8 @@ impl Flushed {
     }
 
     pub(super) fn replace_index(&self, checkpoint: Checkpoint) -> Result<(), StoreError> {
-        let (mut index, checkpoint) = (self.index.write(), Checkpoint { indexed: 0, sharded: 0, ..checkpoint });
+        let (mut index, checkpoint) =
+            (self.index.write(), Checkpoint { indexed: 0, sharded: 0, ..checkpoint });
         index.condemn();
         *index = Index::create(self.tree.0.clone(), &checkpoint)?;
         *self.checkpoint.lock() = checkpoint;

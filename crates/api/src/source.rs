@@ -1,0 +1,76 @@
+//! What the routes for proved history need from a validator or a follower, so that both serve them
+//! with the same code.
+
+use crate::{
+    history::Proved,
+    limits::Capacity,
+    server::{Admission, Leases, Peer, Weight},
+    ticker::Ticker,
+    wire::ErrorBody,
+};
+use futures::{future::BoxFuture, stream::BoxStream};
+use lattice_protocol::StakeProof;
+use std::{sync::Arc, time::Duration};
+
+pub trait Source: Send + Sync {
+    /// All that it has, however old that is.
+    fn latest(&self) -> Proved;
+
+    /// Fails while it may lack final verdicts, unless it still serves old ones and `has` the answer.
+    fn serving(&self, has: &dyn Fn(&Proved) -> bool) -> Result<Proved, ErrorBody>;
+
+    /// What must succeed before it may say that a block has no verdict, if anything must.
+    fn confirmation(&self) -> Option<BoxFuture<'_, Result<(), ErrorBody>>>;
+
+    /// Yields once [`Self::latest`] is up to date, and again after each change.
+    fn heights(&self) -> BoxStream<'static, ()>;
+
+    /// Without its handovers. `None` until a snapshot is final.
+    fn stakes(&self) -> BoxFuture<'_, Result<Option<StakeProof>, ErrorBody>>;
+
+    /// Since it last showed a height.
+    fn final_age(&self) -> Duration;
+
+    /// Grows only while something holds up its work, such as a disk that hangs.
+    fn since_last_turn(&self) -> Duration;
+
+    /// How many followers a submission passes from here to a validator, this one included.
+    fn hops(&self) -> u8;
+}
+
+/// A [`Source`], and the limits under which its clients read it.
+#[derive(Clone)]
+pub struct Desk {
+    pub source: Arc<dyn Source>,
+    pub shares: Arc<Shares>,
+}
+
+/// What all clients of one server share.
+pub struct Shares {
+    pub admission: Arc<Admission>,
+    pub event_streams: Leases,
+    pub ticker: Ticker,
+}
+
+impl Shares {
+    pub fn new(capacity: Capacity) -> Arc<Self> {
+        Arc::new(Self {
+            admission: Arc::new(Admission::new(capacity)),
+            event_streams: Leases::new(capacity.event_streams),
+            ticker: Ticker::default(),
+        })
+    }
+}
+
+impl Desk {
+    /// For a request that first waits for a height, and only then knows how much it has to read.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        peer: Peer,
+        weight: Weight,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let turn = self.shares.admission.turn(peer, weight).await;
+        self.shares.admission.perform(turn, weight, async { read() }).await
+    }
+}

@@ -1,0 +1,106 @@
+//! Reads each height's verdicts once for all event streams. It runs only while there are any.
+
+use crate::{
+    feed::{Archive, Tip},
+    history::Proved,
+    source::Source,
+    wire::{ErrorBody, STALLED_MS, VerdictSummary},
+};
+use futures::StreamExt;
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio::{sync::watch, time::timeout};
+
+/// A stream that is further behind reads the archive, in its address's turn.
+const RECENT_VERDICTS: u64 = 512;
+
+/// One height, with the verdicts that lead up to it.
+pub struct Tick {
+    pub tip: Tip,
+    recent: Vec<Arc<VerdictSummary>>,
+}
+
+/// It has no value before the first height, and closes once the source no longer follows the log.
+pub type Ticks = watch::Receiver<Option<Arc<Tick>>>;
+
+#[derive(Clone, Default)]
+pub struct Ticker(Arc<Mutex<Option<watch::Sender<Option<Arc<Tick>>>>>>);
+
+impl Tick {
+    fn after(last: Option<&Self>, proved: &Proved) -> Self {
+        let count = proved.verdict_count();
+        let first = last.map_or(count, Self::first).max(count.saturating_sub(RECENT_VERDICTS));
+        let read = |sequence| match last.filter(|last| sequence < last.tip.verdict_count) {
+            Some(last) => last.summary(sequence),
+            None => proved.summary(sequence),
+        };
+        // Each stream that needs a verdict which cannot be read finds that out for itself.
+        let recent = (first..count).map(read).collect::<Result<_, _>>().unwrap_or_default();
+        Self { tip: proved.tip(), recent }
+    }
+
+    /// The sequence of the oldest verdict that it holds.
+    pub fn first(&self) -> u64 {
+        self.tip.verdict_count - self.recent.len() as u64
+    }
+
+    fn get(&self, sequence: u64) -> &Arc<VerdictSummary> {
+        &self.recent[(sequence - self.first()) as usize]
+    }
+}
+
+impl Archive for Tick {
+    fn summary(&self, sequence: u64) -> Result<Arc<VerdictSummary>, ErrorBody> {
+        Ok(self.get(sequence).clone())
+    }
+
+    fn next_of(&self, shard: u16, mut among: Range<u64>) -> Result<Option<u64>, ErrorBody> {
+        Ok(among.find(|&sequence| self.get(sequence).shard == shard))
+    }
+}
+
+impl Ticker {
+    pub fn subscribe(&self, source: &Arc<dyn Source>) -> Ticks {
+        let mut running = self.0.lock().expect("a panic ends the process");
+        if let Some(sender) = &*running {
+            return sender.subscribe();
+        }
+        let (sender, ticks) = watch::channel(None);
+        tokio::spawn(self.clone().run(source.clone(), running.insert(sender).clone()));
+        ticks
+    }
+
+    async fn run(self, source: Arc<dyn Source>, sender: watch::Sender<Option<Arc<Tick>>>) {
+        let mut heights = source.heights();
+        loop {
+            // No height announces that the source is cut off, has lost its seat, or was left behind by a rival history.
+            let height = timeout(time_to_stall(&*source).unwrap_or_default(), heights.next());
+            let has_height = tokio::select! {
+                height = height => height.is_ok(),
+                () = sender.closed() => false,
+            };
+            let proved = {
+                let mut running = self.0.lock().expect("a panic ends the process");
+                let is_wanted =
+                    !sender.is_closed() && (has_height || time_to_stall(&*source).is_some());
+                match source.serving(&|_| false) {
+                    Ok(proved) if is_wanted && proved.ensure_growing().is_ok() => proved,
+                    _ => return *running = None,
+                }
+            };
+            let last = sender.borrow().clone();
+            let tick = tokio::task::spawn_blocking(move || Tick::after(last.as_deref(), &proved));
+            sender.send_replace(Some(tick.await.expect("a panic ends the process").into()));
+        }
+    }
+}
+
+/// How long the source may yet go without a height. It cannot tell a halt from being cut off.
+/// The time since its loop last turned does not count, so that `/health` names that cause.
+pub fn time_to_stall(source: &dyn Source) -> Option<Duration> {
+    let age = source.final_age().saturating_sub(source.since_last_turn());
+    Duration::from_millis(STALLED_MS).checked_sub(age)
+}
