@@ -36,8 +36,20 @@ pub fn verdicts(path: &Path) -> anyhow::Result<Vec<ProvedVerdict>> {
 
 fn of_pages(text: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
     let pages = all::<VerdictPage<ProvedVerdict>>(text)?;
-    for VerdictPage { verdicts, next, total } in &pages {
+    for VerdictPage { verdicts, next, total, shard } in &pages {
         ensure!(verdicts.is_empty() || next <= total, "a page has verdicts beyond its total");
+        if let Some(shard) = *shard {
+            // No proof shows that such a page leaves none of the shard's verdicts out.
+            let fits =
+                |it: &ProvedVerdict| it.verdict.shard == shard && it.verdict.sequence < *next;
+            let is_ordered = verdicts.is_sorted_by(|a, b| a.verdict.sequence < b.verdict.sequence);
+            let is_sound = is_ordered && verdicts.iter().all(fits);
+            ensure!(
+                is_sound,
+                "the page of shard {shard} before verdict {next} has a stray verdict"
+            );
+            continue;
+        }
         let sequences = verdicts.iter().map(|proved| proved.verdict.sequence);
         let is_whole = sequences.eq(next.saturating_sub(verdicts.len() as u64)..*next);
         ensure!(is_whole, "the page before verdict {next} leaves a verdict out, or repeats one");

@@ -1,25 +1,21 @@
-//! Motions and approvals from operators, and the proofs of what they have changed.
+//! Motions and approvals from operators.
 
 use super::{
     extract::{NoKeys, Query, Submission},
     receipts::confirmed,
-    verdicts::ProofQuery,
 };
 use crate::{
-    history::History,
+    history::{History, fill_page},
     limits::{MOTION_BYTES, PAGE_BYTES},
     state::Api,
-    wire::{ErrorBody, ErrorCode, HandoverPage, MotionEntry, MotionPage, Outcome, PetitionReceipt},
+    wire::{ErrorBody, ErrorCode, MotionEntry, MotionPage, Outcome, PetitionReceipt},
 };
 use axum::{Json, extract::State, http::StatusCode};
 use lattice_ledger::Denial;
-use lattice_protocol::{Approval, Arrival, Digest, Motion, Petition, Proposal, Signed, StakeProof};
-use serde::{Deserialize, Serialize};
+use lattice_protocol::{Approval, Arrival, Digest, Motion, Petition, Proposal, Signed};
+use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
-
-/// A page's own keys, the rules among them.
-const ENVELOPE_BYTES: usize = 1024;
 
 type Answer = Result<(StatusCode, Json<PetitionReceipt>), ErrorBody>;
 
@@ -170,16 +166,6 @@ pub struct ListQuery {
     from: usize,
 }
 
-/// As many as fit a page, and at least one.
-fn fill_page<T: Serialize>(items: impl Iterator<Item = T>) -> Vec<T> {
-    let mut bytes = ENVELOPE_BYTES;
-    let fitting = items.enumerate().take_while(|(index, item)| {
-        bytes += serde_json::to_vec(item).expect("it is plain data").len() + ",".len();
-        bytes <= PAGE_BYTES || *index == 0
-    });
-    fitting.map(|(_, item)| item).collect()
-}
-
 /// Motions that wait for approvals, or for their height
 #[utoipa::path(get, path = "/v1/motions", tag = "changes", params(ListQuery),
     responses((status = 200, description = "A page of at most 1 MiB", body = MotionPage)),
@@ -190,7 +176,7 @@ pub async fn list_motions(
 ) -> Result<Json<MotionPage>, ErrorBody> {
     let history = api.history()?;
     let ledger = history.ledger();
-    let motions = fill_page(MotionEntry::all(ledger).skip(from));
+    let motions = fill_page(MotionEntry::all(ledger).skip(from), PAGE_BYTES);
     Ok(Json(MotionPage {
         height: history.header().height,
         time_us: ledger.now_us(),
@@ -201,52 +187,4 @@ pub async fn list_motions(
         total: MotionEntry::count(ledger),
         motions,
     }))
-}
-
-/// Every change since the genesis, each proved by the validators before it
-#[utoipa::path(get, path = "/v1/handovers", tag = "changes", params(ListQuery),
-    responses((status = 200, description = "A page of at most 1 MiB, oldest first", body = HandoverPage)),
-)]
-pub async fn list_handovers(
-    State(api): State<Api>,
-    Query(ListQuery { from }): Query<ListQuery>,
-) -> Result<Json<HandoverPage>, ErrorBody> {
-    let history = api.history_that(|it| (from as u64) < it.succession().current().era())?;
-    let succession = history.succession();
-    let (total, mut read) =
-        (succession.current().era() as usize, succession.handovers(from as u64..u64::MAX));
-    // Damage further on only ends the page.
-    let first = read.next().transpose()?;
-    let handovers = fill_page(first.into_iter().chain(read.map_while(Result::ok)));
-    Ok(Json(HandoverPage { next: from + handovers.len(), total, handovers }))
-}
-
-/// Every validator's stake at the latest snapshot, with its proof
-#[utoipa::path(get, path = "/v1/stakes", tag = "ledger", params(ProofQuery),
-    responses(
-        (status = 200, description = "At most 64 heights old", body = StakeProof),
-        (status = 404, description = "`not-final`: there is no snapshot yet", body = ErrorBody),
-    ),
-)]
-pub async fn get_stakes(
-    State(api): State<Api>,
-    Query(query): Query<ProofQuery>,
-) -> Result<Json<StakeProof>, ErrorBody> {
-    api.history()?;
-    let mut proof = api.node.stake_proof().ok_or_else(|| {
-        ErrorCode::NotFinal.because("stakes are proved every 64 heights, and have not been yet")
-    })?;
-    proof.handovers = api.history()?.carried(&proof.finality.header, query.known_handovers)?;
-    Ok(Json(proof))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_page_is_bounded_in_bytes_but_never_empty() {
-        let count = |bytes| fill_page(std::iter::repeat_n("x".repeat(bytes), 100)).len();
-        assert_eq!([count(10), count(PAGE_BYTES / 4), count(2 * PAGE_BYTES)], [100, 3, 1]);
-    }
 }
