@@ -25,9 +25,10 @@ pub struct Tick {
 
 /// It has no value before the first height, and closes once the source no longer follows the log.
 pub type Ticks = watch::Receiver<Option<Arc<Tick>>>;
+type Sender = watch::Sender<Option<Arc<Tick>>>;
 
 #[derive(Clone, Default)]
-pub struct Ticker(Arc<Mutex<Option<watch::Sender<Option<Arc<Tick>>>>>>);
+pub struct Ticker(Arc<Mutex<Option<Sender>>>);
 
 impl Tick {
     fn after(last: Option<&Self>, proved: &Proved) -> Self {
@@ -73,7 +74,7 @@ impl Ticker {
         ticks
     }
 
-    async fn run(self, source: Arc<dyn Source>, sender: watch::Sender<Option<Arc<Tick>>>) {
+    async fn run(self, source: Arc<dyn Source>, sender: Sender) {
         let mut heights = source.heights();
         loop {
             // No height announces that the source is cut off, has lost its seat, or was left behind by a rival history.
