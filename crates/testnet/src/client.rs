@@ -11,11 +11,8 @@ mod watcher;
 
 use crate::{
     clock::ScenarioClock,
-    machine::ExecutionLog,
     plan::Plan,
-    records::{
-        BlockCounts, BlockRecord, Costs, Estimates, Measurements, Records, Served, Silence, files,
-    },
+    records::{BlockRecord, Estimates, Measurements, Records, Served, Silence, files},
     scenario::VERDICT_LIMIT,
     tell,
 };
@@ -59,8 +56,6 @@ pub struct Observer {
     /// Every verdict, as it was first served, by many different nodes.
     history: Mutex<Vec<ProvedVerdict>>,
     estimates: Mutex<Estimates>,
-    /// The readings that were counted on each block, alone or in plain reports. No node lists passes.
-    entries: Mutex<BlockCounts>,
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -88,7 +83,6 @@ impl Observer {
             sightings: Mutex::new(Sightings::open(&plan, &out.join(files::SIGHTINGS))?),
             history: Mutex::default(),
             estimates: Mutex::default(),
-            entries: Mutex::default(),
             out: out.to_owned(),
             plan,
             clock,
@@ -151,17 +145,8 @@ impl Observer {
         let eras = history.iter().flat_map(|one| &one.proof.handovers).map(Into::into).collect();
         let (verdicts, proofs): (Vec<_>, _) =
             history.into_iter().map(|one| (one.verdict, one.proof)).unzip();
-        let costs = Costs {
-            entries: locked(&self.entries).undisputed_mean(verdicts.iter()),
-            executions: ExecutionLog::mean(
-                &self.out,
-                self.plan.rules().validators,
-                verdicts.iter(),
-            )?,
-        };
         let measurements = Measurements {
             end_s,
-            costs,
             estimates: std::mem::take(&mut *locked(&self.estimates)).windows(),
             other_alarms: sightings.other_alarms(),
             usage: tallies().map(|(_, tally)| tally.usage()).collect(),

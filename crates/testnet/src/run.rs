@@ -14,7 +14,7 @@ use crate::{
     clock::ScenarioClock,
     outcome,
     plan::Plan,
-    records::{Cluster, Records, files},
+    records::{Cluster, HostFigures, Records, files},
     scenario::{ScenarioArgs, VERDICT_LIMIT},
     tell,
 };
@@ -214,6 +214,11 @@ impl Site {
         fleet.explain_silences(&mut records.measurements, &announcer.attendance(), now_s);
         drop(fleet);
         records.measurements.cpu_share = Some(share);
+        let mut figures = HostFigures::read(&self.folders.out)?;
+        for other in announcer.gather(self.layout.host_count() - 1).await {
+            figures.add(other);
+        }
+        figures.enter(&mut records.measurements, validators, &records.verdicts);
         let summary = outcome::save(&records, &self.folders.out)?;
         outcome::print(&records, &summary, self.args.json)?;
         Ok(Ending::Audited { promises_held: summary.promises_held })
@@ -221,7 +226,7 @@ impl Site {
 
     /// Runs this machine's validators until the first host ends the run.
     async fn follow(&self) -> Result<Ending> {
-        let follower = Follower::new(&self.layout, &self.plan.scenario);
+        let follower = Follower::new(&self.layout, &self.plan.scenario, self.folders.out.clone());
         let mut interrupted = self.interrupted_session();
         loop {
             let session = match interrupted.take() {

@@ -1,10 +1,12 @@
 //! A run's figures: `summary.json`, and the text that is printed.
 
 mod figures;
+mod floods;
 mod period;
 mod text;
 
-pub use figures::{Headroom, Spread, Waits};
+pub use figures::{ByRole, Headroom, Spread, Waits};
+pub use floods::Floods;
 pub use period::Period;
 pub use text::verdict_table;
 
@@ -37,6 +39,12 @@ pub struct Summary {
     /// Each span in which the scenario made bad blocks.
     pub attacks: Vec<Period>,
     pub minutes: Vec<Period>,
+    /// Null if no shard floods.
+    #[serde(default)]
+    pub floods: Option<Floods>,
+    /// The mean time from one height to the next.
+    #[serde(default)]
+    pub height_s: Option<f64>,
     pub alarms: BTreeMap<String, usize>,
     /// Seconds without a connected quorum. The waits include them.
     pub outage_s: f64,
@@ -102,10 +110,17 @@ pub struct Summary {
     pub protocol_cpu_cores: Option<f64>,
     pub lane_cpu_cores: Option<f64>,
     pub rss_mib_max: Option<f64>,
-    /// All but execution.
+    /// All but execution. This and the next four are null for a simulation without lines.
     pub node_cpu_ms_per_s: Option<Spread>,
     pub node_sent_kib_per_s: Option<Spread>,
     pub node_received_kib_per_s: Option<Spread>,
+    #[serde(default)]
+    pub peak_sent_mbit: Option<ByRole>,
+    #[serde(default)]
+    pub peak_received_mbit: Option<ByRole>,
+    /// Datagrams that found the queue of a scenario's uplink full. Null for a simulation.
+    #[serde(default)]
+    pub dropped_by_uplinks: Option<u64>,
     /// How many nodes' verdicts were compared after the drain.
     pub nodes_checked: Option<usize>,
     /// Nodes that something outside the scenario stopped or cut off for a time.
@@ -160,6 +175,11 @@ fn count_honest_benched(records: &Records) -> Option<usize> {
 }
 
 impl Summary {
+    /// The blocks of the shards that do not flood.
+    pub fn without_floods(&self) -> &Period {
+        self.floods.as_ref().map_or(&self.whole, |floods| &floods.others)
+    }
+
     /// Audits the records and works out their figures.
     pub fn of(records: &Records) -> Self {
         let (scenario, measured) = (&records.plan.scenario, &records.measurements);
@@ -177,7 +197,7 @@ impl Summary {
         let cores = |field| served.map(|_| round(total(field) as f64 / 1e6 / measured.end_s));
         let spread = |field: fn(&Usage) -> u64, unit: f64| {
             let rates = measured.usage.iter().map(|u| field(u) as f64 / unit / measured.end_s);
-            served.and(Spread::of(rates))
+            Spread::of(rates).filter(|_| served.is_some() || measured.peaks.is_some())
         };
         let peak_rss = measured.usage.iter().map(|usage| usage.peak_rss_bytes).max();
         let checked = served.map(|served| {
@@ -194,6 +214,8 @@ impl Summary {
             whole: period(0.0..duration_s),
             attacks: attacks.iter().cloned().map(period).collect(),
             minutes: (0..(duration_s / 60.0).ceil() as u32).map(minute).map(period).collect(),
+            floods: Floods::of(&outcomes, &attacks, 0.0..duration_s),
+            height_s: measured.heights.map(|heights| round(measured.end_s / heights.max(1) as f64)),
             alarms: count_alarms(records),
             outage_s: round(measured.end_s - time_with_quorum(&outages, 0.0..measured.end_s)),
             longest_wait_s: audit::longest_wait_s(records).map(round),
@@ -231,6 +253,9 @@ impl Summary {
             node_cpu_ms_per_s: spread(protocol_us, 1000.0),
             node_sent_kib_per_s: spread(|usage| usage.sent_bytes, 1024.0),
             node_received_kib_per_s: spread(|usage| usage.received_bytes, 1024.0),
+            peak_sent_mbit: measured.peaks.map(|it| ByRole::of(it, |flow| flow.sent)),
+            peak_received_mbit: measured.peaks.map(|it| ByRole::of(it, |flow| flow.received)),
+            dropped_by_uplinks: measured.dropped,
             nodes_checked: checked,
             nodes_silent: measured
                 .silences

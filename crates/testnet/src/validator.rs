@@ -3,15 +3,23 @@
 mod keys;
 mod liar;
 mod logs;
+mod meter;
 mod socket;
 #[cfg(test)]
 mod tests;
 mod uplink;
 
 pub use liar::ScriptedLiar;
+pub use meter::TrafficMeter;
 pub use socket::FaultySocket;
 
-use crate::{clock::ScenarioClock, conduct, machine::ExecutionLog, plan::Plan, records::files};
+use crate::{
+    clock::ScenarioClock,
+    conduct,
+    machine::ExecutionLog,
+    plan::Plan,
+    records::{SharedLog, files},
+};
 use anyhow::{Result, ensure};
 use keys::SeatKeys;
 use lattice_execution::CpuShare;
@@ -19,6 +27,7 @@ use lattice_link::UdpSocket;
 use lattice_node::{Setup, begin_log};
 use lattice_protocol::{Committee, Genesis, ValidatorId};
 use lattice_store::{FolderDisk, SigningDisk, SigningFile};
+use meter::MeteredTap;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, process::ExitCode, sync::Arc};
 
@@ -95,6 +104,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if !args.run.join(files::START).exists() && signing.read()?.is_empty() {
             begin_log(signing.clone(), committee.id(), me)?;
         }
+        let traffic = TrafficMeter::open(&args.run, me)?;
+        let tap = MeteredTap {
+            liar,
+            me,
+            validators: plan.rules().validators,
+            clock: clock.clone(),
+            traffic: traffic.clone(),
+            heights: SharedLog::open(&args.run.join(files::HEIGHTS))?,
+        };
         let socket = FaultySocket::new(socket, &committee.genesis().validators, plan, me, clock);
         let setup = Setup {
             secret: keys.in_use(),
@@ -102,8 +120,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             committee,
             disk: Arc::new(FolderDisk::open(&args.data)?),
             signing,
-            socket: Box::new(socket),
-            tap: liar.map(|liar| Box::new(liar) as _),
+            socket: Box::new(socket.metered(traffic)),
+            tap: Some(Box::new(tap)),
             worker,
             outputs,
             seed: rand::random(),

@@ -40,7 +40,6 @@ impl Observer {
                     let CountedReading { shard, slot, validator, finding, .. } = reading;
                     let (block, by) = ((shard, slot), (validator, finding));
                     locked(&self.estimates).add(&self.plan, block, by, reading.estimate_us);
-                    locked(&self.entries).extend([block]);
                 }
                 for report in page.reports {
                     let block = (report.shard, report.slot);

@@ -37,7 +37,10 @@ pub const SESSION: &str = "session.json";
 pub const TALLIES: &str = "tallies.json";
 /// The blocks that this machine's validators have begun to run.
 pub const EXECUTIONS: &str = "executions.jsonl";
-const ALL: [&str; 15] = [
+/// The entries of the heights that they have noted, and what they sent and received each second.
+pub const HEIGHTS: &str = "heights.jsonl";
+pub const TRAFFIC: &str = "traffic.jsonl";
+const ALL: [&str; 17] = [
     SCENARIO,
     CLUSTER,
     GENESIS,
@@ -53,6 +56,8 @@ const ALL: [&str; 15] = [
     SESSION,
     TALLIES,
     EXECUTIONS,
+    HEIGHTS,
+    TRAFFIC,
 ];
 
 const FORMAT: u32 = 1;

@@ -1,23 +1,31 @@
-//! How machines agree on a run. The first host serves one read-only notice, and the others poll it.
+//! How machines agree on a run. The first host serves one notice, and the others poll it.
 //! Each works out its own processes and faults from the scenario, so no command crosses the network.
+//! Before the audit, the others send it their validators' figures.
 
 use super::{StartError, attendance::Attendance, layout::Layout, session::Session};
-use crate::{clock::ScenarioClock, scenario::Scenario, tell};
+use crate::{clock::ScenarioClock, records::HostFigures, scenario::Scenario, tell};
 use anyhow::{Context, Result, bail, ensure};
-use axum::{Json, Router, extract::Path, routing::get};
+use axum::{
+    Json, Router,
+    extract::{DefaultBodyLimit, Path},
+    routing::get,
+};
 use lattice_protocol::Digest;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use tokio::{
     net::TcpListener,
     sync::watch,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Also twice the worst error in a machine's idea of the start.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOIN_LIMIT: Duration = Duration::from_secs(600);
+/// For the other hosts' figures. One that is down never sends them.
+const GATHER_LIMIT: Duration = Duration::from_secs(8);
+const MOST_FIGURE_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -31,6 +39,8 @@ pub struct Notice {
     session: Session,
     /// The scenario's time, once its start is set.
     time_s: Option<f64>,
+    /// Of the host that asks.
+    wants_figures: bool,
     ending: Option<Ending>,
 }
 
@@ -39,6 +49,8 @@ struct Board {
     run: Option<(Session, ScenarioClock)>,
     ending: Option<Ending>,
     attendance: Attendance,
+    /// By host. `None` while they are not wanted.
+    figures: Option<BTreeMap<usize, HostFigures>>,
 }
 
 /// Serves the notice if this is the first of several hosts.
@@ -52,6 +64,15 @@ impl Announcer {
             let listener = TcpListener::bind(address).await;
             let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
             let (register, hosts) = (sender.clone(), layout.host_count());
+            let gatherer = sender.clone();
+            let gather = async move |Path(host): Path<usize>, Json(figures): Json<HostFigures>| {
+                gatherer.send_modify(|board| {
+                    if let Some(all) = board.figures.as_mut().filter(|_| (1..hosts).contains(&host))
+                    {
+                        all.insert(host, figures);
+                    }
+                });
+            };
             let notice = async move |Path(host): Path<usize>| {
                 register.send_modify(|Board { run, attendance, .. }| {
                     let now_s = run.as_ref().and_then(|(_, clock)| clock.seconds());
@@ -59,17 +80,17 @@ impl Announcer {
                         attendance.hear(host, now_s..now_s);
                     }
                 });
-                let Board { run, ending, .. } = &*board.borrow();
+                let Board { run, ending, figures, .. } = &*board.borrow();
                 Json(run.as_ref().map(|(session, clock)| Notice {
                     session: *session,
                     time_s: clock.seconds(),
+                    wants_figures: figures.as_ref().is_some_and(|all| !all.contains_key(&host)),
                     ending: *ending,
                 }))
             };
-            tokio::spawn(
-                axum::serve(listener, Router::new().route("/run/{host}", get(notice)))
-                    .into_future(),
-            );
+            let router = Router::new().route("/run/{host}", get(notice).post(gather));
+            let router = router.layer(DefaultBodyLimit::max(MOST_FIGURE_BYTES));
+            tokio::spawn(axum::serve(listener, router).into_future());
         }
         Ok(Self(sender))
     }
@@ -83,6 +104,19 @@ impl Announcer {
 
     pub fn attendance(&self) -> Attendance {
         self.0.borrow().attendance.clone()
+    }
+
+    /// The figures of so many other hosts, or of those that send them in time.
+    pub async fn gather(&self, others: usize) -> Vec<HostFigures> {
+        self.0.send_modify(|board| board.figures = Some(BTreeMap::new()));
+        let has_all = |board: &Board| board.figures.as_ref().is_some_and(|all| all.len() == others);
+        _ = timeout(GATHER_LIMIT, self.0.subscribe().wait_for(has_all)).await;
+        let mut gathered = BTreeMap::new();
+        self.0.send_modify(|board| gathered = board.figures.take().unwrap_or_default());
+        if let missing @ 1.. = others - gathered.len() {
+            tell!("warning: the figures on traffic and executions lack {missing} of the hosts");
+        }
+        gathered.into_values().collect()
     }
 
     /// Waits until every host that is listening has had time to hear.
@@ -99,15 +133,17 @@ pub struct Follower {
     http: reqwest::Client,
     url: String,
     setup: Digest,
+    out: PathBuf,
 }
 
 impl Follower {
-    pub fn new(layout: &Layout, scenario: &Scenario) -> Self {
+    pub fn new(layout: &Layout, scenario: &Scenario, out: PathBuf) -> Self {
         let http = reqwest::Client::builder().no_proxy().timeout(POLL_TIMEOUT).build();
         Self {
             http: http.expect("a client without TLS has nothing to load"),
             url: format!("http://{}/run/{}", layout.first(), layout.here()),
             setup: layout.digest(scenario),
+            out,
         }
     }
 
@@ -168,6 +204,11 @@ impl Follower {
                 }
                 if notice.ending.is_some() {
                     return Ok(notice.ending);
+                }
+                if notice.wants_figures {
+                    // The next notice asks again if this fails.
+                    let request = self.http.post(&self.url).json(&HostFigures::read(&self.out)?);
+                    _ = request.timeout(GATHER_LIMIT).send().await;
                 }
             }
             sleep(POLL_INTERVAL).await;

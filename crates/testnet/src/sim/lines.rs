@@ -3,6 +3,7 @@
 
 mod collecting;
 mod costs;
+mod meter;
 mod spreading;
 mod wires;
 
@@ -11,7 +12,7 @@ use super::{
     micros,
     network::{Network, Offer, Opening, Term},
 };
-use crate::plan::Plan;
+use crate::{plan::Plan, records::Measurements};
 use collecting::Collection;
 use costs::{REQUEST_BYTES, SYNC_US};
 use lattice_link::timers::TICK;
@@ -259,6 +260,7 @@ impl Network for Lines {
         all: &[Condition],
     ) -> bool {
         self.begin_view(all);
+        self.wires.meter.fold_the_past(now_us);
         let bytes = costs::proposal_bytes(self.wires.plan.rules(), entries);
         let (check_us, began_us) = (costs::batch_us(entries.len()), self.view_began_us());
         let patience_us =
@@ -282,6 +284,8 @@ impl Network for Lines {
             self.seen_us[index] = seen_us.max(self.seen_us[index]);
             self.opened_us[index] = known_us.max(self.seen_us[index]);
         }
+        let work_us = check_us + 2 * (costs::SIGN_VOTE_US + costs::CERTIFICATE_US);
+        self.present.iter().for_each(|&it| self.wires.meter.note_work(it, work_us));
         let needed_us = notarized.at_us.saturating_sub(began_us + micros(BRISK_VIEW));
         self.stretch_us = needed_us.clamp(3 * self.stretch_us / 4, self.stretch_us);
         self.final_us = self.finalize(leader, notarized.at_us).max(self.final_us);
@@ -321,5 +325,9 @@ impl Network for Lines {
         let leader = usize::from(term.leader.unwrap_or_default());
         let (seen_us, opened_us) = (self.seen_us[leader], self.opened_us[leader]);
         Opening { seen_us, round_us: opened_us - seen_us, earliest_us: opened_us + self.poll_us }
+    }
+
+    fn enter_usage(&mut self, measurements: &mut Measurements) {
+        self.wires.meter.enter(measurements);
     }
 }

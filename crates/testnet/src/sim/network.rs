@@ -1,6 +1,7 @@
 //! What the simulated log asks of the network under it: how long things take.
 
 use super::faults::Condition;
+use crate::records::Measurements;
 use lattice_protocol::{Entry, ValidatorId};
 use rand_chacha::ChaCha8Rng;
 
@@ -79,4 +80,7 @@ pub(super) trait Network {
     fn is_spent(&self, term: &Term) -> bool;
 
     fn opening(&self, term: &Term, all: &[Condition]) -> Opening;
+
+    /// Fills in the traffic and the CPU time, if it knows them.
+    fn enter_usage(&mut self, _measurements: &mut Measurements) {}
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     audit::is_lie,
-    records::{EstimateWindow, Records},
+    records::{EstimateWindow, Flow, Peaks, Records},
 };
 use lattice_protocol::ValidatorId;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,25 @@ pub struct Spread {
 impl Spread {
     pub fn of(values: impl Iterator<Item = f64>) -> Option<Self> {
         percentiles(values, [50, 100]).map(|[median, busiest]| Self { median, busiest })
+    }
+}
+
+/// The highest rate over one second, in Mbit/s.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ByRole {
+    pub leader: f64,
+    pub relay: f64,
+    pub voter: f64,
+}
+
+impl ByRole {
+    pub fn of(peaks: Peaks, way: fn(Flow) -> u64) -> Self {
+        let mbit = |flow| round(way(flow) as f64 * 8.0 / 1e6);
+        Self { leader: mbit(peaks.leader), relay: mbit(peaks.relay), voter: mbit(peaks.voter) }
+    }
+
+    pub fn most(self) -> f64 {
+        self.leader.max(self.relay)
     }
 }
 

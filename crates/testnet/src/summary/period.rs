@@ -14,6 +14,12 @@ pub struct Period {
     pub blocks: usize,
     pub verdicts: usize,
     pub disputes: usize,
+    /// Blocks that were due in the span, and verdicts on any blocks that came in it. The time before
+    /// the run's first verdict does not count for the second.
+    #[serde(default)]
+    pub offered_per_s: f64,
+    #[serde(default)]
+    pub delivered_per_s: f64,
     /// From a dispute's opening to its verdict.
     pub dispute_wait_s: Option<Waits>,
     /// From submission to verdict.
@@ -31,7 +37,7 @@ pub struct Period {
     pub punished_per_minute: f64,
 }
 
-type Outcome<'a> = (&'a BlockRecord, Option<&'a Verdict>);
+pub(super) type Outcome<'a> = (&'a BlockRecord, Option<&'a Verdict>);
 
 fn is_punished(verdict: &Verdict) -> bool {
     let mut backers = verdict.reports.iter().filter(|report| report.role == Role::Backer);
@@ -53,12 +59,17 @@ impl Period {
         };
         let bad_punished = count(false, is_punished);
         let attack_s = seconds_covered(attacks, &span);
+        let finals_s = || outcomes.iter().filter_map(|(block, _)| block.final_s);
+        let delivering_s = span.end - finals_s().fold(span.end, f64::min).max(span.start);
+        let delivered = finals_s().filter(|final_s| span.contains(final_s)).count();
         Self {
             from_s: span.start,
             until_s: span.end,
             blocks: due.len(),
             verdicts: judged().count(),
             disputes: judged().filter(|(_, verdict)| verdict.disputed).count(),
+            offered_per_s: round(due.len() as f64 / (span.end - span.start).max(1.0)),
+            delivered_per_s: round(delivered as f64 / delivering_s.max(1.0)),
             dispute_wait_s: waits(true, |block| block.disputed_s),
             undisputed_wait_s: waits(false, |block| Some(block.submitted_s)),
             disputed_wait_s: waits(true, |block| Some(block.submitted_s)),

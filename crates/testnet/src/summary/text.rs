@@ -1,6 +1,6 @@
 //! A summary as it is printed.
 
-use super::{Period, Spread, Summary, Waits};
+use super::{ByRole, Period, Spread, Summary, Waits};
 use crate::records::{BlockRecord, Records};
 use lattice_api::wire::word;
 use lattice_protocol::Verdict;
@@ -59,6 +59,18 @@ impl Display for Spread {
     }
 }
 
+impl Display for ByRole {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "leader {:.1}, relay {:.1}, voter {:.1}", self.leader, self.relay, self.voter)
+    }
+}
+
+fn p99s(period: &Period) -> String {
+    let [disputed, undisputed] = [period.disputed_wait_s, period.undisputed_wait_s]
+        .map(|waits| or_dash(waits.map(|waits| format!("{:.1} s", waits.p99))));
+    format!("p99 {disputed} disputed, {undisputed} undisputed")
+}
+
 fn punishments(period: &Period) -> String {
     let Period { bad_blocks, bad_punished, bad_accepted, punished_per_minute, .. } = period;
     format!(
@@ -69,7 +81,8 @@ fn punishments(period: &Period) -> String {
 impl Summary {
     /// The figures, each with its label.
     pub(crate) fn rows(&self) -> impl Iterator<Item = (&'static str, String)> {
-        self.outcome_rows().into_iter().chain(self.process_rows().into_iter().flatten())
+        let (network, process) = (self.network_rows().into_iter(), self.process_rows().into_iter());
+        self.outcome_rows().into_iter().chain(network.flatten()).chain(process.flatten())
     }
 
     fn longest_waits(&self) -> String {
@@ -109,12 +122,22 @@ impl Summary {
                 "Verdicts",
                 format!("{} of {}, {} disputed", whole.verdicts, whole.blocks, whole.disputes),
             ),
+            (
+                "A second",
+                format!("{:.1} blocks, {:.1} verdicts", whole.offered_per_s, whole.delivered_per_s),
+            ),
+            ("A height", or_dash(self.height_s.map(|s| format!("{s:.2} s")))),
             ("Dispute to verdict", or_dash(whole.dispute_wait_s)),
             ("Submission, undisputed", or_dash(whole.undisputed_wait_s)),
             ("Submission, disputed", or_dash(whole.disputed_wait_s)),
-            ("Longest, with a quorum", self.longest_waits()),
-            ("Bad blocks", punishments(whole)),
         ];
+        if let Some(floods) = &self.floods {
+            let (count, waits) = (floods.shards.len(), p99s(&floods.flooding));
+            rows.push(("Shards that flood", format!("{count}, with {waits}")));
+            rows.push(("Other shards", p99s(&floods.others)));
+        }
+        rows.push(("Longest, with a quorum", self.longest_waits()));
+        rows.push(("Bad blocks", punishments(whole)));
         rows.extend(attacks.iter().filter(|_| attacks.len() > 1).map(|attack| {
             ("", format!("{} s to {} s: {}", attack.from_s, attack.until_s, punishments(attack)))
         }));
@@ -150,15 +173,23 @@ impl Summary {
         rows
     }
 
-    fn process_rows(&self) -> Option<[(&'static str, String); 6]> {
+    fn network_rows(&self) -> Option<[(&'static str, String); 5]> {
+        Some([
+            ("Node protocol CPU, ms/s", self.node_cpu_ms_per_s?.to_string()),
+            ("Node sent, KiB/s", self.node_sent_kib_per_s?.to_string()),
+            ("Node received, KiB/s", self.node_received_kib_per_s?.to_string()),
+            ("Peak sent, Mbit/s", or_dash(self.peak_sent_mbit)),
+            ("Peak received, Mbit/s", or_dash(self.peak_received_mbit)),
+        ])
+    }
+
+    fn process_rows(&self) -> Option<[(&'static str, String); 4]> {
         let (protocol, lanes, share) =
             (self.protocol_cpu_cores?, self.lane_cpu_cores?, self.cpu_share?);
         let (checked, silent, failed) = (self.nodes_checked?, self.nodes_silent, self.nodes_failed);
         Some([
+            ("Dropped by uplinks", or_dash(self.dropped_by_uplinks)),
             ("CPU cores", format!("{protocol:.2} protocol, {lanes:.2} lanes at share {share}")),
-            ("Node protocol CPU, ms/s", self.node_cpu_ms_per_s?.to_string()),
-            ("Node sent, KiB/s", self.node_sent_kib_per_s?.to_string()),
-            ("Node received, KiB/s", self.node_received_kib_per_s?.to_string()),
             ("Largest process", format!("{:.1} MiB", self.rss_mib_max?)),
             (
                 "Nodes",

@@ -1,6 +1,9 @@
 //! The figures of one or more runs: counts are summed, and the rest are the worst run's.
 
-use crate::{audit::Promise, summary::Summary};
+use crate::{
+    audit::Promise,
+    summary::{ByRole, Summary},
+};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt, ops::Add};
 
@@ -44,6 +47,7 @@ impl From<&Summary> for Totals {
     fn from(run: &Summary) -> Self {
         use Figure::{Least, Most, Sum};
         let (whole, count) = (&run.whole, |count: usize| Sum(count as u64));
+        let others = run.without_floods();
         let figures = vec![
             ("blocks", count(whole.blocks)),
             ("disputes", count(whole.disputes)),
@@ -78,6 +82,13 @@ impl From<&Summary> for Totals {
             ("executions", Sum(run.executions)),
             ("repeated", Sum(run.executions_repeated)),
             ("withheld", Sum(run.executions_withheld)),
+            ("others_disputed_p99_s", Most(others.disputed_wait_s.map(|waits| waits.p99))),
+            ("others_undisputed_p99_s", Most(others.undisputed_wait_s.map(|waits| waits.p99))),
+            ("offered_per_s", Most(Some(whole.offered_per_s))),
+            ("delivered_per_s", Least(Some(whole.delivered_per_s))),
+            ("height_s", Most(run.height_s)),
+            ("peak_sent_mbit", Most(run.peak_sent_mbit.map(ByRole::most))),
+            ("peak_received_mbit", Most(run.peak_received_mbit.map(ByRole::most))),
         ];
         let broken = run.promises.broken().into_iter().map(|promise| (promise, 1)).collect();
         Self { seeds: 1, broken, figures }

@@ -1,6 +1,6 @@
 //! The scenario's lines, `partition` and `lag`, done to what a validator sends.
 
-use super::uplink::Queue;
+use super::{TrafficMeter, uplink::Queue};
 use crate::{machine::Clock, plan::Plan, scenario::Kind};
 use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Member, ValidatorId};
@@ -30,6 +30,7 @@ pub struct FaultySocket<S, C> {
     clock: C,
     rng: ChaCha8Rng,
     uplink: Option<Queue>,
+    meter: Option<TrafficMeter>,
     delayed: BTreeMap<Instant, Vec<(ValidatorId, Vec<u8>)>>,
     delayed_bytes: usize,
     timer: Pin<Box<Sleep>>,
@@ -50,15 +51,20 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
             me,
             clock,
             rng,
+            meter: None,
             delayed: BTreeMap::new(),
             delayed_bytes: 0,
             timer,
         }
     }
 
+    pub fn metered(self, meter: TrafficMeter) -> Self {
+        Self { meter: Some(meter), ..self }
+    }
+
     /// The delay on the way to a validator, and the share of datagrams that arrive.
-    fn path(&self, to: ValidatorId) -> (Duration, f64) {
-        let (now, lines) = ((self.clock)(), &self.plan.lines);
+    fn path(&self, to: ValidatorId, now: Duration) -> (Duration, f64) {
+        let lines = &self.plan.lines;
         let (mut delay, mut arriving) = (lines.delay(self.me, to), 1.0 - lines.loss);
         for event in self.plan.scenario.events.iter().filter(|event| event.covers(now)) {
             match event.kind {
@@ -90,14 +96,20 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
 
 impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
     fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
-        let (delay, arriving) = self.path(to);
+        let time = (self.clock)();
+        let (delay, arriving) = self.path(to, time);
         if delay.is_zero() && arriving == 1.0 && self.uplink.is_none() {
+            self.meter.iter().for_each(|meter| meter.note_sent(datagrams.len(), time));
             return self.inner.send(to, datagrams);
         }
         let (now, mut bursts) = (Instant::now(), Vec::<(Instant, Vec<u8>)>::new());
         for datagram in datagrams.chunks(DATAGRAM_BYTES) {
             // What is lost on the way has used the uplink all the same.
             let left = self.uplink.as_mut().map_or(Some(now), |it| it.admit(datagram.len(), now));
+            self.meter.iter().for_each(|meter| match left {
+                Some(_) => meter.note_sent(datagram.len(), time),
+                None => meter.note_dropped(time),
+            });
             let Some(left) = left.filter(|_| self.rng.random_bool(arriving)) else { continue };
             match bursts.last_mut() {
                 Some((first, burst)) if left < *first + TIMER_STEP => burst.extend(datagram),
@@ -125,7 +137,11 @@ impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
         deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
         self.release(context);
-        self.inner.poll_receive(context, deliver)
+        let time = (self.clock)();
+        self.inner.poll_receive(context, &mut |datagram, source| {
+            self.meter.iter().for_each(|meter| meter.note_received(datagram.len(), time));
+            deliver(datagram, source);
+        })
     }
 
     fn look_up(&mut self, peer: ValidatorId) {

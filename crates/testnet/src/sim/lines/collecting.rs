@@ -73,6 +73,7 @@ impl Collection {
 
     /// Sends the certificate to all. Returns when each has checked it.
     pub fn announce(&self, wires: &mut Wires, now_us: u64) -> Vec<Option<u64>> {
+        wires.meter.note_certificate(self.collector, now_us);
         let bytes = certificate_bytes(wires.plan.rules());
         let arrivals = wires.broadcast(self.collector, wires.everyone(), bytes, now_us);
         arrivals.into_iter().map(|arrives_us| Some(arrives_us? + CERTIFICATE_US)).collect()

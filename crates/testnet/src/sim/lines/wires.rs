@@ -1,8 +1,12 @@
 //! One message's way: the sender's uplink, the distance, losses, and the link's repairs.
 
-use super::costs::{DATAGRAM_US, MESSAGE_US};
+use super::{
+    costs::{DATAGRAM_US, MESSAGE_US},
+    meter::Meter,
+};
 use crate::{
     plan::{PACKET_HEADER_BYTES, Plan},
+    records::Flow,
     sim::{faults::Condition, micros},
 };
 use lattice_link::{DATAGRAM_BYTES, timers::TICK};
@@ -20,6 +24,7 @@ pub(super) struct Wires {
     pub plan: Arc<Plan>,
     pub conditions: Vec<Condition>,
     pub rng: ChaCha8Rng,
+    pub meter: Meter,
     /// By validator: when its uplink will have carried all that is queued.
     free_us: Vec<u64>,
 }
@@ -32,12 +37,17 @@ fn bytes_on_line(bytes: usize) -> usize {
     bytes + datagrams(bytes) * (ENVELOPE_BYTES + PACKET_HEADER_BYTES)
 }
 
+fn handling_us(bytes: usize) -> u64 {
+    MESSAGE_US + DATAGRAM_US * datagrams(bytes) as u64
+}
+
 impl Wires {
     pub fn new(plan: Arc<Plan>) -> Self {
         let validators = plan.rules().validators.into();
         Self {
             conditions: vec![Condition::default(); validators],
             rng: plan.scenario.rng("wires", 0),
+            meter: Meter::new(validators),
             free_us: vec![0; validators],
             plan,
         }
@@ -64,7 +74,7 @@ impl Wires {
     pub fn sending_us(&self, from: ValidatorId, bytes: usize) -> u64 {
         let uplink = self.plan.lines.uplink(from);
         let line_us = uplink.map_or(0.0, |it| 1e6 * bytes_on_line(bytes) as f64 / it.bytes_per_s);
-        (line_us as u64).max(MESSAGE_US + DATAGRAM_US * datagrams(bytes) as u64)
+        (line_us as u64).max(handling_us(bytes))
     }
 
     /// Sends a message ahead of what is queued. Returns when it is whole at `to`, if ever.
@@ -79,9 +89,11 @@ impl Wires {
             return Some(at_us);
         }
         let arrives_us = at_us + self.sending_us(from, bytes) + self.delay_us(from, to);
+        self.note(from, |flow| &mut flow.sent, bytes, at_us);
         if !self.is_up(from) || !self.is_up(to) {
             return None;
         }
+        self.note(to, |flow| &mut flow.received, bytes, arrives_us);
         match self.lost_of(from, datagrams(bytes)) {
             0 => Some(arrives_us),
             all if all == datagrams(bytes) => None,
@@ -120,6 +132,12 @@ impl Wires {
         arrivals
     }
 
+    fn note(&mut self, end: ValidatorId, way: fn(&mut Flow) -> &mut u64, bytes: usize, at_us: u64) {
+        let header_bytes = datagrams(bytes) * PACKET_HEADER_BYTES;
+        self.meter.note(end, way, (bytes_on_line(bytes) - header_bytes, header_bytes), at_us);
+        self.meter.note_work(end, handling_us(bytes));
+    }
+
     fn lost_of(&mut self, from: ValidatorId, datagrams: usize) -> usize {
         let arriving =
             (1.0 - self.plan.lines.loss) * (1.0 - self.conditions[usize::from(from)].loss);
@@ -141,6 +159,7 @@ impl Wires {
             now_us += self.rng.random_range(micros(TICK)..2 * micros(TICK));
             if self.lost_of(to, 1) == 0 {
                 let bytes = missing * (DATAGRAM_BYTES - ENVELOPE_BYTES);
+                self.note(from, |flow| &mut flow.sent, bytes, now_us);
                 now_us += self.round_trip_us(from, to) + self.sending_us(from, bytes);
                 missing = self.lost_of(from, missing);
             }
