@@ -29,4 +29,6 @@ fn hosts_that_are_killed_rejoin_the_run_with_their_data() {
     let summary = first.json("summary.json");
     assert_eq!((&summary["verdicts"], &summary["nodes_checked"]), (&24.into(), &6.into()));
     assert!(summary["node_sent_kib_per_s"]["median"].as_f64().unwrap() > 0.0);
+    assert!(!first.printed("stderr").contains("of the hosts"), "{}", first.printed("stderr"));
+    assert!(summary["entries_per_block"].as_f64().unwrap() >= 3.0);
 }

@@ -3,6 +3,7 @@
 mod faults;
 mod hosts;
 mod input;
+mod lines;
 mod machines;
 mod pipes;
 mod small;
