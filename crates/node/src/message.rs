@@ -88,4 +88,7 @@ pub trait Tap: Send {
 
     /// The node has begun to ignore `peer`.
     fn shunned(&mut self, _peer: ValidatorId, _how: &str) {}
+
+    /// This height has become final.
+    fn settled(&mut self, _height: u64, _entries: &[Entry]) {}
 }

@@ -92,6 +92,10 @@ impl Network {
         self.courier.tell_at(seat, address, word, self.socket.as_mut());
     }
 
+    pub fn tap(&mut self) -> Option<&mut Box<dyn Tap>> {
+        self.tap.as_mut()
+    }
+
     pub fn shun(&mut self, peer: ValidatorId, how: &str, now: Instant) {
         if peer != self.me {
             tracing::warn!(peer, "ignoring a validator that {how}");
