@@ -247,8 +247,9 @@ impl Network for Lines {
 
     fn redeliver(&mut self, offers: &mut [Offer], leader: ValidatorId, rng: &mut ChaCha8Rng) {
         self.led_from_us.clone_from(&self.seen_us);
-        for Offer { entry, made_us, arrives_us, .. } in offers {
+        for Offer { entry, made_us, waits_from_us, arrives_us } in offers {
             *arrives_us = self.deliver(*made_us, entry, Condition::default(), Some(leader), rng);
+            *waits_from_us = (*arrives_us).min(*waits_from_us);
         }
     }
 

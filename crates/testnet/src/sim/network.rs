@@ -10,7 +10,7 @@ pub(super) struct Offer {
     pub entry: Entry,
     /// When it was signed or submitted.
     pub made_us: u64,
-    /// When the first leader had it.
+    /// When any leader first had it.
     pub waits_from_us: u64,
     /// When the present leader has it.
     pub arrives_us: u64,
