@@ -43,6 +43,9 @@ def parser() -> argparse.ArgumentParser:
     recording.add_argument(
         "--wait", type=float, default=300, metavar="SECONDS", help="for the run to start (300)"
     )
+    recording.add_argument(
+        "--followers", nargs="+", default=[], metavar="URL", help="talk only to these followers"
+    )
     loading = commands.add_parser(
         "load", help="record a new network of real nodes, and send it blocks and lies"
     )
@@ -136,7 +139,7 @@ def main() -> int:
                 arguments.genesis, arguments.keys, arguments.urls, arguments.file, traffic
             )
         else:
-            session.record(arguments.folder, arguments.file, arguments.wait)
+            session.record(arguments.folder, arguments.file, arguments.wait, arguments.followers)
         return 0
     except (record.BadInput, OSError) as error:
         print(f"error: {error}", file=sys.stderr)

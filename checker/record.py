@@ -22,6 +22,8 @@ class Setup:
     groups: dict[str, list[int]]
     apis: list[str]
     version: int = VERSION
+    are_followers: bool = False
+    """Whether `apis` are followers' URLs. Otherwise they are the validators', in order."""
 
 
 @dataclass

@@ -42,6 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if let Some(patience) = args.wait {
             let is_done = |status: Status| match status.departure {
                 Some(departure) => departure.is_safe(),
+                None if status.is_follower() => matches!(status.health(), Health::Ready { .. }),
                 None => status.is_voting() && status.holds_all_verdicts(),
             };
             let caught_up = async || Ok(is_done(client.status().await?).then_some(()));
@@ -49,7 +50,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, caught_up)).await;
         }
         let status = client.status().await?;
-        let has_standing = |status: &Status| status.ready && !status.is_frozen();
+        let has_standing =
+            |status: &Status| status.ready && !status.is_frozen() && !status.is_follower();
         if !has_standing(&status) {
             return Ok(Overview::new(status, None));
         }
@@ -105,6 +107,20 @@ fn near_bound(Margin { shard, slot, side, headroom, .. }: Margin) -> String {
     )
 }
 
+fn write_follower(f: &mut fmt::Formatter<'_>, status: &Status, state: &str) -> fmt::Result {
+    let Status { name, network, height, era, verdict_count, missing_verdicts, .. } = status;
+    writeln!(f, "follower   {state}")?;
+    writeln!(f, "network    {name:?} {network}")?;
+    let age = status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
+    writeln!(f, "final      height {height} of era {era}{}", age.unwrap_or_default())?;
+    write!(f, "verdicts   {verdict_count} served, {missing_verdicts} to fetch")?;
+    for (index, upstream) in status.upstreams.iter().enumerate() {
+        let (state, height) = (word(&upstream.state), upstream.height);
+        write!(f, "\nupstream   {index} is {state}, at height {height}")?;
+    }
+    status.warnings.iter().try_for_each(|warning| write!(f, "\nwarning: {warning}"))
+}
+
 impl fmt::Display for Overview {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Status { validator, name, network, height, lane, rules, .. } = &self.status;
@@ -120,6 +136,9 @@ impl fmt::Display for Overview {
             Health::Forked { .. } => "forked",
             Health::Outdated { .. } => "outdated",
         };
+        if self.status.is_follower() {
+            return write_follower(f, &self.status, state);
+        }
         writeln!(f, "validator  {validator} of {}, {state}", rules.validators)?;
         writeln!(f, "network    {name:?} {network}")?;
         let Status { era, pending_motions, .. } = &self.status;

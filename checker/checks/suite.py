@@ -24,7 +24,7 @@ def check_record(
     record: Record, outages: Sequence[timing.Period], downtimes: Sequence[Fault] = ()
 ) -> Findings:
     """Only declared faults excuse anything: a node's silence may be its own failure."""
-    everyone = frozenset(range(len(record.setup.apis)))
+    everyone = frozenset(range(len(record.setup.genesis["validators"])))
     history = History(record, [*downtimes, *(Fault("crash", *span, everyone) for span in outages)])
     if not history.sightings:
         raise BadInput("no node served a verdict in this record, so it shows no promise to hold")

@@ -69,6 +69,8 @@ def _check_recovery(history: History, excused: list[Period], findings: Findings)
         return
     faults = [f for f in history.faults + history.declared if f.end > start and f.start < end]
     up = scenario.largest_island(history.rules["validators"], faults)
+    if history.record.setup.are_followers:
+        up = set(range(len(history.record.setup.apis)))
     seen = (seen for seen in history.first_seen.values() if seen.source.received < start)
     owed = max((sighting.verdict["sequence"] + 1 for sighting in seen), default=0)
     asked = {e.node for e in history.exchanges if e.path == "/v1/status" and e.sent >= start}

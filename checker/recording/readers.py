@@ -88,7 +88,7 @@ class Readers:
         """Reads a node's status, the last verdict that it served, and one more thing."""
         client = self._client
         status = client.get(node, "/v1/status")
-        if status and status["ready"]:
+        if status and status["ready"] and not client.setup.are_followers:
             self.lanes[node] = status["lane"]
         else:
             self.lanes.pop(node, None)
@@ -105,7 +105,8 @@ class Readers:
             lambda: client.get(node, "/v1/stakes"),
             lambda: client.get(node, "/v1/alarms"),
         ]
-        random.choices(reads, weights=[49, 37, 9, 1, 2, 2])[0]()
+        unproved = 0 if client.setup.are_followers else 1
+        random.choices(reads, weights=[49, 37, 9, unproved, 2, 2 * unproved])[0]()
 
     def _read_stakes(self, node: int) -> None:
         """With the handovers that they may owe to."""

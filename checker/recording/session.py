@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from itertools import cycle
 from pathlib import Path
@@ -28,8 +29,10 @@ LONGEST_ENDING_S = 300.0
 MOST_TASKS = 128
 
 
-def record(folder: Path, target: Path, wait_s: float) -> None:
+def record(folder: Path, target: Path, wait_s: float, followers: list[str]) -> None:
     setup, start = _find_run(folder, wait_s)
+    if followers:
+        setup = replace(setup, apis=followers, are_followers=True)
     with target.open("w", encoding="utf-8") as file:
         writer = Writer(file)
         writer.write(setup)
@@ -103,7 +106,8 @@ def drive(
 
         try:
             start(readers.follow_verdicts)
-            start(readers.follow_reports)
+            if not client.setup.are_followers:
+                start(readers.follow_reports)
             start(readers.follow_handovers)
             for stream in range(STREAMS):
                 start(partial(readers.follow_events, stream))

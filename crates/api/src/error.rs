@@ -27,6 +27,7 @@ impl ErrorCode {
             Self::Refused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::ValidatorsOnly => StatusCode::NOT_IMPLEMENTED,
             Self::CatchingUp | Self::Busy | Self::Damaged | Self::Forked => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

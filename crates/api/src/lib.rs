@@ -30,6 +30,7 @@ pub use history::{History, Proved};
 pub use lattice_node::Attendance;
 pub use recent::{Recent, VERDICTS_PER_SHARD};
 pub use routes::{
+    CurrentQuery, closed_progress, closed_receipt,
     extract::{NoKeys, Path, Query, Submission},
     no_such_path, openapi, proved_router, router,
 };

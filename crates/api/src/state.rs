@@ -243,8 +243,7 @@ impl Shared {
     }
 
     pub fn health(&self) -> HealthReport {
-        let status = self.status();
-        HealthReport { health: status.health(), warnings: status.warnings }
+        self.status().into()
     }
 
     pub fn status(&self) -> Status {

@@ -1,6 +1,7 @@
-//! The shell of a validator's process: its threads, signals and logs.
+//! The shell of a validator's or follower's process: its threads, signals and logs.
 
 mod ending;
+mod following;
 mod logs;
 
 pub use ending::exit_soon;
@@ -21,7 +22,7 @@ use tokio::{
     sync::oneshot,
 };
 
-/// A process that is to carry a validator.
+/// A process that is to carry a validator or a follower.
 pub struct Process {
     stop: oneshot::Receiver<&'static str>,
 }

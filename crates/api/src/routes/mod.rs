@@ -12,6 +12,9 @@ mod state;
 mod submit;
 mod verdicts;
 
+pub use receipts::{CurrentQuery, closed_progress};
+pub use submit::closed_receipt;
+
 use crate::{
     limits::Capacity,
     server::admit,

@@ -40,13 +40,16 @@ pub async fn get_status(
         (status = 503, description = "`catching-up`, `frozen`, `forked` or `outdated`", body = HealthReport),
     ),
 )]
-pub async fn get_health(
-    State(api): State<Api>,
-    _: Query<NoKeys>,
-) -> (StatusCode, Json<HealthReport>) {
-    let report = api.health();
-    let is_well = matches!(report.health, Health::Ready { .. });
-    (if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(report))
+pub async fn get_health(State(api): State<Api>, _: Query<NoKeys>) -> HealthReport {
+    api.health()
+}
+
+impl IntoResponse for HealthReport {
+    fn into_response(self) -> Response {
+        let is_well = matches!(self.health, Health::Ready { .. });
+        (if is_well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(self))
+            .into_response()
+    }
 }
 
 /// Whether the process works, even if it is not ready. Only a 503 here calls for a restart

@@ -4,9 +4,11 @@
 use crate::{
     history::History,
     limits::RECEIPT_TIMEOUT,
+    progress,
     state::Api,
-    wire::{ErrorBody, ErrorCode},
+    wire::{ErrorBody, ErrorCode, Progress},
 };
+use lattice_protocol::Verdict;
 use serde::Deserialize;
 use tokio::{
     sync::broadcast::error::RecvError,
@@ -23,7 +25,7 @@ pub struct CurrentQuery {
     /// Answer only once the node has all that was final anywhere when the request came.
     #[serde(default)]
     #[param(default = false)]
-    current: bool,
+    pub current: bool,
 }
 
 impl CurrentQuery {
@@ -70,4 +72,9 @@ pub async fn shown(api: &Api, holds: impl Fn(&History) -> bool) {
         let is_closed = matches!(heights.recv().await, Err(RecvError::Closed));
         assert!(!is_closed, "the handle keeps the channel open");
     }
+}
+
+/// The account of a block that its verdict alone gives.
+pub fn closed_progress(verdict: &Verdict) -> Progress {
+    progress::of_verdict(verdict, None, &<_>::default())
 }

@@ -5,7 +5,7 @@ use super::{
     receipts::{confirmed, shown},
 };
 use crate::{
-    history::History,
+    history::{History, Proved},
     overload,
     state::Api,
     wire::{ErrorBody, ErrorCode, Outcome, Receipt},
@@ -83,8 +83,7 @@ async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answ
     }
     // The ledger forgets old slots, and the archive does not.
     let standing = match history.find(block.shard, block.slot)? {
-        Some(verdict) if verdict.block() == block => Some(Standing::Repeat),
-        Some(_) => Some(Refusal::OtherBlock.into()),
+        Some(verdict) => Some(standing_of_block(&verdict, block)),
         None => settle(api, history, entry, deadline).await?,
     };
     receipt(block, standing)
@@ -119,8 +118,28 @@ async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> An
     receipt(report.block, standing)
 }
 
+/// The answer to a rightly signed entry whose slot has its verdict. That needs no ledger.
+pub fn closed_receipt(history: &Proved, entry: &Entry) -> Result<Option<Receipt>, ErrorBody> {
+    let (block, report) = match entry {
+        Entry::Block(signed) => (signed.message.reference(), None),
+        Entry::Report(signed) => (signed.message.block, Some(&signed.message)),
+        _ => return Ok(None),
+    };
+    let verdict =
+        history.find(block.shard, block.slot)?.filter(|_| authenticate(history, entry).is_ok());
+    let standing = verdict.map(|verdict| match report {
+        Some(report) => standing_in_closed_slot(Some(&verdict), report),
+        None => standing_of_block(&verdict, block),
+    });
+    standing.map(|standing| receipt(block, Some(standing))).transpose()
+}
+
+fn standing_of_block(verdict: &Verdict, block: BlockRef) -> Standing {
+    if verdict.block() == block { Standing::Repeat } else { Refusal::OtherBlock.into() }
+}
+
 /// By the keys in force.
-fn authenticate(history: &History, entry: &Entry) -> Result<(), ErrorBody> {
+fn authenticate(history: &Proved, entry: &Entry) -> Result<(), ErrorBody> {
     let checked = history.succession().current().verify_entry(entry);
     checked.map_err(|cause| ErrorCode::BadSignature.because(cause))
 }

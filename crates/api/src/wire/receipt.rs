@@ -44,6 +44,7 @@ pub enum ErrorCode {
     Busy,
     Damaged,
     Forked,
+    ValidatorsOnly,
 }
 
 impl ErrorCode {

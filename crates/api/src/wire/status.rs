@@ -41,6 +41,12 @@ pub struct HealthReport {
     pub warnings: Vec<String>,
 }
 
+impl From<Status> for HealthReport {
+    fn from(status: Status) -> Self {
+        Self { health: status.health(), warnings: status.warnings }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// 65535 on a follower, where all that is about votes, lanes and open blocks is zero.
@@ -108,6 +114,12 @@ pub struct Status {
     /// Only a follower has this key. They are in the order of its settings.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub upstreams: Vec<UpstreamStatus>,
+}
+
+impl Status {
+    pub fn is_follower(&self) -> bool {
+        !self.upstreams.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

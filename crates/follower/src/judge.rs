@@ -1,0 +1,111 @@
+//! What an upstream's answer proves, beside what the follower holds. Nothing is written here.
+
+use crate::{certified::Certified, vault::Held};
+use lattice_api::following::Stretch;
+use lattice_protocol::{Committee, Handover, Header, Verdict, merkle::Frontier};
+use lattice_store::{Archive, ProvedPage, StoreError};
+
+/// What follows the history that is held, all of it checked.
+pub struct Addition {
+    pub handovers: Vec<Handover>,
+    pub verdicts: Vec<Verdict>,
+    /// Its tree begins with the archive's verdicts and these, or is a start of the archive's.
+    pub tip: Certified,
+}
+
+pub enum Objection {
+    /// It is of an era that has ended, and conflicts with nothing.
+    Outdated,
+    /// Another upstream has supplied more meanwhile.
+    Overtaken,
+    /// No honest node would send it.
+    False(&'static str),
+    /// A certificate is false, unless other handovers than the follower's lead to it.
+    Unsigned(lattice_protocol::ProofError),
+    /// A quorum has signed this, and it conflicts with what is held.
+    Rival(Box<Certified>),
+    /// The same, if it is true. That is slow to check, since its era has ended.
+    Suspect(Box<Certified>),
+    /// The follower could not read what it must compare the answer with.
+    Store(StoreError),
+}
+
+impl From<StoreError> for Objection {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+/// `from` is the first verdict that was asked for. Other upstreams may have supplied more since.
+pub fn judge(
+    held: &Held,
+    archive: &Archive,
+    from: u64,
+    stretch: Stretch,
+) -> Result<Addition, Objection> {
+    let Stretch { mut handovers, finality, page, .. } = stretch;
+    let tip = finality.map(Certified::Final).or(handovers.last().cloned().map(Certified::Ending));
+    let tip = tip.ok_or(Objection::False("it has sent no certificate"))?;
+    let conflict = |with: &Certified| Err(Objection::Rival(with.clone().into()));
+    let mut committee = held.succession.current().clone();
+    if let Some(ending) = held.succession.handovers(tip.era()..tip.era() + 1).next() {
+        let fits = !tip.conflicts_with(&Certified::Ending(ending?))
+            && fits_archive(archive, tip.header())?;
+        return Err(if fits { Objection::Outdated } else { Objection::Suspect(tip.into()) });
+    }
+
+    handovers.retain(|handover| handover.era() >= committee.era());
+    if !handovers.is_empty() {
+        Committee::follow_true(&mut committee, &handovers).map_err(Objection::Unsigned)?;
+    }
+    let is_checked = match &tip {
+        Certified::Ending(ending) => handovers.last() == Some(ending),
+        Certified::Final(_) => handovers.is_empty() && held.newest.as_ref() == Some(&tip),
+    };
+    if !is_checked {
+        tip.verify(&committee).map_err(Objection::Unsigned)?;
+    }
+    for each in handovers.iter().cloned().map(Certified::Ending).chain([tip.clone()]) {
+        if held.newest.as_ref().is_some_and(|newest| newest.conflicts_with(&each)) {
+            return conflict(&each);
+        }
+    }
+    let verdicts = match tip.header().verdict_count > archive.len() {
+        true => new_verdicts(archive.frontier(), tip.header(), from, page)?,
+        false => fits_archive(archive, tip.header())?.then(Vec::new),
+    };
+    match verdicts {
+        Some(verdicts) => Ok(Addition { handovers, verdicts, tip }),
+        None => conflict(&tip),
+    }
+}
+
+/// False if the archive has as many verdicts as the header, and they are others.
+pub fn fits_archive(archive: &Archive, header: &Header) -> Result<bool, StoreError> {
+    let count = header.verdict_count;
+    Ok(count > archive.len() || archive.frontier_at(count)?.root() == header.verdict_root)
+}
+
+/// Those of the page that follow `ours`. `None` if the header's tree begins with other verdicts.
+fn new_verdicts(
+    ours: Frontier,
+    header: &Header,
+    from: u64,
+    page: Option<ProvedPage>,
+) -> Result<Option<Vec<Verdict>>, Objection> {
+    let Header { verdict_count, verdict_root, .. } = *header;
+    let page = page.ok_or(Objection::False("it withholds the verdicts under its certificate"))?;
+    // Such a page does not show whether the tree has the follower's latest verdicts.
+    if !page.verdicts.is_empty() && from + (page.verdicts.len() as u64) < ours.size() {
+        return Err(Objection::Overtaken);
+    }
+    let page = page.check(from..verdict_count, verdict_count, verdict_root);
+    let mut page =
+        page.ok_or(Objection::False("its verdicts are not the next under its certificate"))?;
+    let known = page.verdicts.drain(..(ours.size() - from) as usize);
+    known.for_each(|verdict| page.before.push(verdict.leaf(), |_, _| {}));
+    if !page.verdicts.iter().zip(ours.size()..).all(|(verdict, place)| verdict.sequence == place) {
+        return Err(Objection::False("its certificate covers verdicts that are misnumbered"));
+    }
+    Ok((page.before == ours).then_some(page.verdicts))
+}

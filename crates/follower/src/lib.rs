@@ -1,0 +1,24 @@
+//! A node without a key (`docs/followers.md`). It fetches the history from upstreams that it does
+//! not trust, checks and keeps all of it, serves it as a validator does, and forwards submissions.
+//!
+//! `judge` decides what an upstream's answer proves, `vault` makes that durable, and `polling` runs
+//! the two for each upstream. Start reading at [`Follower`].
+
+mod certified;
+mod follower;
+mod forwarding;
+mod horizon;
+mod judge;
+mod metrics;
+mod polling;
+mod routes;
+mod snapshot;
+mod status;
+mod timers;
+mod upkeep;
+mod upstream;
+mod vault;
+
+pub use follower::Follower;
+pub use routes::{capacity, router};
+pub use vault::OpenError;

@@ -1,0 +1,65 @@
+//! Prometheus metrics. Those that a validator has too keep their names. `docs/followers.md` lists them.
+
+use lattice_api::{
+    following::UpstreamState,
+    wire::{Status, word},
+};
+use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
+
+#[rustfmt::skip]
+fn readings(status: &Status) -> [(&'static str, &'static str, f64); 13] {
+    let Status { node, process, .. } = status;
+    [
+        ("lattice_ready", "1 while the follower has the newest height.", status.ready.into()),
+        ("lattice_height", "The last height that it serves.", status.height as f64),
+        ("lattice_era", "Handovers since the genesis.", status.era as f64),
+        ("lattice_finality_lag_seconds", "Time since it showed a new height, or since the start.", node.final_age_us as f64 / 1e6),
+        ("lattice_served_verdicts", "Verdicts that it serves.", status.verdict_count as f64),
+        ("lattice_missing_verdicts", "Verdicts that it has yet to fetch.", status.missing_verdicts as f64),
+        ("lattice_damaged", "1 while damage in the data folder awaits repair.", status.damage.is_some().into()),
+        ("lattice_damage_found_total", "Times that damage was found among the verdicts.", node.damage_found as f64),
+        ("lattice_forked", "1 if it holds a certificate of a rival history.", status.fork.is_some().into()),
+        ("lattice_last_turn_seconds", "How long the write under way has taken.", process.last_turn_ms as f64 / 1e3),
+        ("lattice_log_lines_dropped_total", "Lines that standard error did not take.", process.log_lines_dropped as f64),
+        ("lattice_peak_resident_bytes", "The most memory that the process has held.", process.peak_rss_bytes as f64),
+        ("process_cpu_seconds_total", "The process's CPU time.", process.cpu_us as f64 / 1e6),
+    ]
+}
+
+pub fn encode(status: &Status) -> prometheus::Result<String> {
+    let registry = Registry::new();
+    let gauge = |name, help, labels: &[&str]| {
+        let gauge = GaugeVec::new(Opts::new(name, help), labels)?;
+        registry.register(Box::new(gauge.clone())).map(|()| gauge)
+    };
+    let counter = |name, help, labels: &[&str]| {
+        let counter = CounterVec::new(Opts::new(name, help), labels)?;
+        registry.register(Box::new(counter.clone())).map(|()| counter)
+    };
+    for (name, help, value) in readings(status) {
+        match name.ends_with("_total") {
+            true => counter(name, help, &[])?.with_label_values::<&str>(&[]).inc_by(value),
+            false => gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(value),
+        }
+    }
+    let states =
+        gauge("lattice_upstream_state", "1 for each upstream's state.", &["upstream", "state"])?;
+    let heights =
+        gauge("lattice_upstream_height", "The last height that it has shown.", &["upstream"])?;
+    let lies = counter(
+        "lattice_upstream_lies_total",
+        "Its answers that no honest node would send.",
+        &["upstream"],
+    )?;
+    for (index, upstream) in status.upstreams.iter().enumerate() {
+        let index = index.to_string();
+        for state in UpstreamState::ALL {
+            states
+                .with_label_values(&[&index, &word(&state)])
+                .set((upstream.state == state).into());
+        }
+        heights.with_label_values(&[&index]).set(upstream.height as f64);
+        lies.with_label_values(&[&index]).inc_by(upstream.lies as f64);
+    }
+    TextEncoder::new().encode_to_string(&registry.gather())
+}

@@ -1,0 +1,170 @@
+//! The routes in which a follower differs from a validator. Those for proved history are shared.
+
+use crate::{
+    follower::Follower,
+    forwarding::{Via, Word, ask, submit, unanswered},
+    horizon, metrics,
+    upstream::Failure,
+};
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{StatusCode, Uri, header::CONTENT_TYPE},
+    response::IntoResponse,
+    routing::{MethodRouter, get, post},
+};
+use lattice_api::{
+    CurrentQuery, NoKeys, Path, Query, Source, Submission, closed_progress, closed_receipt,
+    limits::{self, Allowance, BODY_BYTES, Capacity, MOTION_BYTES},
+    no_such_path, proved_router,
+    wire::{
+        ErrorBody, ErrorCode, HealthReport, Outcome, PetitionReceipt, Progress, Receipt, Status,
+        Step,
+    },
+};
+use lattice_protocol::{
+    Approval, Arrival, Block, BlockRef, Digest, Entry, Motion, Proposal, Report, Signed,
+};
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+
+const MOST_CONNECTIONS: u64 = 16_384;
+/// For the data folder, and for requests to two upstreams for each that is forwarded.
+const OWN_DESCRIPTORS: u64 = 768;
+
+type Shared = State<Arc<Follower>>;
+
+/// The limits of a follower whose process may open this many files.
+pub fn capacity(descriptors: u64) -> Capacity {
+    let connections =
+        descriptors.saturating_sub(OWN_DESCRIPTORS).clamp(64, MOST_CONNECTIONS) as usize;
+    Capacity {
+        points_per_second: 10 * limits::POINTS_PER_SECOND,
+        points_burst: 10 * limits::POINTS_BURST,
+        connections: Allowance { capacity: connections, ..limits::CONNECTIONS },
+        event_streams: Allowance { capacity: connections / 4 * 3, ..limits::EVENT_STREAMS },
+        unsent_bytes: Allowance { capacity: 64 << 20, ..limits::UNSENT_BYTES },
+    }
+}
+
+/// All of a follower's API, for [`lattice_api::serve_within`].
+pub fn router(follower: Arc<Follower>, capacity: Capacity) -> Router {
+    let own = Router::new()
+        .route("/v1/blocks", entry(Entry::Block, Block::reference).get(unproved))
+        .route("/v1/reports", entry(Entry::Report, |it: &Report| it.block).get(unproved))
+        .route("/v1/motions", petition::<_, MOTION_BYTES>(Motion::id).get(unproved))
+        .route("/v1/proposals", petition::<_, MOTION_BYTES>(|it: &Proposal| it.motion.id()))
+        .route("/v1/approvals", petition::<_, BODY_BYTES>(|it: &Approval| it.motion))
+        .route("/v1/arrivals", petition::<_, BODY_BYTES>(|it: &Arrival| it.motion))
+        .route("/v1/blocks/{shard}/{slot}", get(get_progress))
+        .route("/v1/validators", get(unproved))
+        .route("/v1/validators/{validator}", get(unproved))
+        .route("/v1/alarms", get(unproved))
+        .route("/v1/proofs", post(unproved))
+        .route("/", get(unproved))
+        .route("/v1/status", get(get_status))
+        .route("/health", get(get_health))
+        .route("/metrics", get(get_metrics))
+        .fallback(async |uri: Uri| no_such_path(&uri));
+    proved_router(follower.clone(), capacity, own.with_state(follower))
+}
+
+async fn unproved(uri: Uri) -> ErrorBody {
+    ErrorCode::ValidatorsOnly.because(format!(
+        "this is a follower, which serves only what it can check, such as /v1/verdicts; ask a validator for {}",
+        uri.path()
+    ))
+}
+
+fn entry<T>(
+    wrap: fn(Signed<T>) -> Entry,
+    block_of: fn(&T) -> BlockRef,
+) -> MethodRouter<Arc<Follower>>
+where
+    Signed<T>: Copy + Serialize + DeserializeOwned + Send + Sync + 'static,
+{
+    post(
+        async move |State(follower): Shared,
+                    uri: Uri,
+                    via: Via,
+                    _: Query<NoKeys>,
+                    Submission(signed): Submission<Signed<T>>| {
+            let proved = follower.latest();
+            if proved.ensure_growing().is_ok()
+                && let Some(receipt) = closed_receipt(&proved, &wrap(signed))?
+            {
+                return Ok(receipt);
+            }
+            let Word { status, conflicting } = submit(&follower, &via, uri.path(), &signed).await?;
+            Ok::<_, ErrorBody>(Receipt { status, block: block_of(&signed.message), conflicting })
+        },
+    )
+}
+
+fn petition<T, const MOST_BYTES: usize>(motion_of: fn(&T) -> Digest) -> MethodRouter<Arc<Follower>>
+where
+    Signed<T>: Serialize + DeserializeOwned + Send + Sync + 'static,
+{
+    post(
+        async move |State(follower): Shared,
+                    uri: Uri,
+                    via: Via,
+                    _: Query<NoKeys>,
+                    Submission(signed): Submission<Signed<T>, MOST_BYTES>| {
+            let status = submit(&follower, &via, uri.path(), &signed).await?.status;
+            let code =
+                if status == Outcome::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
+            Ok::<_, ErrorBody>((
+                code,
+                Json(PetitionReceipt { status, motion: motion_of(&signed.message) }),
+            ))
+        },
+    )
+}
+
+/// Whether an open block is in the log is a submitter's question, and is forwarded as a receipt is.
+async fn get_progress(
+    State(follower): Shared,
+    (uri, via): (Uri, Via),
+    Path((shard, slot)): Path<(u16, u32)>,
+    Query(query): Query<CurrentQuery>,
+) -> Result<Json<Progress>, ErrorBody> {
+    if let Some(verdict) = follower.latest().find(shard, slot)? {
+        return Ok(Json(closed_progress(&verdict)));
+    }
+    if !query.current {
+        return Err(unproved(uri).await);
+    }
+    let path = format!("/v1/blocks/{shard}/{slot}?current=true");
+    let mut refusal = unanswered();
+    for answer in ask::<Progress>(&follower, &via, |upstream| upstream.get(&path)).await? {
+        match answer {
+            Ok(progress) if progress.step != Step::Final => return Ok(Json(progress)),
+            // The verdict is on its way here, and is not served before it is checked.
+            Ok(_) => return Err(unanswered()),
+            Err(Failure::Refused(it)) if it.code == ErrorCode::NotFound => refusal = it,
+            Err(_) => {}
+        }
+    }
+    Err(refusal)
+}
+
+async fn get_status(
+    State(follower): Shared,
+    via: Via,
+    Query(query): Query<CurrentQuery>,
+) -> Result<Json<Status>, ErrorBody> {
+    if query.current {
+        horizon::reach(&follower, &via).await?;
+    }
+    Ok(Json(follower.status()))
+}
+
+async fn get_health(State(follower): Shared, _: Query<NoKeys>) -> HealthReport {
+    follower.status().into()
+}
+
+async fn get_metrics(State(follower): Shared, _: Query<NoKeys>) -> impl IntoResponse {
+    let text = metrics::encode(&follower.status()).expect("the names are valid and distinct");
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
+}

@@ -1,0 +1,92 @@
+//! The parts of a header's snapshot that clients can open. Each is fetched when a client first asks
+//! for it, and checked against the follower's own header.
+
+use crate::{
+    follower::Follower,
+    upstream::{Failure, json},
+};
+use lattice_api::{
+    Source,
+    wire::{ErrorBody, ErrorCode},
+};
+use lattice_protocol::{Finality, ProofError, SNAPSHOT_HEIGHTS, StakeProof, Succession};
+use serde::de::DeserializeOwned;
+use tokio::sync::Mutex;
+
+#[derive(Default)]
+pub struct Openings {
+    pub stakes: Latest<StakeProof>,
+}
+
+pub struct Latest<T>(Mutex<Option<T>>);
+
+pub trait Opening: Clone + DeserializeOwned {
+    const PATH: &str;
+    /// The same claim under another certificate, without handovers.
+    fn under(self, finality: Finality) -> Self;
+    fn finality(&self) -> &Finality;
+    fn verify(&self, succession: &mut Succession) -> Result<(), ProofError>;
+}
+
+impl Opening for StakeProof {
+    const PATH: &str = "/v1/stakes";
+
+    fn under(self, finality: Finality) -> Self {
+        Self { finality, handovers: Vec::new(), ..self }
+    }
+
+    fn finality(&self) -> &Finality {
+        &self.finality
+    }
+
+    fn verify(&self, succession: &mut Succession) -> Result<(), ProofError> {
+        succession.verify_stakes(self)
+    }
+}
+
+impl<T> Default for Latest<T> {
+    fn default() -> Self {
+        Self(Mutex::new(None))
+    }
+}
+
+impl<T: Opening> Latest<T> {
+    /// `None` before the first snapshot.
+    pub async fn get(&self, follower: &Follower) -> Result<Option<T>, ErrorBody> {
+        let unproved = || {
+            ErrorCode::CatchingUp.because("no upstream has opened this follower's latest snapshot")
+        };
+        let opened = tokio::time::timeout(crate::timers::RECEIPT_PATIENCE, async {
+            let mut latest = self.0.lock().await;
+            let snapshot = follower.held().header().snapshot;
+            latest.take_if(|it| it.finality().header.snapshot != snapshot);
+            if latest.is_none() {
+                *latest = Self::fetch(follower).await;
+            }
+            let (latest, shown) = (latest.clone()?, follower.held().shown.clone()?);
+            let is_the_same = shown.header.snapshot == latest.finality().header.snapshot;
+            Some(if is_the_same { latest.under(shown) } else { latest })
+        });
+        match follower.held().header().height < SNAPSHOT_HEIGHTS {
+            true => Ok(None),
+            false => opened.await.ok().flatten().map(Some).ok_or_else(unproved),
+        }
+    }
+
+    /// Only from upstreams that are nearer to a validator, so that no request goes in a circle.
+    async fn fetch(follower: &Follower) -> Option<T> {
+        let own = follower.hops();
+        for upstream in
+            follower.upstreams.iter().filter(|it| it.distance().is_some_and(|hops| hops < own))
+        {
+            let request = upstream.get(T::PATH).query(&[("known_handovers", u32::MAX)]);
+            let (answer, held): (Result<T, Failure>, _) = (json(request).await, follower.held());
+            let mut signers = Succession::new(held.succession.current().clone());
+            let claim = answer.ok().zip(held.shown.clone()).map(|(it, shown)| it.under(shown));
+            if let Some(proved) = claim.filter(|claim| claim.verify(&mut signers).is_ok()) {
+                return Some(proved);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,30 @@
+//! Every duration of a follower.
+
+use std::time::Duration;
+
+/// For a request to connect, and for each part of its answer. An upstream holds one for a second.
+pub const SILENCE: Duration = Duration::from_secs(5);
+/// For a whole answer. A page takes this long on a line of 300 kbit/s.
+pub const LONGEST_ANSWER: Duration = Duration::from_secs(30);
+/// A validator holds a receipt for 5 s.
+pub const RECEIPT_PATIENCE: Duration = Duration::from_secs(6);
+/// An upstream that has not answered for this long gets no submissions.
+pub const HEARD_WITHIN: Duration = Duration::from_millis(2500);
+/// The least time between two requests to an upstream that has brought no verdict.
+pub const POLLS_APART: Duration = Duration::from_millis(50);
+pub const REST_AFTER_FAILURE: Duration = Duration::from_millis(500);
+/// While the follower is far behind, an upstream that another has beaten leaves the line to that one.
+pub const REST_AFTER_LOSING: Duration = Duration::from_secs(1);
+/// Each lie can cost a check of a whole answer.
+pub const REST_AFTER_LIE: Duration = Duration::from_secs(10);
+/// Without a new height for this long, the follower cannot tell a halt from being cut off.
+pub const STALLED_AFTER: Duration = Duration::from_secs(10);
+/// How long a client may wait for the height that shows that its block has no verdict.
+pub const CONFIRMATION: Duration = Duration::from_secs(5);
+/// How long an upstream has to prove a height that it has named.
+pub const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
+/// Each forwarded request keeps its place this long at least. That bounds their rate, so clients
+/// cannot use up the points that the follower has at an upstream.
+pub const LEAST_FORWARDING: Duration = Duration::from_millis(250);
+pub const SCRUBS_APART: Duration = Duration::from_secs(1);
+pub const FLUSHES_APART: Duration = Duration::from_secs(30);

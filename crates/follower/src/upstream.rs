@@ -1,0 +1,133 @@
+//! One validator or follower that this one reads from. Whatever it sends is bounded in bytes and time.
+
+use crate::timers::{HEARD_WITHIN, LONGEST_ANSWER, RECEIPT_PATIENCE, SILENCE};
+use lattice_api::{
+    following::{Stretch, StretchQuery, UpstreamState, UpstreamStatus},
+    limits::PAGE_BYTES,
+    wire::{ErrorBody, word},
+};
+use parking_lot::Mutex;
+use reqwest::RequestBuilder;
+use serde::de::DeserializeOwned;
+use std::{error::Error, fmt::Display, time::Duration};
+use tokio::time::{Instant, timeout};
+
+/// A page of handovers, one of verdicts, and the verdict that ends it.
+const ANSWER_BYTES: usize = 4 * PAGE_BYTES;
+/// Of an upstream's words, in the log or in an answer.
+const CAUSE_CHARS: usize = 600;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{0}")]
+    Silent(String),
+    #[error("it says: {0}")]
+    Refused(ErrorBody),
+    #[error("its answer is not a Lattice node's")]
+    Garbled,
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());
+        Self::Silent(causes.last().expect("the error is the first").to_string())
+    }
+}
+
+pub struct Upstream {
+    url: String,
+    http: reqwest::Client,
+    /// With the moment at which it was last judged.
+    standing: Mutex<(UpstreamStatus, Option<Instant>)>,
+}
+
+impl Upstream {
+    pub fn new(url: &str) -> Self {
+        // A redirect would let an upstream aim the follower at any other server.
+        let http =
+            reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let http = http.pool_idle_timeout(SILENCE).timeout(LONGEST_ANSWER).build();
+        Self {
+            url: url.trim_end_matches('/').to_owned(),
+            http: http.expect("a client without TLS has nothing to load"),
+            standing: Mutex::default(),
+        }
+    }
+
+    pub fn status(&self) -> UpstreamStatus {
+        self.standing.lock().0
+    }
+
+    pub fn has_been_tried(&self) -> bool {
+        self.standing.lock().1.is_some()
+    }
+
+    /// Its hops from a validator, if it is fit to be asked on a client's behalf.
+    pub fn distance(&self) -> Option<u8> {
+        let (status, at) = *self.standing.lock();
+        (status.state == UpstreamState::Current && at?.elapsed() < HEARD_WITHIN)
+            .then_some(status.hops)
+    }
+
+    pub fn note_place(&self, height: u64, hops: u8) {
+        let status = &mut self.standing.lock().0;
+        (status.height, status.hops) = (height, hops);
+    }
+
+    pub fn note(&self, state: UpstreamState, cause: impl Display) {
+        let (status, at) = &mut *self.standing.lock();
+        if at.replace(Instant::now()).is_none() || status.state != state {
+            match state {
+                UpstreamState::Current => tracing::info!(url = self.url, "an upstream is current"),
+                _ => tracing::warn!(
+                    url = self.url,
+                    cause = cause.to_string(),
+                    "an upstream is {}",
+                    word(&state)
+                ),
+            }
+        }
+        status.state = state;
+        status.lies += u64::from(state == UpstreamState::Lying);
+    }
+
+    pub fn get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.url))
+    }
+
+    pub fn post(&self, path: &str) -> RequestBuilder {
+        self.http.post(format!("{}{path}", self.url))
+    }
+
+    pub async fn stretch(&self, query: StretchQuery) -> Result<Stretch, Failure> {
+        let body = body(self.get("/v1/history").query(&query), SILENCE).await?;
+        postcard::from_bytes(&body).map_err(|_| Failure::Garbled)
+    }
+}
+
+/// For a request that a validator may hold as long as a receipt.
+pub async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Failure> {
+    let body = body(request.timeout(RECEIPT_PATIENCE), RECEIPT_PATIENCE).await?;
+    serde_json::from_slice(&body).map_err(|_| Failure::Garbled)
+}
+
+async fn body(request: RequestBuilder, patience: Duration) -> Result<Vec<u8>, Failure> {
+    let silent = |_| Failure::Silent(format!("it has been silent for {patience:?}"));
+    let (mut response, mut body) =
+        (timeout(patience, request.send()).await.map_err(silent)??, Vec::new());
+    while let Some(chunk) = timeout(patience, response.chunk()).await.map_err(silent)?? {
+        if body.len() + chunk.len() > ANSWER_BYTES {
+            return Err(Failure::Garbled);
+        }
+        body.extend_from_slice(&chunk);
+    }
+    if response.status().is_success() {
+        return Ok(body);
+    }
+    Err(match serde_json::from_slice(&body) {
+        Ok(ErrorBody { code, error }) => {
+            Failure::Refused(code.because(format_args!("{error:.CAUSE_CHARS$}")))
+        }
+        Err(_) => Failure::Silent(format!("a proxy or another server says {}", response.status())),
+    })
+}

@@ -1,0 +1,8 @@
+//! Followers in this process, behind upstreams that each test makes and corrupts.
+
+mod disks;
+mod forwarding;
+mod mock;
+mod rig;
+mod rivals;
+mod upstreams;

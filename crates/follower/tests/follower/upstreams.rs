@@ -1,0 +1,134 @@
+//! Upstreams that lie, lag, hang and recover.
+
+use crate::rig::{Running, Validator, genesis, until, verdict, verdicts};
+use futures::{StreamExt, TryStreamExt, future::join_all};
+use lattice_api::{
+    Source,
+    client::FIRST_EVENT_ID,
+    following::{Stretch, UpstreamState::*},
+    wire::{ErrorCode, Event},
+};
+use lattice_protocol::{Decision, Extension, Verdict};
+
+fn page(stretch: &mut Stretch) -> &mut Vec<Verdict> {
+    &mut stretch.page.as_mut().unwrap().verdicts
+}
+
+#[tokio::test]
+async fn nothing_of_a_false_answer_is_served_and_the_liar_is_heard_again_once_it_stops() {
+    let lies: [fn(&mut Stretch); 12] = [
+        |it| page(it)[3].decision = Decision::Reject,
+        |it| page(it)[9].decision = Decision::Reject,
+        |it| drop(page(it).remove(0)),
+        |it| drop(page(it).remove(5)),
+        |it| drop(page(it).pop()),
+        |it| page(it).swap(1, 2),
+        |it| page(it).clear(),
+        |it| it.page = None,
+        |it| it.finality.as_mut().unwrap().header.time_us += 1,
+        |it| it.handovers.clear(),
+        |it| it.handovers[0].changes.clear(),
+        |it| (it.finality, it.handovers) = <_>::default(),
+    ];
+    let tell = async |(number, lie)| {
+        let liar = Validator::with(&genesis(), &verdicts(0..10)).await;
+        liar.rotate(0);
+        liar.conduct.lock().lie = Some(lie);
+        let follower = Running::behind(&[&liar.url]).await;
+        until(|| follower.state(0) != Down).await;
+        let status = follower.status();
+        assert_eq!((follower.state(0), status.height, status.era), (Lying, 0, 0), "lie {number}");
+        assert_eq!(
+            follower.client.verdict(0, 0).await.unwrap_err().code(),
+            Some(ErrorCode::CatchingUp)
+        );
+        liar.conduct.lock().lie = None;
+        until(|| follower.is_ready_with(10)).await;
+        assert_eq!(follower.served(&genesis()).await, verdicts(0..10));
+    };
+    join_all(lies.into_iter().enumerate().map(tell)).await;
+}
+
+#[tokio::test]
+async fn a_stream_goes_on_while_each_upstream_hangs_in_turn() {
+    let first = Validator::with(&genesis(), &verdicts(0..8)).await;
+    let upstreams = [Validator::of(&first).await, Validator::of(&first).await];
+    let follower = Running::behind(&[&upstreams[0].url, &upstreams[1].url]).await;
+    first.run_until(|| follower.is_ready_with(8)).await;
+    let events = follower.client.events_of(Some(1), Some(FIRST_EVENT_ID)).await.unwrap();
+    let events = tokio::spawn(events.take(6).map_ok(|(_, event)| event).try_collect::<Vec<_>>());
+    for (index, upstream) in upstreams.iter().enumerate() {
+        upstream.conduct.lock().hangs = true;
+        first.run_until(|| follower.state(index) == Down).await;
+        let count = first.archive.len() + 8;
+        first.grow(&verdicts(count - 8..count));
+        first.rotate(index as u16);
+        until(|| follower.is_ready_with(count)).await;
+        upstream.conduct.lock().hangs = false;
+        first.run_until(|| follower.state(index) == Current).await;
+    }
+    let expected = (1..24).step_by(4).map(|sequence| Event::Verdict((&verdict(sequence)).into()));
+    assert_eq!(events.await.unwrap().unwrap(), Vec::from_iter(expected));
+}
+
+#[tokio::test]
+async fn it_denies_a_verdict_only_on_a_height_that_came_after_the_question() {
+    let validator = Validator::with(&genesis(), &verdicts(0..4)).await;
+    let follower = Running::behind(&[&validator.url]).await;
+    validator.run_until(|| follower.is_ready_with(4)).await;
+    let client = follower.client.clone();
+    let denial = tokio::spawn(async move { client.verdict(0, 1).await });
+    validator.run_until(|| denial.is_finished()).await;
+    assert_eq!(denial.await.unwrap().unwrap(), None);
+
+    validator.conduct.lock().hangs = true;
+    validator
+        .run_until(|| validator.latest().header().height > follower.status().height + 20)
+        .await;
+    validator.grow(&verdicts(4..8));
+    assert_eq!(
+        follower.client.verdict(0, 1).await.unwrap_err().code(),
+        Some(ErrorCode::CatchingUp)
+    );
+    assert_eq!(
+        follower.client.validators().await.unwrap_err().code(),
+        Some(ErrorCode::ValidatorsOnly)
+    );
+}
+
+#[tokio::test]
+async fn a_history_of_many_pages_and_eras_passes_along_a_line_of_followers() {
+    let bulky = |sequence| Verdict { extension: Extension(vec![7; 100_000]), ..verdict(sequence) };
+    let validator = Validator::with(&genesis(), &Vec::from_iter((0..30).map(bulky))).await;
+    (0..900).for_each(|newcomer| validator.rotate(newcomer));
+    validator.grow(&Vec::from_iter((30..50).map(bulky)));
+    assert!(
+        validator
+            .latest()
+            .testimony(0, lattice_api::limits::PAGE_BYTES)
+            .unwrap()
+            .finality
+            .is_none()
+    );
+    let near = Running::behind(&[&validator.url, &Validator::of(&validator).await.url]).await;
+    let far = Running::behind(&[near.client.url()]).await;
+    validator.run_until(|| far.is_ready_with(50)).await;
+    assert!(far.served(&genesis()).await.into_iter().eq((0..50).map(bulky)));
+    assert!(near.status().upstreams.iter().all(|upstream| upstream.lies == 0));
+}
+
+#[tokio::test]
+async fn a_validator_that_is_behind_is_shown_the_newest_proof() {
+    let [ahead, behind] = [
+        Validator::with(&genesis(), &verdicts(0..4)).await,
+        Validator::with(&genesis(), &verdicts(0..4)).await,
+    ];
+    ahead.rotate(0);
+    ahead.grow(&verdicts(4..8));
+    let follower = Running::behind(&[&ahead.url, &behind.url]).await;
+    until(|| !behind.conduct.lock().testimonies.is_empty()).await;
+    let shown = behind.conduct.lock().testimonies.remove(0);
+    assert_eq!((shown.handovers.len(), shown.finality.as_ref()), (1, ahead.latest().finality()));
+    assert_eq!((follower.state(1), follower.status().fork), (Lagging, None));
+    assert!(ahead.conduct.lock().testimonies.is_empty());
+}

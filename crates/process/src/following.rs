@@ -1,0 +1,67 @@
+//! A follower's process. It casts no vote that clients could hold up, so all share its threads.
+
+use crate::{Process, logs};
+use anyhow::Context;
+use lattice_follower::Follower;
+use lattice_protocol::Committee;
+use lattice_store::Disk;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::{io, net::SocketAddr, sync::Arc};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::Builder,
+};
+
+const MOST_THREADS: usize = 8;
+/// More than its limits on connections can use.
+const WANTED_DESCRIPTORS: u64 = 20_000;
+/// Thousands of streams resume at once after a restart.
+const BACKLOG: u32 = 4096;
+
+impl Process {
+    /// Runs a follower until SIGTERM or SIGINT, or until its disk fails.
+    pub fn follow(
+        self,
+        api: SocketAddr,
+        genesis: Arc<Committee>,
+        disk: Arc<dyn Disk>,
+        upstreams: &[String],
+    ) -> anyhow::Result<()> {
+        let (network, capacity) = (*genesis.id(), lattice_follower::capacity(raise_descriptors()?));
+        let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
+        let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        let outcome = runtime.block_on(async {
+            let follower = Follower::open(genesis, disk, upstreams, logs::dropped_lines)?;
+            let listener = listen(api).with_context(|| format!("cannot serve HTTP on {api}"))?;
+            let (api, most_streams) = (listener.local_addr()?, capacity.event_streams.capacity);
+            let router = lattice_follower::router(follower.clone(), capacity);
+            tokio::spawn(lattice_api::serve_within(capacity.connections, listener, router));
+            tracing::info!(%network, %api, most_streams, "started");
+            tokio::select! {
+                error = follower.run() => Err(error).context("the follower stopped"),
+                Ok(signal) = self.stop => {
+                    tracing::info!(signal, "stopped");
+                    Ok(())
+                }
+            }
+        });
+        runtime.shutdown_background();
+        logs::flush();
+        outcome
+    }
+}
+
+/// The usual soft limit of 1,024 would allow only a few hundred clients.
+fn raise_descriptors() -> io::Result<u64> {
+    let limit = getrlimit(Resource::Nofile);
+    let raised = limit.maximum.unwrap_or(u64::MAX).min(WANTED_DESCRIPTORS);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(raised), ..limit })?;
+    Ok(raised)
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}

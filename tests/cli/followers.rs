@@ -1,0 +1,125 @@
+//! Real followers in front of real validators.
+
+use crate::{LATTICE, restores::Homes, setup::network};
+use lattice_node::Wait;
+use std::{
+    fs::File,
+    process::{Child, Command},
+    time::Duration,
+};
+
+/// Its address comes after those of the four validators.
+const NEAR: usize = 4;
+const FAR: usize = 5;
+
+struct Follower(Child);
+
+impl Follower {
+    fn start(homes: &Homes, number: usize, upstreams: &[usize]) -> Self {
+        let log = File::create(homes.folder.path(&format!("log{number}"))).unwrap();
+        let mut command = Command::new(LATTICE);
+        command.args(
+            format!("follow --data {number} --api {} --upstream", homes.address(number)).split(' '),
+        );
+        command.args(upstreams.iter().map(|&upstream| homes.address(upstream).to_string()));
+        Self(command.current_dir(&homes.folder.0).stderr(log).spawn().unwrap())
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn submit(homes: &Homes, slot: u32, to: usize) -> String {
+    format!("submit --key p.key --slot {slot} --units 9 --node {}", homes.address(to))
+}
+
+#[tokio::test]
+async fn the_commands_work_through_followers_and_across_a_handover() {
+    let mut homes = Homes::started();
+    let near = Follower::start(&homes, NEAR, &[0, 1, FAR]);
+    let far = Follower::start(&homes, FAR, &[NEAR]);
+    homes.folder.says(&submit(&homes, 1, FAR), 0, "accept");
+    homes.folder.run(&format!("rotate --key 2/v.key --node {}", homes.address(2)), 0);
+    homes.until(FAR, async |api| Some(api.status().await.ok()?.era == 1)).await;
+    homes.kill(0);
+    homes.folder.write("verdict.json", homes.folder.json(&submit(&homes, 2, FAR), 0).to_string());
+    homes.folder.says("verify verdict.json", 0, "shard 0, slot 2");
+    let page = homes.client(FAR).proved_verdicts_of(0, 0, 10).await.unwrap();
+    homes.folder.write("page.json", serde_json::to_string(&page).unwrap());
+    homes.folder.run("verify page.json", 0);
+    let stakes = homes.client(FAR).stakes_since(0).await.unwrap();
+    homes.folder.write("stakes.json", serde_json::to_string(&stakes).unwrap());
+    homes.folder.run("verify --stakes stakes.json", 0);
+    homes.folder.says(
+        &format!("status --wait 1m --node {}", homes.address(NEAR)),
+        1,
+        "upstream 0 does not answer",
+    );
+
+    drop((near, far));
+    let _alone = Follower::start(&homes, FAR, &[NEAR]);
+    homes.until(FAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
+    assert!(homes.client(FAR).verdict(0, 3).await.is_err(), "neither found nor denied");
+}
+
+#[tokio::test]
+async fn a_follower_stops_a_quorum_that_has_gone_back_to_snapshots() {
+    let mut homes = Homes::started();
+    let _follower = Follower::start(&homes, NEAR, &[0]);
+    homes.decide(1).await;
+    // The originals are put aside while copies go on. They come back unchanged, as snapshots do.
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2; do mv $n old$n; cp -a old$n $n; done");
+    (0..3).for_each(|node| homes.trust(node));
+    homes.decide(2).await;
+    homes.until(NEAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
+    (0..3).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2; do rm -r $n; mv old$n $n; done");
+
+    (0..3).for_each(|node| homes.start(node));
+    // Without the follower they go on after their hold of 30 s, and deny the verdict.
+    for _ in 0..50 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        for node in 0..3 {
+            assert!(
+                homes.client(node).verdict(0, 2).await.is_err(),
+                "validator {node} has gone on"
+            );
+        }
+    }
+    let has_stopped =
+        |wait| matches!(wait, Wait::Strayed | Wait::Intact { .. } | Wait::History { .. });
+    homes.until(0, async |api| Some(has_stopped(api.status().await.ok()?.wait?))).await;
+    assert!(homes.client(NEAR).verdict(0, 2).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_follower_and_a_validator_refuse_each_other_s_folders() {
+    let mut homes = Homes::started();
+    let follower = Follower::start(&homes, NEAR, &[0]);
+    homes.until(NEAR, async |api| Some(api.status().await.ok()?.ready)).await;
+    let follow =
+        format!("follow --upstream {} --api {} --data", homes.address(0), homes.address(FAR));
+    homes.folder.says(&format!("{follow} {NEAR}"), 3, "in use by another process");
+    drop(follower);
+    homes.kill(0);
+    homes.folder.says(
+        &format!("{follow} 0/data"),
+        3,
+        "belongs to validator 0, and a follower needs",
+    );
+    homes.folder.says(&format!("node --key 0/v.key --data {NEAR}"), 3, "belongs to a follower");
+    let other = network();
+    let foreign = format!("{follow} {NEAR} --genesis {}", other.path("genesis.json").display());
+    homes.folder.says(&foreign, 3, "belongs to network");
+    homes.shell(&format!("rm {NEAR}/lattice-data {NEAR}/journal-?"));
+    homes.folder.says(&format!("{follow} {NEAR}"), 3, "--adopt");
+    homes.folder.says(
+        &format!("{follow} new --upstream {}", homes.address(0)),
+        2,
+        "is given twice",
+    );
+}
