@@ -21,6 +21,8 @@ from lab.followers.proxy import Conduct, Proxy
 from lab.nodes import FIRST_PORT, eventually
 
 SCENARIO = Path(__file__).with_name("scenario.toml")
+# These need the reports on open blocks, which have no proof.
+NEED_A_VALIDATOR = {"approvals", "one-version", "counted-is-kept", "others-are-not"}
 Step = tuple[float, Callable[[], None]]
 
 
@@ -123,9 +125,9 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="an empty folder for the records")
     arguments = parser.parse_args()
     record_run(str(arguments.lattice.resolve()), arguments.folder)
-    findings = check_record(record.read(arguments.folder / "record.jsonl"))
+    findings = check_record(record.read(arguments.folder / "record.jsonl"), [])
     print(findings.as_text())
-    return int(bool(findings.broken() or findings.unexercised()))
+    return int(bool(findings.broken() or set(findings.unexercised()) - NEED_A_VALIDATOR))
 
 
 if __name__ == "__main__":

@@ -23,8 +23,10 @@ use std::{convert::Infallible, sync::Arc};
 /// Lists the ids of the followers that a request has passed.
 const VIA: &str = "lattice-via";
 const MOST_HOPS: usize = 8;
-/// Later followers ask one upstream, so a request makes at most eight copies.
-const BRANCHING_HOPS: usize = 3;
+/// Marks the id of a follower that has asked two upstreams.
+const BRANCHED: &str = "+";
+/// After this many, a second upstream is asked only if it is a validator. So at most 16 copies arrive.
+const MOST_BRANCHINGS: usize = 3;
 
 /// Where a request comes from. The default is the follower itself.
 #[derive(Default)]
@@ -63,14 +65,18 @@ pub async fn ask<T: DeserializeOwned>(
     let mut current = Vec::from_iter(current.filter(is_in_reach));
     current.shuffle(&mut rand::rng());
     let nearest = (0..current.len()).min_by_key(|&index| current[index].0);
-    let nearest = nearest.filter(|_| !via.followers.contains(&id));
+    let nearest = nearest.filter(|_| !via.followers.iter().any(|it| it.starts_with(&id)));
     let nearest = nearest.ok_or_else(|| {
         ErrorCode::CatchingUp.because(format!(
             "no upstream of this follower leads to a validator within {MOST_HOPS} followers"
         ))
     })?;
     current.swap(0, nearest);
-    current.truncate(if passed < BRANCHING_HOPS { 2 } else { 1 });
+    let may_branch =
+        via.followers.iter().filter(|it| it.ends_with(BRANCHED)).count() < MOST_BRANCHINGS;
+    let second = current.drain(1..).find(|(hops, _)| may_branch || *hops == 0);
+    let id = id + second.map_or("", |_| BRANCHED);
+    current.extend(second);
     let _place = via.client.map(|client| take_place(follower, client)).transpose()?;
     let ids = [&via.followers[..], &[id]].concat().join(" ");
     let requests =

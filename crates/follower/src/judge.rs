@@ -2,7 +2,7 @@
 
 use crate::{certified::Certified, vault::Held};
 use lattice_api::following::Stretch;
-use lattice_protocol::{Committee, Handover, Header, Verdict, merkle::Frontier};
+use lattice_protocol::{Committee, Handover, Header, ProofError, Verdict, merkle::Frontier};
 use lattice_store::{Archive, ProvedPage, StoreError};
 
 /// What follows the history that is held, all of it checked.
@@ -21,7 +21,7 @@ pub enum Objection {
     /// No honest node would send it.
     False(&'static str),
     /// A certificate is false, unless other handovers than the follower's lead to it.
-    Unsigned(lattice_protocol::ProofError),
+    Unsigned(ProofError),
     /// A quorum has signed this, and it conflicts with what is held.
     Rival(Box<Certified>),
     /// The same, if it is true. That is slow to check, since its era has ended.
@@ -55,6 +55,10 @@ pub fn judge(
     }
 
     handovers.retain(|handover| handover.era() >= committee.era());
+    let anchors = &committee.genesis().anchors;
+    if handovers.iter().any(|handover| anchors.iter().any(|it| it.rules_out(handover))) {
+        return Err(Objection::False("its handovers do not lead to the genesis file's anchor"));
+    }
     if !handovers.is_empty() {
         Committee::follow_true(&mut committee, &handovers).map_err(Objection::Unsigned)?;
     }

@@ -16,7 +16,7 @@ use lattice_api::{
     limits::TESTIMONY_BYTES,
     wire::{ErrorCode, Status},
 };
-use lattice_protocol::{Committee, Digest};
+use lattice_protocol::{Committee, Digest, ProofError};
 use lattice_store::{StoreError, StoredSuccession};
 use std::{convert::Infallible, fmt::Display, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -63,6 +63,9 @@ impl Polling<'_> {
         let has_brought_more = match taken.await? {
             Ok(has_brought_more) => has_brought_more,
             Err(Objection::Overtaken | Objection::Outdated) => false,
+            Err(Objection::Unsigned(cause @ ProofError::BeforeFork)) => {
+                return Ok(self.note(UpstreamState::Lagging, cause));
+            }
             Err(Objection::False(cause)) => return Ok(self.note(UpstreamState::Lying, cause)),
             Err(Objection::Rival(rival)) => return self.raise_alarm(*rival).await,
             Err(Objection::Suspect(rival)) => return self.look_into(*rival).await,

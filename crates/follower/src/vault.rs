@@ -7,7 +7,9 @@ use crate::{
     judge::{Addition, fits_archive},
 };
 use lattice_node::Fork;
-use lattice_protocol::{Committee, Digest, Finality, Header, Verdict, merkle::Frontier};
+use lattice_protocol::{
+    Anchor, Committee, Digest, Finality, Header, Verdict, era_of, merkle::Frontier,
+};
 use lattice_store::{Archive, Disk, Journal, NO_SEAT, Store, StoreError, StoredSuccession};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, sync::Arc};
@@ -36,6 +38,11 @@ pub enum OpenError {
          different folders. Move it aside, and start again"
     )]
     Mixed,
+    #[error(
+        "the data folder holds a history that forked before the genesis file's anchor. Move it aside, \
+         as the evidence of what was served, and start again"
+    )]
+    OffAnchor,
 }
 
 /// What is durable, apart from the verdicts.
@@ -108,12 +115,23 @@ impl Certificates {
             if held > kept {
                 return Err(OpenError::GivenUp { held, kept });
             }
-            self.newest.take_if(|it| it.header().view > anchor.view);
-            self.shown.take_if(|it| it.header.view > anchor.view);
+            // After a fork, only a new certificate can show that these verdicts are of the kept side.
+            let is_void = |header: &Header| anchor.forked || header.view > anchor.view;
+            self.newest.take_if(|it| is_void(it.header()));
+            self.shown.take_if(|it| is_void(&it.header));
             self.fork = None;
         }
         Ok(self)
     }
+}
+
+/// Whether the folder shows by itself that it had forked before the anchor.
+fn is_off(anchor: &Anchor, succession: &StoredSuccession, archive: &Archive) -> bool {
+    // Each header names the one before, so the last handovers speak for all.
+    let era = succession.current().era().min(era_of(anchor.view));
+    let mut last = succession.handovers(era.saturating_sub(1)..era + 1).flatten();
+    last.any(|it| anchor.rules_out(&it))
+        || matches!(fits_archive(archive, &anchor.header), Ok(false))
 }
 
 impl Vault {
@@ -142,7 +160,11 @@ impl Vault {
         {
             return Err(OpenError::Mixed);
         }
-        let succession = StoredSuccession::open(genesis, disk)?.into();
+        let succession = Arc::new(StoredSuccession::open(genesis, disk)?);
+        let anchors = &succession.first().genesis().anchors;
+        if anchors.iter().any(|anchor| is_off(anchor, &succession, &archive)) {
+            return Err(OpenError::OffAnchor);
+        }
         Ok(Self {
             journal,
             flushed: promised.size(),
@@ -199,7 +221,8 @@ impl Vault {
             return Ok(());
         }
         let fork = Fork { ours: self.held.shown.clone(), rival: rival.into(), is_outrun: false };
-        tracing::error!("{}", self.held.fork.insert(fork));
+        tracing::error!("{fork}");
+        self.held.fork = Some(fork);
         self.sync()
     }
 

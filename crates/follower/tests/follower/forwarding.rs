@@ -55,3 +55,22 @@ async fn the_receipt_for_a_slot_that_has_its_verdict_is_the_follower_s_own() {
     assert_eq!(refusal.code(), Some(ErrorCode::SlotTaken));
     assert_eq!(validator.conduct.lock().blocks, []);
 }
+
+#[tokio::test]
+async fn one_of_two_validators_cannot_decide_a_receipt_even_at_the_end_of_a_long_line() {
+    let honest = Validator::with(&genesis(), &[]).await;
+    let liar = Validator::of(&honest).await;
+    liar.conduct.lock().refuses = true;
+    let mut line = vec![Running::behind(&[&honest.url, &liar.url]).await];
+    for last in 0..4 {
+        line.push(Running::behind(&[line[last].client.url()]).await);
+    }
+    honest
+        .run_until(|| {
+            line[4].is_ready_with(0) && [0, 1].map(|it| line[0].state(it)) == [Current; 2]
+        })
+        .await;
+    let answer = line[4].client.submit_block(&block(1, 1)).await;
+    assert_eq!(answer.unwrap_err().code(), Some(ErrorCode::CatchingUp));
+    assert_eq!(honest.conduct.lock().blocks, [block(1, 1).message]);
+}

@@ -12,7 +12,7 @@ use axum::{
 use lattice_api::{
     client::Client,
     following::{Stretch, Testimony, UpstreamState},
-    wire::{Outcome, Receipt},
+    wire::{ErrorCode, Outcome, Receipt},
 };
 use lattice_follower::Follower;
 use lattice_protocol::{Block, Committee, Decision, Digest, Signed, Succession, Verdict};
@@ -74,6 +74,7 @@ pub async fn listen() -> (TcpListener, String) {
 pub struct Conduct {
     pub lie: Option<fn(&mut Stretch)>,
     pub hangs: bool,
+    pub refuses: bool,
     pub blocks: Vec<Block>,
     pub testimonies: Vec<Testimony>,
 }
@@ -105,11 +106,14 @@ impl Validator {
         let [for_blocks, for_proofs, for_all] = [(); 3].map(|()| conduct.clone());
         let take_block = async move |Json(block): Json<Signed<Block>>| {
             for_blocks.lock().blocks.push(block.message);
-            Receipt {
+            if for_blocks.lock().refuses {
+                return Err(ErrorCode::Refused.because("it says so"));
+            }
+            Ok(Receipt {
                 status: Outcome::Counted,
                 block: block.message.reference(),
                 conflicting: false,
-            }
+            })
         };
         let take_proof = async move |Json(it)| for_proofs.lock().testimonies.push(it);
         let misbehave = move |request: Request, next: Next| {

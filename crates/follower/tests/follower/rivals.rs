@@ -8,7 +8,7 @@ use lattice_api::{
     wire::{ErrorCode, Health},
 };
 use lattice_follower::{Follower, OpenError};
-use lattice_protocol::{Anchor, Committee, Decision, Finality, Verdict};
+use lattice_protocol::{Anchor, Committee, Decision, Verdict};
 use lattice_store::MemoryDisk;
 use std::sync::Arc;
 
@@ -48,7 +48,8 @@ async fn a_rival_raises_an_alarm_that_lasts_and_replaces_nothing() {
         assert_eq!((follower.state(1), follower.status().era), (Rival, 1), "rival {number}");
         ours.grow(&verdicts(8..12));
         ours.run_until(|| follower.is_ready_with(12)).await;
-        assert!(matches!(follower.client.health().await, Ok(Health::Ready { conflict: Some(_) })));
+        let health = follower.client.health().await.unwrap();
+        assert!(matches!(health, Health::Ready { conflict: Some(_) }), "{number}: {health:?}");
 
         let restarted = Running::on(&genesis, &disk.crash(1).into(), &[&rival.url]).await;
         assert_eq!(restarted.status().fork, follower.status().fork);
@@ -66,16 +67,8 @@ async fn a_rival_raises_an_alarm_that_lasts_and_replaces_nothing() {
 async fn a_folder_goes_on_under_a_continued_genesis_unless_that_gives_up_its_verdicts() {
     let (first, disk) = (genesis(), Arc::new(MemoryDisk::new()));
     let old = Validator::with(&first, &verdicts(0..4)).await;
-    let Finality { header, parent_view, certificate } = old.latest().finality().unwrap().clone();
     let mut file = first.genesis().clone();
-    file.anchors.push(Anchor {
-        header,
-        view: header.view,
-        parent_view,
-        certificate,
-        notarized: None,
-        salt: <_>::default(),
-    });
+    file.anchors.push(Anchor::at(old.latest().finality().unwrap().clone(), [0; 32]));
     let continued = Arc::new(Committee::new(file).unwrap());
     let new = Validator::with(&continued, &verdicts(0..4)).await;
     new.grow(&[rejected(4)]);
