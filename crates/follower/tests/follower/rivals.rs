@@ -34,7 +34,7 @@ async fn a_rival_raises_an_alarm_that_lasts_and_replaces_nothing() {
             it.rotate(1);
         },
     ];
-    let meet = async |(number, diverge): (usize, fn(&Validator))| {
+    async fn meet((number, diverge): (usize, fn(&Validator))) {
         let (genesis, disk) = (genesis(), Arc::new(MemoryDisk::new()));
         let ours = Validator::with(&genesis, &verdicts(0..4)).await;
         let rival = Validator::with(&genesis, &verdicts(0..4)).await;
@@ -59,7 +59,7 @@ async fn a_rival_raises_an_alarm_that_lasts_and_replaces_nothing() {
             restarted.client.verdict(0, 4).await.unwrap_err().code(),
             Some(ErrorCode::Forked)
         );
-    };
+    }
     join_all(rivals.into_iter().enumerate().map(meet)).await;
 }
 

@@ -30,7 +30,7 @@ async fn nothing_of_a_false_answer_is_served_and_the_liar_is_heard_again_once_it
         |it| it.handovers[0].changes.clear(),
         |it| (it.finality, it.handovers) = <_>::default(),
     ];
-    let tell = async |(number, lie)| {
+    async fn tell((number, lie): (usize, fn(&mut Stretch))) {
         let liar = Validator::with(&genesis(), &verdicts(0..10)).await;
         liar.rotate(0);
         liar.conduct.lock().lie = Some(lie);
@@ -45,7 +45,7 @@ async fn nothing_of_a_false_answer_is_served_and_the_liar_is_heard_again_once_it
         liar.conduct.lock().lie = None;
         until(|| follower.is_ready_with(10)).await;
         assert_eq!(follower.served(&genesis()).await, verdicts(0..10));
-    };
+    }
     join_all(lies.into_iter().enumerate().map(tell)).await;
 }
 
