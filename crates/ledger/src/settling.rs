@@ -137,7 +137,6 @@ impl Ledger {
                 number: self.dispute_count,
                 opener: Some(report.validator),
                 opened_us: now_us,
-                opened_term: self.orders.term,
                 due_us: closing::due_us(rules, open.logged_us, now_us),
                 deadline_us: now_us + rules.window_us,
                 is_discredited: false,
@@ -162,8 +161,7 @@ impl Ledger {
         let (open, now_us) = (&self.blocks[block], self.now_us);
         let Some(mut dispute) = open.dispute().copied() else { return };
         let band = band::place(rules, &self.roster, open, now_us);
-        if let Some(measured_us) = open.measured_us {
-            let from_us = if band.is_some() { now_us } else { measured_us };
+        if let Some(from_us) = band.map(|_| now_us).or(open.measured_us) {
             dispute.deadline_us = dispute.deadline_us.max(from_us + PATIENCE_US);
         }
         if band.is_some() || open.phase != Phase::Disputed(dispute) {

@@ -7,6 +7,7 @@
 mod author;
 mod body;
 mod budget;
+mod canvass;
 mod catch_up;
 mod chain;
 mod courier;

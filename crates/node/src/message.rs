@@ -1,7 +1,7 @@
 //! Everything that validators send one another.
 
 use bytes::Bytes;
-use lattice_protocol::{Block, Digest, Entry, Petition, Signed, ValidatorId};
+use lattice_protocol::{Block, BlockRef, Digest, Entry, Petition, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,6 +15,10 @@ pub enum Message {
     Petitions(Vec<Petition>),
     /// Blocks for the next leader to log, and how many microseconds each has waited at the sender.
     Waiting(Vec<(Signed<Block>, u64)>),
+    /// A proposal would reject these blocks without the receiver's report.
+    Canvass(Vec<BlockRef>),
+    /// The sender's answers for those blocks, if it has any.
+    Unlogged(Vec<Entry>),
 }
 
 impl Message {

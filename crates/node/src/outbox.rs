@@ -23,6 +23,12 @@ struct Pending {
     sent: Option<(ValidatorId, Instant, u32)>,
 }
 
+impl Pending {
+    fn new(entry: Entry, added_us: u64) -> Self {
+        Self { entry, is_own: false, reply: None, added_us, sent: None }
+    }
+}
+
 #[derive(Default)]
 pub struct Outbox {
     pending: Vec<Pending>,
@@ -38,26 +44,19 @@ impl Outbox {
     }
 
     pub fn add_own(&mut self, entry: Entry, now_us: u64) {
-        self.pending.push(Pending {
-            entry,
-            is_own: true,
-            reply: None,
-            added_us: now_us,
-            sent: None,
-        });
+        self.pending.push(Pending { is_own: true, ..Pending::new(entry, now_us) });
+    }
+
+    pub fn add_from_peer(&mut self, entry: Entry, now_us: u64) {
+        if self.pending.iter().all(|pending| pending.entry != entry) {
+            self.pending.push(Pending::new(entry, now_us));
+        }
     }
 
     /// When full, it drops `reply`, which tells the client that the node is busy.
     pub fn add_from_client(&mut self, entry: Entry, reply: oneshot::Sender<Standing>, now_us: u64) {
         if self.pending.len() < MAX_FROM_CLIENTS {
-            let reply = Some(reply);
-            self.pending.push(Pending {
-                entry,
-                is_own: false,
-                reply,
-                added_us: now_us,
-                sent: None,
-            });
+            self.pending.push(Pending { reply: Some(reply), ..Pending::new(entry, now_us) });
         }
     }
 

@@ -136,3 +136,11 @@ pub const LACK_TOLD_AFTER: Duration = secs(5);
 pub const DOUBT_TOLD_AFTER: Duration = secs(6);
 /// After the last datagram of a peer with another genesis or protocol.
 pub const REFUSAL_SHOWN_FOR: Duration = secs(10);
+
+// Asking the missing before a block is rejected.
+
+pub const CANVASSED_EVERY: Duration = ticks(1);
+/// Beyond the usual round trip, for the last ask, a far site and a busy peer.
+pub const CANVASS_GRACE: Duration = ticks(3);
+/// A shorter round trip is not worth asking at every height of an old dispute.
+pub const CANVASSED_AHEAD_FROM: Duration = ms(500);

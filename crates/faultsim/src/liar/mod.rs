@@ -9,7 +9,7 @@ use double_signing::DoubleSigner;
 use lattice_liar::{Sends, Signer};
 use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
-use lattice_protocol::{ValidatorId, VoteKind};
+use lattice_protocol::{Entry, Finding, ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -58,6 +58,9 @@ pub enum Trick {
     /// Neither sends nor collects finalize votes. It is not drawn at random, since it matters only while
     /// no quorum is up without the liar.
     NeverFinalize,
+    /// Logs all entries but the reports that approve a block. It is not drawn at random, since it
+    /// differs from `Censor` only where its gang leads all the terms of a dispute.
+    Sift,
 }
 
 impl Trick {
@@ -177,9 +180,13 @@ fn is_finalize_vote(message: &Message) -> bool {
     vote.ballot.kind == VoteKind::Finalize
 }
 
+fn is_approval(entry: &Entry) -> bool {
+    matches!(entry, Entry::Report(report) if report.message.reading.finding == Finding::Valid)
+}
+
 impl Tap for Liar {
     fn inbound(&mut self, from: ValidatorId, message: Message) -> Option<Message> {
-        let message =
+        let mut message =
             if self.plays(Trick::Backslide) { stalling::blinker(message)? } else { message };
         if self.plays(Trick::DoubleSign) || self.plays(Trick::Backslide) {
             self.overhear(from, &message);
@@ -188,6 +195,9 @@ impl Tap for Liar {
             self.heard.swap_remove(self.rng.random_range(0..REMEMBERED));
         }
         self.heard.push(message.clone());
+        if let (true, Message::Entries(entries)) = (self.plays(Trick::Sift), &mut message) {
+            entries.retain(|entry| !is_approval(entry));
+        }
         let censors = self.plays(Trick::Censor) || self.plays(Trick::Dawdle);
         let is_censored = censors && matches!(message, Message::Entries(_) | Message::Waiting(_));
         let is_uncollected = self.plays(Trick::NeverFinalize) && is_finalize_vote(&message);

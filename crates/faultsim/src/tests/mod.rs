@@ -1,5 +1,6 @@
 //! A few seeds, and plans written out for faults that seeds seldom draw.
 
+mod censors;
 mod deadlines;
 mod halts;
 mod hardships;

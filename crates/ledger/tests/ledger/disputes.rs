@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, Awaited, BenchCause, Chance, Class, INITIAL_STAKE};
+use lattice_ledger::{AlarmKind, Awaited, BenchCause, Class, INITIAL_STAKE};
 use lattice_protocol::*;
 use std::ops::Range;
 
@@ -407,43 +407,34 @@ fn and_a_wait_for_a_rescue_ends_two_of_them_before_its_window() {
     assert_eq!(verdict.map(|it| (it.closed_us - it.disputed_us.unwrap()) / SECOND), Some(28));
 }
 
-/// Censors lead so many terms of 6 s from the opening of a good block's dispute, and log all hellos
-/// or none. They leave out the reports of all the honest, or of the last. An honest leader follows.
-fn decision_after_censors(terms: u64, is_only_one_left_out: bool, do_log_hellos: bool) -> Decision {
-    let mut net = Net::new(30, 3, 5);
-    let (block, ..) = net.objected();
-    let honest = &net.silent(block)[..17];
-    let reports = Vec::from_iter(honest.iter().map(|&by| guarded(by, block, valid(400))));
-    let verdict = (0..=terms).find_map(|term| {
-        let entries = match term {
-            0 => Vec::from_iter(honest.iter().map(|&by| read(by, block, valid(400)))),
-            _ if term == terms => reports.clone(),
-            1 if is_only_one_left_out => reports[1..].to_vec(),
-            _ => (0..30).filter(|_| do_log_hellos).map(|by| net.hello(by, PROBE_NS)).collect(),
-        };
-        let chance = Chance { beacon: Digest::default(), term, starts_term: true };
-        net.ledger.apply(net.ledger.now_us() + 6 * SECOND, chance, &entries, &[]).verdicts.pop()
-    });
-    verdict.unwrap_or_else(|| net.verdict_within(2)).decision
-}
-
 #[test]
-fn on_slow_heights_a_good_block_outlasts_eleven_leaders_in_a_row_who_log_no_honest_entry() {
-    for is_only_one_left_out in [false, true] {
-        assert_eq!(decision_after_censors(12, is_only_one_left_out, false), Decision::Accept);
-        assert_eq!(decision_after_censors(13, is_only_one_left_out, false), Decision::Reject);
+fn only_a_block_that_may_be_good_and_is_rejected_counts_as_given_up() {
+    for (class, approvals, is_given_up) in
+        [(Class::Short, 0, true), (Class::Short, 22, false), (Class::Bad, 0, false)]
+    {
+        let mut net = Net::new(30, 3, 5);
+        let (block, ..) = net.disputed(class);
+        net.report_all(&net.unreported(block)[..approvals], block, valid(400));
+        let effects = (0..60).map(|_| net.wait(1)).find(|it| !it.verdicts.is_empty()).unwrap();
+        assert_eq!(effects.given_up().count(), usize::from(is_given_up), "{class:?}, {approvals}");
     }
 }
 
-/// The log is then that of a validator who withholds its report, where the minute calls for a verdict.
+/// Voters make a censor log the readings at the last moment, and the reports can only follow them.
 #[test]
-#[should_panic(expected = "the good block was rejected")]
-fn known_issue_so_it_does_if_they_leave_out_only_its_reports() {
-    assert_eq!(
-        decision_after_censors(8, true, true),
-        Decision::Accept,
-        "the good block was rejected"
-    );
+fn a_band_that_is_fixed_as_the_window_ends_leaves_time_for_the_reports() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, ..) = net.objected();
+    let honest = &net.silent(block)[..22];
+    let scattered = |(nth, &by)| read(by, block, valid(if nth < 2 { 60 } else { 400 }));
+    net.log(&Vec::from_iter(honest[..6].iter().enumerate().map(scattered)));
+    assert!(net.open(block).dispute().is_some() && net.open(block).band.is_none());
+    let readings = Vec::from_iter(honest[6..15].iter().map(|&by| read(by, block, valid(400))));
+    net.after(net.ledger.rules().window_us, &readings);
+    net.wait(11);
+    let reports = Vec::from_iter(honest.iter().map(|&by| guarded(by, block, valid(400))));
+    let verdict = net.log(&reports).verdicts.pop().unwrap_or_else(|| net.verdict_within(2));
+    assert_eq!(verdict.decision, Decision::Accept);
 }
 
 #[test]

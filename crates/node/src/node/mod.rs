@@ -1,5 +1,6 @@
 //! The node's one loop. Each turn takes an input, then does all that follows from it.
 
+mod canvassing;
 mod entries;
 mod eras;
 mod fetching;
@@ -17,6 +18,7 @@ mod voting;
 use crate::{
     Handle, Keyring, Message, NodeError, Outdated, Stats, Tap,
     author::Author,
+    canvass::Canvass,
     catch_up::{CatchUp, Uploads},
     chain::{Chain, State},
     courier::Courier,
@@ -72,6 +74,7 @@ pub struct Node {
     // Agreeing on the log.
     overlay: Overlay,
     leading: Leading,
+    canvass: Option<Canvass>,
     slack: Slack,
     uptime: Uptime,
 
@@ -169,6 +172,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         },
         overlay,
         leading: Leading::new(now),
+        canvass: None,
         slack: Slack::default(),
         uptime: Uptime::new(now),
         chain,
@@ -305,6 +309,7 @@ impl Node {
         self.overlay.set_delays(Delays { sync, round_trip });
         self.overlay.tick(now);
         self.inquire(now);
+        self.ask_the_missing(now);
         self.note_leading(now);
         // A short queue can drop all that a burst holds for a peer, which then asks for no repair.
         let Progress { view, notarized, .. } = self.overlay.progress();
@@ -335,6 +340,8 @@ impl Node {
             Message::Entries(entries) => self.on_entries(from, entries),
             Message::Waiting(blocks) => self.on_waiting(from, blocks),
             Message::Petitions(petitions) => self.on_petitions(from, petitions),
+            Message::Canvass(blocks) => self.on_canvass(from, &blocks)?,
+            Message::Unlogged(answers) => self.on_unlogged(from, answers),
             Message::Fetch(fetch) => self.on_fetch(from, fetch, now),
             Message::Fetched(fetched) => self.on_fetched(from.into(), fetched, now)?,
         }

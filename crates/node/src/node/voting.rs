@@ -31,9 +31,7 @@ enum Reach {
 
 /// What this node makes of the proposal that waits for its vote.
 enum Check {
-    Valid {
-        seen: Instant,
-    },
+    Valid(Arc<State>),
     Invalid,
     Lacking(Gap),
     /// There is none, or it is too early to say.
@@ -67,7 +65,11 @@ impl Node {
             self.perform_actions()?;
         }
         match check {
-            Check::Valid { seen } => self.notarize_if_due(seen)?,
+            Check::Valid(state) => match self.hears_the_missing(&state, Instant::now()) {
+                Some(true) => self.notarize_if_due(&state)?,
+                Some(false) => self.overlay.refuse(Instant::now()),
+                None => {}
+            },
             Check::Invalid => self.overlay.refuse(Instant::now()),
             Check::Lacking(gap) => return Ok(Some(gap)),
             Check::Pending => {}
@@ -75,12 +77,14 @@ impl Node {
         Ok(None)
     }
 
-    fn notarize_if_due(&mut self, seen: Instant) -> Result<(), NodeError> {
+    fn notarize_if_due(&mut self, state: &State) -> Result<(), NodeError> {
+        let seen = state.drift.seen;
         let Slack { for_lane, for_stragglers, .. } = self.slack;
         let quiet_since = self.memory.synced_at.min(seen + self.slack.for_vote);
         if Instant::now() >= (seen + for_lane).max(quiet_since + for_stragglers) {
             self.sign_outputs()?;
             self.overlay.notarize();
+            self.canvass_ahead(state, Instant::now());
         }
         Ok(())
     }
@@ -218,7 +222,7 @@ impl Node {
             return Check::Invalid;
         }
         if let Some(state) = self.chain.state(&digest) {
-            return Check::Valid { seen: state.drift.seen };
+            return Check::Valid(state.clone());
         }
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
         // Time that a needed voter waits out goes into the next step, and so is waited out again.
@@ -237,8 +241,6 @@ impl Node {
             .filter(|body| body.is_rightly_signed(&self.seat.committee, view, leader))
             .map(|body| parent.child(view, header.time_us, header.body, body, drift))
             .filter(|state| state.digest == digest);
-        state.map_or(Check::Invalid, |state| Check::Valid {
-            seen: self.chain.insert(state).drift.seen,
-        })
+        state.map_or(Check::Invalid, |state| Check::Valid(self.chain.insert(state)))
     }
 }

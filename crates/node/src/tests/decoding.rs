@@ -110,6 +110,8 @@ pub fn one_of_each_message() -> Vec<Message> {
     let others = [
         Message::Entries(longest_entries(1).to_vec()),
         Message::Waiting(vec![(waiting, u64::MAX)]),
+        Message::Canvass(vec![waiting.message.reference()]),
+        Message::Unlogged(vec![block(0, 1, 1)]),
         Message::Fetch(fetch(Item::Snapshot { digest })),
         Message::Fetched(Fetched {
             transfer: 1,

@@ -41,7 +41,7 @@ static COMMITTEE: LazyLock<Committee> = LazyLock::new(|| {
     Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap()
 });
 
-fn block(shard: u16, slot: u32, units: u64) -> Entry {
+pub fn block(shard: u16, slot: u32, units: u64) -> Entry {
     let block = Block { shard, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
     Entry::Block(Secret::test_producer(0, shard).sign(COMMITTEE.id(), block))
 }

@@ -1,5 +1,5 @@
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::{Chance, Class};
+use lattice_ledger::Class;
 use lattice_planner::{Duty, DutyKind, Priority::*};
 use lattice_protocol::*;
 
@@ -235,23 +235,4 @@ fn a_short_blocks_crew_does_not_count_on_those_who_voted_against_it() {
     let spared = rest.iter().filter(|&&id| net.duty(id, block).unwrap().priority > Booked);
     // All the others are only two more than a quorum and its spare.
     assert!(spared.count() <= 2);
-}
-
-#[test]
-fn those_who_have_reported_say_hello_so_that_a_quiet_log_is_not_taken_for_a_censored_one() {
-    let mut net = Planned::new(4, 1, 1);
-    let (block, ..) = net.act(Net::objected);
-    let [reader, dead] = net.net.silent(block)[..] else { unreachable!() };
-    net.read(&[reader], block, valid(400));
-    net.log([guarded(reader, block, valid(400))]);
-    let term = net.net.open(block).dispute().unwrap().opened_term;
-    let verdict = (0..40).find_map(|_| {
-        let is_due = |&id: &_| id != dead && net.planner.agenda(&net.net.ledger, id).hello_due;
-        let hellos = Vec::from_iter((0..4).filter(is_due).map(|id| net.net.hello(id, PROBE_NS)));
-        // Heights are so slow that one term outlasts the window.
-        let chance = Chance { beacon: Digest::default(), term, starts_term: false };
-        let now_us = net.net.ledger.now_us() + SECOND;
-        net.act(|net| net.ledger.apply(now_us, chance, &hellos, &[])).verdicts.pop()
-    });
-    assert!(verdict.is_some(), "the dispute outlasted its window");
 }
