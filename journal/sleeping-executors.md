@@ -39,8 +39,17 @@ A run is void once it has slept for over 200 ms and for longer than it has compu
 `crates/execution/tests/isolated/sleeping.rs` runs whole lanes, in a thread and in a worker, against a real second process. With the limit raised out of reach, its first test fails with a `valid` reading of a few milliseconds for a block of 8 s.
 Lanes pinned to one core beside two busy threads, or stopped for four-fifths of the time, still give their reading. A sleeper on that starved core is still found.
 
+## A call that waits by yielding
+
+I had written here that an executor which polls burns CPU, and is timed by that. Another tester (a model that wrote none of the code) polled with `sched_yield`, on a core that the other process shared.
+The caller was in state `R` throughout, and four real nodes accepted blocks of 4.3 and 7 s as 30 to 110 ms.
+
+The kernel books a yield as an involuntary switch, like a preemption, and shows no system call for a runnable thread. What differs is the CPU time between switches: tens of microseconds, against a scheduler's slice.
+A thread now counts as asleep once it has lost its core 32 times within 3 ms of CPU, and no longer once it has computed for 3 ms with fewer losses.
+Judging each look by itself would be simpler, but on a machine with a twentieth of a core, a few false looks would outweigh the run. Counting all switches would take two threads that hand small jobs to each other for sleepers.
+
 ## What is left
 
 - One call that sleeps for over 4/3 of `overrun` in a worker still ends as a hang. The lane passes, the log says that the call slept, and the fault is `executor`.
-- An executor that polls another process without sleeping burns CPU, and is timed by that.
+- An executor that spins while another process works is timed by the CPU that it burns. One that spins for over 0.1 ms between yields, on a core that it shares, can still hide some of its time.
 - Test networks' lanes have no sampler, since the built-in workloads never sleep and 900 more threads would cost CPU.

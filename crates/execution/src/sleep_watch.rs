@@ -3,11 +3,13 @@
 //!
 //! Elapsed time cannot show it, since that also grows while a thread waits for a core, or the machine
 //! is paused. So a thread of the same process looks at the caller's state now and then. A caller that
-//! waits for a core is not asleep, and whatever stops the process stops the looks too.
+//! waits for a core is not asleep, unless it gave that core away. Whatever stops the process
+//! stops the looks too.
 
-use crate::{Clock, procfs};
+use crate::{Clock, procfs, yielding::Yielding};
 use rustix::thread::gettid;
 use std::{
+    collections::HashMap,
     io,
     sync::{Arc, Mutex, MutexGuard, Weak},
     thread::{self, Thread},
@@ -77,6 +79,7 @@ impl Drop for SleepWatch {
 fn watch(watched: &Weak<Mutex<Calls>>, clock: Clock) {
     let (process, me) = (std::process::id(), gettid().as_raw_pid());
     let latest = || watched.upgrade().map(|calls| *lock(&calls));
+    let mut known = HashMap::new();
     loop {
         thread::sleep(LOOK);
         let Some(Calls { begun, caller, .. }) = latest() else { return };
@@ -84,12 +87,19 @@ fn watch(watched: &Weak<Mutex<Calls>>, clock: Clock) {
             thread::park();
             continue;
         };
-        let is_asleep = match clock {
-            Clock::Thread => procfs::is_asleep(process, caller),
-            Clock::Process | Clock::Wall => procfs::threads(process).is_ok_and(|mut threads| {
-                threads.all(|thread| thread == me || procfs::is_asleep(process, thread))
-            }),
+        let threads = match clock {
+            Clock::Thread => vec![caller],
+            Clock::Process | Clock::Wall => {
+                procfs::threads(process).into_iter().flatten().filter(|&it| it != me).collect()
+            }
         };
+        known.retain(|thread, _| threads.contains(thread));
+        let mut is_yielding = |thread| {
+            let turns = procfs::turns(process, thread);
+            turns.is_some_and(|it| known.entry(thread).or_insert(Yielding::since(it)).judge(it))
+        };
+        let is_asleep = !threads.is_empty()
+            && threads.iter().all(|&it| procfs::is_asleep(process, it) || is_yielding(it));
         if let Some(calls) = watched.upgrade().filter(|_| is_asleep) {
             let mut calls = lock(&calls);
             // A caller that has left the call may sleep as it likes.

@@ -328,13 +328,16 @@ fn main() {
         Some("--node") => return hang_as_a_node(),
         Some("--delegating-worker") => return serve(Delegating::default).unwrap(),
         Some("--server") => return serve_units(),
-        Some(role @ ("--starved" | "--paused")) => return play(role, &env::args().nth(2).unwrap()),
+        Some(role @ ("--starved" | "--yielding" | "--paused")) => {
+            return play(role, &env::args().nth(2).unwrap());
+        }
         _ => {}
     }
     let trials = trials![
         a_lane_whose_work_is_done_in_another_process_passes_and_says_why,
         work_on_another_thread_is_sleep_only_where_it_would_not_count,
         waiting_for_a_core_is_no_sleep_and_hides_none,
+        yielding_the_core_to_another_process_is_sleep,
         nor_is_being_stopped_for_most_of_the_time,
         a_block_that_crashes_two_workers_is_named_and_never_run_again,
         a_call_that_never_returns_is_ended_once,

@@ -30,6 +30,8 @@ const ON_ANOTHER_THREAD: u8 = 2;
 const IN_THE_RESULT: u8 = 3;
 /// In the call, by a process that prints its id first.
 const IN_THE_OPEN: u8 = 4;
+/// In another process, for which the call waits by yielding.
+const BEHIND_A_YIELD: u8 = 5;
 
 #[derive(Default)]
 pub struct Delegating {
@@ -37,12 +39,16 @@ pub struct Delegating {
 }
 
 impl Delegating {
-    fn ask_server(&mut self, units: u64) {
+    fn ask_server(&mut self, units: u64, does_yield: bool) {
         let mut command = this_program("--server");
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         let server = self.server.get_or_insert_with(|| command.spawn().unwrap());
         server.stdin.as_mut().unwrap().write_all(&units.to_be_bytes()).unwrap();
-        server.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let answers = server.stdout.as_mut().unwrap();
+        while does_yield && rustix::io::ioctl_fionread(&answers).unwrap() == 0 {
+            thread::yield_now();
+        }
+        answers.read_exact(&mut [0]).unwrap();
     }
 }
 
@@ -70,7 +76,8 @@ impl Executor for Delegating {
         let work = move || compute(UNIT * units as u32);
         match block.salt.0[0] {
             IN_THE_CALL | IN_THE_OPEN => work(),
-            IN_ANOTHER_PROCESS => self.ask_server(units),
+            IN_ANOTHER_PROCESS => self.ask_server(units, false),
+            BEHIND_A_YIELD => self.ask_server(units, true),
             ON_ANOTHER_THREAD => thread::spawn(work).join().unwrap(),
             _ => {}
         }
@@ -79,7 +86,7 @@ impl Executor for Delegating {
 
     fn result(&mut self, block: &Block) -> HexBytes<32> {
         if block.salt.0[0] == IN_THE_RESULT {
-            self.ask_server(block.units);
+            self.ask_server(block.units, false);
         }
         RESULT
     }
@@ -139,11 +146,16 @@ pub fn work_on_another_thread_is_sleep_only_where_it_would_not_count() {
     assert_timed("worker", ON_ANOTHER_THREAD);
 }
 
-/// What this thread starts shares its core with two that never rest, until the process ends.
-fn starve() {
+/// What this thread starts shares its core.
+fn pin() {
     let mut core = CpuSet::new();
     core.set(sched_getcpu());
     sched_setaffinity(None, &core).unwrap();
+}
+
+/// Two threads that never rest share it too, until the process ends.
+fn starve() {
+    pin();
     (0..2).for_each(|_| _ = thread::spawn(|| compute(Duration::from_secs(600))));
 }
 
@@ -154,6 +166,10 @@ pub fn play(role: &str, mode: &str) {
             starve();
             assert_timed(mode, if mode == "worker" { ON_ANOTHER_THREAD } else { IN_THE_CALL });
             assert_asleep(mode, IN_ANOTHER_PROCESS, 8000);
+        }
+        "--yielding" => {
+            pin();
+            assert_asleep(mode, BEHIND_A_YIELD, 8000);
         }
         _ => assert_timed(mode, IN_THE_OPEN),
     }
@@ -166,6 +182,12 @@ fn start(role: &str, mode: &str) -> Child {
 pub fn waiting_for_a_core_is_no_sleep_and_hides_none() {
     for mode in MODES {
         assert!(start("--starved", mode).wait().unwrap().success(), "{mode}");
+    }
+}
+
+pub fn yielding_the_core_to_another_process_is_sleep() {
+    for mode in MODES {
+        assert!(start("--yielding", mode).wait().unwrap().success(), "{mode}");
     }
 }
 
