@@ -65,6 +65,9 @@ impl Witness {
             Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
                 (proposal.leader() == self.me).then(|| (Fuse::Proposal, Vec::new()))
             }
+            Message::Ordering(ordering::Message::Piece(piece)) => {
+                (piece.leader() == self.me).then(|| (Fuse::Proposal, Vec::new()))
+            }
             Message::Entries(entries) => {
                 let own = entries.iter().filter(|entry| entry.validator() == Some(self.me));
                 Some((Fuse::Entry, own.copied().map(Deed::Signed).collect()))

@@ -1,6 +1,6 @@
 //! What validators send one another to agree on the log.
 
-use crate::{Mark, Standing, Ticket, next_term_start, term::last_view_of_term, term_of};
+use crate::{Mark, Piece, Standing, Ticket, next_term_start, term::last_view_of_term, term_of};
 use bytes::Bytes;
 use lattice_protocol::{
     Certificate, Committee, Digest, Header, Secret, Signed, Statement, ValidatorId, VoteKind,
@@ -210,4 +210,6 @@ pub enum Message {
     Ticket(Ticket),
     /// For the recipient to keep, and give back with its answers.
     Mark(Mark),
+    /// Of a proposal that is too long to send whole.
+    Piece(Box<Piece>),
 }

@@ -2,6 +2,7 @@
 
 mod distortion;
 mod double_signing;
+mod relaying;
 mod stalling;
 
 use crate::{Millis, Rng, keys::Keys};
@@ -61,6 +62,10 @@ pub enum Trick {
     /// Logs all entries but the reports that approve a block. It is not drawn at random, since it
     /// differs from `Censor` only where its gang leads all the terms of a dispute.
     Sift,
+    /// Passes others' proposals and their pieces on to only some, and at times damaged.
+    Misrelay,
+    /// Signs pieces that do not fit together.
+    Miscode,
 }
 
 impl Trick {
@@ -81,6 +86,15 @@ impl Trick {
         Self::Flood,
         Self::Garble,
     ];
+
+    /// What a drawn trick comes to when a proposal is in pieces, which it cannot rewrite as a whole.
+    fn with_pieces(self) -> Self {
+        match self {
+            Self::DoubleSign | Self::Mispropose => Self::Miscode,
+            Self::Forge => Self::Misrelay,
+            other => other,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -133,17 +147,22 @@ impl Liar {
     }
 
     fn play(&mut self, trick: Trick, to: Vec<ValidatorId>, message: Message) -> Sends {
-        use ordering::Message::{Answer, Proposal, Quorum, Ticket};
+        use ordering::Message::{Answer, Piece, Proposal, Quorum, Ticket};
+        let is_piece = matches!(message, Message::Ordering(Piece(_)));
+        let trick = if is_piece { trick.with_pieces() } else { trick };
         let message = match (trick, message) {
             (Trick::DoubleSign, message) => return self.double_sign(to, message),
             (Trick::Mispropose, message) => self.mispropose(message),
             (
                 Trick::Withhold,
-                message
-                @ Message::Ordering(Quorum(_) | Proposal { .. } | Answer { .. } | Ticket(_)),
+                message @ Message::Ordering(
+                    Quorum(_) | Proposal { .. } | Piece(_) | Answer { .. } | Ticket(_),
+                ),
             ) => return vec![(self.some_of(to), message)],
+            (Trick::Misrelay, message) => return self.misrelay(to, message),
+            (Trick::Miscode, message) => self.miscode(message),
             (Trick::Hoard, message) => return self.hoard(to, message),
-            (Trick::Squat, Message::Ordering(Proposal { .. })) => return Vec::new(),
+            (Trick::Squat, Message::Ordering(Proposal { .. } | Piece(_))) => return Vec::new(),
             (Trick::Resend, message) => return self.resend(to, message),
             (Trick::Stuff, message) if self.rng.random_bool(0.2) => self.stuff(message),
             (Trick::Forge, message) if self.rng.random_bool(0.02) => self.forge(message),

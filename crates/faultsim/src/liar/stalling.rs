@@ -16,9 +16,11 @@ const COPIES: usize = 800;
 impl Liar {
     /// Some get it now, and the others when it may do the most harm.
     pub(super) fn hoard(&mut self, to: Vec<ValidatorId>, message: Message) -> Sends {
-        use ordering::Message::{Proposal, Quorum, Ticket};
-        let is_hoarded =
-            matches!(message, Message::Ordering(Proposal { .. } | Quorum(_) | Ticket(_)));
+        use ordering::Message::{Piece, Proposal, Quorum, Ticket};
+        let is_hoarded = matches!(
+            message,
+            Message::Ordering(Proposal { .. } | Piece(_) | Quorum(_) | Ticket(_))
+        );
         if !is_hoarded || self.rng.random() {
             return vec![(to, message)];
         }

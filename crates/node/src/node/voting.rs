@@ -42,6 +42,7 @@ impl Node {
     /// Casts the votes that it can. Returns a batch that another one waits for.
     pub(super) fn vote(&mut self) -> Result<Option<Gap>, NodeError> {
         self.leading.propose_at = None;
+        self.overlay.set_thin_line(self.network.link.thin_line_rate());
         if !self.forks.may_vote(Instant::now()) {
             self.overlay.set_fit_to_lead(false);
             return Ok(None);
@@ -112,10 +113,7 @@ impl Node {
             self.leading.propose_at = Some(due.min(now + POOL_WATCHED_EVERY));
         } else {
             let batch = self.build(view, parent, now);
-            match self.network.link.thin_line_rate() {
-                Some(_) => self.overlay.propose_on_thin_line(batch, now),
-                None => self.overlay.propose(batch, now),
-            }
+            self.overlay.propose(batch, now);
         }
     }
 
@@ -177,10 +175,8 @@ impl Node {
         Batch { header: state.header, body: bytes }
     }
 
-    /// A batch that cannot arrive in its view is followed by a larger one, and so on for ever.
     fn entries_that_the_line_carries(&self) -> usize {
-        let Some(rate) = self.network.link.thin_line_rate() else { return usize::MAX };
-        (self.overlay.room_on_thin_line(rate) / USUAL_ENTRY_BYTES).max(FEWEST_ENTRIES)
+        (self.overlay.room_on_the_lines() / USUAL_ENTRY_BYTES).max(FEWEST_ENTRIES)
     }
 
     fn time_up_since(&self, parent: &Drift, now: Instant) -> Duration {

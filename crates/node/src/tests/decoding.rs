@@ -85,6 +85,10 @@ pub fn one_of_each_message() -> Vec<Message> {
     let ticket = Ticket::draw(&COMMITTEE, COMMITTEE.id(), 0, &secret, 1).unwrap();
     let (ballot, parent) = (secret.sign(COMMITTEE.id(), vote.ballot), Some(quorum.clone()));
     let proposal = Proposal { ticket, ballot, parent, batch: batch.clone() };
+    let (cut, mut pieces) = ordering::Cut::make(&proposal, 8);
+    let route = ordering::Route { carrier: 1, relays: vec![2], audience: (1..4).collect() };
+    let parcel = ordering::Parcel { cut, serial: 9, route, bytes: pieces.remove(9) };
+    let piece = ordering::Piece { ticket, parcel: secret.sign(COMMITTEE.id(), parcel) };
     let progress = Progress { view: u64::MAX, notarized: u64::MAX, finalized: u64::MAX };
     let Entry::Block(waiting) = block(0, 1, 1) else { unreachable!() };
     let fetch = |item| Fetch { item, transfer: 1, stamp: 2, pieces: vec![3] };
@@ -97,6 +101,7 @@ pub fn one_of_each_message() -> Vec<Message> {
         ordering::Message::Mark(ordering::Mark { voted: 1, tag: [2; 16] }),
         ordering::Message::Ask { nonce: 1, progress },
         ordering::Message::Proposal { proposal: Box::new(proposal), relay_to: vec![1, 2] },
+        ordering::Message::Piece(Box::new(piece)),
         ordering::Message::Vote(vote),
         ordering::Message::Answer {
             nonce: 1,

@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (4, "948d8c11e19094e73dc0e9e2aeef9e632f2d46df2cc5d830a710a0c01f696b11"),
+        (4, "035aeb1a935c897384188bffc394f7524ec9960ed0f0fe3919f194ce6b5d43f3"),
         "once a version is released, another digest needs another version"
     );
 }

@@ -1,6 +1,6 @@
 //! Standing for leader, and spreading proposals.
 
-use super::{Overlay, collecting::MOST_COPIES, lottery::Standing, proposals::Held};
+use super::{Overlay, lottery::Standing};
 use crate::{
     Ballot, Batch, Message, Progress, Proposal, Quorum, TERM_VIEWS, Ticket,
     term::starts_term,
@@ -8,21 +8,11 @@ use crate::{
     timers::{CONTEST, POLL},
 };
 use lattice_protocol::{Signers, ValidatorId, VoteKind};
-use rand::seq::{IteratorRandom, SliceRandom};
-use std::time::Duration;
 use tokio::time::Instant;
 
-/// Such a proposal is a datagram or two. It is cheap to send again directly, and often lost whole,
-/// which the link cannot repair.
-const SMALL_BODY_BYTES: usize = 1024;
-/// A dead relay or a lost datagram costs two round trips, and the leader's sync. Where those are
-/// slow, or a term has just failed, a proposal up to this size takes two ways from the start.
-const COPIED_BODY_BYTES: usize = 64 << 10;
 /// A poll lasts until one in so many of a quorum have answered. When links have just become slow,
 /// the measured round trip does not show it yet.
 const POLL_SAMPLE: usize = 4;
-/// A leader's line and then a relay's each take this long for a proposal, and the view must not time out.
-const SPREAD_ON_A_THIN_LINE: Duration = Duration::from_millis(700);
 
 pub struct Poll {
     view: u64,
@@ -42,7 +32,7 @@ impl Overlay {
     pub fn view_to_propose(&self, is_term_spent: bool, now: Instant) -> Option<u64> {
         let view = self.progress().view;
         let (_, shown) = self.lottery.won(term_of(view))?;
-        let has_proposed = self.proposals.get(&view).is_some_and(|held| self.is_own(held));
+        let has_proposed = self.own_proposal(view).is_some();
         let is_undisputed = now >= shown + CONTEST + self.timeouts.lag() / 2;
         let is_answered = |poll: &Poll| {
             poll.view == view
@@ -58,7 +48,7 @@ impl Overlay {
     }
 
     /// The nullification that opened this view, if a higher notarization than ours may exist.
-    fn end_of_failed_term(&self) -> Option<&Quorum> {
+    pub(super) fn end_of_failed_term(&self) -> Option<&Quorum> {
         let Progress { view, notarized, .. } = self.progress();
         self.certificates.nullification().filter(|_| notarized + 1 < view)
     }
@@ -95,37 +85,20 @@ impl Overlay {
     /// It leaves
     /// before any sync: a proposal is no vote, and the leader votes on it as the others do.
     pub fn propose(&mut self, batch: Batch, now: Instant) {
-        let is_worth_a_copy = (self.timeouts.delays.are_slow()
-            || self.end_of_failed_term().is_some())
-            && batch.body.len() <= COPIED_BODY_BYTES;
-        self.propose_in_copies(batch, 1 + usize::from(is_worth_a_copy), now);
-    }
-
-    /// As [`Self::propose`], where a second copy would only delay the first.
-    pub fn propose_on_thin_line(&mut self, batch: Batch, now: Instant) {
-        self.propose_in_copies(batch, 1, now);
-    }
-
-    /// The largest body that reaches all in time over lines of so many bytes a second.
-    pub fn room_on_thin_line(&self, rate: f64) -> usize {
-        (rate * SPREAD_ON_A_THIN_LINE.as_secs_f64()) as usize / self.relay_width()
-    }
-
-    fn propose_in_copies(&mut self, batch: Batch, copies: usize, now: Instant) {
         let view = self.progress().view;
         let Some((ticket, _)) = self.lottery.won(term_of(view)) else { return };
         let ballot = Ballot { view, ..Ballot::notarize(&batch.header, self.progress().notarized) };
         let ballot = self.secret.sign(self.committee.history(), ballot);
         self.hold(Proposal { ticket, ballot, parent: self.notarization().cloned(), batch }, now);
         self.life_shown = now;
-        self.collect((view, VoteKind::Notarize), now);
+        let delay = self.begin_spreading(view, now);
+        self.collect((view, VoteKind::Notarize), now + delay);
         // A better ticket's holder can complete the notarization too.
         self.collections.entry((view, VoteKind::Finalize)).or_default();
-        (0..copies).for_each(|_| self.spread(view, self.others().collect()));
     }
 
-    fn is_own(&self, held: &Held) -> bool {
-        held.proposal.leader() == self.me
+    pub(super) fn own_proposal(&self, view: u64) -> Option<&Proposal> {
+        self.proposals.get(&view).map(|held| &held.proposal).filter(|it| it.leader() == self.me)
     }
 
     pub(super) fn show_tickets(&mut self, now: Instant) {
@@ -151,7 +124,7 @@ impl Overlay {
     /// Those who have voted get no prods, and would take a leader that waits for others for dead.
     pub(super) fn show_life(&mut self, now: Instant) {
         let view = self.progress().view;
-        let is_waiting = self.proposals.get(&view).is_some_and(|held| self.is_own(held))
+        let is_waiting = self.own_proposal(view).is_some()
             || self.poll.as_ref().is_some_and(|poll| poll.view == view);
         let due =
             self.life_shown.max(self.timeouts.view_began()) + self.timeouts.life_shown_every();
@@ -182,52 +155,6 @@ impl Overlay {
             Standing::Best(best) if from == best.holder => self.lottery.note_shown(best, now),
             Standing::Best(_) | Standing::Beaten(_) | Standing::Unknown => {}
             Standing::Forged => self.blame(from, "forged a ticket"),
-        }
-    }
-
-    pub(super) fn on_want_proposal(&mut self, from: ValidatorId, view: u64) {
-        let held = self.proposals.get_mut(&view);
-        if let Some(held) = held.filter(|held| held.proposal.leader() == self.me) {
-            held.wanted_by.insert(from);
-        }
-    }
-
-    pub(super) fn resend_proposal(&mut self, now: Instant) {
-        let (view, pause) = (self.progress().view, self.timeouts.lag() / 2);
-        let is_due = |held: &&mut Held| held.wanted_by.count() > 0 && now >= held.sent + pause;
-        if let Some(held) = self.proposals.get_mut(&view).filter(is_due) {
-            held.sent = now;
-            let wanting = std::mem::take(&mut held.wanted_by).iter().collect();
-            if held.proposal.batch.body.len() > SMALL_BODY_BYTES {
-                return self.spread(view, wanting);
-            }
-            let proposal = Box::new(held.proposal.clone());
-            let copy = (wanting, Message::Proposal { proposal, relay_to: Vec::new() });
-            std::iter::repeat_n(copy, MOST_COPIES).for_each(|(to, copy)| self.send(to, copy));
-        }
-    }
-
-    /// Sends the proposal to at most about √n relays, each of whom passes it to a share of `peers`.
-    ///
-    /// Those who have voted for it relay first: liars can crowd out the honest among those who ask
-    /// for it, but not among its voters without helping to notarize it. Next come those of `peers`
-    /// who signed the last certificate, since they were up a moment ago.
-    fn spread(&mut self, view: u64, mut peers: Vec<ValidatorId>) {
-        let (proposal, width) = (self.proposals[&view].proposal.clone(), self.relay_width());
-        let votes =
-            self.collections.get(&(view, VoteKind::Notarize)).filter(|_| peers.len() > width);
-        let voters = votes.into_iter().flat_map(|votes| votes.tally.voters_for(proposal.ballot()));
-        let mut relays = voters.filter(|&voter| voter != self.me).sample(&mut self.rng, width);
-        peers.retain(|peer| !relays.contains(peer));
-        peers.shuffle(&mut self.rng);
-        if let Some(opening) = self.certificates.opening() {
-            peers.sort_by_key(|&peer| !opening.certificate.signers.contains(peer));
-        }
-        relays.extend(peers.drain(..peers.len().min(width - relays.len())));
-        for (index, relay) in relays.into_iter().enumerate() {
-            let relay_to = peers.iter().copied().skip(index).step_by(width).collect();
-            let proposal = Box::new(proposal.clone());
-            self.send(vec![relay], Message::Proposal { proposal, relay_to });
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Taking proposals, and passing them on.
 
 use super::{Action, Overlay, lottery::Standing};
-use crate::{Message, Proposal, next_term_start};
-use lattice_protocol::{Signers, ValidatorId};
+use crate::{Message, Proposal, Ticket, next_term_start, shape::relay_width};
+use lattice_protocol::ValidatorId;
 use tokio::time::Instant;
 
 /// A relay serves its share this many times in a view, however often the leader asks.
@@ -13,16 +13,13 @@ pub struct Held {
     pub is_refused: bool,
     /// Copies that this node has passed on in this view.
     relayed: usize,
-    /// If it is our own: who lacks it, and when it last left.
-    pub wanted_by: Signers,
-    pub sent: Instant,
     pub since: Instant,
 }
 
 impl Overlay {
     /// How many relays a leader uses, and the most peers that each serves.
     pub(super) fn relay_width(&self) -> usize {
-        usize::from(self.committee.rules().validators).isqrt() + 1
+        relay_width(self.committee.seats().count())
     }
 
     /// The held proposal, unless a better ticket has been shown since it came.
@@ -34,12 +31,22 @@ impl Overlay {
         self.actions.push(Action::Hold(proposal.batch.clone()));
         let view = proposal.ballot().view;
         let relayed = self.proposals.get(&view).map_or(0, |replaced| replaced.relayed);
-        let wanted_by = Signers::default();
+        self.allow_for_proposal(view, proposal.batch.body.len());
         self.heard_from(proposal.leader(), view, now);
-        self.proposals.insert(
-            view,
-            Held { proposal, is_refused: false, relayed, wanted_by, sent: now, since: now },
-        );
+        self.proposals.insert(view, Held { proposal, is_refused: false, relayed, since: now });
+    }
+
+    /// Returns the copy that was checked, if the ticket is the best of its term.
+    pub(super) fn check_proposer(&mut self, from: ValidatorId, ticket: Ticket) -> Option<Ticket> {
+        match self.lottery.offer(ticket, &self.committee) {
+            Standing::Best(checked) => return Some(checked),
+            Standing::Beaten(best) if from == ticket.holder => {
+                self.send(vec![from], Message::Ticket(best));
+            }
+            Standing::Beaten(_) | Standing::Unknown => {}
+            Standing::Forged => self.blame(from, "forged a ticket"),
+        }
+        None
     }
 
     pub(super) fn on_proposal(
@@ -76,7 +83,12 @@ impl Overlay {
 
     /// Returns whether this is a proposal of the leader of a view that is open or about to be. The
     /// leader's first is held, with only checked parts: a relay answers for what it passes on.
-    fn admit(&mut self, from: ValidatorId, mut proposal: Proposal, now: Instant) -> bool {
+    pub(super) fn admit(
+        &mut self,
+        from: ValidatorId,
+        mut proposal: Proposal,
+        now: Instant,
+    ) -> bool {
         if !proposal.is_authentic(&self.committee) {
             self.blame(from, "forged a proposal");
             return false;
@@ -91,20 +103,8 @@ impl Overlay {
         if ballot.view != current && ballot.view != next_term_start(current) {
             return false;
         }
-        match self.lottery.offer(proposal.ticket, &self.committee) {
-            Standing::Best(checked) => proposal.ticket = checked,
-            Standing::Beaten(best) => {
-                if from == leader {
-                    self.send(vec![leader], Message::Ticket(best));
-                }
-                return false;
-            }
-            Standing::Unknown => return false,
-            Standing::Forged => {
-                self.blame(from, "forged a ticket");
-                return false;
-            }
-        }
+        let Some(ticket) = self.check_proposer(from, proposal.ticket) else { return false };
+        proposal.ticket = ticket;
         if self.leaders_proposal(ballot.view).is_some() {
             return true;
         }

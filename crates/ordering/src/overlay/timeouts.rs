@@ -53,6 +53,8 @@ pub struct Timeouts {
     /// How much more than a brisk one the last view took that we led. It shows the slow disks of
     /// voters that the quorum needs, and liars cannot inflate it while a quorum is honest.
     led_view: Duration,
+    /// What the lines need for the proposal of this view.
+    spreading: Duration,
     term_began: Instant,
     view_began: Instant,
     /// The view's start, or its leader's last word since.
@@ -65,9 +67,19 @@ pub struct Timeouts {
 
 impl Timeouts {
     pub fn new(now: Instant) -> Self {
-        let (delays, stretch, led_view, silent_term, dead_leaders) = <_>::default();
+        let (delays, stretch, led_view, spreading, silent_term, dead_leaders) = <_>::default();
         let (term_began, view_began, heard) = (now, now, now);
-        Self { delays, stretch, led_view, term_began, view_began, heard, silent_term, dead_leaders }
+        Self {
+            delays,
+            stretch,
+            led_view,
+            spreading,
+            term_began,
+            view_began,
+            heard,
+            silent_term,
+            dead_leaders,
+        }
     }
 
     /// How much longer than on a brisk network the messages of a view are taken to need.
@@ -121,21 +133,27 @@ impl Timeouts {
     pub fn deadline(&self) -> Instant {
         let extra = self.allowance();
         let term = (TERM_TIMEOUT + extra * 2).max(self.slow_term());
-        (self.heard + self.hastened(SILENCE) + extra)
-            .min(self.view_began + VIEW_TIMEOUT + self.stretch * 3 / 2 + self.measured_view() * 2)
-            .min(self.term_began + term)
+        let view = VIEW_TIMEOUT + self.stretch * 3 / 2 + self.measured_view() * 2;
+        let out_of_time = (self.view_began + view).min(self.term_began + term) + self.spreading;
+        (self.heard + self.hastened(SILENCE) + extra).min(out_of_time)
+    }
+
+    /// It lasts only for this view, so a censor that pads its batches lengthens its term just once.
+    pub fn allow_for_proposal(&mut self, spreading: Duration) {
+        self.spreading = spreading;
     }
 
     pub fn begin_term(&mut self, now: Instant) {
         self.dead_leaders += u32::from(self.silent_term.is_some());
         (self.term_began, self.view_began, self.heard) = (now, now, now);
+        self.spreading = Duration::ZERO;
     }
 
     pub fn view_was_notarized(&mut self, now: Instant) {
         let needed = (now - self.view_began).saturating_sub(BRISK_VIEW);
         self.stretch = needed.clamp(self.stretch * 3 / 4, self.stretch);
         self.led_view = needed.clamp(self.led_view * 3 / 4, self.led_view);
-        (self.view_began, self.heard) = (now, now);
+        (self.view_began, self.heard, self.spreading) = (now, now, Duration::ZERO);
         (self.silent_term, self.dead_leaders) = (None, 0);
     }
 

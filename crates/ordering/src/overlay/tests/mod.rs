@@ -6,6 +6,7 @@ mod listening;
 mod liveness;
 mod network;
 mod pasts;
+mod pieces;
 mod rejoin;
 mod safety;
 mod tally;

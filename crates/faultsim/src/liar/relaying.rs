@@ -1,0 +1,87 @@
+//! Lies about proposals on their way: others' as a relay, and the pieces of its own.
+
+use super::{Liar, Sends};
+use lattice_node::Message;
+use lattice_ordering as ordering;
+use lattice_protocol::ValidatorId;
+use rand::RngExt;
+
+/// Whoever gets a damaged copy shuns its sender, which can then withhold nothing more from it.
+const DAMAGE_CHANCE: f64 = 0.02;
+
+impl Liar {
+    pub(super) fn misrelay(&mut self, to: Vec<ValidatorId>, mut message: Message) -> Sends {
+        let (leader, bytes) = match &mut message {
+            Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
+                (proposal.leader(), &mut proposal.batch.body)
+            }
+            Message::Ordering(ordering::Message::Piece(piece)) => {
+                (piece.leader(), &mut piece.parcel.message.bytes)
+            }
+            _ => return vec![(to, message)],
+        };
+        if leader == self.signer.me {
+            return vec![(to, message)];
+        }
+        if self.rng.random_bool(DAMAGE_CHANCE) {
+            *bytes = bytes.iter().map(|byte| !byte).collect();
+        }
+        vec![(self.some_of(to), message)]
+    }
+
+    /// Whether a node gets the proposal then depends on which pieces reach it first.
+    pub(super) fn miscode(&mut self, mut message: Message) -> Message {
+        if let Message::Ordering(ordering::Message::Piece(piece)) = &mut message
+            && piece.leader() == self.signer.me
+        {
+            let mut parcel = piece.parcel.message.clone();
+            match self.rng.random_range(0..8) {
+                0 => parcel.bytes = parcel.bytes.iter().map(|byte| !byte).collect(),
+                1 => parcel.cut.header.0[0] ^= 1,
+                _ => {}
+            }
+            piece.parcel = self.signer.secret.sign(&self.signer.network, parcel);
+        }
+        message
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{
+        Outcome, Plan, Summary,
+        liar::{Lies, Trick},
+        network::Line,
+        plan::{FOR_GOOD, Fault, Traffic},
+        run,
+        tests::plan,
+    };
+
+    /// Its lines are so thin, and its batches so long, that most of them go in pieces.
+    fn busy_network_with_a_lying_third(tricks: &[Trick]) -> Summary {
+        let line = Line::Thin { kbit_s: 4000, queue: 25 };
+        let lines = (0..16).map(|machine| (0, Fault::Line { machine, line, lasts: FOR_GOOD }));
+        let scenario = "traffic = { work = '5ms', hot_shards = 3, hot_slot = '150ms' }".into();
+        let traffic = Traffic { scenario, liars: Vec::new(), lasts: 5000 };
+        let mut plan =
+            Plan { traffic, healed: (0..11).collect(), ..plan(16, 40_000, lines.collect()) };
+        for host in &mut plan.hosts[11..] {
+            host.lies = Some(Lies { tricks: tricks.to_vec(), gang: (11..16).collect() });
+        }
+        let summary = run(&plan).unwrap();
+        assert_eq!(summary.outcome, Outcome::Recovered);
+        summary
+    }
+
+    #[test]
+    fn relays_that_drop_and_damage_proposals_are_shunned_and_stop_nothing() {
+        let summary = busy_network_with_a_lying_third(&[Trick::Misrelay]);
+        assert!(summary.liars_shunned > 0 && summary.longest_standstill_ms < 10_000, "{summary:?}");
+    }
+
+    #[test]
+    fn leaders_that_code_badly_are_shunned_and_their_honest_relays_are_not() {
+        let summary = busy_network_with_a_lying_third(&[Trick::Miscode]);
+        assert!(summary.liars_shunned > 0, "{summary:?}");
+    }
+}

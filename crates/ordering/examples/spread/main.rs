@@ -1,0 +1,52 @@
+//! Measures how proposals spread: every validator's real overlay and link, in virtual time.
+
+mod lines;
+mod report;
+#[cfg(test)]
+mod tests;
+mod world;
+
+use clap::{Parser, ValueEnum};
+
+/// Prints how long a proposal takes to its notarization, and what it costs each role.
+#[derive(Clone, Debug, Parser)]
+struct Setting {
+    #[arg(long, default_value_t = 150)]
+    validators: u16,
+    /// The size of each batch, in kB.
+    #[arg(long, default_value_t = 160)]
+    batch: usize,
+    /// Each validator's uplink, in Mbit/s.
+    #[arg(long, default_value_t = 100.0)]
+    uplink: f64,
+    /// What an uplink's queue holds, in milliseconds.
+    #[arg(long, default_value_t = 20)]
+    queue: u64,
+    /// In milliseconds.
+    #[arg(long, default_value_t = 100)]
+    round_trip: u64,
+    /// The share of datagrams that are lost at random.
+    #[arg(long, default_value_t = 0.0)]
+    loss: f64,
+    /// What is wrong with as many validators as the network can bear.
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// How many proposals to measure.
+    #[arg(long, default_value_t = 12)]
+    views: usize,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Fault {
+    /// They are down from the start.
+    Dead,
+    /// They do not vote for the proposal, keep asking for it, and corrupt or drop what they should
+    /// pass on. They are drawn anew for each view, so no leader can avoid them.
+    Lying,
+}
+
+fn main() {
+    println!("{}", world::run(Setting::parse()));
+}
