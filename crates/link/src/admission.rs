@@ -4,8 +4,11 @@
 //! echo of something that we sent proves a run current. Until then a datagram may be a replay, so it
 //! is paid for from a small stock of trust, and never from the peer's allowance.
 
-use super::allowance::{Meter, PEER_ALLOWANCE, RELAY_ALLOWANCE};
-use crate::timers::{PROVEN_RUN_IS_OVER_AFTER, SECOND};
+use crate::{
+    Limiter,
+    allowance::{PEER_ALLOWANCE, RELAY_ALLOWANCE},
+    timers::{PROVEN_RUN_IS_OVER_AFTER, SECOND},
+};
 use tokio::time::Instant;
 
 /// Doubted datagrams taken between two proofs: more than the largest message has.
@@ -79,8 +82,8 @@ pub struct Admission {
     doubted: Option<Box<Window>>,
     trust_spent: u32,
     trust_regained: Option<Instant>,
-    spent: Meter,
-    relayed: Meter,
+    spent: Limiter,
+    relayed: Limiter,
 }
 
 impl Admission {
@@ -110,10 +113,15 @@ impl Admission {
         window.is_none_or(|window| window.is_new(serial)).then_some(Age::Doubted)
     }
 
+    /// Serials that are too old to be remembered count as seen.
+    pub fn has_seen(&self, serial: u64) -> bool {
+        self.age(serial).is_none()
+    }
+
     /// Pays for a datagram and remembers it. False if there is nothing left to pay with.
     pub fn admit(&mut self, serial: u64, age: Age, is_for_relay: bool, now: Instant) -> bool {
         let is_paid = match age {
-            Age::Current if is_for_relay => self.relayed.add(1, now) < RELAY_ALLOWANCE,
+            Age::Current if is_for_relay => self.relayed.admit(1, RELAY_ALLOWANCE, now),
             Age::Current => self.spend(1, now),
             Age::Doubted => self.spend_trust(now),
         };
@@ -132,7 +140,7 @@ impl Admission {
     }
 
     pub fn spend(&mut self, datagrams: u32, now: Instant) -> bool {
-        self.spent.add(datagrams, now) < PEER_ALLOWANCE
+        self.spent.admit(datagrams, PEER_ALLOWANCE, now)
     }
 
     /// Of the proven run, if there is one.

@@ -1,5 +1,6 @@
 //! The layout of a datagram: origin, serial, content, and a tag that only its two ends can compute.
 
+use crate::queue::with_headers;
 use lattice_protocol::{Digest, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,12 @@ const FORWARD: u8 = 2;
 /// Each relay takes an envelope that names the next hop, and a place in the list of relays.
 pub const fn payload_bytes(relays: usize) -> usize {
     PAYLOAD_BYTES - relays * (ENVELOPE_BYTES + 2 * size_of::<ValidatorId>())
+}
+
+/// What a line carries for a message of so many bytes that goes directly, all headers included.
+pub const fn wire_bytes(message_bytes: usize) -> usize {
+    let framing = message_bytes.div_ceil(PAYLOAD_BYTES) * (DATAGRAM_BYTES - PAYLOAD_BYTES);
+    with_headers(message_bytes + framing)
 }
 
 /// The relays between two validators, in order. Empty for the direct way.
@@ -93,6 +100,10 @@ pub enum Control {
     Knock { place: u8 },
     /// The answer to a knock.
     Here { place: u8 },
+    /// "Which of my datagrams have come, from serial `first` up to this one, which is `question`?"
+    WhichCame { first: u64, question: u64 },
+    /// The answer to that, counted from `first`.
+    TheseCame { question: u64, arrived: Signers },
 }
 
 pub enum Body<'a> {
@@ -123,11 +134,11 @@ pub fn write_delivery(stamp: u32, relays: &[ValidatorId], body: &Body, out: &mut
     }
 }
 
-/// Pads a lone datagram that ends in a control to the full size, less the envelopes for `relays`.
-/// Its reader ignores what follows the control.
-pub fn fill(datagram: &mut Vec<u8>, relays: usize) {
+/// Pads the datagram at `start`, which ends in a control, to the full size less the envelopes for
+/// `relays`. Its reader ignores what follows the control.
+pub fn fill(out: &mut Vec<u8>, start: usize, relays: usize) {
     let envelopes = relays * (ENVELOPE_BYTES + size_of::<ValidatorId>());
-    datagram.resize(DATAGRAM_BYTES - TAG_BYTES - envelopes, 0);
+    out.resize(start + DATAGRAM_BYTES - TAG_BYTES - envelopes, 0);
 }
 
 pub fn write_forward(next: ValidatorId, datagram: &[u8], out: &mut Vec<u8>) {

@@ -10,11 +10,11 @@ mod allowance;
 #[cfg(test)]
 mod fixtures;
 mod frame;
-mod gauge;
 mod kept;
-mod line;
+mod limiter;
 mod narrow;
 mod pacer;
+mod queue;
 mod reassembly;
 mod retry;
 mod routes;
@@ -24,34 +24,40 @@ mod spares;
 #[cfg(test)]
 mod tests;
 pub mod timers;
+mod train;
+mod uplink;
 mod whereabouts;
 
-pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION};
+pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION, PAYLOAD_BYTES, wire_bytes};
+pub use limiter::{Limit, Limiter};
+pub use pacer::Priority;
 pub use retry::Retry;
 pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 
 use crate::timers::{ERA_SHOWN_FOR, REFUSALS_APART, SHUNNED_FOR};
 use admission::{Admission, Age};
-use allowance::{ECHO_ALLOWANCE, Meter, may_detour};
+use allowance::ECHO_ALLOWANCE;
 use bytes::Bytes;
 use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Place, payload_bytes};
 use kept::Kept;
 use lattice_protocol::{Committee, HexBytes, Secret, Signers, ValidatorId};
-use line::Line;
 use pacer::Pacer;
+use queue::{Destination, Parcel};
 use reassembly::{Reassembly, Repair};
 use routes::{Errand, Route, Routes};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::Instant;
+use uplink::Uplink;
 use whereabouts::Whereabouts;
 
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
 const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS)) as u16;
 /// How many of a peer's runs are answered in one tick before they are known to be current.
 const DOUBTED_RUNS_ECHOED: usize = 64;
-const LOST_TAIL: usize = 3;
+/// So few missing fragments are sent twice, which is cheaper than a further round trip.
+const REPAIRED_TWICE: usize = 8;
 const MOST_UNREADABLE: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -68,16 +74,24 @@ pub struct Traffic {
     pub peers_detoured: u64,
 }
 
+/// Why datagrams are sent.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Message(Priority),
+    /// Of the message with this id.
+    Repair(u32),
+}
+
 #[derive(Default)]
 struct Peer {
     /// For what it sends, and for what it is sent. Derived at first use.
     keys: Option<[Key; 2]>,
     admission: Admission,
     datagrams_sent: u64,
-    echoes: Meter,
+    echoes: Limiter,
     /// Our datagrams that went to it through relays, and those that went through it.
-    detoured: Meter,
-    carried: Meter,
+    detoured: Limiter,
+    carried: Limiter,
     /// When it last seemed to get no full datagrams directly.
     narrow_since: Option<Instant>,
     repeated: Option<narrow::Repeated>,
@@ -102,7 +116,7 @@ pub struct Link {
     reassembly: Reassembly,
     kept: Kept,
     pacer: Pacer,
-    line: Line,
+    uplink: Uplink,
     /// The doubted runs that have had an echo since the last tick.
     echoed: BTreeSet<(ValidatorId, u32)>,
     /// The last stranger, and when it was told.
@@ -130,8 +144,8 @@ impl Link {
             next_id: run,
             reassembly: Reassembly::default(),
             kept: Kept::default(),
-            pacer: Pacer::new(now),
-            line: Line::new(run.into()),
+            pacer: Pacer::new(sounding::FIRST_RATE),
+            uplink: Uplink::new(run.into()),
             echoed: BTreeSet::new(),
             stranger: None,
             unreadable: BTreeSet::new(),
@@ -197,7 +211,19 @@ impl Link {
         self.peers[usize::from(peer)].shunned_until = Some(now + SHUNNED_FOR);
     }
 
+    /// Sends with [`Priority::Own`].
     pub fn send(&mut self, to: &[ValidatorId], message: Bytes, socket: &mut dyn Socket) {
+        self.send_with(Priority::Own, to, message, socket);
+    }
+
+    /// A message of one datagram is never repaired. A longer one is kept for that, once for all of `to`.
+    pub fn send_with(
+        &mut self,
+        priority: Priority,
+        to: &[ValidatorId],
+        message: Bytes,
+        socket: &mut dyn Socket,
+    ) {
         self.note_repeats(to, &message);
         let routes: Vec<_> =
             to.iter().map(|&peer| (peer, self.routes.choose(peer, self.now))).collect();
@@ -205,14 +231,15 @@ impl Link {
             .iter()
             .filter_map(|&peer| Some((peer, self.routes.hedge(peer, self.now)?)))
             .collect();
-        self.send_by(routes, message.clone(), socket);
+        self.send_by(priority, routes, message.clone(), socket);
         if !hedges.is_empty() {
-            self.send_by(hedges, message, socket);
+            self.send_by(priority, hedges, message, socket);
         }
     }
 
     fn send_by(
         &mut self,
+        priority: Priority,
         routes: Vec<(ValidatorId, Route)>,
         message: Bytes,
         socket: &mut dyn Socket,
@@ -221,7 +248,8 @@ impl Link {
         let (id, mut sendings) = (self.next_id, Vec::new());
         for (peer, route) in routes {
             let size = payload_bytes(route.relays.len());
-            self.transmit(peer, &route, fragments(id, &message, size, 0..MAX_FRAGMENTS), socket);
+            let fragments = fragments(id, &message, size, 0..MAX_FRAGMENTS);
+            self.transmit(peer, &route, Purpose::Message(priority), fragments, socket);
             if message.len() > size {
                 sendings.push((peer, kept::Sending::new(size, self.last_serial(peer))));
             }
@@ -252,43 +280,30 @@ impl Link {
             }
             Content::Forward { next, datagram } => {
                 self.traffic.datagrams_relayed += 1;
-                self.traffic.bytes_sent += datagram.len() as u64;
-                socket.send(next, datagram);
+                let parcel = Parcel::new(Destination::Seat(next), datagram.to_vec());
+                self.post(parcel, Priority::Asked, Some(peer), socket);
             }
         }
         None
     }
 
-    /// The median over peers, and on a thin line the wait for it. What has not left yet must not be
-    /// taken for lost.
+    /// The median over peers, and the wait for the uplink. What has not left yet must not be taken
+    /// for lost.
     pub fn usual_round_trip(&self) -> Duration {
-        self.routes.usual_round_trip() + self.pacer.wait(0)
-    }
-
-    /// For a while, in case a short queue is dropping them.
-    pub fn spread_bursts(&mut self, now: Instant) {
-        self.pacer.begin(self.routes.usual_round_trip(), now);
-        self.line.note_lost_burst(now);
-    }
-
-    /// Sends what has waited for its turn, and says when to call again.
-    pub fn pace(&mut self, now: Instant, socket: &mut dyn Socket) -> Option<Instant> {
-        self.now = now;
-        self.pacer.release(now, socket);
-        self.pacer.next_release()
+        self.routes.usual_round_trip() + self.backlog()
     }
 
     /// Checks routes, and asks again for overdue fragments. Call it on every tick.
     pub fn tick(&mut self, now: Instant, socket: &mut dyn Socket) {
         self.now = now;
-        self.tend_line(socket);
+        self.tend_uplink(socket);
         self.pacer.release(now, socket);
         self.echoed.clear();
         self.kept.expire(now);
         self.follow_moves(socket);
         let round_trip = |peer| self.routes.round_trip(peer);
         for Repair { peer, id, missing } in self.reassembly.repairs(round_trip, now) {
-            self.line.note_loss(peer, now);
+            self.uplink.note_loss(peer, 0.0);
             let seen = self.peers[usize::from(peer)].admission.highest_serial();
             let route = self.routes.choose(peer, now);
             self.say(peer, &route, Control::Repair { id, seen, missing }, socket);
@@ -377,7 +392,7 @@ impl Link {
     /// only such an echo could restore it.
     fn may_echo(&mut self, peer: ValidatorId, serial: u64, age: Age) -> bool {
         if age == Age::Current {
-            return self.peers[usize::from(peer)].echoes.add(1, self.now) < ECHO_ALLOWANCE;
+            return self.peers[usize::from(peer)].echoes.admit(1, ECHO_ALLOWANCE, self.now);
         }
         self.echoed.range((peer, 0)..=(peer, u32::MAX)).count() < DOUBTED_RUNS_ECHOED
             && self.echoed.insert((peer, admission::run_of(serial)))
@@ -416,11 +431,16 @@ impl Link {
             Control::Knock { place } => self.on_knock(peer, place, socket),
             Control::Here { place } => self.on_here(peer, place, socket),
             Control::Call { .. } => self.routes.on_call(peer, now),
-            Control::Echo { serial, .. } if self.line.echoed(peer, serial) => {}
+            Control::WhichCame { first, question } => {
+                self.bear_witness(peer, first, question, socket)
+            }
+            Control::TheseCame { question, arrived } => {
+                self.uplink.on_answer(peer, question, arrived, now)
+            }
             Control::Echo { stamp, relays, .. } => {
                 let round_trip = Duration::from_millis(self.stamp().wrapping_sub(stamp).into());
                 if relays.is_empty() && self.routes.has_missed_a_check(peer, round_trip, now) {
-                    self.line.note_missed_check(now);
+                    self.uplink.note_missed_check(now);
                 }
                 self.routes.on_echo(peer, relays, round_trip, now);
             }
@@ -441,22 +461,24 @@ impl Link {
         socket: &mut dyn Socket,
     ) {
         let Some((message, sending)) = self.kept.find(id, peer) else { return };
-        self.line.note_loss(peer, self.now);
+        if self.pacer.is_repairing(peer, id) {
+            return;
+        }
         let is_early = seen < sending.last_serial;
         let mut indexes: Vec<_> = missing.iter().collect();
         if is_early {
             indexes = indexes.pop().into_iter().collect();
-        } else if is_tail(&indexes, message.len().div_ceil(sending.size)) {
-            self.spread_bursts(self.now);
         }
         let count = indexes.len();
+        self.uplink.note_loss(peer, (count * sending.size) as f64 / message.len() as f64);
         if !is_early {
             self.note_vain_repairs(peer, sending.vain_repairs(count));
+            indexes = indexes.repeat(if count <= REPAIRED_TWICE { 2 } else { 1 });
         }
-        if self.peers[usize::from(peer)].admission.spend(count as u32, self.now) {
+        if self.peers[usize::from(peer)].admission.spend(indexes.len() as u32, self.now) {
             let route = self.routes.choose(peer, self.now);
             let fragments = fragments(id, &message, sending.size, indexes.into_iter());
-            self.transmit(peer, &route, fragments, socket);
+            self.transmit(peer, &route, Purpose::Repair(id), fragments, socket);
             if !is_early {
                 self.kept.resent(id, peer, sending.resent(count, self.last_serial(peer)), self.now);
             }
@@ -464,30 +486,35 @@ impl Link {
     }
 
     fn say(&mut self, peer: ValidatorId, route: &Route, what: Control, socket: &mut dyn Socket) {
-        self.transmit(peer, route, [Body::Control(what)], socket);
+        self.transmit(peer, route, Purpose::Message(Priority::Own), [Body::Control(what)], socket);
     }
 
-    /// Stamps the first datagram if the route is to be checked, and those that gauge a thin line.
+    /// Stamps the first datagram if the route is to be checked.
     fn transmit<'a>(
         &mut self,
         peer: ValidatorId,
         route: &Route,
+        purpose: Purpose,
         bodies: impl IntoIterator<Item = Body<'a>>,
         socket: &mut dyn Socket,
     ) {
         let mut is_check = route.is_checked && !self.check_in_full(peer, &route.relays, socket);
         let first_hop = route.relays.first().copied().unwrap_or(peer);
+        let (priority, repairs) = match purpose {
+            Purpose::Message(priority) => (priority, None),
+            Purpose::Repair(id) => (Priority::Asked, Some(id)),
+        };
+        let mut flush = |link: &mut Self, burst: Vec<u8>| {
+            let parcel = Parcel { repairs, ..Parcel::new(Destination::Seat(first_hop), burst) };
+            link.post(parcel, priority, Some(peer), socket);
+        };
         let mut burst = Vec::new();
         for body in bodies {
             if !self.book_relays(peer, &route.relays) {
                 break;
             }
             let start = burst.len();
-            let may_sample =
-                route.relays.is_empty() && !matches!(body, Body::Control(Control::Echo { .. }));
-            let is_stamped =
-                std::mem::take(&mut is_check) || (may_sample && self.sample(peer, start));
-            let stamp = if is_stamped { self.stamp() } else { 0 };
+            let stamp = if std::mem::take(&mut is_check) { self.stamp() } else { 0 };
             let write = |out: &mut Vec<u8>| frame::write_delivery(stamp, &route.relays, &body, out);
             self.seal(peer, write, &mut burst);
             self.wrap(peer, &route.relays, start, &mut burst);
@@ -495,23 +522,12 @@ impl Link {
                 // It was cut to fit a shorter route.
                 burst.truncate(start);
             } else if burst.len() - start < DATAGRAM_BYTES {
-                self.flush(first_hop, &mut burst, socket);
+                flush(self, std::mem::take(&mut burst));
             }
         }
-        self.flush(first_hop, &mut burst, socket);
-    }
-
-    fn book_relays(&mut self, peer: ValidatorId, relays: &[ValidatorId]) -> bool {
-        let (peers, now) = (&mut self.peers, self.now);
-        let carried = relays.iter().map(|&relay| peers[usize::from(relay)].carried.read(now));
-        let Some(busiest) = carried.max() else { return true };
-        let has_room =
-            may_detour(busiest, peers[usize::from(peer)].detoured.read(now), peers.len());
-        if has_room {
-            peers[usize::from(peer)].detoured.add(1, now);
-            relays.iter().for_each(|&relay| _ = peers[usize::from(relay)].carried.add(1, now));
+        if !burst.is_empty() {
+            flush(self, burst);
         }
-        has_room
     }
 
     /// Puts the datagram at `start` into an envelope for each relay, so that each knows whom it serves.
@@ -535,14 +551,6 @@ impl Link {
         frame::seal(&self.keys(peer)[1], self.origin, self.last_serial(peer), write, out);
     }
 
-    fn flush(&mut self, to: ValidatorId, burst: &mut Vec<u8>, socket: &mut dyn Socket) {
-        if !burst.is_empty() {
-            self.traffic.bytes_sent += burst.len() as u64;
-            self.pacer.send(to, burst, self.now, socket);
-            burst.clear();
-        }
-    }
-
     fn last_serial(&self, peer: ValidatorId) -> u64 {
         self.first_serial + self.peers[usize::from(peer)].datagrams_sent - 1
     }
@@ -564,11 +572,6 @@ impl Link {
             })
         })
     }
-}
-
-/// Whether a message lacks its last few fragments, which chance losses seldom bring about.
-fn is_tail(missing: &[u16], count: usize) -> bool {
-    missing.iter().rev().nth(LOST_TAIL - 1).is_some_and(|&it| usize::from(it) + LOST_TAIL == count)
 }
 
 fn fragments(

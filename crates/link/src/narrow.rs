@@ -4,8 +4,9 @@
 //! fragments is checked with full datagrams only, until it has long needed no detour.
 
 use super::{
-    DATAGRAM_BYTES, Link, Socket,
+    DATAGRAM_BYTES, Link, Priority, Socket,
     frame::{self, Body, Control},
+    queue::{Destination, Parcel},
 };
 use crate::timers::CHECKED_IN_FULL_FOR;
 use lattice_protocol::{Digest, ValidatorId};
@@ -65,15 +66,27 @@ impl Link {
             return false;
         }
         if self.book_relays(peer, relays) {
-            let (stamp, mut datagram) = (self.stamp(), Vec::new());
-            let write = |out: &mut Vec<u8>| {
-                frame::write_delivery(stamp, relays, &Body::Control(Control::Ping), out);
-                frame::fill(out, relays.len());
-            };
-            self.seal(peer, write, &mut datagram);
-            self.wrap(peer, relays, 0, &mut datagram);
-            self.flush(relays.first().copied().unwrap_or(peer), &mut datagram, socket);
+            let mut datagram = Vec::new();
+            self.seal_full_ping(peer, self.stamp(), relays, &mut datagram);
+            let first_hop = Destination::Seat(relays.first().copied().unwrap_or(peer));
+            self.post(Parcel::new(first_hop, datagram), Priority::Own, None, socket);
         }
         true
+    }
+
+    pub(super) fn seal_full_ping(
+        &mut self,
+        peer: ValidatorId,
+        stamp: u32,
+        relays: &[ValidatorId],
+        out: &mut Vec<u8>,
+    ) {
+        let start = out.len();
+        let write = |out: &mut Vec<u8>| {
+            frame::write_delivery(stamp, relays, &Body::Control(Control::Ping), out);
+            frame::fill(out, start, relays.len());
+        };
+        self.seal(peer, write, out);
+        self.wrap(peer, relays, start, out);
     }
 }

@@ -1,153 +1,187 @@
-//! Spreads bursts over a round trip, once they seem to be lost, and keeps to a thin line's rate.
+//! Keeps all that a node sends to its uplink's rate, the most urgent first.
 //!
-//! A thin line with a short queue drops most of a proposal's burst, and most of every repair's.
-//! Such a line is far from full on average. Other lines never get here, and wait for nothing.
+//! A router's queue drops whatever does not fit, and knows no order. So datagrams wait here.
 
-use super::{DATAGRAM_BYTES, Socket};
-use crate::timers::{LONGEST_PACED_BURST, PACED_FOR};
+use crate::{
+    Limit, Limiter, Link, Socket,
+    queue::{Destination, Parcel, Party, Queue},
+    timers::{HISTORY_QUEUED_FOR, QUEUED_FOR, RELEASES_APART, SENT_AT_ONCE},
+};
 use lattice_protocol::ValidatorId;
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    task::{Context, Poll},
+    time::Duration,
+};
 use tokio::time::Instant;
 
-/// Small bursts leave at this many bytes a second, which is half a Mbit/s.
-pub const LEAST_RATE: f64 = 64_000.0;
-/// Timers are too coarse to space datagrams more finely.
-const SLICE: Duration = Duration::from_millis(10);
+/// The bounds of one priority's queue: the answer to one request for history, and a node's memory.
+const LEAST_QUEUE_BYTES: usize = 96 << 10;
+const MOST_QUEUE_BYTES: usize = 32 << 20;
 
-/// The headers of IPv6 and UDP, which are a quarter of a vote's packet.
-const HEADER_BYTES: usize = 48;
-/// This bounds what waits, and what a wrong rate can cost.
-const LONGEST_BURST_ON_A_THIN_LINE: Duration = Duration::from_secs(4);
+/// Nothing leaves while something of an earlier priority waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// What the node sends of its own accord: proposals, votes, entries and checks. They leave in
+    /// order, since a request for a vote that overtook its proposal would draw a second copy.
+    Own,
+    /// What a peer has asked for and needs soon. Peers take turns.
+    Asked,
+    /// What a peer has asked for and can wait for. Peers take turns.
+    History,
+}
 
 pub struct Pacer {
-    /// What the line carries, if it is known to be thin.
-    line_rate: Option<f64>,
-    /// Since the line was last free.
-    burst_bytes: usize,
-    /// Until when, and the time in which a burst must have left.
-    pacing: Option<(Instant, Duration)>,
-    waiting: VecDeque<(ValidatorId, Vec<u8>)>,
-    bytes: usize,
-    /// On other lines it only rises until all have left, so that none waits for longer than a burst may take.
-    rate: f64,
-    /// When the line has carried all that has left.
-    free_at: Instant,
+    /// In bytes a second, headers included.
+    pub rate: f64,
+    sent: Limiter,
+    /// By priority.
+    queues: [Queue; 3],
+    /// The most that has waited or had only just left, since this was last taken.
+    pub largest_burst: usize,
 }
 
 impl Pacer {
-    pub fn new(now: Instant) -> Self {
-        let (line_rate, burst_bytes, pacing, waiting, bytes) = <_>::default();
-        Self { line_rate, burst_bytes, pacing, waiting, bytes, rate: LEAST_RATE, free_at: now }
+    pub fn new(rate: f64) -> Self {
+        Self { rate, sent: Limiter::default(), queues: <_>::default(), largest_burst: 0 }
     }
 
-    /// A liar can bring this about, and so cost each burst of ours the usual round trip at most.
-    pub fn begin(&mut self, round_trip: Duration, now: Instant) {
-        let within = round_trip.min(LONGEST_PACED_BURST);
-        self.pacing = (within > SLICE).then_some((now + PACED_FOR, within));
-    }
-
-    pub fn set_line_rate(&mut self, rate: Option<f64>) {
-        self.line_rate = rate;
-    }
-
-    /// How long a thin line takes for what waits, and `unsent` more bytes.
-    pub fn wait(&self, unsent: usize) -> Duration {
-        let wait = |rate| Duration::from_secs_f64((self.bytes + unsent) as f64 / rate);
-        self.line_rate.map_or(Duration::ZERO, wait).min(LONGEST_BURST_ON_A_THIN_LINE)
-    }
-
-    /// What has been sent or waits since the line was last free.
-    pub fn burst_bytes(&self, now: Instant) -> usize {
-        if self.waiting.is_empty() && self.free_at < now { 0 } else { self.burst_bytes }
-    }
-
-    pub fn send(&mut self, to: ValidatorId, burst: &[u8], now: Instant, socket: &mut dyn Socket) {
-        let (least_rate, within) = match (self.line_rate, self.pacing) {
-            (Some(rate), _) => (rate, LONGEST_BURST_ON_A_THIN_LINE),
-            (None, Some((until, within))) if now < until => (LEAST_RATE, within),
-            _ => return socket.send(to, burst),
+    pub fn push(&mut self, parcel: Parcel, priority: Priority, party: Party, now: Instant) {
+        let (party, longest) = match priority {
+            Priority::Own => (None, QUEUED_FOR),
+            Priority::Asked => (party, QUEUED_FOR),
+            Priority::History => (party, HISTORY_QUEUED_FOR),
         };
-        self.burst_bytes = self.burst_bytes(now) + size_on_line(burst);
-        // On a thin line the repairs of what a higher rate loses would keep that rate up for ever.
-        if self.waiting.is_empty() || self.line_rate.is_some() {
-            self.rate = least_rate;
-        }
-        if self.waiting.is_empty() {
-            self.free_at = self.free_at.max(now);
-        }
-        self.waiting.extend(burst.chunks(DATAGRAM_BYTES).map(|datagram| (to, datagram.to_vec())));
-        self.bytes += size_on_line(burst);
-        self.rate = self.rate.max(self.bytes as f64 / within.as_secs_f64());
-        self.release(now, socket);
+        let most = (self.bytes_in(longest) as usize).clamp(LEAST_QUEUE_BYTES, MOST_QUEUE_BYTES);
+        self.queues[priority as usize].push(party, parcel, most);
+        let just_left = self.limit().at_once - self.sent.room(self.limit(), now);
+        self.largest_burst = self.largest_burst.max(self.waiting() + just_left as usize);
     }
 
-    pub fn next_release(&self) -> Option<Instant> {
-        self.waiting.front().map(|_| self.free_at)
+    /// Leaves a gap behind what waits now. Without a backlog it only shortens the next burst.
+    pub fn pause(&mut self, time: Duration, now: Instant) {
+        let gap = Parcel::new(Destination::Nowhere, vec![0; self.bytes_in(time) as usize]);
+        self.push(gap, Priority::Own, None, now);
     }
 
     pub fn release(&mut self, now: Instant, socket: &mut dyn Socket) {
-        while let Some((to, datagram)) = self.waiting.pop_front_if(|_| self.free_at <= now + SLICE)
+        let limit = self.limit();
+        while let room @ 1.. = self.sent.room(limit, now) as usize
+            && let Some(parcel) = self.queues.iter_mut().find_map(|queue| queue.pop(room))
         {
-            socket.send(to, &datagram);
-            self.bytes -= size_on_line(&datagram);
-            self.free_at += Duration::from_secs_f64(size_on_line(&datagram) as f64 / self.rate);
+            self.sent.spend(parcel.cost() as f64, limit, now);
+            parcel.send(socket);
+        }
+    }
+
+    pub fn next_release(&self, now: Instant) -> Option<Instant> {
+        let wait = || self.sent.wait_for(self.bytes_in(RELEASES_APART), self.limit(), now);
+        (self.waiting() > 0).then(|| now + wait())
+    }
+
+    /// How long it takes until all of [`Priority::Own`] has left.
+    pub fn backlog(&self) -> Duration {
+        Duration::from_secs_f64(self.queues[Priority::Own as usize].cost() as f64 / self.rate)
+    }
+
+    /// Whether fragments that `peer` has asked for again have yet to leave.
+    pub fn is_repairing(&self, peer: ValidatorId, message: u32) -> bool {
+        let mut parcels = self.queues[Priority::Asked as usize].parcels_of(Some(peer));
+        parcels.any(|parcel| parcel.repairs == Some(message))
+    }
+
+    fn waiting(&self) -> usize {
+        self.queues.iter().map(Queue::cost).sum()
+    }
+
+    fn limit(&self) -> Limit {
+        Limit { per_second: self.rate, at_once: self.bytes_in(SENT_AT_ONCE) }
+    }
+
+    fn bytes_in(&self, time: Duration) -> f64 {
+        self.rate * time.as_secs_f64()
+    }
+}
+
+/// See [`Link::paced`].
+struct PacedSocket<'a> {
+    link: &'a mut Link,
+    socket: &'a mut dyn Socket,
+    is_history: fn(&[u8]) -> bool,
+}
+
+impl PacedSocket<'_> {
+    fn post(&mut self, to: Destination, party: Party, datagrams: &[u8]) {
+        let parcel = Parcel::new(to, datagrams.to_vec());
+        if (self.is_history)(datagrams) {
+            self.link.post(parcel, Priority::History, party, self.socket);
+        } else {
+            parcel.send(self.socket);
         }
     }
 }
 
-fn size_on_line(datagrams: &[u8]) -> usize {
-    datagrams.len() + datagrams.len().div_ceil(DATAGRAM_BYTES) * HEADER_BYTES
+impl Socket for PacedSocket<'_> {
+    fn send(&mut self, to: ValidatorId, datagrams: &[u8]) {
+        self.post(Destination::Seat(to), Some(to), datagrams);
+    }
+
+    fn send_to(&mut self, peer: ValidatorId, address: &str, datagram: &[u8]) {
+        self.post(Destination::SeatAt(peer, address.into()), Some(peer), datagram);
+    }
+
+    fn reply(&mut self, to: SocketAddr, datagram: &[u8]) {
+        self.post(Destination::Source(to), None, datagram);
+    }
+
+    fn poll_receive(
+        &mut self,
+        context: &mut Context<'_>,
+        deliver: &mut dyn FnMut(&[u8], SocketAddr),
+    ) -> Poll<io::Result<()>> {
+        self.socket.poll_receive(context, deliver)
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::{
-        io,
-        task::{Context, Poll},
-    };
-
-    struct Count(usize);
-
-    impl Socket for Count {
-        fn send(&mut self, _: ValidatorId, datagrams: &[u8]) {
-            self.0 += datagrams.len().div_ceil(DATAGRAM_BYTES);
-        }
-
-        fn reply(&mut self, _: std::net::SocketAddr, _: &[u8]) {
-            unreachable!("a link answers no source");
-        }
-
-        fn poll_receive(
-            &mut self,
-            _: &mut Context,
-            _: &mut dyn FnMut(&[u8], std::net::SocketAddr),
-        ) -> Poll<io::Result<()>> {
-            Poll::Pending
-        }
+impl Link {
+    /// A socket for datagrams that share the uplink, and are not the link's. Those for which
+    /// `is_history` holds get [`Priority::History`], and the others leave at once.
+    pub fn paced<'a>(
+        &'a mut self,
+        is_history: fn(&[u8]) -> bool,
+        now: Instant,
+        socket: &'a mut dyn Socket,
+    ) -> impl Socket + 'a {
+        self.now = now;
+        PacedSocket { link: self, socket, is_history }
     }
 
-    /// How many of 200 datagrams have left at once, after 250 ms and after 520 ms.
-    fn departures(mut pacer: Pacer, now: Instant) -> [usize; 3] {
-        let mut socket = Count(0);
-        (0..10).for_each(|peer| pacer.send(peer, &[0; 20 * DATAGRAM_BYTES], now, &mut socket));
-        [0, 250, 520].map(|ms| {
-            pacer.release(now + Duration::from_millis(ms), &mut socket);
-            socket.0
-        })
+    /// Sends what has waited for its turn, and says when to call again. Call it before
+    /// [`Self::send`] too, which takes the time from the last call.
+    pub fn pace(&mut self, now: Instant, socket: &mut dyn Socket) -> Option<Instant> {
+        self.now = now;
+        self.pacer.release(now, socket);
+        self.pacer.next_release(now)
     }
 
-    #[test]
-    fn a_burst_takes_a_round_trip_only_for_a_while_after_a_loss() {
-        let start = Instant::now();
-        let warned = || {
-            let mut pacer = Pacer::new(start);
-            pacer.begin(Duration::from_millis(500), start);
-            pacer
-        };
-        assert_eq!(departures(Pacer::new(start), start), [200; 3]);
-        let [at_once, halfway, all] = departures(warned(), start);
-        assert!(at_once <= 2 && (90..110).contains(&halfway) && all == 200, "{at_once} {halfway}");
-        assert_eq!(departures(warned(), start + PACED_FOR), [200; 3]);
+    /// How long it takes until all of [`Priority::Own`] has left.
+    pub fn backlog(&self) -> Duration {
+        self.pacer.backlog()
+    }
+
+    pub(crate) fn post(
+        &mut self,
+        parcel: Parcel,
+        priority: Priority,
+        party: Party,
+        socket: &mut dyn Socket,
+    ) {
+        self.traffic.bytes_sent += parcel.datagrams.len() as u64;
+        if priority == Priority::History {
+            self.uplink.doubt();
+        }
+        self.pacer.push(parcel, priority, party, self.now);
+        self.pacer.release(self.now, socket);
     }
 }

@@ -1,76 +1,123 @@
-//! One test of whether a short queue on this node's own line cuts its bursts off.
+//! Finds the uplink's rate with a series of trains.
 //!
-//! A burst of full datagrams asks random peers for echoes, and then lone pings ask the same peers.
-//! Chance losses, dead peers and cuts take both alike. Liars can withhold only their own echoes.
+//! A train leaves at three times the rate in use, and what comes of its tail is what the line
+//! carries. To lower the rate of a line with room, liars must be two-thirds of the witnesses.
 
-use lattice_protocol::ValidatorId;
-use std::{collections::BTreeMap, time::Duration};
-use tokio::time::Instant;
+use crate::{
+    DATAGRAM_BYTES,
+    queue::with_headers,
+    timers::{LONGEST_TRAIN, SHORTEST_FULL_TRAIN, SLOW_BURST},
+    train::Outcome,
+};
 
-/// These fill a short queue. If none of them arrives, the line was down or full already.
-const FRONT: usize = 12;
-/// So many follow them, and so many lone pings.
-pub const ASKED: usize = 24;
-/// The shortest queue takes these.
-const LONE_PER_TICK: usize = 3;
-/// The burst was cut off if its tail arrived this many times less often than the lone pings.
-const CUT_OFF_FROM: usize = 8;
+/// How many times faster than the rate in use a train leaves.
+pub const HASTE: usize = 3;
+/// The rest lets the line's queue drain.
+const SHARE_USED: f64 = 0.95;
+/// In bytes a second. A line is taken to have the envelope's 100 Mbit/s until it has been sounded.
+pub const FIRST_RATE: f64 = SHARE_USED * 12.5e6;
+pub const LEAST_RATE: f64 = 64e3;
+/// A train is then about as fast as one core can tag and send datagrams.
+pub const MOST_RATE: f64 = 200e6;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Part {
-    Front,
-    Tail,
-    Lone,
-}
+/// In datagrams. Trains grow by steps, since a long one would block a slow line with a long queue.
+const FIRST_LENGTH: usize = 48;
+const GROWTH: usize = 6;
+/// About 21 of its tail come, which gives a rate to a twentieth.
+const LEAST_FULL_LENGTH: usize = 96;
+/// With fewer of the tail, the rate is only a guess for the next train.
+const ENOUGH_ARRIVED: usize = 14;
+/// A train may show nothing only because a burst has just filled the queue.
+const MOST_VAIN_TRAINS: u32 = 3;
+const STEEPEST_FALL: f64 = 16.0;
+/// A line has cut a train short if less of it passed, and has carried it whole if more did.
+const CUT_BELOW: f64 = 0.5;
+const WHOLE_ABOVE: f64 = 0.8;
+/// If messages lose no more than this beyond what a whole train does, chance explains it.
+const LOSS_MARGIN: f64 = 0.2;
 
 pub struct Sounding {
-    /// What is still to be sent, last first.
-    unsent: Vec<(ValidatorId, Part)>,
-    /// By peer and serial, with whether the echo has come.
-    sent: BTreeMap<(ValidatorId, u64), (Part, bool)>,
-    last_sent: Instant,
+    /// In bytes a second: the best guess so far.
+    pub rate: f64,
+    /// Of the present train, in datagrams.
+    pub length: usize,
+    former_rate: f64,
+    /// The largest that the node has lately sent, in bytes. A line that takes it whole is good enough.
+    burst: usize,
+    /// The largest share of a message that may have been lost.
+    suspected_loss: f64,
+    /// What the witnesses can tell of.
+    most_length: usize,
+    vain_trains: u32,
 }
 
 impl Sounding {
-    /// `peers` are in a random order.
-    pub fn new(peers: &[ValidatorId], now: Instant) -> Self {
-        let parts = [(Part::Lone, ASKED), (Part::Tail, ASKED), (Part::Front, FRONT)];
-        let pings = |(part, count)| peers.iter().cycle().take(count).map(move |&it| (it, part));
-        let unsent = parts.into_iter().flat_map(pings).collect();
-        Self { unsent, sent: BTreeMap::new(), last_sent: now }
+    pub fn new(rate: f64, burst: usize, suspected_loss: f64, most_length: usize) -> Self {
+        Self {
+            rate,
+            length: FIRST_LENGTH,
+            former_rate: rate,
+            burst,
+            suspected_loss,
+            most_length,
+            vain_trains: 0,
+        }
     }
 
-    /// What leaves on this tick, all at once.
-    pub fn next_pings(&mut self) -> Vec<(ValidatorId, Part)> {
-        let count = if self.sent.is_empty() { FRONT + ASKED } else { LONE_PER_TICK };
-        self.unsent.drain(self.unsent.len().saturating_sub(count)..).rev().collect()
+    /// Takes the present train's outcome. Returns whether another train must follow.
+    pub fn goes_on_after(&mut self, outcome: Option<Outcome>) -> bool {
+        let Some(outcome) = outcome else {
+            self.vain_trains += 1;
+            return self.vain_trains < MOST_VAIN_TRAINS;
+        };
+        let is_full = self.length >= self.full_length();
+        let factor = SHARE_USED * HASTE as f64 * outcome.passed;
+        let rate_tried = self.rate;
+        if rate_tried == LEAST_RATE && outcome.passed < 1.0 / STEEPEST_FALL {
+            // Loss that no rate cures is not that of a full line.
+            self.rate = self.former_rate;
+            return false;
+        }
+        // A short train may have passed only because the queue had room for it.
+        let factor = factor.clamp(1.0 / STEEPEST_FALL, if is_full { f64::MAX } else { 1.0 });
+        self.rate = (self.rate * factor).clamp(LEAST_RATE, MOST_RATE);
+        if outcome.passed < CUT_BELOW {
+            self.length = self.full_length();
+            let is_a_guess = outcome.tail_arrived < ENOUGH_ARRIVED && self.rate < rate_tried / 2.0;
+            return !is_full || is_a_guess || factor == 1.0 / STEEPEST_FALL;
+        }
+        let may_overflow = self.length < 2 * datagrams_in(self.burst as f64)
+            && self.suspected_loss > outcome.lost + LOSS_MARGIN;
+        let goes_on = match is_full {
+            true => outcome.passed > WHOLE_ABOVE && self.wants_more(),
+            false => may_overflow || self.wants_more(),
+        };
+        self.length = self.full_length().min(self.length * GROWTH);
+        goes_on && !outcome.was_late
     }
 
-    pub fn sent(&mut self, peer: ValidatorId, serial: u64, part: Part, now: Instant) {
-        self.sent.insert((peer, serial), (part, false));
-        self.last_sent = now;
+    pub fn has_changed_much(&self) -> bool {
+        self.rate.max(self.former_rate) > 1.5 * self.rate.min(self.former_rate)
     }
 
-    /// Returns whether the echo is for one of its pings.
-    pub fn echoed(&mut self, peer: ValidatorId, serial: u64) -> bool {
-        self.sent.get_mut(&(peer, serial)).map(|(_, has_arrived)| *has_arrived = true).is_some()
+    fn wants_more(&self) -> bool {
+        self.rate < FIRST_RATE / 2.0 || is_slow(self.burst, self.rate)
     }
 
-    pub fn is_over(&self, patience: Duration, now: Instant) -> bool {
-        self.unsent.is_empty() && now >= self.last_sent + patience
+    /// A train of this length outlasts any queue that the node's own bursts would.
+    fn full_length(&self) -> usize {
+        let [least, most] = [SHORTEST_FULL_TRAIN, LONGEST_TRAIN]
+            .map(|time| HASTE as f64 * self.rate * time.as_secs_f64());
+        let length = datagrams_in((2.0 * self.burst as f64).clamp(least, most));
+        length.max(LEAST_FULL_LENGTH).min(self.most_length)
     }
+}
 
-    fn arrived(&self, part: Part) -> usize {
-        self.sent.values().filter(|&&fate| fate == (part, true)).count()
-    }
+/// Whether a burst of so many bytes takes long enough to make a higher rate worth looking for.
+pub fn is_slow(burst: usize, rate: f64) -> bool {
+    rate < MOST_RATE && burst as f64 > rate * SLOW_BURST.as_secs_f64()
+}
 
-    pub fn was_cut_off(&self) -> bool {
-        self.arrived(Part::Front) > 0
-            && self.arrived(Part::Lone) >= CUT_OFF_FROM * self.arrived(Part::Tail).max(1)
-    }
-
-    /// How often an echo comes when the line has room.
-    pub fn usual_share(&self) -> f64 {
-        self.arrived(Part::Lone) as f64 / ASKED as f64
-    }
+fn datagrams_in(bytes: f64) -> usize {
+    bytes as usize / with_headers(DATAGRAM_BYTES)
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 /// The beat on which the node calls the link and the overlay, and so every retry and repair runs.
 pub const TICK: Duration = ms(100);
-/// Allowances are counted by it.
 pub const SECOND: Duration = secs(1);
 
 pub const fn ms(milliseconds: u64) -> Duration {
@@ -77,10 +76,34 @@ pub const SLOW_LOOK_UP: Duration = ms(100);
 pub const REPAIR_RETRY: Retry = Retry::between(ticks(1), secs(2)).growing(200, 3);
 /// After a message was last wanted. Many requests for it can be lost in that time.
 pub const MESSAGE_KEPT_FOR: Duration = secs(30);
-/// After a burst last seemed to be lost. The next unpaced burst can cost a view.
-pub const PACED_FOR: Duration = secs(60);
-/// A paced burst takes a round trip, or this if that is less.
-pub const LONGEST_PACED_BURST: Duration = secs(1);
+
+// Pacing.
+
+/// So much of the uplink's time leaves at once. It fits the envelope's queue of 20 ms, and makes up
+/// for a loop that is held up for as long.
+pub const SENT_AT_ONCE: Duration = ms(15);
+/// Timers count in milliseconds, and each release costs a wake-up.
+pub const RELEASES_APART: Duration = ms(2);
+/// What would wait longer for the uplink is dropped. By then its view has ended.
+pub const QUEUED_FOR: Duration = secs(4);
+/// A peer that fetches history slows down at a tenth of this delay.
+pub const HISTORY_QUEUED_FOR: Duration = ms(500);
+
+// Sounding the uplink.
+
+/// A burst that takes longer is a reason to look for a higher rate.
+pub const SLOW_BURST: Duration = ms(40);
+/// The first third of such a train fills a queue of over 30 ms.
+pub const SHORTEST_FULL_TRAIN: Duration = ms(50);
+/// The node's own messages wait behind a train.
+pub const LONGEST_TRAIN: Duration = ms(300);
+/// Else a line that the node overloads would drop them too, and that would pass for chance.
+pub const GAP_BEFORE_QUESTIONS: Duration = ms(10);
+/// Past the time at which their answers were due, while most are missing.
+pub const WITNESSES_AWAITED_FOR: Duration = secs(2);
+/// Lost fragments are common, and failing terms are not.
+pub const SOUNDINGS_APART: Duration = secs(60);
+pub const SOUNDINGS_APART_IN_A_STALL: Duration = secs(10);
 
 // Whom it listens to, and what it logs.
 

@@ -87,7 +87,7 @@ impl Link {
 
     /// The one who knocks may not be where we take it to be either.
     pub(super) fn on_knock(&mut self, peer: ValidatorId, place: u8, socket: &mut dyn Socket) {
-        if self.peers[usize::from(peer)].echoes.add(1, self.now) < ECHO_ALLOWANCE {
+        if self.peers[usize::from(peer)].echoes.admit(1, ECHO_ALLOWANCE, self.now) {
             self.say_everywhere(peer, |_| Control::Here { place }, socket);
         }
     }

@@ -1,48 +1,59 @@
 //! How much work a node does for others, in pieces of catching up.
 
 use crate::{peer::Peer, timers::SECOND};
-use std::collections::BTreeMap;
+use lattice_link::{Limit, Limiter};
+use lattice_protocol::ValidatorId;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 
-const PIECES_A_SECOND: usize = 12_000;
-const PIECES_A_SECOND_PER_PEER: usize = 3000;
+const ALL_SEATS: Limit = Limit::per_second(12_000);
+const ONE_PEER: Limit = Limit::per_second(3000);
 
 /// Keeps the answering of peers from holding up this node's votes. Anyone can be a stranger, so all
 /// of them together get about one validator's share, and use up nothing of the validators'.
 pub struct Budget {
-    since: Instant,
-    spent: BTreeMap<Peer, usize>,
-    by_seats: usize,
-    by_strangers: usize,
+    now: Instant,
+    /// Who has been served since then, which is at most a second ago.
+    served: (Instant, BTreeSet<Peer>),
+    by_seat: BTreeMap<ValidatorId, Limiter>,
+    by_seats: Limiter,
+    by_strangers: Limiter,
 }
 
 impl Budget {
     pub fn new(now: Instant) -> Self {
-        Self { since: now, spent: BTreeMap::new(), by_seats: 0, by_strangers: 0 }
+        let (by_seat, by_seats, by_strangers) = <_>::default();
+        Self { now, served: (now, BTreeSet::new()), by_seat, by_seats, by_strangers }
     }
 
     pub fn allows(&mut self, peer: impl Into<Peer>, now: Instant) -> bool {
-        if now - self.since >= SECOND {
-            *self = Self::new(now);
+        self.now = now;
+        if now - self.served.0 >= SECOND {
+            self.served = (now, BTreeSet::new());
         }
         let party = peer.into().party();
         // A peer's first request comes first, or a few greedy ones could starve the rest.
-        match (party, self.spent.get(&party)) {
-            (Peer::Seat(_), None) => true,
-            (Peer::Seat(_), Some(&spent)) => {
-                spent < PIECES_A_SECOND_PER_PEER && self.by_seats < PIECES_A_SECOND
+        match (party, !self.served.1.contains(&party)) {
+            (Peer::Seat(_), true) => true,
+            (Peer::Seat(seat), false) => {
+                self.by_seat[&seat].room(ONE_PEER, now).min(self.by_seats.room(ALL_SEATS, now))
+                    > 0.0
             }
-            (Peer::At(_), None) => self.by_strangers < 2 * PIECES_A_SECOND_PER_PEER,
-            (Peer::At(_), Some(_)) => self.by_strangers < PIECES_A_SECOND_PER_PEER,
+            (Peer::At(_), true) => self.by_strangers.room(ONE_PEER, now) > -ONE_PEER.at_once,
+            (Peer::At(_), false) => self.by_strangers.room(ONE_PEER, now) > 0.0,
         }
     }
 
+    /// Call it after [`Self::allows`], whose time it takes.
     pub fn spend(&mut self, peer: impl Into<Peer>, pieces: usize) {
-        let party = peer.into().party();
-        *self.spent.entry(party).or_default() += pieces;
+        let (party, pieces, now) = (peer.into().party(), pieces as f64, self.now);
+        self.served.1.insert(party);
         match party {
-            Peer::Seat(_) => self.by_seats += pieces,
-            Peer::At(_) => self.by_strangers += pieces,
+            Peer::Seat(seat) => {
+                self.by_seat.entry(seat).or_default().spend(pieces, ONE_PEER, now);
+                self.by_seats.spend(pieces, ALL_SEATS, now);
+            }
+            Peer::At(_) => self.by_strangers.spend(pieces, ONE_PEER, now),
         }
     }
 }

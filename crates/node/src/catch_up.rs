@@ -115,12 +115,12 @@ impl CatchUp {
     /// `gap` is on the way to the goal, if there is one.
     pub fn plan(&mut self, gap: Option<Gap>, chain: &Chain, verdicts_held: u64, now: Instant) {
         let Some(gap) = gap else { return self.abandon() };
-        let settled = chain.settled().header.height;
+        let held_below = highest_held_below(gap.missing, chain);
         self.choose_anchor(gap, chain, now);
 
-        let mut wanted = Some(Item::Batches { newest: gap.missing, above: settled });
+        let mut wanted = Some(Item::Batches { newest: gap.missing, above: held_below });
         if let Some(Anchor { header, linked, .. }) = &mut self.anchor {
-            wanted = Some(Item::Batches { newest: gap.missing, above: *linked });
+            wanted = Some(Item::Batches { newest: gap.missing, above: held_below.max(*linked) });
             if gap.missing == header.parent {
                 let top = self.goal.as_ref().and_then(|goal| chain.batch(&goal.ballot.header));
                 (*linked, wanted) = (top.map_or(*linked, |top| top.header.height), None);
@@ -183,7 +183,7 @@ impl CatchUp {
     pub fn plan_history(&mut self, hole: Option<Lack>, now: Instant) {
         self.history.aim_at(hole);
         // What the node needs in order to vote has the link to itself.
-        if self.anchor.is_none() {
+        if self.anchor.is_none() && self.batches.is_none() {
             self.history.plan(&mut self.downloads, now);
         }
     }
@@ -209,7 +209,11 @@ impl CatchUp {
         self.suspect.is_some()
     }
 
-    /// Call it after planning, after each answer, and on every tick.
+    pub fn next_request(&self, now: Instant) -> Option<Instant> {
+        self.downloads.next_request(now)
+    }
+
+    /// Call it after planning, after each answer, on every tick and at [`Self::next_request`].
     pub fn requests(&mut self, signers: Option<&Signers>, now: Instant) -> Vec<(Peer, Fetch)> {
         self.suspect.take_if(|item| self.downloads.seems_gone(item, now));
         let snapshot = self.anchor.as_ref().map(|at| Item::Snapshot { digest: at.header.snapshot });
@@ -256,4 +260,17 @@ impl CatchUp {
     pub fn history(&mut self) -> &mut History {
         &mut self.history
     }
+}
+
+/// The height down to which batches lack. Asking for more would fetch a whole page again for each
+/// proposal that was lost. If the batch that is held there is of a branch that lost, the next gap shows it.
+fn highest_held_below(missing: Digest, chain: &Chain) -> u64 {
+    let headers = || chain.batches_since_snapshot().map(|batch| batch.header);
+    let child = headers().find(|header| header.parent == missing);
+    let is_below =
+        |height: &u64| child.is_none_or(|child| *height < child.height.saturating_sub(1));
+    headers()
+        .map(|header| header.height)
+        .filter(is_below)
+        .fold(chain.settled().header.height, u64::max)
 }

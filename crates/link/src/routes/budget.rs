@@ -3,17 +3,18 @@
 //! A late echo looks like a lost one, and leads to more checks. Without a limit, a network that
 //! shares lines or hosts would make its echoes late with its own checks, and never recover.
 
+use crate::{Limit, Limiter};
 use tokio::time::Instant;
 
 /// Datagrams a second for all validators together, and the least for one.
-const FOR_ALL: f32 = 7200.0;
-const LEAST: f32 = 8.0;
-const SAVED_SECONDS: f32 = 25.0;
+const FOR_ALL: f64 = 7200.0;
+const LEAST: f64 = 8.0;
+const SAVED_SECONDS: f64 = 25.0;
 
 /// In datagrams, with retries, echoes and relays.
-pub const CALL: f32 = 1.0;
-pub const DIRECT_CHECK: f32 = 3.0;
-pub const DETOUR_CHECK: f32 = 8.0;
+pub const CALL: f64 = 1.0;
+pub const DIRECT_CHECK: f64 = 3.0;
+pub const DETOUR_CHECK: f64 = 8.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Need {
@@ -25,7 +26,7 @@ pub enum Need {
 
 impl Need {
     /// The share of the budget that it must leave, so that no peer can keep a node from finding its own ways.
-    fn reserve(self) -> f32 {
+    fn reserve(self) -> f64 {
         match self {
             Self::Own => 0.0,
             Self::Others => 0.4,
@@ -35,23 +36,23 @@ impl Need {
 }
 
 pub struct Budget {
-    a_second: f32,
-    left: f32,
-    filled: Instant,
+    limit: Limit,
+    spent: Limiter,
 }
 
 impl Budget {
-    pub fn new(validators: u16, now: Instant) -> Self {
-        let a_second = LEAST.max(FOR_ALL / f32::from(validators));
-        Self { a_second, left: a_second * SAVED_SECONDS, filled: now }
+    pub fn new(validators: u16) -> Self {
+        let per_second = LEAST.max(FOR_ALL / f64::from(validators));
+        let limit = Limit { per_second, at_once: per_second * SAVED_SECONDS };
+        Self { limit, spent: Limiter::default() }
     }
 
-    pub fn spend(&mut self, cost: f32, need: Need, now: Instant) -> bool {
-        let (most, waited) = (self.a_second * SAVED_SECONDS, now - self.filled);
-        self.left = most.min(self.left + self.a_second * waited.as_secs_f32());
-        self.filled = self.filled.max(now);
-        let is_enough = self.left - cost >= most * need.reserve();
-        self.left -= if is_enough { cost } else { 0.0 };
+    pub fn spend(&mut self, cost: f64, need: Need, now: Instant) -> bool {
+        let reserve = self.limit.at_once * need.reserve();
+        let is_enough = self.spent.room(self.limit, now) - cost >= reserve;
+        if is_enough {
+            self.spent.spend(cost, self.limit, now);
+        }
         is_enough
     }
 }

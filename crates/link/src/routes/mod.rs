@@ -135,7 +135,7 @@ impl Routes {
             averaged: None,
             usual_tries: 1.0,
             silent_in_a_row: 0,
-            budget: Budget::new(validators, now),
+            budget: Budget::new(validators),
             ways: Ways::default(),
             search: Search::new(now),
             errands: Vec::new(),

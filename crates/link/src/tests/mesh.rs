@@ -1,6 +1,7 @@
 //! Many links on a made-up network, in made-up time.
 
 use super::*;
+use crate::{queue::with_headers, timers::TICK};
 use std::collections::BTreeMap;
 
 pub const STEP: Duration = Duration::from_millis(10);
@@ -52,8 +53,15 @@ pub struct Mesh {
     pub narrow_mtu: usize,
     pub delay: Duration,
     pub congestion: Box<dyn Fn(u16, u16) -> Option<Congestion>>,
-    /// Of each node's uplink, whose queue has no end.
+    /// Of each node's uplink, headers included.
     pub bytes_a_second: Option<u32>,
+    /// An uplink drops what would wait for longer.
+    pub queue: Duration,
+    pub dropped_by_queues: u64,
+    /// A random extra delay of up to this.
+    pub jitter: Duration,
+    /// It must divide a tick.
+    pub step: Duration,
     pub datagrams_sent: u64,
     pub rng: StdRng,
     ports: Vec<Port>,
@@ -85,6 +93,10 @@ impl Mesh {
             delay: 2 * STEP,
             congestion: Box::new(|_, _| None),
             bytes_a_second: None,
+            queue: Duration::MAX,
+            dropped_by_queues: 0,
+            jitter: Duration::ZERO,
+            step: STEP,
             datagrams_sent: 0,
             rng,
             ports: (0..size).map(|_| Port::default()).collect(),
@@ -110,19 +122,31 @@ impl Mesh {
         self.links[usize::from(from)].send(to, message.into(), &mut self.ports[usize::from(from)]);
     }
 
+    /// Tells the link the time first, on which its pace depends.
+    pub fn send_with(&mut self, priority: Priority, from: u16, to: &[u16], message: Bytes) {
+        let (link, port) = (&mut self.links[usize::from(from)], &mut self.ports[usize::from(from)]);
+        link.pace(self.now, port);
+        link.send_with(priority, to, message, port);
+    }
+
     /// Returns who got what from whom.
     pub fn step(&mut self) -> Vec<(u16, u16, Bytes)> {
         self.steps += 1;
         for from in self.living() {
             let node = usize::from(from);
-            if (self.steps + node).is_multiple_of(10) {
+            if self.links[node].pacer.next_release(self.now).is_some() {
+                self.links[node].pace(self.now, &mut self.ports[node]);
+            }
+            if (self.steps + node)
+                .is_multiple_of((TICK.as_millis() / self.step.as_millis()) as usize)
+            {
                 self.links[node].tick(self.now, &mut self.ports[node]);
             }
             for (to, datagram) in std::mem::take(&mut self.ports[node].sent) {
                 self.carry(from, to, datagram);
             }
         }
-        self.now += STEP;
+        self.now += self.step;
         let mut messages = Vec::new();
         while let Some(next) = self.in_flight.first_entry().filter(|next| next.key().0 <= self.now)
         {
@@ -134,7 +158,7 @@ impl Mesh {
     }
 
     pub fn idle(&mut self, span: Duration) {
-        (0..span.div_duration_f32(STEP) as u32).for_each(|_| _ = self.step());
+        (0..span.div_duration_f32(self.step) as u32).for_each(|_| _ = self.step());
     }
 
     /// As in a height: `leader` sends `bytes` to all, dead or not, and repeats it to those that have
@@ -166,7 +190,11 @@ impl Mesh {
         assert!(datagram.len() <= DATAGRAM_BYTES && to != from);
         self.datagrams_sent += 1;
         let busy_until = &mut self.busy_until[usize::from(from)];
-        let sending = self.bytes_a_second.map(|rate| SECOND * datagram.len() as u32 / rate);
+        if *busy_until - self.now > self.queue {
+            return self.dropped_by_queues += 1;
+        }
+        let bytes = with_headers(datagram.len()) as u32;
+        let sending = self.bytes_a_second.map(|rate| SECOND * bytes / rate);
         *busy_until = self.now.max(*busy_until) + sending.unwrap_or_default();
         let is_dropped = self.droppers.contains(&to)
             && datagram[KIND.0] == KIND.1
@@ -176,7 +204,10 @@ impl Mesh {
         let is_lost = is_lost || congestion.is_some_and(|(_, loss)| self.rng.random_bool(loss));
         let is_lost =
             is_lost || (datagram.len() + 28 > self.narrow_mtu && (self.is_narrow)(from, to));
-        let arrival = *busy_until + self.delay + congestion.unwrap_or_default().0;
+        let mut arrival = *busy_until + self.delay + congestion.unwrap_or_default().0;
+        if !self.jitter.is_zero() {
+            arrival += self.jitter.mul_f64(self.rng.random());
+        }
         if (self.reaches)(from, to) && !is_dropped && !is_lost {
             self.in_flight.insert((arrival, self.datagrams_sent), (to, datagram));
         }

@@ -1,17 +1,12 @@
 mod congestion;
 mod detours;
 mod mesh;
+mod pacing;
 mod repair;
 mod replay;
 mod roll_call;
-mod thin;
 
-use super::{
-    allowance::{PEER_ALLOWANCE, RELAY_ALLOWANCE},
-    frame::{PAYLOAD_BYTES, Path},
-    kept::KEPT_BYTES,
-    *,
-};
+use super::{frame::Path, kept::KEPT_BYTES, *};
 use crate::{
     fixtures::{committee, secret},
     timers::SECOND,
@@ -22,6 +17,10 @@ use std::{
     io,
     task::{Context, Poll},
 };
+
+const PEER_ALLOWANCE: u32 = allowance::PEER_ALLOWANCE.at_once as u32;
+const RELAY_ALLOWANCE: u32 = allowance::RELAY_ALLOWANCE.at_once as u32;
+const OWN: Purpose = Purpose::Message(Priority::Own);
 
 type Datagrams = Vec<Vec<u8>>;
 
@@ -43,8 +42,12 @@ impl Socket for Datagrams {
     }
 }
 
+fn unpaced(link: Link) -> Link {
+    Link { pacer: Pacer::new(1e15), ..link }
+}
+
 fn start(me: ValidatorId, run: u32) -> Link {
-    Link::new(committee(4), secret(me), me, run)
+    unpaced(Link::new(committee(4), secret(me), me, run))
 }
 
 /// Validator 0, and two whose runs it has proven.
@@ -78,7 +81,7 @@ fn send(link: &mut Link, message: impl Into<Bytes>) -> Datagrams {
 
 fn send_through(link: &mut Link, relay: ValidatorId, to: ValidatorId) -> Datagrams {
     let (route, mut sent) = (Route { relays: vec![relay], is_checked: false }, Datagrams::new());
-    link.transmit(to, &route, fragments(0, b"a vote", 9, 0..1), &mut sent);
+    link.transmit(to, &route, OWN, fragments(0, b"a vote", 9, 0..1), &mut sent);
     sent
 }
 
@@ -190,7 +193,8 @@ fn authentic_nonsense_about_routes_draws_few_pings_and_stops_nothing() {
             let len = [0, 1, 1, 2, 3, 30][rng.random_range(0..6)];
             let path: Path = (0..len).map(|_| rng.random_range(0..5)).collect();
             let set = Signers::from_bytes(random_bytes(&mut rng, len * 9).to_vec());
-            let control = match rng.random_range(0..5) {
+            let control = match rng.random_range(0..6) {
+                4 => Control::TheseCame { question: rng.random(), arrived: set },
                 0 => Control::Call { trail: path },
                 1 => Control::Echo { serial: us.first_serial, stamp: rng.random(), relays: path },
                 2 => Control::Ask { missed: set, trail: path },
@@ -214,7 +218,7 @@ fn a_relay_serves_each_origin_from_its_own_allowance_and_cannot_alter_or_repeat(
     let ([mut relay, mut sender, mut flooder], now) = (links(), Instant::now() + SECOND);
     let mut end = start(3, 0);
     let through_relay = |link: &mut Link| {
-        link.peers[0].carried = Meter::default();
+        link.peers[0].carried = Limiter::default();
         send_through(link, 0, 3)
     };
     let flood: Datagrams =
@@ -233,7 +237,7 @@ fn a_relay_serves_each_origin_from_its_own_allowance_and_cannot_alter_or_repeat(
 
 #[test]
 fn liars_who_draw_answers_through_a_relay_leave_room_there_for_others() {
-    let mut us = Link::new(committee(31), secret(0), 0, 0);
+    let mut us = unpaced(Link::new(committee(31), secret(0), 0, 0));
     let mut drawn = 0;
     for liar in 21..31 {
         drawn += (0..RELAY_ALLOWANCE).flat_map(|_| send_through(&mut us, 1, liar)).count();
@@ -248,7 +252,7 @@ fn a_flood_of_stamps_draws_few_echoes() {
     let ([mut us, mut liar, _], now) = (links(), Instant::now() + SECOND);
     let (route, mut pings) = (Route { relays: Path::new(), is_checked: true }, Datagrams::new());
     (0..1000).for_each(|_| liar.say(0, &route, Control::Ping, &mut pings));
-    assert_eq!(receive(&mut us, &pings, now).1.len(), ECHO_ALLOWANCE as usize);
+    assert_eq!(receive(&mut us, &pings, now).1.len(), ECHO_ALLOWANCE.at_once as usize);
 }
 
 #[test]

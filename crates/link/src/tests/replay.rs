@@ -4,7 +4,8 @@ use crate::admission::{TRUST, WINDOW};
 /// Many datagrams, each of which asks for an echo.
 fn recording(link: &mut Link, to: ValidatorId, count: u32) -> Datagrams {
     let (route, mut sent) = (Route { relays: Path::new(), is_checked: true }, Datagrams::new());
-    (0..count).for_each(|_| link.transmit(to, &route, fragments(0, b"old", 9, 0..1), &mut sent));
+    (0..count)
+        .for_each(|_| link.transmit(to, &route, OWN, fragments(0, b"old", 9, 0..1), &mut sent));
     sent
 }
 

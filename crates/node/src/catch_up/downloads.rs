@@ -5,7 +5,7 @@
 //! another peer's.
 
 use super::{
-    flow::{FIRST_PIECES, Flow},
+    flow::{FIRST_PIECES, Flow, REQUESTS_APART},
     item::{MAX_ASKED_PIECES, PAGE_BYTES, PIECE_BYTES},
     transfer::Transfer,
 };
@@ -247,7 +247,7 @@ impl Downloads {
                 let pieces = match self.flows.get_mut(&transfer.peer).filter(|_| !is_probe) {
                     Some(flow) => {
                         let pieces = transfer.take_due(flow.allowance(now), flow.patience(), now);
-                        flow.spend(pieces.len());
+                        flow.spend(pieces.len(), now);
                         pieces
                     }
                     None if position < known => continue,
@@ -265,6 +265,15 @@ impl Downloads {
         }
         self.downloads = downloads;
         requests
+    }
+
+    /// When [`Self::requests`] may have more, while pieces are flowing.
+    pub fn next_request(&self, now: Instant) -> Option<Instant> {
+        let mut transfers = self.downloads.iter().flat_map(|download| &download.transfers);
+        let is_flowing = |transfer: &Transfer| {
+            self.flows.get(&transfer.peer).is_some_and(|flow| flow.is_in_use(now))
+        };
+        transfers.any(is_flowing).then(|| now + REQUESTS_APART)
     }
 
     fn ask_more_peers(&mut self, download: &mut Download, signers: Option<&Signers>, now: Instant) {
@@ -343,14 +352,14 @@ impl Downloads {
             }
             return None;
         };
-        let is_first = transfer.started.is_none();
+        let (is_first, is_full) = (transfer.started.is_none(), piece.bytes.len() == PIECE_BYTES);
         if usize::from(piece.count) > download.item.most_pieces() || !transfer.add(piece, now) {
             return None;
         }
         self.flows
             .entry(from)
             .or_insert(Flow::new(round_trip, beside, now))
-            .on_piece(round_trip, now);
+            .on_piece(round_trip, is_full, now);
         let whole = transfer.is_whole().then(|| download.transfers.remove(position).into_bytes());
         if is_first && whole.is_none() {
             download.transfers.retain(|transfer| transfer.started.is_some());

@@ -1,6 +1,10 @@
-//! How fast to ask one peer for pieces. The rate grows until answers begin to queue, and then stays
-//! near what arrives. Loss alone does not slow it: a lossy link is not a full one.
+//! How fast to ask one peer for pieces. The rate grows until answers stand in a queue, and then stays
+//! a little under what arrives, which leaves the line's room to proposals and votes.
+//!
+//! Loss alone does not slow it: a lossy line is not a full one. Nor does a delay that stays when it
+//! asks for less, as that of a busy host or of a new route does.
 
+use lattice_link::{Limit, Limiter};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -9,36 +13,77 @@ pub const FIRST_PIECES: usize = 32;
 /// Pieces a second. The most leaves room for votes in the link's allowance.
 const MOST_RATE: f64 = 2500.0;
 const LEAST_RATE: f64 = 2.0;
-/// Seconds of delay, beyond jitter, that are taken for a queue.
+/// Seconds of delay, beyond jitter, that are taken for a queue: alone, and beside loss.
 const QUEUE_S: f64 = 0.05;
+const FULL_QUEUE_S: f64 = 0.004;
+/// What arrives where 30% are lost each way.
+const LEAST_USUAL_SHARE: f64 = 0.5;
+/// A round is lossy if less than this part of the usual share arrives.
+const LOSSY_BELOW: f64 = 0.9;
+/// Of what arrived when a queue appeared.
+const SHARE_USED: f64 = 0.85;
+/// The share of the rate that is asked for after so many rounds with a queue.
+const DRAINING: [f64; 5] = [1.0, 1.0, 0.6, 0.4, 0.25];
 const SHORTEST_ROUND_S: f64 = 0.2;
 /// Fewer say little about a rate, so a round waits up to a second for this many.
-const ROUND_PIECES: f64 = 12.0;
-/// Unspent credit covers one tick of the node, and no more.
-const BURST_S: f64 = 0.12;
+const ROUND_PIECES: usize = 12;
+/// The answers to one request come at once, and must fit a short queue.
+const BURST_S: f64 = 0.02;
+const LEAST_BURST: f64 = 3.0;
+/// While answers pause, the node wakes this often to go on asking.
+pub const REQUESTS_APART: Duration = Duration::from_millis(10);
 /// Requests are no more frequent than this.
-const REQUEST_GAP_S: f64 = 0.01;
+const REQUEST_GAP_S: f64 = 0.005;
 
 /// Round trips, in seconds.
 struct Delay {
+    /// Without a queue.
     least: f64,
     smooth: f64,
     last: f64,
     /// Between neighbouring pieces, which a queue delays alike.
     jitter: f64,
+    /// At the end of the last round.
+    standing: f64,
+}
+
+struct Round {
+    began: Instant,
+    asked: usize,
+    /// Of each piece that has arrived.
+    trips: Vec<f64>,
+}
+
+impl Round {
+    fn new(began: Instant) -> Self {
+        Self { began, asked: 0, trips: Vec::new() }
+    }
+
+    /// The least of its second half. A proposal delays a few pieces, and a full line all of them.
+    fn standing_delay(&self) -> f64 {
+        self.trips[self.trips.len() / 2..].iter().copied().fold(f64::MAX, f64::min)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Starting,
+    /// So many rounds in a row have ended with a queue, or without one.
+    Queued(usize),
+    Clear(usize),
 }
 
 pub struct Flow {
     delay: Delay,
     rate: f64,
-    credit: f64,
-    credited: Instant,
-    round_began: Instant,
-    round_pieces: f64,
-    /// Pieces a second that arrived in the latest rounds.
+    phase: Phase,
+    spent: Limiter,
+    round: Round,
+    /// Pieces a second that were asked for in the last round, and that arrived in the latest few.
+    asked: f64,
     arrived: [f64; 4],
-    /// Rounds since a queue was seen. `None` while starting.
-    clear_rounds: Option<u32>,
+    /// The share that arrives while nothing queues.
+    usual_share: f64,
     pub heard: Instant,
 }
 
@@ -47,14 +92,14 @@ impl Flow {
     pub fn new(round_trip: Duration, beside: Option<f64>, now: Instant) -> Self {
         let trip = round_trip.as_secs_f64();
         Self {
-            delay: Delay { least: trip, smooth: trip, last: trip, jitter: 0.0 },
+            delay: Delay { least: trip, smooth: trip, last: trip, jitter: 0.0, standing: trip },
             rate: beside.unwrap_or(FIRST_PIECES as f64 / trip.max(SHORTEST_ROUND_S)),
-            credit: 4.0,
-            credited: now,
-            round_began: now,
-            round_pieces: 0.0,
+            phase: beside.map_or(Phase::Starting, |_| Phase::Clear(0)),
+            spent: Limiter::default(),
+            round: Round::new(now),
+            asked: 0.0,
             arrived: [0.0; 4],
-            clear_rounds: beside.map(|_| 0),
+            usual_share: 1.0,
             heard: now,
         }
     }
@@ -65,8 +110,8 @@ impl Flow {
 
     /// Its rate, if it is in use and has found that the link carries no more.
     pub fn filling_rate(&self, now: Instant) -> Option<f64> {
-        let is_filling = self.clear_rounds.is_some() && !self.is_at_limit() && self.is_in_use(now);
-        is_filling.then_some(self.rate)
+        let has_settled = self.phase != Phase::Starting && self.rate < MOST_RATE;
+        (has_settled && self.is_in_use(now)).then_some(self.rate)
     }
 
     pub fn is_in_use(&self, now: Instant) -> bool {
@@ -75,7 +120,7 @@ impl Flow {
 
     /// Whether only another peer could add speed.
     pub fn is_at_limit(&self) -> bool {
-        self.rate >= MOST_RATE
+        self.rate >= MOST_RATE && self.arrived[0] >= LOSSY_BELOW * self.usual_share * MOST_RATE
     }
 
     /// After this long a piece is taken to be lost.
@@ -84,52 +129,87 @@ impl Flow {
     }
 
     /// How many pieces may be asked for now.
-    pub fn allowance(&mut self, now: Instant) -> usize {
-        let earned = self.rate * (now - self.credited).as_secs_f64();
-        self.credit = (self.credit + earned).min((self.rate * BURST_S).max(4.0));
-        self.credited = now;
-        if self.credit < self.rate * REQUEST_GAP_S { 0 } else { self.credit as usize }
+    pub fn allowance(&self, now: Instant) -> usize {
+        let room = self.spent.room(self.limit(), now);
+        if room < self.limit().per_second * REQUEST_GAP_S { 0 } else { room as usize }
     }
 
-    pub fn spend(&mut self, pieces: usize) {
-        self.credit -= pieces as f64;
+    pub fn spend(&mut self, pieces: usize, now: Instant) {
+        self.spent.spend(pieces as f64, self.limit(), now);
+        self.round.asked += pieces;
     }
 
-    pub fn on_piece(&mut self, round_trip: Duration, now: Instant) {
+    pub fn on_piece(&mut self, round_trip: Duration, is_full: bool, now: Instant) {
         let (trip, delay) = (round_trip.as_secs_f64(), &mut self.delay);
         delay.jitter += ((trip - delay.last).abs() - delay.jitter) / 8.0;
         delay.smooth += (trip - delay.smooth) / 4.0;
-        (delay.least, delay.last) = (delay.least.min(trip), trip);
-        let is_queued = delay.smooth > delay.least + QUEUE_S + 2.0 * delay.jitter;
-        (self.heard, self.round_pieces) = (now, self.round_pieces + 1.0);
+        // A thin line carries a short piece sooner, and all others would then seem to have queued.
+        if is_full {
+            delay.least = delay.least.min(trip);
+        }
+        (delay.last, self.heard) = (trip, now);
+        self.round.trips.push(trip);
 
-        let is_starting = self.clear_rounds.is_none();
-        if is_starting {
+        let round_s = (now - self.round.began).as_secs_f64();
+        let is_telling = self.round.trips.len() >= ROUND_PIECES || round_s >= 1.0;
+        let is_over = is_telling && round_s >= delay.smooth.max(SHORTEST_ROUND_S);
+        if self.phase == Phase::Starting {
             self.rate += 1.5 / delay.smooth.max(SHORTEST_ROUND_S / 2.0);
         }
-        let round_s = (now - self.round_began).as_secs_f64();
-        let is_telling = self.round_pieces >= ROUND_PIECES || round_s >= 1.0;
-        if (is_telling && round_s >= delay.smooth.max(SHORTEST_ROUND_S))
-            || (is_starting && is_queued)
-        {
-            self.arrived.rotate_right(1);
-            self.arrived[0] = self.round_pieces / round_s.max(QUEUE_S);
-            (self.round_began, self.round_pieces) = (now, 0.0);
-            self.end_round(is_queued);
+        if is_over || (self.phase == Phase::Starting && self.queue_s() > QUEUE_S) {
+            self.end_round(round_s.max(QUEUE_S));
+            self.round = Round::new(now);
         }
         self.rate = self.rate.clamp(LEAST_RATE, MOST_RATE);
     }
 
-    fn end_round(&mut self, is_queued: bool) {
+    fn limit(&self) -> Limit {
+        let share = if let Phase::Queued(rounds) = self.phase { DRAINING[rounds] } else { 1.0 };
+        let per_second = self.rate * share;
+        Limit { per_second, at_once: (per_second * BURST_S).max(LEAST_BURST) }
+    }
+
+    fn queue_s(&self) -> f64 {
+        self.round.standing_delay() - self.delay.least - self.delay.jitter
+    }
+
+    fn end_round(&mut self, round_s: f64) {
+        let [asked, arrived] =
+            [self.round.asked, self.round.trips.len()].map(|n| n as f64 / round_s);
+        // What arrives in a round's first round trip was asked for in the round before.
+        let earlier = (self.delay.smooth / round_s).min(1.0);
+        let share = (arrived / (earlier * self.asked + (1.0 - earlier) * asked)).min(1.0);
+        if self.round.standing_delay() < self.delay.least + FULL_QUEUE_S {
+            self.usual_share += (share.max(LEAST_USUAL_SHARE) - self.usual_share) / 4.0;
+        }
+        let is_lossy = share < LOSSY_BELOW * self.usual_share;
+        let is_queued = self.queue_s() > if is_lossy { FULL_QUEUE_S } else { QUEUE_S };
+        let standing = self.round.standing_delay();
+        let is_draining = standing < self.delay.standing - QUEUE_S;
+        self.arrived.rotate_right(1);
+        (self.asked, self.arrived[0], self.delay.standing) = (asked, arrived, standing);
+
         let best = self.arrived.into_iter().fold(0.0, f64::max);
-        (self.rate, self.clear_rounds) = match self.clear_rounds {
-            _ if is_queued => (self.rate.min(0.9 * best), Some(0)),
-            None if self.rate < 10.0 * best => (self.rate, None),
-            // A link that drops without queueing shows only in how little arrives.
-            rounds => {
-                let rounds = rounds.unwrap_or(0) + 1;
-                let gain = if rounds <= 3 { 1.2 } else { 2.0 };
-                ((gain * self.rate).min(3.0 * best), Some(rounds))
+        (self.rate, self.phase) = match self.phase {
+            Phase::Queued(rounds) if is_queued && rounds + 1 < DRAINING.len() => {
+                (self.rate, Phase::Queued(rounds + 1))
+            }
+            Phase::Queued(_) if is_queued && is_draining => (self.rate, self.phase),
+            Phase::Queued(_) if is_queued => {
+                // Asking for a quarter has not shortened it, so the queue is not this flow's.
+                self.delay.least = standing;
+                (self.rate / SHARE_USED, Phase::Starting)
+            }
+            Phase::Queued(_) => (self.rate, Phase::Clear(0)),
+            _ if is_queued => {
+                (self.rate.min(SHARE_USED * best / self.usual_share), Phase::Queued(1))
+            }
+            Phase::Starting if self.rate < 10.0 * best => (self.rate, Phase::Starting),
+            // A line that drops without queueing shows only in how little arrives.
+            Phase::Starting => (3.0 * best, Phase::Clear(0)),
+            Phase::Clear(rounds) => {
+                let gain = if rounds < 3 || is_lossy { 1.2 } else { 2.0 };
+                ((gain * self.rate).min(3.0 * best), Phase::Clear(rounds + 1))
             }
         };
     }

@@ -6,9 +6,9 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_ordering::Batch;
-use lattice_protocol::{Digest, Verdict, merkle::Frontier};
-use lattice_store::{Archive, Page};
-use serde::{Deserialize, Serialize};
+use lattice_protocol::Digest;
+use lattice_store::{Archive, Page, ProvedPage};
+use serde::Serialize;
 
 /// With its envelope a piece fits one datagram, even on a detour, so a loss costs no more than it.
 pub const PIECE_BYTES: usize = 1088;
@@ -21,15 +21,6 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 pub const MAX_SNAPSHOT_BYTES: usize = 32 << 20;
 /// Up to this many heights before a snapshot are replayed, not skipped.
 pub const REPLAYED_HEIGHTS: u64 = 16;
-
-#[derive(Serialize, Deserialize)]
-struct ProvedPage {
-    /// The peaks of the tree before the first verdict.
-    peaks: Vec<Digest>,
-    verdicts: Vec<Verdict>,
-    /// Of the last verdict.
-    path: Vec<Digest>,
-}
 
 fn encoded(content: &impl Serialize) -> Bytes {
     postcard::to_stdvec(content).expect("items are plain data").into()
@@ -45,7 +36,12 @@ impl Item {
     pub(crate) fn encode(&self, chain: &Chain, archive: &Archive) -> Option<Bytes> {
         match *self {
             Self::Batches { newest, above } => Some(encoded(&batches(chain, &newest, above)?)),
-            Self::Verdicts { from, to, size } => Some(encoded(&page(archive, from, to, size)?)),
+            Self::Verdicts { from, to, size } => {
+                let sequences = from..to.min(from.saturating_add(MAX_PAGE_VERDICTS));
+                Some(encoded(
+                    &archive.proved_page(sequences, size, PAGE_BYTES + PAGE_BYTES / 4).ok()?,
+                ))
+            }
             Self::Snapshot { digest } => chain
                 .snapshots()
                 .find(|snapshot| snapshot.batch.header.snapshot == digest)
@@ -72,19 +68,6 @@ fn batches<'a>(chain: &'a Chain, newest: &Digest, above: u64) -> Option<Vec<&'a 
     Some(batches)
 }
 
-/// It ends before the first damaged or missing verdict, which another peer can supply.
-fn page(archive: &Archive, from: u64, to: u64, size: u64) -> Option<ProvedPage> {
-    let (mut verdicts, mut bytes) = (Vec::new(), 0);
-    for sequence in (from..to.min(size)).take(MAX_PAGE_VERDICTS as usize) {
-        let has_room = size <= archive.len() && bytes < PAGE_BYTES + PAGE_BYTES / 4;
-        let Some(Ok(Some(verdict))) = has_room.then(|| archive.get(sequence)) else { break };
-        bytes += encoded(&verdict).len();
-        verdicts.push(verdict);
-    }
-    let path = archive.path(verdicts.last()?.sequence, size).ok()?;
-    Some(ProvedPage { peaks: archive.frontier_at(from).ok()?.peaks().to_vec(), verdicts, path })
-}
-
 /// A batch and its ancestors, newest first, if each is the one that the last names.
 pub fn check_batches(bytes: &[u8], mut newest: Digest) -> Option<Vec<Batch>> {
     let batches: Vec<Batch> = postcard::from_bytes(bytes).ok()?;
@@ -94,11 +77,5 @@ pub fn check_batches(bytes: &[u8], mut newest: Digest) -> Option<Vec<Batch>> {
 
 /// A start of the verdicts `from..to`, if they are in the tree of `size` that has this `root`.
 pub fn check_page(bytes: &[u8], from: u64, to: u64, size: u64, root: Digest) -> Option<Page> {
-    let ProvedPage { peaks, verdicts, path } = postcard::from_bytes(bytes).ok()?;
-    let mut peaks = peaks.into_iter();
-    let before = Frontier::load(from, |_| peaks.next().ok_or(())).ok()?;
-    let ((last, rest), mut tree) = (verdicts.split_last()?, before.clone());
-    rest.iter().for_each(|verdict| tree.push(verdict.leaf(), |_, _| {}));
-    let is_proved = tree.size() < to && tree.continues_to(last.leaf(), &path, size, root);
-    is_proved.then_some(Page { before, verdicts, path })
+    postcard::from_bytes::<ProvedPage>(bytes).ok()?.check(from..to, size, root)
 }

@@ -9,6 +9,7 @@ use crate::{
     peer::Peer,
 };
 use bytes::Bytes;
+use lattice_link::Priority;
 use lattice_ordering::Batch;
 use lattice_protocol::{ValidatorId, merkle::Frontier};
 use lattice_store::Page;
@@ -60,8 +61,10 @@ impl Node {
     }
 
     pub(super) fn on_fetch(&mut self, from: ValidatorId, fetch: Fetch, now: Instant) {
+        let is_needed_to_vote = matches!(fetch.item, Item::Batches { .. });
+        let priority = if is_needed_to_vote { Priority::Asked } else { Priority::History };
         for answer in self.answer_fetch(from.into(), fetch, now) {
-            self.network.send(vec![from], Message::Fetched(answer));
+            self.network.send_with(priority, vec![from], Message::Fetched(answer));
         }
     }
 

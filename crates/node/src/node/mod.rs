@@ -241,8 +241,8 @@ impl Node {
             if let Some(outdated) = self.outdated() {
                 return self.stand_down(outdated).await;
             }
-            let wake_at = self.leading.propose_at.map_or(next_tick, |at| at.min(next_tick));
-            let wake_at = self.network.pace(Instant::now()).map_or(wake_at, |at| at.min(wake_at));
+            let due = [self.leading.propose_at, self.catch_up.next_request(Instant::now())];
+            let wake_at = due.into_iter().flatten().fold(next_tick, Instant::min);
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
             }
@@ -314,7 +314,7 @@ impl Node {
         // A short queue can drop all that a burst holds for a peer, which then asks for no repair.
         let Progress { view, notarized, .. } = self.overlay.progress();
         if view > notarized.max(self.seat.committee.first_view()) + 2 * TERM_VIEWS {
-            self.network.link.spread_bursts(now);
+            self.network.link.note_stall();
         }
     }
 

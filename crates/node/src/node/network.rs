@@ -7,17 +7,20 @@ use crate::{
     reception::{MOST_NOTES, Note},
 };
 use lattice_ledger::Ledger;
-use lattice_link::{Link, Socket};
+use lattice_link::{DATAGRAM_BYTES, Link, Priority, Socket};
 use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
 use std::{
     collections::VecDeque,
     future::poll_fn,
     io,
-    pin::pin,
+    pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, ready},
 };
-use tokio::{task::unconstrained, time::Instant};
+use tokio::{
+    task::unconstrained,
+    time::{Instant, Sleep, sleep_until},
+};
 
 /// In one turn, so that a flood cannot keep the node from voting.
 const MOST_READS: usize = 1024;
@@ -37,6 +40,8 @@ pub struct Network {
     pub link: Link,
     pub courier: Courier,
     socket: Box<dyn Socket>,
+    /// Rings when the link has more to send.
+    next_release: Pin<Box<Sleep>>,
     tap: Option<Box<dyn Tap>>,
     /// Emptied after each read of the socket.
     inbox: VecDeque<(ValidatorId, Message)>,
@@ -60,6 +65,7 @@ impl Network {
             link,
             courier,
             socket,
+            next_release: Box::pin(sleep_until(Instant::now())),
             tap,
             inbox: VecDeque::new(),
             words: VecDeque::new(),
@@ -69,6 +75,11 @@ impl Network {
     }
 
     pub fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
+        self.send_with(Priority::Own, to, message);
+    }
+
+    pub fn send_with(&mut self, priority: Priority, to: Vec<ValidatorId>, message: Message) {
+        self.pace();
         let sends = match &mut self.tap {
             Some(tap) => tap.outbound(to, message),
             None => vec![(to, message)],
@@ -76,7 +87,7 @@ impl Network {
         for (mut to, message) in sends {
             let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
             if !to.is_empty() {
-                self.link.send(&to, message.encode(), self.socket.as_mut());
+                self.link.send_with(priority, &to, message.encode(), self.socket.as_mut());
             }
             if is_for_me {
                 self.inbox.push_back((self.me, message));
@@ -85,7 +96,8 @@ impl Network {
     }
 
     pub fn tell(&mut self, to: Sender, word: Word) {
-        self.courier.tell(to, word, self.socket.as_mut());
+        let mut socket = self.link.paced(is_history, Instant::now(), self.socket.as_mut());
+        self.courier.tell(to, word, &mut socket);
     }
 
     pub fn tell_at(&mut self, seat: ValidatorId, address: &str, word: Word) {
@@ -105,8 +117,18 @@ impl Network {
         }
     }
 
-    pub fn pace(&mut self, now: Instant) -> Option<Instant> {
-        self.link.pace(now, self.socket.as_mut())
+    fn pace(&mut self) -> Option<Instant> {
+        self.link.pace(Instant::now(), self.socket.as_mut())
+    }
+
+    /// Sends what is due, and has the task woken for the rest, which costs the node no turn.
+    fn poll_pace(&mut self, context: &mut Context<'_>) {
+        while let Some(due) = self.pace() {
+            self.next_release.as_mut().reset(due);
+            if self.next_release.as_mut().poll(context).is_pending() {
+                return;
+            }
+        }
     }
 
     pub fn send_errors(&self) -> u64 {
@@ -155,6 +177,7 @@ impl Network {
     /// Reads all that has come, which [`Self::next_message`] then gives. A node that took one
     /// datagram at a time would sync for each view in its backlog, and on a slow disk never get through.
     pub fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_pace(context);
         ready!(self.poll_read_once(context))?;
         // Only the first read counts toward the task's turn, or Tokio would cut the backlog short.
         let mut next = pin!(unconstrained(poll_fn(|context| self.poll_read_once(context))));
@@ -173,8 +196,8 @@ impl Network {
         let now = Instant::now();
         for (datagram, source) in datagrams {
             if Courier::is_letter(&datagram) {
-                let word = self.courier.receive((&datagram, source), now, self.socket.as_mut());
-                self.words.extend(word);
+                let mut socket = self.link.paced(is_history, now, self.socket.as_mut());
+                self.words.extend(self.courier.receive((&datagram, source), now, &mut socket));
             } else if let Some(note) = Note::read(&datagram) {
                 self.notes.extend((self.notes.len() < MOST_NOTES).then_some(note));
             } else if let Some((from, bytes)) =
@@ -194,6 +217,8 @@ impl Network {
     }
 
     pub fn next_message(&mut self) -> Option<(ValidatorId, Message)> {
+        // Hundreds of votes can come in one turn, and the uplink must not stand idle meanwhile.
+        self.pace();
         loop {
             let (from, message) = self.inbox.pop_front()?;
             let passed = match &mut self.tap {
@@ -205,4 +230,9 @@ impl Network {
             }
         }
     }
+}
+
+/// Handovers and a leaver's history fill their letters. Calls, offers and requests are short.
+fn is_history(letter: &[u8]) -> bool {
+    letter.len() > DATAGRAM_BYTES / 2
 }

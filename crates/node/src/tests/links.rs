@@ -8,7 +8,7 @@ use crate::{
     timers::TICK,
 };
 use bytes::Bytes;
-use lattice_ordering::Quorum;
+use lattice_ordering::{Batch, Quorum};
 use lattice_protocol::{Digest, Evidence, Finding, Header, HexBytes, Role, ValidatorId, Verdict};
 use lattice_store::{Archive, Lack};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -19,18 +19,21 @@ use tokio::time::Instant;
 const SUPERSEDED_AFTER: Duration = Duration::from_secs(10);
 const DATAGRAM_OVERHEAD: usize = 60;
 
-/// The laggard's link. What comes to it waits in a queue of 200 ms, and is dropped beyond that.
+/// The laggard's link. What comes to it waits in a queue, and is dropped if that is full.
 #[derive(Clone, Copy, Debug)]
 struct Link {
     kbit_s: f64,
     round_trip_ms: u64,
     jitter_ms: u64,
+    queue_ms: u64,
+    /// What busy hosts add to each way, so many milliseconds after the start.
+    lag_ms: fn(u64) -> u64,
     /// Each way.
     loss: f64,
 }
 
 const fn link(kbit_s: f64, round_trip_ms: u64) -> Link {
-    Link { kbit_s, round_trip_ms, jitter_ms: 0, loss: 0.0 }
+    Link { kbit_s, round_trip_ms, jitter_ms: 0, queue_ms: 200, lag_ms: |_| 0, loss: 0.0 }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +49,7 @@ enum Peer {
 
 enum Event {
     Tick,
+    Wake,
     Request(ValidatorId, Fetch),
     Answer(ValidatorId, Fetched),
 }
@@ -103,7 +107,20 @@ impl Network {
         network
     }
 
-    /// Runs until the snapshot and then the history have arrived, or the batch.
+    /// Full ones, as failed terms leave them. The laggard lacks all.
+    fn with_batches(count: u64) -> Self {
+        let (mut network, body) = (Self::with_history(0, 1, 0), Bytes::from(vec![7; 250_000]));
+        let mut parent = network.chain.settled().digest;
+        for height in 1..=count {
+            let (view, digest) = (height, Digest::of(&[&body]));
+            let header = Header { height, view, parent, body: digest, ..Header::default() };
+            network.chain.hold(Batch { header, body: body.clone() }, Instant::now());
+            (parent, network.bytes) = (header.digest(), network.bytes + body.len());
+        }
+        Self { gap: Gap { missing: parent, anchor: None }, ..network }
+    }
+
+    /// Runs until the snapshot and then the history have arrived, or the batches.
     fn catch_up(&self, link: Link, peers: &[Peer], seed: u8) -> Outcome {
         let (start, mut rng) = (Instant::now(), StdRng::from_seed([seed; 32]));
         let me = peers.len() as ValidatorId;
@@ -113,12 +130,13 @@ impl Network {
         let false_snapshot = Bytes::from(vec![8; MAX_SNAPSHOT_BYTES * usize::from(false_snapshot)]);
         let mut events = BTreeMap::from([((start, 0), Event::Tick)]);
         let (mut order, mut held, mut free_at, mut bytes_sent) = (1.., 0, start, 0);
-        let (mut first_asked, mut gap) = (None, Some(self.gap));
+        let (mut first_asked, mut wake, mut gap) = (None, None::<Instant>, Some(self.gap));
         loop {
             let ((now, _), event) = events.pop_first().unwrap();
             assert!(now - start < 3000 * SECOND, "it never caught up over {link:?}");
             let mut send = |at: Instant, event, rng: &mut StdRng| {
-                let way_ms = link.round_trip_ms / 2 + rng.random_range(0..=link.jitter_ms);
+                let lag_ms = (link.lag_ms)((now - start).as_millis() as u64);
+                let way_ms = link.round_trip_ms / 2 + lag_ms + rng.random_range(0..=link.jitter_ms);
                 if !rng.random_bool(link.loss) {
                     events
                         .insert((at + Duration::from_millis(way_ms), order.next().unwrap()), event);
@@ -126,7 +144,7 @@ impl Network {
             };
             let is_tick = matches!(event, Event::Tick);
             match event {
-                Event::Tick => {}
+                Event::Tick | Event::Wake => {}
                 Event::Request(peer, fetch) => {
                     let kind = peers[usize::from(peer)];
                     let encode = |item: &Item| match (kind, item) {
@@ -147,7 +165,7 @@ impl Network {
                         let size =
                             Message::Fetched(answer.clone()).encode().len() + DATAGRAM_OVERHEAD;
                         bytes_sent += size;
-                        if free_at.duration_since(now) <= 2 * TICK {
+                        if free_at.duration_since(now) <= Duration::from_millis(link.queue_ms) {
                             free_at = free_at.max(now)
                                 + SECOND.mul_f64(size as f64 / 125.0 / link.kbit_s);
                             send(free_at, Event::Answer(peer, answer), &mut rng);
@@ -156,7 +174,11 @@ impl Network {
                     continue;
                 }
                 Event::Answer(peer, answer) => match laggard.receive(peer.into(), answer, now) {
-                    Some(Arrival::Snapshot(_) | Arrival::Batches(_)) => {
+                    Some(Arrival::Batches(batches)) => {
+                        let Header { height, parent, .. } = batches.last().unwrap().header;
+                        gap = (height > 1).then_some(Gap { missing: parent, anchor: None });
+                    }
+                    Some(Arrival::Snapshot(_)) => {
                         assert_eq!(held, 0, "the history held up the state");
                         gap = None;
                     }
@@ -179,6 +201,9 @@ impl Network {
             for (peer, fetch) in laggard.requests(None, now) {
                 send(now, Event::Request(peer.seat().unwrap(), fetch), &mut rng);
             }
+            wake.and_then(|at| events.remove(&(at, -1)));
+            wake = laggard.next_request(now);
+            events.extend(wake.map(|at| ((at, -1), Event::Wake)));
             if is_tick {
                 events.insert((now + TICK, 0), Event::Tick);
             }
@@ -222,6 +247,40 @@ fn a_history_arrives_promptly_over_thin_fast_long_and_lossy_links() {
         [Network::with_history(12_000, u64::MAX, 30_000), Network::with_history(300, 20, 30_000)]
     {
         links.into_iter().for_each(|link| network.assert_prompt(link, &HONEST, 6, 4.0));
+    }
+}
+
+#[test]
+fn a_line_with_a_short_queue_is_asked_for_little_more_than_it_carries() {
+    let network = Network::with_history(1500, 20, 30_000);
+    for (kbit_s, queue_ms) in [(1000.0, 40), (5000.0, 20), (5000.0, 40), (15_000.0, 20)] {
+        for round_trip_ms in [2, 100] {
+            network.assert_prompt(
+                Link { queue_ms, ..link(kbit_s, round_trip_ms) },
+                &HONEST,
+                2,
+                4.0,
+            );
+        }
+    }
+}
+
+#[test]
+fn a_delay_that_the_fetch_has_not_caused_does_not_bring_it_to_a_crawl() {
+    let network = Network::with_batches(15);
+    let lags: [fn(u64) -> u64; 4] = [
+        |ms| if ms < 150 { 0 } else { 100 },
+        |ms| if ms < 150 { 0 } else { 700 },
+        |ms| (ms / 4).min(400),
+        |ms| [0, 300, 100, 450, 200, 350, 50][(ms / 400 % 7) as usize],
+    ];
+    for lag_ms in lags {
+        let mean_lag_ms = (0..60_000).map(lag_ms).sum::<u64>() / 60_000;
+        // Each batch takes two round trips, however fast the line is.
+        let least_s = 15.0 * 2.0 * (100 + 2 * mean_lag_ms) as f64 / 1e3;
+        let seconds = network.catch_up(Link { lag_ms, ..link(1e5, 100) }, &HONEST, 0).seconds;
+        println!("{mean_lag_ms} ms more each way: {seconds:.1} s, and at least {least_s:.1}");
+        assert!(seconds < least_s + 15.0);
     }
 }
 
