@@ -58,6 +58,8 @@ const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS))
 const DOUBTED_RUNS_ECHOED: usize = 64;
 /// So few missing fragments are sent twice, which is cheaper than a further round trip.
 const REPAIRED_TWICE: usize = 8;
+/// [`Link::loss`] follows about so many of the latest fragments.
+const LOSS_SAMPLES: f64 = 128.0;
 const MOST_UNREADABLE: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -124,6 +126,7 @@ pub struct Link {
     /// The claimed senders of datagrams that did not open.
     unreadable: BTreeSet<ValidatorId>,
     traffic: Traffic,
+    loss: f64,
 }
 
 impl Link {
@@ -150,6 +153,7 @@ impl Link {
             stranger: None,
             unreadable: BTreeSet::new(),
             traffic: Traffic::default(),
+            loss: 0.0,
         }
     }
 
@@ -174,6 +178,11 @@ impl Link {
     pub fn traffic(&self) -> Traffic {
         let (peers_silent, peers_detoured) = self.routes.census();
         Traffic { peers_silent, peers_detoured, ..self.traffic }
+    }
+
+    /// The share of recent datagrams that were lost or overtaken on their way here. Liars can raise it.
+    pub fn loss(&self) -> f64 {
+        self.loss
     }
 
     /// Whether it has lately shown that it is in this node's era.
@@ -354,6 +363,13 @@ impl Link {
         let age = peer.admission.age(serial)?;
         let is_for_relay = matches!(content, Content::Forward { .. });
         let is_admitted = peer.admission.admit(serial, age, is_for_relay, now);
+        // Only fragments count, since a train that sounds an uplink is meant to lose most of itself.
+        if age == Age::Current
+            && matches!(content, Content::Delivery { body: Body::Fragment(..), .. })
+        {
+            let follows_a_gap = !peer.admission.has_seen(serial.saturating_sub(1));
+            self.loss += (f64::from(follows_a_gap) - self.loss) / LOSS_SAMPLES;
+        }
         if age == Age::Doubted {
             self.routes.challenge(sender);
         }

@@ -39,3 +39,13 @@ fn a_large_message_sent_once_arrives_on_slow_lossy_and_thin_links_for_little_mor
         assert!(dearest < 1.5);
     }
 }
+
+#[test]
+fn a_receiver_knows_what_share_is_lost() {
+    let mut mesh = Mesh::new(4, 0);
+    for loss in [0.3, 0.0] {
+        mesh.loss = loss;
+        (0..20).for_each(|_| _ = mesh.round(0, 50_000, 60 * SECOND));
+        assert!((mesh.links[1].loss() - loss).abs() < 0.08, "{}", mesh.links[1].loss());
+    }
+}
