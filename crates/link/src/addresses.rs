@@ -15,8 +15,12 @@ use tokio::{
     time::timeout,
 };
 
-/// A look-up takes a thread, so only this many run at once.
+/// A look-up takes a thread, so only this many run at once, apart from slow ones.
 const AT_ONCE: usize = 4;
+/// With those. Each holds up to three sockets, and cannot be called off.
+const WITH_THE_SLOW: usize = 40;
+/// Of names that were slow last time, so that hung names leave room for the others.
+const SLOW_AGAIN: usize = 16;
 /// Enough for all that a seat has had, and for a newcomer's.
 const OTHER_HOSTS: usize = 8;
 
@@ -42,7 +46,7 @@ impl Host {
 pub(super) struct Addresses {
     own: SocketAddr,
     look_up: LookUp,
-    places: Arc<Semaphore>,
+    places: Arc<Places>,
     hosts: HashMap<String, Arc<Host>>,
     /// Each validator's host, and its port there.
     known: Vec<(Arc<Host>, u16)>,
@@ -58,8 +62,7 @@ impl Addresses {
         look_up: impl Fn(String) -> F + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let look_up: LookUp = Arc::new(move |peer| Box::pin(look_up(peer)));
-        let (places, hosts, known) =
-            (Arc::new(Semaphore::new(AT_ONCE)), HashMap::new(), Vec::new());
+        let (places, hosts, known) = (Arc::new(Places::new()), HashMap::new(), Vec::new());
         let mut addresses = Self { own, look_up, places, hosts, known, others: HashMap::new() };
         addresses.known = peers.map(|peer| addresses.locate(peer)).collect::<io::Result<_>>()?;
         Ok(addresses)
@@ -124,14 +127,29 @@ impl Addresses {
     }
 }
 
-/// Runs `work` once a place is free, and holds the place for at most [`SLOW_LOOK_UP`].
-async fn in_turn<T>(places: &Semaphore, work: impl Future<Output = T>) -> T {
-    let (place, mut work) = (places.acquire().await, pin!(work));
-    let quick = timeout(SLOW_LOOK_UP, &mut work).await;
-    drop(place);
-    match quick {
-        Ok(done) => done,
-        Err(_) => work.await,
+struct Places {
+    quick: Semaphore,
+    all: Semaphore,
+    slow_again: Semaphore,
+}
+
+impl Places {
+    fn new() -> Self {
+        let [quick, all, slow_again] = [AT_ONCE, WITH_THE_SLOW, SLOW_AGAIN].map(Semaphore::new);
+        Self { quick, all, slow_again }
+    }
+
+    /// Runs `work` once there is room, and says whether it took longer than [`SLOW_LOOK_UP`].
+    async fn in_turn<T>(&self, was_slow: bool, work: impl Future<Output = T>) -> (T, bool) {
+        let _slow_place = if was_slow { Some(self.slow_again.acquire().await) } else { None };
+        let _place = self.all.acquire().await;
+        let (quick_place, mut work) = (self.quick.acquire().await, pin!(work));
+        let quick = timeout(SLOW_LOOK_UP, &mut work).await;
+        drop(quick_place);
+        match quick {
+            Ok(done) => (done, false),
+            Err(_) => (work.await, true),
+        }
     }
 }
 
@@ -146,13 +164,14 @@ async fn follow(
     peer: String,
     address: watch::Sender<Option<SocketAddr>>,
     doubt: Arc<Notify>,
-    places: Arc<Semaphore>,
+    places: Arc<Places>,
     look_up: LookUp,
 ) {
-    let mut is_failing = false;
+    let (mut is_failing, mut was_slow) = (false, false);
     loop {
-        let found = look_up(peer.clone());
-        let found = in_turn(&places, found).await.and_then(|found| usable(own, found));
+        let found;
+        (found, was_slow) = places.in_turn(was_slow, look_up(peer.clone())).await;
+        let found = found.and_then(|found| usable(own, found));
         match &found {
             Ok(found) => {
                 if let Some(old) = address.send_replace(Some(*found)).filter(|old| old != found) {
@@ -235,6 +254,33 @@ mod tests {
         sleep(Duration::from_secs(2)).await;
         assert_eq!(begun.load(Relaxed), 60, "ten hung names hold up no other");
         assert_eq!(addresses.of(899), Some(([127, 0, 0, 7], 1899).into()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_name_servers_hold_few_threads_and_leave_room_for_a_name_that_works() {
+        let (running, most, host) =
+            <(Arc<AtomicUsize>, Arc<AtomicUsize>, Arc<AtomicUsize>)>::default();
+        let counters = (running, most.clone(), host.clone());
+        let look_up = move |name: String| {
+            let (running, most, host) = counters.clone();
+            async move {
+                if name != "host0:1" {
+                    most.fetch_max(running.fetch_add(1, Relaxed) + 1, Relaxed);
+                    sleep(Duration::from_secs(30)).await;
+                    running.fetch_sub(1, Relaxed);
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                Ok(vec![at(host.load(Relaxed) as u8)])
+            }
+        };
+        let addresses =
+            Addresses::new(at(9), (0..900).map(|v| format!("host{v}:1")), look_up).unwrap();
+        sleep(Duration::from_secs(1000)).await;
+        assert_eq!(most.load(Relaxed), WITH_THE_SLOW);
+        host.store(5, Relaxed);
+        addresses.doubt(0);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(addresses.of(0), Some(at(5)));
     }
 
     #[tokio::test(start_paused = true)]

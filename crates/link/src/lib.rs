@@ -13,6 +13,7 @@ mod frame;
 mod kept;
 mod limiter;
 mod narrow;
+mod new_ports;
 mod pacer;
 mod queue;
 mod reassembly;

@@ -1,6 +1,8 @@
 //! Datagrams to and from validators.
 
-use super::{DATAGRAM_BYTES, MAX_MESSAGE_BYTES, addresses::Addresses, spares::Spares};
+use super::{
+    DATAGRAM_BYTES, MAX_MESSAGE_BYTES, addresses::Addresses, new_ports::NewPorts, spares::Spares,
+};
 use crate::timers::SEND_ERRORS_LOGGED_EVERY;
 use lattice_protocol::{Genesis, ValidatorId};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
@@ -50,6 +52,12 @@ pub trait Socket: Send {
     /// From now on `send` goes to this `HOST:PORT`.
     fn set_address(&mut self, _peer: ValidatorId, _address: &str) {}
 
+    /// Sends one datagram from a port that no router has known for long.
+    fn try_new_port(&mut self, _peer: ValidatorId, _datagram: &[u8]) {}
+
+    /// That one arrived, so for a while `send` uses its port.
+    fn keep_new_port(&mut self, _peer: ValidatorId) {}
+
     /// How many sends have failed on this machine.
     fn send_errors(&self) -> u64 {
         0
@@ -61,6 +69,7 @@ pub struct UdpSocket {
     socket: tokio::net::UdpSocket,
     state: UdpSocketState,
     spares: Spares,
+    new_ports: NewPorts,
     peers: Addresses,
     buffer: Vec<u8>,
     /// Bursts that the kernel had no room for.
@@ -100,6 +109,7 @@ impl UdpSocket {
             socket: tokio::net::UdpSocket::from_std(socket)?,
             state,
             spares,
+            new_ports: NewPorts::new(address.ip()),
             peers,
             buffer: vec![0; 1 << 16],
             backlog: VecDeque::new(),
@@ -116,7 +126,15 @@ impl UdpSocket {
     }
 
     fn try_send_to(&mut self, to: ValidatorId, destination: SocketAddr, contents: &[u8]) -> bool {
-        let segment_size = Some(DATAGRAM_BYTES);
+        if let Some(port) = self.new_ports.serving(to) {
+            let mut datagrams = contents.chunks(DATAGRAM_BYTES);
+            if let Err(error) = datagrams.try_for_each(|it| port.send_to(it, destination).map(drop))
+            {
+                self.report(to, Some(destination), &error.to_string());
+            }
+            return true;
+        }
+        let (segment_size, segments) = (Some(DATAGRAM_BYTES), self.state.max_gso_segments());
         let burst = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
         let send = || self.state.try_send((&self.socket).into(), &burst);
         let sent = match self.socket.try_io(Interest::WRITABLE, send) {
@@ -128,7 +146,23 @@ impl UdpSocket {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
             Err(error) => self.report(to, Some(destination), &error.to_string()),
         }
+        if self.state.max_gso_segments() < segments {
+            self.keep_offload_if_blameless(
+                destination,
+                &contents[..contents.len().min(DATAGRAM_BYTES)],
+            );
+        }
         true
+    }
+
+    /// `quinn_udp` gives up offload for all peers at the first `EINVAL`. If a plain datagram fails
+    /// too, the cause is this destination, such as a route that discards it.
+    fn keep_offload_if_blameless(&mut self, destination: SocketAddr, datagram: &[u8]) {
+        if self.socket.try_send_to(datagram, destination).is_err()
+            && let Ok(state) = UdpSocketState::new((&self.socket).into())
+        {
+            self.state = state;
+        }
     }
 
     fn report(&mut self, peer: ValidatorId, address: Option<SocketAddr>, cause: &str) {
@@ -144,6 +178,27 @@ impl UdpSocket {
                 failures,
                 "cannot send to a validator; check the route, the firewall and that the MTU is 1280 or more"
             );
+        }
+    }
+
+    fn poll_listening_port(
+        &mut self,
+        context: &mut Context<'_>,
+        deliver: &mut dyn FnMut(&[u8], SocketAddr),
+    ) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.socket.poll_recv_ready(context))?;
+            let mut meta = [RecvMeta::default()];
+            let received = self.socket.try_io(Interest::READABLE, || {
+                let buffers = &mut [IoSliceMut::new(&mut self.buffer)];
+                self.state.recv((&self.socket).into(), buffers, &mut meta)
+            });
+            // An error is either "nothing left" or the echo of an earlier send that failed.
+            if received.is_ok() {
+                let [RecvMeta { len, stride, addr: source, .. }] = meta;
+                self.buffer[..len].chunks(stride.max(1)).for_each(|one| deliver(one, source));
+                return Poll::Ready(Ok(()));
+            }
         }
     }
 
@@ -183,8 +238,7 @@ impl Socket for UdpSocket {
         }
     }
 
-    /// It bypasses `quinn_udp`, which gives up segmentation offload for all peers if the kernel
-    /// finds one destination invalid. A forged source may be, so a failure is not reported either.
+    /// A forged source may be invalid, so a failure is not reported.
     fn reply(&mut self, to: SocketAddr, datagram: &[u8]) {
         _ = self.socket.try_send_to(datagram, to);
     }
@@ -200,6 +254,18 @@ impl Socket for UdpSocket {
         }
     }
 
+    fn try_new_port(&mut self, peer: ValidatorId, datagram: &[u8]) {
+        if let Some(address) = self.peers.of(peer.into())
+            && let Err(error) = self.new_ports.try_one(peer, address, datagram)
+        {
+            self.report(peer, Some(address), &error.to_string());
+        }
+    }
+
+    fn keep_new_port(&mut self, peer: ValidatorId) {
+        self.new_ports.keep(peer);
+    }
+
     fn send_errors(&self) -> u64 {
         self.send_errors
     }
@@ -210,20 +276,13 @@ impl Socket for UdpSocket {
         deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
         self.poll_backlog(context);
-        loop {
-            ready!(self.socket.poll_recv_ready(context))?;
-            let mut meta = [RecvMeta::default()];
-            let received = self.socket.try_io(Interest::READABLE, || {
-                let buffers = &mut [IoSliceMut::new(&mut self.buffer)];
-                self.state.recv((&self.socket).into(), buffers, &mut meta)
-            });
-            // An error is either "nothing left" or the echo of an earlier send that failed.
-            if received.is_ok() {
-                let [RecvMeta { len, stride, addr: source, .. }] = meta;
-                self.buffer[..len].chunks(stride.max(1)).for_each(|one| deliver(one, source));
-                return Poll::Ready(Ok(()));
-            }
+        // One at a time, and before the listening port, so that neither can shut the other out.
+        if let Poll::Ready((len, source)) = self.new_ports.poll_receive(context, &mut self.buffer) {
+            deliver(&self.buffer[..len], source);
+            _ = self.poll_listening_port(context, deliver)?;
+            return Poll::Ready(Ok(()));
         }
+        self.poll_listening_port(context, deliver)
     }
 }
 
@@ -269,10 +328,45 @@ mod tests {
         genesis.validators[1].address = peer.local_addr().unwrap().to_string();
         let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into(), &genesis).unwrap();
         socket.socket.writable().await.unwrap();
+        let segments = socket.state.max_gso_segments();
         [2, 3, 1].into_iter().for_each(|to| socket.send(to, &[7; DATAGRAM_BYTES]));
-        assert_eq!(socket.send_errors(), 2);
+        assert_eq!((socket.send_errors(), socket.state.max_gso_segments()), (2, segments));
         let (ipv6_head, udp_head) = (40, 8);
         assert_eq!(peer.recv(&mut [0; 2000]).await.unwrap() + ipv6_head + udp_head, 1280);
+    }
+
+    #[tokio::test]
+    async fn a_new_port_is_used_once_it_is_kept_and_hears_answers_until_its_time_is_up() {
+        let peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut genesis = committee(4).genesis().clone();
+        let address = peer.local_addr().unwrap().to_string();
+        genesis.validators.iter_mut().for_each(|member| member.address = address.clone());
+        let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into(), &genesis).unwrap();
+        socket.socket.writable().await.unwrap();
+        let (listening, source) =
+            (socket.socket.local_addr().unwrap(), || peer.recv_from(&mut [0]).unwrap().1);
+        let sources = |socket: &mut UdpSocket| {
+            [1, 2].map(|to| {
+                socket.send(to, &[7]);
+                source()
+            })
+        };
+        socket.try_new_port(1, &[7]);
+        let new = source();
+        assert!(new != listening && sources(&mut socket) == [listening; 2]);
+        socket.keep_new_port(1);
+        assert_eq!(sources(&mut socket), [new, listening]);
+
+        peer.send_to(&[8], new).unwrap();
+        let mut heard = Vec::new();
+        let mut note = |datagram: &[u8], _| heard.extend_from_slice(datagram);
+        std::future::poll_fn(|context| socket.poll_receive(context, &mut note)).await.unwrap();
+        assert_eq!(heard, [8]);
+
+        tokio::time::pause();
+        tokio::time::advance(crate::timers::NEW_PORT_USED_FOR).await;
+        _ = socket.poll_receive(&mut Context::from_waker(std::task::Waker::noop()), &mut |_, _| {});
+        assert_eq!(sources(&mut socket), [listening; 2]);
     }
 
     #[tokio::test]

@@ -59,6 +59,10 @@ pub const SILENT_PINGED_EVERY: Duration = secs(1);
 pub const GREETED_EVERY: Duration = ms(250);
 /// Peers that may have moved take turns, so that their number does not matter.
 pub const TURNS_APART: Duration = secs(1);
+/// Until another port is tried for silent peers. A router may by then hold a dead end for this one too.
+pub const NEW_PORT_TRIED_FOR: Duration = secs(8);
+/// Routers forget an unanswered flow within a few minutes, so the listening port then works again.
+pub const NEW_PORT_USED_FOR: Duration = secs(600);
 
 // Names.
 

@@ -13,6 +13,9 @@ use lattice_protocol::{Committee, ValidatorId};
 use std::collections::BTreeSet;
 use tokio::time::Instant;
 
+/// In place of an address: the knock came from [a new port](crate::new_ports).
+const FROM_NEW_PORT: u8 = u8::MAX;
+
 pub struct Whereabouts {
     /// By peer, the place of the address in use among [`Committee::addresses`].
     in_use: Vec<usize>,
@@ -83,6 +86,9 @@ impl Link {
         if peer != self.origin.sender && newest(&self.committee, peer) > 0 {
             self.say_everywhere(peer, |place| Control::Knock { place }, socket);
         }
+        if self.routes.is_silent(peer) {
+            socket.try_new_port(peer, &self.sealed(peer, Control::Knock { place: FROM_NEW_PORT }));
+        }
     }
 
     /// The one who knocks may not be where we take it to be either.
@@ -93,6 +99,11 @@ impl Link {
     }
 
     pub(super) fn on_here(&mut self, peer: ValidatorId, place: u8, socket: &mut dyn Socket) {
+        if place == FROM_NEW_PORT && self.routes.is_silent(peer) {
+            tracing::debug!(peer, "a validator is reached from a new port");
+            socket.keep_new_port(peer);
+            self.routes.challenge(peer);
+        }
         let (place, in_use) = (usize::from(place), self.whereabouts.in_use[usize::from(peer)]);
         let is_better = place > in_use || (place < in_use && self.routes.is_silent(peer));
         if let Some(address) = self.committee.addresses(peer).nth(place).filter(|_| is_better) {
@@ -110,10 +121,14 @@ impl Link {
         socket: &mut dyn Socket,
     ) {
         for (place, address) in (0..).zip(self.committee.clone().addresses(peer)) {
-            let (body, mut datagram) = (Body::Control(what(place)), Vec::new());
-            self.seal(peer, |out| frame::write_delivery(0, &[], &body, out), &mut datagram);
-            self.traffic.bytes_sent += datagram.len() as u64;
-            socket.send_to(peer, address, &datagram);
+            socket.send_to(peer, address, &self.sealed(peer, what(place)));
         }
+    }
+
+    fn sealed(&mut self, peer: ValidatorId, control: Control) -> Vec<u8> {
+        let (body, mut datagram) = (Body::Control(control), Vec::new());
+        self.seal(peer, |out| frame::write_delivery(0, &[], &body, out), &mut datagram);
+        self.traffic.bytes_sent += datagram.len() as u64;
+        datagram
     }
 }

@@ -47,6 +47,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc};
 use tokio::{sync::mpsc, time::Instant};
 
+const REQUESTS_A_TURN: usize = 16;
+
 pub struct Setup {
     /// The genesis file's.
     pub committee: Arc<Committee>,
@@ -220,11 +222,13 @@ impl Node {
                     self.on_output(output.ok_or(NodeError::TaskDied("execution lane"))?);
                 }
                 read = poll_fn(|context| self.network.poll_read(context)) => read?,
-                Some(request) = self.clients.requests.recv() => match request {
-                    Request::Entry(submission) => self.on_submission(submission),
-                    Request::Petition(plea) => self.on_plea(plea),
-                },
+                Some(request) = self.clients.requests.recv() => self.on_request(request),
                 () = self.clients.handle.awaited() => {}
+            }
+            // The socket comes first, and a stream of datagrams would keep it ready for ever.
+            for _ in 0..REQUESTS_A_TURN {
+                let Ok(request) = self.clients.requests.try_recv() else { break };
+                self.on_request(request);
             }
             // Not left to the alarm, which rings only once the runtime has been idle.
             let now = Instant::now();
@@ -246,6 +250,13 @@ impl Node {
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
             }
+        }
+    }
+
+    fn on_request(&mut self, request: Request) {
+        match request {
+            Request::Entry(submission) => self.on_submission(submission),
+            Request::Petition(plea) => self.on_plea(plea),
         }
     }
 

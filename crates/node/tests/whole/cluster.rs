@@ -34,6 +34,7 @@ struct Wired {
     wires: Wires,
     letters_to: Arc<Mutex<[usize; 4]>>,
     incoming: mpsc::UnboundedReceiver<Packet>,
+    unread: Arc<Mutex<usize>>,
     addresses: [String; 4],
 }
 
@@ -69,6 +70,7 @@ impl Socket for Wired {
     ) -> Poll<io::Result<()>> {
         let (datagram, source) =
             ready!(self.incoming.poll_recv(context)).ok_or(io::ErrorKind::BrokenPipe)?;
+        *self.unread.lock().unwrap() = self.incoming.len();
         deliver(&datagram, source);
         Poll::Ready(Ok(()))
     }
@@ -93,6 +95,8 @@ pub struct Machine {
     pub address: Option<String>,
     pub spare_keys: Vec<Secret>,
     pub signing: Arc<MemorySigningDisk>,
+    /// The datagrams that waited when it last read one.
+    pub unread: Arc<Mutex<usize>>,
     process: Option<(Handle, JoinHandle<NodeError>)>,
 }
 
@@ -135,8 +139,14 @@ impl Cluster {
             wires: self.wires.clone(),
             letters_to: self.letters_to.clone(),
             incoming,
+            unread: self.machines[node].unread.clone(),
             addresses,
         }
+    }
+
+    pub fn flood(&self, seat: ValidatorId, datagrams: usize) {
+        let wire = self.wires.lock().unwrap()[&resolved(&first_address(seat))].clone();
+        (0..datagrams).for_each(|_| wire.send((vec![0; 8], resolved("stranger:1"))).unwrap());
     }
 
     /// Why a newcomer with these files gives up its search for seat 3.

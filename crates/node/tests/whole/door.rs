@@ -103,3 +103,16 @@ async fn the_first_height_after_a_restart_of_all_takes_the_blocks_that_waited() 
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_is_answered_while_datagrams_keep_coming() {
+    let cluster = Cluster::started(1);
+    pass(5).await;
+    let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
+    let block = Block { shard: 0, slot: 0, units: 1, salt, result };
+    let entry = Entry::Block(Secret::test_producer(0, 0).sign(cluster.committee.id(), block));
+    assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Standing::Admissible);
+    cluster.flood(0, 500_000);
+    assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Standing::Repeat);
+    assert!(*cluster.machines[0].unread.lock().unwrap() > 0, "it waited for the last of them");
+}
