@@ -102,3 +102,9 @@ With the scenario of `censors_on_slow_heights…`, on 400 seeds each:
 | 58a34ff5 | 0 | 3 | 5 |
 
 Censors led every term of those windows. Since 1413d7cc a dispute stays open while the log hears no more than can lie, for up to twelve terms, and none of 2,000 seeds on heights of 4 s has a rejection.
+
+## Each wrong verdict has its wrong machine
+
+The sweep excused every breach of P7 as noise beside a whole third of liars, and so would have excused a real bug too. It now looks at the votes on each block that got a wrong verdict,
+and fails unless the liars and the honest machines that voted wrongly on that block are over `f`. Of 4,000 new drawn attacks, 117 broke P7, and all of their wrong verdicts passed that test.
+None slashed an honest validator, and two were late.

@@ -140,12 +140,12 @@ impl Args {
         Ok(plan)
     }
 
-    /// Its line, and the promises that it broke.
-    fn attack(&self, seed: u64) -> anyhow::Result<(String, Vec<Promise>)> {
+    /// Its line, and whether it did no more than noise beside a third of liars can.
+    fn attack(&self, seed: u64) -> anyhow::Result<(String, bool)> {
         if self.draw {
             let words = draw::attack(seed);
             let args = Self::try_parse_from(["cartel"].into_iter().chain(words.split(' ')))?;
-            return args.attack(seed).map(|(line, broken)| (format!("{line} | {words}"), broken));
+            return args.attack(seed).map(|(line, is_safe)| (format!("{line} | {words}"), is_safe));
         }
         let plan = self.plan(seed)?;
         let liars = Liars::new(self.tactic, &plan);
@@ -160,21 +160,18 @@ impl Args {
             },
         );
         let (broken, line) = (Audit::of(&records).broken(), tally.line(&records, self.producers));
-        Ok((format!("seed {seed}: broken {broken:?} | {line}"), broken))
+        let is_safe = tally.unexplained == 0
+            && broken.iter().all(|promise| matches!(promise, Promise::P5 | Promise::P7));
+        Ok((format!("seed {seed}: broken {broken:?} | {line}"), is_safe))
     }
-}
-
-/// Enough noise beside a whole third of liars can make a verdict late or wrong. It can do no more.
-fn is_safe(broken: &[Promise]) -> bool {
-    broken.iter().all(|promise| matches!(promise, Promise::P5 | Promise::P7))
 }
 
 fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
     let run = |seed| {
-        let (line, broken) = args.attack(seed)?;
+        let (line, is_safe) = args.attack(seed)?;
         println!("{line}");
-        Ok(is_safe(&broken))
+        Ok(is_safe)
     };
     let seeds = (args.seed..args.seed + args.seeds).into_par_iter();
     let safe = seeds.map(run).collect::<anyhow::Result<Vec<_>>>()?;
@@ -185,7 +182,7 @@ fn main() -> anyhow::Result<ExitCode> {
 fn no_drawn_attack_slashes_an_honest_validator() {
     let args = Args::parse_from(["cartel", "--draw"]);
     for seed in 0..100 {
-        let (line, broken) = args.attack(seed).unwrap();
-        assert!(is_safe(&broken), "{line}");
+        let (line, is_safe) = args.attack(seed).unwrap();
+        assert!(is_safe, "{line}");
     }
 }

@@ -1,7 +1,7 @@
 //! What an attack cost the honest and the liars.
 
 use crate::liars::times_off;
-use lattice_ledger::{Band, Effects, INITIAL_STAKE, Ledger};
+use lattice_ledger::{Band, Effects, INITIAL_STAKE, Ledger, OpenBlock, Vote};
 use lattice_protocol::{BlockReading, Decision, Finding, ValidatorId};
 use lattice_testnet::{
     plan::{Plan, Truth},
@@ -17,6 +17,8 @@ pub struct Tally {
     free: usize,
     /// Those of them that rejected a good block.
     free_rejections: usize,
+    /// Wrong verdicts on blocks about which no more than `f` lied or voted wrongly.
+    pub unexplained: usize,
     /// The most honest validators that were suspects at once.
     suspects: usize,
     lengths: usize,
@@ -30,6 +32,19 @@ pub struct Tally {
     drag: f64,
     /// The honest validators and the liars that were ever flagged for their votes.
     flagged: [BTreeSet<ValidatorId>; 2],
+}
+
+fn is_unexplained(plan: &Plan, open: &OpenBlock, decision: Decision) -> bool {
+    let Some(block) = plan.block(open.block.shard, open.block.slot) else { return false };
+    let (rules, work_us) = (plan.rules(), block.work.as_micros() as u64);
+    let is_wrong: fn(Vote) -> bool = match decision {
+        Decision::Accept if work_us >= 4 * rules.back_limit_us => Vote::is_for,
+        Decision::Reject if work_us <= rules.back_limit_us * 4 / 5 => Vote::is_against,
+        _ => return false,
+    };
+    let liars = &plan.groups["liars"];
+    let is_faulty = |id: &&ValidatorId| liars.contains(id) || is_wrong(open.vote(**id));
+    open.order.validators.iter().filter(is_faulty).count() <= rules.faulty()
 }
 
 impl Tally {
@@ -48,6 +63,9 @@ impl Tally {
             self.free_rejections +=
                 usize::from(is_free && is_good && verdict.decision == Decision::Reject);
         }
+        let closed = effects.closed.iter().zip(&effects.verdicts);
+        self.unexplained +=
+            closed.filter(|(open, it)| is_unexplained(plan, open, it.decision)).count();
         for accepted in &effects.accepted {
             let block = plan.block(accepted.open.block.shard, accepted.open.block.slot);
             let Some((length, block)) = accepted.length.zip(block) else { continue };
@@ -91,7 +109,7 @@ impl Tally {
     /// The first so many shards' `producers` are liars.
     pub fn line(&self, records: &Records, producers: u16) -> String {
         let Self { ledger, disputes, free, free_rejections, suspects, lengths, forged, .. } = self;
-        let Self { approvals, farthest, drag, flagged, .. } = self;
+        let Self { approvals, farthest, drag, flagged, unexplained, .. } = self;
         let (ledger, liars) = (ledger.as_ref().expect("it ran"), &records.plan.groups["liars"]);
         let (mut waits_s, mut rejected, mut undisputed) = (Vec::new(), 0, 0);
         let (mut theirs, mut accepted, mut longest_s) = (0, 0, 0f64);
@@ -122,7 +140,7 @@ impl Tally {
         }
         trims.sort_unstable();
         format!(
-            "good {} rejected {rejected} (undisputed {undisputed}) late {late} wait {median:.1}/{longest:.1} s | \
+            "good {} rejected {rejected} (undisputed {undisputed}) unexplained {unexplained} late {late} wait {median:.1}/{longest:.1} s | \
              theirs {theirs} accepted {accepted} longest {longest_s:.0} s | disputes {disputes} free {free} (good rejected {free_rejections}) | \
              liars benched {} stakes {:.1} flagged {} | honest benched {} stakes {:.1} flagged {} suspects {suspects} trim {}% | \
              lengths {lengths} forged {forged} | approvals {approvals:?} farthest {farthest:.2} drag {drag:.2}",
