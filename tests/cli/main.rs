@@ -3,6 +3,7 @@
 mod changes;
 mod commands;
 mod evidence;
+mod followers;
 mod foreign_files;
 mod help;
 mod holds;
