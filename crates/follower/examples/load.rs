@@ -199,7 +199,7 @@ async fn streams(
         let shard = (index % usize::from(args.shards)) as u16;
         let events = once_sure(|| client.events_of(Some(shard), None)).await?;
         let own = verdicts.iter().skip(shard.into()).step_by(args.shards.into());
-        anyhow::Ok(tokio::spawn(listen(events, own)))
+        anyhow::Ok(tokio::spawn(listen(events.skip(1).boxed(), own)))
     };
     let (opened, is_open) = std::sync::mpsc::channel::<()>();
     let produce = spawn_blocking(move || {
