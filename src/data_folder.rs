@@ -1,18 +1,23 @@
-//! What every command makes sure of before it uses a data folder.
+//! What every command of a validator makes sure of before it uses a data folder.
 
 use crate::config::Config;
 use anyhow::ensure;
 use lattice_protocol::Committee;
-use lattice_store::{FolderView, Ownership};
+use lattice_store::{FolderView, NO_SEAT, Ownership};
 use std::sync::Arc;
 
-/// Refuses another network's folder, and history that nothing claims. It changes nothing.
+/// Refuses another network's folder, a follower's, and history that nothing claims. It changes nothing.
 pub fn inspect(
     config: &Config,
     genesis: &Committee,
 ) -> anyhow::Result<(Arc<FolderView>, Ownership)> {
     let folder = Arc::new(FolderView::open(&config.data)?);
     let ownership = folder.ownership(genesis.id())?;
+    ensure!(
+        ownership.validator != Some(NO_SEAT),
+        "{} belongs to a follower, and a validator needs a folder of its own",
+        config.data.display()
+    );
     ensure!(
         config.adopt || !ownership.is_unclaimed,
         "{} holds history, but neither a label nor a journal says whose, so nothing was changed. If \
