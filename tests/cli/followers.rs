@@ -1,6 +1,12 @@
 //! Real followers in front of real validators.
 
-use crate::{LATTICE, restores::Homes, setup::network};
+use crate::{
+    LATTICE,
+    released::{start_nodes, trust_three, unpack},
+    restores::Homes,
+    setup::network,
+};
+use lattice_api::client::Client;
 use lattice_node::Wait;
 use std::{
     fs::File,
@@ -122,4 +128,19 @@ async fn a_follower_and_a_validator_refuse_each_other_s_folders() {
         2,
         "is given twice",
     );
+}
+
+#[tokio::test]
+async fn a_folder_from_before_the_index_by_shard_serves_each_shard_s_verdicts() {
+    let folder = unpack("0.4.0-killed-in-a-dispute.tar.gz");
+    trust_three(&folder);
+    let mut nodes = start_nodes::<4>(&folder);
+    let pages = async |api: &Client| {
+        let (all, own) =
+            (api.verdicts(0, 1000).await.ok()?, api.proved_verdicts_of(0, 0, 1000).await.ok()?);
+        (all.total == own.total).then_some((all.verdicts, own.verdicts))
+    };
+    let (mut all, own) = nodes[0].eventually(&folder, pages).await;
+    all.retain(|verdict| verdict.shard == 0);
+    assert!(!all.is_empty() && own.into_iter().map(|it| it.verdict).eq(all));
 }
