@@ -3,9 +3,13 @@
 use crate::{
     Folder,
     released::{Node, secret, start_nodes, unpack},
+    restores::Homes,
 };
-use lattice_api::{client::Client, wire::Health};
-use lattice_link::{Link, Socket, UdpSocket};
+use lattice_api::{
+    client::Client,
+    wire::{ErrorCode, Health},
+};
+use lattice_link::{Link, MESSAGES_VERSION, Socket, UdpSocket};
 use lattice_ordering::{Ballot, Message, Quorum};
 use lattice_protocol::{Certificate, Committee, Header, PROTOCOL_VERSION, VoteKind};
 use std::{future::poll_fn, sync::Arc};
@@ -73,4 +77,29 @@ async fn a_quorum_on_a_later_protocol_stops_a_node_for_good_and_fewer_signers_do
     drop(nodes);
     let [mut restarted] = start_nodes(&folder);
     assert_outdated(&folder, &mut restarted).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_peers_have_moved_to_messages_that_it_cannot_read_denies_no_verdict() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    let network = homes.client(0).status().await.unwrap().network;
+    homes.kill(3);
+    let refusal = [&(MESSAGES_VERSION + 1).to_be_bytes(), &network.0[..4], &[0, 3]].concat();
+    let (upgraded, old) = (std::net::UdpSocket::bind(homes.address(3)).unwrap(), homes.address(0));
+    let refused = async |api: &Client| {
+        upgraded.send_to(&refusal, old).unwrap();
+        api.status().await.ok().filter(|status| status.mismatch.is_some())
+    };
+    homes.until(0, async |api| refused(api).await.map(|_| true)).await;
+    assert_eq!(homes.client(0).health().await.unwrap(), Health::Ready { conflict: None });
+    assert_eq!(homes.client(0).verdict(0, 2).await.unwrap(), None);
+
+    (1..3).for_each(|node| homes.kill(node));
+    let is_behind = |health| matches!(health, Health::CatchingUp { mismatch: Some(_) });
+    homes.until(0, async |api| Some(is_behind(refused(api).await?.health()))).await;
+    let denial = homes.client(0).verdict(0, 2).await.unwrap_err();
+    assert_eq!(denial.code(), Some(ErrorCode::CatchingUp));
+    assert!(denial.to_string().contains("validator 3 runs another release"), "{denial}");
+    assert!(homes.client(0).verdict(0, 1).await.unwrap().is_some());
 }

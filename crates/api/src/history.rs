@@ -5,10 +5,10 @@ use crate::{
     feed::{self, Tip},
     following::Testimony,
     limits::{LATEST_HOLDERS, PAGE_BYTES, PROOF_PARTS},
-    wire::{ErrorBody, ErrorCode, Holder, VerdictSummary},
+    wire::{ErrorBody, ErrorCode, Holder, STALLED_MS, VerdictSummary},
 };
 use lattice_ledger::{Ledger, Refusal, Standing};
-use lattice_node::Handle;
+use lattice_node::{Handle, Stats};
 use lattice_protocol::{
     Block, Entry, Evidence, Finality, Handover, Header, Proof, Signed, Statement, Tenure,
     ValidatorId, Verdict, era_of, is_signed_by,
@@ -64,15 +64,26 @@ fn within_limit<E>(
     Ok(Some(all))
 }
 
+/// Whether the others may have gone on under a release or a genesis file that this node lacks. It
+/// cannot read their certificates. Anyone can forge a mismatch, so that counts only during a stall.
+pub fn may_be_left_behind(stats: &Stats, mismatch: Option<&str>) -> bool {
+    mismatch.is_some() && stats.final_age_us > STALLED_MS * 1000
+}
+
 impl History {
     pub fn of(node: &Handle) -> Self {
         let outrun_by = node.fork().filter(|fork| fork.is_outrun);
+        let mismatch = node.refusal().filter(|it| may_be_left_behind(&node.stats(), Some(it)));
+        let left_behind = mismatch.map(|mismatch| {
+            ErrorCode::CatchingUp
+                .because(format!("the network may have gone on without this node: {mismatch}"))
+        });
         let settled = node.settled();
         Self(Proved {
             finality: settled.finality.clone(),
             succession: node.succession().into(),
             archive: node.archive().clone(),
-            ending: outrun_by.map(|fork| ErrorCode::Forked.because(fork)),
+            ending: outrun_by.map(|fork| ErrorCode::Forked.because(fork)).or(left_behind),
             ledger: Some(settled.ledger.clone()),
         })
     }

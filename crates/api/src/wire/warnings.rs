@@ -1,6 +1,7 @@
 //! What is wrong with a node, in words that tell its operator what to do.
 
 use super::{Health, Status};
+use crate::history::may_be_left_behind;
 use lattice_node::{Outdated, Wait};
 
 /// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
@@ -38,11 +39,12 @@ impl Status {
         if let Some(Outdated { protocol, view }) = self.outdated {
             return Health::Outdated { protocol, view };
         }
+        let is_ready = self.ready && !may_be_left_behind(&self.node, self.mismatch.as_deref());
         match self.fork.as_ref().map(ToString::to_string) {
             _ if self.is_frozen() => Health::Frozen { last_turn_ms: self.process.last_turn_ms },
             Some(conflict) if self.is_outrun() => Health::Forked { conflict },
             // Operators replace one node after another on this signal, and the last copy must not go.
-            conflict if self.ready && self.holds_all_verdicts() => Health::Ready { conflict },
+            conflict if is_ready && self.holds_all_verdicts() => Health::Ready { conflict },
             _ => Health::CatchingUp { mismatch: self.mismatch.clone() },
         }
     }
