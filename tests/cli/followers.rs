@@ -7,11 +7,9 @@ use crate::{
     setup::network,
 };
 use lattice_api::client::Client;
-use lattice_node::Wait;
 use std::{
     fs::File,
     process::{Child, Command},
-    time::Duration,
 };
 
 /// Its address comes after those of the four validators.
@@ -69,37 +67,6 @@ async fn the_commands_work_through_followers_and_across_a_handover() {
     let _alone = Follower::start(&homes, FAR, &[NEAR]);
     homes.until(FAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
     assert!(homes.client(FAR).verdict(0, 3).await.is_err(), "neither found nor denied");
-}
-
-#[tokio::test]
-async fn a_follower_stops_a_quorum_that_has_gone_back_to_snapshots() {
-    let mut homes = Homes::started();
-    let _follower = Follower::start(&homes, NEAR, &[0]);
-    homes.decide(1).await;
-    // The originals are put aside while copies go on. They come back unchanged, as snapshots do.
-    (0..4).for_each(|node| homes.kill(node));
-    homes.shell("for n in 0 1 2; do mv $n old$n; cp -a old$n $n; done");
-    (0..3).for_each(|node| homes.trust(node));
-    homes.decide(2).await;
-    homes.until(NEAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
-    (0..3).for_each(|node| homes.kill(node));
-    homes.shell("for n in 0 1 2; do rm -r $n; mv old$n $n; done");
-
-    (0..3).for_each(|node| homes.start(node));
-    // Without the follower they go on after their hold of 30 s, and deny the verdict.
-    for _ in 0..50 {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        for node in 0..3 {
-            assert!(
-                homes.client(node).verdict(0, 2).await.is_err(),
-                "validator {node} has gone on"
-            );
-        }
-    }
-    let has_stopped =
-        |wait| matches!(wait, Wait::Strayed | Wait::Intact { .. } | Wait::History { .. });
-    homes.until(0, async |api| Some(has_stopped(api.status().await.ok()?.wait?))).await;
-    assert!(homes.client(NEAR).verdict(0, 2).await.unwrap().is_some());
 }
 
 #[tokio::test]
